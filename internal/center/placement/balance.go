@@ -42,9 +42,12 @@ func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount
 
 // computeTargets returns the nodes that take part in the placement, and the number of sites that each should hold.
 // Voters keep only the sites for which gateways have no room.
-func computeTargets(heard []NodeStatus) (nodes []NodeStatus, targets map[units.NodeID]float64) {
+func computeTargets(reachable []NodeStatus) (nodes []NodeStatus, targets map[units.NodeID]float64) {
 	// No site can be sent to a node without an address, so it keeps those that have found it.
-	nodes = slices.DeleteFunc(slices.Clone(heard), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
+	nodes = slices.DeleteFunc(
+		slices.Clone(reachable),
+		func(n NodeStatus) bool { return n.IsServing && n.Address == "" },
+	)
 	targets = map[units.NodeID]float64{}
 	gateways, voters := listHosts(nodes)
 	divideSites(targets, voters, divideSites(targets, gateways, float64(countSites(nodes))))
@@ -53,10 +56,10 @@ func computeTargets(heard []NodeStatus) (nodes []NodeStatus, targets map[units.N
 
 // hasLargeSurplus reports whether the node self holds over maxSurplus sites that belong on other nodes. For a voter
 // that should hold none, one is too many while every gateway is too busy to take it.
-func hasLargeSurplus(heard []NodeStatus, self units.NodeID) bool {
-	nodes, targets := computeTargets(heard)
+func hasLargeSurplus(reachable []NodeStatus, self units.NodeID) bool {
+	nodes, targets := computeTargets(reachable)
 	limit := targets[self] + maxSurplus
-	if targets[self] == 0 && len(planFlows(heard, self)) == 0 {
+	if targets[self] == 0 && len(planFlows(reachable, self)) == 0 {
 		limit = 0
 	}
 	return slices.ContainsFunc(nodes, func(node NodeStatus) bool {
@@ -66,8 +69,8 @@ func hasLargeSurplus(heard []NodeStatus, self units.NodeID) bool {
 
 // planFlows returns the moves away from the node self. Every node computes the same targets, and serves each deficit in
 // proportion to its own surplus.
-func planFlows(heard []NodeStatus, self units.NodeID) (flows []flow) {
-	nodes, targets := computeTargets(heard)
+func planFlows(reachable []NodeStatus, self units.NodeID) (flows []flow) {
+	nodes, targets := computeTargets(reachable)
 	var totalSurplus, ownSurplus float64
 	var isUrgent bool
 	for _, node := range nodes {

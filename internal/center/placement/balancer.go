@@ -88,7 +88,7 @@ func (b *Balancer) HandleReport(from units.NodeID, report Report) {
 func (b *Balancer) HandleTicket(packet []byte, source netip.AddrPort) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.watches.storeTicket(b.view.heard, packet, source, b.tick)
+	b.watches.storeTicket(b.view.reachable, packet, source, b.tick)
 }
 
 // RunTick moves sites, and returns what the caller must send. It sets load's IsServing and SiteCount itself.
@@ -109,10 +109,10 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 			b.config.Sessions.TakeOverSites(node)
 		}
 	}
-	output.NodeCount, output.HasLargeSurplus = len(b.view.heard), hasLargeSurplus(b.view.heard, own.Node)
+	output.NodeCount, output.HasLargeSurplus = len(b.view.reachable), hasLargeSurplus(b.view.reachable, own.Node)
 	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
-	if b.tick%assignmentTickCount == 0 && countSites(b.view.heard) > b.config.MaxSpareSiteCount {
+	if b.tick%assignmentTickCount == 0 && countSites(b.view.reachable) > b.config.MaxSpareSiteCount {
 		b.assignWatchers()
 	}
 	return output
@@ -120,13 +120,13 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 
 // drawDestinations returns a wire.Move.Address for each site that should move in this tick.
 func (b *Balancer) drawDestinations() (addresses []string) {
-	if slices.ContainsFunc(b.view.heard, func(status NodeStatus) bool { return status.IsServing }) {
+	if slices.ContainsFunc(b.view.reachable, func(status NodeStatus) bool { return status.IsServing }) {
 		b.servedAtTick = b.tick
 	}
 	if b.tick-b.servedAtTick > isolationTickCount {
 		return make([]string, isolationMoveCount)
 	}
-	for _, planned := range planFlows(b.view.heard, b.config.Own.Node) {
+	for _, planned := range planFlows(b.view.reachable, b.config.Own.Node) {
 		count := int(planned.rate*TickInterval.Seconds() + b.config.Random.Float64())
 		addresses = append(addresses, slices.Repeat([]string{planned.address}, count)...)
 	}
@@ -136,7 +136,7 @@ func (b *Balancer) drawDestinations() (addresses []string) {
 // assignWatchers spreads the watches of this node's sites over the other gateways or, without any, over the voters.
 func (b *Balancer) assignWatchers() {
 	own := &b.config.Own
-	others := slices.DeleteFunc(slices.Clone(b.view.heard), func(n NodeStatus) bool { return n.Node == own.Node })
+	others := slices.DeleteFunc(slices.Clone(b.view.reachable), func(n NodeStatus) bool { return n.Node == own.Node })
 	candidates, voters := listHosts(others)
 	if len(candidates) == 0 {
 		candidates = voters

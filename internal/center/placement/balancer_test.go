@@ -164,7 +164,7 @@ func TestRemovedVoterIsNoDestinationAndReceivesNoTicketKey(t *testing.T) {
 	c.runTicks(2 * silentTickCount)
 	for _, balancer := range slices.Delete(c.balancers, 2, 3) {
 		require.NotContains(t, balancer.RunTick(0, Load{}).Receivers, removedVoter)
-		for _, status := range balancer.view.heard {
+		for _, status := range balancer.view.reachable {
 			require.NotEqual(t, removedVoter, status.Node)
 		}
 	}

@@ -32,8 +32,8 @@ type directory struct {
 
 // view is the cluster as one node knows it. Both lists ascend by node.
 type view struct {
-	// heard holds the nodes that any voter hears, and this node.
-	heard []NodeStatus
+	// reachable holds the nodes that any voter hears, and this node.
+	reachable []NodeStatus
 	// lost holds the nodes that a majority of all voters have stopped hearing.
 	lost []units.NodeID
 }
@@ -95,21 +95,21 @@ func (d *directory) mergeReports(own Report) (merged view) {
 		}
 	}
 	slices.SortStableFunc(statuses, func(a, b *NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
-	merged.heard = make([]NodeStatus, 0, len(own.Nodes))
+	merged.reachable = make([]NodeStatus, 0, len(own.Nodes))
 	for len(statuses) > 0 {
-		var heard *NodeStatus
+		var reachable *NodeStatus
 		node, silentCount := statuses[0].Node, 0
 		for ; len(statuses) > 0 && statuses[0].Node == node; statuses = statuses[1:] {
 			if statuses[0].IsSilent {
 				silentCount++
-			} else if heard == nil {
-				heard = statuses[0]
+			} else if reachable == nil {
+				reachable = statuses[0]
 			}
 		}
 		if silentCount >= len(d.voters)/2+1 {
 			merged.lost = append(merged.lost, node)
-		} else if heard != nil {
-			merged.heard = append(merged.heard, *heard)
+		} else if reachable != nil {
+			merged.reachable = append(merged.reachable, *reachable)
 		}
 	}
 	return merged

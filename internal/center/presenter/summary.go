@@ -59,7 +59,7 @@ func computeSummary(view *round.View) *fleetSummary {
 		}
 	}
 	free := summary.fleet.Tradable
-	summary.fleet.Tradable = max(free-view.State.GetEarmarkedEnergy(now), 0)
+	summary.fleet.Tradable = max(free-view.State.GetEnergyReservedForCalls(now), 0)
 	tradableFraction := float64(summary.fleet.Tradable) / float64(max(free, 1))
 	summary.fleet.setCoverage(view.Time)
 	for index := range summary.regions {

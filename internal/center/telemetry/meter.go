@@ -94,19 +94,16 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 			interval := computePeriod(at, TotalInterval)
 			end := (interval + 1) * length
 			if index == 0 || times[index-1] < end-length {
-				for intervalNet = 0; len(remaining) > 0 && remaining[0].interval <= interval; remaining = remaining[1:] {
+				intervalNet = 0
+				for ; len(remaining) > 0 && remaining[0].interval <= interval; remaining = remaining[1:] {
 					netAtEnd += remaining[0].GetNet()
 					if remaining[0].interval == interval {
 						intervalNet = remaining[0].GetNet()
 					}
 				}
 				margin := meterSearchMargin.Milliseconds()
-				if err := s.loadCurve(
-					curve,
-					site,
-					TimeRange{end - length - margin, end + margin},
-					buffered,
-				); err != nil {
+				window := TimeRange{end - length - margin, end + margin}
+				if err := s.loadCurve(curve, site, window, buffered); err != nil {
 					return err
 				}
 				islandEnergy = curve.sumIslandEnergy(end-length, end)

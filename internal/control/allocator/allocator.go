@@ -44,8 +44,8 @@ type Site struct {
 	Goal units.WattHours
 	// CanIncrease is false while the site's base is pending or its battery has failed, or a sale lacks its charge.
 	CanIncrease bool
-	// FloorNeedsRoom is true while the base and the share together exceed the capacity.
-	FloorNeedsRoom bool
+	// FloorsExceedCapacity is true while the base and the share together exceed the capacity.
+	FloorsExceedCapacity bool
 	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.
 	Weight float64
 	// Cost is the opportunity cost per kWh of reserve.

@@ -61,11 +61,8 @@ func TestGoalsUseEveryOverlapBeforeTheCheapestSite(t *testing.T) {
 	cheap := Site{State: Active, Limit: 1000, Present: 1000, Overlap: 200, CanIncrease: true, Weight: 1}
 	expensive := cheap
 	expensive.Cost = 1
-	if goals := ComputeGoals(
-		[]Site{cheap, expensive},
-		Requirement{RegionCount: 1, Commitment: 500},
-	); goals[0] != 300 ||
-		goals[1] != 200 {
+	requirement := Requirement{RegionCount: 1, Commitment: 500}
+	if goals := ComputeGoals([]Site{cheap, expensive}, requirement); goals[0] != 300 || goals[1] != 200 {
 		t.Errorf("goals: expected [300 200], actual %v", goals)
 	}
 }

@@ -42,7 +42,7 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 		}
 		if site.State == Active && site.Confirmed > site.getHeld() && len(ceilings) < 2 {
 			ceilings = []func(*Site) units.WattHours{(*Site).getUnsoldCeiling}
-			if site.FloorNeedsRoom {
+			if site.FloorsExceedCapacity {
 				ceilings = append(ceilings, (*Site).getPresentCeiling)
 			}
 		}

@@ -38,16 +38,8 @@ func drawFleet(t *rapid.T) *testFleet {
 		capacity += site.Limit
 	}
 	r := Requirement{RegionCount: regionCount}
-	r.Commitment = drawEnergy(
-		t,
-		"commitment",
-		capacity,
-	) / rapid.SampledFrom(
-		[]units.WattHours{3, 1, 30},
-	).Draw(
-		t,
-		"divisor",
-	)
+	divisors := rapid.SampledFrom([]units.WattHours{3, 1, 30})
+	r.Commitment = drawEnergy(t, "commitment", capacity) / divisors.Draw(t, "divisor")
 	r.Total = r.Commitment + drawEnergy(t, "margin", r.Commitment/5)
 	if rapid.Bool().Draw(t, "hasContingency") {
 		r.OutsideRegion = r.Total
@@ -138,18 +130,8 @@ func TestPlansAreDeterministicAndKeepInput(t *testing.T) {
 		f := drawFleet(t)
 		original := slices.Clone(f.sites)
 		for _, plan := range []func([]Site, Requirement, bool) []Change{PlanIncreases, PlanLowerings} {
-			if first, second := plan(
-				f.sites,
-				f.requirement,
-				false,
-			), plan(
-				f.sites,
-				f.requirement,
-				false,
-			); !slices.Equal(
-				first,
-				second,
-			) {
+			first, second := plan(f.sites, f.requirement, false), plan(f.sites, f.requirement, false)
+			if !slices.Equal(first, second) {
 				t.Fatalf("plans for equal input differ: %v and %v", first, second)
 			}
 		}

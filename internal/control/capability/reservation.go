@@ -120,15 +120,15 @@ func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 	if f.SkipsAllowances && !hasSales {
 		return reservation
 	}
-	makesRoom := f.Position.HasSoldCharge()
-	reservation.allowances = reservation.computeAllowances(makesRoom, reservation.planned)
+	createsHeadroom := f.Position.HasSoldCharge()
+	reservation.allowances = reservation.computeAllowances(createsHeadroom, reservation.planned)
 	if len(reservation.planned.shortfalls) == 0 {
 		reservation.fitting = reservation.planned
-	} else if hasSales && previous != nil && makesRoom {
+	} else if hasSales && previous != nil && createsHeadroom {
 		reservation.keepDivision(previous.fitting)
 	}
 	if expected != nil && !hasOrders {
-		reservation.narrowAllowances(reservation.computeAllowances(makesRoom, expected))
+		reservation.narrowAllowances(reservation.computeAllowances(createsHeadroom, expected))
 	}
 	return reservation
 }
@@ -210,10 +210,10 @@ func (s *solution) traceCohorts(first, count int, isEarly bool) [][]siteStep {
 
 // computeAllowances lets each site go to either end of its prepared range in every slot. So the allowances of a later
 // slot hold whatever the site did within those of the earlier ones. A site keeps its room for any later charge, but
-// discharges to make room only if makesRoom, which an order alone does not justify.
+// discharges to make room only if createsHeadroom, which an order alone does not justify.
 //
 // A site follows the first of divisions that has it with its present floor. They end with the same slots as e.planned.
-func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) [][]Allowance {
+func (e *Reservation) computeAllowances(createsHeadroom bool, divisions ...*solution) [][]Allowance {
 	slots, sites := e.planned.slots, e.planned.supply.Sites
 	bySlot, traces := make([][]Allowance, e.planned.countNearSlots()), make([][][]siteStep, len(divisions))
 	for index, division := range divisions {
@@ -244,7 +244,7 @@ func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) 
 				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-low, hours))),
 			}
 			power.Min = min(power.Min, power.Max)
-			if !makesRoom {
+			if !createsHeadroom {
 				power.Min = min(power.Min, 0)
 			}
 			if slots[slotIndex].hasClaim(position.KindCall) {

@@ -210,8 +210,8 @@ func (s *Supply) findSite(index units.SiteIndex) (*Site, int) {
 // rise in proportion to their room, so all become empty or full together.
 func (c *cohort) divideEnergy(site *Site, energy float64) float64 {
 	change, part := energy-c.getEnergy(), float64(site.Capacity)/float64(c.Capacity)
-	if room := c.getUsableCapacity() - c.getEnergy(); change > 0 && room > 0 {
-		part = (site.getUsableCapacity() - site.getEnergy()) / room
+	if headroom := c.getUsableCapacity() - c.getEnergy(); change > 0 && headroom > 0 {
+		part = (site.getUsableCapacity() - site.getEnergy()) / headroom
 	} else if change < 0 && c.freeEnergy > 0 {
 		part = max(site.getEnergy(), 0) / c.freeEnergy
 	}

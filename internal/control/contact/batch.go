@@ -13,9 +13,9 @@ type Batch struct {
 	// Stamp and UnixNano are the sender's monotonic and wall clocks.
 	Stamp    units.Instant
 	UnixNano int64
-	// CalendarUnixNano is the sender's calendar time without accepted steps, or 0. IsSteering marks the leader's.
+	// CalendarUnixNano is the sender's calendar time without accepted steps, or 0. IsCalendarSource marks the leader's.
 	CalendarUnixNano int64
-	IsSteering       bool
+	IsCalendarSource bool
 	// Echo returns the newest Stamp that the sender received from the receiver's EchoIncarnation.
 	EchoIncarnation uint64
 	Echo            lease.Echo
@@ -51,7 +51,7 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Uint(c, 8, &b.StateHash.Index)
 	codec.Uint(c, 9, &b.StateHash.Value)
 	codec.Int(c, 10, &b.CalendarUnixNano)
-	codec.Bool(c, 11, &b.IsSteering)
+	codec.Bool(c, 11, &b.IsCalendarSource)
 	codec.Uint(c, 12, &b.AppliedIndex)
 	codec.Bool(c, 13, &b.IsLeading)
 	codec.Struct(c, 14, &b.Request, codeRequest)

@@ -28,8 +28,8 @@ type calendar struct {
 	// offset is calendar time, without accepted steps, minus the monotonic clock. It is valid if isRunning.
 	offset    time.Duration
 	isRunning bool
-	// steeredAt is the time of the last SteerCalendar. It is zero unless this node leads.
-	steeredAt units.Instant
+	// adjustedAt is the time of the last AdjustCalendar. It is zero unless this node leads.
+	adjustedAt units.Instant
 }
 
 // unknownClockOffset is the range of a clock that has not been measured.
@@ -61,27 +61,27 @@ func (e *Exchange) GetHeldStep(at Time) time.Duration {
 	return 0
 }
 
-// SteerCalendar moves the leader's calendar time toward the voters' clocks. It returns false, and the leader must
+// AdjustCalendar moves the leader's calendar time toward the voters' clocks. It returns false, and the leader must
 // write no entry, while calendar time is unknown: all voters have restarted, and no majority has been measured yet.
 // Without maySpeedUp, calendar time runs no faster than the monotonic clock, so that no duration is cut short.
-func (e *Exchange) SteerCalendar(at Time, maySpeedUp bool) bool {
+func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	c := &e.calendar
 	if !c.isRunning && !e.boundMajorityClock(at).isKnown() {
 		return false
 	}
 	difference := e.getClockDifference(at)
-	if c.steeredAt == 0 {
+	if c.adjustedAt == 0 {
 		c.offset, c.isRunning = max(e.getCalendarOffset(at), c.getEarliestOffset(at.Now)), true
 	} else if difference.Abs() <= MaxClockStep && (maySpeedUp || difference < 0) {
-		limit := lease.BoundDrift(at.Now.Sub(c.steeredAt))
+		limit := lease.BoundDrift(at.Now.Sub(c.adjustedAt))
 		c.offset += clockOffset{min: -limit, max: limit}.clampOffset(difference)
 	}
-	c.steeredAt = at.Now
+	c.adjustedAt = at.Now
 	return true
 }
 
-// StopSteering makes this node follow the calendar time of the next leader.
-func (e *Exchange) StopSteering() { e.calendar.steeredAt = 0 }
+// StopAdjustingCalendar makes this node follow the calendar time of the next leader.
+func (e *Exchange) StopAdjustingCalendar() { e.calendar.adjustedAt = 0 }
 
 func (e *Exchange) getClockDifference(at Time) time.Duration {
 	offset := e.getCalendarOffset(at) + e.calendar.saved.AcceptedSteps
@@ -151,7 +151,7 @@ func (e *Exchange) fillClocks(batch *Batch, at Time) {
 	batch.Stamp, batch.UnixNano = at.Now, at.Wall.UnixNano()
 	if e.calendar.isRunning {
 		batch.CalendarUnixNano = int64(at.Now.Add(e.calendar.offset))
-		batch.IsSteering = e.calendar.steeredAt != 0
+		batch.IsCalendarSource = e.calendar.adjustedAt != 0
 	}
 }
 
@@ -165,10 +165,10 @@ func (e *Exchange) receiveClocks(sender *link, batch *Batch, now units.Instant) 
 	sender.wallOffset, sender.wallMeasuredAt = boundOffset(batch.UnixNano), now
 	c, bounds := &e.calendar, boundOffset(batch.CalendarUnixNano)
 	switch {
-	case batch.CalendarUnixNano == 0 || c.steeredAt != 0 || !slices.Contains(e.voters, sender.node):
+	case batch.CalendarUnixNano == 0 || c.adjustedAt != 0 || !slices.Contains(e.voters, sender.node):
 	case !c.isRunning:
 		c.offset, c.isRunning = bounds.min+(bounds.max-bounds.min)/2, bounds.max-bounds.min <= fleetTimeError
-	case batch.IsSteering:
+	case batch.IsCalendarSource:
 		c.offset = bounds.clampOffset(c.offset)
 	}
 }

@@ -51,7 +51,7 @@ func (v *testVoters) advanceTime(duration time.Duration) {
 				deliverBatches(v.t, from, to, nil, v.elapsed, v.elapsed)
 			}
 		}
-		if leader, at := running[0], running[0].getTime(v.elapsed); leader.SteerCalendar(at, true) {
+		if leader, at := running[0], running[0].getTime(v.elapsed); leader.AdjustCalendar(at, true) {
 			v.saved.NewestTime = leader.GetFleetTime(at).Add(-v.saved.AcceptedSteps)
 			v.saved.HeldStep = leader.GetHeldStep(at)
 		}
@@ -165,6 +165,6 @@ func TestDelayedBatchesDoNotMoveCalendarTime(t *testing.T) {
 			deliverBatches(t, from, to, nil, sentAt, v.elapsed)
 		}
 	}
-	v.nodes[0].SteerCalendar(v.nodes[0].getTime(v.elapsed), true)
+	v.nodes[0].AdjustCalendar(v.nodes[0].getTime(v.elapsed), true)
 	v.requireCalendar(0, 0)
 }

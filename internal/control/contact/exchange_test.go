@@ -110,10 +110,8 @@ func TestDelayedBatchDoesNotUnderstateAge(t *testing.T) {
 	sender, receiver := startPair(t)
 	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, time.Second), time.Second, 21*time.Second)
 	record, now := &receiver.Records[0], receiver.getTime(21*time.Second).Now
-	if age := now.Sub(
-		record.SampledAt,
-	); age < 20*time.Second || age > 20100*time.Millisecond ||
-		record.IsReachable(now) {
+	age := now.Sub(record.SampledAt)
+	if age < 20*time.Second || age > 20100*time.Millisecond || record.IsReachable(now) {
 		t.Fatalf("age: expected 20 s to 20.1 s and an unreachable site, actual %v", age)
 	}
 }
@@ -165,25 +163,16 @@ func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 		SampledAt: 50 * minute,
 		Status:    wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute},
 	}
-	if age, _ := record.BoundReadingAge(
-		&wire.Reading{BootID: 1, SampledAt: 2 * minute},
-		-time.Hour,
-		51*minute,
-	); age != 120600*time.Millisecond {
+	sameBoot := &wire.Reading{BootID: 1, SampledAt: 2 * minute}
+	if age, _ := record.BoundReadingAge(sameBoot, -time.Hour, 51*minute); age != 120600*time.Millisecond {
 		t.Errorf("same boot: expected 2m0.6s, actual %v", age)
 	}
-	if age, _ := record.BoundReadingAge(
-		&wire.Reading{BootID: 2, SampledAt: 90 * minute},
-		time.Hour,
-		51*minute,
-	); age <= time.Hour {
+	otherBoot := &wire.Reading{BootID: 2, SampledAt: 90 * minute}
+	if age, _ := record.BoundReadingAge(otherBoot, time.Hour, 51*minute); age <= time.Hour {
 		t.Errorf("before a host restart: expected more than 1h, actual %v", age)
 	}
-	if age, isBounded := record.BoundReadingAge(
-		&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated},
-		time.Minute,
-		51*minute,
-	); isBounded {
+	estimated := &wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated}
+	if age, isBounded := record.BoundReadingAge(estimated, time.Minute, 51*minute); isBounded {
 		t.Errorf("dated by the site's wall clock: expected no bound, actual %v", age)
 	}
 	if age, isBounded := new(StatusRecord).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {

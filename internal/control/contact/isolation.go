@@ -16,7 +16,7 @@ const (
 
 // HasJustLostMajority reports whether this node may be cut off, although the control log does not yet say so.
 func (e *Exchange) HasJustLostMajority(now units.Instant) bool {
-	return !e.hasHeardMajority(now, isolationDelay) && e.hasHeardMajority(now, isolationTimeout)
+	return !e.hasMajorityContact(now, isolationDelay) && e.hasMajorityContact(now, isolationTimeout)
 }
 
 // IsMajorityStopped reports whether so many voters have reset their connections, as ended processes do, that no
@@ -31,12 +31,12 @@ func (e *Exchange) IsMajorityStopped() bool {
 	return stoppedCount > 0 && 2*stoppedCount >= len(e.voters)
 }
 
-func (e *Exchange) hasHeardMajority(now units.Instant, period time.Duration) bool {
-	heardCount := 0
+func (e *Exchange) hasMajorityContact(now units.Instant, period time.Duration) bool {
+	contactCount := 0
 	for _, voter := range e.voters {
 		if voter == e.self || now.Sub(e.findLink(voter).echo.ReceivedAt) <= period {
-			heardCount++
+			contactCount++
 		}
 	}
-	return 2*heardCount > len(e.voters)
+	return 2*contactCount > len(e.voters)
 }

@@ -51,13 +51,13 @@ func (e *Exchange) SetAppliedIndex(index uint64) { e.appliedIndex = index }
 // StartLeading makes this node ask every other for its records.
 func (e *Exchange) StartLeading(now units.Instant) {
 	e.isLeading, e.leadingSince, e.recordDeadline = true, now, now.Add(maxRecordWait)
-	e.StopSteering()
+	e.StopAdjustingCalendar()
 }
 
 // StopLeading ends the effect of StartLeading.
 func (e *Exchange) StopLeading() {
 	e.isLeading, e.recordDeadline = false, 0
-	e.StopSteering()
+	e.StopAdjustingCalendar()
 }
 
 // IsAwaitingRecords reports whether this node is a new leader that lacks the records of a running node.

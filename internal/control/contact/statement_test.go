@@ -86,7 +86,8 @@ func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
 
 func TestClosedSpareIsEvidenceOnlySoonAfterTheNewestStatus(t *testing.T) {
 	status := newStatingRecord(1, testSampleTime, 0)
-	for delay, isEvidence := range map[time.Duration]bool{-time.Second: false, time.Second: true, EvidenceTimeout: false} {
+	isEvidenceByDelay := map[time.Duration]bool{-time.Second: false, time.Second: true, EvidenceTimeout: false}
+	for delay, isEvidence := range isEvidenceByDelay {
 		var table Table
 		table.Store([]StatusRecord{status, NewSpareClosureRecord(0, testSampleTime.Add(delay))})
 		at := testSampleTime.Add(10 * time.Second)

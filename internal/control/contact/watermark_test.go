@@ -89,7 +89,8 @@ func TestGatewayServesAgainDespiteTheLeadersBacklog(t *testing.T) {
 			payloads := node.encodeBatches(leader.self, elapsed)
 			arrivals = append(arrivals, func() { leader.receivePayloads(t, node.self, payloads, elapsed) })
 		}
-		if backlog = append(backlog, arrivals); len(backlog) > backlogStepCount {
+		backlog = append(backlog, arrivals)
+		if len(backlog) > backlogStepCount {
 			for _, process := range backlog[0] {
 				process()
 			}

@@ -182,7 +182,7 @@ type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
-	s.relieveRegions(selectHeadrooms)
+	s.restoreSustainedRanges(selectHeadrooms)
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)

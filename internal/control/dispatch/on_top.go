@@ -71,9 +71,9 @@ func (s *scope) moveShortfall(region *scope, amount units.Watts, solve func()) {
 	region.shortfall += remainder
 }
 
-// relieveRegions gives the fleet's OnTop first to those sites of the regions that it returns toward their sustained
-// ranges. A region's sale may count on that charge.
-func (s *scope) relieveRegions(selectHeadrooms selectFunc) {
+// restoreSustainedRanges gives the fleet's OnTop first to those sites of the regions that it returns toward their
+// sustained ranges. A region's sale may count on that charge.
+func (s *scope) restoreSustainedRanges(selectHeadrooms selectFunc) {
 	s.useRegions(func(site *Site) lease.PowerRange {
 		limit := site.getSustained().Min
 		if s.shortfall < 0 {

@@ -75,9 +75,9 @@ func (l CallLog) ListPredecessors() CallLog {
 	})
 }
 
-// GetEarmarkedEnergy returns the free charge that no trade may spend: what the active calls have yet to deliver, and
-// what their predecessors have released and not delivered, unless the contingency can refill that (D5).
-func (s *State) GetEarmarkedEnergy(now UnixMilli) (energy units.WattHours) {
+// GetEnergyReservedForCalls returns the free charge that no trade may spend: what the active calls have yet to deliver,
+// and what their predecessors have released and not delivered, unless the contingency can refill that (D5).
+func (s *State) GetEnergyReservedForCalls(now UnixMilli) (energy units.WattHours) {
 	for _, call := range s.Calls.ListActive() {
 		energy += call.GetRemainingEnergy(now)
 	}

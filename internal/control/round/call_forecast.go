@@ -32,7 +32,7 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	if len(calls) == 0 {
 		calls = open[:1]
 	}
-	supply, obstacle := v.computeCallSupply(calls), v.findReleaseObstacle()
+	supply, obstacle := v.computeCallSupply(calls), v.findReleaseRefusal()
 	shortfall := supply.getDeficit() + supply.missedEnergy
 	if obstacle == "" {
 		shortfall -= min(supply.getRelease(), supply.getDeficit(), supply.sumEnergy(supply.getUsefulRelease))
@@ -52,7 +52,7 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	return forecasts
 }
 
-func (v *View) findReleaseObstacle() string {
+func (v *View) findReleaseRefusal() string {
 	if v.State.AwaitsCommitment {
 		return "the cluster was recovered, and the commitment has not been set again"
 	}

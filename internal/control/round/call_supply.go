@@ -237,7 +237,7 @@ func (s *callSupply) canServeOrders(margin time.Duration) bool {
 		}
 	}
 	free := s.sumEnergy(func(site *callSource) units.WattHours { return site.free })
-	earmarked := s.view.State.GetEarmarkedEnergy(s.now)
+	earmarked := s.view.State.GetEnergyReservedForCalls(s.now)
 	return s.getDeficit() == 0 && free >= earmarked+min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
 }
 

@@ -163,8 +163,8 @@ func (v *View) KeepsSoldEnergy(sites []units.SiteIndex) bool {
 	})
 }
 
-// ListEndangeredSales returns the open schedules that are displaced or at risk, by ID. An alarm names each of them.
-func (v *View) ListEndangeredSales() (ids []fleet.ScheduleID) {
+// ListSalesAtRisk returns the open schedules that are displaced or at risk, by ID. An alarm names each of them.
+func (v *View) ListSalesAtRisk() (ids []fleet.ScheduleID) {
 	for _, displacement := range v.State.GetPosition(fleet.UnixMilli(v.Time.UnixMilli())).ListDisplacements() {
 		ids = append(ids, fleet.ScheduleID(displacement.Schedule))
 	}

@@ -61,11 +61,8 @@ func newEnergyModel(shape modelFleet, random *rand.Rand) *energyModel {
 	var definitions []fleet.SiteDefinition
 	for region, siteCount := range shape.siteCounts {
 		for range siteCount {
-			capacity := float64(
-				testCapacity,
-			) * math.Exp(
-				shape.capacitySigma*(random.NormFloat64()-shape.capacitySigma/2),
-			)
+			scale := math.Exp(shape.capacitySigma * (random.NormFloat64() - shape.capacitySigma/2))
+			capacity := float64(testCapacity) * scale
 			capacity = max(capacity, float64(units.KilowattHour))
 			definition := fleet.SiteDefinition{
 				ID: fmt.Sprint(
@@ -207,7 +204,8 @@ func (m *energyModel) commitCommand(command *fleet.Command) {
 		m.outbox.RecordEnvelope(index, m.State.Version, m.now)
 		if envelope, exists := m.State.GetEnvelope(1, index); exists && !site.isCut {
 			status := &site.status
-			status.Version, status.LeaseSequence, status.Setpoint = envelope.Version, envelope.Anchor.Sequence, envelope.Setpoint
+			status.Version, status.LeaseSequence = envelope.Version, envelope.Anchor.Sequence
+			status.Setpoint = envelope.Setpoint
 			status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(site.reportedAt, envelope.Duration)
 			status.RestLevel = envelope.Floors.Total() + 2*(site.Capacity/4000)
 			m.sendStatus(index)

@@ -118,7 +118,7 @@ func (r *Engine) TakeAbandonedChanges() (changes []fleet.Change) {
 
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
-	if r.GetInformedTerm(at.Now) == 0 || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) {
+	if r.GetInformedTerm(at.Now) == 0 || !r.Contacts.AdjustCalendar(at, r.State.Calls.GetActive() == nil) {
 		return Proposal{}
 	}
 	return r.leader.planWithVersion(r.GetView(at))

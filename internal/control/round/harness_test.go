@@ -146,12 +146,12 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 		if envelope, exists := f.State.GetEnvelope(1, site); exists {
 			f.outbox.RecordEnvelope(site, envelope.Version, f.now)
 			f.sendStatus(site, func(status *wire.Status) {
-				status.Version, status.LeaseSequence, status.Held = envelope.Version, envelope.Anchor.Sequence, envelope.Floors.Total()
-				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(
-					f.sites[site].reportedAt,
-					envelope.Duration,
-				)
-				status.Setpoint, status.Power, status.RestLevel = envelope.Setpoint, envelope.Setpoint, envelope.Floors.Total()
+				status.Version, status.LeaseSequence = envelope.Version, envelope.Anchor.Sequence
+				status.Held = envelope.Floors.Total()
+				status.Mode = wire.ModeLeased
+				status.LeaseEnd = lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
+				status.Setpoint, status.Power = envelope.Setpoint, envelope.Setpoint
+				status.RestLevel = envelope.Floors.Total()
 			})
 		}
 	}

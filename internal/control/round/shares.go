@@ -85,7 +85,8 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
-	needsRoom := row.Service == escrow.InService && row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
+	exceedsCapacity := row.Service == escrow.InService &&
+		row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
 	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
@@ -93,7 +94,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	present, confirmable := v.computePresentShares(index, &row, accounting, v.getRampTime())
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanIncrease: canRaise, FloorNeedsRoom: needsRoom,
+		CanIncrease: canRaise, FloorsExceedCapacity: exceedsCapacity,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),

@@ -17,10 +17,10 @@ const (
 
 // regionContact is the leader's evidence of a cut of one whole region. See journal/step-lapses.md.
 type regionContact struct {
-	// heardAt is the arrival time of the newest status of any of its sites.
-	heardAt units.Instant
-	isCut   bool
-	// cutAt was heardAt at the start of the newest cut.
+	// lastStatusAt is the arrival time of the newest status of any of its sites.
+	lastStatusAt units.Instant
+	isCut        bool
+	// cutAt was lastStatusAt at the start of the newest cut.
 	cutAt units.Instant
 	// delivered holds the envelopes whose acknowledgements that cut has lost.
 	delivered map[units.SiteIndex]deliveredEnvelope
@@ -32,20 +32,20 @@ func (l *leader) detectRegionCuts(view *View) {
 	state := &l.dispatch
 	for index := range state.changed.listBelow(len(state.inputs)) {
 		region := &state.regions[state.inputs[index].Region]
-		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.heardAt {
+		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.lastStatusAt {
 			if region.contact.isCut {
 				state.changed.addAll(region.sites)
 			}
-			region.contact.heardAt, region.contact.isCut = receivedAt, false
+			region.contact.lastStatusAt, region.contact.isCut = receivedAt, false
 		}
 	}
-	var fleetHeardAt units.Instant
+	var fleetLastStatusAt units.Instant
 	for index := range state.regions {
-		fleetHeardAt = max(fleetHeardAt, state.regions[index].contact.heardAt)
+		fleetLastStatusAt = max(fleetLastStatusAt, state.regions[index].contact.lastStatusAt)
 	}
 	for index := range state.regions {
 		region := &state.regions[index]
-		if !region.contact.isCut && region.hasMissedReports(view, fleetHeardAt.Add(-minRegionSilence)) {
+		if !region.contact.isCut && region.hasMissedReports(view, fleetLastStatusAt.Add(-minRegionSilence)) {
 			region.contact.recordCut()
 			region.contact.delivered = l.findDeliveredEnvelopes(view, region)
 			state.changed.addAll(region.sites)
@@ -56,14 +56,14 @@ func (l *leader) detectRegionCuts(view *View) {
 // hasMissedReports reports whether missedReportCount reports became due between the region's newest status and until.
 // A report is missed only once the records of its site's node have arrived, because other regions may use faster nodes.
 func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
-	if silence := until.Sub(r.contact.heardAt); silence <= 0 || silence > lease.ReportInterval {
+	if silence := until.Sub(r.contact.lastStatusAt); silence <= 0 || silence > lease.ReportInterval {
 		return false // After a whole interval, the sites' nodes find each of them overdue.
 	}
 	count := 0
 	for _, index := range r.sites {
 		record := &view.Records[index]
 		dueAt := record.ReceivedAt.Add(lease.ReportInterval - record.Status.AnchorAge)
-		if r.contact.heardAt < dueAt && dueAt <= until &&
+		if r.contact.lastStatusAt < dueAt && dueAt <= until &&
 			dueAt.Add(contact.FlushInterval) <= view.Watermarks.GetTime(record, view.Now) {
 			count++
 		}
@@ -73,8 +73,8 @@ func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
 
 func (c *regionContact) recordCut() {
 	c.isCut = true
-	if c.heardAt.Sub(c.cutAt) > lease.ReportInterval { // Otherwise a late status has interrupted the same cut.
-		c.cutAt = c.heardAt
+	if c.lastStatusAt.Sub(c.cutAt) > lease.ReportInterval { // Otherwise a late status has interrupted the same cut.
+		c.cutAt = c.lastStatusAt
 	}
 }
 

@@ -82,7 +82,8 @@ func (s *sweepState) advance(now units.Instant, siteCount int, changed *siteSet)
 	}
 	s.sweptAt = now
 	for range min(max(count, minSweepSiteCount), siteCount) {
-		if s.nextSite %= siteCount; s.nextSite == 0 {
+		s.nextSite %= siteCount
+		if s.nextSite == 0 {
 			s.minRoundTrip, s.sweepRoundTrip = s.sweepRoundTrip, lease.Duration
 		}
 		changed.add(units.SiteIndex(s.nextSite))

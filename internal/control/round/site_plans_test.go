@@ -153,7 +153,7 @@ func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	site := describeResponsiveSite(view, 0, view.Records[0].Status.Available)
 	f.leader.applySitePlan(view, 0, 0, &site)
 	if site.Offer.PeakHeadroom != testRatedPower {
-		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakHeadroom)
+		t.Fatalf("PeakHeadroom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakHeadroom)
 	}
 }
 

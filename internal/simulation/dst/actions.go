@@ -63,9 +63,8 @@ func (s *simulation) drawActions(candidates []action, enabled ...func(*simulatio
 func (s *simulation) scheduleBurst(enabled []func(*simulation)) {
 	s.scheduleAfter(nil, s.drawDuration(2*s.profile.FaultPeriod/time.Duration(s.profile.BurstCount)), func() {
 		for range 1 + s.random.IntN(4) {
-			if at := s.now.Add(
-				s.drawDuration(10*time.Millisecond, 300*time.Millisecond, 3*time.Second),
-			); at < s.faultsEnd {
+			delay := s.drawDuration(10*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+			if at := s.now.Add(delay); at < s.faultsEnd {
 				s.scheduleAt(nil, at, func() { drawElement(s.random, enabled...)(s) })
 			}
 		}

@@ -184,10 +184,8 @@ func (h *siteHost) checkFloorChange(before, after *escrow.Row, evidence *contact
 		h.sim.recordEvent("site lowering", "%s", h.definition.ID)
 		evidence.checkLowering(h)
 	}
-	if after.Granted > before.Granted &&
-		float64(
-			after.GetFloors(h.sim.reserve.published.Policy.Accounting).Total(),
-		) > h.battery.ComputeState().ChargeWh {
+	floor := after.GetFloors(h.sim.reserve.published.Policy.Accounting).Total()
+	if after.Granted > before.Granted && float64(floor) > h.battery.ComputeState().ChargeWh {
 		h.sim.recordEvent("share raised above charge", "%s", h.definition.ID)
 	}
 	if after.ActiveBase < min(before.ActiveBase, max(after.MakerMinimum, after.ClientReserve)) {

@@ -30,15 +30,15 @@ func (s *simulation) startSaleObserver() *saleObserver {
 
 func (o *saleObserver) takeSample() {
 	if leader := o.sim.findLeader(); leader != nil && len(leader.control.State.Schedules.Open) > 0 {
-		for _, id := range leader.control.GetPresentView().ListEndangeredSales() {
+		for _, id := range leader.control.GetPresentView().ListSalesAtRisk() {
 			o.isNamed[id] = true
 		}
 	}
 	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
 }
 
-// hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
-func (o *saleObserver) hasSetback(sale tracking.Interval) bool {
+// hasDisruption reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
+func (o *saleObserver) hasDisruption(sale tracking.Interval) bool {
 	var raisedUntil fleet.UnixMilli
 	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
 		if r.result == nil || r.result.Refusal != nil {
@@ -61,7 +61,7 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 		if sale.NeedsAlarm() {
 			o.sim.counts["sale displaced or short"]++
 		}
-		if err := sale.CheckDelivery(o.hasSetback(sale.Interval), o.isNamed[fleet.ScheduleID(sale.ID)]); err != nil {
+		if err := sale.CheckDelivery(o.hasDisruption(sale.Interval), o.isNamed[fleet.ScheduleID(sale.ID)]); err != nil {
 			reportViolation("sale", "%v", err)
 		}
 	}

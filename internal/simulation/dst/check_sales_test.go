@@ -9,12 +9,12 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
-func TestReturnToServiceIsASetbackOnlyUnderARaise(t *testing.T) {
+func TestReturnToServiceIsADisruptionOnlyUnderARaise(t *testing.T) {
 	const returnTime = fleet.UnixMilli(2000)
 	for name, test := range map[string]struct {
-		until     fleet.UnixMilli
-		refusal   *fleet.Refusal
-		isSetback bool
+		until        fleet.UnixMilli
+		refusal      *fleet.Refusal
+		isDisruption bool
 	}{
 		"open raise":    {returnTime + 1, nil, true},
 		"ended raise":   {returnTime, nil, false},
@@ -29,6 +29,6 @@ func TestReturnToServiceIsASetbackOnlyUnderARaise(t *testing.T) {
 			result: &fleet.Result{Time: returnTime}, answeredAt: 3,
 		}
 		observer := saleObserver{sim: &simulation{requests: []*request{raise, service}}, firstFaultAt: tracking.Never}
-		assert.Equal(t, test.isSetback, observer.hasSetback(tracking.Interval{Start: 2, End: 4}), name)
+		assert.Equal(t, test.isDisruption, observer.hasDisruption(tracking.Interval{Start: 2, End: 4}), name)
 	}
 }

@@ -180,11 +180,8 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 // checkStaleness checks that n does not understate the age of record (P5).
 func (s *simulation) checkStaleness(n *node, record *contact.StatusRecord) {
 	source := s.registered[record.Site].boots[record.Status.Anchor.BootID]
-	if excess := n.convertToTrue(
-		record.SampledAt,
-	).Sub(
-		source.convertToTrue(record.Status.SampledAt),
-	); excess > clockError {
+	sampledAt := source.convertToTrue(record.Status.SampledAt)
+	if excess := n.convertToTrue(record.SampledAt).Sub(sampledAt); excess > clockError {
 		reportViolation("P5", "node %d understates the age of a status of %s by %v", n.id, source.definition.ID, excess)
 	}
 }

@@ -94,10 +94,8 @@ func (s *simulation) compareRequests(state *fleet.State) error {
 		if r.change.SetSignal != nil && r.result != nil {
 			continue // Its result is not kept.
 		}
-		if saved := state.Results.Find(
-			r.change.Key,
-		); r.result == nil || saved == nil ||
-			saved.Version != r.result.Version {
+		saved := state.Results.Find(r.change.Key)
+		if r.result == nil || saved == nil || saved.Version != r.result.Version {
 			return fmt.Errorf("request %s returned %+v, and the leader has %+v", r.change.Key, r.result, saved)
 		}
 	}
@@ -109,9 +107,8 @@ func (s *simulation) compareSites(state *fleet.State) error {
 		if h.isRetired {
 			continue
 		}
-		if floors := state.GetFloors(
-			units.SiteIndex(index),
-		); !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
+		floors := state.GetFloors(units.SiteIndex(index))
+		if !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
 			h.applied.ClientReserve != floors.ClientReserve ||
 			h.applied.MakerMinimum != floors.MakerMinimum {
 			return fmt.Errorf(
@@ -166,8 +163,8 @@ func (s *simulation) compareReserve(state *fleet.State) error {
 	ledger := &state.Ledger
 	for index, h := range s.registered {
 		row, energyWh := &ledger.Rows[index], h.computeProtectedEnergy()
-		if !h.isRetired &&
-			(energyWh != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted) {
+		isPending := row.HasPendingBase() || row.Confirmed != row.Granted
+		if !h.isRetired && (energyWh != float64(state.GetFloors(h.index).Total()) || isPending) {
 			return fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, energyWh, *row)
 		}
 	}
@@ -215,10 +212,8 @@ func (r reserveSums) compareBounds(policy escrow.Policy) error {
 		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", r.held, min(total, r.limit))
 	}
 	for region := range r.regionHeld {
-		if outside, expected := r.held-r.regionHeld[region], min(
-			outsideRegion,
-			r.limit-r.regionLimit[region],
-		); outside < expected {
+		outside, expected := r.held-r.regionHeld[region], min(outsideRegion, r.limit-r.regionLimit[region])
+		if outside < expected {
 			return fmt.Errorf("the sites outside region %d hold %d Wh, expected %d Wh", region, outside, expected)
 		}
 	}
@@ -266,11 +261,8 @@ func (s *simulation) comparePower(state *fleet.State) error {
 				continue
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.
-			marginWh := float64(
-				h.definition.RatedPower,
-			)*2*commandTimeout.Hours() + float64(
-				h.definition.Capacity,
-			)/restLevelDivisor
+			ratedPower, capacity := float64(h.definition.RatedPower), float64(h.definition.Capacity)
+			marginWh := ratedPower*2*commandTimeout.Hours() + capacity/restLevelDivisor
 			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
 				dischargeHeadroom += h.definition.RatedPower - battery.Power
 			}

@@ -143,9 +143,8 @@ func (r *deliveryRun) stopVoters(voters []*voter, isSilent bool) {
 func (r *deliveryRun) raiseReserves(chargeTime time.Duration) {
 	var updates []fleet.ReserveUpdate
 	for _, h := range r.affected {
-		reserve := units.WattHours(
-			h.battery.ComputeState().ChargeWh + float64(h.definition.RatedPower)*chargeTime.Hours(),
-		)
+		rechargeWh := float64(h.definition.RatedPower) * chargeTime.Hours()
+		reserve := units.WattHours(h.battery.ComputeState().ChargeWh + rechargeWh)
 		updates = append(
 			updates,
 			fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: &fleet.Amount{Energy: reserve}},

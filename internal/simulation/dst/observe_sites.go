@@ -44,8 +44,8 @@ type siteObserver struct {
 	// while a center cannot have a report of it.
 	batteryEventAt units.Instant
 	knownChargeWh  float64
-	// Until distrustedUntil, the controller may distrust its battery after an injected event.
-	distrustedUntil units.Instant
+	// Until chargeInvalidUntil, the controller may distrust its battery after an injected event.
+	chargeInvalidUntil units.Instant
 }
 
 // takeSample returns the energy that the site could add to the fleet reserve without charging.
@@ -65,8 +65,8 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	if o.isRetired && !o.isLeased {
 		state.Power = 0 // The site has left the fleet.
 	}
-	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
-		o.distrustedUntil = now.Add(lossDetectionTime)
+	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.chargeInvalidUntil {
+		o.chargeInvalidUntil = now.Add(lossDetectionTime)
 	}
 	if len(o.batteryEvents) > o.batteryEventCount {
 		o.batteryEventAt = now
@@ -78,7 +78,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
-		now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
+		now < o.chargeInvalidUntil || !state.IsLeased && state.SilentSince != 0 {
 		return 0
 	}
 	// What one command can still discharge does not count (E1).
@@ -137,7 +137,7 @@ func (o *siteObserver) updateReachedShare(chargeWh float64) {
 func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated.State) {
 	o.updateReachedShare(battery.ChargeWh)
 	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() ||
-		o.sim.now < o.distrustedUntil {
+		o.sim.now < o.chargeInvalidUntil {
 		state.MustCharge = state.Power < 0
 		return
 	}
@@ -180,7 +180,7 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 func (o *siteObserver) measureUnobservedError(state *tracking.SiteState) {
 	s, known := o.sim, o.evidence
 	// A controller that has restarted does not know the command that it found.
-	if state.IsStopped || o.controller.envelope == nil || s.now < o.distrustedUntil {
+	if state.IsStopped || o.controller.envelope == nil || s.now < o.chargeInvalidUntil {
 		known.disturbedAt = s.now
 	}
 	version := o.controller.logic.GetEnvelope().Version

@@ -75,19 +75,8 @@ func (s *simulation) handleResult(result *fleet.Result) {
 }
 
 func (s *simulation) placeOrder() {
-	order := &fleet.OrderRequest{
-		Power: s.drawEnergy(
-			s.sumCapacity(),
-			-0.8,
-			1.6,
-		).Over(
-			s.profile.MaxChargeTime,
-		) / drawElement[units.Watts](
-			s.random,
-			1,
-			10,
-		),
-	}
+	power := s.drawEnergy(s.sumCapacity(), -0.8, 1.6).Over(s.profile.MaxChargeTime)
+	order := &fleet.OrderRequest{Power: power / drawElement[units.Watts](s.random, 1, 10)}
 	if s.drawBool(0.3) {
 		order.Region, order.Power = s.drawSite().definition.Region, order.Power/units.Watts(s.regionCount)
 	}

@@ -80,11 +80,8 @@ func (s *simulation) findFollower() *voter { return s.voters[int(s.findLeader().
 func TestLeaderWithBlockedDiskExpiresNoLiveLease(t *testing.T) {
 	runOnConvergedFleet(t, scriptSeedCount, func(t *testing.T, s *simulation, _ *siteHost) {
 		stalled := s.findLeader()
-		stalled.slowUntil, stalled.maxWriteDelay, stalled.maxApplyDelay = s.now.Add(
-			45*time.Second,
-		), time.Duration(
-			maxInstant,
-		), time.Millisecond
+		stalled.slowUntil = s.now.Add(45 * time.Second)
+		stalled.maxWriteDelay, stalled.maxApplyDelay = time.Duration(maxInstant), time.Millisecond
 		s.runUntil(stalled.slowUntil)
 		require.Zero(t, stalled.control.GetLeaderTerm(), "leader term of the stalled node")
 

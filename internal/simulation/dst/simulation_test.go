@@ -91,7 +91,8 @@ func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxFailureCount; offset = startedCount.Add(1) - 1 {
+			takeOffset := func() uint64 { return startedCount.Add(1) - 1 }
+			for offset := takeOffset(); offset < count && failureCount.Load() < maxFailureCount; offset = takeOffset() {
 				summary, err := Run(profile, first+offset, trace)
 				if err != nil {
 					failureCount.Add(1)

@@ -35,10 +35,8 @@ func TestMain(m *testing.M) {
 var buildOnce = sync.OnceValue(func() error {
 	// The test cache tracks only the files that this process accesses, not those that the compiler reads.
 	for _, name := range []string{"client", "cmd", "examples", "internal"} {
-		if err := filepath.Walk(
-			filepath.Join(moduleRoot, name),
-			func(_ string, _ fs.FileInfo, err error) error { return err },
-		); err != nil {
+		returnError := func(_ string, _ fs.FileInfo, err error) error { return err }
+		if err := filepath.Walk(filepath.Join(moduleRoot, name), returnError); err != nil {
 			return err
 		}
 	}

@@ -14,14 +14,14 @@ import (
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
-// tradingDesk trades on a running fleet of 4.8 MW in three regions.
-type tradingDesk struct {
+// tradingFixture trades on a running fleet of 4.8 MW in three regions.
+type tradingFixture struct {
 	t     *testing.T
 	api   *client.Client
 	sites []scenario.Site
 }
 
-func startTradingDesk(t *testing.T) *tradingDesk {
+func startTradingFixture(t *testing.T) *tradingFixture {
 	source, err := scenario.Parse([]byte(`{duration: 5m, replicas: 3, commitment_mwh: 2,
   fleet: {regions: {north: 8, south: 8, east: 8}, sites_per_process: 8, initial_soc_percent: [70, 75]}}`))
 	require.NoError(t, err)
@@ -30,29 +30,29 @@ func startTradingDesk(t *testing.T) *tradingDesk {
 	require.NoError(t, err)
 	t.Cleanup(target.Stop)
 	require.NoError(t, runner.Launch(t.Context(), target, func(string) {}))
-	return &tradingDesk{t: t, api: target.Client, sites: target.Plan.Sites}
+	return &tradingFixture{t: t, api: target.Client, sites: target.Plan.Sites}
 }
 
-func (d *tradingDesk) requireSaved(change client.Change, err error) client.Change {
+func (d *tradingFixture) requireSaved(change client.Change, err error) client.Change {
 	d.t.Helper()
 	require.NoError(d.t, err)
 	return change
 }
 
-func (d *tradingDesk) getStatus() client.FleetStatus {
+func (d *tradingFixture) getStatus() client.FleetStatus {
 	status, err := d.api.GetFleetStatus(d.t.Context())
 	require.NoError(d.t, err)
 	return status
 }
 
-func (d *tradingDesk) getCapability(region string, start time.Time, duration time.Duration) client.Watts {
+func (d *tradingFixture) getCapability(region string, start time.Time, duration time.Duration) client.Watts {
 	query := client.CapabilityQuery{Region: region, From: start, To: start.Add(duration)}
 	capability, err := d.api.GetCapability(d.t.Context(), query)
 	require.NoError(d.t, err)
 	return capability.Block.Up.Power
 }
 
-func (d *tradingDesk) sellBlock(
+func (d *tradingFixture) sellBlock(
 	region string, start time.Time, duration time.Duration, power client.Watts,
 ) (client.Change, error) {
 	return d.api.SubmitSchedule(d.t.Context(), client.ScheduleRequest{
@@ -61,17 +61,17 @@ func (d *tradingDesk) sellBlock(
 	})
 }
 
-func (d *tradingDesk) waitUntil(check func(*assert.CollectT)) {
+func (d *tradingFixture) waitUntil(check func(*assert.CollectT)) {
 	d.t.Helper()
 	require.EventuallyWithT(d.t, check, 30*time.Second, 100*time.Millisecond)
 }
 
-func (d *tradingDesk) waitForPower(expected client.Watts) {
+func (d *tradingFixture) waitForPower(expected client.Watts) {
 	d.t.Helper()
 	d.waitUntil(func(t *assert.CollectT) { require.InDelta(t, int64(expected), int64(d.getStatus().Power), 20_000) })
 }
 
-func (d *tradingDesk) waitForAlarm(text string) {
+func (d *tradingFixture) waitForAlarm(text string) {
 	d.t.Helper()
 	d.waitUntil(func(t *assert.CollectT) {
 		alarms, err := d.api.ListAlarms(d.t.Context())
@@ -81,7 +81,7 @@ func (d *tradingDesk) waitForAlarm(text string) {
 }
 
 func TestClaimsAddUpAndNameWhatTheyDisplace(t *testing.T) {
-	d, ctx := startTradingDesk(t), t.Context()
+	d, ctx := startTradingFixture(t), t.Context()
 	now := d.getStatus().Time
 	whole := d.requireSaved(d.sellBlock("", now, 10*time.Minute, d.getCapability("", now, 10*time.Minute)))
 	_, err := d.sellBlock("north", now, 10*time.Minute, 50_000)
@@ -114,7 +114,7 @@ func TestClaimsAddUpAndNameWhatTheyDisplace(t *testing.T) {
 }
 
 func TestSoldEnergyYieldsOnlyToHigherClaims(t *testing.T) {
-	d, ctx := startTradingDesk(t), t.Context()
+	d, ctx := startTradingFixture(t), t.Context()
 	now := d.getStatus().Time
 	before := d.getCapability("", now, 10*time.Minute)
 	d.requireSaved(d.api.StartReserveRaise(ctx, client.ReserveRaiseRequest{RaiseTerms: client.RaiseTerms{
@@ -142,7 +142,7 @@ func TestSoldEnergyYieldsOnlyToHigherClaims(t *testing.T) {
 }
 
 func TestSharesMoveUnderAnOpenOrder(t *testing.T) {
-	d, ctx := startTradingDesk(t), t.Context()
+	d, ctx := startTradingFixture(t), t.Context()
 	d.requireSaved(d.api.PlaceOrder(ctx, client.OrderRequest{Power: 4_000_000}))
 	d.waitForPower(4_000_000)
 	raised := client.ClientReserve{SiteID: d.sites[1].ID, Reserve: d.sites[1].Capacity * 8 / 10}

@@ -144,11 +144,8 @@ func (p *Setup) assignLoads() {
 		if entry.PeakLoadRatio != nil {
 			ratio = *entry.PeakLoadRatio
 		}
-		load, peakKW := entry.Load, max(
-			slices.Max(entry.Load.Values),
-			-slices.Min(entry.Load.Values),
-			math.SmallestNonzeroFloat64,
-		)
+		load := entry.Load
+		peakKW := max(slices.Max(load.Values), -slices.Min(load.Values), math.SmallestNonzeroFloat64)
 		first := min(int(start.Sub(load.Start)/load.Step), len(load.Values)-1)
 		values := load.Values[first:min(first+int(loadProfileLength/load.Step), len(load.Values))]
 		usesEntry := func(index int) bool { return p.FindEconomics(p.Sites[index].Region) == entry }

@@ -110,9 +110,8 @@ func generateSites(scenario *Scenario) []Site {
 	}
 	if fleet.InitialHeadroomKWh != nil {
 		for _, index := range random.Perm(len(sites))[:len(sites)/2] {
-			sites[index].Headroom = new(
-				units.WattHours(fleet.InitialHeadroomKWh.Draw(random) * float64(units.KilowattHour)),
-			)
+			headroomKWh := fleet.InitialHeadroomKWh.Draw(random)
+			sites[index].Headroom = new(units.WattHours(headroomKWh * float64(units.KilowattHour)))
 		}
 	}
 	return sites

@@ -10,26 +10,26 @@ import (
 // isCallCatchingUp reports whether a call may exceed the target at t, for energy that it lacks or that the center
 // cannot know it to have.
 func (f *Fleet) isCallCatchingUp(t units.Instant) bool {
-	measureLack := func(call *Claim) float64 { return f.measureCallLack(call, t) }
-	measureEvidentLack := func(call *Claim) float64 { return measureLack(call) + f.sumUnobservedEnergy(call, t) }
+	measureShortfall := func(call *Claim) float64 { return f.measureCallLack(call, t) }
+	measureEvidentLack := func(call *Claim) float64 { return measureShortfall(call) + f.sumUnobservedEnergy(call, t) }
 	calls := f.listOpenCalls(t)
-	return isLackLeft(calls, t, measureLack) || isLackLeft(calls, t, measureEvidentLack)
+	return hasShortfall(calls, t, measureShortfall) || hasShortfall(calls, t, measureEvidentLack)
 }
 
-// isLackLeft reports whether one of calls lacks energy at t. The calls that may run on are credited with all excess
+// hasShortfall reports whether one of calls lacks energy at t. The calls that may run on are credited with all excess
 // power, so what they have got beyond their energy counts against the lack of a running call.
-func isLackLeft(calls []*Claim, t units.Instant, measureLack func(*Claim) float64) bool {
+func hasShortfall(calls []*Claim, t units.Instant, measureShortfall func(*Claim) float64) bool {
 	var surplusWh float64
 	for _, call := range calls {
 		if t >= call.End.Start {
-			lackWh := measureLack(call)
+			lackWh := measureShortfall(call)
 			if lackWh > 0 {
 				return true
 			}
 			surplusWh -= lackWh
 		}
 	}
-	return slices.ContainsFunc(calls, func(call *Claim) bool { return measureLack(call) > surplusWh })
+	return slices.ContainsFunc(calls, func(call *Claim) bool { return measureShortfall(call) > surplusWh })
 }
 
 // measureCallLack returns the energy that is due to call by t, less what it has had. The center learns of the delivered

@@ -180,18 +180,18 @@ func (f *Fleet) sumOpposedSales(scope *Scope, window Interval, sign direction) (
 // measureFreeTime returns the time in window in which no claim known at its start steers the sites of region. A signal
 // may go on for all of it.
 func (f *Fleet) measureFreeTime(region string, window Interval) (free time.Duration) {
-	var steered []Interval
+	var claimed []Interval
 	t, end := window.Start, window.End
 	for index := range f.claims {
 		claim := &f.claims[index]
 		if claim.isOpen(t) && claim.End.End > t && (claim.Region == "" || claim.Region == region) {
-			steered = append(steered, Interval{claim.Start.Start, claim.End.End})
+			claimed = append(claimed, Interval{claim.Start.Start, claim.End.End})
 			if claim.Kind == Signal {
 				return 0
 			}
 		}
 	}
-	for _, next := range steered { // The claims ascend by their starts.
+	for _, next := range claimed { // The claims ascend by their starts.
 		free += max(min(next.Start, end).Sub(t), 0)
 		t = max(t, next.End)
 	}
@@ -296,8 +296,8 @@ func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange,
 		}
 		target = target.include(min(lowest, target.Low+recharge) - f.boundRecharge(scope, t, 1, energy))
 	}
-	if room := f.findTightestBalance(scope, t, -1, Sale); room.isClaimed {
-		target = target.include(max(highest, target.High) + f.boundRecharge(scope, t, -1, room))
+	if headroom := f.findTightestBalance(scope, t, -1, Sale); headroom.isClaimed {
+		target = target.include(max(highest, target.High) + f.boundRecharge(scope, t, -1, headroom))
 	}
 	return target
 }

@@ -10,10 +10,10 @@ import (
 )
 
 // CheckDelivery returns an error unless the sale is delivered, or its shortfall has a cause and an alarm named it (D4).
-// hasSetback is true if a fault, a raise or a drain may have taken what the sale relied on.
-func (o *SaleOutcome) CheckDelivery(hasSetback, isNamedByAlarm bool) error {
+// hasDisruption is true if a fault, a raise or a drain may have taken what the sale relied on.
+func (o *SaleOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
 	switch {
-	case o.IsShort() && !o.HasHigherClaim && !hasSetback:
+	case o.IsShort() && !o.HasHigherClaim && !hasDisruption:
 		return fmt.Errorf("schedule %d lacks %.0f of its %.0f Wh without a higher claim or a loss of sites",
 			o.ID, o.MissingWh, o.SoldWh)
 	case o.NeedsAlarm() && !isNamedByAlarm:
@@ -64,8 +64,8 @@ func (f *Fleet) BoundSettlementError(
 	for _, scope := range f.Scopes {
 		energyWh += 0.5
 		isOwn := region == "" || scope.Region == region
-		isSteered := scope.FindTarget(window.Start).Kind == Active || scope.findNextChange(window.Start) < window.End
-		if !isOwn && (scope.Region != "" || !isSteered && !hasCall) {
+		hasTarget := scope.FindTarget(window.Start).Kind == Active || scope.findNextChange(window.Start) < window.End
+		if !isOwn && (scope.Region != "" || !hasTarget && !hasCall) {
 			continue
 		}
 		energyWh += float64(scope.getPower((window.Start+window.End)/2).Abs()) * drift.Hours()

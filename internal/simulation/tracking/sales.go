@@ -41,11 +41,11 @@ func (o *SaleOutcome) NeedsAlarm() bool {
 // measureSales returns the outcome of each schedule, by ID. spans holds those of each scope.
 func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 	byID := map[uint64]*SaleOutcome{}
-	// setbacks are the times at which a higher claim changed what a sale could rely on.
-	var setbacks []units.Instant
+	// disruptions are the times at which a higher claim changed what a sale could rely on.
+	var disruptions []units.Instant
 	for _, claim := range f.claims {
 		if claim.Kind == Call {
-			setbacks = append(setbacks, claim.Request.End)
+			disruptions = append(disruptions, claim.Request.End)
 		}
 		if claim.Kind != Sale || claim.IsUnknown {
 			continue
@@ -56,7 +56,7 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 		outcome, end := byID[claim.ID], min(claim.getEnd(), f.End)
 		outcome.Start, outcome.End = min(outcome.Start, claim.Request.Start), max(outcome.End, end)
 		if claim.isCancelledBy(claim.End.Start) {
-			setbacks = append(setbacks, claim.Cancellation.End)
+			disruptions = append(disruptions, claim.Cancellation.End)
 		}
 		if claim.isCancelledBy(claim.Start.End.Add(f.ResponseTime)) {
 			outcome.UncertainWh += float64(claim.Power.Abs()) * max(end.Sub(claim.Start.Start), 0).Hours()
@@ -64,13 +64,13 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 		scope := f.Scopes[slices.IndexFunc(f.Scopes, func(s *Scope) bool { return s.Region == claim.Region })]
 		for t := claim.Start.Start; t < end; t = t.Add(limitsInterval) {
 			if f.addSaleSample(outcome, scope, spans, claim.Power, Interval{t, min(end, t.Add(limitsInterval))}) {
-				setbacks = append(setbacks, t)
+				disruptions = append(disruptions, t)
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(byID)) {
 		outcome := byID[id]
-		outcome.HasHigherClaim = slices.ContainsFunc(setbacks, func(t units.Instant) bool {
+		outcome.HasHigherClaim = slices.ContainsFunc(disruptions, func(t units.Instant) bool {
 			return outcome.Start <= t && t <= outcome.End
 		})
 		outcomes = append(outcomes, *outcome)
@@ -128,10 +128,8 @@ func (f *Fleet) addSaleSample(
 // sumSales returns the summed power of the scope's own sales at t that have the sign of power.
 func (s *Scope) sumSales(t units.Instant, power units.Watts) (sum units.Watts) {
 	for _, source := range s.sources {
-		if claim := source.findActive(
-			t,
-		); claim != nil && claim.Kind == Sale &&
-			units.LimitAmount(claim.Power, power) != 0 {
+		claim := source.findActive(t)
+		if claim != nil && claim.Kind == Sale && units.LimitAmount(claim.Power, power) != 0 {
 			sum += claim.Power
 		}
 	}

@@ -213,7 +213,7 @@ func (f *Fleet) Evaluate() *Result {
 		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
 		for _, excursion := range listExcursions(spans) {
 			result.excursions = append(result.excursions, excursion.getInterval())
-			f.judgeExcursion(scope, excursion, result)
+			f.checkExcursion(scope, excursion, result)
 		}
 	}
 	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(scopeSpans)

@@ -184,8 +184,8 @@ func listExcursions(spans []span) []spanGroup {
 	return groupSpans(spans, func(s *span) bool { return s.isOff || isPassing[s] })
 }
 
-// judgeExcursion adds the violations and the excuses of one excursion to result.
-func (f *Fleet) judgeExcursion(scope *Scope, excursion spanGroup, result *Result) {
+// checkExcursion adds the violations and the excuses of one excursion to result.
+func (f *Fleet) checkExcursion(scope *Scope, excursion spanGroup, result *Result) {
 	if excursion.getInterval().getDuration() > MaxOffTarget {
 		for _, s := range excursion {
 			result.addExcuse(Excuse{s.Interval, scope.Region, s.excuse})
@@ -207,7 +207,7 @@ func (f *Fleet) judgeExcursion(scope *Scope, excursion spanGroup, result *Result
 	}
 	for _, episode := range groupSpans(excursion, func(s *span) bool { return s.isImporting }) {
 		if !scope.isImportInherited(f.findDelayStart(excursion, episode[0].Start), episode[0].Start) {
-			f.judgeImport(scope, episode, result)
+			f.checkImport(scope, episode, result)
 		}
 	}
 }
@@ -228,16 +228,18 @@ func (f *Fleet) findDelayStart(excursion spanGroup, t units.Instant) units.Insta
 // isImportInherited reports whether an import that begins at t can stem from a charge target or a plan that applied
 // since delayStart. Such an import has MaxOffTarget to end.
 func (s *Scope) isImportInherited(delayStart, t units.Instant) bool {
-	for target := s.FindTarget(t); target.Kind == Active && target.getRange().Low >= 0; target = s.FindTarget(target.Start - 1) {
+	target := s.FindTarget(t)
+	for target.Kind == Active && target.getRange().Low >= 0 {
 		if target.Start < delayStart {
 			return false
 		}
+		target = s.FindTarget(target.Start - 1)
 	}
 	return true
 }
 
-// judgeImport permits an import for ResponseTime, because sites do not apply the setpoints of one round at one instant.
-func (f *Fleet) judgeImport(scope *Scope, episode spanGroup, result *Result) {
+// checkImport permits an import for ResponseTime, because sites do not apply the setpoints of one round at one instant.
+func (f *Fleet) checkImport(scope *Scope, episode spanGroup, result *Result) {
 	if episode.getInterval().getDuration() <= f.ResponseTime {
 		return
 	}

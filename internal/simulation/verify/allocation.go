@@ -225,12 +225,8 @@ func (a *analysis) checkSurplus() {
 		return s.getHeldShare(end)
 	})
 	leastTotal := a.computeLeastTotal(float64(commitment), held)
-	if surplus := held.sumOutside(
-		noRegion,
-	) - leastTotal; a.countCheck(
-		Allocation,
-		surplus > allocationTolerance*leastTotal+roundingWh,
-	) {
+	surplus := held.sumOutside(noRegion) - leastTotal
+	if a.countCheck(Allocation, surplus > allocationTolerance*leastTotal+roundingWh) {
 		a.addViolation(
 			Allocation,
 			end,

@@ -118,9 +118,8 @@ func (m *machineClock) computeErrorBound(window interval) time.Duration {
 		worst = max(worst, m.getProbeError(last)+rate*float64(distance))
 	}
 	for index, next := range m.bounds[1:] {
-		if previous := m.bounds[index]; window.overlaps(
-			interval{m.convertTime(previous.time), m.convertTime(next.time)},
-		) {
+		previous := m.bounds[index]
+		if window.overlaps(interval{m.convertTime(previous.time), m.convertTime(next.time)}) {
 			worst = max(
 				worst,
 				(m.getProbeError(previous)+m.getProbeError(next)+rate*float64(next.time-previous.time))/2,

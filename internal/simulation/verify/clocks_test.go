@@ -64,11 +64,8 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 			// Scripts undo a fault at the instant of their last action, which no inexact clock can order.
 			// Its effect lasts one more tick.
 			record.Fault = new(*record.Fault)
-			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(
-				tickInterval,
-			), record.Fault.End.Add(
-				tickInterval,
-			)
+			record.Fault.UndoAt = record.Fault.UndoAt.Add(tickInterval)
+			record.Fault.End = record.Fault.End.Add(tickInterval)
 		}
 		if files[machine.id] == nil {
 			files[machine.id] = newFileRecorder(checker)

@@ -31,18 +31,10 @@ func CheckDirectory(directory string) (*Report, error) {
 	var probePaths, otherPaths []string
 	for _, entry := range entries {
 		path := filepath.Join(directory, HistoryDirectory, entry.Name())
-		if name := strings.TrimSuffix(
-			entry.Name(),
-			history.GzipExtension,
-		); strings.HasSuffix(
-			name,
-			history.ProbeSuffix,
-		) {
+		name := strings.TrimSuffix(entry.Name(), history.GzipExtension)
+		if strings.HasSuffix(name, history.ProbeSuffix) {
 			probePaths = append(probePaths, path)
-		} else if strings.HasSuffix(
-			name,
-			history.Extension,
-		) {
+		} else if strings.HasSuffix(name, history.Extension) {
 			otherPaths = append(otherPaths, path)
 		}
 	}
@@ -60,7 +52,7 @@ func CheckDirectory(directory string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check %s: %w", directory, err)
 	}
-	checker.judgeStalls(report)
+	checker.checkStalls(report)
 	encoded, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", ReportFile, err)

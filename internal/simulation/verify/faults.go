@@ -90,13 +90,9 @@ func (a *analysis) indexSiteFaults(s *site) {
 			s.stops = append(s.stops, getOuterInterval(fault))
 		}
 	}
-	s.possibleOutages, s.sureOutages, s.stops = mergeIntervals(
-		s.possibleOutages,
-	), mergeIntervals(
-		s.sureOutages,
-	), mergeIntervals(
-		s.stops,
-	)
+	s.possibleOutages = mergeIntervals(s.possibleOutages)
+	s.sureOutages = mergeIntervals(s.sureOutages)
+	s.stops = mergeIntervals(s.stops)
 }
 
 // isDisturbed reports whether a fault other than excluded, or the reconnect after it, overlaps window.

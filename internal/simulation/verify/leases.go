@@ -138,10 +138,8 @@ func (a *analysis) checkCommands(s *site) {
 			continue
 		}
 		isNewCommand := index == 0 || s.battery[index-1].power != part.power
-		if a.countCheck(
-			Fallback,
-			s.battery.getEnd(index) > current.getDeadline() || isNewCommand && current.mode != modeLeased,
-		) {
+		outlastsLease := s.battery.getEnd(index) > current.getDeadline()
+		if a.countCheck(Fallback, outlastsLease || isNewCommand && current.mode != modeLeased) {
 			a.addViolation(
 				Fallback,
 				part.start,

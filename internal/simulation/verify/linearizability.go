@@ -47,11 +47,8 @@ func (a *analysis) checkLinearizability(name string, g *register) {
 		return
 	}
 	a.report.Checked[SavedAndOrdered] += len(g.writes) + len(g.reads)
-	if result := porcupine.CheckOperationsTimeout(
-		registerModel,
-		g.listOperations(),
-		searchTimeout,
-	); result != porcupine.Ok {
+	result := porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout)
+	if result != porcupine.Ok {
 		a.addViolation(
 			SavedAndOrdered,
 			a.run.SettledAt,

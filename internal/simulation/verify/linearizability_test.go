@@ -81,12 +81,8 @@ func TestPruningPreservesTheResult(t *testing.T) {
 		if len(g.reads) > 0 && len(g.writes) > 0 {
 			g.reads[random.IntN(len(g.reads))].value = g.writes[random.IntN(len(g.writes))].value
 		}
-		expected, actual := isLinearizableWithoutPruning(
-			g,
-		), porcupine.CheckOperations(
-			registerModel,
-			g.listOperations(),
-		)
+		expected := isLinearizableWithoutPruning(g)
+		actual := porcupine.CheckOperations(registerModel, g.listOperations())
 		resultCounts[expected]++
 		if expected != actual {
 			t.Fatalf("iteration %d: linearizable: expected %t, actual %t", iteration, expected, actual)

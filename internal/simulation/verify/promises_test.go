@@ -12,6 +12,9 @@ import (
 	"zephra.example/zephra/internal/simulation/history"
 )
 
+// siteScript adds the events of one test case to a fleet and one of its sites.
+type siteScript = func(*scriptedFleet, *scriptedSite)
+
 const testRegionSize = 20
 
 // historyCase is a scripted history. expected is "PROMISE: part of the detail", or empty for no violation.
@@ -66,7 +69,7 @@ func runCases(t *testing.T, cases []historyCase) {
 
 func TestSiteFloor(t *testing.T) {
 	// 180 kW is 50 Wh a second.
-	dischargeThenKill := func(timeout time.Duration) func(*scriptedFleet, *scriptedSite) {
+	dischargeThenKill := func(timeout time.Duration) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			s.injectCharge(initialFloor + 251)
 			s.commandBattery(180*units.Kilowatt, timeout)
@@ -120,7 +123,7 @@ func removeContingency(f *scriptedFleet) {
 }
 
 func TestFleetReserve(t *testing.T) {
-	changeCommitment := func(outcome history.Outcome, sharePerSite units.WattHours) func(*scriptedFleet, *scriptedSite) {
+	changeCommitment := func(outcome history.Outcome, sharePerSite units.WattHours) siteScript {
 		return func(f *scriptedFleet, _ *scriptedSite) {
 			removeContingency(f)
 			f.sendRequest(outcome, history.Request{Commitment: new(sharePerSite * 3 * testRegionSize)})
@@ -187,7 +190,7 @@ func TestFleetReserve(t *testing.T) {
 }
 
 // scriptRegionalCut cuts north from 10 s to 70 s, and replaces its shares at replacementTime.
-func scriptRegionalCut(replacementTime float64, releasesSurplus bool) func(*scriptedFleet, *scriptedSite) {
+func scriptRegionalCut(replacementTime float64, releasesSurplus bool) siteScript {
 	return func(f *scriptedFleet, _ *scriptedSite) {
 		f.advanceTo(10)
 		undoCut := f.cutSites(f.getNorth()...)
@@ -223,7 +226,7 @@ func TestAllocation(t *testing.T) {
 }
 
 func TestSavedAndOrdered(t *testing.T) {
-	saveWithReplicasDown := func(nodes ...int) func(*scriptedFleet, *scriptedSite) {
+	saveWithReplicasDown := func(nodes ...int) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.startFault(history.Fault{Action: history.KillReplica, Nodes: nodes})()
 			s.requestReserve(history.Saved, 300*kWh)
@@ -270,21 +273,21 @@ func TestSavedAndOrdered(t *testing.T) {
 }
 
 func TestFallback(t *testing.T) {
-	duringCut := func(action history.Action, intervene func(*scriptedFleet, *scriptedSite)) func(*scriptedFleet, *scriptedSite) {
+	duringCut := func(action history.Action, script siteScript) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.startFault(history.Fault{Action: action}, s)()
-			intervene(f, s)
+			script(f, s)
 			f.advanceTo(40)
 		}
 	}
-	commandAt := func(seconds float64, power units.Watts) func(*scriptedFleet, *scriptedSite) {
+	commandAt := func(seconds float64, power units.Watts) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			f.advanceTo(seconds)
 			s.commandBattery(power, 5*time.Second)
 		}
 	}
 	// shaveLoad runs each of powers in fallback, for timeout or until the next starts a second later.
-	shaveLoad := func(load, limit units.Watts, timeout time.Duration, powers ...units.Watts) func(*scriptedFleet, *scriptedSite) {
+	shaveLoad := func(load, limit units.Watts, timeout time.Duration, powers ...units.Watts) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			s.load, s.envelope.HasImportLimit, s.envelope.ImportLimit = load, true, limit
 			f.advanceTo(6)
@@ -366,14 +369,14 @@ func TestFallback(t *testing.T) {
 
 func TestLoweringsAndRefusals(t *testing.T) {
 	// The request concerns the last site and is sent at 20 s, while the sites from first to last are cut.
-	requestDuringCut := func(first, last int, outcome history.Outcome, reserve units.WattHours) func(*scriptedFleet, *scriptedSite) {
+	requestDuringCut := func(first, last int, outcome history.Outcome, reserve units.WattHours) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.cutSites(f.sites[first:last]...)()
 			f.advanceTo(20)
 			s.requestReserve(outcome, reserve)
 		}
 	}
-	refuseAfterRestart := func(disk string) func(*scriptedFleet, *scriptedSite) {
+	refuseAfterRestart := func(disk string) siteScript {
 		return func(f *scriptedFleet, _ *scriptedSite) {
 			defer f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{0}})()
 			f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{1}, Disk: disk})()
@@ -382,7 +385,7 @@ func TestLoweringsAndRefusals(t *testing.T) {
 			f.advanceTick()
 		}
 	}
-	refuseAfterCut := func(seconds float64) func(*scriptedFleet, *scriptedSite) {
+	refuseAfterCut := func(seconds float64) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			requestDuringCut(0, 7, history.Refused, 100*kWh)(f, s)
 			f.advanceTo(20 + seconds)
@@ -439,7 +442,7 @@ func TestLoweringsAndRefusals(t *testing.T) {
 
 func TestStaleness(t *testing.T) {
 	// The fault starts at 1 s and the read is sent at 11 s. Reading 2 was produced at 0 s.
-	readDuring := func(fault history.Fault, shown ...history.ShownReading) func(*scriptedFleet, *scriptedSite) {
+	readDuring := func(fault history.Fault, shown ...history.ShownReading) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.startFault(fault, s)()
 			f.advanceTo(10.9)
@@ -482,7 +485,7 @@ func TestStaleness(t *testing.T) {
 
 func TestFleetSummaryStaleness(t *testing.T) {
 	// One site is cut off at 1 s and another at 8 s. The read is sent at 11 s.
-	readSummary := func(omittedCount int, staleness time.Duration) func(*scriptedFleet, *scriptedSite) {
+	readSummary := func(omittedCount int, staleness time.Duration) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.startFault(history.Fault{Action: history.IsolateSites}, s)()
 			f.advanceTo(8)
@@ -509,7 +512,7 @@ func TestFleetSummaryStaleness(t *testing.T) {
 }
 
 func TestNoDoubleCount(t *testing.T) {
-	editStored := func(edit func(*history.Stored)) func(*scriptedFleet, *scriptedSite) {
+	editStored := func(edit func(*history.Stored)) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			s.commandBattery(ratedPower, time.Second)
 			f.finishRun()
@@ -517,7 +520,7 @@ func TestNoDoubleCount(t *testing.T) {
 		}
 	}
 	// Readings 0 and 1 are confirmed before the cut, and readings 2 to 4 are not.
-	loseAtKill := func(disk string, index int) func(*scriptedFleet, *scriptedSite) {
+	loseAtKill := func(disk string, index int) siteScript {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			defer f.cutSites(s)()
 			f.advanceTo(7)

@@ -215,13 +215,8 @@ func (w *reserveSweep) updateRequirement() {
 
 // checkTotals reports the start of each deficit.
 func (w *reserveSweep) checkTotals() {
-	enforced, leased, required := convertToMWh(
-		w.enforced.valueWh,
-	), convertToMWh(
-		w.leased.valueWh,
-	), convertToMWh(
-		w.requiredWh,
-	)
+	enforced, leased := convertToMWh(w.enforced.valueWh), convertToMWh(w.leased.valueWh)
+	required := convertToMWh(w.requiredWh)
 	w.report.MinEnforcedReserveMWh = min(w.report.MinEnforcedReserveMWh, enforced)
 	w.report.MinLeasedReserveMWh = min(w.report.MinLeasedReserveMWh, leased)
 

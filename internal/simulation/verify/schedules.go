@@ -35,15 +35,15 @@ func (a *analysis) checkSales(fleet *tracking.Fleet, sales []tracking.SaleOutcom
 			NetMWh: convertToMWh(sale.NetWh), SettledMWh: convertToMWh(a.checkSettledSale(fleet, &sale, sold)),
 			IsNamedByAlarm: isNamed,
 		})
-		err := sale.CheckDelivery(a.hasSetback(interval{sale.Start, sale.End}), isNamed || len(a.alarms) == 0)
+		err := sale.CheckDelivery(a.hasDisruption(interval{sale.Start, sale.End}), isNamed || len(a.alarms) == 0)
 		if a.countCheck(Sale, err != nil) {
 			a.addViolation(Sale, sale.End, "%v", err)
 		}
 	}
 }
 
-// hasSetback reports whether a fault, a raise or a drain may have taken what a sale in window relied on.
-func (a *analysis) hasSetback(window interval) bool {
+// hasDisruption reports whether a fault, a raise or a drain may have taken what a sale in window relied on.
+func (a *analysis) hasDisruption(window interval) bool {
 	return slices.ContainsFunc(a.events, func(event *history.Fault) bool {
 		isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
 		return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&

@@ -31,8 +31,8 @@ func (r request) isTrade() bool {
 	return r.Order != nil || r.Signal != nil || r.Schedule != nil || r.WithdrawnSchedule != 0 || r.Call != nil
 }
 
-// findSettlementObstacle returns the reason why the requests and the batteries do not determine the settlement, or "".
-func (a *analysis) findSettlementObstacle() string {
+// findUncheckedReason returns the reason why the requests and the batteries do not determine the settlement, or "".
+func (a *analysis) findUncheckedReason() string {
 	isInDoubt := func(r request) bool {
 		return r.isTrade() &&
 			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil)
@@ -55,7 +55,7 @@ func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 	if a.settlement == nil || !slices.ContainsFunc(a.requests, request.isTrade) {
 		return
 	}
-	report := &SettlementReport{Unchecked: a.findSettlementObstacle()}
+	report := &SettlementReport{Unchecked: a.findUncheckedReason()}
 	var settledWh float64
 	for _, trade := range a.settlement.Trades {
 		settledWh += float64(trade.Metered)
@@ -127,11 +127,8 @@ func (a *analysis) boundIslandError() (energyWh float64) {
 	for _, s := range a.sites {
 		for index := 1; index < len(s.battery); index++ {
 			if t := s.battery[index].start; s.battery[index].isIslanded != s.battery[index-1].isIslanded {
-				before, after := s.battery.findSegment(
-					t.Add(-reportInterval),
-				), s.battery.findSegment(
-					t.Add(reportInterval),
-				)
+				before := s.battery.findSegment(t.Add(-reportInterval))
+				after := s.battery.findSegment(t.Add(reportInterval))
 				energyWh += float64((before.getGridPower().Abs() + after.getGridPower().Abs()).For(reportInterval / 2))
 			}
 		}

@@ -10,9 +10,9 @@ import (
 // stallEffectTime is how long after its end a stall can cause a violation: a lease expires, and its site returns.
 const stallEffectTime = leaseDuration + recoveryTime
 
-// judgeStalls sets report.Starvation and report.IsInvalid, after Check. It removes no violation, so a stall can
+// checkStalls sets report.Starvation and report.IsInvalid, after Check. It removes no violation, so a stall can
 // turn a failed run into one without a verdict, and never into a pass.
-func (c *Checker) judgeStalls(report *Report) {
+func (c *Checker) checkStalls(report *Report) {
 	var stalls intervalSet
 	var longest time.Duration
 	processCount := 0

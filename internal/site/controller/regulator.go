@@ -96,10 +96,8 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 	nameplate := battery.GetNameplate()
 	measured := newMeasurements(nameplate, bootID)
 	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
-	guardBand := max(
-		nameplate.Capacity/guardBandDivisor,
-		measured.computeDrain(nameplate.RatedPower, CommandTimeout/100),
-	) + nameplate.MeasurementError
+	driftEnergy := measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)
+	guardBand := max(nameplate.Capacity/guardBandDivisor, driftEnergy) + nameplate.MeasurementError
 	return &regulator{
 		measurements: measured,
 		device:       battery,
