@@ -336,3 +336,71 @@ right, and docs/telemetry.md states that error, so the check now allows the inje
 
 Not covered: more than 240 sites, and so tickets and the contact checks of very large fleets; mixed versions, several machines,
 an accepted clock step, tariffs, `standby_call_in_split`, membership changes, restores, SunSpec and the console.
+
+## Repetition at cd3dfde and ed4be0b
+
+A model that wrote neither the product nor the checker of 22c6357 read that checker, extended it, and added 18 scenarios.
+With the earlier 21 and with 14 that reproduce past defects, each of the 53 ran once at a20e29b, cd3dfde and ed4be0b.
+
+The reading found these weaknesses, which are now closed:
+
+- P2 used the higher charge of each linear segment, which favors the product. It now uses the lower one.
+- A split was judged only by the count of sites. It is now judged by region and by share too.
+- `overlapping` floors were unknown, and a check with no observation passed.
+- A live status was bounded only by the next reading. Its age must now also cover the time since its site was cut off.
+- Nothing required that a lease needs a majority, or that a cut's shares wait for their expiry (E4).
+- Calls, sales and the new `settlement` and `alarms` records were not judged. A call must now get 99% of its energy unless
+  over 10% of the sites have a fault. A sale that runs alone must be delivered within 1%, or be named by an alarm after a
+  fault of sites, and must be settled at the batteries' energy.
+
+These are 34 checks. Each detected a mutation of a history at ed4be0b. A `stall` record excuses nothing here.
+
+| New scenarios | What they do |
+| --- | --- |
+| 5 | Three orders a second, so that nodes prolong lapses, with cuts, a paused or killed majority, an isolated minority and leader crashes |
+| 2 | A whole region is cut off for 55 s, with and without a contingency, and the leader crashes before or after the expiry |
+| 1 | Lowerings beside a paused gateway: twice without a cut, and four times in a split |
+| 2 | Readings over links with round trips of 0.6 to 6 s, through reconnects, restarts and a clock step |
+| 2 | A call for the whole commitment with almost no free charge, once with a leader crash, a cut and a pause |
+| 6 | A drain, a floor or a cut pushes shares toward a region's sold charge, and then ends |
+
+| Commit | Independent checker | `zephra verify` | Requests of the second client | Idle CPU of the shared machine |
+| --- | --- | --- | ---: | --- |
+| a20e29b | 52 of 53 | 49 of 53 | | Not computed; load averages reached 275 |
+| cd3dfde | 52 of 53 | 51 of 53 | 152,015 | 36% on average, 1% at the least |
+| ed4be0b | 53 of 53 | 51 of 53 | 153,785 | 56% on average, 7% at the least |
+
+At the last two commits, no run was reported as starved, and no site process stalled outside an injected pause. At ed4be0b the
+lowest charge was 0.6 Wh above its floor, and the latest fallback came 27.8 s after its cut. Without a contingency, the first
+replacement came 31.6 s after the cut. The calls for the whole commitment got 154 of 150 kWh. A paused gateway delayed a
+lowering by 0.8 s, and all four lowerings of the commitment in a split were refused.
+
+| Failure | Commits | Cause | Verdict |
+| --- | --- | --- | --- |
+| `tracking`: 0 MW for 18.8 s, while two of three voters were paused under three orders a second | All | The nodes stop repeating the envelopes, so every site lapses to zero | **Open.** It is the [stated cost](step-lapses.md#what-remains) of those lapses |
+| `tracking`: 0 MW for 5.5 and 6.1 s in `timestamps-after-pause` | a20e29b, in 2 of 3 runs | The same, at one order a second. 323a9ba passed 3 of 3, with half the error energy | A regression. It passed at both later commits, which have a [higher threshold](step-lapses.md#the-burst-threshold-revisited) |
+| `tracking`: 0.9 MW off for 3.08 s in a random scenario | a20e29b | A gateway froze 20 to 50 ms after a step, and three of its sites lapsed to their previous 0.95 MW. That the leader counted them at zero is inferred from the size | It did not recur, but no fix is known |
+| Independent P2: the true reserve was up to 4.8% below the commitment for 5 s, and no deficit was shown | a20e29b, cd3dfde | The triple loss of the last section. At cd3dfde the center had learned 0.17 of the region's loss of 2.53 MWh before the cut, and at ed4be0b all of it | It exceeds the contingency, and P2 counts a silent site until its expiry. The pass at ed4be0b is no fix |
+| `rebalance_half_done` never fired | All | The wrong scenario of the last section, kept unchanged | Its corrected copy passes |
+
+These misses failed neither checker:
+
+- The call beside 40 frozen controllers still gets 21.6 of 41.7 kWh. `zephra verify` now excuses that as a stop without
+  evidence, and the independent checker does not judge it.
+- A running sale lost 3.4 to 3.5% at each commit after another region expired. At a20e29b the center ramped it down under
+  `reserve_overrides_orders`, naming a lack of 16.7 kWh while it showed 45.9 kWh as tradable. By the source, a discharging site
+  keeps a minute of its power above a raised share. The leased reserve stayed at half the commitment until the cut ended, 10 s later.
+- At cd3dfde, a sale lacked 2.8% in its last 2 s after its shares had moved away, against 0.4 and 0.1% at the other commits.
+  Its alarm was clear from 64 s until 91 s, a second before its end. Why it ran out was not traced.
+- Those shares moved in steps of about 16 Wh, five times a second at each site, while their new sites charged (a20e29b).
+
+Mistakes, corrected before the last two commits and reviewed by nobody else:
+
+- The new rule for a split by share failed a second call, until it counted released shares as E5 does.
+- P2 required at least 1 Wh, which failed the calls for the whole commitment.
+- The first four scenarios for shares and a sale moved no share away from it: the region recharged, or got no share. They were
+  kept, and two more hold the region at a sold zero.
+
+Not covered: more than 240 sites, several machines, mixed versions, membership changes, restores, tariffs, SunSpec and the
+console. The independent checker does not judge tracking, and other trades' discharge counts toward a call's energy in it.
+No run showed a lowering that ended as `overloaded`.
