@@ -163,3 +163,8 @@ sample of traces, also of the batches before.
 - **At the very edge an order still yields** a little earlier than the check allows, because the check sums the sites
   without the regions' own targets.
 - **A call runs on, or catches up,** although the true power shows it complete, mostly after a fault.
+
+## At cd3dfde
+
+Of the seeds from 20,000 to 39,999, 17 fail, and none was traced. Nine sales are 1 to 18% short (20036, 20243, 21166, 24511, 28106, 28400,
+31537, 38022, 38274), and one is 3% short without an alarm (32225). Seven miss a target (21761, 23121, 23494, 25656, 31431, 35084, 38140).

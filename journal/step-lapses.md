@@ -257,3 +257,19 @@ With 8 steps in 8 s, one random order a second often started a burst. A pause of
 in two of three runs, with 41 to 43% error energy against 20% before. A site that stops in a stall breaks D2's purpose, while a cut in
 doubt is unavoidable, so the threshold rose to 12 steps, and the burst ends below 8. Three runs then had 20 to 23%. One of them
 still failed, because no order was saved until 6 s after the pause.
+
+That failure was five split votes in a row, with replicas 200 ms apart: the first campaigns are repeated sooner than an election
+then takes. It is not fixed.
+
+The three thresholds then ran the same ten seeds of `three-failures-link`, each seed on a machine of its own.
+
+| Steps to start; to keep | Seeds within 1 s | Seeds near 20 s | Other seeds, ms | Violations | Pauses at one order a second |
+| --- | ---: | ---: | --- | --- | --- |
+| 8; 6 | 8 | 1 | 1,123 | None | 2 of 3 runs fail |
+| 10; 7 | 3 | 5 | 1,003 and 2,029 | 1 run | 1 of 10 seeds fails, untraced |
+| 12; 8 | 4 | 0 | 1,047 to 2,880 | None | Those ten seeds pass; 1 of 3 earlier runs failed by the split votes |
+
+So 8 meets the target of eight seeds, and 12 does not. I kept 12, because a fleet at zero during a stall is a violation, and a slow
+order at a cut is not. The row of 10 was a surprise. The cut comes 8 s into the load, about when a burst starts under that
+threshold, and the start is itself a step in doubt; that is a guess. If it holds, any threshold has such an instant, and the
+remedy is to start a burst without a step in doubt.

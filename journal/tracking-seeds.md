@@ -120,3 +120,5 @@ These causes are rarer:
 
 Trades that yield more than a sale or a call needs, a lease that ends seconds before its statement says, and steps
 during an outage of the center were seen but not traced.
+
+At cd3dfde, 191 of the seeds from 100,000 to 199,999 fail, all of them in tracking alone.
