@@ -186,8 +186,9 @@ func (s *callSupply) getRelease() units.WattHours {
 	energy := s.view.State.GetCallBacking(s.call, s.now)
 	if s.call.HasSpent {
 		energy = max(energy, s.getReplacement())
-	} else {
+	} else if s.call.GetEnergy() <= s.view.State.GetUnspentCommitment() {
 		// No sample reveals a loss below minReleaseTime, so a known one is replaced now, if no free energy covers it.
+		// A call for more than the commitment depends on free energy in any case.
 		loss := s.computeSelfDischarge(energy)
 		energy += units.LimitAmount(s.getDeficit()+loss-energy, loss)
 	}
