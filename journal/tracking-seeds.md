@@ -122,3 +122,6 @@ Trades that yield more than a sale or a call needs, a lease that ends seconds be
 during an outage of the center were seen but not traced.
 
 At cd3dfde, 191 of the seeds from 100,000 to 199,999 fail, all of them in tracking alone.
+
+With tracking on by default, one of the seeds from 440 to 449 failed it at 687e18e. That batch is the control run of a mutant, so
+the mutants' seeds run without tracking, as they did before. The seed's failure is open like the others.
