@@ -19,8 +19,8 @@ var (
 	decimalPattern  = regexp.MustCompile(`^` + decimalSyntax + `$`)
 	quantityPattern = regexp.MustCompile(`^(` + decimalSyntax + `) ?([kKMG]?)([A-Za-z]+)$`)
 	prefixFactors   = map[string]int64{"": 1, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
-	// durationUnits converts units as the console shows them to those of time.ParseDuration.
-	durationUnits = strings.NewReplacer(" min", "m", "min", "m", " h", "h", " m", "m", " s", "s")
+	// durationUnitPattern matches a whole unit, so that no part of one is read as another unit.
+	durationUnitPattern = regexp.MustCompile(`\d ?[a-z]+`)
 )
 
 // AddDefaultUnit appends unit to text if text is a bare number. It is for a field whose label states the unit.
@@ -66,9 +66,18 @@ func ParsePercent(text string) (float64, error) {
 	return 0, fmt.Errorf("%q is not a percentage from 0 to 100", text)
 }
 
+// normalizeDurationUnit converts a match of durationUnitPattern to the syntax of time.ParseDuration.
+func normalizeDurationUnit(match string) string {
+	digit, unit := match[:1], strings.TrimSpace(match[1:])
+	if unit == "min" || unit == "mins" {
+		unit = "m"
+	}
+	return digit + unit
+}
+
 // ParseDuration accepts a duration of at least 1 ms, such as 90s, 15min or 1h30m.
 func ParseDuration(text string) (time.Duration, error) {
-	switch duration, err := time.ParseDuration(durationUnits.Replace(text)); {
+	switch duration, err := time.ParseDuration(durationUnitPattern.ReplaceAllStringFunc(text, normalizeDurationUnit)); {
 	case err != nil:
 		return 0, fmt.Errorf("%q is not a duration such as 90s, 15min or 1h30m", text)
 	case duration < time.Millisecond:

@@ -13,6 +13,7 @@ func TestDurationsNeedAUnitAndOneReading(t *testing.T) {
 	for text, expected := range map[string]time.Duration{
 		"2h": 2 * time.Hour, "1.5 h": 90 * time.Minute, "15 min": 15 * time.Minute, "1h30m": 90 * time.Minute,
 		"250 ms": 250 * time.Millisecond, "15": 0, "1,5h": 0, "1 5m": 0, "0": 0, "-1h": 0, "1:30": 0, "2M": 0, "": 0,
+		"30mins": 30 * time.Minute, "1h30mins": 90 * time.Minute, "5 mins": 5 * time.Minute, "5minss": 0, "5 m s": 0,
 	} {
 		actual, err := ParseDuration(text)
 		require.Equal(t, expected, actual, text)
