@@ -20,7 +20,7 @@ type releasedEntry struct {
 	Data, Snapshot []byte
 }
 
-// readReleasedLogs returns the logs of at least ten runs of a release's deterministic simulation.
+// readReleasedLogs returns the logs of at least ten runs of a release, in its deterministic simulation or as processes.
 func readReleasedLogs(t *testing.T, release string) (logs [][]releasedEntry) {
 	file, err := os.Open("testdata/" + release + "-logs.gob.gz")
 	require.NoError(t, err)
@@ -35,7 +35,7 @@ func readReleasedLogs(t *testing.T, release string) (logs [][]releasedEntry) {
 // Replicas have checkpoints at different indexes. They agree after an upgrade only if a replay of old entries gives
 // exactly the state of the old snapshot, so a released entry must leave every newer field zero.
 func TestReleasedEntriesReplayToTheReleasedSnapshots(t *testing.T) {
-	for _, release := range []string{"74a05a9", "b11ac84"} {
+	for _, release := range []string{"74a05a9", "b11ac84", "3c86fe0", "3c86fe0-processes"} {
 		t.Run(release, func(t *testing.T) { replayReleasedLogs(t, readReleasedLogs(t, release)) })
 	}
 }
@@ -54,7 +54,9 @@ func replayReleasedLogs(t *testing.T, logs [][]releasedEntry) {
 			require.NoError(t, err)
 			restored, err := ReadSnapshot(bytes.NewReader(actual.EncodeSnapshot()))
 			require.NoError(t, err)
-			require.Equal(t, expected, restored, "log %d, index %d", logIndex, entry.Index)
+			if !bytes.Equal(expected.EncodeSnapshot(), restored.EncodeSnapshot()) { // A missing price is NaN.
+				require.Equal(t, expected, restored, "log %d, index %d", logIndex, entry.Index)
+			}
 			require.Equal(t, statehash.Hash(expected), statehash.Hash(actual))
 		}
 		require.NotNil(t, entries[len(entries)-1].Snapshot)
