@@ -13,12 +13,15 @@ const (
 	// MinWritableVersion is the lowest version for which this program can write entries.
 	MinWritableVersion ClusterVersion = 2
 	// SupportedVersion is the highest version that this program can apply.
-	SupportedVersion ClusterVersion = 3
+	SupportedVersion ClusterVersion = 4
 )
 
 // HasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
 // applied without it must keep the effect that version 2 gave it.
 func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
+
+// HasVersion4 is HasVersion3 for cluster version 4.
+func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
 
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
