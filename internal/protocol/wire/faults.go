@@ -22,6 +22,7 @@ const (
 	FaultSolarLost
 	// FaultMeterUnresponsive accompanies FaultMeterLost.
 	FaultMeterUnresponsive
+	FaultPowerUnknown
 )
 
 const (
@@ -52,6 +53,7 @@ var faultDescriptions = []FaultDescription{
 	{"meter_lost", "the building meter gives no valid reading"},
 	{"solar_lost", "the solar inverter gives no valid reading"},
 	{"meter_unresponsive", "the meter does not follow the battery: it is stuck, slow, reversed or not the grid's"},
+	{"power_unknown", "the inverter reports no value for its power"},
 }
 
 // ListDescriptions describes each member of f. It omits members that only a newer release defines.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -24,16 +25,36 @@ func (r *regulator) sampleDevice(now Time) {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
 	r.addSample(now, sample)
+	sample.Power = r.power
 	approachedPower := sample.Power
-	if r.tracker.isSettling || err != nil {
+	if r.tracker.isSettling || err != nil || !r.hasPower() {
 		approachedPower = r.expectedPower // The meter can show a new power before the inverter does.
 	}
 	r.addLoad(now.Instant, sample, approachedPower)
-	if isCommandKnown && err == nil && !sample.IsIslanded && sample.Faults&wire.FaultsWithoutReserve == 0 {
-		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant))
+	isComparable := isCommandKnown && err == nil && r.hasPower()
+	if isComparable && !sample.IsIslanded && sample.Faults&wire.FaultsWithoutReserve == 0 {
+		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant), sample.IsStarting)
 	} else {
 		r.tracker.resetDeviation()
 	}
+}
+
+// selectRecoveryProbe returns the command that tests a direction in which the device has delivered nothing, or zero.
+// The site offers no power in that direction, so no setpoint could show a recovery.
+func (r *regulator) selectRecoveryProbe(now units.Instant, target goal) units.Watts {
+	allowed := lease.PowerRange{Min: -r.getRechargePower(now, target)}
+	if now < target.leaseEnd && r.rechargePower == 0 {
+		allowed = target.power
+	}
+	probes := r.tracker.getRecoveryProbes(now)
+	probe := allowed.Clamp(cmp.Or(probes.Max, probes.Min))
+	if probe == 0 || target.setpoint < 0 {
+		probe = allowed.Clamp(probes.Min)
+	}
+	if r.meterLostSince != 0 {
+		return limitWithoutMeter(target.meter).power.Clamp(probe)
+	}
+	return units.LimitAmount(ApplyMeterLimits(target.meter, r.powerLimits, r.load, probe), probe)
 }
 
 // followCommand starts to watch the power after a command has changed it.

@@ -66,7 +66,7 @@ func (i *island) releaseFloors(now units.Instant, target goal) units.WattHours {
 	if i.isShareReleased {
 		target.floors.Share = 0
 	}
-	return max(getIslandFloor(target.floors), 1) // Zero would leave the device's own minimum reserve unchanged.
+	return getIslandFloor(target.floors)
 }
 
 func getIslandFloor(floors lease.Floors) units.WattHours {

@@ -88,7 +88,7 @@ func TestBriefEvidenceOfAnIslandReleasesNothing(t *testing.T) {
 		s.IsIslanded = time.Duration(f.now)%(5*time.Second) < 2*time.Second
 	}
 	f.battery.modifyCommand = func(c *device.Command) {
-		assertEqual(t, "MinimumReserve", c.MinimumReserve, islandTotalFloor)
+		assertEqual(t, "MinimumReserve", c.MinimumReserve, islandTotalFloor+testGuardBand)
 	}
 	f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
 }
@@ -139,8 +139,11 @@ func TestRefillWaitsForContactWhileTheLeaseLasts(t *testing.T) {
 		f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
 		f.site.HandleDisconnect()
 		assertEqual(t, "error", f.battery.ApplyEvents(gridEvents), nil)
-		f.advanceTime(12 * time.Second)
-		assertEqual(t, "power without contact", f.getTruePower(), 0)
+		f.advanceTime(lease.ReportInterval)
+		chargeWh := f.battery.ComputeState().ChargeWh
+		f.advanceTime(12*time.Second - lease.ReportInterval)
+		assertEqual(t, "power without contact", f.getTruePower(), -27) // Self-discharge is 25 W.
+		assertEqual(t, "the charge has fallen", f.battery.ComputeState().ChargeWh < chargeWh, false)
 		if regainsContact {
 			f.connectSite(testClusterID)
 			f.deliverMessage(&wire.Receipt{Stamp: f.now})
@@ -148,5 +151,15 @@ func TestRefillWaitsForContactWhileTheLeaseLasts(t *testing.T) {
 			f.advanceTime(lease.ContactDuration - 12*time.Second)
 		}
 		assertEqual(t, "power of the refill", f.getTruePower(), -testPower/refillDivisor)
+	}
+}
+
+func TestMinimumReserveCoversTheMeasurementErrorOfEveryFloor(t *testing.T) {
+	for _, floors := range []lease.Floors{islandFloors, {}} {
+		f := newIslandFixture(t, 1)
+		var reserve units.WattHours
+		f.battery.modifyCommand = func(c *device.Command) { reserve = c.MinimumReserve }
+		f.renewFloors(floors, lease.MeterLimit{}, 10*time.Second)
+		assertEqual(t, "MinimumReserve", reserve, floors.MakerMinimum+floors.Share+testGuardBand)
 	}
 }

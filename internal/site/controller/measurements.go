@@ -77,7 +77,10 @@ func (m *measurements) computeMaxChange(elapsed time.Duration) units.WattHours {
 }
 
 func (m *measurements) addSample(now Time, sample device.Sample) {
-	m.sampledAt, m.power, m.deviceFaults = now, sample.Power, sample.Faults
+	m.sampledAt, m.deviceFaults = now, sample.Faults
+	if m.hasPower() {
+		m.power = sample.Power
+	}
 	if sample.HasCharge {
 		m.capacity, m.powerLimits = sample.Capacity, sample.PowerLimits
 	}
@@ -89,7 +92,7 @@ func (m *measurements) addSample(now Time, sample device.Sample) {
 	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
 	result := verdictInvalid
-	if sample.HasMeter && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
+	if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
 		result = m.meter.addValue(measuredAt, sample.Meter)
 	}
 	m.isMeterValid = result != verdictInvalid
@@ -120,6 +123,8 @@ func updateRunStart(start, now units.Instant, holds bool) units.Instant {
 
 // getCharge returns the newest plausible charge. It is the present one only if isChargeValid.
 func (m *measurements) getCharge() units.WattHours { return m.charge.accepted.value }
+
+func (m *measurements) hasPower() bool { return m.deviceFaults&wire.FaultPowerUnknown == 0 }
 
 func (m *measurements) isChargeValid() bool { return m.chargeInvalidSince == 0 }
 

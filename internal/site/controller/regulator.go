@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -134,10 +136,14 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 
 // planCommand returns the next command, and the power that the device should deliver under it.
 func (r *regulator) planCommand(now units.Instant, target goal) (device.Command, units.Watts) {
-	command := device.Command{IssuedAt: now, MinimumReserve: target.floor, IsBackup: r.island.isActive()}
+	command := device.Command{IssuedAt: now, IsBackup: r.island.isActive()}
+	if target.hasFloor {
+		// The device compares this with its own measurement, and in an island it is the only protection (S4).
+		command.MinimumReserve = target.floor + r.guardBand
+	}
 	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
 	power, isForced := r.selectPower(now, target)
-	command.Power = safeRange.Clamp(r.tracker.computeCommand(now, power))
+	command.Power = safeRange.Clamp(cmp.Or(r.tracker.computeCommand(now, power), r.selectRecoveryProbe(now, target)))
 	if command.IsBackup {
 		command.Power, target.leaseEnd = safeRange.Max, 0 // Backup needs no lease.
 	}
@@ -212,8 +218,12 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 	}
 	constraints := r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now)
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
-	if r.rechargePower > 0 && !r.island.defersRefill(now, target) {
+	if r.rechargePower > 0 {
 		minRecharge := max(r.nameplate.RatedPower/minRechargeDivisor, 1)
+		if r.island.defersRefill(now, target) {
+			// The charge that the island left is the active floor (P1), so self-discharge is still replaced.
+			minRecharge = units.Watts(math.Ceil(float64(r.nameplate.SelfDischarge) / r.nameplate.Efficiency))
+		}
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -minRecharge))
 	}
 	rechargePower := r.getRechargePower(now, target)
@@ -317,6 +327,7 @@ func (r *regulator) isCommandReusable(next device.Command) bool {
 func (r *regulator) writeCommand(command device.Command, expectedPower units.Watts) {
 	isChange := command.Power != r.getCommandedPower(command.IssuedAt) || command.IsBackup != r.command.IsBackup
 	err := r.device.WriteCommand(command)
+	r.tracker.recordCommand(command)
 	r.refusedSince = updateRunStart(r.refusedSince, command.IssuedAt, err != nil)
 	if err != nil {
 		r.command, r.expectedPower, r.available = device.Command{}, 0, lease.PowerRange{}

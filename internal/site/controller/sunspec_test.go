@@ -161,7 +161,7 @@ func TestPreviousReadingContinuesOnlyAContinuousMeter(t *testing.T) {
 func TestSunSpecReportsMeasuredPowerIfItDeviates(t *testing.T) {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	f.battery.modifyCommand = func(command *device.Command) { command.Power /= 2 }
-	f.renewLease(testFloor, testPower, 10*time.Second)
+	f.renewLease(testFloor, testPower, 15*time.Second) // A repeated value of W counts only after 5 s more.
 	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultShortfall)
 	assertInRange(t, "Power", f.getStatus().Power, f.getTruePower()-5, f.getTruePower()+5)
 	assertInRange(t, "Available.Max", f.getStatus().Available.Max, 1, testPower/2)
@@ -174,4 +174,26 @@ func TestSunSpecWithTheOppositeSignIsStopped(t *testing.T) {
 	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultOppositeSign)
 	assertEqual(t, "true power", f.getTruePower(), 0)
 	assertInRange(t, "true charge", f.getTrueCharge(), testFloor, testFloor+800)
+}
+
+func TestPowerRegisterThatUpdatesEveryFiveSecondsCausesNoFault(t *testing.T) {
+	for phase := time.Duration(0); phase < 5*time.Second; phase += 250 * time.Millisecond {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		var register units.Watts
+		updateAt := f.now.Add(phase)
+		f.battery.modifySample = func(s *device.Sample) {
+			for f.now >= updateAt {
+				register, updateAt = s.Power, updateAt.Add(5*time.Second)
+			}
+			s.Power = register
+		}
+		for _, setpoint := range []units.Watts{100_000, -100_000, 100_000, 0, -100_000, 100_000} {
+			f.grantEnvelope(f.createEnvelope(testFloor, setpoint))
+			for range 107 {
+				f.advanceTime(100 * time.Millisecond)
+				assertEqual(t, "Faults", f.getStatus().Faults, 0)
+				assertEqual(t, "true power", f.getTruePower(), setpoint)
+			}
+		}
+	}
 }

@@ -29,6 +29,10 @@ const (
 	limitDuration = 5 * time.Minute
 	// uncontrolledDuration is the same for wire.FaultUncontrolled.
 	uncontrolledDuration = 30 * time.Second
+	// maxStartDuration is the time for which a device that states that it is starting may deliver nothing.
+	maxStartDuration = 2 * time.Minute
+	// signEvidenceDelay is the time from the end of a command until power in its direction can prove an opposite sign.
+	signEvidenceDelay = 25 * time.Second
 )
 
 // response is what a device was observed to do in one direction. Its powers are magnitudes.
@@ -39,6 +43,8 @@ type response struct {
 	// limit is the highest power that the device delivers. It applies before limitEnd.
 	limit    units.Watts
 	limitEnd units.Instant
+	// commandEnd is the end of the newest command in this direction, or zero.
+	commandEnd units.Instant
 }
 
 // deviation is a run of samples on one side of the expected power, without progress toward it.
@@ -54,9 +60,13 @@ type deviation struct {
 type powerTracker struct {
 	rated units.Watts
 	// stallTime is the duration from which a deviation is lasting.
-	stallTime         time.Duration
+	stallTime time.Duration
+	// updateInterval extends stallTime while the samples repeat previousPower, and may be one old measurement.
+	updateInterval    time.Duration
+	previousPower     units.Watts
 	discharge, charge response
 	deviation         deviation
+	wasStarting       bool
 	// trialTrim is the last change of a trim, until the power responds to it.
 	trialTrim units.Watts
 	// isSettling is true from a change of the command until the power has followed it or has stalled.
@@ -66,7 +76,10 @@ type powerTracker struct {
 }
 
 func newPowerTracker(nameplate device.Nameplate) powerTracker {
-	return powerTracker{rated: nameplate.RatedPower, stallTime: confirmationTime + nameplate.ResponseDelay}
+	return powerTracker{
+		rated: nameplate.RatedPower, stallTime: confirmationTime + nameplate.ResponseDelay,
+		updateInterval: nameplate.PowerUpdateInterval,
+	}
 }
 
 func getSign(power units.Watts) units.Watts { return units.Watts(cmp.Compare(power, 0)) }
@@ -109,6 +122,26 @@ func (t *powerTracker) computeCommand(now units.Instant, power units.Watts) unit
 	return power + getSign(power)*trim
 }
 
+// getRecoveryProbes returns a small power for each direction whose observed limit is zero.
+func (t *powerTracker) getRecoveryProbes(now units.Instant) (probes lease.PowerRange) {
+	if t.charge.isBlocked(now) {
+		probes.Min = -t.rated / limitProbeDivisor
+	}
+	if t.discharge.isBlocked(now) {
+		probes.Max = t.rated / limitProbeDivisor
+	}
+	return probes
+}
+
+func (r *response) isBlocked(now units.Instant) bool { return now < r.limitEnd && r.limit == 0 }
+
+// recordCommand notes a command that may be in effect.
+func (t *powerTracker) recordCommand(command device.Command) {
+	if command.Power != 0 {
+		t.getResponse(command.Power).commandEnd = command.IssuedAt.Add(min(command.Timeout, CommandTimeout))
+	}
+}
+
 func (r *response) getTrim(magnitude units.Watts) units.Watts {
 	if magnitude >= r.trimmedPower {
 		return r.trim
@@ -122,7 +155,15 @@ func (t *powerTracker) resetDeviation() {
 }
 
 // addSample compares the measured power with the one that the command in effect should deliver.
-func (t *powerTracker) addSample(now units.Instant, measured, expected units.Watts) {
+func (t *powerTracker) addSample(now units.Instant, measured, expected units.Watts, isStarting bool) {
+	timeout := t.getStallTimeout(now, measured, expected, isStarting)
+	if t.wasStarting && !isStarting {
+		t.deviation = deviation{} // The power follows only from now on.
+	}
+	t.previousPower, t.wasStarting = measured, isStarting
+	if observed := t.getResponse(measured); observed.isBlocked(now) && measured.Abs() > t.rated/limitProbeDivisor/2 {
+		observed.limitEnd = 0
+	}
 	if observed := t.getResponse(expected); t.isAtLimit(now, expected) {
 		observed.limitEnd = now.Add(limitDuration)
 		delivered := measured * getSign(expected)
@@ -140,11 +181,36 @@ func (t *powerTracker) addSample(now units.Instant, measured, expected units.Wat
 		t.deviation, t.trialTrim = restarted, 0
 	default:
 		run.least = side * min(difference.Abs(), run.least.Abs())
-		if now.Sub(run.start.time) >= t.stallTime {
+		if now.Sub(run.start.time) >= timeout {
 			t.correctDeviation(now, side*max(side*measured, side*run.start.value), expected)
 			t.deviation, t.isSettling = restarted, false
 		}
 	}
+}
+
+// getStallTimeout returns the duration from which the sample shows a lasting deviation.
+func (t *powerTracker) getStallTimeout(
+	now units.Instant, measured, expected units.Watts, isStarting bool,
+) time.Duration {
+	switch {
+	case t.provesOppositeSign(now, measured, expected):
+		return t.stallTime
+	case isStarting && measured.Abs() <= t.rated/faultDivisor:
+		return maxStartDuration
+	case measured == t.previousPower:
+		return t.stallTime + t.updateInterval
+	}
+	return t.stallTime
+}
+
+func (t *powerTracker) isOpposite(measured, expected units.Watts) bool {
+	return (expected-measured).Abs() > t.rated/faultDivisor && (measured+expected).Abs() <= expected.Abs()/2
+}
+
+// provesOppositeSign is false if measured may be an old measurement from before a reversal of the command.
+func (t *powerTracker) provesOppositeSign(now units.Instant, measured, expected units.Watts) bool {
+	commandEnd := t.getResponse(measured).commandEnd
+	return t.isOpposite(measured, expected) && (commandEnd == 0 || now.Sub(commandEnd) >= signEvidenceDelay)
 }
 
 // correctDeviation acts on a lasting deviation.
@@ -157,10 +223,15 @@ func (t *powerTracker) correctDeviation(now units.Instant, measured, expected un
 	switch {
 	case expected != 0 && failedTrim == 0 && trim.Abs() <= min(t.rated/maxTrimDivisor, expected.Abs()):
 		observed.trim, observed.trimmedPower, t.trialTrim = trim, expected.Abs(), shortfall
-	case isLarge && (measured+expected).Abs() <= expected.Abs()/2:
+	case isLarge && t.provesOppositeSign(now, measured, expected):
 		t.hasOppositeSign = true // A recharge would empty the battery, so this lasts until a restart.
+	case isLarge && t.isOpposite(measured, expected):
+		t.uncontrolledEnd = now.Add(uncontrolledDuration)
 	case shortfall > 0 && (measured+difference).Abs() >= t.rated/limitEvidenceDivisor:
-		observed.limit, observed.limitEnd = max(direction*measured, 0), now.Add(limitDuration)
+		observed.limit, observed.limitEnd = direction*measured, now.Add(limitDuration)
+		if observed.limit <= t.getTolerance(0) {
+			observed.limit = 0
+		}
 	case shortfall <= 0 && isLarge:
 		t.uncontrolledEnd = now.Add(uncontrolledDuration)
 	}

@@ -125,3 +125,90 @@ func TestStallBeforeASampleIsNoFault(t *testing.T) {
 	f.site.HandleMessage(beforeStall, &wire.Probe{})
 	assertEqual(t, "Flags", f.getStatus().Flags, 0)
 }
+
+// delayStart makes the battery deliver nothing for delay after each start from zero power.
+func (f *fixture) delayStart(delay time.Duration, statesStart bool) {
+	var startedAt units.Instant
+	isStarting := func() bool { return startedAt == 0 || f.now.Sub(startedAt) < delay }
+	f.battery.modifySample = func(s *device.Sample) { s.IsStarting = statesStart && isStarting() }
+	f.battery.modifyCommand = func(command *device.Command) {
+		startedAt = updateRunStart(startedAt, f.now, command.Power != 0)
+		if isStarting() {
+			command.Power = 0
+		}
+	}
+}
+
+func TestStartingInverterKeepsItsShareAndItsOrder(t *testing.T) {
+	for _, delay := range []time.Duration{6 * time.Second, time.Minute} {
+		f := newFixture(t, 2*testFloor)
+		f.delayStart(delay, true)
+		f.renewLease(testFloor, testPower/3, delay+2*lease.RenewalInterval)
+		assertEqual(t, "true power", f.getTruePower(), testPower/3)
+		for _, status := range listMessages[*wire.Status](f.connection) {
+			assertEqual(t, "Held", status.Held, testFloor)
+			assertEqual(t, "Faults", status.Faults, 0)
+		}
+	}
+}
+
+func TestInverterThatNeverStartsLosesItsShare(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.delayStart(time.Hour, true)
+	f.renewLease(testFloor, testPower/3, maxStartDuration+2*lease.RenewalInterval)
+	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultShortfall)
+	assertEqual(t, "Held", f.getStatus().Held, 0)
+}
+
+// The center gives a site that offers no power a setpoint of zero.
+func TestRecoveryFromZeroPowerIsNoticedWithoutASetpoint(t *testing.T) {
+	for _, setpoint := range []units.Watts{testPower / 3, -testPower / 3} {
+		f := newFixture(t, 2*testFloor)
+		f.delayStart(15*time.Second, false)
+		f.renewLease(testFloor, setpoint, 10*time.Second)
+		assertEqual(t, "offered power", f.getStatus().Available.Clamp(setpoint), 0)
+		f.renewLease(testFloor, 0, 15*time.Second)
+		assertEqual(t, "Available", f.getStatus().Available, lease.PowerRange{Min: -testPower, Max: testPower})
+		assertEqual(t, "Held", f.getStatus().Held, testFloor)
+		assertEqual(t, "true power", f.getTruePower(), 0)
+	}
+}
+
+func TestRecoveryProbeObeysTheExportLimitAndTheLease(t *testing.T) {
+	for name, modify := range map[string]func(*lease.Envelope){
+		"export limit": func(e *lease.Envelope) { e.Meter.Export.IsSet = true },
+		"lease end":    func(e *lease.Envelope) { e.Duration = 5 * time.Second },
+	} {
+		f := newFixture(t, 2*testFloor)
+		f.delayStart(time.Hour, false)
+		f.renewLease(testFloor, testPower/3, 10*time.Second)
+		envelope := f.createEnvelope(testFloor, 0)
+		modify(&envelope)
+		f.grantEnvelope(envelope)
+		f.advanceTime(6 * time.Second)
+		assertEqual(t, "commanded power at the "+name, f.site.controller.regulator.command.Power, 0)
+	}
+}
+
+func TestMissingPowerKeepsTheLastValueWithAFlag(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.renewLease(testFloor, testPower/3, lease.RenewalInterval)
+	f.battery.modifySample = func(s *device.Sample) { s.Power, s.Faults = 0, wire.FaultPowerUnknown }
+	f.renewLease(testFloor, testPower/3, time.Minute)
+	status := f.getStatus()
+	assertEqual(t, "Power", status.Power, testPower/3)
+	assertEqual(t, "Flags", status.Flags, wire.FlagMeterInvalid)
+	assertEqual(t, "Faults", status.Faults, wire.FaultPowerUnknown)
+	assertEqual(t, "true power", f.getTruePower(), testPower/3)
+}
+
+func TestPowerFromBeforeAReversalIsNoOppositeSign(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.renewLease(testFloor, testPower/3, lease.RenewalInterval)
+	f.battery.modifySample = func(s *device.Sample) { s.Power = testPower / 3 }
+	f.renewLease(testFloor, -testPower/3, 10*time.Second)
+	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultUncontrolled)
+	f.battery.modifySample = nil
+	f.renewLease(testFloor, -testPower/3, uncontrolledDuration+lease.RenewalInterval)
+	assertEqual(t, "true power", f.getTruePower(), -testPower/3)
+}

@@ -35,6 +35,8 @@ type Nameplate struct {
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
 	ResponseDelay time.Duration
+	// PowerUpdateInterval bounds the time for which Sample.Power can repeat one measurement.
+	PowerUpdateInterval time.Duration
 	// MeterDelay bounds the time from a change of the grid power until Sample.Load reflects it. It is zero only if
 	// Sample.Load is exact, so that it needs neither a filter nor a check.
 	MeterDelay time.Duration
@@ -51,7 +53,10 @@ type Sample struct {
 	Charge    units.WattHours
 	// Capacity is the present charge of a full battery. It is valid with HasCharge.
 	Capacity units.WattHours
-	Power    units.Watts
+	// Power is valid unless Faults has wire.FaultPowerUnknown.
+	Power units.Watts
+	// IsStarting is true while the device states that it has yet to leave standby.
+	IsStarting bool
 	// PowerLimits is the range that the device's ratings and present settings allow.
 	PowerLimits lease.PowerRange
 	Faults      wire.Faults

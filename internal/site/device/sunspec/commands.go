@@ -121,29 +121,6 @@ func (d *Driver) writeControls(power units.Watts, timeout time.Duration) error {
 	return nil
 }
 
-// applyReserve writes the reserve only if it differs, because a device may store it in flash memory.
-func (d *Driver) applyReserve(reserve units.WattHours) error {
-	if reserve == 0 || !d.ratings.hasMinimumReserve {
-		return nil
-	}
-	actual := d.blocks[modelBattery]
-	d.detectConflict(actual, d.reserve, pointMinimumReserve)
-	d.reserve = nil
-	expected := slices.Clone(actual)
-	err := expected.setValue(pointMinimumReserve, min(100*float64(reserve)/d.ratings.capacity, 100), math.Ceil)
-	if err == nil && !slices.Equal(actual, expected) {
-		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
-	}
-	if err != nil {
-		return err
-	}
-	if err := actual.comparePoints(expected, pointMinimumReserve); err != nil {
-		return fmt.Errorf("read back: %w", err)
-	}
-	d.reserve = actual
-	return nil
-}
-
 // detectConflict starts wire.FaultConflict if one of points differs from written, the last verified write or nil.
 func (d *Driver) detectConflict(actual, written block, points ...point) {
 	if written == nil {

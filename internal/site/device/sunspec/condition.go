@@ -39,8 +39,8 @@ var faultyStates = []struct {
 
 // condition is what an inverter states about itself. A point that is not implemented states nothing.
 type condition struct {
-	faults     wire.Faults
-	isIslanded bool
+	faults                 wire.Faults
+	isIslanded, isStarting bool
 }
 
 func (c condition) preventsSetpoints() bool {
@@ -55,6 +55,8 @@ func decodeCondition(blocks modelBlocks) (c condition) {
 		c.addFault(state.fault, isImplemented && slices.Contains(state.values, value))
 	}
 	measurement := blocks[modelMeasurement]
+	state, _ := measurement.getValue(pointInverterState)
+	c.isStarting = state == valueSleeping || state == valueStarting || state == valueStandby
 	alarms := measurement.getBitfield(pointAlarms)
 	c.addFault(wire.FaultTripped, alarms&alarmsTripped != 0)
 	c.addFault(wire.FaultStopped, alarms&alarmManualShutdown != 0)

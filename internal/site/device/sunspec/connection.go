@@ -26,8 +26,10 @@ type connection struct {
 	client *modbus.ModbusClient
 	unitID uint8
 	// chain lists the unit's models in order, and models holds the first instance of each.
-	chain    []chainEntry
-	models   map[uint16]registerRange
+	chain  []chainEntry
+	models map[uint16]registerRange
+	// chainEnd is the address after the last model of chain.
+	chainEnd uint16
 	isClosed bool
 	// sharesSocket is true if client belongs to another connection, which alone may close its socket.
 	sharesSocket bool
@@ -124,8 +126,14 @@ func (c *connection) discoverModels() error {
 	if err != nil {
 		return err
 	}
-	address += headerSize
-	for range maxModelCount {
+	c.chainEnd = address + headerSize
+	return c.extendChain()
+}
+
+// extendChain records the models from chainEnd on.
+func (c *connection) extendChain() error {
+	for len(c.chain) < maxModelCount {
+		address := c.chainEnd
 		header, err := c.readRange(address, headerSize)
 		if isException(err) {
 			return nil
@@ -149,7 +157,7 @@ func (c *connection) discoverModels() error {
 		if !c.hasModel(id) {
 			c.models[id] = registerRange{address, headerSize + length}
 		}
-		address += headerSize + length
+		c.chainEnd += headerSize + length
 	}
 	return fmt.Errorf("no end marker within %d models", maxModelCount)
 }
@@ -186,6 +194,7 @@ func (c *connection) readEntry(entry chainEntry, count uint16) (block, error) {
 func (c *connection) readBlocks(blocks modelBlocks, ids ...uint16) error {
 	for _, id := range ids {
 		if id == modelBattery && !c.hasModel(id) {
+			delete(blocks, id)
 			continue
 		}
 		registers, err := c.readRegisters(id, maxBlockSize)

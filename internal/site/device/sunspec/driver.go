@@ -35,7 +35,11 @@ type Driver struct {
 	controls, reserve block
 	// conflictEnd is the end of wire.FaultConflict.
 	conflictEnd units.Instant
-	timerTest   timerTest
+	// discoveryAt is the time of the next search for an absent modelBattery.
+	discoveryAt units.Instant
+	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.
+	hasKnownBase, hasAgedBase bool
+	timerTest                 timerTest
 	// condition is the newest result of decodeCondition.
 	condition condition
 }
@@ -62,7 +66,7 @@ func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Lo
 	d.timerTest = newTimerTest(d.ratings)
 	d.logger.Info("inverter connected", "capacity_wh", int64(d.nameplate.Capacity),
 		"rated_power_w", int64(d.nameplate.RatedPower), "ramp_percent_per_second", d.ratings.rampPercent,
-		"measurement_error_wh", int64(d.nameplate.MeasurementError), "has_minimum_reserve", d.ratings.hasMinimumReserve)
+		"measurement_error_wh", int64(d.nameplate.MeasurementError), "has_minimum_reserve", d.hasMinimumReserve())
 	d.openMeters(logger)
 	return d, nil
 }
@@ -104,7 +108,8 @@ func (d *Driver) ReadSample() (device.Sample, error) {
 	sample.MeasuredAt = d.now()
 	d.condition = decodeCondition(d.blocks)
 	d.observeTimerTest(sample)
-	sample.IsIslanded, sample.Faults = d.condition.isIslanded, d.condition.faults|d.timerTest.fault
+	sample.IsIslanded, sample.IsStarting = d.condition.isIslanded, d.condition.isStarting
+	sample.Faults |= d.condition.faults | d.timerTest.fault
 	if sample.MeasuredAt < d.conflictEnd {
 		sample.Faults |= wire.FaultConflict
 	}
@@ -125,12 +130,11 @@ func (d *Driver) WriteCommand(command device.Command) error {
 		command.Power = 0 // A grid-forming inverter follows the load by itself, down to its minimum reserve.
 	}
 	return d.useConnection(func() error {
-		if err := d.applySetpoint(command); err != nil {
+		err := d.applySetpoint(command)
+		if d.connection.isClosed {
 			return err
 		}
-		if err := d.connection.readBlocks(d.blocks, modelRatings, modelBattery); err != nil {
-			return err
-		}
-		return d.applyReserve(command.MinimumReserve)
+		// A grid-forming inverter may refuse every setpoint, and its minimum reserve must still follow the floor.
+		return errors.Join(err, d.applyReserve(command))
 	})
 }

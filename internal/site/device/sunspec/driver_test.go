@@ -116,7 +116,8 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
 		require.Equal(t, device.Nameplate{
 			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741,
-			MinTimeout: 2 * time.Second, ResponseDelay: time.Second, IsUnmetered: true,
+			MinTimeout: 2 * time.Second, ResponseDelay: time.Second, PowerUpdateInterval: 5 * time.Second,
+			IsUnmetered: true,
 		}, f.driver.GetNameplate())
 		sample, err := f.driver.ReadSample()
 		require.NoError(t, err)

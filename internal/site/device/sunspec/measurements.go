@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
 )
 
@@ -17,6 +18,8 @@ const (
 	latencyAllowance = 8 * time.Second
 	// responseDelay covers an inverter that updates its measurements once a second.
 	responseDelay = time.Second
+	// maxUpdateInterval is the longest time between two updates of W or SoC.
+	maxUpdateInterval = 5 * time.Second
 	// maxQuantity, in watts or watt-hours, keeps conversions from float64 exact.
 	maxQuantity = 1 << 53
 )
@@ -32,8 +35,7 @@ type identity struct {
 type ratings struct {
 	identity
 	// capacity is ratedEnergy × SoH, in watt-hours.
-	capacity          float64
-	hasMinimumReserve bool
+	capacity float64
 	// powerResolution is the coarser of those of W and WSet. rampPercent is WRmp, or zero.
 	powerResolution, rampPercent float64
 }
@@ -75,7 +77,6 @@ func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 	)
 	found.rampPercent, _ = blocks[modelControls].getValue(pointRamp)
 	found.capacity = computeCapacity(storage)
-	_, found.hasMinimumReserve = blocks[modelBattery].getValue(pointMinimumReserve)
 	if found.capacity < 1 || found.ratedPower < 1 {
 		return found, fmt.Errorf(
 			"capacity is %g Wh and rated power is %g W, expected at least 1 for both",
@@ -107,15 +108,18 @@ func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Namep
 		Capacity: units.WattHours(r.capacity), RatedPower: units.Watts(r.ratedPower), Efficiency: efficiency,
 		// The controller applies the same tolerance to the meter, whose every step would otherwise start an epoch.
 		MeasurementError: units.WattHours(math.Ceil(max(chargeError, r.meterResolution))),
-		MinTimeout:       minTimeout, ResponseDelay: responseDelay,
+		MinTimeout:       minTimeout, ResponseDelay: responseDelay, PowerUpdateInterval: maxUpdateInterval,
 	}
 }
 
 // decodeSample computes the charge from at most the nameplate's capacity, which can rise after it was read.
 func decodeSample(blocks modelBlocks, nameplate device.Nameplate) device.Sample {
 	measurement, storage := blocks[modelMeasurement], blocks[modelStorage]
-	power, _ := measurement.getValue(pointPower)
+	power, hasPower := measurement.getValue(pointPower)
 	sample := device.Sample{Power: units.Watts(power), PowerLimits: decodePowerLimits(blocks, nameplate.RatedPower)}
+	if !hasPower {
+		sample.Faults = wire.FaultPowerUnknown
+	}
 	capacity := min(computeCapacity(storage), maxQuantity)
 	if percent, isImplemented := storage.getValue(pointStateOfCharge); isImplemented && percent <= 100 && capacity > 0 {
 		sample.HasCharge, sample.Capacity = true, units.WattHours(capacity)

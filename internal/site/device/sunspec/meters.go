@@ -172,7 +172,9 @@ func (d *Driver) readMeters(sample *device.Sample) {
 		return power, err == nil
 	}
 	imported, hasLoad := readPower(d.meter, wire.FaultMeterLost)
-	if hasLoad {
+	if hasLoad && sample.Faults&wire.FaultPowerUnknown != 0 {
+		sample.Faults |= wire.FaultMeterLost // The load is the sum of both powers.
+	} else if hasLoad {
 		if d.settings.Meter.PositiveDirection == siteconfig.DirectionExport {
 			imported = -imported
 		}

@@ -27,6 +27,8 @@ const (
 	maxScaleFactor = 10
 	valueEnabled   = 1
 	valueModeWatts = 1
+	// valueSleeping, valueStarting and valueStandby are values of InvSt.
+	valueSleeping, valueStarting, valueStandby = 1, 2, 7
 )
 
 // format is the encoding of a point, high word first.
@@ -91,6 +93,7 @@ var (
 	pointControlMode    = point{"LocRemCtl", formatUint16, 17, 0}
 	pointBatteryState   = point{"State", formatUint16, 22, 0}
 	pointMinimumReserve = point{"SoCRsvMin", formatUint16, 10, 56}
+	pointBatteryCharge  = point{"SoC", formatUint16, 11, 56}
 )
 
 // The offsets in modelCommon of the consecutive points Opt, Vr and SN, and of the end of SN.

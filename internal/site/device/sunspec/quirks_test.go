@@ -155,7 +155,7 @@ func TestOnlyAProvenTimerPermitsPower(t *testing.T) {
 		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
 		f.distortControls(test.distort, test.showsReversion)
 		require.ErrorContains(t, f.driver.WriteCommand(f.createCommand(testPower)), "passed its test", name)
-		require.Equal(t, test.expected, f.runSteps(6*time.Second).Faults, name)
+		require.Equal(t, test.expected, f.runSteps(9*time.Second).Faults, name)
 		require.Zero(t, f.ComputeState().Power, name)
 		require.Equal(t, test.expected == 0, f.driver.WriteCommand(f.createCommand(testPower)) == nil, name)
 
@@ -164,4 +164,43 @@ func TestOnlyAProvenTimerPermitsPower(t *testing.T) {
 		f.elapsed.Add(int64(5 * time.Minute))
 		require.Equal(t, test.expected&wire.FaultOppositeSign, f.runSteps(3*time.Second).Faults, "%s, repaired", name)
 	}
+}
+
+func TestStandbyAndMissingPowerAreStated(t *testing.T) {
+	f := newFixture(t, 0)
+	for state, expected := range map[uint16]bool{1: true, 2: true, 3: false, 7: true} {
+		f.overrideRegister(model701+4, state)
+		require.Equal(t, expected, f.runSteps(0).IsStarting, "InvSt %d", state)
+	}
+	f.overrideRegister(model701+10, 0x8000)
+	require.Equal(t, wire.FaultPowerUnknown, f.runSteps(0).Faults)
+}
+
+func TestTimerTestFailsAnInverterThatRevertsToADischarge(t *testing.T) {
+	for _, delay := range []time.Duration{0, 4 * time.Second} {
+		f := newFixture(t, 0)
+		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
+		f.runSteps(time.Second)
+		f.elapsed.Add(int64(500 * time.Millisecond))
+		f.overrideRegister(sunspectest.AddressWSetEna, 0)
+		require.Equal(t, wire.FaultTimerUntested, f.runSteps(delay).Faults&^wire.FaultConflict)
+		f.overrideRegisters(registers{sunspectest.AddressWSetEna: 0, model701 + 10: 15_000})
+		f.elapsed.Add(int64(6*time.Second - delay))
+		sample, err := f.driver.ReadSample()
+		require.NoError(t, err)
+		require.Equal(t, wire.FaultTimerFailed, sample.Faults&^wire.FaultConflict)
+	}
+}
+
+func TestTimerTestToleratesOldValuesOfThePower(t *testing.T) {
+	f := newFixture(t, 0)
+	require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
+	f.overrideRegister(model701+10, 15_000) // The previous controller's discharge.
+	require.Equal(t, wire.FaultTimerUntested, f.runSteps(10*time.Second).Faults)
+	f.SetInterceptor(f.ForwardRequest)
+	f.runSteps(time.Second)
+	f.overrideRegister(model701+10, 0x10000-600) // The test's charge.
+	require.Equal(t, wire.FaultTimerUntested, f.runSteps(5*time.Second).Faults)
+	f.SetInterceptor(f.ForwardRequest)
+	require.Zero(t, f.runSteps(0).Faults)
 }

@@ -1,0 +1,74 @@
+package sunspec
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/site/device"
+)
+
+// discoveryInterval is the period of the search for modelBattery, which a starting inverter may list late.
+const discoveryInterval = 10 * time.Second
+
+func (d *Driver) hasMinimumReserve() bool {
+	return d.blocks[modelBattery] != nil && d.blocks[modelBattery].requirePoints(pointMinimumReserve) == nil
+}
+
+func (d *Driver) readSettings() error {
+	if !d.connection.hasModel(modelBattery) && d.now() >= d.discoveryAt {
+		d.discoveryAt = d.now().Add(discoveryInterval)
+		if err := d.connection.extendChain(); err != nil {
+			d.connection.closeSocket()
+			return err
+		}
+	}
+	return d.connection.readBlocks(d.blocks, modelRatings, modelBattery)
+}
+
+// applyReserve writes the reserve only if it differs, because a device may store it in flash memory.
+func (d *Driver) applyReserve(command device.Command) error {
+	if err := d.readSettings(); err != nil || command.MinimumReserve == 0 || !d.hasMinimumReserve() {
+		return err
+	}
+	actual := d.blocks[modelBattery]
+	d.detectConflict(actual, d.reserve, pointMinimumReserve)
+	d.reserve = nil
+	expected := slices.Clone(actual)
+	percent := min(100*float64(command.MinimumReserve)/d.computeReserveBase(command.IsBackup), 100)
+	err := expected.setValue(pointMinimumReserve, percent, math.Ceil)
+	if err == nil && !slices.Equal(actual, expected) {
+		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
+	}
+	if err != nil {
+		return err
+	}
+	if err := actual.comparePoints(expected, pointMinimumReserve); err != nil {
+		return fmt.Errorf("read back: %w", err)
+	}
+	d.reserve = actual
+	return nil
+}
+
+// computeReserveBase returns the watt-hours at a SoCRsvMin of 100%. Model 802 defines that point and its own SoC in
+// percent of WHRtg, while the SoC of model 713 is in percent of WHRtg × SoH. A device that repeats the latter in model
+// 802 uses the smaller base. In doubt an island gets the smaller base, because nothing else keeps its floor.
+func (d *Driver) computeReserveBase(isIslanded bool) float64 {
+	storage, nominal, aged := d.blocks[modelStorage], d.ratings.ratedEnergy, d.ratings.capacity
+	if capacity := computeCapacity(storage); capacity > 0 {
+		aged = min(aged, capacity)
+	}
+	agedPercent, hasAgedPercent := storage.getValue(pointStateOfCharge)
+	percent, hasPercent := d.blocks[modelBattery].getValue(pointBatteryCharge)
+	// Each register may be one step off, and up to maxUpdateInterval old.
+	tolerance := storage.getResolution(pointStateOfCharge) + d.blocks[modelBattery].getResolution(pointBatteryCharge) +
+		100*d.ratings.ratedPower*maxUpdateInterval.Hours()/aged
+	if hasPercent && hasAgedPercent && agedPercent*(1-aged/nominal) > 2*tolerance {
+		d.hasKnownBase, d.hasAgedBase = true, percent >= agedPercent*(1+aged/nominal)/2
+	}
+	if d.hasAgedBase || !d.hasKnownBase && isIslanded {
+		return aged
+	}
+	return nominal
+}

@@ -1,0 +1,76 @@
+package sunspec_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/simonvetter/modbus"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+)
+
+// readMinimumReserve returns SoCRsvMin in hundredths of a percent.
+func (f *fixture) readMinimumReserve() uint16 {
+	values, err := f.ForwardRequest(&request{UnitId: 1, Addr: sunspectest.AddressSoCRsvMin, Quantity: 1})
+	require.NoError(f.t, err)
+	return values[0]
+}
+
+func TestRefusedSetpointDoesNotBlockTheMinimumReserve(t *testing.T) {
+	f := newFixture(t, 0)
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if r.IsWrite && r.Addr < model713 {
+			return nil, modbus.ErrIllegalFunction
+		}
+		return f.ForwardRequest(r)
+	})
+	command := f.createCommand(testPower)
+	command.IsBackup, command.MinimumReserve = true, 30_000
+	require.ErrorIs(t, f.driver.WriteCommand(command), modbus.ErrIllegalFunction)
+	require.EqualValues(t, 500, f.readMinimumReserve())
+}
+
+// The battery has 600 kWh, of which 480 kWh remain usable, and 713.SoC is 75%. The reserve is 240 kWh.
+func TestMinimumReserveIsInTheUnitOfModel802(t *testing.T) {
+	for name, test := range map[string]struct {
+		batteryCharge      uint16
+		onGrid, inAnIsland uint16
+	}{
+		"802.SoC in percent of WHRtg":   {6000, 4000, 4000},
+		"802.SoC equal to 713.SoC":      {7500, 5000, 5000},
+		"802.SoC that is not available": {0xFFFF, 4000, 5000},
+	} {
+		f := newFixture(t, 0)
+		f.overrideRegisters(registers{model713 + 5: 8000, model802 + 11: test.batteryCharge})
+		f.runSteps(0)
+		for isBackup, expected := range map[bool]uint16{false: test.onGrid, true: test.inAnIsland} {
+			command := f.createCommand(0)
+			command.IsBackup, command.MinimumReserve = isBackup, 240_000
+			require.NoError(t, f.driver.WriteCommand(command))
+			require.Equal(t, expected, f.readMinimumReserve(), "%s, IsBackup %t", name, isBackup)
+		}
+	}
+}
+
+func TestModel802ThatIsListedLateGetsTheFloor(t *testing.T) {
+	for name, connect := range map[string]func(*fixture){
+		"start": func(f *fixture) { require.NoError(t, f.openDriver()) },
+		"reconnection": func(f *fixture) {
+			require.Error(t, f.driver.WriteCommand(f.createCommand(0)))
+			require.Eventually(t, f.canReadSample, time.Minute, 10*time.Millisecond)
+		},
+	} {
+		f := newFixture(t, 0)
+		f.overrideRegister(model802, 0xFFFF)
+		connect(f)
+		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)), name)
+		require.Zero(t, f.readMinimumReserve(), name)
+		f.overrideRegister(model802+22, 99)
+		f.elapsed.Add(int64(10 * time.Second))
+		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)), name)
+		require.EqualValues(t, 3334, f.readMinimumReserve(), name)
+		require.Equal(t, wire.FaultTripped, f.runSteps(0).Faults, name)
+	}
+}
