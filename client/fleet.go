@@ -166,6 +166,8 @@ type ClusterStatus struct {
 	CaughtUp     bool     `json:"caught_up"`
 	AppliedIndex uint64   `json:"applied_index"`
 	Members      []Member `json:"members"`
+	// WaitingReason is normally empty.
+	WaitingReason string `json:"waiting_reason,omitempty" doc:"Why the node cannot vote yet, and what ends the wait."`
 }
 
 // GetFleetStatus returns the fleet summary.

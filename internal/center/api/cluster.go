@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -201,6 +202,15 @@ func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (cl
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
 	return s.getClusterStatus(ctx, nil)
+}
+
+// describeWait returns client.ClusterStatus.WaitingReason.
+func describeWait(progress replica.Progress) string {
+	if len(progress.AwaitedVoters) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("this node has no valid witness, so its disk may lack saved changes; it waits for voters %d. "+
+		"Start them, with an empty data directory if a disk is lost", progress.AwaitedVoters)
 }
 
 // listMembers returns the members of either log.

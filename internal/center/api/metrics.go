@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -57,7 +58,8 @@ func (s *Server) isReady() bool {
 // serveProbe answers healthPath and readinessPath.
 func (s *Server) serveProbe(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == readinessPath && !s.isReady() {
-		http.Error(writer, "no quorum, stalled, or not caught up on both logs", http.StatusServiceUnavailable)
+		reason := cmp.Or(describeWait(s.backend.Progress()), "no quorum, stalled, or not caught up on both logs")
+		http.Error(writer, reason, http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ok")

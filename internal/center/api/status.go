@@ -18,12 +18,13 @@ func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterSta
 	status, _ := s.backend.WatchStatus()
 	progress := s.backend.Progress()
 	return client.ClusterStatus{
-		NodeID:       uint64(s.node.ID),
-		LeaderID:     uint64(status.Leader),
-		Term:         status.Term,
-		HasQuorum:    status.HasQuorum,
-		CaughtUp:     status.CaughtUp,
-		AppliedIndex: progress.AppliedIndex,
-		Members:      s.listMembers(progress),
+		NodeID:        uint64(s.node.ID),
+		LeaderID:      uint64(status.Leader),
+		Term:          status.Term,
+		HasQuorum:     status.HasQuorum,
+		CaughtUp:      status.CaughtUp,
+		AppliedIndex:  progress.AppliedIndex,
+		Members:       s.listMembers(progress),
+		WaitingReason: describeWait(progress),
 	}, nil
 }

@@ -20,13 +20,21 @@ import (
 const protocolVersion = 1
 
 // messageHeader starts every message, big-endian. In KindRaft, Raft's protocol buffer follows;
-// in a response, its memberships as JSON.
+// in the other kinds, a list of encodedMembership as JSON.
 type messageHeader struct {
 	Version      uint8
 	Kind         replica.Kind
 	IsRecovering bool
 	Nonce, Term  uint64
 	Last         replica.Position
+}
+
+// encodedMembership is an element of Message.Memberships. The first also holds the fields that messageHeader lacks,
+// where a release without them ignores them.
+type encodedMembership struct {
+	replica.Membership
+	HasWitness bool            `json:"has_witness,omitempty"`
+	Fences     []replica.Fence `json:"fences,omitempty"`
 }
 
 func encodeMessage(message replica.Message) ([]byte, error) {
@@ -36,7 +44,12 @@ func encodeMessage(message replica.Message) ([]byte, error) {
 		return nil, err
 	}
 	if len(message.Memberships) > 0 {
-		memberships, err := json.Marshal(message.Memberships)
+		encoded := make([]encodedMembership, len(message.Memberships))
+		for index, membership := range message.Memberships {
+			encoded[index].Membership = membership
+		}
+		encoded[0].HasWitness, encoded[0].Fences = message.HasWitness, message.Fences
+		memberships, err := json.Marshal(encoded)
 		return append(payload, memberships...), err
 	}
 	return proto.MarshalOptions{}.MarshalAppend(payload, message.Raft)
@@ -64,7 +77,14 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 			err = fmt.Errorf("message from node %d names sender %d", from, message.Raft.GetFrom())
 		}
 	} else if len(payload) > headerSize {
-		err = json.Unmarshal(payload[headerSize:], &message.Memberships)
+		var encoded []encodedMembership
+		err = json.Unmarshal(payload[headerSize:], &encoded)
+		for index, element := range encoded {
+			message.Memberships = append(message.Memberships, element.Membership)
+			if index == 0 {
+				message.HasWitness, message.Fences = element.HasWitness, element.Fences
+			}
+		}
 	}
 	return message, err
 }

@@ -63,6 +63,8 @@ type simulatedCluster struct {
 	nodes   []*simulatedNode
 	// membership is the newest one that any node has known to be committed.
 	membership Membership
+	// hasFixedMembers is false if a test may change the number of voters.
+	hasFixedMembers bool
 
 	// getDelays returns one delay for each delivery of a message: none for loss, several for duplication.
 	getDelays func(Message) []time.Duration

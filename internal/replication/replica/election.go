@@ -26,6 +26,10 @@ const (
 	// no leader, at most maxBackoffExponent times, so that elections also succeed on slow disks.
 	campaignInterval   = 150 * time.Millisecond
 	maxBackoffExponent = 4
+	// rivalDelay is the time in which a preferred pre-candidate's vote request arrives, if it has won its pre-vote too.
+	rivalDelay = 2 * campaignInterval
+	// maxCandidacyDuration covers a vote that waits for two writes of the slowest disk that still takes part.
+	maxCandidacyDuration = 2*diskStallTimeout + LeaderTimeout
 )
 
 // electionState holds the election timers. The library's own timer uses an unseeded random source,
@@ -38,6 +42,15 @@ type electionState struct {
 	yieldedTerm uint64
 	// voteCount is the number of votes cast since a leader was last known.
 	voteCount int
+	// rivalExpiresAt is LeaderTimeout after the last pre-vote request of a preferred pre-candidate. Until then this
+	// replica keeps its own pre-votes in heldPreVotes, and counts them at releaseAt.
+	rivalExpiresAt, releaseAt units.Instant
+	heldPreVotes              []*raftpb.Message
+	// isCampaignDue is true while a campaign waits for a write.
+	isCampaignDue bool
+	// voteRequests are those of this replica's last candidacy, which it repeats until candidacyEndsAt.
+	voteRequests    []Message
+	candidacyEndsAt units.Instant
 
 	tickAt     units.Instant
 	campaignAt units.Instant
@@ -65,7 +78,8 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 		r.abandonLeader()
 	default:
 		r.postponeCampaign(campaignInterval)
-		if r.recovery.isComplete && !r.isDiskStalled() {
+		state.isCampaignDue = r.log.hasPendingWrite()
+		if r.recovery.isComplete && !state.isCampaignDue {
 			requireNoError(r.node.Campaign())
 		}
 	}
@@ -73,6 +87,8 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 	if now >= state.tickAt {
 		state.tickAt = now.Add(HeartbeatInterval)
 		r.retryRecovery()
+		r.repeatVoteRequests()
+		r.releasePreVotes()
 		if r.isLeading() && !r.isDiskStalled() {
 			r.node.Tick()
 			r.advanceMembership()
@@ -116,6 +132,14 @@ func (r *Replica) abandonLeader() {
 // postponeCampaign schedules the next campaign after a random delay in [minimum, 2*minimum).
 func (r *Replica) postponeCampaign(minimum time.Duration) {
 	r.election.campaignAt = r.now.Add(minimum + time.Duration(r.config.Random.Int64N(int64(minimum))))
+	r.election.isCampaignDue = false
+}
+
+// extendCampaignDelay is postponeCampaign, except that it keeps a later schedule.
+func (r *Replica) extendCampaignDelay(minimum time.Duration) {
+	previous := r.election.campaignAt
+	r.postponeCampaign(minimum)
+	r.election.campaignAt = max(r.election.campaignAt, previous)
 }
 
 // observeElection updates the timers after the library has changed its leader or cast a vote.
@@ -127,6 +151,7 @@ func (r *Replica) observeElection() {
 	case state.leader != 0:
 		if state.leader != previousLeader {
 			state.voteCount, state.votedTerm = 0, current.GetTerm()
+			state.rivalExpiresAt, state.heldPreVotes = 0, nil
 			r.recordLeaderContact()
 			r.reads.retryAt = 0
 		}
@@ -150,19 +175,20 @@ func (r *Replica) recordContact(from units.NodeID, message *raftpb.Message) {
 	r.observeElection()
 	state := &r.election
 	if message.GetType() == raftpb.MsgPreVote {
-		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		isViable := message.GetTerm() > r.getTerm() && !candidate.isBehind(r.log.getLastPosition())
-		// Yielding only once in a term keeps a candidate that cannot win from delaying the others forever.
-		if state.leader == 0 && isViable && message.GetTerm() > state.yieldedTerm {
-			state.yieldedTerm = message.GetTerm()
-			r.postponeCampaign(campaignInterval)
-		}
+		r.yieldToCandidate(from, message)
 		return
 	}
 	if message.GetTerm() != r.getTerm() {
 		return
 	}
 	state.lastMessageAt[from] = r.now
+	switch kind := message.GetType(); {
+	case state.leader != 0:
+	case kind == raftpb.MsgVote && r.node.BasicStatus().GetVote() == uint64(from):
+		r.extendCampaignDelay(campaignInterval)
+	case kind == raftpb.MsgVote, kind == raftpb.MsgVoteResp && message.GetReject():
+		state.candidacyEndsAt = 0 // The vote may be split.
+	}
 	if from == state.leader {
 		r.recordLeaderContact()
 	} else if r.isLeading() {

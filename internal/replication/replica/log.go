@@ -83,6 +83,7 @@ func (r *Replica) CompleteWrite() {
 	r.log.inFlight = nil
 	r.log.saved = r.log.writing
 	r.checkRecoveryComplete()
+	r.resumeCampaign(r.now.Sub(write.startedAt))
 	for _, callback := range write.callbacks {
 		callback()
 	}
@@ -187,6 +188,8 @@ func (l *durableLog) appendEntries(base *raftpb.Snapshot, entries []*raftpb.Entr
 	l.resident.appendEntries(entries)
 	return l.memberships.recordWrite(base, entries)
 }
+
+func (l *durableLog) hasPendingWrite() bool { return l.queued != nil || l.inFlight != nil }
 
 func (l *durableLog) ensureQueuedWrite() *pendingWrite {
 	if l.queued == nil {

@@ -20,6 +20,9 @@ type Membership struct {
 	Members       []Member `json:"members"`
 	// Removed lists the former members. Their IDs are never used again.
 	Removed []units.NodeID `json:"removed,omitempty"`
+	// Term is that of the entry, and Promoted the learner that it makes a voter. Each is zero if unknown.
+	Term     uint64       `json:"term,omitempty"`
+	Promoted units.NodeID `json:"promoted,omitempty"`
 }
 
 // FindMember returns the element of members with the given ID, or nil.
@@ -105,6 +108,10 @@ func (h *membershipHistory) recordWrite(base *raftpb.Snapshot, entries []*raftpb
 			return fmt.Errorf("decode the membership in entry %d: %w", entry.GetIndex(), err)
 		}
 		membership.Index, membership.PreviousIndex = entry.GetIndex(), (*h)[len(*h)-1].Index
+		membership.Term = entry.GetTerm()
+		if change.GetType() == raftpb.ConfChangeAddNode {
+			membership.Promoted = units.NodeID(change.GetNodeId())
+		}
 		*h = append(*h, membership)
 	}
 	return nil

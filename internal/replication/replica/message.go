@@ -33,7 +33,12 @@ type Message struct {
 	// IsRecovering is true while the responder's own log may lack entries that it once acknowledged.
 	IsRecovering bool
 	// Memberships holds the responder's newest committed membership, then the later ones in its log.
+	// A request holds only the first.
 	Memberships []Membership
+	// HasWitness is true while the responder is recovering only until its peers confirm its Witness.
+	HasWitness bool
+	// Fences holds the fence terms that the responder knows of.
+	Fences []Fence
 }
 
 // Position identifies a log entry.

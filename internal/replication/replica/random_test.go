@@ -3,7 +3,6 @@ package replica
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -44,8 +43,17 @@ func (c *simulatedCluster) drawNetwork() {
 
 func (c *simulatedCluster) injectFault(node *simulatedNode) {
 	other := c.nodes[c.random.IntN(len(c.nodes))]
-	// R2 tolerates one rolled-back disk at a time.
-	mayRollBack := !slices.ContainsFunc(c.nodes, func(n *simulatedNode) bool { return n.isRolledBack && n != node })
+	// R2 tolerates a minority of rolled-back disks at a time.
+	rolledBackCount, toleratedCount := 1, 1
+	for _, peer := range c.nodes {
+		if peer.isRolledBack && peer != node {
+			rolledBackCount++
+		}
+	}
+	if c.hasFixedMembers {
+		toleratedCount = len(c.nodes) / 2
+	}
+	mayRollBack := rolledBackCount <= toleratedCount
 	switch c.random.IntN(12) {
 	case 0:
 		c.killNode(node)
@@ -75,6 +83,7 @@ func (c *simulatedCluster) injectFault(node *simulatedNode) {
 func runRandomFaults(t *testing.T, seed uint64, extraSteps ...func(*simulatedCluster)) *simulatedCluster {
 	t.Helper()
 	c := newSimulatedCluster(t, seed, 3+2*int(seed%2))
+	c.hasFixedMembers = len(extraSteps) == 0
 	for range 500 {
 		c.runFor(c.drawDuration(3*time.Millisecond, 200*time.Millisecond))
 		for _, node := range c.nodes {

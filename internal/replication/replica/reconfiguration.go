@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -160,5 +161,21 @@ func (r *Replica) activateMembership(index uint64) {
 func (r *Replica) learnMembership(committed Membership) {
 	if committed.Index > r.membership.Index {
 		r.membership = committed
+	}
+}
+
+// commitOwnPromotion lets a learner apply its promotion without a leader, once sender has reported that entry as
+// committed. The learner's log can be the only one that a recovering voter may elect.
+func (r *Replica) commitOwnPromotion(sender units.NodeID) {
+	committed, state := r.membership, r.node.BasicStatus()
+	if !r.recovery.isFenced || state.Lead != raft.None || state.GetCommit() >= committed.Index ||
+		FindMember(r.voters, r.config.ID) != nil {
+		return
+	}
+	if term, err := r.log.memory.Term(committed.Index); err == nil && term == committed.Term {
+		// Only a leader's message can raise the library's commit index.
+		requireNoError(r.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(sender)),
+			Term: new(state.GetTerm()), Commit: &committed.Index}))
+		requireNoError(r.node.ForgetLeader())
 	}
 }

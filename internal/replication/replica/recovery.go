@@ -2,21 +2,19 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// allPeersTimeout is how long a starting replica waits for all peers before it relies on responses
-// from peers that are themselves recovering.
-const allPeersTimeout = time.Second
-
 // recoveryState implements R2. A replica assumes that its disk is old at every start, unless
 // a Witness proves otherwise.
 type recoveryState struct {
-	startedAt units.Instant
+	// hasWitness is true while the disk matches a Witness that the peers have yet to confirm.
+	hasWitness bool
+	// unknownSender is the last node outside the membership that sent a message. It may have replaced a listed peer.
+	unknownSender units.NodeID
 	// fenceTerm is at least every term in which an earlier process of this voter can have voted, and
 	// above every term in which it can have acknowledged an entry.
 	fenceTerm uint64
@@ -46,7 +44,7 @@ func (s *recoveryState) allowsMessage(message *raftpb.Message) bool {
 }
 
 func (r *Replica) startRecovery() {
-	r.recovery = recoveryState{startedAt: r.now}
+	r.recovery = recoveryState{}
 	r.startRecoveryRound(KindTermRequest)
 }
 
@@ -63,10 +61,10 @@ func (r *Replica) retryRecovery() {
 	if r.recovery.requestKind == 0 {
 		r.startRecoveryRound(KindFenceRequest)
 	}
-	for _, member := range r.membership.Members {
-		if member.ID != r.config.ID {
-			r.messages = append(r.messages, Message{From: r.config.ID, To: member.ID,
-				Kind: r.recovery.requestKind, Nonce: r.recovery.nonce, Term: r.recovery.fenceTerm})
+	for _, member := range MergeMembers(r.membership.Members, []Member{{ID: r.recovery.unknownSender}}) {
+		if member.ID != r.config.ID && member.ID != 0 {
+			r.messages = append(r.messages, Message{From: r.config.ID, To: member.ID, Kind: r.recovery.requestKind,
+				Nonce: r.recovery.nonce, Term: r.recovery.fenceTerm, Memberships: []Membership{r.membership}})
 		}
 	}
 	r.finishRecoveryRound()
@@ -76,11 +74,16 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 	state := &r.recovery
 	if len(message.Memberships) > 0 {
 		r.learnMembership(message.Memberships[0])
+		r.commitOwnPromotion(message.From)
+	}
+	for _, fence := range message.Fences {
+		r.fences.recordFence(fence)
 	}
 	switch {
 	case message.Kind == KindTermRequest:
 		r.sendRecoveryResponse(message, KindTermResponse)
 	case message.Kind == KindFenceRequest:
+		r.fences.recordFence(Fence{Node: message.From, Term: message.Term})
 		r.raiseTerm(message.Term)
 		r.processReady() // Queues the write of the term, which the response must follow.
 		r.runWhenDurable(func() { r.sendRecoveryResponse(message, KindFenceResponse) })
@@ -97,82 +100,89 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 func (r *Replica) sendRecoveryResponse(request Message, kind Kind) {
 	r.messages = append(r.messages, Message{From: r.config.ID, To: request.From, Kind: kind, Nonce: request.Nonce,
 		Term: r.getTerm(), Last: r.log.saved.Last, IsRecovering: !r.recovery.isComplete,
-		Memberships: r.listMemberships()})
+		Memberships: r.listMemberships(), HasWitness: r.recovery.hasWitness, Fences: r.fences.listFences()})
 }
 
 // listMemberships returns the value of Message.Memberships.
 func (r *Replica) listMemberships() []Membership {
-	memberships := r.log.memberships.listFrom(r.membership.Index)
-	memberships[0] = r.membership
+	memberships := r.log.memberships.listFrom(max(r.membership.Index, r.log.hardState.GetCommit()))
+	if memberships[0].Index <= r.membership.Index {
+		memberships[0] = r.membership
+	}
 	return memberships
 }
 
 // hasEnoughResponses reports whether the round covers the newest committed membership and every later one
 // in any responder's log. A committed successor of a covered membership is in one of those logs, so by
 // induction the current membership is covered, however old this replica's disk is.
-func (r *Replica) hasEnoughResponses() bool {
+func (r *Replica) hasEnoughResponses(coversMembership func(Membership) bool) bool {
 	memberships := r.listMemberships()
 	for _, response := range r.recovery.responses {
 		memberships = append(memberships, response.Memberships...)
 	}
 	isUncoveredSuccessor := func(membership Membership) bool {
-		return membership.PreviousIndex >= max(r.membership.Index, InitialIndex) &&
-			!r.coversVoters(membership.ListVoters())
+		return membership.PreviousIndex >= max(r.membership.Index, InitialIndex) && !coversMembership(membership)
 	}
-	return FindMember(r.membership.Members, r.config.ID) != nil && r.coversVoters(r.membership.ListVoters()) &&
+	return FindMember(r.membership.Members, r.config.ID) != nil && coversMembership(r.membership) &&
 		!slices.ContainsFunc(memberships, isUncoveredSuccessor)
 }
 
-// coversVoters reports whether the responders intersect every majority in a voter other than
-// this one. A recovering responder may have lost the same entries as this replica, so it counts only
-// after allPeersTimeout, and never if its disk is empty, unless there is no other peer to ask.
-// An even number of voters needs one more response, which also covers the preceding membership.
-func (r *Replica) coversVoters(voters []Member) bool {
-	timedOut := r.now.Sub(r.recovery.startedAt) >= allPeersTimeout
-	usableCount, missingCount := 0, len(voters)
-	if FindMember(voters, r.config.ID) != nil {
-		missingCount--
+// coversVoters reports whether the responders include a copy of every committed entry, provided that only a minority
+// of the disks is old. A recovering responder may have lost the same entries as this replica, so it counts only if
+// every peer has responded. An even number of voters needs one more response, which covers the preceding membership,
+// unless this replica had no vote there.
+func (r *Replica) coversVoters(membership Membership) bool {
+	voters := membership.ListVoters()
+	requiredCount := len(voters)/2 + 1
+	if membership.Promoted == r.config.ID {
+		requiredCount = (len(voters) + 1) / 2
 	}
-	for _, response := range r.recovery.responses {
-		if FindMember(voters, response.From) == nil {
-			continue
-		}
-		missingCount--
-		if !response.IsRecovering || timedOut && response.Last.Index > 0 {
-			usableCount++
-		}
-	}
-	return missingCount == 0 || usableCount > len(voters)/2
+	return !slices.ContainsFunc(voters, r.isAwaited) ||
+		r.countResponses(voters, func(response Message) bool { return !response.IsRecovering }) >= requiredCount
 }
 
-// setsVoteFloor reports whether the log of peer bounds this replica's votes. A learner's normally must not,
-// because it can be ahead of every voter's and the learner cannot campaign. The exception is a learner
-// that may have been promoted beside two voters, where it forms a majority with this replica alone.
-func (r *Replica) setsVoteFloor(peer units.NodeID) bool {
-	voters := r.membership.ListVoters()
-	return FindMember(voters, peer) != nil ||
-		len(voters) == 2 && slices.ContainsFunc(r.recovery.responses, func(response Message) bool {
-			return FindMember(voters, response.From) != nil &&
-				slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
-					return FindMember(membership.ListVoters(), peer) != nil
-				})
-		})
+// isAwaited reports whether member is a peer that has not responded in the round in progress.
+func (r *Replica) isAwaited(member Member) bool {
+	return member.ID != r.config.ID &&
+		!slices.ContainsFunc(r.recovery.responses, func(response Message) bool { return response.From == member.ID })
+}
+
+func (r *Replica) countResponses(voters []Member, isUsable func(Message) bool) (count int) {
+	for _, response := range r.recovery.responses {
+		if FindMember(voters, response.From) != nil && isUsable(response) {
+			count++
+		}
+	}
+	return count
+}
+
+// listAwaitedVoters returns the value of Progress.AwaitedVoters.
+func (r *Replica) listAwaitedVoters() (ids []units.NodeID) {
+	for _, voter := range r.membership.ListVoters() {
+		if !r.recovery.isFenced && !r.recovery.hasWitness && r.isAwaited(voter) {
+			ids = append(ids, voter.ID)
+		}
+	}
+	return ids
 }
 
 func (r *Replica) finishRecoveryRound() {
-	if !r.hasEnoughResponses() {
+	if r.confirmWitness() || !r.hasEnoughResponses(r.coversVoters) {
 		return
 	}
-	state := &r.recovery
-	highestTerm, mostAdvanced := r.getTerm(), Position{}
+	state, voters := &r.recovery, r.membership.ListVoters()
+	highestTerm, mostAdvanced := max(r.getTerm(), r.fences.getFenceTerm(r.config.ID)), Position{}
 	for _, response := range state.responses {
 		highestTerm = max(highestTerm, response.Term)
-		if r.setsVoteFloor(response.From) && mostAdvanced.isBehind(response.Last) {
+		// A learner's log can be ahead of every voter's, and a learner cannot campaign. One that has formed a majority
+		// with this replica alone knows of its promotion (see Propose), so its response has made it one of voters.
+		if FindMember(voters, response.From) != nil && mostAdvanced.isBehind(response.Last) {
 			mostAdvanced = response.Last
 		}
 	}
 	if state.requestKind == KindTermRequest {
-		state.fenceTerm = highestTerm + 1
+		state.fenceTerm, state.hasWitness = highestTerm+1, false
+		r.fences.recordFence(Fence{Node: r.config.ID, Term: state.fenceTerm})
 		r.raiseTerm(state.fenceTerm)
 		r.startRecoveryRound(KindFenceRequest)
 		r.retryRecovery()

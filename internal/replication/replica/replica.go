@@ -76,6 +76,7 @@ type Replica struct {
 	log      durableLog
 	diskLag  diskLag
 	recovery recoveryState
+	fences   FenceTable
 	election electionState
 	reads    readState
 
@@ -127,10 +128,9 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 	}
 	r.election.lastMessageAt = map[units.NodeID]units.Instant{}
 	r.reads.nonce = config.Random.Uint64()
+	r.startRecovery()
 	if config.Witness.provesCurrent(r.log.saved) {
-		r.resumeFromWitness(config.Witness)
-	} else {
-		r.startRecovery()
+		r.loadWitness(config.Witness)
 	}
 	r.AdvanceTime(now)
 	return r, nil
@@ -140,6 +140,9 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 func (r *Replica) Receive(message Message) {
 	if message.Raft.GetType() == raftpb.MsgHeartbeat {
 		r.heartbeatAt = r.now
+	}
+	if FindMember(r.membership.Members, message.From) == nil && !r.membership.IsRemoved(message.From) {
+		r.recovery.unknownSender = message.From
 	}
 	switch {
 	case message.From == r.config.ID || r.isDiskStalled():
@@ -193,6 +196,13 @@ func (r *Replica) receiveRaftMessage(from units.NodeID, message *raftpb.Message)
 	if kind == raftpb.MsgApp && r.node.BasicStatus().GetCommit() > r.appliedIndex+maxUnappliedEntries {
 		return
 	}
+	if r.holdPreVote(message) {
+		return
+	}
+	if kind == raftpb.MsgVote && message.GetTerm() < r.getTerm() {
+		// The library ignores an outdated vote request, and answers an outdated pre-vote request with its term.
+		message.Type = raftpb.MsgPreVote.Enum()
+	}
 	if kind == raftpb.MsgPreVote {
 		// R2: a vote in term t implies that a majority has persisted at least t-1.
 		r.raiseTerm(message.GetTerm() - 1)
@@ -212,8 +222,9 @@ func (r *Replica) Propose(term uint64, data []byte) error {
 	if !r.canPropose(term) {
 		return ErrNotLeader
 	}
-	if len(r.voters) == 2 && r.reconfiguringTerm == term {
-		// The learner in promotion sets vote floors, so it must get no later entry before it can campaign.
+	if len(r.voters) == 2 && (r.reconfiguringTerm == term || r.applying.Term != term) {
+		// A promoted learner forms a majority with one voter. Vote floors ignore it until it knows of its promotion,
+		// so each later entry must arrive with that commit index.
 		return ErrOverloaded
 	}
 	if err := r.node.Propose(data); err != nil {
@@ -290,6 +301,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 			r.tasks = append(r.tasks, Task{SendSnapshot: new(outgoing)})
 		} else {
 			r.messages = append(r.messages, outgoing)
+			r.recordVoteRequest(outgoing)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 func startConvergedCluster(
@@ -83,13 +85,19 @@ func TestTwoEmptyDisksWaitForLastCopy(t *testing.T) {
 	c.waitForConvergence(2 * time.Second)
 }
 
-func TestFourOfFiveVotersRecoverFromPowerLoss(t *testing.T) {
+// Four rebooted voters cannot tell this from TestTwoOldDisksWaitForLastCopy, so they need the fifth, but not its disk.
+func TestPowerLossThatDestroysOneOfFiveDisks(t *testing.T) {
 	c, leader, followers := startConvergedCluster(t, 5)
+	c.commitEntries(leader, 1)
 	leader.replica = nil
 	for _, node := range followers {
 		c.startNode(node)
 	}
-	c.waitForLeader(leader.status.Term, 2*time.Second)
+	c.requireUnavailable(followers...)
+	require.Equal(t, []units.NodeID{leader.id}, followers[0].replica.GetProgress().AwaitedVoters)
+	c.restartWithDisk(leader, simulatedDisk{})
+	c.waitForConvergence(2 * time.Second)
+	require.Empty(t, followers[0].replica.GetProgress().AwaitedVoters)
 }
 
 // The vote floor names an uncommitted entry whose only holder then fails, as does one more voter.

@@ -45,4 +45,6 @@ type Progress struct {
 	CommitIndex  uint64
 	AppliedIndex uint64
 	Members      []MemberProgress
+	// AwaitedVoters is set while the replica cannot vote, because its disk may be old and these have not responded (R2).
+	AwaitedVoters []units.NodeID
 }

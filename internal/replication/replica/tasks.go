@@ -66,7 +66,11 @@ func (r *Replica) ReportSnapshot(follower units.NodeID, succeeded bool) {
 // GetProgress returns the log position and the voters.
 func (r *Replica) GetProgress() Progress {
 	state := r.node.Status()
-	progress := Progress{CommitIndex: state.GetCommit(), AppliedIndex: r.appliedIndex}
+	progress := Progress{
+		CommitIndex:   state.GetCommit(),
+		AppliedIndex:  r.appliedIndex,
+		AwaitedVoters: r.listAwaitedVoters(),
+	}
 	for _, member := range r.membership.Members {
 		progress.Members = append(progress.Members, MemberProgress{Member: member,
 			MatchIndex: state.Progress[uint64(member.ID)].Match, IsActive: r.isLeading() && r.isActive(member.ID)})

@@ -1,6 +1,13 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
 
 // DiskState identifies the contents of a Disk: two logs with the same last entry are the same log.
 type DiskState struct {
@@ -20,14 +27,48 @@ type Witness struct {
 	Term uint64
 	// FenceTerm is that of the last recovery. The disk does not record that the replica may have voted in it.
 	FenceTerm uint64
+	// Fences lets this replica tell a peer that the peer has since recovered on another host.
+	Fences FenceTable
+}
+
+// Fence is the highest fence term that a node is known to have requested.
+type Fence struct {
+	Node units.NodeID `json:"node"`
+	Term uint64       `json:"term"`
+}
+
+// FenceTable holds the Fence of each node that has recovered most recently. Unused elements are zero.
+type FenceTable [16]Fence
+
+func (t *FenceTable) recordFence(fence Fence) {
+	index := slices.IndexFunc(t[:], func(known Fence) bool { return known.Node == fence.Node })
+	if index < 0 {
+		index = slices.Index(t[:], slices.MinFunc(t[:], func(a, b Fence) int { return cmp.Compare(a.Term, b.Term) }))
+	}
+	if fence.Term > t[index].Term {
+		t[index] = fence
+	}
+}
+
+// getFenceTerm returns 0 if node has no Fence.
+func (t *FenceTable) getFenceTerm(node units.NodeID) uint64 {
+	if index := slices.IndexFunc(t[:], func(known Fence) bool { return known.Node == node }); index >= 0 {
+		return t[index].Term
+	}
+	return 0
+}
+
+func (t *FenceTable) listFences() []Fence {
+	return slices.DeleteFunc(slices.Clone(t[:]), func(fence Fence) bool { return fence.Term == 0 })
 }
 
 // GetWitness returns the value that the driver must store before it acts on any other output.
 func (r *Replica) GetWitness() Witness {
-	if !r.recovery.isComplete {
+	if !r.recovery.isComplete && !r.recovery.hasWitness {
 		return Witness{}
 	}
-	return Witness{Saved: r.log.saved, Writing: r.log.writing, Term: r.getTerm(), FenceTerm: r.recovery.fenceTerm}
+	return Witness{Saved: r.log.saved, Writing: r.log.writing, Term: r.getTerm(), FenceTerm: r.recovery.fenceTerm,
+		Fences: r.fences}
 }
 
 // provesCurrent reports whether a disk in state is the one that the previous process left.
@@ -46,15 +87,39 @@ func (s DiskState) applyWrite(write Write) DiskState {
 	return s
 }
 
-// resumeFromWitness takes part in Raft at once, without a recovery.
-func (r *Replica) resumeFromWitness(witness Witness) {
-	r.recovery = recoveryState{fenceTerm: witness.FenceTerm, isFenced: true, isComplete: true}
+// loadWitness restores what the disk does not record. The replica takes part once confirmWitness succeeds.
+func (r *Replica) loadWitness(witness Witness) {
+	r.recovery.hasWitness, r.recovery.fenceTerm, r.fences = true, witness.FenceTerm, witness.Fences
 	r.raiseTerm(witness.Term)
+}
+
+// confirmWitness ends the recovery, without a new term, once a majority knows of no later recovery of this voter.
+// A start on another host has no witness. It therefore recovers, which leaves its Fence in every such majority.
+func (r *Replica) confirmWitness() (isConfirmed bool) {
+	state := &r.recovery
+	state.hasWitness = state.hasWitness && r.fences.getFenceTerm(r.config.ID) <= state.fenceTerm
+	if !state.hasWitness || !r.hasEnoughResponses(r.hasWitnessMajority) {
+		return false
+	}
+	r.recovery = recoveryState{fenceTerm: state.fenceTerm, isFenced: true, isComplete: true}
 	r.postponeCampaign(campaignInterval)
+	return true
+}
+
+// hasWitnessMajority counts this replica and the responders that cannot have forgotten a Fence.
+func (r *Replica) hasWitnessMajority(membership Membership) bool {
+	voters := membership.ListVoters()
+	count := r.countResponses(
+		voters,
+		func(response Message) bool { return !response.IsRecovering || response.HasWitness },
+	)
+	if FindMember(voters, r.config.ID) != nil {
+		count++
+	}
+	return count > len(voters)/2
 }
 
 // provesLostEntries reports whether message shows that this voter once acknowledged more than its disk holds.
-// A witness cannot show that if the voter has meanwhile run on another host.
 func (r *Replica) provesLostEntries(message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= r.getTerm() &&
 		message.GetCommit() > r.log.saved.Last.Index

@@ -63,6 +63,7 @@ func TestWitnessKeepsFenceTerm(t *testing.T) {
 	c.runFor(time.Second)
 	fenceTerm := voter.status.Term
 	c.startProcess(voter)
+	c.runFor(10 * time.Millisecond) // The peers confirm the witness.
 	require.False(t, c.requestVote(raftpb.MsgVote, fenceTerm, leader, voter))
 	require.True(t, c.requestVote(raftpb.MsgVote, fenceTerm+1, leader, voter))
 }

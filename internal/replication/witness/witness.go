@@ -19,12 +19,12 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-// MaxAge is how long a witness stays valid after its process has ended. A voter that was stopped for longer
-// may have run on another host, which this host's witness would not show.
+// MaxAge is how long a witness stays valid after its process has ended. It limits the time in which several voters
+// could all return from other hosts, and confirm each other's outdated witnesses.
 const MaxAge = 5 * time.Minute
 
 const (
-	formatVersion   = 1
+	formatVersion   = 2
 	fileNamePrefix  = "zephra-witness-"
 	bootIDPath      = "/proc/sys/kernel/random/boot_id"
 	refreshInterval = time.Second
@@ -65,9 +65,7 @@ func Open(path string, now units.Instant) (*File, replica.Witness, error) {
 	}
 	result := &File{file: file, last: record{Version: formatVersion}}
 	copy(result.last.BootID[:], bootID)
-	var previous record
-	err = binary.Read(file, binary.BigEndian, &previous)
-	isReadable := err == nil && previous.Version == formatVersion
+	previous, isReadable := readRecord(file)
 	if !isReadable || previous.BootID != result.last.BootID || now.Sub(previous.StoredAt) > MaxAge {
 		previous = record{}
 	}
@@ -76,6 +74,19 @@ func Open(path string, now units.Instant) (*File, replica.Witness, error) {
 		return nil, replica.Witness{}, errors.Join(err, file.Close())
 	}
 	return result, previous.Witness, nil
+}
+
+func readRecord(file io.Reader) (result record, isReadable bool) {
+	data, err := io.ReadAll(file)
+	if err != nil || len(data) == 0 {
+		return record{}, false
+	}
+	if data[0] == 1 { // Version 1 ends before Witness.Fences.
+		data[0] = formatVersion
+		data = append(data, make([]byte, binary.Size(replica.FenceTable{}))...)
+	}
+	_, err = binary.Decode(data, binary.BigEndian, &result)
+	return result, err == nil && result.Version == formatVersion
 }
 
 // openPrivateFile fails unless path is in memory and no other user can have written it.

@@ -45,6 +45,16 @@ func TestWitnessIsValidUntilMaxAge(t *testing.T) {
 	require.Zero(t, loadWitness(t, createFile(t), storedAt.Add(MaxAge+1)))
 }
 
+func TestVersion1IsRead(t *testing.T) {
+	const version1Size = 125
+	path := createFile(t)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	data[0] = 1
+	require.NoError(t, os.WriteFile(path, data[:version1Size], 0o600))
+	require.Equal(t, stored, loadWitness(t, path, storedAt))
+}
+
 func TestUnusableFileProvesNothing(t *testing.T) {
 	for name, modify := range map[string]func([]byte) []byte{
 		"other version": func(data []byte) []byte { data[0]++; return data },

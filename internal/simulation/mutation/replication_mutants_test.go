@@ -28,12 +28,26 @@ var replicationMutants = []mutant{
 	{"R2 witness matches any disk", expectViolation("P3: |R2: |panic: "), []replacement{
 		{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},
 	}},
-	{"R2 recovering voter leaves a witness",
+	{
+		"R2 recovering voter leaves a witness",
 		detector{"replication/replica", "TestRestartDuringRecoveryDoesNotTrustOldDisk", "applied index .* with digest"},
-		[]replacement{{"replication/replica/witness.go", "if !r.recovery.isComplete {", "if false {"}}},
+		[]replacement{
+			{"replication/replica/witness.go", "if !r.recovery.isComplete && !r.recovery.hasWitness {", "if false {"},
+		},
+	},
 	{"R2 witness omits the fence term",
 		detector{"replication/replica", "TestWitnessKeepsFenceTerm", "Should be false"},
-		[]replacement{{"replication/replica/witness.go", "fenceTerm: witness.FenceTerm, ", ""}}},
+		[]replacement{{"replication/replica/witness.go", "fenceTerm: state.fenceTerm, ", ""}}},
+	{
+		"R2 witness needs no confirmation",
+		detector{"replication/replica", "TestWitnessOfMovedVoterIsRejected", "applied index .* with digest"},
+		[]replacement{
+			{"replication/replica/witness.go", " && r.fences.getFenceTerm(r.config.ID) <= state.fenceTerm", ""},
+		},
+	},
+	{"R2 recovering peer counts",
+		detector{"replication/replica", "TestTwoOldDisksWaitForLastCopy", "applied index .* with digest"},
+		[]replacement{{"replication/replica/recovery.go", "return !response.IsRecovering }", "return true }"}}},
 	{"R2 witness omits an unsaved term",
 		detector{"replication/replica", "TestWitnessKeepsTermThatWasWonButNotSaved", "term after the restart"},
 		[]replacement{{"replication/replica/witness.go", "r.raiseTerm(witness.Term)", ""}}},
