@@ -110,8 +110,16 @@ func bindRestore(
 		}
 		table.addRow("New profile", config.GetProfileFile(options.ClusterDirectory))
 		table.addRow("Revoked tokens", strings.Join(restored.RevokedTokens, ", "))
+		for _, call := range restored.OpenCalls {
+			table.addField("Open standby call", "%v: %v from %v for %v; end it if it was cancelled later",
+				call.ID, call.Power, call.Start.FormatRFC3339(), call.Duration)
+		}
+		for _, month := range restored.ReopenedMonths {
+			table.addField("Reopened month", "%v: the telemetry lacks its record, so close it again", month)
+		}
 		table.addRow("Stop every earlier node, and then start these with `zephra center --config FILE`.")
-		table.addRow("Open orders are cancelled. No share is lowered until you run `zephra commitment set`.")
+		table.addRow("Open orders, schedules and signals are cancelled.")
+		table.addRow("No share or raised reserve is lowered until you run `zephra commitment set`.")
 		defer warnOfAdmittedSites(command.ErrOrStderr(), restored)
 		return table.Flush()
 	}
@@ -119,6 +127,10 @@ func bindRestore(
 }
 
 func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
+	if len(restored.UnknownSites) > 0 {
+		fmt.Fprintf(output, "Warning: the data lacks the sites %q of --revoke-site, so they are not admitted. "+
+			"If a name is misspelled, repeat this command.\n", restored.UnknownSites)
+	}
 	if restored.AdmittedSiteCount > 0 {
 		fmt.Fprintf(output, "Warning: site controllers (%d) are admitted with their keys as of control index %d, "+
 			"even if you revoked, replaced or retired them later.\n"+

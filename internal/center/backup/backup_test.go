@@ -7,13 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -102,15 +105,14 @@ func restoreVersion1(t *testing.T, options Options) Restored {
 	return restored
 }
 
-func TestRestoreRefusesUnknownTokensAndSites(t *testing.T) {
+func TestRestoreRefusesUnknownTokens(t *testing.T) {
 	options, _ := initCluster(t)
 	options.KeptTokens = []string{"prometheus"}
 	require.Equal(t, []string{"operator", "read-only", "alice"}, restoreVersion1(t, options).RevokedTokens)
-	options.KeptTokens, options.RevokedSites = []string{"bob"}, []string{"school", "scool"}
+	options.KeptTokens = []string{"bob"}
 	_, err := Restore(version1Path, options)
 	require.ErrorContains(t, err, `cannot keep token "bob"`)
-	require.ErrorContains(t, err, `cannot revoke sites ["scool"]`)
-	options.KeptTokens, options.RevokedSites = []string{"alice"}, nil
+	options.KeptTokens = []string{"alice"}
 	_, err = ForceRecovery(config.GetNodeFile(options.ClusterDirectory, 4), options)
 	require.ErrorContains(t, err, `cannot keep token "alice"`)
 	require.NoFileExists(t, config.GetNodeFile(options.ClusterDirectory, 7))
@@ -155,10 +157,49 @@ func FuzzVerify(f *testing.F) {
 
 func TestRestoreCountsTheSitesThatItAdmits(t *testing.T) {
 	options, _ := initCluster(t)
-	options.RevokedSites = []string{"school"}
+	options.RevokedSites = []string{"school", "late"}
 	manifest, err := Verify(version1Path)
 	require.NoError(t, err)
 	restored := restoreVersion1(t, options)
+	require.Equal(t, []string{"late"}, restored.UnknownSites)
 	require.Equal(t, 2, restored.AdmittedSiteCount)
 	require.Equal(t, manifest.ControlIndex, restored.ControlIndex)
+}
+
+func TestRecoveredStateHoldsTheNewTokensAndRevokesAllEarlierOnes(t *testing.T) {
+	options, survivor := initCluster(t)
+	_, err := ForceRecovery(survivor, options)
+	require.NoError(t, err)
+	restored, err := ForceRecovery(survivor, options) // Its template lacks the tokens of the survivor.
+	require.NoError(t, err)
+	earlier, err := config.LoadNode(survivor)
+	require.NoError(t, err)
+	tokens := readControlState(t, options, 7).Tokens.MergeConfigured(earlier.ListTokens())
+	tokens = slices.DeleteFunc(tokens, func(token credential.Token) bool { return token.IsRevoked })
+	require.Equal(t, restored.Nodes[0].ListTokens(), tokens)
+}
+
+func TestRecoveredNodesHaveNoPublicSiteAddressOfTheTemplate(t *testing.T) {
+	options, survivor := initCluster(t)
+	templateFile := config.GetNodeFile(options.ClusterDirectory, 3)
+	text, err := os.ReadFile(templateFile)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(templateFile, append(text, "public_site_address: c.example:7411\n"...), 0o600))
+	restored, err := ForceRecovery(survivor, options)
+	require.NoError(t, err)
+	for _, node := range restored.Nodes {
+		require.Empty(t, node.PublicSiteAddress)
+	}
+}
+
+func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
+	options, _ := initCluster(t)
+	restoreVersion1(t, options) // A revocation of school after this backup leaves no trace in the command's inputs.
+	state := readControlState(t, options, 4)
+	index, exists := state.FindSite("school")
+	require.True(t, exists)
+	key := state.GetAccess(index).Key
+	expectedfailure.Run(t, "the key may have been revoked", func(t require.TestingT) {
+		require.False(t, key.AdmitsKey(key.KeyHash), "the key may have been revoked")
+	})
 }

@@ -2,18 +2,24 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -44,6 +50,12 @@ type Restored struct {
 	// ControlIndex is the last entry that is not lost.
 	AdmittedSiteCount int
 	ControlIndex      uint64
+	// UnknownSites lists the elements of Options.RevokedSites that the data lacks.
+	UnknownSites []string
+	// OpenCalls holds the standby calls that were open in the data. They stay open.
+	OpenCalls fleet.CallLog
+	// ReopenedMonths names the closed months whose records the telemetry lacks.
+	ReopenedMonths []string
 }
 
 // source reads the two logs of a lost cluster. The functions run in order, and share an empty work directory.
@@ -150,31 +162,67 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err != nil {
 		return restored, err
 	}
-	restored.RevokedTokens, err = control.state.Tokens.RevokeExcept(options.KeptTokens, issuer.Template.ListTokens())
-	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
+	state := control.state
+	issuedTokens, err := issuer.ListIssuedTokens()
+	if err == nil {
+		restored.RevokedTokens, err = state.Tokens.RevokeExcept(options.KeptTokens, issuedTokens)
+	}
+	if err != nil {
 		return restored, err
 	}
-	restored.AdmittedSiteCount, restored.ControlIndex = control.state.CountAdmittedSites(), controlIndex
+	restored.UnknownSites, restored.OpenCalls = state.RevokeSiteKeys(options.RevokedSites), state.Calls.ListOpen()
+	restored.AdmittedSiteCount, restored.ControlIndex = state.CountAdmittedSites(), controlIndex
 	readings, err := data.stageTelemetry(workDirectory)
+	if err == nil {
+		err = readings.ReadRecords(func(records recordstore.Reader) (err error) {
+			restored.ReopenedMonths, err = reconcileWithTelemetry(state, readings.SiteCount, records)
+			return err
+		})
+	}
 	if err != nil {
 		return restored, err
 	}
 
-	now := time.Now()
-	restored.Epoch, err = issuer.IssueEpoch(control.state.Version.Epoch, now)
+	restored.Epoch, err = issuer.IssueEpoch(state.Version.Epoch, time.Now())
 	if err != nil {
 		return restored, err
 	}
-	control.state.ReserveSiteIndexes(readings.SiteCount)
-	control.state.StartEpoch(restored.Epoch, fleet.UnixMilli(now.UnixMilli()))
-	snapshot, earlierNodes := control.state.EncodeSnapshot(), issuer.ListIssuedNodes()
+	state.StartEpoch(restored.Epoch)
+	earlierNodes := issuer.ListIssuedNodes()
+	var snapshot []byte
+	var encoding sync.Once
 	restored.Nodes, err = issuer.IssueCluster(options.ClusterSpec, options.KeptTokens, func(node *config.Node) error {
+		encoding.Do(func() {
+			// A voter that is added later may copy a node.yaml from before the recovery, which lacks the new tokens.
+			state.Tokens = state.Tokens.MergeConfigured(node.ListTokens())
+			snapshot = state.EncodeSnapshot()
+		})
 		membership := consensus.Membership{Index: controlIndex, Members: node.ListVoters(), Removed: earlierNodes}
 		return errors.Join(
 			consensus.ImportState(filepath.Join(node.DataDirectory, config.ControlDirectory), membership, snapshot),
 			readings.WriteVoter(filepath.Join(node.DataDirectory, config.TelemetryDirectory), membership))
 	})
 	return restored, err
+}
+
+// reconcileWithTelemetry makes state agree with the telemetry, which may be newer or older. It reserves the identifiers
+// that only the telemetry holds, and reopens the closed months that it lacks, so that they can be closed again.
+func reconcileWithTelemetry(
+	state *fleet.State, siteCount int, records recordstore.Reader,
+) (reopenedMonths []string, err error) {
+	used, err := settlement.FindUsedIdentifiers(context.Background(), records, state.Calendar.Time)
+	if err == nil {
+		reopenedMonths, err = settlement.ListUnreadableMonths(context.Background(), records, state.ClosedMonths)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the settlement records: %w", err)
+	}
+	used.SiteCount = siteCount
+	state.ReserveIdentifiers(used)
+	state.ClosedMonths = slices.DeleteFunc(state.ClosedMonths, func(closed commercial.ClosedMonth) bool {
+		return slices.Contains(reopenedMonths, closed.Month)
+	})
+	return reopenedMonths, nil
 }
 
 // controlState is the control log's consensus.MemoryState outside a running node.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -81,6 +82,19 @@ func (i *NodeIssuer) loadFiles() error {
 	return fmt.Errorf("%s has no node-ID/node.yaml from which to copy the cluster ID and tokens", i.directory)
 }
 
+// ListIssuedTokens returns the tokens of every node.yaml in the directory, because each may become the template.
+func (i *NodeIssuer) ListIssuedTokens() (tokens credential.Tokens, _ error) {
+	for id := i.issued.LastNodeID; id > 0; id-- {
+		var node Node
+		err := readYAML(GetNodeFile(i.directory, id), &node, &node.Version)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		tokens = tokens.MergeConfigured(node.ListTokens())
+	}
+	return tokens, nil
+}
+
 // IssueEpoch returns a recovery epoch above previous and above every epoch that this directory has issued.
 // It is at least the Unix time, so an old copy of the directory also issues a new one.
 func (i *NodeIssuer) IssueEpoch(previous uint64, now time.Time) (uint64, error) {
@@ -138,6 +152,7 @@ func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
 // directories concurrently.
 func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
 	template := i.Template
+	template.PublicSiteAddress = ""
 	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
 	isDropped := func(token Token) bool { return !slices.Contains(keptTokens, token.Name) }
 	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), isDropped)...)

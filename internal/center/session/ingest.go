@@ -49,6 +49,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 			status.SampledAt,
 		)
 	}
+	s.refreshRatings(now, status)
 	if err := s.site.withInstalledRatings(status).validateStatus(status); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -11,6 +12,21 @@ import (
 // maxRating, in watts or watt-hours, is the largest rating with which a site can be registered.
 const maxRating = 1_000_000_000_000
 
+// maxRatingsAge bounds the time for which a session uses ratings that an operator has since lowered.
+const maxRatingsAge = time.Minute
+
+// refreshRatings reads the registered ratings again if they would limit status, so that an edit applies at once.
+// That takes the lock of the replicated state, so other sessions do it only after maxRatingsAge.
+func (s *Session) refreshRatings(now units.Instant, status *wire.Status) {
+	if s.site.withInstalledRatings(status) == s.site && now.Sub(s.ratingsReadAt) < maxRatingsAge {
+		return
+	}
+	s.ratingsReadAt = now
+	if site, err := s.table.config.Handler.AdmitSite(s.id, s.key); err == nil && site.Index == s.site.Index {
+		s.site.Capacity, s.site.RatedPower = site.Capacity, site.RatedPower
+	}
+}
+
 // withInstalledRatings returns the site with the ratings of a larger battery, if status reports one.
 func (s Site) withInstalledRatings(status *wire.Status) Site {
 	s.Capacity = max(s.Capacity, min(status.Capacity, maxRating))
@@ -19,14 +35,10 @@ func (s Site) withInstalledRatings(status *wire.Status) Site {
 }
 
 // limitToRatings reduces a valid status of a larger battery to the registered ratings. A site therefore cannot add
-// to the fleet's totals by what it states about itself.
+// to the fleet's totals by what it states about itself. Its floors stay, because a recovery must not lower them.
 func (s Site) limitToRatings(status *wire.Status) {
 	if status.Capacity > s.Capacity {
 		status.Charge, status.Held = min(status.Charge, s.Capacity), min(status.Held, s.Capacity)
-		floors := &status.InheritedFloors
-		for _, floor := range []*units.WattHours{&floors.MakerMinimum, &floors.ClientReserve, &floors.Share} {
-			*floor = min(*floor, s.Capacity)
-		}
 	}
 	if status.RatedPower > s.RatedPower {
 		limitPowers(status, s.RatedPower)

@@ -63,6 +63,8 @@ type Session struct {
 	site      Site
 	primary   units.NodeID
 	placement placementState
+	// ratingsReadAt is the time at which the ratings of site, which only the session's own goroutine uses, were read.
+	ratingsReadAt units.Instant
 
 	limiter                   *rate.Limiter
 	welcomedAt, lastMessageAt units.Instant
@@ -186,7 +188,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {
 		s.storeEnvelope(&envelope)
 	}
-	s.welcomedAt = now
+	s.welcomedAt, s.ratingsReadAt = now, now
 	s.welcome = &wire.Welcome{
 		ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay,
 		ChannelID: uint64(site.Index) + 1, Wait: now.Sub(s.lastMessageAt),

@@ -112,7 +112,14 @@ func (s *Service) ScanRecords(
 	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}
-	return s.store.scanRecords(buildStoreKey(kind, from), buildStoreKey(kind, to), func(key, value []byte) bool {
+	return s.store.ScanRecords(ctx, kind, from, to, visit)
+}
+
+// ScanRecords implements recordstore.Reader for what the store has applied.
+func (s *store) ScanRecords(
+	_ context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
+	return s.scanRecords(buildStoreKey(kind, from), buildStoreKey(kind, to), func(key, value []byte) bool {
 		return visit(recordstore.Item{Key: recordstore.Key(key[len(partition{}):]), Value: value})
 	})
 }

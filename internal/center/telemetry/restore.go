@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/replication/consensus"
@@ -79,17 +80,21 @@ func (s *store) verifyTables() error {
 	}))
 }
 
-func stageStore(workDirectory string, retention Retention, prepare func(*store) error) (*StagedStore, error) {
+func openStagedStore(directory string, retention Retention) (*store, error) {
 	retention, err := retention.resolveDefaults()
 	if err != nil {
 		return nil, err
 	}
-	opened, err := openStore(filepath.Join(workDirectory, storeDirectoryName), &pebble.Options{
+	return openStore(directory, &pebble.Options{
 		Logger: logstore.PebbleLogger{Logger: slog.Default()},
 		// Close would wait for a compaction. The read that finds corruption returns it as an error.
 		DisableAutomaticCompactions: true, L0StopWritesThreshold: math.MaxInt,
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}, retention, clock.Now)
+}
+
+func stageStore(workDirectory string, retention Retention, prepare func(*store) error) (*StagedStore, error) {
+	opened, err := openStagedStore(filepath.Join(workDirectory, storeDirectoryName), retention)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +109,15 @@ func stageStore(workDirectory string, retention Retention, prepare func(*store) 
 		}
 	}
 	return staged, nil
+}
+
+// ReadRecords calls read with the records of the store. It must precede WriteVoter.
+func (s *StagedStore) ReadRecords(read func(recordstore.Reader) error) error {
+	opened, err := openStagedStore(s.directory, Retention{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(opened), opened.Close())
 }
 
 // WriteVoter durably prepares directory for one voter. It ignores membership.Index, and is safe for concurrent use.

@@ -38,6 +38,12 @@ func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, versio
 	l.recordFloorChange(row, version)
 }
 
+// LimitActiveBase makes the part of a site's base above limit pending, so that it follows the share (E1). It needs a
+// row that has confirmed nothing.
+func (l *Ledger) LimitActiveBase(site units.SiteIndex, limit units.WattHours) {
+	l.Rows[site].ActiveBase = min(l.Rows[site].ActiveBase, limit)
+}
+
 // ComputeFloorsHolding returns the row's floors with the share that covers held, as far as capacity allows.
 // They stand for the unknown floors of a site that has restarted (S3).
 func (r *Row) ComputeFloorsHolding(held units.WattHours, accounting lease.Accounting) lease.Floors {

@@ -51,6 +51,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.recordOrderPower()
 	t.recordCallPower()
 	t.rewindSignals()
+	t.cancelRecoveredTrades()
 	if command.Kind == KindDispatch {
 		s.advanceTargets(command)
 	}
@@ -108,7 +109,7 @@ func (s *State) ResolveAnchor(renewal SiteValue[lease.Anchor]) lease.Anchor {
 
 func (t *transaction) applyLeases() {
 	for _, adoption := range t.command.Adoptions {
-		t.Ledger.AdoptFloors(adoption.Site, adoption.Value, t.Version)
+		t.adoptFloors(adoption.Site, adoption.Value)
 	}
 	for _, refuted := range t.command.RefutedAnchors {
 		t.Ledger.DiscardAnchor(refuted.Site, refuted.Value)

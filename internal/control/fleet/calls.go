@@ -123,7 +123,8 @@ func (c *Call) GetRemainingEnergy(now UnixMilli) units.WattHours {
 }
 
 func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
-	call := Call{CallRequest: *change.PlaceCall, ID: t.Calls.getLastID() + 1, Actor: change.Actor, State: CallScheduled}
+	id := max(t.Calls.getLastID(), t.LastLostCallID) + 1
+	call := Call{CallRequest: *change.PlaceCall, ID: id, Actor: change.Actor, State: CallScheduled}
 	if refusal := t.checkOpenCalls(call.Reference); refusal != nil {
 		return refusal
 	}

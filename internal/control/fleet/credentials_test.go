@@ -76,6 +76,6 @@ func TestSnapshotKeepsUsedTokensAndRevocations(t *testing.T) {
 			},
 		),
 	)
-	state.StartEpoch(2, 0)
+	state.StartEpoch(2)
 	require.NotNil(t, applyChange(Change{EnrollSite: &credential.Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 }

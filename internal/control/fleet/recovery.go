@@ -4,31 +4,60 @@ import (
 	"fmt"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// StartEpoch turns a backup, or the state of a surviving replica, into the initial state of a recovered
-// cluster. Any later change is lost, so it cancels the open orders, which may have been cancelled since,
-// and suspends share lowerings, because the commitment may have been raised since.
-func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
-	s.Version.Epoch, s.AwaitsCommitment = epoch, true
+// StartEpoch turns a backup, or the state of a surviving replica, into the initial state of a recovered cluster, all
+// of whose nodes run this release. Any later change is lost, so it suspends the lowering of shares and raised
+// reserves, which may have been raised since. It reads no clock: only the voters know calendar time (R6).
+func (s *State) StartEpoch(epoch uint64) {
+	s.raiseClusterVersion(&Command{ClusterVersion: SupportedVersion})
+	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
 	s.Ledger.StartEpoch(s.Version)
-	s.Orders.closeOrders(&Command{Time: now}, OrderCancelled, func(*Order) bool { return true })
-	s.Calls.endCalls(now, (*Call).IsOpen)
-	s.SignalHistory = s.CopySignalHistory(now) // Settlement needs the last value of each signal too.
-	s.withdrawAllTrades(now)
-	if s.Rebalance.Running {
-		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now
-	}
 	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.
 	for index := range s.Sites {
 		s.Sites[index].Setpoint, s.Sites[index].Changes, s.Sites[index].Lapse = 0, nil, SavedLapse{}
 	}
 }
 
-// RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet.
-func (s *State) RevokeSiteKeys(siteIDs []string) error {
-	var unknownIDs []string
+// cancelRecoveredTrades ends the orders, schedules and signals at the first entry of a recovery epoch, because a lost
+// entry may have ended them. Standby calls stay open, because they are owed to the utility.
+func (t *transaction) cancelRecoveredTrades() {
+	if !t.AwaitsTradeCancellation {
+		return
+	}
+	now := t.command.Time
+	t.AwaitsTradeCancellation = false
+	t.SignalHistory = t.CopySignalHistory(now) // Settlement needs the last value of each signal too.
+	t.advanceTargets(t.command)
+	t.Orders.closeOrders(t.command, OrderCancelled, func(*Order) bool { return true })
+	t.withdrawAllTrades(now)
+	if t.Rebalance.Running {
+		t.Rebalance.Running, t.Rebalance.FinishedAt = false, now
+	}
+}
+
+// adoptFloors adopts the floors that a site enforces at its first renewal in a recovery epoch. A site reports only
+// the sum of its regular and temporary reserves. A sum that no saved raise explains may be a lost regular reserve, so
+// it is adopted as that.
+func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors) {
+	row, site := &t.Ledger.Rows[index], &t.Sites[index]
+	saved, regular := *row, t.GetRegularReserve(index)
+	t.Ledger.AdoptFloors(index, enforced, t.Version)
+	if !t.HasVersion4() || saved.AwaitsFloors == row.AwaitsFloors {
+		return
+	}
+	t.Ledger.LimitActiveBase(index, saved.ActiveBase)
+	if reported := enforced.ClientReserve; reported != saved.ClientReserve && reported != site.RaiseTarget {
+		regular = max(regular, reported)
+	}
+	site.TemporaryReserve = row.ClientReserve - regular
+}
+
+// RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet. It returns the IDs that the
+// state lacks, such as those of sites that were added later.
+func (s *State) RevokeSiteKeys(siteIDs []string) (unknownIDs []string) {
 	for _, id := range siteIDs {
 		if index, exists := s.FindSite(id); exists {
 			s.Credentials.Edit(index, len(s.Sites)).Revoke()
@@ -36,10 +65,7 @@ func (s *State) RevokeSiteKeys(siteIDs []string) error {
 			unknownIDs = append(unknownIDs, id)
 		}
 	}
-	if len(unknownIDs) > 0 {
-		return fmt.Errorf("cannot revoke sites %q: the recovered data does not contain them", unknownIDs)
-	}
-	return nil
+	return unknownIDs
 }
 
 // CountAdmittedSites returns the number of sites that are neither retired nor revoked.
@@ -52,17 +78,25 @@ func (s *State) CountAdmittedSites() (siteCount int) {
 	return siteCount
 }
 
-// ReserveSiteIndexes adds retired sites until there are siteCount. A survivor's telemetry can be newer
-// than its control state, and a site that took one of those indexes would show another site's readings.
-func (s *State) ReserveSiteIndexes(siteCount int) {
-	for index := len(s.Sites); index < siteCount; index++ {
-		definition := SiteDefinition{
-			ID:         fmt.Sprintf("lost-%v-%d", s.Version, index),
-			Region:     "lost",
-			Capacity:   units.KilowattHour,
-			RatedPower: 1,
-		}
-		if len(s.Regions) > 0 {
+// UsedIdentifiers bounds the identifiers that recovered telemetry refers to. It can be newer than the control state,
+// and a site or a trade that took one of them again would show the readings or the settlement of another.
+type UsedIdentifiers struct {
+	SiteCount, RegionCount int
+	LastOrderID            OrderID
+	LastScheduleID         ScheduleID
+	LastCallID             CallID
+}
+
+// ReserveIdentifiers keeps the used identifiers from being assigned again. Retired sites take the indexes of lost
+// sites and regions.
+func (s *State) ReserveIdentifiers(used UsedIdentifiers) {
+	s.Orders.LastID = max(s.Orders.LastID, used.LastOrderID)
+	s.Schedules.LastID = max(s.Schedules.LastID, used.LastScheduleID)
+	s.LastLostCallID = max(s.LastLostCallID, used.LastCallID)
+	for range max(used.SiteCount-len(s.Sites), used.RegionCount-len(s.Regions)) {
+		id := fmt.Sprintf("lost-%v-%d", s.Version, len(s.Sites))
+		definition := SiteDefinition{ID: id, Region: id, Capacity: units.KilowattHour, RatedPower: 1}
+		if len(s.Regions) >= max(used.RegionCount, 1) {
 			definition.Region = s.Regions[0]
 		}
 		t := transaction{State: s, command: &Command{}}

@@ -122,6 +122,7 @@ func TestRecoveryEndsSchedulesAndSignals(t *testing.T) {
 	s.applyChange(1, newSchedule("a", ScheduleInterval{0, 60_000, 5}))
 	s.applyChange(1, newSchedule("b", ScheduleInterval{9_000, 60_000, 5}))
 	s.applyChange(1, Change{SetSignal: &SignalValue{Power: 1, Timeout: 10 * time.Second}})
-	s.StartEpoch(2, 2_000)
+	s.StartEpoch(2)
+	s.applyRequests(2)
 	require.Equal(t, []string{"2=none"}, s.formatTimetable(2))
 }

@@ -95,6 +95,10 @@ type State struct {
 	Plans []commercial.SavedPlan
 	// AwaitsCommitment is set from StartEpoch until an operator sets the commitment. No share is lowered meanwhile.
 	AwaitsCommitment bool
+	// AwaitsTradeCancellation is set from StartEpoch until the next entry, which cancels the recovered trades.
+	AwaitsTradeCancellation bool
+	// LastLostCallID is the highest ID of a standby call that only the telemetry of a recovery has held.
+	LastLostCallID CallID
 
 	Credentials credential.Sites
 	Tokens      credential.Tokens

@@ -93,7 +93,7 @@ func (s *State) cloneTargetSources() *State {
 	}
 	return &State{
 		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Orders: book, Calls: s.Calls.cloneOpen(),
-		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals),
+		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals), LastLostCallID: s.LastLostCallID,
 	}
 }
 

@@ -85,7 +85,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	statementCount := len(command.Statements)
 	view.saveStatement(site, command)
 	switch {
-	case hasNewAnchor && (isReturning || isDue) && isAnswering:
+	case hasNewAnchor && (isReturning || isDue) && isAnswering && !needsCapacityEdit(row, status):
 		if isAnchorRefuted {
 			command.RefutedAnchors.Add(site, row.Anchor)
 		}

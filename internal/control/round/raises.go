@@ -80,7 +80,7 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 		switch {
 		case l.State.Sites[site].RaiseTarget > row.ClientReserve:
 			l.planSiteRaise(view, site, command)
-		case excess == 0:
+		case excess == 0 || l.State.AwaitsCommitment: // A lost entry may have extended the raise.
 		case row.State == escrow.NeverLeased || l.checks.hasAnswered(state.check, &view.Records[site], view.Now):
 			command.ReleasedReserves.Add(site, excess)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -38,7 +39,7 @@ func TestRestoredStateLowersNothingWithoutEvidence(t *testing.T) {
 		f.sendStatus(0, func(status *wire.Status) { // Site 0 restarts.
 			status.Mode, status.Version, status.InheritedFloors = wire.ModeHold, lease.Version{}, lease.Floors{}
 		})
-		restored.StartEpoch(2, 1)
+		restored.StartEpoch(2)
 		require.Zero(t, restored.Ledger.Confirmed+restored.Ledger.Enforced)
 		require.False(
 			t,
@@ -64,4 +65,125 @@ func TestRestoredStateLowersNothingWithoutEvidence(t *testing.T) {
 		f.advanceTime(10 * time.Second)
 		require.Less(t, f.sumGranted(), lostGranted*3/4)
 	}
+}
+
+// recoverFrom replaces the state by one that is recovered from snapshot. The sites keep running with their floors.
+func (f *testFleet) recoverFrom(snapshot []byte) {
+	restored, err := fleet.ReadSnapshot(bytes.NewReader(snapshot))
+	require.NoError(f.t, err)
+	for site := range units.SiteIndex(len(f.sites)) {
+		f.sendStatus(site, func(status *wire.Status) { status.InheritedFloors = f.State.GetFloors(site) })
+	}
+	restored.StartEpoch(f.State.Version.Epoch + 1)
+	f.Restore(restored, f.now)
+	f.electLeader()
+	f.advanceTime(10 * time.Second)
+}
+
+func (f *testFleet) confirmCommitment() {
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment)}}, "")
+	f.advanceTime(10 * time.Second)
+}
+
+func TestRecoveryKeepsARegularReserveThatFollowedARaise(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 10*time.Second), "")
+	f.advanceTime(5 * time.Second)
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(15 * time.Second)
+	f.assertOutcome(newReserveChange(50, "site-0"), "")
+	f.assertOutcome(newReserveChange(80, "site-1"), "")
+	f.recoverFrom(snapshot)
+	f.assertReservePercents(70, 80, 70)
+	f.confirmCommitment()
+	f.assertReservePercents(50, 80, 20)
+}
+
+func TestRaiseThatReachedItsTargetAfterTheBackupEnds(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+	snapshot := f.State.EncodeSnapshot()
+	f.assertReservePercents(20)
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.assertReservePercents(70)
+	f.advanceTime(time.Minute)
+	f.assertReservePercents(20)
+}
+
+func TestRaiseThatTheBackupLacksEnds(t *testing.T) {
+	f := newTestFleet(t)
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.assertReservePercents(70)
+	f.advanceTime(time.Minute)
+	expectedfailure.Run(t, "client reserve after the raise", func(t require.TestingT) {
+		require.Equal(t, testCapacity/5, f.State.Ledger.Rows[0].ClientReserve, "client reserve after the raise")
+	})
+}
+
+func TestRecoveryKeepsABasePending(t *testing.T) {
+	f := newTestFleet(t)
+	f.isHeldLimitedByCharge = true
+	f.assertOutcome(newReserveChange(95, "site-0"), "")
+	require.True(t, f.State.Ledger.Rows[0].HasPendingBase())
+	require.Positive(t, f.State.Ledger.Rows[0].Confirmed)
+	saved := f.State.Ledger.Rows[0]
+	f.recoverFrom(f.State.EncodeSnapshot())
+	require.Equal(t, saved.Confirmed, f.State.Ledger.Rows[0].Confirmed)
+	f.assertReservePercents(95)
+}
+
+func TestRecoveredSiteWaitsForTheCapacityThatItsFloorsNeed(t *testing.T) {
+	f := newTestFleet(t)
+	snapshot, edit := f.State.EncodeSnapshot(), &fleet.SiteEdit{Site: "site-0", Capacity: 2 * testCapacity}
+	f.sendStatus(0, func(status *wire.Status) { status.Capacity = edit.Capacity })
+	f.assertOutcome(fleet.Change{EditSite: edit}, "")
+	f.assertOutcome(newReserveChange(75, "site-0"), "")
+	f.recoverFrom(snapshot)
+	_, isLeased := f.State.GetEnvelope(1, 0)
+	require.False(t, isLeased)
+	f.assertOutcome(fleet.Change{EditSite: edit}, "")
+	f.advanceTime(5 * time.Second)
+	envelope, isLeased := f.State.GetEnvelope(1, 0)
+	require.True(t, isLeased)
+	require.Equal(t, testCapacity*3/2, envelope.Floors.ClientReserve)
+}
+
+func TestRecoveryCancelsOrdersAtCalendarTimeAndKeepsCalls(t *testing.T) {
+	f := newTestFleet(t)
+	placeCall := func(delay, duration time.Duration) fleet.CallID {
+		start := fleet.UnixMilli(f.getTime().Wall.Add(delay).UnixMilli())
+		call := &fleet.CallRequest{Power: 100 * units.Kilowatt, Start: start, Duration: duration}
+		return f.assertOutcome(fleet.Change{PlaceCall: call}, "").Call
+	}
+	order := f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "").Order
+	ended, announced := placeCall(0, 8*time.Second), placeCall(time.Minute, time.Hour)
+	snapshot, plannedEnd := f.State.EncodeSnapshot(), f.State.Calls.Find(ended).End
+	f.advanceTime(30 * time.Second)
+	for site := range f.sites { // The leases have ended during the outage.
+		f.sites[site].status.Power, f.sites[site].status.Setpoint = 0, 0
+	}
+	recoveredAt := f.getTime().Wall
+	f.beforeCommit = func(command *fleet.Command) {
+		for _, setpoint := range command.Setpoints {
+			require.Zero(t, setpoint.Value, "the recovered order must not be dispatched")
+		}
+	}
+	f.recoverFrom(snapshot)
+	f.beforeCommit = nil
+	require.Equal(t, fleet.OrderCancelled, f.State.Orders.Find(order).State)
+	require.WithinDuration(t, recoveredAt, f.State.Orders.Find(order).ClosedAt.Time(), 3*time.Second)
+	require.Equal(t, plannedEnd, f.State.Calls.Find(ended).End)
+	f.advanceTime(30 * time.Second)
+	require.Equal(t, fleet.CallActive, f.State.Calls.Find(announced).State)
+	var power units.Watts
+	for _, site := range f.sites {
+		power += site.status.Power
+	}
+	require.InEpsilon(t, 100, power.KW(), 0.05)
 }

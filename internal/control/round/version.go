@@ -25,6 +25,9 @@ func (l *leader) planWithVersion(view *View) Proposal {
 	if !l.CanWriteEntries() {
 		return Proposal{}
 	}
+	if l.State.AwaitsTradeCancellation {
+		return l.planTradeCancellation(view)
+	}
 	plan := l.plan(view)
 	if l.State.ClusterVersion == fleet.SupportedVersion || len(l.ListOutdatedVoters()) > 0 {
 		return plan
