@@ -20,6 +20,8 @@ type Watts = units.Watts
 const (
 	// HeaderIdempotencyKey identifies a change across retries.
 	HeaderIdempotencyKey = "Idempotency-Key"
+	// HeaderFingerprint identifies a change whose body differs between retries.
+	HeaderFingerprint = "Idempotency-Fingerprint"
 	// HeaderLeader is the API address of the leader, as the responding node knows it.
 	HeaderLeader = "Zephra-Leader"
 )

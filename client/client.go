@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -106,12 +107,37 @@ func (c *Client) Connect(ctx context.Context) error {
 // Close closes the idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-type idempotencyContextKey struct{}
+type (
+	idempotencyContextKey struct{}
+	fingerprintContextKey struct{}
+)
+
+// contextKey is an idempotency key in a context. isUnused is set until a new key is first sent.
+type contextKey struct {
+	text     string
+	isUnused atomic.Bool
+}
 
 // WithIdempotencyKey returns a context under which a change uses key instead of a random one.
 // Repeating a change under the same key resolves an unknown outcome. Use each key for one change only.
+// An earlier call with key may still be saved, so only a final refusal has OutcomeRefused.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
-	return context.WithValue(ctx, idempotencyContextKey{}, key)
+	return context.WithValue(ctx, idempotencyContextKey{}, &contextKey{text: key})
+}
+
+// WithNewIdempotencyKey is WithIdempotencyKey with a random key, which it also returns. The first call under the
+// context has no earlier call, so its refusal need not be final.
+func WithNewIdempotencyKey(ctx context.Context) (context.Context, string) {
+	key := &contextKey{text: rand.Text()}
+	key.isUnused.Store(true)
+	return context.WithValue(ctx, idempotencyContextKey{}, key), key.text
+}
+
+// WithFingerprint returns a context for a change whose body is derived from the present time or state. A repetition
+// under the same idempotency key returns the first result if it has the same inputs, although its body differs.
+// inputs must include everything else that determines the body.
+func WithFingerprint(ctx context.Context, inputs []byte) context.Context {
+	return context.WithValue(ctx, fingerprintContextKey{}, fmt.Sprintf("%x", sha256.Sum256(inputs)))
 }
 
 // parameters are query parameters. Zero values are omitted.
@@ -139,8 +165,11 @@ func newGetRequest(path string, query parameters) request {
 }
 
 func (c *Client) submitChange(ctx context.Context, method, path string, body any) (Change, error) {
-	key, _ := ctx.Value(idempotencyContextKey{}).(string)
-	change := request{method: method, path: path, idempotencyKey: cmp.Or(key, rand.Text())}
+	change := request{method: method, path: path, idempotencyKey: rand.Text()}
+	if key, ok := ctx.Value(idempotencyContextKey{}).(*contextKey); ok && key.text != "" {
+		change.idempotencyKey, change.mayBeRepetition = key.text, !key.isUnused.Swap(false)
+	}
+	change.fingerprint, _ = ctx.Value(fingerprintContextKey{}).(string)
 	if body != nil {
 		var err error
 		change.body, err = json.Marshal(body)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -183,4 +184,39 @@ func FuzzParseError(f *testing.F) {
 			t.Errorf("body %q: actual %+v", body, *failure)
 		}
 	})
+}
+
+func TestRefusalUnderAnEarlierKeyIsUnknownUnlessFinal(t *testing.T) {
+	forbidden := Error{Status: 403, Code: CodeForbidden, Outcome: OutcomeRefused}
+	split := Error{Status: 409, Code: CodeSplit, Outcome: OutcomeRefused, Final: true}
+	newKey, _ := WithNewIdempotencyKey(t.Context())
+	earlierKey := WithIdempotencyKey(t.Context(), "trade-17")
+	assertOutcome := func(ctx context.Context, failure Error, expected Outcome) {
+		t.Helper()
+		api, _ := startNodes(t, time.Minute, respondWith(failure))
+		if _, err := api.CancelOrder(ctx, 1); GetOutcome(err) != expected {
+			t.Errorf("outcome: expected %s, actual %s (%v)", expected, GetOutcome(err), err)
+		}
+	}
+	assertOutcome(earlierKey, forbidden, OutcomeUnknown)
+	assertOutcome(earlierKey, split, OutcomeRefused)
+	assertOutcome(newKey, forbidden, OutcomeRefused)
+	assertOutcome(newKey, forbidden, OutcomeUnknown)
+}
+
+func TestCertificateErrorEndsACallOnlyAtEveryEndpoint(t *testing.T) {
+	api, _ := startNodes(t, time.Hour, respondSaved, respondSaved)
+	misnameEndpoint := func(index int) { // The certificate of httptest is not valid for this name.
+		api.endpoints[index] = strings.Replace(api.endpoints[index], "127.0.0.1", "localhost", 1)
+	}
+	misnameEndpoint(0)
+	if _, err := api.CancelOrder(t.Context(), 1); err != nil {
+		t.Fatalf("expected the second endpoint to save the change, actual %v", err)
+	}
+	api, _ = startNodes(t, time.Hour, respondSaved, respondSaved)
+	misnameEndpoint(0)
+	misnameEndpoint(1)
+	if _, err := api.CancelOrder(t.Context(), 1); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("expected a certificate error, actual %v", err)
+	}
 }

@@ -164,8 +164,10 @@ func (c *Client) GetMarketPrices(ctx context.Context, region string, market Mark
 func (c *Client) SetPrices(ctx context.Context, region string, prices Prices) (Change, error) {
 	for len(prices.PerMWh) > MaxPriceCount {
 		part, partContext := prices, ctx
-		if key, _ := ctx.Value(idempotencyContextKey{}).(string); key != "" {
-			partContext = WithIdempotencyKey(ctx, fmt.Sprint(key, ":", len(prices.PerMWh)))
+		if key, ok := ctx.Value(idempotencyContextKey{}).(*contextKey); ok && key.text != "" {
+			partKey := &contextKey{text: fmt.Sprint(key.text, ":", len(prices.PerMWh))}
+			partKey.isUnused.Store(key.isUnused.Load())
+			partContext = context.WithValue(ctx, idempotencyContextKey{}, partKey)
 		}
 		part.PerMWh, prices.PerMWh = prices.PerMWh[:MaxPriceCount], prices.PerMWh[MaxPriceCount:]
 		prices.Start = prices.Start.Add(MaxPriceCount * time.Duration(prices.IntervalMinutes) * time.Minute)

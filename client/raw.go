@@ -9,7 +9,8 @@ import (
 )
 
 // SendRequest sends a JSON body to the path and query of target, with the failover of the typed methods, and
-// returns the undecoded response. A change with an empty idempotencyKey gets a random one.
+// returns the undecoded response. A change with an empty idempotencyKey gets a random one. The Outcome covers
+// only this call: unless the refusal is Final, an earlier call with the same key may still be saved.
 func (c *Client) SendRequest(
 	ctx context.Context,
 	method string,

@@ -25,6 +25,9 @@ type request struct {
 	method, path   string
 	body           []byte
 	idempotencyKey string
+	fingerprint    string
+	// mayBeRepetition is set if an earlier call may have sent idempotencyKey.
+	mayBeRepetition bool
 }
 
 type attemptResult struct {
@@ -33,6 +36,8 @@ type attemptResult struct {
 	body          []byte
 	failure       *Error
 	retryable     bool
+	// isUntrusted is set if the endpoint's certificate was refused.
+	isUntrusted bool
 }
 
 // sendWithRetries sends r until a node gives a definite response or the timeout ends.
@@ -51,7 +56,8 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 			Outcome: OutcomeRefused,
 		}
 		failureCount int
-		mayBeSaved   bool
+		mayBeSaved   = r.mayBeRepetition
+		isUntrusted  = make([]bool, len(c.endpoints))
 	)
 	defer timer.Stop()
 	for retryable := true; retryable; {
@@ -76,9 +82,11 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 			}
 			inFlight[result.endpointIndex] = false
 			mayBeSaved = mayBeSaved || result.failure.Outcome != OutcomeRefused
-			// A node's response explains more than a failed connection to another node.
-			isLessInformative := result.failure.Status == 0 && (failure.Status != 0 || ctx.Err() != nil)
-			retryable = result.retryable
+			// A node's response, and then a refused certificate, explains more than a failed connection to another node.
+			isLessInformative := result.failure.Status == 0 &&
+				(failure.Status != 0 || ctx.Err() != nil || !result.isUntrusted && slices.Contains(isUntrusted, true))
+			isUntrusted[result.endpointIndex] = result.isUntrusted
+			retryable = result.retryable && slices.Contains(isUntrusted, false)
 			if !retryable || !isLessInformative {
 				failure = result.failure
 			}
@@ -131,7 +139,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 		if connected.Load() {
 			result.failure.Outcome = OutcomeUnknown
 		}
-		result.retryable = !errors.As(err, new(*tls.CertificateVerificationError))
+		result.retryable, result.isUntrusted = true, errors.As(err, new(*tls.CertificateVerificationError))
 		return result
 	}
 	result.leaderAddress = response.Header.Get(HeaderLeader)
@@ -156,6 +164,9 @@ func (c *Client) sendHTTPRequest(
 	if r.idempotencyKey != "" {
 		httpRequest.Header.Set(HeaderIdempotencyKey, r.idempotencyKey)
 		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if r.fingerprint != "" {
+		httpRequest.Header.Set(HeaderFingerprint, r.fingerprint)
 	}
 	return transport.RoundTrip(httpRequest)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,27 @@ import (
 )
 
 const defaultEnrollmentLifetime = 7 * 24 * time.Hour
+
+// secretSuffixLength is the number of hexadecimal digits that bind a secret to the idempotency key of its change.
+const secretSuffixLength = 8
+
+func appendKeySuffix(ctx context.Context, secret string) string {
+	key, _ := ctx.Value(changeKeyContextKey{}).(string)
+	return secret + auth.HashSecret(secret + key)[:secretSuffixLength]
+}
+
+func generateChangeSecret(ctx context.Context) string {
+	return appendKeySuffix(ctx, auth.GenerateSecret())
+}
+
+// checkChangeSecret refuses a secret from the file at path unless it was generated under the same idempotency key.
+// Saving the secret of another change would make it valid again after its use or revocation.
+func checkChangeSecret(ctx context.Context, path, secret string) error {
+	if appendKeySuffix(ctx, secret[:max(len(secret)-secretSuffixLength, 0)]) != secret {
+		return fmt.Errorf("--output %s exists, and was not written under this --%s; name a new file", path, keyFlagName)
+	}
+	return nil
+}
 
 // bindSecretChange makes command save the secrets from generate in the new file at *path, and then call submit, which
 // reads that file. A repetition with --idempotency-key reuses the file, and so sends the same change.
@@ -90,8 +112,8 @@ func newCreateTokenCommand() *cobra.Command {
 	role := command.Flags().String("role", string(config.RoleReadOnly), "operator, read-only, trader or client")
 	siteIDs := command.Flags().StringSlice("sites", nil, "the `IDs` of the sites that role client may read")
 	path := command.Flags().String("output", "", "new profile `file`")
-	generate := func(context.Context, *client.Client, []string) ([]byte, error) {
-		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, auth.GenerateSecret())
+	generate := func(ctx context.Context, _ *client.Client, _ []string) ([]byte, error) {
+		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, generateChangeSecret(ctx))
 	}
 	return bindSecretChange(
 		command,
@@ -99,6 +121,9 @@ func newCreateTokenCommand() *cobra.Command {
 		generate,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 			profile, err := config.LoadProfile(*path)
+			if err == nil {
+				err = checkChangeSecret(ctx, *path, profile.Token)
+			}
 			if err != nil {
 				return client.Change{}, err
 			}
@@ -136,7 +161,7 @@ func newEnrollmentTokensCommand() *cobra.Command {
 		}
 		tokens := make([]enrollment.Token, len(siteIDs))
 		for index, siteID := range siteIDs {
-			tokens[index] = enrollment.Token{SiteID: siteID, Secret: auth.GenerateSecret()}
+			tokens[index] = enrollment.Token{SiteID: siteID, Secret: generateChangeSecret(ctx)}
 		}
 		return enrollment.FormatTokens(tokens), err
 	}
@@ -144,8 +169,12 @@ func newEnrollmentTokensCommand() *cobra.Command {
 		command,
 		path,
 		generate,
-		func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
-			hashes, err := hashTokenFile(*path)
+		func(ctx context.Context, api *client.Client, siteIDs []string) (client.Change, error) {
+			hashes, err := hashTokenFile(ctx, *path)
+			isForSite := func(token client.EnrollmentToken, siteID string) bool { return token.SiteID == siteID }
+			if err == nil && !*selectsNew && !slices.EqualFunc(hashes, siteIDs, isForSite) {
+				err = fmt.Errorf("--output %s exists, and holds the tokens of other sites; name a new file", *path)
+			}
 			if err != nil {
 				return client.Change{}, err
 			}
@@ -162,7 +191,7 @@ func listNewSites(ctx context.Context, api *client.Client) ([]string, error) {
 	return sites.SiteIDs, err
 }
 
-func hashTokenFile(path string) (hashes []client.EnrollmentToken, err error) {
+func hashTokenFile(ctx context.Context, path string) (hashes []client.EnrollmentToken, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -170,6 +199,9 @@ func hashTokenFile(path string) (hashes []client.EnrollmentToken, err error) {
 	defer file.Close()
 	tokens, err := enrollment.ReadTokens(file)
 	for _, token := range tokens {
+		if err := checkChangeSecret(ctx, path, token.Secret); err != nil {
+			return nil, err
+		}
 		hashes = append(hashes, client.EnrollmentToken{SiteID: token.SiteID, SHA256: auth.HashSecret(token.Secret)})
 	}
 	return hashes, err

@@ -1,9 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -64,6 +63,19 @@ func addKeyFlag(command *cobra.Command) *string {
 	return command.Flags().String(keyFlagName, "", "repeat an earlier change safely; random by default")
 }
 
+// changeKeyContextKey is the context key of the idempotency key that runChange has selected.
+type changeKeyContextKey struct{}
+
+// withInputs makes a repetition of a change whose body depends on the clock or on a read return the first result.
+// inputs are all values, as the user gave them, from which the body is derived.
+func withInputs(ctx context.Context, inputs ...any) context.Context {
+	encoded, err := json.Marshal(inputs)
+	if err != nil { // The client then refuses the body for the same value.
+		return ctx
+	}
+	return client.WithFingerprint(ctx, encoded)
+}
+
 func runChange(
 	ctx context.Context,
 	call invocation,
@@ -71,8 +83,11 @@ func runChange(
 	waitTimeout time.Duration,
 	submit action[client.Change],
 ) error {
-	key, start := cmp.Or(givenKey, rand.Text()), time.Now()
-	change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
+	start, changeContext, key := time.Now(), client.WithIdempotencyKey(ctx, givenKey), givenKey
+	if givenKey == "" {
+		changeContext, key = client.WithNewIdempotencyKey(ctx)
+	}
+	change, err := submit(context.WithValue(changeContext, changeKeyContextKey{}, key), call.api, call.arguments)
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
 	case err == nil:
 		change = waitUntilEnforced(
@@ -81,7 +96,7 @@ func runChange(
 			change,
 			max(waitTimeout-time.Since(start), min(waitTimeout, minPollTimeout)),
 		)
-	case isAPIError && failure.Outcome == client.OutcomeUnknown:
+	case isAPIError && (failure.Outcome == client.OutcomeUnknown || givenKey != "" && !failure.Final):
 		err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
 	case isAPIError && len(failure.RefusedSites) > 1:
 		err = fmt.Errorf("refused for all %d sites, the first with %w", len(failure.RefusedSites), err)

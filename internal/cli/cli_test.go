@@ -126,6 +126,7 @@ func TestInvalidArguments(t *testing.T) {
 		"orders place --power 5":             "unit W, kW, MW or GW",
 		"orders place --power 5MW --for 0s":  "at least 1ms",
 		"orders place --power 5MW --region=": "is empty",
+		"reserve raise 80% --region=":        "is empty",
 		"orders cancel newest":               "not a positive integer",
 		"orders cancle 1":                    "unknown command",
 		"reserve set 30%":                    "expected either",
@@ -185,4 +186,27 @@ func FuzzFormattedEnergyNeverOverstates(f *testing.F) {
 			t.Errorf("%d Wh is formatted as %q (%v)", energy, formatValue(energy), err)
 		}
 	})
+}
+
+func TestTokenFileIsReusedOnlyByARepetition(t *testing.T) {
+	startCluster(t)
+	for _, siteID := range []string{"clinic", "school"} {
+		assertOutput(t, "sites add "+siteID+" --region north --capacity 600kWh --power 200kW "+
+			"--maker-minimum 5% --client-reserve 10% --wait 0s", "saved")
+	}
+	create := "sites create-tokens --output " + filepath.Join(t.TempDir(), "token.txt") + " --idempotency-key "
+	assertOutput(t, create+"first clinic", "enforced")
+	assertOutput(t, create+"first clinic", "enforced")
+	assertOutput(t, "sites revoke-certificate clinic", "enforced")
+	assertError(t, create+"first school", "tokens of other sites")
+	assertError(t, create+"second school", "name a new file")
+	assertError(t, create+"second clinic", "name a new file")
+}
+
+func TestTableEscapesControlCharacters(t *testing.T) {
+	var output strings.Builder
+	writeCalls(&output, client.StandbyCallList{Calls: []client.StandbyCall{{Reference: "a\x1b[2J\nb"}}})
+	if expected := `"a\x1b[2J\nb"`; !strings.Contains(output.String(), expected) {
+		t.Errorf("expected the reference %s, actual %q", expected, &output)
+	}
 }

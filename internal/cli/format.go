@@ -7,6 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"zephra.example/zephra/client"
@@ -27,9 +28,17 @@ func newTable(output io.Writer) table {
 func (t table) addRow(values ...any) {
 	cells := make([]string, len(values))
 	for index, value := range values {
-		cells[index] = formatValue(value)
+		cells[index] = escapeControls(formatValue(value))
 	}
 	_, _ = fmt.Fprintln(t, strings.Join(cells, "\t"))
+}
+
+// escapeControls keeps text from users and from the utility on its line, and from commanding the terminal.
+func escapeControls(text string) string {
+	if strings.ContainsFunc(text, unicode.IsControl) {
+		return strconv.Quote(text)
+	}
+	return text
 }
 
 // addField adds a row of a label and a text. It passes each value through formatValue.

@@ -25,7 +25,7 @@ func newPlaceOrderCommand() *cobra.Command {
 	}
 	var order client.OrderRequest
 	addFlag(command, &order.Power, parsePower, "power", "`power` such as 5MW; negative charges")
-	addFlag(command, &order.Start, parseTime, "start", startFlagUsage)
+	start := addTimeFlag(command, "start", startFlagUsage)
 	command.Flags().StringVar(&order.Region, "region", "", "region; the whole fleet by default")
 	var duration time.Duration
 	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration`; until replaced or cancelled by default")
@@ -41,6 +41,8 @@ func newPlaceOrderCommand() *cobra.Command {
 			)
 		}
 		order.DurationMS = duration.Milliseconds()
+		ctx = withInputs(ctx, order, start.text)
+		order.Start = start.value
 		return api.PlaceOrder(ctx, order)
 	})
 }

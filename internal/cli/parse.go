@@ -59,6 +59,21 @@ func addFlag[Value any](command *cobra.Command, target *Value, parse func(string
 	})
 }
 
+// timeFlag is a time and its text. A relative text gives another time in each run.
+type timeFlag struct {
+	value time.Time
+	text  string
+}
+
+func addTimeFlag(command *cobra.Command, name, usage string) *timeFlag {
+	var flag timeFlag
+	addFlag(command, &flag, func(text string) (timeFlag, error) {
+		value, err := parseTime(text)
+		return timeFlag{value, text}, err
+	}, name, usage)
+	return &flag
+}
+
 // addOptionalFlag is like addFlag, but target stays nil if the flag is absent.
 func addOptionalFlag[Value any](
 	command *cobra.Command,

@@ -48,6 +48,7 @@ func newImportHistoryCommand() *cobra.Command {
 				append(load.Notes, fmt.Sprintf("importing the %d days up to %s, and the peaks of %d months",
 					len(past.Hourly)/24, past.End.Format(time.RFC3339), len(past.MonthPeaks))),
 			)
+			ctx = withInputs(ctx, arguments[0], *window, fmt.Sprint(load.Series)) // The summary depends on the clock.
 			return api.SetPastLoad(ctx, arguments[0], client.PastLoad(past))
 		},
 	)

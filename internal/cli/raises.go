@@ -29,9 +29,9 @@ func newRaiseReserveCommand() *cobra.Command {
 		Example: "  zephra reserve raise --region north 80% --ready-by +18h --until +66h",
 	}
 	var request client.ReserveRaiseRequest
-	command.Flags().StringVar(&request.Region, "region", "", "every site of this region")
-	addFlag(command, &request.ReadyBy, parseTime, "ready-by", "`time` by which the sites hold AMOUNT, such as +18h")
-	addFlag(command, &request.Until, parseTime, "until", "`time` at which the regular reserves return")
+	addRegionFlag(command, &request.Region)
+	readyBy := addTimeFlag(command, "ready-by", "`time` by which the sites hold AMOUNT, such as +18h")
+	until := addTimeFlag(command, "until", "`time` at which the regular reserves return")
 	requireFlags(command, "ready-by", "until")
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		request.SiteIDs = arguments[:len(arguments)-1]
@@ -40,6 +40,8 @@ func newRaiseReserveCommand() *cobra.Command {
 			return client.Change{}, err
 		}
 		request.Reserve, request.ReservePercent = amount.Energy, amount.Percent
+		ctx = withInputs(ctx, request, readyBy.text, until.text)
+		request.ReadyBy, request.Until = readyBy.value, until.value
 		return api.StartReserveRaise(ctx, request)
 	}
 	return bindChangeWithWait(command, 0, submit) // Charging takes hours.

@@ -39,7 +39,8 @@ func newSetReserveCommand() *cobra.Command {
 			}
 			sites, err := selectSites(ctx, api, *region, siteIDs)
 			if failure, ok := errors.AsType[*client.Error](err); ok {
-				failure.Outcome = client.OutcomeRefused // Only a read was sent.
+				// Only a read was sent. No site or region is ever deleted, so an earlier run did not find it either.
+				failure.Outcome, failure.Final = client.OutcomeRefused, failure.Code == client.CodeNotFound
 			}
 			if err != nil {
 				return client.Change{}, err
@@ -51,7 +52,7 @@ func newSetReserveCommand() *cobra.Command {
 					Reserve: amount.ResolveEnergy(sites.Capacities[index]),
 				}
 			}
-			return api.SetClientReserves(ctx, reserves)
+			return api.SetClientReserves(withInputs(ctx, *region, arguments), reserves)
 		},
 	)
 }

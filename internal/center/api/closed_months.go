@@ -47,6 +47,7 @@ func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.Close
 	if err != nil {
 		return client.Change{}, err
 	}
+	ctx = withFingerprint(ctx, fleet.OperationCloseMonth, input.Body.Month) // Each attempt has its own month record.
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, CloseMonth: &closure})
 }
 
@@ -83,7 +84,7 @@ func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthR
 		return closure, convertSettlementError(err)
 	}
 	if gap := monthRecord.DescribeGap(inputs); gap != "" && !request.AllowsIncomplete {
-		return closure, newFinalRefusal(client.CodeConflict,
+		return closure, newRefusal(client.CodeConflict, // Another attempt may find the missing data.
 			"month %s is incomplete: %s; wait for the data, or allow an incomplete month record", request.Month, gap)
 	}
 	closure, err = s.settlement.SaveMonthRecord(ctx, request.Month, monthRecord)

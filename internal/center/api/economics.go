@@ -285,6 +285,9 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 		return prices, err
 	}
 	end := cmp.Or(input.To, prices.Start.Add(24*time.Hour))
+	if err := checkEncodable(prices.Start, end); err != nil {
+		return prices, err
+	}
 	length, limit := end.Sub(prices.Start), client.MaxPriceCount*commercial.PriceInterval
 	if length <= 0 || length > limit {
 		return prices, newFinalRefusal(

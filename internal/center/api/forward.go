@@ -93,7 +93,7 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 	if err != nil {
 		return nil, newRefusal(client.CodeInternal, "forward to node %d: %v", leader.ID, err)
 	}
-	for _, name := range []string{"Authorization", client.HeaderIdempotencyKey} {
+	for _, name := range []string{"Authorization", client.HeaderIdempotencyKey, client.HeaderFingerprint} {
 		forwarded.Header.Set(name, request.Header.Get(name))
 	}
 	forwarded.Header.Set(headerForwarded, "true")

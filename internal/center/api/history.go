@@ -40,6 +40,15 @@ func (p Period) resolveRange() (telemetry.TimeRange, error) {
 	return period, nil
 }
 
+// checkEncodable refuses a period whose bounds, after alignment, RFC 3339 may be unable to express in a response.
+func checkEncodable(from, to time.Time) error {
+	if first, last := from.UTC().Year(), to.UTC().Year(); min(first, last) < 1 || max(first, last) > 9998 {
+		return newFinalRefusal(client.CodeInvalid,
+			"from and to are in the years %d and %d, expected 1 to 9998", first, last)
+	}
+	return nil
+}
+
 // resolveBoundedRange applies the defaults and the limit of a query that is not paged.
 func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (telemetry.TimeRange, error) {
 	if p.To.IsZero() {
@@ -47,6 +56,9 @@ func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (tel
 	}
 	if p.From.IsZero() {
 		p.From = p.To.Add(-defaultPeriod)
+	}
+	if err := checkEncodable(p.From, p.To); err != nil {
+		return telemetry.TimeRange{}, err
 	}
 	if length := p.To.Sub(p.From); length > maxLength {
 		return telemetry.TimeRange{}, newFinalRefusal(

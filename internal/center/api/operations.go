@@ -6,6 +6,8 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -191,6 +193,11 @@ func (s *Server) registerOperations() *http.ServeMux {
 			if schema.Properties[name] != nil {
 				schema.Properties[name] = &huma.Schema{Type: huma.TypeString}
 			}
+		}
+		// No tag of huma limits the elements of a list.
+		if siteIDs := schema.Properties["site_ids"]; siteIDs != nil {
+			siteIDs.Items.MaxLength = new(wire.MaxSiteIDLength)
+			siteIDs.Items.PrecomputeMessages()
 		}
 	}
 	return mux

@@ -30,6 +30,10 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		s.serveProbe(writer, request)
 		return
 	}
+	if request.Method == http.MethodHead { // It is a read, and the server omits the body of the response.
+		request = request.Clone(request.Context())
+		request.Method = http.MethodGet
+	}
 	actor, failure := s.authorizeRequest(request)
 	if failure != nil {
 		s.auditRequest(request, actor, nil, failure)
@@ -69,6 +73,9 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, actor), requestTimeout)
 	defer cancel()
+	if fingerprint := request.Header.Get(client.HeaderFingerprint); fingerprint != "" {
+		ctx = withFingerprint(ctx, request.Method, request.URL.Path, fingerprint)
+	}
 	request = request.Clone(ctx)
 	status, _ := s.backend.WatchStatus() // Only the leader has the sites' statuses and plans.
 	if request.Method == http.MethodGet && (status.IsLeader || request.URL.Path == clusterPath) {

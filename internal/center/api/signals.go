@@ -19,6 +19,10 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 	if err != nil {
 		return client.Change{}, err
 	}
+	// The Go client numbers each call anew, also one that repeats a key.
+	unnumbered := body
+	unnumbered.Source, unnumbered.Sequence = "", 0
+	ctx = withFingerprint(ctx, fleet.OperationStartSignal, unnumbered)
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetSignal: &fleet.SignalValue{
 		Region: body.Region, Power: body.Power, Source: body.Source, Sequence: body.Sequence,
 		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
@@ -57,7 +61,7 @@ func (s *Server) describeCurtailment(ctx context.Context, region string) string 
 	)
 }
 
-// findSignal returns the signal whose newest value actor sent under key, or nil. Earlier values have no saved result.
+// findSignal returns the signal whose newest value actor sent under key, or nil.
 func findSignal(view *round.View, actor, key string) *fleet.Signal {
 	for _, signal := range view.State.Signals {
 		if signal.Key == key && signal.Actor == actor && signal.Version != (lease.Version{}) {

@@ -135,10 +135,16 @@ func (s *Server) createToken(ctx context.Context, input *changeInput[client.Toke
 		)
 	}
 	token := &credential.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
-	return s.submitChange(
-		ctx,
-		fleet.Change{Key: input.Key, Tokens: &credential.TokenUpdate{Configured: s.node.ListTokens(), Create: token}},
-	)
+	return s.submitTokenUpdate(ctx, input.Key, credential.TokenUpdate{Create: token})
+}
+
+// submitTokenUpdate adds the configured tokens, which may differ between nodes, and so do not identify the change.
+func (s *Server) submitTokenUpdate(
+	ctx context.Context, key string, update credential.TokenUpdate,
+) (client.Change, error) {
+	ctx = withFingerprint(ctx, update)
+	update.Configured = s.node.ListTokens()
+	return s.submitChange(ctx, fleet.Change{Key: key, Tokens: &update})
 }
 
 type revokeTokenInput struct {
@@ -147,11 +153,5 @@ type revokeTokenInput struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, input *revokeTokenInput) (client.Change, error) {
-	return s.submitChange(
-		ctx,
-		fleet.Change{
-			Key:    input.Key,
-			Tokens: &credential.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name},
-		},
-	)
+	return s.submitTokenUpdate(ctx, input.Key, credential.TokenUpdate{Revoke: input.Name})
 }

@@ -4,6 +4,7 @@ package backup
 
 import (
 	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,16 +39,48 @@ type Exporters struct {
 	Control, Telemetry func(io.Writer) (index uint64, err error)
 }
 
-// Write streams a backup to destination.
+// deferredWriter buffers its output until the first write after isReleased is set.
+type deferredWriter struct {
+	destination io.Writer
+	buffer      bytes.Buffer
+	isReleased  bool
+}
+
+func (w *deferredWriter) Write(data []byte) (int, error) {
+	if !w.isReleased {
+		return w.buffer.Write(data)
+	}
+	if _, err := w.buffer.WriteTo(w.destination); err != nil {
+		return 0, err
+	}
+	return w.destination.Write(data)
+}
+
+// releasingWriter releases output at its first write.
+type releasingWriter struct {
+	io.Writer
+	output *deferredWriter
+}
+
+func (w releasingWriter) Write(data []byte) (int, error) {
+	w.output.isReleased = true
+	return w.Writer.Write(data)
+}
+
+// Write streams a backup to destination. It writes nothing until the export of the telemetry has begun, so a voter
+// that is busy or cannot read its store can still respond with an error, and the client tries another.
 func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) (err error) {
-	archive := zip.NewWriter(destination)
+	output := &deferredWriter{destination: destination}
+	archive := zip.NewWriter(output)
 	manifest := Manifest{FormatVersion: formatVersion, ClusterID: cluster, StartedAt: time.Now().UTC()}
 	// The control state goes first, so each of its changes has an audit record in its outbox or in the telemetry.
 	manifest.ControlIndex, err = writeSnapshot(archive, controlName, exporters.Control)
 	if err != nil {
 		return err
 	}
-	manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, exporters.Telemetry)
+	manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, func(writer io.Writer) (uint64, error) {
+		return exporters.Telemetry(releasingWriter{writer, output})
+	})
 	if err != nil {
 		return err
 	}

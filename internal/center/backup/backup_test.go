@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -202,4 +203,17 @@ func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	expectedfailure.Run(t, "the key may have been revoked", func(t require.TestingT) {
 		require.False(t, key.AdmitsKey(key.KeyHash), "the key may have been revoked")
 	})
+}
+
+func TestBackupWritesNothingIfTheTelemetryCannotBeExported(t *testing.T) {
+	var archive bytes.Buffer
+	err := Write(&archive, 5, Exporters{
+		Control: func(writer io.Writer) (uint64, error) {
+			_, err := io.CopyN(writer, rand.Reader, 1<<20)
+			return 7, err
+		},
+		Telemetry: func(io.Writer) (uint64, error) { return 0, io.ErrUnexpectedEOF },
+	})
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.Zero(t, archive.Len())
 }

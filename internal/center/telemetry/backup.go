@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +58,10 @@ func (s fileSnapshot) WriteTo(destination io.Writer) (size int64, err error) {
 		return 0, err
 	}
 	if err := s.db.Checkpoint(s.getBackupDirectory()); err != nil {
+		// Only a checkpoint reads the manifest of an open store.
+		if record.IsInvalidRecord(err) || pebble.IsCorruptionError(err) {
+			s.options.EventListener.DataCorruption(pebble.DataCorruptionInfo{Path: s.directory, Details: err})
+		}
 		return 0, err
 	}
 	entries, err := os.ReadDir(s.getBackupDirectory())

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -96,4 +97,24 @@ func FuzzExtractFiles(f *testing.F) {
 		require.NoError(t, err)
 		require.Len(t, entries, 1, "no file may be written outside the directory")
 	})
+}
+
+func TestExportReportsACorruptManifest(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 0)
+	c.submitRange(gatewayID, Live, generateHistories(20, 30), 0, 30)()
+	service := c.services[1]
+	_, err := service.ExportFiles(c.ctx, io.Discard)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(service.store.directory, "MANIFEST-*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{0xff}, 20)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	_, err = service.ExportFiles(c.ctx, io.Discard)
+	require.Error(t, err)
+	require.ErrorIs(t, service.Err(), logstore.ErrCorrupt, "the voter must recover its store after %v", err)
 }

@@ -36,7 +36,9 @@ func (s Sale) addTo(claims position.Position) position.Position {
 // AdmitSchedule decides whether the fleet can deliver request with its margin, and at no cost to an earlier claim.
 // It does not set the verdict's Revision.
 func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
-	if length := len(request.addTo(f.Position).ListIntervals()); length > maxTimelineLength {
+	// Orders can take the timeline past the limit, so only a request that lengthens it is refused.
+	length := len(request.addTo(f.Position).ListIntervals())
+	if length > maxTimelineLength && length > len(f.Position.ListIntervals()) {
 		reason := fmt.Sprintf("the open schedules and orders would have %d distinct intervals, and the limit is %d",
 			length, maxTimelineLength)
 		admission.Refusal = &fleet.Refusal{Code: fleet.RefusedCapacity, Reason: reason}

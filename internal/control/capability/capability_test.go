@@ -306,3 +306,16 @@ func BenchmarkDayAhead(b *testing.B) {
 		}
 	}
 }
+
+func TestAmendmentThatAddsNoIntervalPassesTheTimelineLimit(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	sale := newRequest(1, 1.0/64, slices.Repeat([]float64{0.2, 0.4}, maxTimelineLength/2-2)...)
+	saved := f.submitSchedule(sale)
+	require.Nil(t, saved.Refusal)
+	for hour := range 5 {
+		f.placeOrder(float64(100+hour), time.Minute, 1)
+	}
+	require.NotNil(t, f.submitSchedule(newRequest(120, 1, 1)).Refusal)
+	sale.ID, sale.Intervals = saved.Schedule, scaleIntervals(sale.Intervals, 0.5)
+	require.Nil(t, f.submitSchedule(sale).Refusal)
+}

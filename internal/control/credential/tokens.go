@@ -12,7 +12,7 @@ import (
 // RoleOperator is the role of a token that may make every change.
 const RoleOperator = "operator"
 
-// maxTokenCount bounds the operator tokens, revoked ones included.
+// maxTokenCount bounds the valid API tokens.
 const maxTokenCount = 1_000
 
 // Token is the record of an API token. SHA256 is the hash of its secret.
@@ -59,10 +59,11 @@ type TokenUpdate struct {
 }
 
 // ApplyUpdate saves update, whose token may name only the sites for which hasSite is true. An error changes nothing.
-func (t *Tokens) ApplyUpdate(update *TokenUpdate, hasSite func(id string) bool) (err error) {
+// countsRevoked selects the limit of cluster versions before 4, which includes the revoked tokens.
+func (t *Tokens) ApplyUpdate(update *TokenUpdate, hasSite func(id string) bool, countsRevoked bool) (err error) {
 	tokens := slices.Clone(t.MergeConfigured(update.Configured))
 	if update.Create != nil {
-		err = tokens.addToken(*update.Create, hasSite)
+		err = tokens.addToken(*update.Create, hasSite, countsRevoked)
 	} else {
 		err = tokens.revokeToken(update.Revoke)
 	}
@@ -72,12 +73,18 @@ func (t *Tokens) ApplyUpdate(update *TokenUpdate, hasSite func(id string) bool) 
 	return err
 }
 
-func (t *Tokens) addToken(token Token, hasSite func(id string) bool) error {
+func (t *Tokens) addToken(token Token, hasSite func(id string) bool, countsRevoked bool) error {
 	if t.hasConflict(token) {
 		return refusal.Errorf(refusal.Conflict,
 			"a token with the name %q or the same secret exists or was revoked; neither is reused", token.Name)
 	}
-	if len(*t) >= maxTokenCount {
+	count := 0
+	for _, saved := range *t {
+		if countsRevoked || !saved.IsRevoked {
+			count++
+		}
+	}
+	if count >= maxTokenCount {
 		return refusal.Errorf(refusal.Capacity, "the cluster has reached its limit of %d tokens", maxTokenCount)
 	}
 	for _, siteID := range token.Sites {

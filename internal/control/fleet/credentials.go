@@ -43,7 +43,7 @@ func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *
 	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, func(id string) bool {
 		_, exists := t.FindSite(id)
 		return exists
-	}))
+	}, !t.HasVersion4()))
 }
 
 // CheckEnrollment returns why enrollment is not allowed, or nil. isSaved is true if it repeats a saved enrollment.

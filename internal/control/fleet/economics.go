@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"zephra.example/zephra/internal/control/commercial"
@@ -47,7 +48,7 @@ func (t *transaction) setTerms(update *commercial.TermsUpdate, evidence *Evidenc
 	if err := t.Economics.CheckTariffExists(update); err != nil {
 		return convertRefusal(err)
 	}
-	sites, refusal := t.selectSites(update.Sites, update.Region)
+	sites, refusal := t.selectTermsSites(update)
 	if refusal == nil {
 		refusal = t.checkMeters(update, sites)
 	}
@@ -81,6 +82,17 @@ func (t *transaction) setTerms(update *commercial.TermsUpdate, evidence *Evidenc
 		t.issueEnvelope(site)
 	}
 	return nil
+}
+
+// selectTermsSites is selectSites, except that the tariff of a retired site may be removed, so that it can be deleted.
+func (t *transaction) selectTermsSites(update *commercial.TermsUpdate) ([]units.SiteIndex, *Refusal) {
+	removal := &commercial.TermsUpdate{Sites: update.Sites, Tariff: new("")}
+	if t.HasVersion4() && len(update.Sites) == 1 && reflect.DeepEqual(update, removal) {
+		if site, exists := t.FindSite(update.Sites[0]); exists {
+			return []units.SiteIndex{site}, nil
+		}
+	}
+	return t.selectSites(update.Sites, update.Region)
 }
 
 // setInitialTerms saves the terms of the sites that are added next. A refusal changes nothing.

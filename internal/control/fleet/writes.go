@@ -141,52 +141,39 @@ type Overwrite struct {
 	ValueCount, OverwrittenCount int
 	// Key is that of the newest change that was the first to overwrite one of the values.
 	Key string
-	// isCurrent holds, for each field of the change, the items that no later change has set.
-	isCurrent map[string]map[uint32]bool
+	// current holds, for each field of the change, the items that no later change has set.
+	current map[string]*itemSet
 }
 
 // CoversItem reports whether later changes overwrote all that the change set for one of its items.
 func (o *Overwrite) CoversItem(item uint32) bool {
-	for _, isCurrent := range o.isCurrent {
-		if isCurrent[item] {
+	for _, items := range o.current {
+		if items.containsItem(item) {
 			return false
 		}
 	}
 	return o.OverwrittenCount > 0
 }
 
-// FindOverwrite compares result with all later results, which the log keeps at least as long as result.
+// FindOverwrite compares result with all later results, which the log keeps at least as long as result. Its time grows
+// with the items of result and the ranges of the others.
 func (l *ResultLog) FindOverwrite(result *Result) Overwrite {
-	overwrite := Overwrite{isCurrent: map[string]map[uint32]bool{}}
+	overwrite := Overwrite{current: map[string]*itemSet{}}
 	for _, write := range result.Writes {
-		isCurrent := map[uint32]bool{}
-		write.visitItems(func(item uint32) { isCurrent[item] = true })
-		overwrite.isCurrent[write.Field] = isCurrent
-		overwrite.ValueCount += len(isCurrent)
+		items := newItemSet(write)
+		overwrite.current[write.Field] = items
+		overwrite.ValueCount += len(items.items)
 	}
 	if overwrite.ValueCount == 0 {
 		return overwrite
 	}
 	for _, later := range l.Results[slices.Index(l.Results, result)+1:] {
 		for _, write := range later.Writes {
-			isCurrent := overwrite.isCurrent[write.Field]
-			currentCount := len(isCurrent)
-			if currentCount > 0 {
-				write.visitItems(func(item uint32) { delete(isCurrent, item) })
-			}
-			if len(isCurrent) < currentCount {
-				overwrite.OverwrittenCount += currentCount - len(isCurrent)
+			if removedCount := overwrite.current[write.Field].removeRanges(write.Items); removedCount > 0 {
+				overwrite.OverwrittenCount += removedCount
 				overwrite.Key = later.Key
 			}
 		}
 	}
 	return overwrite
-}
-
-func (w Write) visitItems(visit func(item uint32)) {
-	for _, items := range w.Items {
-		for item := items.First; item < items.End; item++ {
-			visit(item)
-		}
-	}
 }

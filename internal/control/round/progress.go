@@ -91,7 +91,7 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 			ledger.ActiveAccounting != ledger.Policy.Accounting ||
 			v.State.Standby.CallDuration != 0 && v.State.Standby.HasPendingCallDuration()
 	case fleet.OperationSetService:
-		isPending = v.GetService(result.Sites[0]) == escrow.Draining
+		isPending = result.Refusal == nil && v.GetService(result.Sites[0]) == escrow.Draining
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running
 	default:

@@ -18,6 +18,8 @@ import (
 const (
 	// MaxSize is the largest input, in bytes.
 	MaxSize = 256 << 20
+	// MaxColumnCount bounds the cells of a row, because readers compare each column with the other columns and the rows.
+	MaxColumnCount = 2_000
 	// sampleRowCount is the number of leading rows that determine the delimiter and contain the header.
 	sampleRowCount = 50
 )
@@ -73,6 +75,10 @@ func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 	}
 	if len(rows) == 0 {
 		return Table{}, errors.New("the file has no rows")
+	}
+	if index := slices.IndexFunc(rows, func(row Row) bool { return len(row.Cells) > MaxColumnCount }); index >= 0 {
+		return Table{}, fmt.Errorf("line %d has %d columns, and the limit is %d",
+			rows[index].Line, len(rows[index].Cells), MaxColumnCount)
 	}
 	table := Table{Rows: rows, Delimiter: delimiter}
 	if isHeader != nil {
@@ -140,6 +146,9 @@ func parseRows(text string, delimiter rune, rowLimit int) ([]Row, error) {
 		}
 		for index, cell := range cells {
 			cells[index] = strings.TrimSpace(cell)
+		}
+		for len(cells) > MaxColumnCount && cells[len(cells)-1] == "" { // A spreadsheet can export all of its columns.
+			cells = cells[:len(cells)-1]
 		}
 		if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }) {
 			line, _ := reader.FieldPos(0)

@@ -49,3 +49,12 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestReadLimitsColumnsThatHaveContent(t *testing.T) {
+	padding := strings.Repeat(",", 2*MaxColumnCount)
+	data, err := Read(strings.NewReader("site_id,region"+padding+"\nclinic,north"+padding), hasSiteColumn)
+	require.NoError(t, err)
+	require.Equal(t, "north", data.Rows[0].GetCell(1))
+	_, err = Read(strings.NewReader("site_id,region\nclinic"+padding+"north"), hasSiteColumn)
+	require.ErrorContains(t, err, "line 2 has 4001 columns")
+}

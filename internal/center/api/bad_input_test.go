@@ -1,0 +1,68 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
+)
+
+func TestOversizedSiteIDInAListIsInvalid(t *testing.T) {
+	cluster, _ := startFleet(t, 1)
+	for _, format := range []string{
+		`PATCH /v1/terms {"site_ids":[%q],"time_zone":"UTC"}`,
+		`POST /v1/reserve-raises {"site_ids":[%q],"reserve_percent":50,` +
+			`"ready_by":"2027-07-15T00:00:00Z","until":"2027-07-16T00:00:00Z"}`,
+		`POST /v1/tokens {"site_ids":[%q],"name":"a","role":"client","sha256":"` + strings.Repeat("0", 64) + `"}`,
+	} {
+		status, body := sendRequest(t, cluster, 1, cluster.Profile.Token, fmt.Sprintf(format, strings.Repeat("a", 65)))
+		require.Equal(t, http.StatusUnprocessableEntity, status, "%s", body)
+		require.Contains(t, string(body), "site_ids[0]")
+	}
+}
+
+func TestPeriodAtTheLimitsOfRFC3339GetsAResponse(t *testing.T) {
+	cluster, _ := startFleet(t, 1)
+	for _, path := range []string{
+		"settlement", "settlement.csv", "prices/north", "fleet/energy", "standby-report", "audit", "capability",
+		"sites/site-0/energy", "sites/site-0/readings",
+	} {
+		for _, query := range []string{
+			"to=9999-12-31T23:59:59Z", "from=9999-12-31T23:59:59Z", "to=0000-01-01T00:00:00Z",
+			"from=0000-01-01T00:00:00%2B01:00",
+		} {
+			status, body := sendRequest(t, cluster, 1, cluster.Profile.Token, "GET /v1/"+path+"?"+query)
+			require.Contains(t, []int{http.StatusOK, http.StatusUnprocessableEntity}, status, "%s: %s", path, body)
+		}
+	}
+}
+
+func TestLookupOfARefusedServiceChangeReturnsTheRefusal(t *testing.T) {
+	_, operator := startFleet(t, 1)
+	_, refusal := operator.SetSiteService(client.WithIdempotencyKey(t.Context(), "drain"), "unknown", false)
+	assertRefused(t, client.CodeNotFound, refusal)
+	_, err := operator.GetChange(t.Context(), "drain")
+	require.Equal(t, refusal, err)
+}
+
+func TestHeadRequestIsNotAudited(t *testing.T) {
+	cluster, operator := startFleet(t, 2)
+	token := cluster.CreateToken(t, config.RoleClient, "site-0")
+	status, _ := sendRequest(t, cluster, 1, token, `HEAD /v1/sites {"site_id":"site-1","client_reserve_wh":0}`)
+	require.Equal(t, http.StatusOK, status)
+	status, _ = sendRequest(t, cluster, 1, token, orderRequest) // Its record follows any of the first request.
+	require.Equal(t, http.StatusForbidden, status)
+	var operations string
+	require.Eventually(t, func() bool {
+		page, _ := operator.ListAuditRecords(t.Context(), client.AuditQuery{})
+		operations = fmt.Sprint(page.Records)
+		return strings.Contains(operations, "POST /v1/orders")
+	}, time.Minute, 10*time.Millisecond)
+	require.NotContains(t, operations, "HEAD")
+}
