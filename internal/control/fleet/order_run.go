@@ -59,6 +59,9 @@ func (o *Order) GetRunStart() UnixMilli { return max(o.Start, o.SavedAt) }
 func (o *Order) GetRunEnd() UnixMilli { return o.limitToEnd(o.ClosedAt) }
 
 func (o *Order) limitToEnd(at UnixMilli) UnixMilli {
+	if o.ReplacedAt != 0 {
+		at = min(at, o.ReplacedAt)
+	}
 	if o.Duration == 0 {
 		return at
 	}
@@ -67,7 +70,7 @@ func (o *Order) limitToEnd(at UnixMilli) UnixMilli {
 
 // GetReportedState returns State, except that an order whose successor closed it at or after its end is completed.
 func (o *Order) GetReportedState() OrderState {
-	if o.State == OrderReplaced && o.Duration != 0 && o.GetEnd() <= o.ClosedAt {
+	if o.State == OrderReplaced && o.Duration != 0 && o.GetEnd() <= o.GetRunEnd() {
 		return OrderCompleted
 	}
 	return o.State
@@ -115,7 +118,11 @@ func (t *transaction) recordOrderPower() {
 				claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
 				power = position.ComputeOwnPowers(claims, t.command.RegionPower)[order.Scope]
 			}
-			order.Run.addSample(order.GetRunStart(), order.limitToEnd(t.command.Time), power)
+			until := order.limitToEnd(t.command.Time)
+			if interruption := t.Orders.FindInterruption(order); interruption.At != 0 && t.HasVersion4() {
+				until = min(until, interruption.At)
+			}
+			order.Run.addSample(order.GetRunStart(), until, power)
 		}
 	}
 }

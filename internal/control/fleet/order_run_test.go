@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,5 +19,19 @@ func TestRunOfARegionalOrderLeavesOutTheFleetsSale(t *testing.T) {
 		sample := &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{900_000, 200_000}}
 		s.Apply(s.Version.Index+1, 1, sample)
 		require.Equal(t, expected, s.Orders.Open[0].Run.GetMeanPower(), "cluster version %d", version)
+	}
+}
+
+func TestOrderEndsAtItsSuccessorsStartWithoutAnEntry(t *testing.T) {
+	for version, expectedEnd := range map[ClusterVersion]UnixMilli{3: 5_000, 4: 3_000} {
+		s := tradingState{NewState(), t}
+		s.Regions, s.ClusterVersion = []string{"north"}, version
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Power: 300, Duration: 4 * time.Second}})
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Power: 100, Start: 3_000}})
+		s.Apply(s.Version.Index+1, 1, &Command{Kind: KindDispatch, Time: 5_000, RegionPower: []units.Watts{100}})
+		replaced := s.Orders.Find(1)
+		require.Equal(t, []RunPeriod{{1_000, expectedEnd}}, replaced.ListRuns(), "cluster version %d", version)
+		require.Equal(t, expectedEnd, replaced.Run.SampledUntil, "cluster version %d", version)
+		require.Equal(t, version == 4, replaced.GetReportedState() == OrderReplaced, "cluster version %d", version)
 	}
 }

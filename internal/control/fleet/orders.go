@@ -70,6 +70,9 @@ type Order struct {
 	Run     OrderRun
 	// EarlierRuns has a period for each accepted clock step back.
 	EarlierRuns EarlierRuns
+	// ReplacedAt is the start of the order that replaced this one. Sites switch then, even if no leader saves an entry
+	// until ClosedAt. It is zero before cluster version 4.
+	ReplacedAt UnixMilli
 }
 
 // GetEnd returns the time at which the order completes, or 0 if it has no duration.
@@ -142,8 +145,10 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 	})
 }
 
-// advance starts and completes orders up to the command's time. A starting order replaces the active one of its scope.
-func (b *OrderBook) advance(command *Command) {
+// advanceOrders starts and completes orders up to the command's time. A starting order replaces the active one of its
+// scope.
+func (s *State) advanceOrders(command *Command) {
+	b := &s.Orders
 	for {
 		index := slices.IndexFunc(b.Open, func(order Order) bool { return order.State == OrderScheduled })
 		if index < 0 || b.Open[index].Start > command.Time {
@@ -151,9 +156,15 @@ func (b *OrderBook) advance(command *Command) {
 		}
 		b.Open[index].State = OrderActive
 		started := b.Open[index]
-		b.closeOrders(command, OrderReplaced, func(order *Order) bool {
+		isReplaced := func(order *Order) bool {
 			return order.State == OrderActive && order.Scope == started.Scope && order.ID != started.ID
-		})
+		}
+		for openIndex := range b.Open {
+			if order := &b.Open[openIndex]; isReplaced(order) && s.HasVersion4() {
+				order.ReplacedAt = max(started.GetRunStart(), order.GetRunStart())
+			}
+		}
+		b.closeOrders(command, OrderReplaced, isReplaced)
 	}
 	b.closeOrders(
 		command,
@@ -204,7 +215,7 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	if isSuperseded {
 		book.closeOrders(t.command, OrderReplaced, func(open *Order) bool { return open.ID == order.ID })
 	}
-	book.advance(t.command)
+	t.advanceOrders(t.command)
 	if t.keepsHistory() {
 		result.Interruption = book.FindInterruption(&order)
 	}

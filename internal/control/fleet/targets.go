@@ -99,7 +99,7 @@ func (s *State) cloneTargetSources() *State {
 
 // advanceTargets starts and ends everything that is due at the command's time.
 func (s *State) advanceTargets(command *Command) {
-	s.Orders.advance(command)
+	s.advanceOrders(command)
 	s.Calls.advance(command.Time)
 	s.Schedules.advance(command.Time)
 	s.Signals.advance(command.Time)
