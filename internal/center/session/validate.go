@@ -14,6 +14,10 @@ import (
 // ratingTolerancePercent is how far a measurement may exceed a site's registered rating.
 const ratingTolerancePercent = 110
 
+// minBackupTime, in which a full battery would run empty, bounds the power of an island. The building sets that power,
+// and an inverter's discharge or overload rating can be far above the rating for which it takes commands.
+const minBackupTime = 10 * time.Minute
+
 // These bounds are far beyond any real site, and keep sums over a million sites within 64 bits.
 const (
 	maxRegister = 4_000_000 * units.MegawattHour
@@ -106,6 +110,12 @@ func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts)
 	return nil
 }
 
+// withBackupRating returns the site with the rating that applies to the power of an island.
+func (s Site) withBackupRating() Site {
+	s.RatedPower = max(s.RatedPower, s.Capacity.Over(minBackupTime))
+	return s
+}
+
 func validateIdentity(reading *wire.Reading) error {
 	if reading.BootID == 0 || reading.Sequence == 0 || reading.Sequence > maxSequence {
 		return fmt.Errorf(
@@ -128,6 +138,9 @@ func (s Site) validateReading(reading *wire.Reading) error {
 			reading.Discharged,
 			maxRegister,
 		)
+	}
+	if reading.Flags&wire.FlagIslanded != 0 {
+		s = s.withBackupRating()
 	}
 	return errors.Join(validateSample(reading.Load, reading.SampledAt, reading.SiteUnixMilli),
 		s.validateMeasurement(reading.Charge, reading.Power))
@@ -166,8 +179,8 @@ func (s Site) validateStatus(status *wire.Status) error {
 	}
 	return errors.Join(validateSample(status.Load, status.SampledAt, status.SiteUnixMilli),
 		validateTiming(status), s.validateStatement(&status.Statement),
-		s.validateMeasurement(status.Charge, status.Power, status.BackupPower, status.Setpoint,
-			status.Available.Min, status.Available.Max))
+		s.validateMeasurement(status.Charge, status.Power, status.Setpoint, status.Available.Min, status.Available.Max),
+		s.withBackupRating().validateMeasurement(0, status.BackupPower))
 }
 
 func (s Site) validateStatement(statement *wire.Statement) error {
