@@ -35,9 +35,18 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkRaiseDeadline, change.StartRaise)
 	case change.SetSchedule != nil:
 		return bindCheck(checkRemovedSales, change.SetSchedule)
+	case change.RetireSite != "" || change.SetSettings != nil || change.Economics != nil:
+		return bindCheck(checkDuringUpgrade, change)
 	default:
 		return nil
 	}
+}
+
+func checkDuringUpgrade(view *round.View, change *fleet.Change) ([]string, error) {
+	if refusal := view.State.CheckDuringUpgrade(change); refusal != nil {
+		return nil, newFinalRefusal(client.Code(refusal.Code), "%s", refusal.Reason)
+	}
+	return nil, nil
 }
 
 func bindCheck[Request any](check func(*round.View, Request) ([]string, error), request Request) plausibilityCheck {

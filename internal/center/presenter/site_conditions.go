@@ -21,7 +21,8 @@ var siteConditions = []struct {
 	}},
 	{client.ConditionPendingFloor, func(view *round.View, site units.SiteIndex) bool {
 		charge, isKnown := getKnownCharge(view, site)
-		return isKnown && charge < view.State.GetFloors(site).Total() && !IsBelowFloor(view, site)
+		floors := view.State.Ledger.Rows[site].GetFloors(view.State.Ledger.Policy.Accounting)
+		return isKnown && charge < floors.Total() && !IsBelowFloor(view, site)
 	}},
 	{client.ConditionOutOfContact, IsOutOfContact},
 	{client.ConditionFallback, func(view *round.View, site units.SiteIndex) bool {

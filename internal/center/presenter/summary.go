@@ -114,7 +114,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.EnforcedReserve += row.GetReserve()
 	if row.Counted {
 		s.ConfirmedReserve += row.GetReserve()
-		s.releasableReserve += row.GetReleasableReserve(view.State.Ledger.Policy.Accounting)
+		s.releasableReserve += view.GetCallableReserve(index)
 		s.LeasedReserve += view.GetLeasedShare(index)
 	}
 	if hasLease {

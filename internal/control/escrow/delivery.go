@@ -79,3 +79,29 @@ func (l *Ledger) ValidateDelivery(site units.SiteIndex, delivery Delivery) error
 func (l *Ledger) SetDelivery(site units.SiteIndex, delivery Delivery) {
 	l.updateLimit(site, func(row *Row) { row.Delivery = delivery })
 }
+
+// IsCoveredBy reports whether next, which counts the same shares by other deliveries, keeps what l holds of the
+// commitment, and of each bound of the contingency that fits into the share capacity of next (E3, E6).
+func (l *Ledger) IsCoveredBy(next *Ledger) bool {
+	total, outsideRegion := l.Policy.GetRequirement()
+	if next.ShareCapacity < total {
+		total = l.Policy.GetCommitment()
+	}
+	if next.Enforced < min(l.Enforced, total) || next.Confirmed < min(l.Confirmed, total) {
+		return false
+	}
+	capacities := make([]units.WattHours, len(next.RegionConfirmed))
+	for site := range next.Rows {
+		if row := &next.Rows[site]; row.State != Retired {
+			capacities[row.Region] += row.GetReserveLimit(next.Policy.Accounting)
+		}
+	}
+	for region, capacity := range capacities {
+		isMet := l.Confirmed-l.RegionConfirmed[region] >= outsideRegion
+		staysMet := next.Confirmed-next.RegionConfirmed[region] >= outsideRegion
+		if isMet && !staysMet && next.ShareCapacity-capacity >= outsideRegion {
+			return false
+		}
+	}
+	return true
+}

@@ -46,6 +46,9 @@ func (l *Ledger) Clone() Ledger {
 // GetDeficit returns the part of the active commitment that the enforced reserve does not cover.
 func (l *Ledger) GetDeficit() units.WattHours { return max(l.ActiveCommitment-l.Enforced, 0) }
 
+// GetPossibleDeficit is GetDeficit without the expired sites. A blackout may have released their shares unseen (S4).
+func (l *Ledger) GetPossibleDeficit() units.WattHours { return max(l.ActiveCommitment-l.Confirmed, 0) }
+
 func (l *Ledger) addToTotals(row *Row, sign units.WattHours) {
 	reserve := sign * row.GetReserve()
 	l.Enforced += reserve
@@ -243,6 +246,11 @@ func (l *Ledger) checkDecrease(decrease units.WattHours) error {
 		return fmt.Errorf("%w: %d Wh would remain of %d Wh", ErrCommitment, remaining, l.Policy.GetCommitment())
 	}
 	return nil
+}
+
+// ValidateContingency returns ErrContingency if a contingency that is met needs the site's share (E3).
+func (l *Ledger) ValidateContingency(site units.SiteIndex) error {
+	return l.checkContingency(&l.Rows[site], 0)
 }
 
 func (l *Ledger) checkContingency(row *Row, confirmed units.WattHours) error {

@@ -54,6 +54,7 @@ type Row struct {
 	// Delivery converts the row's shares, which are stored energy, for the ledger's totals.
 	Delivery Delivery
 	Service  ServiceState
+	Deferral Deferral
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.
@@ -61,7 +62,7 @@ func GetUsableCapacity(capacity units.WattHours) units.WattHours {
 	return capacity * usablePercent / 100
 }
 
-// GetFloors returns the floors that the site's envelope carries.
+// GetFloors returns the site's saved floors.
 func (r *Row) GetFloors(accounting lease.Accounting) lease.Floors {
 	return lease.Floors{
 		MakerMinimum:  r.MakerMinimum,

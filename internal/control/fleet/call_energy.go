@@ -140,6 +140,11 @@ func (t *transaction) applyCallRound() {
 			site.ShareBeforeCalls = max(site.ShareBeforeCalls, t.Ledger.Rows[share.Site].Confirmed)
 		}
 	}
+	for _, site := range t.command.Deferrals {
+		if call.HasSpent && t.command.EvidenceTerm == t.term && t.Ledger.DeferPendingFloors(site, t.Version) {
+			t.issueEnvelope(site)
+		}
+	}
 	confirmed := t.Ledger.Confirmed
 	t.applyAllocation()
 	call.Released += confirmed - t.Ledger.Confirmed
@@ -153,4 +158,26 @@ func (t *transaction) spendCommitment(call *Call) {
 	t.startRefill(energy, call.RefillTime)
 	t.Ledger.SpendCommitment(energy)
 	call.HasSpent = true
+}
+
+// returnUnusedEnergy gives back the commitment that call has spent for the time from its End to its due end. Active
+// calls that found too little commitment get it first, and the rest undoes the spending, also for earlier refills (D5).
+func (t *transaction) returnUnusedEnergy(call *Call) {
+	if !call.HasSpent || !t.HasVersion4() {
+		return
+	}
+	unused := max(call.Power.For((call.GetDueEnd()-call.End).GetOffset()-callResponseTime)-call.Excess, 0)
+	active := t.Calls.ListActive()
+	for index := range active {
+		other := &active[index]
+		covered := min(unused, other.Excess)
+		released := units.LimitAmount(call.Released-max(call.Run.GetEnergy(), 0), covered)
+		other.Excess, unused = other.Excess-covered, unused-covered
+		other.Released, call.Released = other.Released+released, call.Released-released
+	}
+	call.Returned = unused
+	t.Ledger.ReturnCommitment(unused)
+	for index := range t.Refill.Earlier {
+		t.Refill.Earlier[index].Commitment += unused
+	}
 }

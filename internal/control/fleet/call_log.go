@@ -27,6 +27,9 @@ func (l CallLog) getLastID() (id CallID) {
 	return id
 }
 
+// CountClosed returns the number of calls that have ever closed.
+func (l CallLog) CountClosed() int { return int(l.getLastID()) - len(l.ListOpen()) }
+
 // selectSuffix returns the longest suffix of elements that match. It shares memory with list.
 func selectSuffix[Element any](list []Element, matches func(*Element) bool) []Element {
 	first := len(list)
@@ -76,14 +79,18 @@ func (l CallLog) ListPredecessors() CallLog {
 }
 
 // GetEnergyReservedForCalls returns the free charge that no trade may spend: what the active calls have yet to deliver,
-// and what their predecessors have released and not delivered, unless the contingency can refill that (D5).
+// and what their predecessors have released and not delivered, until shares or the contingency cover that (D5).
 func (s *State) GetEnergyReservedForCalls(now UnixMilli) (energy units.WattHours) {
 	for _, call := range s.Calls.ListActive() {
 		energy += call.GetRemainingEnergy(now)
 	}
 	unused, uncovered := units.WattHours(0), s.Ledger.ActiveCommitment-s.Ledger.Confirmed
 	for _, call := range s.Calls.ListPredecessors() {
-		unused, uncovered = unused+max(call.Released-call.Run.GetEnergy(), 0), uncovered+call.Released
+		released := max(call.Released-call.Returned, 0)
+		unused, uncovered = unused+max(released-call.Run.GetEnergy(), 0), uncovered+released
+	}
+	if s.Ledger.Policy.IsCalled {
+		energy += max(s.Ledger.Policy.GetCommitment()-s.Ledger.ActiveCommitment, 0)
 	}
 	return energy + units.LimitAmount(uncovered, unused)
 }

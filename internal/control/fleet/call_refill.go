@@ -14,6 +14,8 @@ const (
 	refillRampTime   = 2 * time.Minute
 )
 
+const secondsPerHour = int64(time.Hour / time.Second)
+
 // shareStepDivisor is the ratio of a share's limit to the steps in which it follows the charge. Charging aims one step
 // above an earlier part, which shares would otherwise never quite reach.
 const shareStepDivisor = 1000
@@ -95,6 +97,11 @@ func (t *transaction) updateRefill() {
 	case t.Calls.GetActive() != nil:
 	case t.Ledger.Policy.IsCalled:
 		t.Ledger.RestoreCommitment()
+		for site := range units.SiteIndex(len(t.Sites)) {
+			if t.Ledger.EndDeferral(site) {
+				t.issueEnvelope(site)
+			}
+		}
 		t.activateLedger()
 		fullPowerTime := t.computeFullPowerTime()
 		refill.Deadline = t.command.Time.Add(refill.Time)
@@ -112,16 +119,47 @@ func (t *transaction) updateRefill() {
 
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
+	if s.HasVersion4() {
+		return min(refillTimeFactor*s.computeRefillTime(), s.Refill.Time)
+	}
 	var power units.Watts
 	for site := range units.SiteIndex(len(s.Sites)) {
-		sitePower := s.Sites[site].RatedPower
-		if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
-			sitePower = min(sitePower, limit.Power)
-		}
 		if s.Ledger.Rows[site].Counted {
-			power += sitePower
+			power += s.getRefillPower(site)
 		}
 	}
 	hours := min(refillTimeFactor*float64(s.GetCalledEnergy())/float64(max(power, 1)), s.Refill.Time.Hours())
 	return time.Duration(hours * float64(time.Hour))
+}
+
+func (s *State) getRefillPower(site units.SiteIndex) units.Watts {
+	if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
+		return min(s.Sites[site].RatedPower, limit.Power)
+	}
+	return s.Sites[site].RatedPower
+}
+
+// computeRefillTime returns the least time, up to Refill.Time, in which the counted sites charge the called energy.
+// Each site contributes only until its share reaches its limit.
+func (s *State) computeRefillTime() time.Duration {
+	powers, headrooms := make([]units.Watts, len(s.Sites)), make([]units.WattHours, len(s.Sites))
+	for site := range units.SiteIndex(len(s.Sites)) {
+		if row := &s.Ledger.Rows[site]; row.Counted {
+			powers[site] = s.getRefillPower(site)
+			headrooms[site] = max(row.GetReserveLimit(s.Ledger.Policy.Accounting)-row.GetReserve(), 0)
+		}
+	}
+	low, high := int64(0), int64((s.Refill.Time+time.Second-1)/time.Second)
+	for low < high {
+		seconds, wattSeconds := (low+high)/2, int64(0)
+		for site, power := range powers {
+			wattSeconds += min(int64(power)*seconds, int64(headrooms[site])*secondsPerHour)
+		}
+		if wattSeconds >= int64(s.GetCalledEnergy())*secondsPerHour {
+			high = seconds
+		} else {
+			low = seconds + 1
+		}
+	}
+	return time.Duration(high) * time.Second
 }

@@ -72,6 +72,8 @@ type Call struct {
 	Released units.WattHours
 	// Excess is the called energy beyond the commitment that was left when the call spent it. No share covers it.
 	Excess units.WattHours
+	// Returned is the commitment that the call gave back when it ended early.
+	Returned units.WattHours
 	// Diverted is the energy that silent sites have taken from the call by charging, and that it has yet to make up.
 	// It does so with CatchUpPower, which comes on top of Power.
 	Diverted     units.WattHours
@@ -170,6 +172,7 @@ func (t *transaction) endCall(id CallID, result *Result) *Refusal {
 		return newRefusal(RefusedConflict, "standby call %d is already %s", id, call.State)
 	}
 	t.Calls.endCalls(t.command.Time, func(call *Call) bool { return call.ID == id })
+	t.returnUnusedEnergy(t.Calls.Find(id))
 	result.Call = id
 	return nil
 }

@@ -74,6 +74,8 @@ type Command struct {
 	FinishesRebalance bool
 	// Call, if it names a call, makes Shares apply only while that call is active.
 	Call CallRound
+	// Deferrals lists the sites whose pending floors wait for the end of the calls. It needs Call and EvidenceTerm.
+	Deferrals []units.SiteIndex
 	// RaisedReserves are client reserves on the way to Site.RaiseTarget. ReleasedReserves are the amounts by which
 	// client reserves fall after a raise has ended. They need EvidenceTerm.
 	RaisedReserves, ReleasedReserves SiteValues[units.WattHours]

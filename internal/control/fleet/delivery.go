@@ -96,7 +96,11 @@ func (t *transaction) updateDeliveries() {
 	required, _ := current.Policy.GetRequirement()
 	isCovered := next.Enforced >= min(current.Enforced, required) && next.Confirmed >= min(current.Confirmed, required)
 	isLowering := next.Enforced < current.Enforced || next.Confirmed < current.Confirmed
-	if (isCovered || next.ShareCapacity < required) && (!isLowering || t.permitsRecount()) {
+	isCovered = isCovered || next.ShareCapacity < required
+	if t.HasVersion4() {
+		isCovered = current.IsCoveredBy(&next)
+	}
+	if isCovered && (!isLowering || t.permitsRecount()) {
 		t.Ledger, contract.ActiveCallDuration = next, contract.GetCallDuration()
 	}
 }

@@ -87,9 +87,8 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteInts(coder, 21, plain.lapses)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
 	codec.Int(coder, 31, &c.SilentCharging)
-	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, func(coder *codec.Codec, site *units.SiteIndex) {
-		codec.Uint(coder, codec.Untagged, site)
-	})
+	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, codeSiteIndex)
+	codec.PackedList(coder, 33, &c.Deferrals, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 35, &c.CallCorrection)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
@@ -99,6 +98,10 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
 	codec.Struct(coder, 70, c, codeCompactLists)
+}
+
+func codeSiteIndex(coder *codec.Codec, site *units.SiteIndex) {
+	codec.Uint(coder, codec.Untagged, site)
 }
 
 func codeScheduleRisk(coder *codec.Codec, risk *ScheduleRisk) {

@@ -46,7 +46,11 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 	}
 	contract := t.resolveContract(update)
 	if duration := contract.GetCallDuration(); duration < t.Standby.GetCallDuration() {
-		err := escrow.ValidateTarget(policy.Commitment, t.projectLedger(duration).ShareCapacity)
+		target := policy.Commitment
+		if t.HasVersion4() {
+			target += policy.Contingency.Energy
+		}
+		err := escrow.ValidateTarget(target, t.projectLedger(duration).ShareCapacity)
 		if err != nil {
 			return newRefusal(RefusedCapacity, "with a call duration of %s: %v", duration, err)
 		}

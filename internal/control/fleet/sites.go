@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -105,12 +106,18 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		return refusal
 	}
 	err := t.Ledger.ValidateRemoval(index)
+	if err == nil && t.HasVersion4() {
+		err = t.Ledger.ValidateContingency(index)
+	}
 	if err == nil || t.command.IsFormat1 { // The release that wrote format 1 lacks that rule.
 		err = t.Ledger.Retire(index)
 	}
 	if err != nil {
 		refusal = convertLedgerError(err)
 		refusal.Reason += "; first lower the commitment, or move the share by a rebalance with weight 0 for this site"
+		if errors.Is(err, escrow.ErrContingency) {
+			refusal.Reason = err.Error() + "; first take the site out of service, which moves its share"
+		}
 		return refusal
 	}
 	t.effect.Revoked = append(t.effect.Revoked, index)

@@ -140,9 +140,9 @@ func (s *State) FindSite(id string) (units.SiteIndex, bool) {
 	return index, exists
 }
 
-// GetFloors returns a site's saved floors.
+// GetFloors returns the floors of a site's envelope.
 func (s *State) GetFloors(index units.SiteIndex) lease.Floors {
-	return s.Ledger.Rows[index].GetFloors(s.Ledger.Policy.Accounting)
+	return s.Ledger.GetEnvelopeFloors(index)
 }
 
 // GetEnvelope returns a site's newest envelope. It returns false for a site without a lease.

@@ -12,9 +12,11 @@ import (
 // isLoweredByTerms reports whether less of a site's share would count as reserve after update (E5, E8). It compares
 // the deliveries, so it covers every term that enters them. The granted share may be held although it is unconfirmed.
 func (s *State) isLoweredByTerms(update *commercial.TermsUpdate, site units.SiteIndex) bool {
-	if !s.HasVersion3() {
-		return false
-	}
+	return s.HasVersion3() && s.reducesDelivery(update, site)
+}
+
+// reducesDelivery is isLoweredByTerms in any cluster version.
+func (s *State) reducesDelivery(update *commercial.TermsUpdate, site units.SiteIndex) bool {
 	current, share := s.Economics.GetTerms(site), s.Ledger.Rows[site].Granted
 	next, power := update.Apply(current), s.Sites[site].RatedPower
 	durations := []time.Duration{s.Standby.ActiveCallDuration, s.Standby.GetCallDuration()}

@@ -33,6 +33,7 @@ type allocationState struct {
 	sites     []allocator.Site
 	charging  chargingState
 	call      callState
+	unused    unusedRelease
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -65,7 +66,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			command.Goals[index] = view.convertToShare(units.SiteIndex(index), goal)
 		}
 	}
-	for _, raise := range allocator.PlanIncreases(sites, requirement, isRebalancing) {
+	for _, raise := range l.planIncreases(view, sites, requirement, isRebalancing) {
 		command.Shares.Add(raise.Site, view.convertToShare(raise.Site, raise.Share))
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}

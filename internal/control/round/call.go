@@ -103,7 +103,10 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 		}
 		supply.withdrawsGrants = supply.withdrawsGrants && l.checks.findSplit(state.check, view) == ""
 		command.Shares = supply.releaseShares()
-		if len(command.Shares) > 0 || !supply.call.HasSpent {
+		command.Deferrals = slices.DeleteFunc(supply.deferrals, func(site units.SiteIndex) bool {
+			return !l.checks.hasAnswered(state.check, &view.Records[site], view.Now)
+		})
+		if len(command.Shares)+len(command.Deferrals) > 0 || !supply.call.HasSpent {
 			command.EvidenceTerm, state.check = l.term, contactCheck{}
 			return true
 		}

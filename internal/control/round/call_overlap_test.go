@@ -24,8 +24,8 @@ func TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly(t *testing.T) {
 	require.InEpsilon(t, request.Power.For(duration).KWh(), m.meterFor(t, duration).KWh(), 0.01, "discharged energy")
 }
 
-// The contingency exceeds the first call's energy, so the commitment needs none of what that call has left.
-func TestOrderGetsAnEndedCallsEnergyIfTheContingencyCoversIt(t *testing.T) {
+// The running call has lowered the requirement, which therefore needs only a part of the ended call's energy.
+func TestOrderGetsAnEndedCallsEnergyBeyondTheContingency(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyLargestRegion)
 	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
 	first := m.placeCall(request).ID
@@ -33,8 +33,12 @@ func TestOrderGetsAnEndedCallsEnergyIfTheContingencyCoversIt(t *testing.T) {
 	m.placeCall(request)
 	m.runFor(5 * time.Second)
 	m.submitChange(fleet.Change{EndCall: first})
+	ledger, confirmed := &m.State.Ledger, m.State.Ledger.Confirmed
 	const duration = 5 * time.Minute
-	require.Greater(t, m.meterFor(t, duration), request.Power.For(duration+request.Duration/2))
+	sold := m.meterFor(t, duration) - request.Power.For(duration)
+	require.Zero(t, ledger.GetContingencyShortfall())
+	require.Greater(t, sold, request.Power.For(request.Duration/4))
+	require.InEpsilon(t, request.Power.For(request.Duration).KWh(), (sold + ledger.Confirmed - confirmed).KWh(), 0.05)
 	m.runFor(request.Duration)
 	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
 }

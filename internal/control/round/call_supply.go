@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -23,6 +22,8 @@ type callSource struct {
 	// free is the energy above the site's floors, and power the most that the site can discharge.
 	free  units.WattHours
 	power units.Watts
+	// restLevel is the stored charge at which the site stops discharging, before any release.
+	restLevel units.WattHours
 	// share is the confirmed share, and spendable the part of it that lies above the base.
 	share, spendable units.WattHours
 	// releasable is the part of spendable that can be lowered now, and delivered before the calls end.
@@ -47,6 +48,8 @@ type callSupply struct {
 	sites    []callSource
 	// withdrawsGrants makes a release also lower the sites that charge for a grant.
 	withdrawsGrants bool
+	// deferrals lists those of sites that serve the calls only once their pending floors are deferred.
+	deferrals []units.SiteIndex
 }
 
 // computeCallSupply needs at least one call.
@@ -61,43 +64,66 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 		}
 	}
 	var fleetPower units.Watts
+	var pending []units.SiteIndex
 	for index := range units.SiteIndex(len(v.Records)) {
-		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanIncrease {
-			supply.sites[index] = v.describeCallSource(index, &site)
-			supply.maxPower += v.State.Sites[index].RatedPower
+		switch access, _ := v.findCallAccess(index); {
+		case !v.Records[index].IsReachable(v.Now):
+			if supply.call.State == fleet.CallActive {
+				supply.sites[index] = v.describeSilentSource(index)
+				fleetPower += v.GetStatedPower(index, 0).Expected
+			}
+		case access == accessDirect:
+			supply.addSource(index)
 			fleetPower += v.Records[index].Status.Power
-		} else if supply.call.State == fleet.CallActive && !v.Records[index].IsReachable(v.Now) {
-			supply.sites[index] = v.describeSilentSource(index)
-			fleetPower += v.GetStatedPower(index, 0).Expected
+		case access == accessAfterDeferral:
+			// Until the site has acknowledged its newest floors, its free charge may yet complete them.
+			if row := &v.State.Ledger.Rows[index]; !row.Acknowledged.Version.Before(row.FloorsVersion) {
+				pending = append(pending, index)
+			}
+			fleetPower += v.Records[index].Status.Power
 		}
 	}
 	supply.callDemand = newCallDemand(v.State, calls, now, fleetPower)
-	supply.horizon = supply.longestTime
-	for _, claim := range supply.claims {
-		horizon := getClaimDuration(claim)
-		if horizon != supply.horizon && supply.getDeficitWithin(horizon) > supply.getDeficit() {
-			supply.horizon = horizon
-		}
-	}
-	for index := range supply.sites {
-		site := &supply.sites[index]
-		site.releasable = min(site.releasable, site.power.For(supply.longestTime))
-	}
+	supply.selectHorizon()
+	supply.addPendingSites(pending)
 	return supply
 }
 
-func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site) callSource {
+func (s *callSupply) addSource(index units.SiteIndex) {
+	s.sites[index] = s.view.describeCallSource(index)
+	s.maxPower += s.view.State.Sites[index].RatedPower
+}
+
+// selectHorizon sets horizon, and limits each site's releasable energy to what it can deliver before the calls end.
+func (s *callSupply) selectHorizon() {
+	s.horizon = s.longestTime
+	for _, claim := range s.claims {
+		horizon := getClaimDuration(claim)
+		if horizon != s.horizon && s.getDeficitWithin(horizon) > s.getDeficit() {
+			s.horizon = horizon
+		}
+	}
+	for index := range s.sites {
+		site := &s.sites[index]
+		site.releasable = min(site.releasable, site.power.For(s.longestTime))
+	}
+}
+
+func (v *View) describeCallSource(index units.SiteIndex) callSource {
+	site := v.describeShare(index, false)
 	record, power := &v.Records[index], v.State.Sites[index].RatedPower
 	if limit := v.State.Economics.GetTerms(index).Export; limit.IsSet {
 		power = min(power, max(limit.Power+record.Status.Load, 0))
 	}
-	row, restLevel := &v.State.Ledger.Rows[index], v.predictRestLevel(index)
+	deferred := v.State.GetFloors(index).Total() - v.State.Ledger.GetCallFloors(index).Total()
+	row, restLevel := &v.State.Ledger.Rows[index], v.predictRestLevel(index)-deferred
 	discharged := max(record.Status.Power, 0).For(v.Now.Sub(record.SampledAt))
 	source := callSource{
 		free:      max(v.State.GetDelivery(index).SubtractLoss(record.Status.Charge-restLevel)-discharged, 0),
 		power:     power,
+		restLevel: restLevel,
 		share:     site.Confirmed,
-		spendable: max(site.Confirmed-site.Overlap, 0),
+		spendable: min(v.GetCallableReserve(index), site.Confirmed),
 	}
 	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too
 	// much.
@@ -136,8 +162,12 @@ func (s *callSupply) getDeficit() units.WattHours { return s.getDeficitWithin(s.
 
 // getDeficitWithin is getDeficit for the energy that is due within horizon.
 func (s *callSupply) getDeficitWithin(horizon time.Duration) units.WattHours {
-	usable := s.sumEnergy(func(site *callSource) units.WattHours { return min(site.free, site.power.For(horizon)) })
-	return max(s.getEnergyWithin(horizon)-usable, 0)
+	return max(s.getEnergyWithin(horizon)-s.sumUsableEnergy(horizon), 0)
+}
+
+// sumUsableEnergy returns the free energy that the sites can deliver within horizon.
+func (s *callSupply) sumUsableEnergy(horizon time.Duration) units.WattHours {
+	return s.sumEnergy(func(site *callSource) units.WattHours { return min(site.free, site.power.For(horizon)) })
 }
 
 // getReplacement returns the part of the deficit that the commitment owes, and that a release of shares would cover.
@@ -162,7 +192,8 @@ func (s *callSupply) computeSelfDischarge(backing units.WattHours) (loss units.W
 			status.SelfDischarge,
 			s.view.State.Ledger.Rows[index].Capacity.Over(minSelfDischargeTime),
 		)
-		stored := max(status.RestLevel-status.Charge, 0) + units.WattHours(math.Ceil(float64(rate)*hours))
+		missing := max(min(status.RestLevel, s.sites[index].restLevel)-status.Charge, 0)
+		stored := missing + units.WattHours(math.Ceil(float64(rate)*hours))
 		loss += min(stored, s.sites[index].releasable)
 	}
 	return min(loss, backing)
@@ -198,7 +229,7 @@ func (s *callSupply) getRelease() units.WattHours {
 // needsRelease reports whether a release is worth a contact check: it is the first, lasts minReleaseTime, or ends a
 // site's charging.
 func (s *callSupply) needsRelease() bool {
-	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(minReleaseTime), 1) ||
+	return !s.call.HasSpent || len(s.deferrals) > 0 || s.getRelease() >= max(s.power.For(minReleaseTime), 1) ||
 		s.withdrawsGrants && slices.ContainsFunc(s.sites, func(site callSource) bool { return site.chargesForGrant })
 }
 

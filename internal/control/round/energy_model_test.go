@@ -169,6 +169,13 @@ func (m *energyModel) runStep() {
 		for _, command := range plan.Commands {
 			m.commitCommand(command)
 		}
+		if task := m.leader.tasks.finished; task != nil && task.hasEvidence() { // It has waited for the quorum.
+			later := m.Plan(m.getTime())
+			for _, command := range later.Commands {
+				m.commitCommand(command)
+			}
+			plan.ProbeToken = max(plan.ProbeToken, later.ProbeToken)
+		}
 		for index := 0; plan.ProbeToken != 0 && index < len(m.sites); index++ {
 			m.sites[index].status.ProbeToken = plan.ProbeToken
 		}

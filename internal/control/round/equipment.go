@@ -32,14 +32,19 @@ func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 	return delivery
 }
 
-// GetMissingReserve returns the part of a site's share capacity that its installed battery lacks.
+// GetMissingReserve returns the part of a site's share capacity that its installed battery lacks, or that a pending
+// call duration will take.
 func (v *View) GetMissingReserve(site units.SiteIndex, accounting lease.Accounting) units.WattHours {
 	row, registeredPower := &v.State.Ledger.Rows[site], v.State.Sites[site].RatedPower
 	capacity, power := v.GetCapacity(site), cmp.Or(v.Records[site].Status.RatedPower, registeredPower)
-	if capacity == row.Capacity && power >= registeredPower {
+	if capacity == row.Capacity && power >= registeredPower && !v.State.Standby.HasPendingCallDuration() {
 		return 0
 	}
-	return row.ComputeMissingReserve(accounting, capacity, power.For(v.State.Standby.GetCallDuration()))
+	maxEnergy := power.For(v.State.Standby.GetCallDuration())
+	if delivery := v.State.GetDelivery(site); delivery.HasMaxEnergy {
+		maxEnergy = min(maxEnergy, delivery.MaxEnergy)
+	}
+	return row.ComputeMissingReserve(accounting, capacity, maxEnergy)
 }
 
 // getCountableEnergy returns the energy that a site holds, less the part of its share that it cannot deliver (E8).

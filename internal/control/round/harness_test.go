@@ -43,6 +43,8 @@ type testFleet struct {
 	isHeldLimitedByCharge bool
 	// beforeCommit, if set, receives each command before it is applied at index.
 	beforeCommit func(*fleet.Command)
+	// dropCommand, if set, receives each command in place of the log, as if the leader had lost its majority.
+	dropCommand func(*fleet.Command)
 }
 
 func newTestFleet(t *testing.T) *testFleet { return newScaledFleet(t, 1) }
@@ -138,6 +140,10 @@ func newLeaseStatement(status *wire.Status) (statement wire.Statement) {
 }
 
 func (f *testFleet) commitCommand(command *fleet.Command) {
+	if f.dropCommand != nil {
+		f.dropCommand(command)
+		return
+	}
 	f.index++
 	if f.beforeCommit != nil {
 		f.beforeCommit(command)

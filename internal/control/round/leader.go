@@ -44,6 +44,7 @@ type leader struct {
 	sampledChange fleet.UnixMilli
 
 	checks          contactChecks
+	quorum          quorumCheck
 	allocation      allocationState
 	dispatch        dispatchState
 	sitePlans       sitePlanState
@@ -86,6 +87,7 @@ func (l *leader) submit(change fleet.Change) {
 
 func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
 	l.isInFlight[command.Kind] = false
+	l.quorum = quorumCheck{committedAt: now}
 	l.sales.handleApplied(command, effect)
 	l.missingReserves.handleResults(effect.Results)
 	l.tasks.splitInputs.recordResults(effect.Results)
@@ -137,8 +139,13 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	}
 	var reserveCommands []*fleet.Command
 	// New shares may end recharges, whose ramps need a dispatch round before them.
-	if task := l.tasks.finished; task != nil && (task.kind != taskAllocation || !l.isInFlight[fleet.KindDispatch]) {
-		reserveCommands = l.adoptReserveTask(view)
+	if task := l.tasks.finished; task != nil {
+		task.finishedAt = cmp.Or(task.finishedAt, view.Now)
+		if task.hasEvidence() && !l.quorum.isRecent(view.Now) {
+			plan.Commands = l.quorum.startCheck(view)
+		} else if task.kind != taskAllocation || !l.isInFlight[fleet.KindDispatch] {
+			reserveCommands = l.adoptReserveTask(view)
+		}
 	}
 	if !l.isInFlight[fleet.KindDispatch] &&
 		(l.continueRecharges(view, reserveCommands) || hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {

@@ -241,7 +241,13 @@ func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRa
 	var sites []units.SiteIndex
 	var change units.Watts
 	addSite := func(index units.SiteIndex, getFloor func() units.WattHours) {
-		if !state.isResponsive(index) || state.inputs[index].forcedPower == 0 || state.inputs[index].isRamping {
+		if !state.isResponsive(index) || state.inputs[index].isRamping {
+			return
+		}
+		if state.inputs[index].forcedPower == 0 {
+			if view.mustRecharge(index, getFloor()) { // A recharge that starts at the same time offsets one that ends.
+				change += view.getRechargePower(index) - view.GetSetpoint(index)
+			}
 			return
 		}
 		status, power := &view.Records[index].Status, -state.inputs[index].forcedPower
@@ -272,7 +278,7 @@ func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRa
 	now := time.Duration(view.Time.UnixMilli()) * time.Millisecond
 	for _, index := range sites {
 		input := &state.inputs[index]
-		if stepCount := state.countRampSteps(input.Region, change, maxEndStepCount); stepCount > 0 {
+		if stepCount := state.countRampSteps(input.Region, max(change, 0), maxEndStepCount); stepCount > 0 {
 			firstStep := (now + rampLeadTime).Round(statedTimeStep)
 			state.startRamp(index, now, rampStepInterval, newRampTimetable(input.forcedPower, 0, firstStep, stepCount))
 			hasRamps = true

@@ -68,6 +68,18 @@ func TestRampAfterARechargeGetsSmallerStepsWithAnOrderOfLessTolerance(t *testing
 	require.InDelta(t, 7, f.getLargestStep(7).KW(), 3, "a third of the tolerance is 10 kW")
 }
 
+func TestRechargeEndsWithoutARampIfItsRequestStartsLargerOnes(t *testing.T) {
+	f := newScaledFleet(t, 5)
+	f.assertOutcome(newReserveChange(95, "site-7"), "")
+	f.sites[7].isRecharging = true
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * units.Megawatt}}, "")
+	f.advanceTime(3 * time.Second)
+	change := newReserveChange(95, "site-8", "site-9", "site-10")
+	change.SetReserves = append(change.SetReserves, newReserveChange(0, "site-7").SetReserves...)
+	f.assertOutcome(change, "")
+	require.Zero(t, f.getLargestStep(7))
+}
+
 func TestCorrectionKeepsTheLaterStepsOfASite(t *testing.T) {
 	state := dispatchState{
 		intervals: []fleet.TargetInterval{{Start: 1000}}, regions: make([]regionState, 1),

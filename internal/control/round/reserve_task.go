@@ -45,6 +45,8 @@ type ReserveTask struct {
 	copyTime  time.Duration
 	command   *fleet.Command
 	verdict   splitVerdict
+	// finishedAt is the time of the first Plan after Run.
+	finishedAt units.Instant
 }
 
 // taskState is the leader's memory of its ReserveTasks.
@@ -117,7 +119,8 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 	if task.kind == taskAllocation && (l.State.Rebalance.Running || l.getActiveCallID() != 0) {
 		pauseFactor = urgentPauseFactor
 	}
-	pause, isLate := min(pauseFactor*(age+task.copyTime), maxTaskPause), age > maxTaskAge
+	runTime := task.finishedAt.Sub(task.plannedAt) + task.copyTime
+	pause, isLate := min(pauseFactor*runTime, maxTaskPause), age > maxTaskAge
 	isLate = isLate || l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
 	var check contactCheck
 	switch worker := task.worker; task.kind {
@@ -171,6 +174,9 @@ func (l *leader) renewEvidence(view *View, check contactCheck, command *fleet.Co
 		return !l.checks.hasAnswered(check, &view.Records[lowered.Site], view.Now)
 	}
 	command.ReleasedReserves = slices.DeleteFunc(command.ReleasedReserves, isSilent)
+	command.Deferrals = slices.DeleteFunc(command.Deferrals, func(site units.SiteIndex) bool {
+		return isSilent(fleet.SiteValue[units.WattHours]{Site: site})
+	})
 	command.Shares = slices.DeleteFunc(command.Shares, func(share fleet.SiteValue[units.WattHours]) bool {
 		return share.Value < l.State.Ledger.Rows[share.Site].Granted && isSilent(share)
 	})

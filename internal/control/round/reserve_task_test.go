@@ -48,6 +48,7 @@ func TestLateTaskLowersNothingOnOldEvidence(t *testing.T) {
 		require.NotZero(t, task.command.EvidenceTerm)
 		initial := f.sumGranted()
 		f.now = f.now.Add(delay)
+		f.leader.quorum.committedAt = f.now
 		f.FinishReserveTask(task)
 		for _, command := range f.Plan(f.getTime()).Commands {
 			require.EqualValues(t, f.getTime().Wall.UnixMilli(), command.Time)

@@ -66,7 +66,7 @@ func TestTermsNeverTakeTheReserveBelowTheCommitment(t *testing.T) {
 func TestPendingRecountWaitsForEvidence(t *testing.T) {
 	for name, makePending := range map[string]func(*testFleet){
 		"accounting":    func(f *testFleet) { f.State.Ledger.ActiveAccounting = lease.Overlapping },
-		"call duration": func(f *testFleet) { f.State.Standby.CallDuration = 30 * time.Minute },
+		"call duration": func(f *testFleet) { f.State.Standby.CallDuration = 46 * time.Minute },
 	} {
 		f := newTestFleet(t)
 		f.setCut(testRegionSize, true)

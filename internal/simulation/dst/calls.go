@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -39,10 +40,15 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 		if after.Policy.GetCommitment() != after.Policy.Commitment {
 			reportViolation("P2", "the commitment stays at %d Wh without a standby call", after.Policy.GetCommitment())
 		}
+		if slices.ContainsFunc(after.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }) {
+			reportViolation("P1", "a pending floor stays deferred without a standby call")
+		}
 		return 0, evidence
 	}
 	var released, called, spent units.WattHours
+	startsDeferral := false
 	for index, row := range before.Rows {
+		startsDeferral = startsDeferral || after.Rows[index].Deferral != row.Deferral
 		released += row.GetReserve() - row.Delivery.ComputeReserve(min(row.Confirmed, after.Rows[index].Granted))
 	}
 	var spendingCalled units.WattHours
@@ -61,7 +67,7 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 	if released > called {
 		reportViolation("P6", "a standby call for %d Wh, with its margin, releases %d Wh", called, released)
 	}
-	if evidence != nil && state.Standby.AllowsCallInSplit && (isSpending || released > 0) {
+	if evidence != nil && state.Standby.AllowsCallInSplit && (isSpending || released > 0 || startsDeferral) {
 		evidence = &contactEvidence{isSilent: evidence.isSilent}
 	}
 	if isSpending {

@@ -179,7 +179,7 @@ func (h *siteHost) checkFloorChange(before, after *escrow.Row, evidence *contact
 		h.baseIndex = h.sim.log.getLastIndex()
 	}
 	isLowering := after.Granted < before.Granted || after.ClientReserve < before.ClientReserve ||
-		after.MakerMinimum < before.MakerMinimum
+		after.MakerMinimum < before.MakerMinimum || after.Deferral.IsActive && !before.Deferral.IsActive
 	if isLowering && before.State != escrow.NeverLeased || before.State == escrow.Leased && h.isRetired {
 		h.sim.recordEvent("site lowering", "%s", h.definition.ID)
 		evidence.checkLowering(h)

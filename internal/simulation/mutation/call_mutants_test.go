@@ -9,7 +9,8 @@ var callMutants = []mutant{
 		"D5 trades take an ended call's release",
 		detector{"control/round", "TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly", "discharged energy"},
 		[]replacement{
-			{"control/fleet/call_log.go", "max(call.Released-call.Run.GetEnergy(), 0)", "0 * call.Released"},
+			{"control/fleet/call_log.go", "max(released-call.Run.GetEnergy(), 0)", "0 * released"},
+			{"control/fleet/call_energy.go", "t.Ledger.ReturnCommitment(unused)", ""},
 		},
 	},
 	{"D5 call trusts its samples",

@@ -109,9 +109,13 @@ var ledgerMutants = []mutant{
 			{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
 		},
 	},
-	{"E5 terms need no evidence",
+	{
+		"E5 terms need no evidence",
 		detector{"control/round", "TestTermsThatReduceTheCountedReserveAreRefusedInASplit", "expected code"},
-		[]replacement{{"control/fleet/terms_lowering.go", "if !s.HasVersion3() {", "if true {"}}},
+		[]replacement{
+			{"control/fleet/terms_lowering.go", "s.HasVersion3() && s.reducesDelivery", "false && s.reducesDelivery"},
+		},
+	},
 	{"E5 shares are recounted in a split",
 		detector{"control/round", "TestPendingRecountWaitsForEvidence", "recounted in a split"},
 		[]replacement{{"control/fleet/recount.go", "!t.HasVersion3()", "true"}}},

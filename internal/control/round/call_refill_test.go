@@ -1,0 +1,102 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestCallThatEndsBesideAnotherReturnsItsCommitment(t *testing.T) {
+	for _, contingency := range []escrow.ContingencyKind{escrow.ContingencyLargestRegion, escrow.ContingencyNone} {
+		m := newCallModel(t, contingency)
+		m.placeCall(fleet.CallRequest{Power: callTestPower / 30, Duration: 3 * callTestDuration})
+		ended := m.placeCall(fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration}).ID
+		m.runFor(10 * time.Second)
+		m.submitChange(fleet.Change{EndCall: ended})
+		m.runFor(10 * time.Minute)
+		require.InEpsilon(t, callTestCommitment.KWh()*0.9, m.State.Ledger.ActiveCommitment.KWh(), 0.02)
+		last := m.placeCall(fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration}).ID
+		m.runFor(callTestDuration + time.Minute)
+		require.Zero(t, m.State.Calls.Find(last).GetFinalShortfall())
+	}
+}
+
+func TestCallBeyondTheCommitmentGetsWhatAnEndedCallReturns(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	ended := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration}).ID
+	m.runFor(5 * time.Second)
+	last := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration}).ID
+	m.runFor(5 * time.Second)
+	m.submitChange(fleet.Change{EndCall: ended})
+	m.runFor(time.Minute)
+	require.InEpsilon(t, callTestCommitment.KWh()/2, m.State.Ledger.ActiveCommitment.KWh(), 0.04)
+	m.runFor(callTestDuration)
+	require.Zero(t, m.State.Calls.Find(last).GetFinalShortfall())
+}
+
+func TestCallThatEndsEarlyKeepsAnEarlierRefill(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration / 4, RefillTime: time.Hour})
+	m.runFor(callTestDuration/4 + 10*time.Second)
+	ended := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 6 * callTestDuration}).ID
+	m.runFor(5 * time.Second)
+	earlier := m.State.Clone()
+	m.submitChange(fleet.Change{EndCall: ended})
+	m.runFor(time.Hour)
+	require.InEpsilon(t, callTestCommitment.KWh(), m.State.Ledger.ActiveCommitment.KWh(), 0.005)
+
+	expected := earlier.Refill.Earlier[0].Commitment
+	earlier.ClusterVersion = 3
+	earlier.Apply(m.index, 1, &fleet.Command{
+		Kind: fleet.KindDispatch, Time: earlier.Calendar.Time,
+		Requests: []fleet.Request{{Change: fleet.Change{Key: "end", EndCall: ended}}},
+	})
+	require.Equal(t, expected, earlier.Refill.Earlier[0].Commitment, "commitment of the refill at version 3")
+}
+
+func TestRefillTimeCountsOnlySitesThatCanHoldAShare(t *testing.T) {
+	f := newTestFleet(t)
+	call := &fleet.CallRequest{Power: 4 * units.Megawatt, Duration: 3 * time.Minute}
+	f.assertOutcome(fleet.Change{PlaceCall: call}, "")
+	f.advanceTime(time.Second)
+	for version, expected := range map[fleet.ClusterVersion]time.Duration{3: 3 * time.Minute, 4: 2 * time.Hour} {
+		state := f.State.Clone()
+		for site := range units.SiteIndex(len(f.sites)) {
+			state.Ledger.Rows[site].Service = escrow.Draining
+		}
+		state.Ledger.Rows[0].Service, state.Ledger.Confirmed, state.ClusterVersion = escrow.InService, 0, version
+		state.Apply(
+			f.index+1,
+			f.term,
+			&fleet.Command{Kind: fleet.KindDispatch, Time: state.Calendar.Time.Add(time.Hour)},
+		)
+		require.Equal(
+			t,
+			expected,
+			(state.Refill.Deadline - state.Refill.FullPowerAt).GetOffset(),
+			"version %d",
+			version,
+		)
+	}
+}
+
+func TestEndingAndPlacingACallAgainKeepsTheContingency(t *testing.T) {
+	for _, pause := range []time.Duration{0, 5 * time.Second} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration}
+		m.placeCall(request)
+		m.runFor(5 * time.Second)
+		for range 3 {
+			m.submitChange(fleet.Change{EndCall: m.State.Calls.GetActive().ID})
+			m.runFor(pause)
+			m.placeCall(request)
+			m.runFor(15 * time.Second)
+		}
+		require.Less(t, m.State.Ledger.GetContingencyShortfall(), request.Power.For(time.Minute), "pause of %v", pause)
+	}
+}
