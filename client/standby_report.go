@@ -16,6 +16,8 @@ type StandbyReserve struct {
 	MaxDeficit    WattHours `json:"max_deficit_wh" doc:"Against the commitment of the same moment."`
 	MinCommitment WattHours `json:"min_commitment_wh" doc:"Below max_commitment_wh if the commitment changed."`
 	MaxCalled     WattHours `json:"max_called_wh" doc:"Commitment that standby calls had spent, until refilled."`
+
+	MaxPossibleDeficit WattHours `json:"max_possible_deficit_wh,omitempty" doc:"max_deficit_wh if expired sites held nothing, as in a blackout."`
 }
 
 // StandbyStatus is the verdict on one interval of a StandbyReport.
@@ -25,6 +27,8 @@ type StandbyStatus string
 const (
 	// StandbyDeficit means that the enforced reserve was below the commitment at some moment.
 	StandbyDeficit StandbyStatus = "deficit"
+	// StandbyUncertain means that the commitment rested on expired sites, whose shares a blackout may have released.
+	StandbyUncertain StandbyStatus = "uncertain"
 	// StandbyCalled means that a standby call had spent a part of the commitment, and that the rest was met.
 	StandbyCalled StandbyStatus = "called"
 	// StandbyInProgress means that the interval has not ended.
@@ -43,7 +47,7 @@ const (
 type StandbyInterval struct {
 	Start  time.Time     `json:"start"`
 	End    time.Time     `json:"end"`
-	Status StandbyStatus `json:"status" enum:"deficit,called,in_progress,before_records,unobserved,met_while_observed,met"`
+	Status StandbyStatus `json:"status" enum:"deficit,uncertain,called,in_progress,before_records,unobserved,met_while_observed,met"`
 
 	UnobservedMS int64           `json:"unobserved_ms" doc:"Past time for which no leader saved an observation."`
 	Reserve      *StandbyReserve `json:"reserve,omitempty" doc:"Over the observed time. Absent if there is none."`

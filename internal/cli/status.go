@@ -34,6 +34,9 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addField("Commitment", "%v, %v", status.Settings.Commitment, status.CommitmentState)
 	table.addField("Callable", "%v", status.Callable)
 	table.addField("Reserve", "%v enforced, %v leased", status.EnforcedReserve, status.LeasedReserve)
+	if expired := status.EnforcedReserve - status.ConfirmedReserve; expired > 0 {
+		table.addField("Uncertain", "%v of the enforced reserve is at expired sites", expired)
+	}
 	contingencyState := "met"
 	if !status.Contingency.Met {
 		contingencyState = "NOT MET by " + formatValue(status.Contingency.Shortfall)

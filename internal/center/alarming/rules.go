@@ -41,6 +41,11 @@ var alarmRules = []alarmRule{
 			view.State.Ledger.GetDeficit(),
 		)
 	}},
+	{name: "reserve_uncertain", severity: "critical", describeFleet: func(view *round.View) string {
+		ledger := &view.State.Ledger
+		return describeShortfall("%.3f kWh of the commitment rest on expired sites, which may have a blackout",
+			ledger.GetPossibleDeficit()-ledger.GetDeficit())
+	}},
 	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
 		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
 			"so charging takes precedence over orders", view.GetUncoveredCommitment())

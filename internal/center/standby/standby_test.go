@@ -163,3 +163,15 @@ func TestCalledEnergyIsNoDeficit(t *testing.T) {
 	require.EqualValues(t, 120, row.Reserve.MaxCalled)
 	require.Zero(t, row.Reserve.MaxDeficit)
 }
+
+func TestCommitmentThatRestsOnExpiredSitesIsUncertain(t *testing.T) {
+	f := newFixture(2)
+	ledger := &f.view.State.Ledger
+	ledger.Rows[0].Counted, ledger.Confirmed = false, 100
+	f.observeRepeatedly(59, time.Second)
+	end := startTime.Add(time.Minute)
+	row := BuildReport(f.Spans, Period{From: startTime, To: end, Interval: time.Minute, Now: end}).Intervals[0]
+	require.EqualValues(t, "uncertain", row.Status)
+	require.EqualValues(t, 50, row.Reserve.MaxPossibleDeficit)
+	require.Zero(t, row.Reserve.MaxDeficit)
+}

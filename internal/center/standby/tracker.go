@@ -99,7 +99,7 @@ func (t *Tracker) measureReserve(view *round.View) client.StandbyReserve {
 	return client.StandbyReserve{
 		MinCommitment: ledger.ActiveCommitment, MaxCommitment: ledger.ActiveCommitment,
 		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(), MaxCalled: view.State.GetCalledEnergy(),
-		MinLeased: t.sumLeasedShares(view),
+		MinLeased: t.sumLeasedShares(view), MaxPossibleDeficit: ledger.GetPossibleDeficit(),
 	}
 }
 
@@ -108,6 +108,7 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 		MaxCommitment: max(a.MaxCommitment, b.MaxCommitment), MaxDeficit: max(a.MaxDeficit, b.MaxDeficit),
 		MinEnforced: min(a.MinEnforced, b.MinEnforced), MinLeased: min(a.MinLeased, b.MinLeased),
 		MinCommitment: min(a.MinCommitment, b.MinCommitment), MaxCalled: max(a.MaxCalled, b.MaxCalled),
+		MaxPossibleDeficit: max(a.MaxPossibleDeficit, b.MaxPossibleDeficit),
 	}
 }
 

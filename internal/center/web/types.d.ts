@@ -5,7 +5,7 @@ interface Coverage { oldest_timestamp?: string; staleness_ms: number; reporting_
 interface Totals {
   site_count: number; reachable_count: number; leased_count: number; expired_count: number;
   capacity_wh: number; charge_wh: number; tradable_wh: number; power_w: number;
-  enforced_reserve_wh: number; leased_reserve_wh: number; coverage: Coverage;
+  enforced_reserve_wh: number; confirmed_reserve_wh: number; leased_reserve_wh: number; coverage: Coverage;
   min_power_w: number; max_power_w: number; free_capacity_wh: number; unknown_charge_count: number;
   last_contact?: { timestamp: string; staleness_ms: number };
 }

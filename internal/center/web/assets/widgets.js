@@ -10,7 +10,7 @@ import { isPermitted } from "./permissions.js";
 const SEVERITY_BY_STATE = {
   live: "good", enforced: "good", active: "good", leader: "good", met: "good", saved: "good",
   silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
-  unobserved: "warning", met_while_observed: "warning", partly_superseded: "warning",
+  unobserved: "warning", met_while_observed: "warning", uncertain: "warning", partly_superseded: "warning",
   pending_floor: "warning", out_of_contact: "warning", fallback: "warning", islanded: "warning",
   draining: "warning", late: "warning", complete: "good", incomplete: "warning", not_met: "critical",
   below_floor: "critical", device_fault: "critical",

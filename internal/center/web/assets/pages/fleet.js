@@ -41,7 +41,9 @@ function createMetrics(fleet) {
   const fleetOrder = status.orders.find((order) => order.state === "active" && !order.region);
   const isCalled = status.claims?.some((claim) => claim.kind === "standby_call");
   const leasedSurplus = status.leased_reserve_wh - status.active_commitment_wh;
-  const enforcedState = status.deficit_wh > 0 ? "deficit" : status.commitment_state === "pending" ? "pending" : "met";
+  const coveredState = status.confirmed_reserve_wh < status.active_commitment_wh ? "uncertain"
+    : status.commitment_state === "pending" ? "pending" : "met";
+  const enforcedState = status.deficit_wh > 0 ? "deficit" : coveredState;
   /** @type {(title: string, state: string, energy: number, ...notes: Child[]) => HTMLElement} */
   const createReserveMetric = (title, state, energy, ...notes) =>
     createMetric(title, getCurrentState(state, fleet), formatEnergy(energy), ...notes, createStatusAge(fleet));
