@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -98,11 +99,8 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
-		age := status.SampledAt.Sub(reading.SampledAt)
-		// If the two clocks disagree across a boot, the host restarted or its wall clock stepped (T4).
-		wallAge := time.UnixMilli(status.SiteUnixMilli).Sub(time.UnixMilli(reading.SiteUnixMilli))
-		if reading.BootID != status.Anchor.BootID && (wallAge-age).Abs() > maxClockDisagreement {
-			age = wallAge
+		age, isEstimated := computeAge(&reading, status)
+		if isEstimated {
 			reading.Flags |= wire.FlagTimeEstimated
 		}
 		corrected[index] = telemetry.Reading{
@@ -116,6 +114,21 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		corrected,
 		func(err error) { s.answerReadings(readings, priority, err) },
 	)
+}
+
+// computeAge returns the time from reading to status, and whether only the site's wall clock supports it (T4).
+func computeAge(reading *wire.Reading, status *wire.Status) (age time.Duration, isEstimated bool) {
+	age = status.SampledAt.Sub(reading.SampledAt)
+	wallAge := time.UnixMilli(status.SiteUnixMilli).Sub(time.UnixMilli(reading.SiteUnixMilli))
+	// A site flags the readings from before a restart of its host, unless it runs an earlier release.
+	showsRestart := age < 0 || (wallAge-age).Abs() > maxClockDisagreement
+	switch {
+	case reading.Flags&wire.FlagTimeEstimated != 0, reading.BootID != status.Anchor.BootID && showsRestart:
+		return wallAge, true
+	case age < wallAge && wallAge-age <= lease.BoundDrift(wallAge)+time.Millisecond:
+		return wallAge, false // The monotonic clock may be slow by this much, so the earlier time applies.
+	}
+	return age, false
 }
 
 // answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.

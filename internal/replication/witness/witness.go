@@ -3,7 +3,6 @@
 package witness
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,8 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"zephra.example/zephra/internal/platform/memoryfile"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
@@ -48,7 +46,7 @@ type File struct {
 // all copies of a voter's disk share it. The directory is the one that systemd provides, or else /dev/shm.
 func GetPath(cluster lease.ClusterID, node units.NodeID, logName string) string {
 	name := fmt.Sprintf("%s%x-%d-%s", fileNamePrefix, uint64(cluster), node, logName)
-	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), "/dev/shm"), name)
+	return filepath.Join(memoryfile.GetDefaultDirectory(), name)
 }
 
 // Open opens or creates the file at path. It also returns the witness of the previous process, which is zero
@@ -59,7 +57,7 @@ func Open(path string, now units.Instant) (*File, replica.Witness, error) {
 		return nil, replica.Witness{}, err
 	}
 	removeExpiredFiles(filepath.Dir(path))
-	file, err := openPrivateFile(path)
+	file, err := memoryfile.OpenPrivate(path)
 	if err != nil {
 		return nil, replica.Witness{}, err
 	}
@@ -87,31 +85,6 @@ func readRecord(file io.Reader) (result record, isReadable bool) {
 	}
 	_, err = binary.Decode(data, binary.BigEndian, &result)
 	return result, err == nil && result.Version == formatVersion
-}
-
-// openPrivateFile fails unless path is in memory and no other user can have written it.
-func openPrivateFile(path string) (*os.File, error) {
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(filepath.Dir(path), &fileSystem); err != nil {
-		return nil, fmt.Errorf("inspect the directory of %s: %w", path, err)
-	}
-	if fileSystem.Type != unix.TMPFS_MAGIC {
-		return nil, fmt.Errorf("%s is on a file system of type %#x, expected tmpfs", path, fileSystem.Type)
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	var status unix.Stat_t
-	err = unix.Fstat(int(file.Fd()), &status)
-	if err == nil && (int(status.Uid) != os.Geteuid() || status.Mode != unix.S_IFREG|0o600) {
-		err = fmt.Errorf("%s has owner %d and mode %o, expected a private file of this user",
-			path, status.Uid, status.Mode)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // removeExpiredFiles removes the files of voters that no longer run. Removing a witness is always safe.

@@ -24,7 +24,7 @@ func (r *regulator) sampleDevice(now Time) {
 	} else {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
-	r.addSample(now, sample)
+	r.addSample(now, sample, r.command.Power)
 	sample.Power = r.power
 	approachedPower := sample.Power
 	if r.tracker.isSettling || err != nil || !r.hasPower() {

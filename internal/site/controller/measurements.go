@@ -11,8 +11,12 @@ import (
 	"zephra.example/zephra/internal/site/device"
 )
 
-// samplingDelay is the tolerated time from reading the clock to the device's measurement.
-const samplingDelay = 500 * time.Millisecond
+const (
+	// samplingDelay is the tolerated time from reading the clock to the device's measurement.
+	samplingDelay = 500 * time.Millisecond
+	// maxRegisterAge is the tolerated age of the energy registers in the last reading of the previous boot.
+	maxRegisterAge = 5 * time.Minute
+)
 
 // measurements holds the newest plausible values of a device.
 type measurements struct {
@@ -34,8 +38,9 @@ type measurements struct {
 	// chargeInvalidSince is the start of the present run of invalid charge samples, or zero.
 	chargeInvalidSince units.Instant
 
-	meter        outlierFilter[device.Meter]
-	isMeterValid bool
+	meter               outlierFilter[device.Meter]
+	isMeterValid        bool
+	charged, discharged registerBalance
 	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
 	// cannot show whether the meter was reset after it was written (T2).
 	localEpoch uint64
@@ -48,12 +53,13 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 	m.powerLimits = lease.PowerRange{Min: -nameplate.RatedPower, Max: nameplate.RatedPower}
 	m.capacity, m.loadEstimator = nameplate.Capacity, newLoadEstimator(nameplate)
 	m.charge.isReachable = func(earlier, later units.WattHours, elapsed time.Duration) bool {
-		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed)
+		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed, nameplate.MeasurementError)
 	}
 	m.meter.isReachable = func(earlier, later device.Meter, elapsed time.Duration) bool {
 		charged, discharged := later.Charged-earlier.Charged, later.Discharged-earlier.Discharged
+		excess := max(charged-m.charged.getMaxRise(), discharged-m.discharged.getMaxRise())
 		return later.Epoch != earlier.Epoch ||
-			min(charged, discharged) >= 0 && max(charged, discharged) <= m.computeMaxChange(elapsed)
+			min(charged, discharged) >= 0 && excess <= m.computeMaxChange(elapsed, nameplate.MeterError)
 	}
 	return m
 }
@@ -65,6 +71,13 @@ func (m *measurements) resumeMeter(previous *wire.Reading) {
 		device.Meter{Charged: previous.Charged, Discharged: previous.Discharged},
 		previous.SampledAt,
 	}
+	m.addEnergy(createPointRange(previous.Power), maxRegisterAge)
+}
+
+// addEnergy notes that the battery may have run at the extremes of powers for duration.
+func (m *measurements) addEnergy(powers lease.PowerRange, duration time.Duration) {
+	m.charged.addPower(-powers.Min, duration)
+	m.discharged.addPower(powers.Max, duration)
 }
 
 // computeDrain returns an upper bound on the charge that power takes from the battery in duration.
@@ -72,11 +85,16 @@ func (m *measurements) computeDrain(power units.Watts, duration time.Duration) u
 	return units.WattHours(math.Ceil(float64(power) * duration.Hours() / m.nameplate.Efficiency))
 }
 
-func (m *measurements) computeMaxChange(elapsed time.Duration) units.WattHours {
-	return m.computeDrain(m.nameplate.RatedPower, elapsed+samplingDelay) + 2*m.nameplate.MeasurementError
+func (m *measurements) computeMaxChange(elapsed time.Duration, maxError units.WattHours) units.WattHours {
+	return m.computeDrain(m.nameplate.RatedPower, elapsed+samplingDelay) + 2*maxError
 }
 
-func (m *measurements) addSample(now Time, sample device.Sample) {
+// addSample takes a sample, and the power that was commanded since the previous one.
+func (m *measurements) addSample(now Time, sample device.Sample, commandedPower units.Watts) {
+	if m.sampledAt.Instant != 0 {
+		powers := extendRange(extendRange(createPointRange(m.power), sample.Power), commandedPower)
+		m.addEnergy(powers, now.Instant.Sub(m.sampledAt.Instant))
+	}
 	m.sampledAt, m.deviceFaults = now, sample.Faults
 	if m.hasPower() {
 		m.power = sample.Power
@@ -91,12 +109,22 @@ func (m *measurements) addSample(now Time, sample device.Sample) {
 	isValid := isInRange && m.charge.addValue(measuredAt, sample.Charge) != verdictInvalid
 	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
-	result := verdictInvalid
+	m.isMeterValid = false
 	if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
-		result = m.meter.addValue(measuredAt, sample.Meter)
+		m.addRegisters(measuredAt, sample.Meter)
 	}
+}
+
+func (m *measurements) addRegisters(measuredAt units.Instant, meter device.Meter) {
+	previous := m.meter.accepted.value
+	result := m.meter.addValue(measuredAt, meter)
 	m.isMeterValid = result != verdictInvalid
-	if result == verdictStep {
+	if !m.isMeterValid {
+		return
+	}
+	hasChargedReturned := m.charged.addChange(meter.Charged - previous.Charged)
+	hasDischargedReturned := m.discharged.addChange(meter.Discharged - previous.Discharged)
+	if result == verdictStep || hasChargedReturned || hasDischargedReturned {
 		m.epochCounter++
 		m.localEpoch = m.epochCounter
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -138,6 +139,10 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		return ConvertRefusal(message)
 	default:
 		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt, Confirmation or Refusal", message)
+	}
+	if s.config.DefersSteps {
+		s.deferredStepAt = cmp.Or(s.deferredStepAt, now.Instant)
+		return nil
 	}
 	s.controller.runStep(now, false)
 	s.sendStatus()

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
 )
 
 func listRanges(readings []wire.Reading) []wire.SequenceRange {
@@ -118,4 +120,18 @@ func TestUnreadInputIsNotSilence(t *testing.T) {
 	hasUnreadInput = false
 	f.advanceTime(2 * time.Second)
 	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
+}
+
+func TestQueuedEnvelopesShareOneDeferredStep(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.site.config.DefersSteps = true
+	var commands []units.Watts
+	f.battery.modifyCommand = func(command *device.Command) { commands = append(commands, command.Power) }
+	for _, setpoint := range []units.Watts{1000, 2000, 3000} {
+		f.grantEnvelope(f.createEnvelope(testFloor, setpoint))
+	}
+	f.advanceTime(0)
+	assertEqual(t, "count of commands", len(commands), 1)
+	assertEqual(t, "true power", f.getTruePower(), 3000)
+	assertEqual(t, "acknowledged Version", f.getStatus().Version, f.version)
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -27,6 +29,9 @@ type Config struct {
 	Record func(history.Record)
 	// HasUnreadInput, if set, reports whether data of the session has arrived that the process has yet to read.
 	HasUnreadInput func() bool
+	// DefersSteps leaves the step that a message needs to the next HandleTimer, so that all messages that arrive during
+	// the calls of a slow Battery share one step.
+	DefersSteps bool
 	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
 	// clock. Its meter epoch continues if the registers do (T2).
 	PreviousReading *wire.Reading
@@ -35,9 +40,11 @@ type Config struct {
 // Site is one boot of a site controller. It is not safe for concurrent use.
 // After each call the caller arranges a call of HandleTimer at GetDeadline.
 type Site struct {
-	config         Config
-	controller     *controller
-	nextTick       units.Instant
+	config     Config
+	controller *controller
+	nextTick   units.Instant
+	// deferredStepAt is the arrival of the oldest message that waits for a step, or zero.
+	deferredStepAt units.Instant
 	statusSequence uint64
 	// session is nil without a connection.
 	session *session
@@ -62,7 +69,7 @@ func (s *Site) GetStatement() (wire.Statement, units.Instant) {
 
 // GetDeadline returns the time of the next call of HandleTimer.
 func (s *Site) GetDeadline() units.Instant {
-	return s.controller.limitDeadline(s.nextTick)
+	return s.controller.limitDeadline(min(s.nextTick, cmp.Or(s.deferredStepAt, s.nextTick)))
 }
 
 // HandleTimer runs the control step that is due. An early call does nothing.
@@ -70,6 +77,7 @@ func (s *Site) HandleTimer(now Time) {
 	if now.Instant < s.GetDeadline() {
 		return
 	}
+	s.deferredStepAt = 0
 	if now.Instant < s.nextTick {
 		s.controller.runStep(now, false)
 		s.sendStatus()

@@ -197,3 +197,41 @@ func TestPowerRegisterThatUpdatesEveryFiveSecondsCausesNoFault(t *testing.T) {
 		}
 	}
 }
+
+func TestRegisterThatDeviatesAndReturnsAddsNoEnergy(t *testing.T) {
+	for _, setpoint := range []units.Watts{0, testPower / 2} {
+		for _, deviation := range []units.WattHours{-10_000, -500, 10_000} {
+			for _, duration := range []time.Duration{10 * time.Second, 5 * time.Minute} {
+				f, _ := newSunSpecFixture(t, 2*testFloor, 0)
+				offset := units.MegawattHour
+				f.battery.modifySample = func(s *device.Sample) { s.Meter.Discharged += offset }
+				f.records = nil
+				f.restartSite()
+				f.renewLease(testFloor, setpoint, 10*time.Second)
+				offset += deviation
+				f.renewLease(testFloor, setpoint, duration)
+				offset -= deviation
+				f.renewLease(testFloor, setpoint, 10*time.Second)
+				f.renewLease(testFloor, 0, 10*time.Second)
+				missed := units.WattHours(f.battery.ComputeState().DischargedWh) - f.sumDischarged()
+				name := fmt.Sprintf("missed energy at %d W after %d Wh for %v", setpoint, deviation, duration)
+				assertInRange(t, name, missed, 0, units.WattHours(setpoint)*12/3600)
+			}
+		}
+	}
+}
+
+func TestRegisterThatUpdatesOnceAMinuteLosesNoEnergy(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	var register units.WattHours
+	updateAt := f.now
+	f.battery.modifySample = func(s *device.Sample) {
+		if f.now >= updateAt {
+			register, updateAt = s.Meter.Discharged, f.now.Add(time.Minute)
+		}
+		s.Meter.Discharged = register
+	}
+	f.renewLease(testFloor, testPower, 5*time.Minute)
+	f.renewLease(testFloor, 0, 70*time.Second)
+	assertEqual(t, "energy", f.sumDischarged(), units.WattHours(f.battery.ComputeState().DischargedWh))
+}

@@ -31,6 +31,8 @@ type Nameplate struct {
 	SelfDischarge units.Watts
 	// MeasurementError bounds the error of Sample.Charge, its resolution included.
 	MeasurementError units.WattHours
+	// MeterError bounds the energy by which a new value of Sample.Meter lags the truth, its resolution included.
+	MeterError units.WattHours
 	// MinTimeout is the shortest Command.Timeout with which the device can run at nonzero power.
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
@@ -67,7 +69,7 @@ type Sample struct {
 	// Load is the building's consumption less its solar production, without the battery: the meter's
 	// newest grid import plus Power.
 	Load units.Watts
-	// Solar is the measured solar production. It is valid with HasSolar.
+	// Solar is the measured solar production, which may date from the last command. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts
 	// HasMeter is false if the device reports Meter as unavailable.

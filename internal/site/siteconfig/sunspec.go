@@ -26,9 +26,8 @@ type SunSpec struct {
 	Efficiency float64 `json:"efficiency,omitempty"`
 	// SoCErrorPercent bounds the error of the state of charge, in percent of capacity, without its resolution.
 	SoCErrorPercent *float64 `json:"soc_error_percent,omitempty"`
-	// RuntimeDirectory, if set, is on tmpfs and keeps the meter epoch across a restart of the process, which otherwise
-	// misses up to 5 s of power. It has no default because no tmpfs path is private and writable on every host.
-	// Set it in production. See journal/sunspec-driver.md.
+	// RuntimeDirectory is on tmpfs and keeps the meter epoch across a restart of the process. The default is
+	// $RUNTIME_DIRECTORY, or else /dev/shm.
 	RuntimeDirectory string `json:"runtime_directory,omitempty"`
 	// Meter, if set, measures the power through the grid connection.
 	Meter *Meter `json:"meter,omitempty"`

@@ -1,20 +1,22 @@
 package siteruntime
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/url"
 	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"zephra.example/zephra/internal/platform/memoryfile"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // maxCheckpointAge admits an automatic restart, and excludes a checkpoint from before a period of operation
@@ -27,49 +29,50 @@ const maxCheckpointAge = 30 * time.Second
 type checkpointSpool struct {
 	controller.Spool
 	logger    *slog.Logger
-	path      string
+	file      *os.File
 	hasFailed bool
 }
 
-// takeReading sets the path and removes the previous checkpoint. It returns nil unless that is complete and recent.
-func (c *checkpointSpool) takeReading(directory, siteID string, now units.Instant) (*wire.Reading, error) {
-	var filesystem unix.Statfs_t
-	if err := unix.Statfs(directory, &filesystem); err != nil {
-		return nil, fmt.Errorf("sunspec.runtime_directory %s: %w", directory, err)
+// openCheckpointFile opens the site's file in sunspec.runtime_directory, or else in the host's shared directory.
+func openCheckpointFile(settings siteconfig.Site) (*os.File, error) {
+	if directory := settings.SunSpec.RuntimeDirectory; directory != "" {
+		return memoryfile.OpenPrivate(filepath.Join(directory, url.PathEscape(settings.ID)+".meter.v1"))
 	}
-	if filesystem.Type != unix.TMPFS_MAGIC {
-		return nil, fmt.Errorf(
-			"sunspec.runtime_directory %s has file system type %#x, expected tmpfs",
-			directory,
-			filesystem.Type,
-		)
-	}
-	c.path = filepath.Join(directory, url.PathEscape(siteID)+".meter.v1")
-	data, err := os.ReadFile(c.path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
-	}
-	if err := errors.Join(err, os.Remove(c.path)); err != nil {
+	dataDirectory, err := filepath.Abs(settings.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
-	var reading wire.Reading
-	_, err = binary.Decode(data, binary.LittleEndian, &reading)
-	if err != nil || reading.SampledAt > now || now.Sub(reading.SampledAt) > maxCheckpointAge {
-		return nil, nil
-	}
-	return &reading, nil
+	name := fmt.Sprintf("zephra-%x.meter.v1", sha256.Sum256([]byte(filepath.Join(dataDirectory, settings.ID))))
+	return memoryfile.OpenPrivate(filepath.Join(memoryfile.GetDefaultDirectory(), name))
 }
 
+// loadReading returns the checkpoint, or nil unless it is complete and no other controller can have counted the
+// energy since. inheritedTimeout is the timer of the inverter's last command.
+func (c *checkpointSpool) loadReading(now units.Instant, inheritedTimeout time.Duration) *wire.Reading {
+	var reading wire.Reading
+	err := binary.Read(io.NewSectionReader(c.file, 0, int64(binary.Size(reading))), binary.LittleEndian, &reading)
+	switch {
+	case err != nil || reading.SampledAt > now:
+		return nil
+	case reading.Power < 0 && inheritedTimeout > controller.CommandTimeout:
+		// The inverter still has the timer of this recharge, which another controller would have replaced.
+		// The controller accepts only the energy that is possible since SampledAt.
+		reading.SampledAt = max(reading.SampledAt, now.Add(-inheritedTimeout-maxCheckpointAge))
+	case now.Sub(reading.SampledAt) > maxCheckpointAge:
+		return nil
+	}
+	return &reading
+}
+
+// AppendReading replaces the checkpoint with one system call within one page, which a signal cannot leave half done.
 func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 	if !c.hasFailed && reading.Flags&wire.FlagMeterInvalid == 0 {
-		data, err := binary.Append(nil, binary.LittleEndian, &reading)
-		err = errors.Join(err, os.WriteFile(c.path, data, 0o600))
-		if err != nil {
+		if err := binary.Write(io.NewOffsetWriter(c.file, 0), binary.LittleEndian, &reading); err != nil {
 			c.hasFailed = true
 			c.logger.Error(
 				"meter checkpoint failed: the next boot starts a meter epoch",
 				"error",
-				errors.Join(err, os.Remove(c.path)),
+				errors.Join(err, c.file.Truncate(0)),
 			)
 		}
 	}

@@ -1,7 +1,6 @@
 package siteruntime
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -12,32 +11,58 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 type discardSpool struct{ controller.Spool }
 
 func (discardSpool) AppendReading(wire.Reading) {}
 
-func TestCheckpointIsUsedOnceAndOnlyIfCompleteAndRecent(t *testing.T) {
-	directory, checkpoint := sunspectest.CreateRuntimeDirectory(t), &checkpointSpool{Spool: discardSpool{}}
-	reading := wire.Reading{SampledAt: units.Instant(time.Hour), MeterEpoch: 7, Discharged: 1000}
-	takeReading := func(age time.Duration) *wire.Reading {
-		previous, err := checkpoint.takeReading(directory, "north-0", reading.SampledAt.Add(age))
-		require.NoError(t, err)
-		return previous
+var checkpointReading = wire.Reading{SampledAt: units.Instant(time.Hour), MeterEpoch: 7, Discharged: 1000}
+
+// openCheckpoint opens the checkpoint of one site in directory, as a new boot does.
+func openCheckpoint(t *testing.T, directory string) *checkpointSpool {
+	file, err := openCheckpointFile(
+		siteconfig.Site{ID: "north-0", SunSpec: &siteconfig.SunSpec{RuntimeDirectory: directory}},
+	)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	return &checkpointSpool{Spool: discardSpool{}, file: file}
+}
+
+func TestCheckpointIsUsedOnlyIfCompleteAndRecent(t *testing.T) {
+	directory, reading := sunspectest.CreateRuntimeDirectory(t), checkpointReading
+	checkpoint := openCheckpoint(t, directory)
+	loadReading := func(age time.Duration) *wire.Reading {
+		return openCheckpoint(t, directory).loadReading(reading.SampledAt.Add(age), 3*time.Second)
 	}
-	require.Nil(t, takeReading(0))
+	require.Nil(t, loadReading(0))
 	checkpoint.AppendReading(reading)
 	checkpoint.AppendReading(wire.Reading{SampledAt: reading.SampledAt, Flags: wire.FlagMeterInvalid})
-	require.Equal(t, &reading, takeReading(maxCheckpointAge))
-	require.Nil(t, takeReading(0))
-	for _, age := range []time.Duration{-1, maxCheckpointAge + 1} {
-		checkpoint.AppendReading(reading)
-		require.Nil(t, takeReading(age))
-	}
+	require.Equal(t, &reading, loadReading(0))
+	require.Equal(t, &reading, loadReading(maxCheckpointAge), "a boot without a reading keeps the checkpoint")
+	require.Nil(t, loadReading(-1))
+	require.Nil(t, loadReading(maxCheckpointAge+1))
+	require.NoError(t, checkpoint.file.Truncate(40))
+	require.Nil(t, loadReading(0))
+}
+
+func TestOldCheckpointIsUsedWhileTheInverterHasTheTimerOfItsRecharge(t *testing.T) {
+	checkpoint, reading := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t)), checkpointReading
+	now := reading.SampledAt.Add(time.Hour)
 	checkpoint.AppendReading(reading)
-	require.NoError(t, os.Truncate(checkpoint.path, 40))
-	require.Nil(t, takeReading(0))
+	require.Nil(t, checkpoint.loadReading(now, 5*time.Minute), "the recharge is another controller's")
+	reading.Power = -250_000
+	checkpoint.AppendReading(reading)
+	require.Nil(t, checkpoint.loadReading(now, 3*time.Second), "another controller has commanded the inverter")
+	reading.SampledAt = now.Add(-5*time.Minute - maxCheckpointAge)
+	require.Equal(t, &reading, checkpoint.loadReading(now, 5*time.Minute))
+}
+
+func TestCheckpointNeedsNoConfiguration(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", sunspectest.CreateRuntimeDirectory(t))
+	openCheckpoint(t, "").AppendReading(checkpointReading)
+	require.Equal(t, &checkpointReading, openCheckpoint(t, "").loadReading(checkpointReading.SampledAt, 0))
 }
 
 func TestCheckpointOnADiskIsRefused(t *testing.T) {
@@ -47,6 +72,6 @@ func TestCheckpointOnADiskIsRefused(t *testing.T) {
 	if filesystem.Type == unix.TMPFS_MAGIC {
 		t.Skip("TMPDIR is on tmpfs")
 	}
-	_, err := new(checkpointSpool).takeReading(directory, "north-0", 0)
+	_, err := openCheckpointFile(siteconfig.Site{SunSpec: &siteconfig.SunSpec{RuntimeDirectory: directory}})
 	require.ErrorContains(t, err, "expected tmpfs")
 }

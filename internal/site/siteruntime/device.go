@@ -24,34 +24,50 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 		config.Battery = r.battery
 		return err
 	}
-	r.directoryLock, err = lockDirectory(r.settings.DataDirectory)
+	// The directory is absent only if spool.Open found the disk full.
+	if directory, err := os.Open(r.settings.DataDirectory); !errors.Is(err, os.ErrNotExist) {
+		if err == nil {
+			err = r.lockFile(directory)
+		}
+		if err != nil {
+			return fmt.Errorf("data_directory: %w", err)
+		}
+	}
+	file, err := openCheckpointFile(r.settings)
+	switch {
+	case err == nil:
+		if err := r.lockFile(file); err != nil {
+			return err
+		}
+	case settings.RuntimeDirectory != "":
+		return fmt.Errorf("sunspec.runtime_directory: %w", err)
+	default:
+		r.logger.Warn("each restart misses metered energy: set sunspec.runtime_directory", "error", err)
+	}
+	r.inverter, err = sunspec.Open(*settings, r.clock.Now, r.logger)
 	if err != nil {
 		return err
 	}
-	if settings.RuntimeDirectory != "" {
-		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger}
-		config.PreviousReading, err = checkpoint.takeReading(settings.RuntimeDirectory, r.settings.ID, r.clock.Now())
-		if err != nil {
-			return err
-		}
+	config.Battery, config.DefersSteps = r.inverter, true
+	if file != nil {
+		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger, file: file}
 		config.Spool = checkpoint
+		config.PreviousReading = checkpoint.loadReading(r.clock.Now(), r.inverter.GetTimeout())
 	}
-	r.inverter, err = sunspec.Open(*settings, r.clock.Now, r.logger)
-	config.Battery = r.inverter
-	return err
+	return nil
 }
 
-// lockDirectory excludes a second controller of the same inverter, which would count its energy again (P6).
-func lockDirectory(path string) (*os.File, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
+// lockFile excludes a second controller of the same inverter, which would count its energy again (P6).
+func (r *runner) lockFile(file *os.File) error {
+	r.lockedFiles = append(r.lockedFiles, file)
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return fmt.Errorf("%s is locked by another process: %w", file.Name(), err)
 	}
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(
-			fmt.Errorf("data_directory %s is locked by another process: %w", path, err),
-			directory.Close(),
-		)
+	return nil
+}
+
+func (r *runner) releaseLocks() {
+	for _, file := range r.lockedFiles {
+		_ = file.Close()
 	}
-	return directory, nil
 }

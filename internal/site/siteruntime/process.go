@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -40,6 +41,7 @@ type Process struct {
 	diskSlots    chan struct{}
 	extraSockets *semaphore.Weighted
 	handshakes   *handshakeQueue
+	clockTag     lease.BootID
 
 	runners map[string]*runner
 	cancel  context.CancelFunc
@@ -66,7 +68,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	p := &Process{
 		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
 		diskSlots: make(chan struct{}, diskSlotCount), extraSockets: semaphore.NewWeighted(int64(extraCount)),
-		handshakes: newHandshakeQueue(runtime.GOMAXPROCS(0)),
+		handshakes: newHandshakeQueue(runtime.GOMAXPROCS(0)), clockTag: readClockTag(),
 	}
 	if config.HistoryFile != "" {
 		p.history, err = history.OpenMappedWriter(config.HistoryFile)

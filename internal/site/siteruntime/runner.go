@@ -5,9 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -22,11 +20,14 @@ import (
 	"zephra.example/zephra/internal/site/device/sunspec"
 	"zephra.example/zephra/internal/site/dialer"
 	"zephra.example/zephra/internal/site/siteconfig"
-	"zephra.example/zephra/internal/site/spool"
 )
 
 // timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands expire (S2).
 const timerResolution = units.Instant(10 * time.Millisecond)
+
+// inputWindow is the time from a timer's step at an inverter to the next one. The messages that arrived during the
+// step's requests are read in it, so that none waits for more than one step.
+const inputWindow = 20 * time.Millisecond
 
 // runner drives one controller.Site and its dialer. It has a permanent goroutine for each connection.
 type runner struct {
@@ -39,8 +40,8 @@ type runner struct {
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder     history.Recorder
 	hasDatagrams bool
-	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
-	directoryLock *os.File
+	// lockedFiles is empty for a simulated battery, which has the lock of its state file.
+	lockedFiles []*os.File
 
 	mutex sync.Mutex // guards the fields below; never held while waiting for a node or the spool
 	// Exactly one of battery and inverter is set.
@@ -54,6 +55,8 @@ type runner struct {
 	isStopped bool
 	// stepStartedAt is the host's time at the start of the newest callSite.
 	stepStartedAt units.Instant
+	// inputWindowEnd is on the host's clock.
+	inputWindowEnd units.Instant
 }
 
 func startRunner(
@@ -78,16 +81,14 @@ func startRunner(
 	}
 	r.tlsConfig = credentials.NewClientConfig()
 	enrollment.StartRenewal(ctx, process.config, settings, credentials, r.logger)
-	store, err := spool.Open(filepath.Join(settings.DataDirectory, "spool"), spoolCapacity)
-	if err != nil {
+	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}
-	store.KeepsFileOpen = optionalDescriptorCount > 1
-	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
-	config := controller.Config{BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
+	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput = r.hasUnreadInput
 	if err := r.openDevice(&config); err != nil {
+		r.releaseLocks()
 		return nil, err
 	}
 	r.callSite(func(now controller.Time) {
@@ -113,7 +114,8 @@ func (r *runner) callSite(call func(controller.Time)) {
 	call(r.readTime())
 	if deadline := r.dialer.GetDeadline(); deadline != r.deadline {
 		r.deadline = deadline
-		r.timer.Reset(((r.clock.ConvertToHost(deadline)/timerResolution + 1) * timerResolution).Sub(clock.Now()))
+		hostDeadline := max(r.clock.ConvertToHost(deadline), r.inputWindowEnd)
+		r.timer.Reset(((hostDeadline/timerResolution + 1) * timerResolution).Sub(clock.Now()))
 	}
 }
 
@@ -121,6 +123,9 @@ func (r *runner) handleTimer() {
 	r.callSite(func(now controller.Time) {
 		r.deadline = 0
 		r.dialer.HandleTimer(now)
+		if r.inverter != nil {
+			r.inputWindowEnd = clock.Now().Add(inputWindow)
+		}
 	})
 }
 
@@ -155,7 +160,7 @@ func (r *runner) stopController() {
 	r.timer.Stop()
 	if r.inverter != nil {
 		r.inverter.Close()
-		_ = r.directoryLock.Close()
+		r.releaseLocks()
 	}
 	r.mutex.Unlock()
 	r.spool.completeOperations()

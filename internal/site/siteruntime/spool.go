@@ -3,6 +3,7 @@ package siteruntime
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -23,10 +24,35 @@ type asyncSpool struct {
 	diskSlots chan struct{}
 	callSite  func(func(controller.Time))
 	logger    *slog.Logger
+	clockTag  lease.BootID
+	// writeOwner is nil once the data directory names its site. Only operations use it.
+	writeOwner func() error
 	// saved holds the confirmations since the last operation.
 	saved []wire.SequenceRange
 
 	isNearlyFull, hasAppendFailed atomic.Bool
+}
+
+// openSpool syncs each reading of an inverter. A simulated battery does not outlast a power loss either.
+func (r *runner) openSpool(keepsFileOpen bool) error {
+	directory, isDurable := r.settings.DataDirectory, r.settings.SunSpec != nil
+	hasOwner, err := checkOwner(directory, r.settings.ID)
+	if err != nil {
+		return err
+	}
+	store, err := spool.Open(filepath.Join(directory, "spool"), spoolCapacity)
+	if err != nil {
+		return err
+	}
+	store.KeepsFileOpen, store.SyncsEachReading = keepsFileOpen, isDurable
+	r.spool = &asyncSpool{
+		spool: store, diskSlots: r.process.diskSlots, callSite: r.callSite, logger: r.logger,
+		clockTag: r.process.clockTag,
+	}
+	if !hasOwner {
+		r.spool.writeOwner = func() error { return writeOwner(directory, r.settings.ID, isDurable) }
+	}
+	return nil
 }
 
 func (a *asyncSpool) addOperation(operation func()) error {
@@ -34,6 +60,9 @@ func (a *asyncSpool) addOperation(operation func()) error {
 	a.saved = nil
 	isAdded := a.queue.addTask(func() {
 		a.diskSlots <- struct{}{}
+		if a.writeOwner != nil && a.writeOwner() == nil { // A failure is that of the disk, which the appends report.
+			a.writeOwner = nil
+		}
 		if len(saved) > 0 {
 			a.logFailure(a.spool.ConfirmReadings(saved))
 		}
@@ -79,6 +108,7 @@ func (a *asyncSpool) LoadBacklog(
 	return a.addOperation(func() {
 		readings, err := a.spool.LoadBacklog(excluded, wire.MaxBacklogReadings)
 		a.logFailure(err)
+		markOtherClocks(readings, a.clockTag)
 		a.callSite(func(now controller.Time) { done(now, readings, err) })
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"syscall"
 
+	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -21,21 +22,28 @@ import (
 type Spool struct {
 	// KeepsFileOpen spends a file descriptor to save opening the newest segment for each reading.
 	KeepsFileOpen bool
+	// SyncsEachReading makes each reading survive a power loss. Otherwise only full segments of a backlog are synced.
+	SyncsEachReading bool
 
-	directory       string
-	maxSegmentCount int
+	directory string
+	capacity  int
 	// segments is in ordinal order. Only the last one is appended to.
 	segments []segment
 	// file is the last segment, or nil.
 	file *os.File
+	// syncedOrdinal is that of the newest segment whose directory entry is synced.
+	syncedOrdinal uint64
 }
 
 // ErrOverflow means that the spool was at its capacity, and deleted its oldest unconfirmed readings.
 var ErrOverflow = errors.New("spool is full: deleted its oldest unconfirmed readings")
 
+// syncFile is a variable, so that a test can record what a power loss would leave.
+var syncFile = (*os.File).Sync
+
 // Open opens or creates a spool for about capacity readings. It ignores files that are not segments.
 func Open(directory string, capacity int) (*Spool, error) {
-	s := &Spool{directory: directory, maxSegmentCount: capacity/segmentLength + 1}
+	s := &Spool{directory: directory, capacity: capacity}
 	err := os.MkdirAll(directory, 0o700)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		return s, nil // A full disk must not keep a controller from its floors. Each append then reports it.
@@ -50,6 +58,9 @@ func Open(directory string, capacity int) (*Spool, error) {
 		if found, isValid := parseName(entry.Name()); isValid {
 			// LoadBacklog clears the bits of records that do not exist.
 			found.pending = math.MaxUint64
+			if info, err := entry.Info(); err == nil {
+				found.pending >>= segmentLength - min(max(info.Size()/recordSize, 1), segmentLength)
+			}
 			s.segments = append(s.segments, found)
 		}
 	}
@@ -91,15 +102,26 @@ func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading)
 		s.file = os.NewFile(uintptr(descriptor), path)
 	}
 	_, err = s.file.WriteAt(record, int64(index)*recordSize)
-	// Only a site with a backlog pays for fsync, once for each segment.
-	if err == nil && index == segmentLength-1 && target.pending != 0 {
-		err = s.file.Sync()
+	if err == nil && (s.SyncsEachReading || index == segmentLength-1 && target.pending != 0) {
+		err = s.syncSegment(target)
 	}
 	target.pending |= 1 << index
 	if err != nil || !s.KeepsFileOpen {
 		return errors.Join(err, s.Close())
 	}
 	return nil
+}
+
+// syncSegment makes the open file and its path durable.
+func (s *Spool) syncSegment(target *segment) error {
+	err := syncFile(s.file)
+	if err == nil && s.SyncsEachReading && s.syncedOrdinal != target.ordinal {
+		err = errors.Join(atomicfile.SyncPath(s.directory), atomicfile.SyncPath(filepath.Dir(s.directory)))
+		if err == nil {
+			s.syncedOrdinal = target.ordinal
+		}
+	}
+	return err
 }
 
 // Close closes the file that KeepsFileOpen has kept. The spool stays usable.
@@ -114,13 +136,23 @@ func (s *Spool) Close() error {
 
 func (s *Spool) enforceCapacity() error {
 	err := s.removeConfirmedSegments()
-	if len(s.segments) <= s.maxSegmentCount {
+	excessCount := s.countPending() - s.capacity
+	if excessCount <= 0 {
 		return err
 	}
-	for index := range len(s.segments) - s.maxSegmentCount {
+	for index := 0; excessCount > 0; index++ {
+		excessCount -= bits.OnesCount64(s.segments[index].pending)
 		s.segments[index].pending = 0
 	}
 	return errors.Join(err, ErrOverflow, s.removeConfirmedSegments())
+}
+
+// countPending counts readings and not segments, because each boot starts a segment.
+func (s *Spool) countPending() (count int) {
+	for index := range s.segments {
+		count += bits.OnesCount64(s.segments[index].pending)
+	}
+	return count
 }
 
 // ConfirmReadings removes the readings in saved. It ignores readings that it does not hold.
@@ -180,6 +212,6 @@ func (s *Spool) LoadBacklog(excluded []wire.SequenceRange, maxCount int) ([]wire
 }
 
 // IsNearlyFull reports whether the spool uses over 80% of its capacity.
-func (s *Spool) IsNearlyFull() bool { return 5*len(s.segments) > 4*s.maxSegmentCount }
+func (s *Spool) IsNearlyFull() bool { return 5*s.countPending() > 4*s.capacity }
 
 func (s *Spool) getPath(file *segment) string { return filepath.Join(s.directory, file.formatName()) }

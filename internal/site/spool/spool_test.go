@@ -6,6 +6,7 @@ import (
 	"flag"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -198,4 +199,27 @@ func TestAppendsResumeOnceTheDirectoryCanBeCreated(t *testing.T) {
 	actual, err := s.LoadBacklog(nil, testCapacity)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestRestartsUseNoCapacity(t *testing.T) {
+	directory := t.TempDir()
+	var expected []wire.Reading
+	for index := range lease.BootID(100) {
+		s := openSpool(t, directory, 5*segmentLength)
+		expected = append(expected, appendReadings(t, s, index+1, 1, 2)...)
+		require.False(t, s.IsNearlyFull())
+	}
+	require.Equal(t, expected, loadAll(t, openSpool(t, directory, 5*segmentLength)))
+}
+
+func TestPowerLossKeepsEveryAppendedReading(t *testing.T) {
+	s, afterPowerLoss := openSpool(t, t.TempDir(), testCapacity), t.TempDir()
+	s.SyncsEachReading = true
+	t.Cleanup(func() { syncFile = (*os.File).Sync })
+	syncFile = func(file *os.File) error {
+		data, err := os.ReadFile(file.Name())
+		return errors.Join(err, os.WriteFile(filepath.Join(afterPowerLoss, filepath.Base(file.Name())), data, 0o600))
+	}
+	expected := appendReadings(t, s, 1, 1, segmentLength+3)
+	require.Equal(t, expected, loadAll(t, openSpool(t, afterPowerLoss, testCapacity)))
 }

@@ -77,7 +77,8 @@ func (b *Battery) GetNameplate() device.Nameplate {
 	return device.Nameplate{
 		Capacity: b.physics.Capacity, RatedPower: b.physics.RatedPower, Efficiency: b.physics.Efficiency,
 		SelfDischarge:    units.Watts(math.Ceil(b.physics.computeDrain(0))),
-		MeasurementError: 1, ResponseDelay: b.physics.getResponseDelay(), MeterDelay: b.physics.getMeterDelay(),
+		MeasurementError: 1, MeterError: 1,
+		ResponseDelay: b.physics.getResponseDelay(), MeterDelay: b.physics.getMeterDelay(),
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 
 const (
 	requestTimeout = 500 * time.Millisecond
+	// maxGatewayTimeout is the longest time for which a gateway's wait for a silent unit may delay other requests.
+	maxGatewayTimeout = 5 * time.Second
 	// maxModelCount ends the discovery of a model chain that has no end marker.
 	maxModelCount = 100
 )
@@ -33,6 +35,8 @@ type connection struct {
 	isClosed bool
 	// sharesSocket is true if client belongs to another connection, which alone may close its socket.
 	sharesSocket bool
+	// busyUntil is set from a timeout of another unit on this socket until the next answer.
+	busyUntil time.Time
 }
 
 type chainEntry struct {
@@ -78,8 +82,17 @@ func (c *connection) readRange(address, count uint16) ([]uint16, error) {
 	if err := c.client.SetUnitId(c.unitID); err != nil {
 		return nil, err
 	}
-	return c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
+	for {
+		// The library skips the late answers to earlier requests. Every write follows an answered read.
+		registers, err := c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
+		if !errors.Is(err, modbus.ErrRequestTimedOut) || !c.isBusy() {
+			c.busyUntil = time.Time{}
+			return registers, err
+		}
+	}
 }
+
+func (c *connection) isBusy() bool { return time.Now().Before(c.busyUntil) }
 
 // isException reports whether the device answered a request with a refusal.
 func isException(err error) bool {

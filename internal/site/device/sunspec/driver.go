@@ -19,6 +19,9 @@ type Driver struct {
 	*link
 	// meter and solar are nil unless they are configured.
 	meter, solar *powerReader
+	// solarPower is the result of pollSharedUnits. It is valid with hasSolarPower.
+	solarPower    units.Watts
+	hasSolarPower bool
 	// links holds the one link to each address, that of the inverter included.
 	links     map[string]*link
 	cancel    context.CancelFunc
@@ -95,6 +98,12 @@ func (d *Driver) Close() {
 // GetNameplate implements device.Device.
 func (d *Driver) GetNameplate() device.Nameplate { return d.nameplate }
 
+// GetTimeout returns WSetRvrtTms as last read. Before the first command it is that of the previous controller.
+func (d *Driver) GetTimeout() time.Duration {
+	seconds, _ := d.blocks[modelControls].getValue(pointReversionTimeout)
+	return time.Duration(seconds) * time.Second
+}
+
 // ReadSample implements device.Device. The models in use have no meter epoch.
 func (d *Driver) ReadSample() (device.Sample, error) {
 	ids := []uint16{modelStorage, modelMeasurement}
@@ -129,6 +138,7 @@ func (d *Driver) WriteCommand(command device.Command) error {
 	if command.IsBackup {
 		command.Power = 0 // A grid-forming inverter follows the load by itself, down to its minimum reserve.
 	}
+	defer d.pollSharedUnits()
 	return d.useConnection(func() error {
 		err := d.applySetpoint(command)
 		if d.connection.isClosed {

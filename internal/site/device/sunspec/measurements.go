@@ -106,8 +106,8 @@ func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Namep
 	chargeError := r.capacity*(r.percentResolution+errorPercent)/100 + r.ratedPower*allowance.Hours()/efficiency
 	return device.Nameplate{
 		Capacity: units.WattHours(r.capacity), RatedPower: units.Watts(r.ratedPower), Efficiency: efficiency,
-		// The controller applies the same tolerance to the meter, whose every step would otherwise start an epoch.
-		MeasurementError: units.WattHours(math.Ceil(max(chargeError, r.meterResolution))),
+		MeasurementError: units.WattHours(math.Ceil(chargeError)),
+		MeterError:       units.WattHours(math.Ceil(r.meterResolution + r.ratedPower*maxUpdateInterval.Hours())),
 		MinTimeout:       minTimeout, ResponseDelay: responseDelay, PowerUpdateInterval: maxUpdateInterval,
 	}
 }

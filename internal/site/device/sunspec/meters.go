@@ -156,8 +156,24 @@ func (d *Driver) openMeters(logger *slog.Logger) {
 	}
 	if solar := d.settings.Solar; solar != nil {
 		d.solar = openReader(*solar, "solar", selectSolarModel)
+		d.solar.isOptional = true
 	}
 }
+
+// pollSharedUnits follows a command, and reads the units behind the inverter's socket that may be silent. A gateway
+// then blocks that socket for its own timeout, which before a command would let the previous one expire.
+func (d *Driver) pollSharedUnits() {
+	if d.isShared(d.meter) && d.meter.hasFailed {
+		_, _ = d.meter.readPower()
+	}
+	if d.isShared(d.solar) {
+		var err error
+		d.solarPower, err = d.solar.readPower()
+		d.hasSolarPower = err == nil
+	}
+}
+
+func (d *Driver) isShared(reader *powerReader) bool { return reader != nil && reader.link == d.link }
 
 // readMeters adds the load and the solar production to a sample that has the battery's power.
 func (d *Driver) readMeters(sample *device.Sample) {
@@ -165,11 +181,18 @@ func (d *Driver) readMeters(sample *device.Sample) {
 		if reader == nil {
 			return 0, false
 		}
-		power, err := reader.readPower()
-		if err != nil {
+		switch {
+		case d.isShared(reader) && reader == d.solar:
+			power, isValid = d.solarPower, d.hasSolarPower
+		case !d.isShared(reader) || !reader.hasFailed:
+			var err error
+			power, err = reader.readPower()
+			isValid = err == nil
+		}
+		if !isValid {
 			sample.Faults |= fault
 		}
-		return power, err == nil
+		return power, isValid
 	}
 	imported, hasLoad := readPower(d.meter, wire.FaultMeterLost)
 	if hasLoad && sample.Faults&wire.FaultPowerUnknown != 0 {

@@ -85,6 +85,7 @@ func TestSolarIsReadAndItsLossLeavesTheBatteryRunning(t *testing.T) {
 			return solar.HandleHoldingRegisters(r)
 		})
 		require.Eventually(t, func() bool {
+			_ = f.driver.WriteCommand(f.createCommand(0))
 			sample, _ := f.driver.ReadSample()
 			return sample.Faults == 0 && sample.HasSolar && sample.Solar == 42_000
 		}, time.Minute, 10*time.Millisecond)
@@ -167,4 +168,28 @@ func TestUnitsOfOneAddressShareAConnectionThatAMeterFaultLeavesOpen(t *testing.T
 		connectionCount++
 	}
 	require.Equal(t, 1, connectionCount)
+}
+
+// The server handles one request of a connection at a time, like a gateway to a serial bus.
+func TestSilentUnitBehindAGatewayFailsNoRequestOfTheInverter(t *testing.T) {
+	for name, settings := range map[string]siteconfig.SunSpec{
+		"solar": {Solar: &siteconfig.Endpoint{UnitID: 2}}, "meter": createMeterSettings(nil),
+	} {
+		f := newFixture(t, 0)
+		require.NoError(t, f.connectDriver(settings))
+		var hasCommand atomic.Bool
+		f.SetInterceptor(func(r *request) ([]uint16, error) {
+			if r.UnitId == 1 {
+				hasCommand.CompareAndSwap(false, r.IsWrite)
+				return f.ForwardRequest(r)
+			}
+			if settings.Solar != nil && !hasCommand.Load() {
+				t.Error("the solar inverter was read before the command")
+			}
+			time.Sleep(1200 * time.Millisecond)
+			return nil, modbus.ErrGWTargetFailedToRespond
+		})
+		require.Zero(t, f.runSteps(2*time.Second).Faults&wire.FaultsWithoutPower, name)
+		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)), name)
+	}
 }

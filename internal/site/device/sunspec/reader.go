@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/simonvetter/modbus"
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -15,6 +16,9 @@ import (
 // of the controller's time that a silent unit takes.
 const retryDelayFactor = 20
 
+// optionalRetryDelay replaces that delay for a silent optional unit that can block the inverter's gateway.
+const optionalRetryDelay = 5 * time.Minute
+
 var errRetryPending = errors.New("unit failed recently")
 
 // modelSelector chooses the model that a powerReader reads.
@@ -22,8 +26,10 @@ type modelSelector func(*connection) (chainEntry, error)
 
 // powerReader reads the power of one unit. Its failures leave a link open that belongs to another device.
 type powerReader struct {
-	link        *link
-	ownsLink    bool
+	link     *link
+	ownsLink bool
+	// isOptional is true if the power is only displayed.
+	isOptional  bool
 	unitID      uint8
 	selectModel modelSelector
 	logger      *slog.Logger
@@ -33,6 +39,8 @@ type powerReader struct {
 	unit    *connection
 	model   chainEntry
 	retryAt time.Time
+	// hasFailed describes the newest attempt.
+	hasFailed bool
 }
 
 func newPowerReader(endpoint siteconfig.Endpoint, logger *slog.Logger, selectModel modelSelector) *powerReader {
@@ -44,19 +52,26 @@ func newPowerReader(endpoint siteconfig.Endpoint, logger *slog.Logger, selectMod
 
 func (r *powerReader) readPower() (power units.Watts, err error) {
 	start := time.Now()
-	if start.Before(r.retryAt) {
+	if start.Before(r.retryAt) || r.link.connection != nil && r.link.connection.isBusy() && !r.ownsLink {
 		return 0, errRetryPending
 	}
 	linkErr := r.link.useConnection(func() error {
-		power, err = r.readUnit(r.link.connection)
+		owner := r.link.connection
+		power, err = r.readUnit(owner)
 		if err != nil && r.ownsLink {
-			r.link.connection.closeSocket()
+			owner.closeSocket()
+		} else if errors.Is(err, modbus.ErrRequestTimedOut) {
+			owner.busyUntil = time.Now().Add(maxGatewayTimeout)
 		}
 		return nil
 	})
+	r.hasFailed = err != nil
 	if err != nil {
 		r.failureLog.Do(func() { r.logger.Error("device operation failed", "error", err) })
 		r.unit, r.retryAt = nil, time.Now().Add(retryDelayFactor*min(time.Since(start), requestTimeout))
+		if r.isOptional && !r.ownsLink && errors.Is(err, modbus.ErrRequestTimedOut) {
+			r.retryAt = time.Now().Add(optionalRetryDelay)
+		}
 	}
 	return power, errors.Join(linkErr, err)
 }

@@ -1,0 +1,13 @@
+# A restart during a recharge missed its energy
+
+- **Found by:** a model tester, on real processes.
+- **Symptom:** 26.5 s at 250 kW were missing with default settings.
+- **Cause:** Without `runtime_directory` each boot started a meter epoch, and a recharge outlasts its controller by up
+  to 5 minutes.
+- **Fix:** The checkpoint defaults to `$RUNTIME_DIRECTORY` or `/dev/shm`. One from a recharge is used at any age while
+  `WSetRvrtTms` still holds that recharge's long timer.
+- **Test:** `TestCheckpointNeedsNoConfiguration`, `TestOldCheckpointIsUsedWhileTheInverterHasTheTimerOfItsRecharge`.
+- **Rerun:** `restart-during-recharge-loses-energy` passes.
+- **Rejected or left:** A reboot of the host, or a downtime of over 30 s in an island, still starts an epoch: nothing
+  then shows that no other controller has counted that energy.
+- **Cost:** One small file on tmpfs.
