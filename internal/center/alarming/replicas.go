@@ -35,10 +35,10 @@ func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message s
 	return message, scope
 }
 
-// findInactiveReplicas ignores a member that has yet to join, or is leaving.
+// findInactiveReplicas ignores a member that has yet to join. One that is leaving votes until it is removed.
 func findInactiveReplicas(_ *round.View, members []replica.MemberProgress) (message string, scope alarmlog.Scope) {
 	for _, member := range members {
-		if !member.IsActive && !member.IsLearner && !member.IsLeaving {
+		if !member.IsActive && !member.IsLearner {
 			message = "the leader gets no response from a voter"
 			scope.Nodes = append(scope.Nodes, member.ID)
 		}

@@ -27,6 +27,8 @@ const (
 // Cluster administers the node's two replicated logs.
 type Cluster interface {
 	GetMemberships() (control, telemetry replica.Membership)
+	// WaitForTelemetryMembership makes the next GetMemberships linearizable for that log.
+	WaitForTelemetryMembership(ctx context.Context) error
 	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
 	ChangeMembers(ctx context.Context, target []replica.Member) error
 	TransferLeadership(ctx context.Context, target units.NodeID) error
@@ -81,10 +83,6 @@ type memberInput struct {
 	NodeID units.NodeID `path:"node_id" minimum:"1"`
 }
 
-func omitMember(members []replica.Member, id units.NodeID) []replica.Member {
-	return slices.DeleteFunc(slices.Clone(members), func(member replica.Member) bool { return member.ID == id })
-}
-
 func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMember }) (client.ClusterStatus, error) {
 	body, replaced := input.Body, units.NodeID(input.Body.Replaces)
 	added := replica.Member{
@@ -93,74 +91,30 @@ func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMe
 		APIAddress:  body.APIAddress,
 		SiteAddress: body.SiteAddress,
 	}
-	return s.changeMembers(ctx, func(current replica.Membership) ([]replica.Member, error) {
+	return s.changeMembers(ctx, func(current memberships) ([]replica.Member, error) {
 		for _, address := range []string{added.Address, added.APIAddress, added.SiteAddress} {
 			if _, _, err := net.SplitHostPort(address); err != nil {
 				return nil, newFinalRefusal(client.CodeInvalid, "address %q is not HOST:PORT", address)
 			}
 		}
-		target := current.ListTargetVoters()
-		switch {
-		case slices.Contains(target, added) && replica.FindMember(target, replaced) == nil:
-			return target, nil // The request is a repetition.
-		case replica.FindMember(current.Members, added.ID) != nil || current.IsRemoved(added.ID):
-			return nil, newFinalRefusal(
-				client.CodeConflict,
-				"node ID %d is or was in use; IDs are not reused",
-				added.ID,
-			)
-		case replaced != 0 && replica.FindMember(current.Members, replaced) == nil:
-			return nil, newFinalRefusal(client.CodeNotFound, "replaces: node %d is not a member", replaced)
-		}
-		return append(omitMember(target, replaced), added), checkNoChangeInProgress(current)
+		return current.computeAddition(added, replaced)
 	})
 }
 
 func (s *Server) removeMember(ctx context.Context, input *memberInput) (client.ClusterStatus, error) {
-	return s.changeMembers(ctx, func(current replica.Membership) ([]replica.Member, error) {
-		member, target := replica.FindMember(current.Members, input.NodeID), omitMember(current.Members, input.NodeID)
-		switch {
-		case member == nil && !current.IsRemoved(input.NodeID):
-			return nil, newFinalRefusal(client.CodeNotFound, "node %d is not a member", input.NodeID)
-		case member == nil || member.IsLeaving:
-			return current.ListTargetVoters(), nil // The request is a repetition.
-		case member.IsLearner:
-			return target, nil // This cancels the change, and keeps a member that was to be replaced.
-		}
-		activeCount := 0
-		for _, progress := range s.backend.Progress().Members {
-			if progress.IsActive && progress.ID != input.NodeID {
-				activeCount++
-			}
-		}
-		if activeCount <= len(target)/2 {
-			return nil, newFinalRefusal(
-				client.CodeConflict,
-				"only %d of the %d remaining voters are active",
-				activeCount,
-				len(target),
-			)
-		}
-		return target, checkNoChangeInProgress(current)
+	return s.changeMembers(ctx, func(current memberships) ([]replica.Member, error) {
+		return current.computeRemoval(input.NodeID, s.backend.Progress())
 	})
 }
 
-func checkNoChangeInProgress(current replica.Membership) error {
-	for _, member := range current.Members {
-		if member.IsLearner || member.IsLeaving {
-			return newFinalRefusal(
-				client.CodeConflict,
-				"node %d is still joining or leaving; wait, or remove the joining node to cancel",
-				member.ID,
-			)
-		}
-	}
-	return nil
+func (s *Server) getMemberships() (current memberships) {
+	current.control, current.telemetry = s.cluster.GetMemberships()
+	return current
 }
 
 func (s *Server) changeMembers(
 	ctx context.Context,
-	computeTarget func(replica.Membership) ([]replica.Member, error),
+	computeTarget func(memberships) ([]replica.Member, error),
 ) (client.ClusterStatus, error) {
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
@@ -168,8 +122,10 @@ func (s *Server) changeMembers(
 	if err := s.backend.WaitForRead(ctx); err != nil {
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
-	current, _ := s.cluster.GetMemberships()
-	target, err := computeTarget(current)
+	if err := s.cluster.WaitForTelemetryMembership(ctx); err != nil {
+		return client.ClusterStatus{}, newRefusal(client.CodeNoQuorum, "the telemetry log did not answer: %v", err)
+	}
+	target, err := computeTarget(s.getMemberships())
 	if err == nil && (len(target) < minVoterCount || len(target) > maxVoterCount) {
 		err = newFinalRefusal(
 			client.CodeConflict,
@@ -215,20 +171,14 @@ func describeWait(progress replica.Progress) string {
 
 // listMembers returns the members of either log.
 func (s *Server) listMembers(progress replica.Progress) []client.Member {
-	control, telemetry := s.cluster.GetMemberships()
-	members, target := replica.MergeMembers(control.Members, telemetry.Members), control.ListTargetVoters()
-	return presenter.ConvertAll(members, func(saved replica.Member) client.Member {
+	current := s.getMemberships()
+	return presenter.ConvertAll(current.listMembers(), func(saved replica.Member) client.Member {
 		member := client.Member{
 			ID:          uint64(saved.ID),
 			APIAddress:  saved.APIAddress,
 			SiteAddress: saved.SiteAddress,
 			PeerAddress: saved.Address,
-			State:       client.MemberVoter,
-		}
-		if replica.FindMember(target, saved.ID) == nil {
-			member.State = client.MemberLeaving
-		} else if saved.IsLearner || replica.FindMember(telemetry.ListVoters(), saved.ID) == nil {
-			member.State = client.MemberJoining
+			State:       current.getMemberState(saved.ID),
 		}
 		for _, replication := range progress.Members {
 			if replication.ID == saved.ID {
@@ -255,7 +205,7 @@ func (w *streamingWriter) Write(data []byte) (int, error) {
 }
 
 func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, actor string) {
-	if status, _ := s.backend.WatchStatus(); s.node.IsGateway() || !status.CaughtUp {
+	if s.node.IsGateway() || !s.isReady() {
 		writeError(writer, newRefusal(client.CodeNoQuorum, "node %d is a gateway or has not caught up", s.node.ID))
 		return
 	}

@@ -10,10 +10,17 @@ import (
 )
 
 // SetVoters sets the members of the control log.
-func (n *Node) SetVoters(voters []units.NodeID) {
+func (n *Node) SetVoters(voters []units.NodeID, learners ...units.NodeID) {
 	n.Lock()
 	defer n.Unlock()
-	n.Contacts.SetVoters(voters)
+	n.Contacts.SetVoters(voters, learners...)
+}
+
+// HasCalendarTime reports whether this node could plan as the leader (R6).
+func (n *Node) HasCalendarTime() bool {
+	n.RLock()
+	defer n.RUnlock()
+	return n.Contacts.HasCalendarTime(n.host.ReadClocks())
 }
 
 // FlushRecords sends this node's site statuses, the leader's probes and state hashes to the other nodes.

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/peer"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 const (
@@ -99,16 +100,18 @@ func (e *statusExchange) receiveBatches(ctx context.Context) {
 
 // setMembership sets the voters, and the peers that this node dials.
 func (e *statusExchange) setMembership(membership consensus.Membership, peers []consensus.Member) {
-	var voters []units.NodeID
+	var learners []units.NodeID
 	addresses := map[units.NodeID]string{}
 	for _, member := range membership.Members {
-		voters = append(voters, member.ID)
+		if member.IsLearner {
+			learners = append(learners, member.ID)
+		}
 	}
 	for _, member := range peers {
 		addresses[member.ID] = member.Address
 	}
 	e.transport.SetPeers(addresses)
-	e.plane.SetVoters(voters)
+	e.plane.SetVoters(replica.ListIDs(membership.ListVoters()), learners...)
 	e.plane.Lock()
 	defer e.plane.Unlock()
 	for _, node := range membership.Removed {

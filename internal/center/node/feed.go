@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,10 +51,14 @@ type feedFollower struct {
 	// tokens holds the credential.Tokens of the view.
 	tokens *atomic.Value
 
-	// mutex protects view, and statusChanged, which is closed and replaced when view.Status changes.
-	mutex         sync.Mutex
-	view          feed.View
-	statusChanged chan struct{}
+	// updateMutex orders the calls of admission.
+	updateMutex sync.Mutex
+	// mutex protects the fields below. statusChanged is closed and replaced when status changes.
+	mutex             sync.Mutex
+	view              feed.View
+	unreachableVoters []units.NodeID
+	status            consensus.Status
+	statusChanged     chan struct{}
 }
 
 func (n *node) createFeedFollower() *feedFollower {
@@ -88,24 +93,40 @@ func (f *feedFollower) RequestFeedFlush() { f.flushRequests.notify() }
 
 func (f *feedFollower) HandleView(view feed.View) {
 	f.tokens.Store(view.Tokens)
+	f.updateStatus(func() { f.view = view })
+}
+
+func (f *feedFollower) setUnreachableVoters(voters []units.NodeID) {
+	f.updateStatus(func() { f.unreachableVoters = voters })
+}
+
+// updateStatus runs change under the mutex. Site statuses and requests go directly to the leader, so a gateway that
+// cannot reach it does not serve, even if another voter feeds it.
+func (f *feedFollower) updateStatus(change func()) {
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
 	f.mutex.Lock()
-	isStatusChanged := view.Status != f.view.Status
-	f.view = view
+	change()
+	status := f.view.Status
+	if slices.Contains(f.unreachableVoters, status.Leader) {
+		status = consensus.Status{Term: status.Term}
+	}
+	isStatusChanged := status != f.status
 	if isStatusChanged {
 		close(f.statusChanged)
-		f.statusChanged = make(chan struct{})
+		f.status, f.statusChanged = status, make(chan struct{})
 	}
 	f.mutex.Unlock()
 	if isStatusChanged {
-		logStatus(f.logger, view.Status)
-		f.admission.setCaughtUp(view.Status.CaughtUp)
+		logStatus(f.logger, status)
+		f.admission.setCaughtUp(status.CaughtUp)
 	}
 }
 
 func (f *feedFollower) WatchStatus() (consensus.Status, <-chan struct{}) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.view.Status, f.statusChanged
+	return f.status, f.statusChanged
 }
 
 func (f *feedFollower) getView() feed.View {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
@@ -22,6 +24,8 @@ const (
 	supervisionInterval = 100 * time.Millisecond
 	// handoverTimeout bounds a leadership transfer, and each attempt to change the telemetry log's membership.
 	handoverTimeout = 2 * time.Second
+	// unreadyLeaderTimeout is how long a control leader that cannot do its work keeps the leadership.
+	unreadyLeaderTimeout = 2 * time.Second
 )
 
 // ErrRemoved is returned by Run when the node is no longer a member of either log.
@@ -39,6 +43,10 @@ type supervisor struct {
 	readings  *telemetry.Service
 	// controlIndex and telemetryIndex identify the memberships whose addresses are in use.
 	controlIndex, telemetryIndex uint64
+	// readyNodes holds the newest placement.Output.ReadyNodes.
+	readyNodes atomic.Value
+	// unreadySince is when this node last became a leader that should resign, or zero if it is none.
+	unreadySince units.Instant
 }
 
 // run returns ErrRemoved, or nil when ctx ends or the handover after shutdown is complete.
@@ -59,6 +67,7 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 			if control.IsRemoved(s.nodeID) && replica.FindMember(readings.Members, s.nodeID) == nil {
 				return ErrRemoved
 			}
+			s.constrainMemberships(control)
 			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
 			isDiskSlow := s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall()
 			needsDrain = needsDrain || control.IsRemoved(s.nodeID) || isDiskSlow
@@ -79,8 +88,37 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 	}
 }
 
+// constrainMemberships keeps a change in step in both logs. The control log waits until the new node has caught up on
+// both, so the change can be cancelled until then. The telemetry log repeats only steps that the control log has taken.
+func (s *supervisor) constrainMemberships(control consensus.Membership) {
+	ready, _ := s.readyNodes.Load().([]units.NodeID)
+	s.log.group.SetConstraints(replica.Constraints{Ready: ready, Removable: replica.ListIDs(control.Members)})
+	s.readings.Group().SetConstraints(
+		replica.Constraints{Ready: replica.ListIDs(control.ListVoters()), Removable: control.Removed},
+	)
+}
+
+// resignIfUnready hands over the control log if another voter would lead it better. The leader answers all reads, so it
+// needs the telemetry log. It plans nothing without calendar time, which needs the status batches of a majority.
+func (s *supervisor) resignIfUnready(ctx context.Context) {
+	isUnready := s.log.getStatus().IsLeader &&
+		(!s.readings.IsCaughtUp() && s.log.group.HasReadySuccessor() || !s.exchange.plane.HasCalendarTime())
+	switch now := clock.Now(); {
+	case !isUnready:
+		s.unreadySince = 0
+	case s.unreadySince == 0:
+		s.unreadySince = now
+	case now.Sub(s.unreadySince) >= unreadyLeaderTimeout:
+		s.unreadySince = 0
+		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		s.logger.Warn("resigning; a leader needs the telemetry log, and the clocks of a majority",
+			"telemetry_caught_up", s.readings.IsCaughtUp(), "error", s.log.group.ResignLeadership(ctx))
+	}
+}
+
 // reconcileTelemetryMembers makes the telemetry leader copy the control log's target voters. It also passes on the
-// cluster version that allows compact telemetry entries.
+// cluster version that allows compact telemetry entries, and ends a control leadership that serves no purpose.
 func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 	isUpgraded := false
 	for ticks := time.Tick(supervisionInterval); s.log.group != nil; {
@@ -93,6 +131,7 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 			isUpgraded = true
 			s.readings.AllowCompactEntries()
 		}
+		s.resignIfUnready(ctx)
 		control, readings := s.GetMemberships()
 		if !s.readings.Group().Status().IsLeader ||
 			consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
@@ -144,6 +183,15 @@ func (s *supervisor) GetMemberships() (control, readings consensus.Membership) {
 		readings = group.Membership()
 	}
 	return control, readings
+}
+
+// WaitForTelemetryMembership implements api.Cluster.
+func (s *supervisor) WaitForTelemetryMembership(ctx context.Context) error {
+	group := s.readings.Group()
+	if group == nil {
+		return errors.New("the telemetry log is still opening")
+	}
+	return group.WaitForRead(ctx)
 }
 
 // ChangeMembers implements api.Cluster.

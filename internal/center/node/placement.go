@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 // runPlacement exchanges loads with the other nodes until ctx ends. It takes no lock of the control plane, so a slow
@@ -26,7 +27,12 @@ func (n *node) runPlacement(ctx context.Context) {
 			return
 		case <-ticks:
 		}
+		n.sites.Balancer.SetCatchingUp(!n.readings.IsCaughtUp())
 		output := n.sites.RunPlacementTick()
+		n.supervisor.readyNodes.Store(output.ReadyNodes)
+		if n.follower != nil {
+			n.follower.setUnreachableVoters(output.UnreachableVoters)
+		}
 		n.exchange.nodeCount.Store(int64(output.NodeCount))
 		payload := codec.Append(nil, output.Report.Code)
 		for _, receiver := range output.Receivers {
@@ -40,11 +46,7 @@ func (n *node) runPlacement(ctx context.Context) {
 
 // updatePlacementVoters is a job of its own, because reading the membership can wait for the log.
 func (n *node) updatePlacementVoters(context.Context) error {
-	var voters []units.NodeID
 	membership := n.log.Membership()
-	for _, member := range membership.Members {
-		voters = append(voters, member.ID)
-	}
-	n.sites.Balancer.SetVoters(voters, membership.Removed)
+	n.sites.Balancer.SetVoters(replica.ListIDs(membership.ListVoters()), membership.Removed)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/session"
@@ -44,6 +45,8 @@ type Output struct {
 	Notices   []Notice
 	// LostNodes holds each lost node once for each outage.
 	LostNodes []units.NodeID
+	// ReadyNodes have caught up on both logs. UnreachableVoters have no working connection to this node.
+	ReadyNodes, UnreachableVoters []units.NodeID
 	// NodeCount is the number of nodes that any voter hears, and this one.
 	NodeCount int
 	// HasLargeSurplus is set while this node should leave new sites to the others.
@@ -52,7 +55,8 @@ type Output struct {
 
 // Balancer is one node's part of the placement. It is safe for concurrent use.
 type Balancer struct {
-	config Config
+	config       Config
+	isCatchingUp atomic.Bool
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -66,14 +70,24 @@ type Balancer struct {
 }
 
 // NewBalancer returns a Balancer that knows no other node.
-func NewBalancer(config Config) *Balancer { return &Balancer{config: config, watches: watchTable{}} }
+func NewBalancer(config Config) *Balancer {
+	return &Balancer{config: config, watches: watchTable{}, directory: directory{listedAtTicks: map[units.NodeID]int{}}}
+}
 
 // SetVoters sets the nodes that relay reports, and the former voters, whose reports are ignored.
 func (b *Balancer) SetVoters(voters, removedVoters []units.NodeID) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	for _, voter := range voters {
+		if !b.directory.isVoter(voter) {
+			b.directory.listedAtTicks[voter] = b.tick
+		}
+	}
 	b.directory.voters, b.directory.removedVoters = voters, removedVoters
 }
+
+// SetCatchingUp sets this node's NodeStatus.IsCatchingUp.
+func (b *Balancer) SetCatchingUp(isCatchingUp bool) { b.isCatchingUp.Store(isCatchingUp) }
 
 // HandleReport stores a report of the node from, unless it claims another sender or from is a removed voter.
 func (b *Balancer) HandleReport(from units.NodeID, report Report) {
@@ -94,13 +108,16 @@ func (b *Balancer) HandleTicket(packet []byte, source netip.AddrPort) {
 // RunTick moves sites, and returns what the caller must send. It sets load's IsServing and SiteCount itself.
 func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	own := b.config.Own
-	own.Load = load
+	own.Load, own.IsCatchingUp = load, b.isCatchingUp.Load()
 	own.SiteCount, own.IsServing = b.config.Sessions.GetLoad()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.tick++
 	b.directory.ageReports()
 	output.Report, output.Receivers = b.directory.createReport(own)
+	output.ReadyNodes, output.UnreachableVoters = b.directory.listReadyNodes(), b.directory.listUnreachableVoters(
+		b.tick,
+	)
 	previous := b.view
 	b.view = b.directory.mergeReports(output.Report)
 	for _, node := range b.view.lost {

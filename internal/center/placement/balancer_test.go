@@ -230,3 +230,20 @@ func TestVoterHasASurplusOnlyWhileAGatewayHasRoom(t *testing.T) {
 	nodes[4].IsBusy = true
 	require.True(t, hasLargeSurplus(nodes, 1))
 }
+
+func TestGatewayNoticesCutFromOneVoterInEitherDirection(t *testing.T) {
+	for _, link := range [][2]units.NodeID{{1, 4}, {4, 1}} {
+		c := newTestCluster(t)
+		gateway := c.balancers[3]
+		c.runTicks(2 * unreachableTickCount)
+		c.isCut = func(from, to units.NodeID) bool { return link == [2]units.NodeID{from, to} }
+		c.runTicks(unreachableTickCount - 2)
+		require.Empty(t, gateway.RunTick(0, Load{}).UnreachableVoters)
+		c.runTicks(silentTickCount + 3)
+		gateway.SetVoters([]units.NodeID{1, 2, 3, 5}, nil) // A new voter has had no time to answer.
+		require.Equal(t, []units.NodeID{1}, gateway.RunTick(0, Load{}).UnreachableVoters)
+		c.isCut = func(_, _ units.NodeID) bool { return false }
+		c.runTicks(2)
+		require.Empty(t, gateway.RunTick(0, Load{}).UnreachableVoters)
+	}
+}

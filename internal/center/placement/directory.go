@@ -14,6 +14,8 @@ const (
 	// Moving its sites would overload the others.
 	busySilentTickCount = 30
 	forgetTickCount     = 300
+	// unreachableTickCount exceeds the time in which the voters replace a failed leader.
+	unreachableTickCount = 15
 )
 
 // receivedReport is the newest report of one node.
@@ -28,6 +30,8 @@ func (r *receivedReport) getSender() units.NodeID { return r.nodes[0].Node }
 type directory struct {
 	voters, removedVoters []units.NodeID
 	reports               []receivedReport
+	// listedAtTicks holds the tick at which each of voters became one.
+	listedAtTicks map[units.NodeID]int
 }
 
 // view is the cluster as one node knows it. Both lists ascend by node.
@@ -59,6 +63,29 @@ func (d *directory) ageReports() {
 		d.reports[index].ageTickCount++
 	}
 	d.reports = slices.DeleteFunc(d.reports, func(r receivedReport) bool { return r.ageTickCount > forgetTickCount })
+}
+
+// listReadyNodes returns the other nodes that this one hears, and that have caught up on both logs.
+func (d *directory) listReadyNodes() (nodes []units.NodeID) {
+	for _, received := range d.reports {
+		status := received.nodes[0]
+		if received.ageTickCount <= silentTickCount && status.IsServing && !status.IsCatchingUp {
+			nodes = append(nodes, status.Node)
+		}
+	}
+	return nodes
+}
+
+// listUnreachableVoters returns the voters that send this node no reports, as of tick. A voter reports
+// only to the gateways that it hears, so a gateway notices a cut in either direction.
+func (d *directory) listUnreachableVoters(tick int) []units.NodeID {
+	return slices.DeleteFunc(slices.Clone(d.voters), func(voter units.NodeID) bool {
+		isNew := tick-d.listedAtTicks[voter] <= unreachableTickCount
+		return isNew || slices.ContainsFunc(d.reports, func(received receivedReport) bool {
+			return received.getSender() == voter && (received.ageTickCount <= unreachableTickCount ||
+				received.nodes[0].IsBusy && received.ageTickCount <= busySilentTickCount)
+		})
+	})
 }
 
 // createReport returns the report of the node own, and its receivers.

@@ -26,6 +26,8 @@ type NodeStatus struct {
 	// TicketKey is secret and random for each process. It authenticates the watch tickets that the node issues.
 	TicketKey string
 	Load
+	// IsCatchingUp means that the node has not caught up on the telemetry log.
+	IsCatchingUp bool
 	// IsSilent means that the reporting voter no longer hears the node.
 	IsSilent bool
 }
@@ -46,4 +48,5 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Bool(c, 7, &status.IsBusy)
 	codec.Bool(c, 8, &status.IsSilent)
 	codec.Bool(c, 9, &status.IsGateway)
+	codec.Bool(c, 10, &status.IsCatchingUp)
 }

@@ -110,7 +110,7 @@ func findDifferentHash(own, other stateHashes) uint64 {
 
 // ListVotersBelow returns the other members that have not announced support for a cluster version.
 func (e *Exchange) ListVotersBelow(agreement *Agreement, version uint32) (voters []units.NodeID) {
-	for _, voter := range e.voters {
+	for _, voter := range e.members {
 		if peer := agreement.peers[voter]; voter != e.self && (peer == nil || peer.supportedVersion < version) {
 			voters = append(voters, voter)
 		}

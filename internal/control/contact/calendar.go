@@ -66,7 +66,7 @@ func (e *Exchange) GetHeldStep(at Time) time.Duration {
 // Without maySpeedUp, calendar time runs no faster than the monotonic clock, so that no duration is cut short.
 func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	c := &e.calendar
-	if !c.isRunning && !e.boundMajorityClock(at).isKnown() {
+	if !e.HasCalendarTime(at) {
 		return false
 	}
 	difference := e.getClockDifference(at)
@@ -78,6 +78,11 @@ func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	}
 	c.adjustedAt = at.Now
 	return true
+}
+
+// HasCalendarTime reports whether AdjustCalendar would succeed.
+func (e *Exchange) HasCalendarTime(at Time) bool {
+	return e.calendar.isRunning || e.boundMajorityClock(at).isKnown()
 }
 
 // StopAdjustingCalendar makes this node follow the calendar time of the next leader.
@@ -165,7 +170,7 @@ func (e *Exchange) receiveClocks(sender *link, batch *Batch, now units.Instant) 
 	sender.wallOffset, sender.wallMeasuredAt = boundOffset(batch.UnixNano), now
 	c, bounds := &e.calendar, boundOffset(batch.CalendarUnixNano)
 	switch {
-	case batch.CalendarUnixNano == 0 || c.adjustedAt != 0 || !slices.Contains(e.voters, sender.node):
+	case batch.CalendarUnixNano == 0 || c.adjustedAt != 0 || !slices.Contains(e.members, sender.node):
 	case !c.isRunning:
 		c.offset, c.isRunning = bounds.min+(bounds.max-bounds.min)/2, bounds.max-bounds.min <= fleetTimeError
 	case batch.IsCalendarSource:

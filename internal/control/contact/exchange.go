@@ -61,10 +61,11 @@ type Exchange struct {
 
 	self        units.NodeID
 	incarnation uint64
-	voters      []units.NodeID
-	links       []*link
-	calendar    calendar
-	isLeading   bool
+	// members holds voters and the learners. Only voters count toward a majority.
+	voters, members []units.NodeID
+	links           []*link
+	calendar        calendar
+	isLeading       bool
 	// recordDeadline ends a new leader's wait for records. It is zero once that wait is over.
 	recordDeadline units.Instant
 	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.
@@ -82,12 +83,12 @@ func NewExchange(self units.NodeID, incarnation uint64) *Exchange {
 	return &Exchange{self: self, incarnation: incarnation}
 }
 
-// SetVoters sets the nodes that receive batches even if they are silent.
-func (e *Exchange) SetVoters(voters []units.NodeID) {
-	e.voters = voters
-	for _, voter := range voters {
-		if voter != e.self {
-			e.getLink(voter)
+// SetVoters sets the members of the control log, which receive batches even if they are silent.
+func (e *Exchange) SetVoters(voters []units.NodeID, learners ...units.NodeID) {
+	e.voters, e.members = voters, slices.Concat(voters, learners)
+	for _, member := range e.members {
+		if member != e.self {
+			e.getLink(member)
 		}
 	}
 }
@@ -127,7 +128,7 @@ func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
 	for _, link := range e.links {
 		link.hasRecords = link.hasRecords && e.needsRecords(link)
-		if link.isLost() && !slices.Contains(e.voters, link.node) {
+		if link.isLost() && !slices.Contains(e.members, link.node) {
 			continue // This also ends the node's stream.
 		}
 		batch := Batch{

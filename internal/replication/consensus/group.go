@@ -57,6 +57,7 @@ func Open(config Config) (*Group, error) {
 	witnessFile, previousWitness := openWitness(config.WitnessPath, config.Logger)
 	closeStore := sync.OnceValue(func() error { return errors.Join(witnessFile.Close(), store.Close()) })
 	core, err := replica.New(replica.Config{ID: config.ID, Members: config.Members, Witness: previousWitness,
+		HasConstraints:   true,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		RetainedLogBytes: min(config.CheckpointBytes, maxRetainedLogBytes),
 		ResidentLogBytes: min(config.CheckpointBytes/2, maxResidentLogBytes),

@@ -26,7 +26,8 @@ func HaveSameIDs(first, second []Member) bool {
 }
 
 // ChangeMembers, on the leader, saves target as the future voters. The leader and its successors then
-// copy the state to the new members, promote them and remove the others. After an error the outcome is unknown.
+// copy the state to the new members, promote them and remove the others, as far as SetConstraints allows.
+// After an error the outcome is unknown.
 func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
 	for term := g.Status().Term; !HaveSameIDs(g.Membership().ListTargetVoters(), target); {
 		err := ErrStopped
@@ -42,6 +43,17 @@ func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
 		}
 	}
 	return nil
+}
+
+// SetConstraints replaces the constraints, which at first allow no promotion or removal.
+func (g *Group) SetConstraints(constraints replica.Constraints) {
+	g.runReplica(func() { g.replica.SetConstraints(constraints) })
+}
+
+// HasReadySuccessor reports whether ResignLeadership would select one of replica.Constraints.Ready.
+func (g *Group) HasReadySuccessor() (exists bool) {
+	g.runReplica(func() { exists = g.replica.SelectReadySuccessor() != 0 })
+	return exists
 }
 
 // ResignLeadership transfers leadership to the most advanced follower. It does nothing unless this

@@ -31,9 +31,9 @@ func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
 }
 
 // IsPebbleCorruption reports whether err from Pebble means damaged contents. Pebble does not mark a missing file as
-// corruption, although a copy of a running store can lack one.
+// corruption, although a copy of a running store can lack one. Without its format marker, a store is not pristine.
 func IsPebbleCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine)
 }
 
 // hasDamagedOptions reports whether a readable OPTIONS file in directory contradicts options.
@@ -57,13 +57,17 @@ func hasDamagedOptions(directory string, options *pebble.Options) bool {
 }
 
 // hasInconsistentTables reports whether the store opens only without Pebble's comparison of its tables with its
-// manifest. It changes options, and no file.
+// manifest, or shows further damage without it. It changes options, and no file.
 func hasInconsistentTables(directory string, options *pebble.Options) bool {
 	options.ReadOnly, options.DisableTableStats = true, true
-	canOpen := func(skipsComparison bool) bool {
+	openStore := func(skipsComparison bool) error {
 		options.DisableConsistencyCheck = skipsComparison
 		db, err := pebble.Open(directory, options)
-		return err == nil && db.Close() == nil
+		if err != nil {
+			return err
+		}
+		return db.Close()
 	}
-	return canOpen(true) && !canOpen(false)
+	err := openStore(true)
+	return IsPebbleCorruption(err) || err == nil && openStore(false) != nil
 }

@@ -101,13 +101,7 @@ func TestOpenReportsDamagedFilesAsCorrupt(t *testing.T) {
 			},
 		} {
 			t.Run(name+" "+pattern, func(t *testing.T) {
-				directory := t.TempDir()
-				for range 2 { // The second Open moves the first write into a table file.
-					store, _, err := Open(vfs.Default, directory, discardLogger)
-					require.NoError(t, err)
-					require.NoError(t, store.Save(replica.Write{HardState: &raftpb.HardState{Term: new(uint64(1))}}))
-					require.NoError(t, store.Close())
-				}
+				directory := createStoreWithTable(t)
 				names, err := fs.Glob(os.DirFS(directory), pattern)
 				require.NoError(t, err)
 				for _, name := range names {
@@ -118,6 +112,42 @@ func TestOpenReportsDamagedFilesAsCorrupt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// createStoreWithTable returns the directory of a closed store that has a table and a write-ahead log.
+func createStoreWithTable(t *testing.T) (directory string) {
+	directory = t.TempDir()
+	for range 2 { // The second Open moves the first write into a table file.
+		store, _, err := Open(vfs.Default, directory, discardLogger)
+		require.NoError(t, err)
+		require.NoError(t, store.Save(replica.Write{HardState: &raftpb.HardState{Term: new(uint64(1))}}))
+		require.NoError(t, store.Close())
+	}
+	return directory
+}
+
+func findLastFile(t *testing.T, directory, pattern string) string {
+	names, err := fs.Glob(os.DirFS(directory), pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, names, pattern)
+	return filepath.Join(directory, names[len(names)-1])
+}
+
+func TestOpenReportsMissingFormatMarkerAsCorrupt(t *testing.T) {
+	directory := createStoreWithTable(t)
+	require.NoError(t, os.Remove(findLastFile(t, directory, "marker.format-version.*")))
+	_, _, err := Open(vfs.Default, directory, discardLogger)
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestOpenReportsTruncatedTableBesideTruncatedLogAsCorrupt(t *testing.T) {
+	directory := createStoreWithTable(t)
+	require.NoError(t, os.Truncate(findLastFile(t, directory, "*.sst"), 10))
+	require.NoError(t, os.Truncate(findLastFile(t, directory, "*.log"), 25))
+	// Only the newest write-ahead log may end within a record.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "000099.log"), nil, 0o600))
+	_, _, err := Open(vfs.Default, directory, discardLogger)
+	require.ErrorIs(t, err, ErrCorrupt)
 }
 
 func FuzzDecodeRecord(f *testing.F) {

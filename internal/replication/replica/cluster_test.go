@@ -65,6 +65,8 @@ type simulatedCluster struct {
 	membership Membership
 	// hasFixedMembers is false if a test may change the number of voters.
 	hasFixedMembers bool
+	// hasConstraints is Config.HasConstraints of the next processes.
+	hasConstraints bool
 
 	// getDelays returns one delay for each delivery of a message: none for loss, several for duplication.
 	getDelays func(Message) []time.Duration
@@ -140,7 +142,7 @@ func (c *simulatedCluster) startProcess(node *simulatedNode) {
 		Random:           rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		RetainedLogBytes: 1000,
 	}
-	config.Witness = node.witness
+	config.Witness, config.HasConstraints = node.witness, c.hasConstraints
 	replica, err := New(config, node.disk.log, node.disk.checkpoint.index, c.now)
 	require.NoError(c.t, err)
 	node.replica, node.state, node.indexAtStart = replica, node.disk.checkpoint, c.highestIndex

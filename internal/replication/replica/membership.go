@@ -44,6 +44,14 @@ func MergeMembers(first, second []Member) []Member {
 	)
 }
 
+// ListIDs returns the IDs of members.
+func ListIDs(members []Member) (ids []units.NodeID) {
+	for _, member := range members {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}
+
 // IsRemoved reports whether id is a former member.
 func (m Membership) IsRemoved(id units.NodeID) bool { return slices.Contains(m.Removed, id) }
 

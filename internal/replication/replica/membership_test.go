@@ -143,3 +143,28 @@ func TestLeaderWithSlowDiskResigns(t *testing.T) {
 	require.NoError(t, c.proposeEntry(leader))
 	c.waitForLeader(leader.status.Term, LeaderTimeout+2*HeartbeatInterval)
 }
+
+func TestConstraintsDelayEachStepAndSelectSuccessor(t *testing.T) {
+	c := newSimulatedCluster(t, 1, 3)
+	c.hasConstraints = true
+	for _, node := range c.nodes {
+		c.startProcess(node)
+	}
+	leader, followers := c.waitForConvergence(5 * time.Second)
+	require.Zero(t, leader.replica.SelectReadySuccessor())
+	require.Equal(t, followers[0].id, leader.replica.SelectSuccessor())
+	leader.replica.SetConstraints(Constraints{Ready: []units.NodeID{followers[1].id}})
+	require.Equal(t, followers[1].id, leader.replica.SelectSuccessor())
+
+	c.requestMembers([]Member{c.members[0], c.members[1], c.startSpareNode()})
+	requireVoters := func(constraints Constraints, expected ...units.NodeID) {
+		for _, node := range c.nodes {
+			node.replica.SetConstraints(constraints)
+		}
+		c.runFor(3 * time.Second)
+		require.Equal(t, expected, ListIDs(c.membership.ListVoters()))
+	}
+	requireVoters(Constraints{Removable: []units.NodeID{3}}, 1, 2, 3)
+	requireVoters(Constraints{Ready: []units.NodeID{4}}, 1, 2, 3, 4)
+	requireVoters(Constraints{Removable: []units.NodeID{3}}, 1, 2, 4)
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,21 @@ import (
 
 // maxLearnerLag is the number of committed entries that a learner may lack at its promotion.
 const maxLearnerLag = 256
+
+// Constraints lets a driver with several logs change their memberships in step. Its slices are never modified.
+type Constraints struct {
+	// Ready lists the learners that a leader may promote, and the voters that it prefers as its successor.
+	Ready []units.NodeID
+	// Removable lists the members that a leader may remove once they are leaving.
+	Removable []units.NodeID
+}
+
+// SetConstraints has an effect only with Config.HasConstraints.
+func (r *Replica) SetConstraints(constraints Constraints) { r.constraints = constraints }
+
+func (r *Replica) isReady(id units.NodeID) bool {
+	return !r.config.HasConstraints || slices.Contains(r.constraints.Ready, id)
+}
 
 // GetMembership returns the newest membership that this replica knows to be committed. Peers can
 // report one that is ahead of its log.
@@ -82,7 +98,7 @@ func (r *Replica) advanceMembership() {
 	switch {
 	case learner.IsLeaving:
 		r.removeMember(learner.ID)
-	case learner.ID != 0 && !r.isLearnerCaughtUp(learner.ID):
+	case learner.ID != 0 && (!r.isLearnerCaughtUp(learner.ID) || !r.isReady(learner.ID)):
 	case leaving.ID != 0 && (learner.ID == 0 || !r.isActive(leaving.ID)):
 		r.removeMember(leaving.ID)
 	case learner.ID != 0:
@@ -102,6 +118,9 @@ func (r *Replica) isLearnerCaughtUp(id units.NodeID) bool {
 }
 
 func (r *Replica) removeMember(id units.NodeID) {
+	if r.config.HasConstraints && !slices.Contains(r.constraints.Removable, id) {
+		return
+	}
 	if id == r.config.ID {
 		r.resignLeadership()
 		return
@@ -126,11 +145,19 @@ func (r *Replica) resignLeadership() {
 }
 
 // SelectSuccessor returns, on the leader, the active and remaining follower with the longest log, or zero.
+// It returns one that is not ready only if none is.
 func (r *Replica) SelectSuccessor() units.NodeID {
+	return cmp.Or(r.SelectReadySuccessor(), r.selectSuccessorAmong(func(units.NodeID) bool { return true }))
+}
+
+// SelectReadySuccessor is SelectSuccessor among Constraints.Ready.
+func (r *Replica) SelectReadySuccessor() units.NodeID { return r.selectSuccessorAmong(r.isReady) }
+
+func (r *Replica) selectSuccessorAmong(isEligible func(units.NodeID) bool) units.NodeID {
 	var best MemberProgress
 	for _, member := range r.GetProgress().Members {
 		if member.ID != r.config.ID && member.IsActive && !member.IsLearner && !member.IsLeaving &&
-			member.MatchIndex > best.MatchIndex {
+			member.MatchIndex > best.MatchIndex && isEligible(member.ID) {
 			best = member
 		}
 	}

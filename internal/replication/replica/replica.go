@@ -56,6 +56,8 @@ type Config struct {
 	ResidentLogBytes int
 	// Witness is the last result of GetWitness in the previous process, or zero if that is lost.
 	Witness Witness
+	// HasConstraints makes a leader wait for SetConstraints before it promotes or removes a member.
+	HasConstraints bool
 }
 
 // Replica is one voter from one start to the next. It is not safe for concurrent use.
@@ -65,8 +67,9 @@ type Replica struct {
 	now    units.Instant
 
 	// membership is the result of GetMembership. voters are those of the library's configuration.
-	membership Membership
-	voters     []Member
+	membership  Membership
+	voters      []Member
+	constraints Constraints
 	// reconfiguringTerm is the term of this replica's uncommitted membership proposal, or zero. The
 	// library also discards such a proposal until the entry at reconfigurationBarrier is applied.
 	reconfiguringTerm, reconfigurationBarrier uint64
@@ -196,12 +199,20 @@ func (r *Replica) receiveRaftMessage(from units.NodeID, message *raftpb.Message)
 	if kind == raftpb.MsgApp && r.node.BasicStatus().GetCommit() > r.appliedIndex+maxUnappliedEntries {
 		return
 	}
+	if kind == raftpb.MsgApp {
+		r.skipCommittedEntries(message)
+	}
 	if r.holdPreVote(message) {
 		return
 	}
 	if kind == raftpb.MsgVote && message.GetTerm() < r.getTerm() {
 		// The library ignores an outdated vote request, and answers an outdated pre-vote request with its term.
-		message.Type = raftpb.MsgPreVote.Enum()
+		message = &raftpb.Message{
+			Type: raftpb.MsgPreVote.Enum(),
+			From: message.From,
+			To:   message.To,
+			Term: message.Term,
+		}
 	}
 	if kind == raftpb.MsgPreVote {
 		// R2: a vote in term t implies that a majority has persisted at least t-1.

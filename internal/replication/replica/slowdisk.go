@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 const (
 	// diskStallTimeout is the duration of a Write after which the replica stops taking part, so that
@@ -30,6 +34,16 @@ func (r *Replica) resignIfDiskLags() {
 	if lag.total >= LeaderTimeout {
 		lag.total = 0
 		r.resignLeadership()
+	}
+}
+
+// skipCommittedEntries makes an append start at the commit index, because the library ignores one that starts earlier.
+// Until this replica's disk has acknowledged a new leader's first entry, all of that leader's appends start there.
+func (r *Replica) skipCommittedEntries(message *raftpb.Message) {
+	commitIndex, previousIndex := r.node.BasicStatus().GetCommit(), message.GetIndex()
+	if commitIndex > previousIndex && commitIndex-previousIndex < uint64(len(message.Entries)) {
+		last := message.Entries[commitIndex-previousIndex-1]
+		message.Index, message.LogTerm, message.Entries = last.Index, last.Term, message.Entries[commitIndex-previousIndex:]
 	}
 }
 

@@ -80,3 +80,17 @@ func TestEvictionLeavesSharedEntriesUnchanged(t *testing.T) {
 	require.Same(t, entries[1], actual[1])
 	require.Equal(t, "old", string(entries[0].Data))
 }
+
+func TestResignedLeaderAppliesWithoutWaitingForItsSlowDisk(t *testing.T) {
+	c, slow, _ := startConvergedCluster(t, 3)
+	slow.writeDelay = 2 * time.Second
+	c.commitEntries(slow, 1)
+	leader, _ := c.waitForLeader(slow.status.Term, 2*time.Second)
+	for range 10 {
+		require.NoError(t, c.proposeEntry(leader))
+		expectedIndex := leader.state.index + 1
+		elapsed := c.runUntil(time.Second, func() bool { return slow.state.index == expectedIndex })
+		require.LessOrEqual(t, elapsed, HeartbeatInterval+5*time.Millisecond)
+		c.runFor(70 * time.Millisecond)
+	}
+}

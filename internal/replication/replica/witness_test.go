@@ -53,6 +53,15 @@ func TestRestartDuringRecoveryDoesNotTrustOldDisk(t *testing.T) {
 	c.requireUnavailable(followers...)
 	c.startProcess(followers[0])
 	c.requireUnavailable(followers...)
+
+	// This process is fenced, so its peers would confirm a witness.
+	c.dropMessages(func(message Message) bool {
+		return message.Kind == KindRaft && (message.From == leader.id || message.To == leader.id)
+	})
+	c.requireUnavailable(followers...)
+	require.True(t, followers[0].replica.recovery.isFenced)
+	c.startProcess(followers[0])
+	c.requireUnavailable(followers...)
 }
 
 func TestWitnessKeepsFenceTerm(t *testing.T) {

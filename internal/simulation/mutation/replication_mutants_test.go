@@ -25,9 +25,11 @@ var replicationMutants = []mutant{
 		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
 		[]replacement{{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)",
 			"r.recovery.isFenced, r.recovery.isComplete = true, true"}}},
-	{"R2 witness matches any disk", expectViolation("P3: |R2: |panic: "), []replacement{
-		{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},
-	}},
+	{"R2 witness matches any disk",
+		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
+		[]replacement{
+			{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},
+		}},
 	{
 		"R2 recovering voter leaves a witness",
 		detector{"replication/replica", "TestRestartDuringRecoveryDoesNotTrustOldDisk", "applied index .* with digest"},
