@@ -17,6 +17,7 @@ func TestBacktest(t *testing.T) {
 		"rate.json": string(examples.Tariff), "load.csv": examples.Load, "prices.csv": examples.Prices,
 		"old.csv":     strings.ReplaceAll(examples.Prices, "2027-", "2020-"),
 		"fleet.csv":   "\ufeffID;Region;Capacity;Client reserve;Load\r\nclinic;north;1MWh;30%;load.csv\r\nhotel;south;;;load.csv\r\n",
+		"local.csv":   "time,kW\n2027-07-01 00:00,1\n2027-07-01 01:00,2\n",
 		"column.csv":  "id,colour\nclinic,red\n",
 		"invalid.csv": "id,load,power\nclinic,load.csv,200\n",
 	} {
@@ -34,6 +35,11 @@ func TestBacktest(t *testing.T) {
 	assertOutput(t, fleet+"fleet.csv --commitment 1MWh", `the contingency is not met`)
 	assertError(t, site+"--efficiency 95", "efficiency is 95, expected 0.5 to 1")
 	assertError(t, site+"--prices inputs/old.csv", "do not overlap the load")
+	assertError(
+		t,
+		site+"--prices inputs/prices.csv --load inputs/local.csv",
+		"cannot be matched with the prices; set --time-zone",
+	)
 	assertError(t, site+"--commitment 1MWh", "exceeds the 0.600 MWh")
 	assertError(t, fleet+"column.csv", `column "colour"`)
 	assertError(t, fleet+"invalid.csv", `line 2: invalid argument "200" for "--power"`)

@@ -167,6 +167,10 @@ func (b *backtestInputs) buildSite() (backtest.Site, error) {
 	if err := errors.Join(tariffErr, loadErr, pricesErr); err != nil {
 		return site, err
 	}
+	if load.IsZoneUnknown && len(prices.Values) > 0 {
+		return site, fmt.Errorf("%s has local times, which cannot be matched with the prices; set --time-zone",
+			arguments.load.path)
+	}
 	if rate != nil {
 		b.addNotes(arguments.tariff.path, rate.Unbilled)
 	}

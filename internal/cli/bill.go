@@ -36,6 +36,8 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 	flags.StringVar(&options.Meter, "load-meter", "", "`ID` of the meter to read; required if the file has several")
 	flags.Float64Var(&options.Multiplier, "load-multiplier", 0,
 		"`factor` of the load's values; required if the file names a meter multiplier")
+	flags.StringVar((*string)(&options.Clock), "load-clock", "",
+		"`clock` of a load with 24 hours in every day: standard, or local if it follows daylight saving")
 	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")
 	flags.Float64Var(&options.AnnualKWh, "annual-kwh", 0, "scale the load to this total energy")
 }

@@ -85,12 +85,17 @@ func (t *Tariff) measureMonth(gridKW series.Series) Usage {
 	for hour := range periods {
 		periods[hour] = t.GetPeriods(gridKW.Start.Add(time.Duration(hour)*time.Hour - intoHour))
 	}
-	stepHours := gridKW.Step.Hours()
+	getHour := func(index int) time.Duration { return (intoHour + time.Duration(index)*gridKW.Step) / time.Hour }
+	stepHours, netKWh := gridKW.Step.Hours(), 0.0
 	for index, power := range gridKW.Values {
 		if !math.IsNaN(power) {
-			period := periods[(intoHour+time.Duration(index)*gridKW.Step)/time.Hour].Energy
-			usage.ImportKWh[period] += max(power, 0) * stepHours
-			usage.ExportKWh[period] += max(-power, 0) * stepHours
+			netKWh += power * stepHours
+		}
+		if !t.NetsHourly || index == len(gridKW.Values)-1 || getHour(index+1) != getHour(index) {
+			period := periods[getHour(index)].Energy
+			usage.ImportKWh[period] += max(netKWh, 0)
+			usage.ExportKWh[period] += max(-netKWh, 0)
+			netKWh = 0
 		}
 	}
 	if gridKW.Step < t.DemandWindow {

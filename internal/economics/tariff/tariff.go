@@ -70,7 +70,9 @@ type Tariff struct {
 	DemandWindow time.Duration
 	Ratchets     []Ratchet
 	// NetMetering offsets exports against the imports of the same period, in that month or later in the year.
-	NetMetering    bool
+	NetMetering bool
+	// NetsHourly offsets exports against the imports of the same clock hour.
+	NetsHourly     bool
 	Fixed, Minimum Recurring
 	AnnualMinimum  float64
 	// Unbilled names each charge of the rate that bills omit or approximate.

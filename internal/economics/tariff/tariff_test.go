@@ -33,6 +33,19 @@ func newJuneLoad(first ...float64) series.Series {
 	return load
 }
 
+func TestHourlyNetBillingNetsWithinEachClockHour(t *testing.T) {
+	load := newJuneLoad()
+	load.Start, load.Step = load.Start.Add(30*time.Minute), 15*time.Minute
+	load.Values = []float64{40, -8, 12, -12, -12, -4, 4}
+	for rule, expected := range map[string]float64{"Hourly": 8 + 1 - 4*0.5, "Instantaneous": 14 - 9*0.5} {
+		tariff := mustParse(
+			t,
+			`{"energyratestructure": [[{"rate": 1, "sell": 0.5}]], "dgrules": "Net Billing `+rule+`"}`,
+		)
+		require.InDelta(t, expected, tariff.ComputeBill(load).Total, 1e-9, rule)
+	}
+}
+
 func TestBillOfEachCharge(t *testing.T) {
 	// The load imports 7,230 kWh, exports 20 kWh and peaks at 50 kW.
 	for fields, expected := range map[string]float64{

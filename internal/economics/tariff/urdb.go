@@ -81,6 +81,7 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	tariff.Minimum, tariff.AnnualMinimum = c.readRecurring("mincharge", "minchargeunits", "minmonthlycharge")
 	tariff.AnnualMinimum = cmp.Or(tariff.AnnualMinimum, c.readAmount("annualmincharge", c.takeField("annualmincharge")))
 	tariff.NetMetering = strings.EqualFold(rate.getText("dgrules"), "Net Metering") || rate["usenetmetering"] == true
+	tariff.NetsHourly = strings.EqualFold(rate.getText("dgrules"), "Net Billing Hourly")
 	if strings.EqualFold(rate.getText("dgrules"), "Buy All Sell All") {
 		c.addUnbilled(
 			"dgrules %q needs a generation meter: only net exports earn the sell rate",

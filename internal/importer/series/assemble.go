@@ -23,6 +23,8 @@ type File struct {
 	Series
 	// Notes state what the reader assumed or repaired. Show them to the user.
 	Notes []string
+	// IsZoneUnknown marks a load in local times, for which neither the file nor the options state a time zone.
+	IsZoneUnknown bool
 }
 
 func (f *File) addNote(format string, values ...any) {

@@ -27,31 +27,33 @@ type Options struct {
 
 // layout holds the column indexes of a table, -1 where absent.
 type layout struct {
-	time      int // A timestamp, a date, or a range "start - end".
-	end       int // The end timestamp or date, beside a start.
-	clock     int // The time of day or the hour number, beside a date.
-	endClock  int // The time of day at which the interval ends.
-	duration  int // The length of the interval.
-	quarter   int // The quarter of the hour, from 1.
-	marker    int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
-	isEnding  bool
-	isStart   bool           // The header says that the times are starts.
-	isExact   bool           // Times keep their seconds, and an end is never an interval's last minute.
-	location  *time.Location // Nil if it is unknown.
-	isUTC     bool
-	unitRow   table.Row
-	step      time.Duration // Zero until the timestamps of a load are parsed.
-	captions  []table.Row   // The rows above the header and below the data.
-	cellUnits map[cellPosition]string
-	fileKind  string    // "load", "price" or "schedule", as in the names of flags.
-	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
+	time       int // A timestamp, a date, or a range "start - end".
+	end        int // The end timestamp or date, beside a start.
+	clock      int // The time of day or the hour number, beside a date.
+	endClock   int // The time of day at which the interval ends.
+	duration   int // The length of the interval.
+	quarter    int // The quarter of the hour, from 1.
+	marker     int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
+	isEnding   bool
+	isStart    bool           // The header says that the times are starts.
+	isExact    bool           // Times keep their seconds, and an end is never an interval's last minute.
+	location   *time.Location // Nil if it is unknown.
+	zone       statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
+	zoneLabels []string       // The names of a local time zone in the headings or captions.
+	notes      []string       // What was taken from the captions.
+	unitRow    table.Row
+	step       time.Duration // Zero until the timestamps of a load are parsed.
+	captions   []table.Row   // The rows above the header and below the data.
+	cellUnits  map[cellPosition]string
+	fileKind   string    // "load", "price" or "schedule", as in the names of flags.
+	dateOrder  DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
 // These patterns match the normalized names of columns.
 const (
-	startPattern    = `start|begin|^(hb|from|von)`
-	deliveryPattern = `^(delivery|flow)(date|day)`
-	utcPattern      = `(utc|gmt)($|\D)`
+	startPattern      = `start|begin|^(hb|from|von)`
+	deliveryPattern   = `^(delivery|flow)(date|day)`
+	zoneColumnPattern = `^(timezone|tz|(utc|gmt|tz|timezone)offset)$`
 )
 
 // maxTitleRowCount bounds the search for a unit or for interval columns.
@@ -62,8 +64,6 @@ var (
 	// rangePattern and clockRangePattern have a group for a start and a group for an end.
 	rangePattern      = regexp.MustCompile(`(?i)^(.*?) (?:-|–|to) (.+)$`)
 	clockRangePattern = regexp.MustCompile(`(?i)^(\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?)[-–](\d\d?:\d\d.*)$`)
-	endingPattern     = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
-		`^(he|settlementdate|(time|date|valid|period|delivery)?(to|until|stop)(time|date|utc|local)?|bis|fin)$`)
 )
 
 // findColumns returns the columns whose normalized name matches the first of patterns that has a match.
@@ -154,14 +154,19 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	if err != nil {
 		return layout{}, err
 	}
-	columns, err := findTimeColumns(*data, options)
-	columns.unitRow, columns.cellUnits, columns.fileKind = unitRow, cellUnits, fileKind
+	columns, err := findTimeColumns(*data, unitRow, options)
+	if err := cmp.Or(err, checkMeridiemColumn(*data)); err != nil {
+		return layout{}, err
+	}
+	columns.cellUnits, columns.fileKind = cellUnits, fileKind
 	columns.location = options.Location
 	firstLine, lastLine := cmp.Or(data.Header.Line, data.Rows[0].Line), data.Rows[len(data.Rows)-1].Line
 	columns.captions = slices.DeleteFunc(edgeRows, func(row table.Row) bool {
 		return row.Line >= firstLine && row.Line <= lastLine
 	})
-	return columns, err
+	columns.findZones(*data)
+	columns.applyEndingCaption(*data)
+	return columns, nil
 }
 
 // splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide
@@ -217,17 +222,17 @@ func isFooter(row table.Row) bool {
 }
 
 // findTimeColumns prefers start to end timestamps, and UTC to local ones.
-func findTimeColumns(data table.Table, options Options) (layout, error) {
+func findTimeColumns(data table.Table, unitRow table.Row, options Options) (layout, error) {
 	header, first := data.Header, data.Rows[0]
-	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
-	utcColumns, startColumns := findColumns(header, utcPattern), findColumns(header, startPattern)
-	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1, duration: -1}
+	isEnding := func(column int) bool { return isEndingName(header.GetCell(column)) }
+	startColumns := findColumns(header, startPattern)
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1, duration: -1, unitRow: unitRow}
 	namedColumns, deliveryColumns := findColumns(header, `date|time|start`), findColumns(header, deliveryPattern)
 	bestScore := 0
 	for column, cell := range first.Cells {
 		score := 1
 		isPreferred := slices.Contains(startColumns, column) || slices.Contains(deliveryColumns, column)
-		for weight, isMet := range []bool{isPreferred, !isEnding(column), slices.Contains(utcColumns, column)} {
+		for weight, isMet := range []bool{isPreferred, !isEnding(column), columns.getColumnOffset(data, column).hasOffset} {
 			if isMet {
 				score += 1 << weight
 			}
@@ -255,15 +260,15 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
 	columns.isStart = slices.Contains(startColumns, columns.clock) ||
 		columns.clock < 0 && slices.Contains(startColumns, columns.time)
-	columns.isUTC = slices.Contains(utcColumns, columns.time) || slices.Contains(utcColumns, columns.clock)
+	columns.zone = cmp.Or(columns.getColumnOffset(data, columns.clock), columns.getColumnOffset(data, columns.time))
 	columns.marker = -1
-	if !columns.isUTC {
-		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag|timezone)$`)
+	if !columns.zone.hasOffset {
+		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag)$|`+zoneColumnPattern)
 	}
 	for column := range header.Cells {
 		index := slices.IndexFunc(data.Rows, func(row table.Row) bool { return row.GetCell(column) != "" })
 		cell := data.Rows[max(index, 0)].GetCell(column)
-		isOtherZone := slices.Contains(utcColumns, column) != columns.isUTC
+		isOtherZone := columns.getColumnOffset(data, column) != columns.zone
 		switch {
 		case columns.isEnding || !isEnding(column):
 		case isClock(cell) && !isOtherZone:
@@ -291,8 +296,12 @@ func findClockColumn(data table.Table, isEnding func(column int) bool) int {
 			clockColumns = append(clockColumns, column)
 		}
 	}
-	hourColumns := findColumns(data.Header,
-		`^(hour|hr)end|^he$`, `^(delivery|opr|start)?(hour|hr)(beginning|begin|starting|start)?(utc|gmt)?$|^hb$`)
+	header := table.Row{Cells: make([]string, len(data.Header.Cells))}
+	for column, name := range data.Header.Cells {
+		header.Cells[column] = removeZone(name)
+	}
+	hourColumns := findColumns(header,
+		`^(hour|hr)end|^he$`, `^(delivery|opr|start)?(hour|hr)(beginning|begin|starting|start)?$|^hb$`)
 	clockColumns = prefer(clockColumns, func(column int) bool { return !isEnding(column) })
 	return append(preferNames(data.Header, slices.Concat(hourColumns, clockColumns), startPattern), -1)[0]
 }
@@ -301,7 +310,7 @@ func findClockColumn(data table.Table, isEnding func(column int) bool) int {
 func (l layout) findNumericColumns(data table.Table) (columns []int) {
 	for column := range countColumns(data) {
 		hasNumber := func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) }
-		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter, l.duration}, column)
+		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter, l.duration, l.marker}, column)
 		if !isTime && slices.ContainsFunc(data.Rows, hasNumber) {
 			columns = append(columns, column)
 		}

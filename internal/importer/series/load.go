@@ -10,8 +10,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -34,17 +32,9 @@ type LoadOptions struct {
 	MissingValue string
 	// Meter selects the rows of one meter from a file that has several.
 	Meter string
+	// Clock says how to read local timestamps that ignore the clock changes of Location.
+	Clock Clock
 }
-
-// loadDaylightSavingZones returns one zone for each common combination of UTC offset and clock change dates.
-var loadDaylightSavingZones = sync.OnceValue(func() (locations []*time.Location) {
-	for name := range strings.FieldsSeq(`America/New_York America/Chicago America/Denver America/Los_Angeles
-		America/Anchorage America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney
-		Australia/Adelaide Pacific/Auckland`) {
-		locations = append(locations, mustLoadLocation(name))
-	}
-	return locations
-})
 
 // ReadLoadFile calls ReadLoad on the file at path.
 func ReadLoadFile(path string, options LoadOptions) (File, error) {
@@ -56,6 +46,9 @@ func ReadLoadFile(path string, options LoadOptions) (File, error) {
 func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
 	if options.Year != 0 && (options.Year < minYear || options.Year > maxYear) {
 		return File{}, fmt.Errorf("year %d is not from %d to %d", options.Year, minYear, maxYear)
+	}
+	if !slices.Contains([]Clock{"", StandardClock, LocalClock}, options.Clock) {
+		return File{}, fmt.Errorf("--load-clock is %q, expected %s or %s", options.Clock, StandardClock, LocalClock)
 	}
 	buffered, read := bufio.NewReader(input), readLoadTable
 	if prefix, _ := buffered.Peek(64); bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("{")) {
@@ -169,12 +162,10 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 	for _, dayCount := range []int{yearDayCount, 365} {
 		perHour := len(values) / (dayCount * 24)
 		if perHour > 0 && perHour*dayCount*24 == len(values) && 60%perHour == 0 {
-			file := File{
-				Series: Series{
-					Start:  start,
-					Step:   time.Hour / time.Duration(perHour),
-					Values: values,
-				}.moveToZone(options.Location),
+			plain := Series{Start: start, Step: time.Hour / time.Duration(perHour), Values: values}
+			file := File{Series: plain.moveToZone(options.Location), IsZoneUnknown: options.Location == nil}
+			if options.Clock == StandardClock && options.Location != nil {
+				file.Series = plain.moveToStandardTime(options.Location)
 			}
 			if dayCount < yearDayCount {
 				file.addNote(
@@ -194,32 +185,6 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 	)
 }
 
-// moveToZone takes a series of wall clock times. The result omits the hour that location skips, and repeats the one it
-// repeats.
-func (s Series) moveToZone(location *time.Location) Series {
-	if location == nil {
-		return s
-	}
-	result := Series{
-		Start: time.Date(
-			s.Start.Year(),
-			s.Start.Month(),
-			s.Start.Day(),
-			s.Start.Hour(),
-			s.Start.Minute(),
-			0,
-			0,
-			location,
-		),
-		Step: s.Step,
-	}
-	for getWallTime(result.End()).Before(s.End()) {
-		value, _ := s.GetValue(getWallTime(result.End()))
-		result.Values = append(result.Values, value)
-	}
-	return result
-}
-
 func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) (File, error) {
 	rowSamples, err := parseSamples(data, columns, options.DateOrder, options.Year)
 	if err != nil {
@@ -234,7 +199,10 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 			"and it must divide an hour", shortest.line, shortest.length)
 	}
 	columns.step = step
-	var file File
+	file := File{Notes: slices.Clone(columns.notes)}
+	if err := file.checkZoneLabels(data, columns, rowSamples); err != nil {
+		return File{}, err
+	}
 	parsed, err := file.parseReadings(data, columns, options)
 	if err != nil {
 		return File{}, err
@@ -265,7 +233,7 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 		}
 	}
 	isEnding := file.detectEnding(data, columns, samples)
-	file.Series, err = assembleLoad(samples, options.Location, isEnding)
+	file.Series, err = file.assembleLoad(samples, options, isEnding)
 	if err == nil && isCumulative {
 		err = file.subtractRegisters(isEnding || statesLengths)
 	}
@@ -299,46 +267,6 @@ func (f *File) selectYear(year int) error {
 	}
 	f.Start, f.Values = f.GetTime(from), f.Values[from:to]
 	return nil
-}
-
-// assembleLoad reads local timestamps with the clock changes of location or, if they do not fit, with none.
-// Without a location it takes a zone whose clock changes fit, since a bill depends on local times only.
-func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Series, error) {
-	if location != nil {
-		result, err := assembleSeries(slices.Clone(samples), location, isEnding)
-		if err != nil && !samples[0].hasOffset {
-			if plain, plainErr := assembleSeries(samples, time.UTC, isEnding); plainErr == nil {
-				return plain.moveToZone(location), nil
-			}
-		}
-		return result, err
-	}
-	candidates := []*time.Location{time.UTC, time.FixedZone("", int(samples[0].offset.Seconds()))}
-	candidates = append(candidates, loadDaylightSavingZones()...)
-	var best Series
-	var firstErr error
-	for _, candidate := range candidates {
-		if slices.ContainsFunc(samples, func(row sample) bool {
-			return row.hasOffset && getOffset(row.wall.Add(-row.offset).In(candidate)) != row.offset
-		}) {
-			continue
-		}
-		result, err := assembleSeries(slices.Clone(samples), candidate, isEnding)
-		if err == nil && (best.Values == nil || result.CountGaps() < best.CountGaps()) {
-			best = result
-			if best.CountGaps() == 0 {
-				break
-			}
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	if best.Values != nil {
-		return best, nil
-	}
-	return Series{}, cmp.Or(
-		firstErr,
-		fmt.Errorf("the UTC offsets from line %d on fit no common time zone; set --time-zone", samples[0].line),
-	)
 }
 
 // interpolateGaps fills gaps of at most a day linearly.

@@ -14,8 +14,6 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
-const priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
-
 // priceColumnPatterns match the total price before its components.
 var priceColumnPatterns = []string{
 	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)` +
@@ -94,12 +92,15 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	if isMISO(data) {
 		options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation("Etc/GMT+5")), MonthFirst
 	}
-	var file File
+	file := File{Notes: columns.notes}
 	columns.location = options.Location
 	file.dropLaterAuctions(&data)
 	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
 	samples, err := parseZonedSamples(data, columns, options)
 	if err != nil {
+		return File{}, err
+	}
+	if err := file.checkZoneLabels(data, columns, samples); err != nil {
 		return File{}, err
 	}
 	if err := file.parsePrices(data, columns, options, samples); err != nil {
@@ -144,6 +145,11 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 			column+1, priceUnitHint)
 	case units != nil && cmp.Or(units...).factor != 1:
 		f.addNote("the values were multiplied by %g to give prices per MWh", cmp.Or(units...).factor)
+	}
+	if units != nil && options.Unit == "" {
+		if err := checkSubunits(data, columns, column, cmp.Or(units...)); err != nil {
+			return err
+		}
 	}
 	for index, value := range values {
 		samples[index].value = value

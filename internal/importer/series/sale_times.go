@@ -17,21 +17,40 @@ const durationPattern = `duration|length|^resolution|^dauer|^(interval|period)?(
 
 var (
 	durationUnitPattern = regexp.MustCompile(`\b(?:(h)(?:ours?|rs?)?|(m)(?:ins?|inutes?)?|(s)(?:ecs?|econds?)?)\b`)
-	hoursAndMinutes     = regexp.MustCompile(`^(\d+):(\d\d)(?::00)?$`)
+	// clockDurationPattern matches a duration such as 1:30 or 1:30:00.
+	clockDurationPattern = regexp.MustCompile(`^(\d+):([0-5]\d)(?::([0-5]\d))?$`)
+	minutesFormatPattern = regexp.MustCompile(`(^|[^:a-z])(mm?|min):(ss?|sec)\b`)
 )
+
+// convertClockDuration rewrites a duration such as 1:30 for time.ParseDuration. It leaves unchanged any other text, and
+// one that contradicts the unit or the format in heading.
+func convertClockDuration(text, heading, unit string) string {
+	match := clockDurationPattern.FindStringSubmatch(text)
+	switch isMinutesFormat := minutesFormatPattern.MatchString(heading); {
+	case match == nil || isMinutesFormat && match[3] != "":
+		return text
+	case isMinutesFormat:
+		return match[1] + "m" + match[2] + "s"
+	case match[3] == "" && unit != "" && unit[0] != 'h':
+		return text
+	default:
+		return match[1] + "h" + match[2] + "m0" + match[3] + "s"
+	}
+}
 
 // parseDurations sets the length of each of samples that has a value from the duration column, if there is one.
 func parseDurations(data table.Table, columns layout, samples []sample) error {
 	if columns.duration < 0 {
 		return nil
 	}
-	suffix := durationUnitPattern.FindString(splitWords(columns.getHeading(data, columns.duration)))
+	heading := splitWords(columns.getHeading(data, columns.duration))
+	suffix := durationUnitPattern.FindString(heading)
 	for index, row := range data.Rows {
 		cell := row.GetCell(columns.duration)
 		if math.IsNaN(samples[index].value) || cell == "" && !samples[index].end.wall.IsZero() {
 			continue
 		}
-		text := hoursAndMinutes.ReplaceAllString(strings.ToLower(strings.TrimPrefix(cell, "PT")), "${1}h${2}m")
+		text := convertClockDuration(strings.ToLower(strings.TrimPrefix(cell, "PT")), heading, suffix)
 		if table.IsNumber(cell) && suffix != "" {
 			text += suffix[:1]
 		}

@@ -24,6 +24,7 @@ type sample struct {
 	firstHourNumber int           // 0 or 1, or -1 if the row and its header do not say.
 	isMarked        bool          // The file has a column that marks repeated hours.
 	isRepeat        bool          // The row is marked as the second occurrence of a repeated hour.
+	isDayEnd        bool          // The time of day is 24:00.
 	value           float64
 }
 
@@ -43,7 +44,7 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 	if order != "" {
 		return nil, fmt.Errorf("date order %q is not %q or %q", order, MonthFirst, DayFirst)
 	}
-	monthFirst, monthFirstErr := parseRows(data, columns, MonthFirst, defaultYear)
+	monthFirst, monthFirstErr := parseRows(data, columns, monthFirstUnlessDotted, defaultYear)
 	lacksLeadingYear := func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) }
 	if !slices.ContainsFunc(data.Rows, lacksLeadingYear) {
 		return monthFirst, monthFirstErr
@@ -85,6 +86,9 @@ func parseRows(data table.Table, columns layout, order DateOrder, defaultYear in
 		}
 		samples = append(samples, parsed)
 	}
+	if columns.isEnding {
+		moveTrailingMidnights(samples)
+	}
 	return samples, nil
 }
 
@@ -102,6 +106,7 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		}
 		clock, endClock := cutRange(row.GetCell(columns.clock))
 		start, end = joinDateAndClock(start, clock), cmp.Or(endClock, end)
+		parsed.isDayEnd = strings.HasPrefix(clock, "24:")
 	}
 	parsed.timestamp, err = columns.parseTime(start, order, defaultYear)
 	if err != nil {
@@ -132,10 +137,19 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	}
 	for _, stamp := range []*timestamp{&parsed.timestamp, &parsed.end} {
 		if !stamp.hasOffset && marker != "" {
-			stamp.offset, stamp.hasOffset = parseOffset(marker)
+			stamp.offset, stamp.hasOffset = parseMarkerOffset(marker)
 		}
 	}
 	return parsed, err
+}
+
+// parseMarkerOffset reads the cell of a column with time zones. Other markers have no offset.
+func parseMarkerOffset(marker string) (time.Duration, bool) {
+	if offset, isKnown := parseOffset(marker); isKnown || len(marker) < len("-5") {
+		return offset, isKnown
+	}
+	zone := parseStatedZone(marker)
+	return zone.offset, zone.hasOffset
 }
 
 func joinDateAndClock(date, clock string) string {
@@ -151,7 +165,9 @@ func joinDateAndClock(date, clock string) string {
 // parseTime is parseTimestamp with the layout's rules. Meters and markets stamp an interval some seconds off.
 func (l layout) parseTime(text string, order DateOrder, defaultYear int) (timestamp, error) {
 	parsed, err := parseTimestamp(text, order, defaultYear)
-	parsed.hasOffset = parsed.hasOffset || l.isUTC
+	if !parsed.hasOffset {
+		parsed.offset, parsed.hasOffset = l.zone.offset, l.zone.hasOffset
+	}
 	if !l.isExact {
 		parsed.wall = parsed.wall.Round(time.Minute)
 	}

@@ -1,30 +1,21 @@
 package series
 
 import (
+	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"zephra.example/zephra/internal/importer/table"
 )
 
-// zoneLabelPattern matches a time zone in a column's name, such as EST, ET or CEST.
-var zoneLabelPattern = regexp.MustCompile(`\b([ECMP][SDP]?T|[CEW]ES?T|BST|AE[SD]T)\b`)
-
 // checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
 func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
 	first, region := data.Rows[0], findColumn(data.Header, `^(region|zone|site|siteid)$`)
-	for index, row := range data.Rows {
+	for _, row := range data.Rows {
 		if row.GetCell(region) != first.GetCell(region) {
 			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
 				row.Line, row.GetCell(region), first.GetCell(region), first.Line)
-		}
-		zone := getZoneLabel(data.Header, row, columns)
-		if zone != "" && !samples[index].hasOffset && !isZoneLabel(zone, columns.location, samples[index].wall) {
-			return fmt.Errorf("line %d: time zone %q is not %s; correct --schedule-time-zone, or give "+
-				"a UTC offset", row.Line, zone, columns.location)
 		}
 	}
 	if column := findUnreadTimeColumn(data, columns, samples); column >= 0 {
@@ -36,26 +27,7 @@ func checkScheduleColumns(data table.Table, columns layout, samples []sample) er
 		return fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
 			last.Line, joinDateAndClock(last.GetCell(columns.time), last.GetCell(columns.clock)))
 	}
-	return nil
-}
-
-// getZoneLabel returns the time zone that a cell of row or the name of a time column states, or "".
-func getZoneLabel(header, row table.Row, columns layout) string {
-	if zone := row.GetCell(header.FindColumn("Time zone")); zone != "" {
-		return zone
-	}
-	return zoneLabelPattern.FindString(header.GetCell(columns.time) + " " + header.GetCell(columns.clock))
-}
-
-// isZoneLabel reports whether label is the name of location, or an abbreviation that it has in some season.
-func isZoneLabel(label string, location *time.Location, date time.Time) bool {
-	for _, monthCount := range []int{0, 4, 8} {
-		name, _ := date.AddDate(0, monthCount, 0).In(location).Zone()
-		if slices.Contains([]string{name, name[:1] + "T", name[:1] + "PT"}, label) {
-			return true
-		}
-	}
-	return label == location.String()
+	return checkDeliveryDates(columns, samples)
 }
 
 // findUnreadTimeColumn returns a column that may state a part of a row's time and that was not read, or -1. The same
@@ -65,13 +37,14 @@ func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) in
 		return -1
 	}
 	header, first := data.Header, data.Rows[0]
-	utcColumns, startColumns := findColumns(header, utcPattern), findColumns(header, startPattern)
+	startColumns := findColumns(header, startPattern)
 	subdivisions := findColumns(header, `^(min|minute|quarter|quarterhour|qh|interval|period)$`)
 	isDateCertain := slices.Contains(findColumns(header, startPattern+`|`+deliveryPattern), columns.time)
+	headingZone := cmp.Or(columns.getColumnOffset(data, columns.clock), columns.getColumnOffset(data, columns.time))
 	for column, cell := range first.Cells {
-		isEnd := endingPattern.MatchString(table.NormalizeName(header.GetCell(column)))
+		isEnd := isEndingName(header.GetCell(column))
 		isTime, isSameZone := clockPattern.MatchString(cell) || isTimestamp(cell),
-			slices.Contains(utcColumns, column) == columns.isUTC
+			columns.getColumnOffset(data, column) == headingZone
 		switch {
 		case column == columns.time || column == columns.clock:
 		case isEnd && !columns.isEnding,

@@ -28,7 +28,7 @@ var validSchedules = map[string]string{
 	"Period,kW|@ 17:00 to 17:15,1|@ 18:00 to @ 20:00,2":            "17:00:00CDT 15m0s 1, 18:00:00CDT 2h0m0s 2",
 	"Start date,Start,End date,End,kW|@,17:00,2027-07-16,18:00,1":  "17:00:00CDT 25h0m0s 1",
 	"start,end,kW|46583.70833,46583.79167,1":                       "17:00:00CDT 2h0m0s 1",
-	"start,Duration (min),kW|@ 17:00,15,1|@ 18:00,1:30,2":          "17:00:00CDT 15m0s 1, 18:00:00CDT 1h30m0s 2",
+	"start,Duration (min),kW|@ 17:00,15,1|@ 18:00,90,2":            "17:00:00CDT 15m0s 1, 18:00:00CDT 1h30m0s 2",
 	"start,kW|@ 17:00:00,1|@ 17:00:30,2":                           "17:00:00CDT 30s 1, 17:00:30CDT 30s 2",
 	"start,kW|@ 17:30,2|@ 17:15,|@ 17:00,1":                        "17:00:00CDT 15m0s 1, 17:30:00CDT 15m0s 2",
 	"end,kW|@ 17:15,1|@ 17:30,2":                                   "17:00:00CDT 15m0s 1, 17:15:00CDT 15m0s 2",

@@ -7,8 +7,8 @@ import (
 	"strconv"
 )
 
-// sentinelPattern matches the numbers that loggers write for a missing value: repeated digits and integer limits.
-var sentinelPattern = regexp.MustCompile(`^((-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,}|-?3276[78]|65535)$`)
+// sentinelPattern matches the numbers that loggers write for a missing value: -1, repeated digits and integer limits.
+var sentinelPattern = regexp.MustCompile(`^(-1|(-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,}|-?3276[78]|65535)$`)
 
 // removeSentinels replaces the number that option names by NaN. Without the option, it fails on a probable sentinel.
 func removeSentinels(values []float64, option string) error {
@@ -42,6 +42,9 @@ func checkSentinels(values []float64) error {
 		}
 	}
 	for _, value := range candidates {
+		if value == -1 && highest == 0 {
+			continue // A column of exports may have no other value.
+		}
 		if value < 2*lowest || value > 2*highest {
 			return fmt.Errorf("%.10[1]g may mark a missing value, because the other values are from %[2]g to %[3]g; "+
 				"set --missing-value to %.10[1]g or none", value, lowest, highest)

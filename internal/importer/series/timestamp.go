@@ -17,6 +17,8 @@ type DateOrder string
 const (
 	MonthFirst DateOrder = "mdy"
 	DayFirst   DateOrder = "dmy"
+	// monthFirstUnlessDotted is for inference: by convention, a date with points starts with the day.
+	monthFirstUnlessDotted DateOrder = "inferred"
 )
 
 const (
@@ -145,7 +147,7 @@ func parseDate(text string, order DateOrder) (year, month, dayOfMonth int) {
 		fields, order = []string{text[4:6], text[6:], text[:4]}, MonthFirst
 	case len(fields) == 3 && parseInteger(fields[0]) > 31:
 		fields, order = []string{fields[1], fields[2], fields[0]}, MonthFirst
-	case strings.Contains(text, "."):
+	case order == monthFirstUnlessDotted && strings.Contains(text, "."):
 		order = DayFirst
 	}
 	if len(fields) == 3 {

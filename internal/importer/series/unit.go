@@ -35,12 +35,9 @@ var (
 	bareWattPattern      = regexp.MustCompile(`\bw([\])]|$)`)
 	unrelatedUnitPattern = regexp.MustCompile(
 		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
-	perUnitPattern    = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
+	perUnitPattern    = regexp.MustCompile(`(/|\bper|\b(usd|eur|gbp|aud)|[$€£]) ?(kw|mw|kilo|mega)`)
 	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
-	// centsPattern takes a single letter only as the numerator, because "Zone C" names no currency.
-	centsPattern = regexp.MustCompile(`¢|[öø]re\b|\b((euro?|us)?cents?|ct|cts|eurct|pence|ore|rp|rappen|snt)\b|` +
-		`\b[cp][€$]? ?(/|per\b|kwh)`)
 )
 
 // splitWords returns text in lower case, with spaces between the words of names such as loadKW or load_kw.
@@ -71,19 +68,6 @@ func parseLoadUnit(text string) unit {
 		return unit{quantity: unrelated}
 	}
 	return findWattUnit(words)
-}
-
-func parsePriceUnit(text string) unit {
-	words := splitWords(text)
-	denominator := findWattUnit(words)
-	switch {
-	case denominator.quantity != energy:
-		return unit{}
-	case centsPattern.MatchString(words):
-		return unit{quantity: price, factor: 10 / denominator.factor}
-	default:
-		return unit{quantity: price, factor: 1e3 / denominator.factor}
-	}
 }
 
 // memoizeLabels returns classify for the cells of a table. The result is zero for a number or a timestamp.

@@ -59,6 +59,10 @@ func ParseFile(data []byte) (*File, error) {
 	if err := f.locateColumns(); err != nil {
 		return nil, err
 	}
+	if index := slices.IndexFunc(content.Titles, f.isSiteRow); index >= 0 {
+		return nil, fmt.Errorf("row %d holds a site, but is above the header in row %d; move the header to the top",
+			content.Titles[index].Line, content.Header.Line)
+	}
 	if len(content.Rows) == 0 || len(content.Rows) > maxSiteCount {
 		return nil, fmt.Errorf(
 			"the file has %d rows below its header, expected 1 to %d",
@@ -77,6 +81,13 @@ func ParseFile(data []byte) (*File, error) {
 		f.Sites, linesByID[site.ID] = append(f.Sites, site), row.Line
 	}
 	return f, f.joinFailures()
+}
+
+// isSiteRow tells a site, even one with an invalid or a missing cell, from a title or a total.
+func (f *File) isSiteRow(row table.Row) bool {
+	getCell := func(fieldIndex int) string { return row.GetCell(f.columns[fieldIndex].index) }
+	hasQuantity := strings.ContainsAny(getCell(fieldCapacity)+getCell(fieldPower), "0123456789")
+	return getCell(fieldID) != "" && getCell(fieldRegion) != "" && hasQuantity
 }
 
 // CheckConflicts fails if state has one of the sites or lacks one of the tariffs, if a limit of the fleet is

@@ -31,19 +31,20 @@ var invalidFiles = map[string]string{
 
 	"id,region,capacity,power,maker_minimum,client_reserve\na,n,600,1kW,0%,0%": "^row 2, column C .*no valid unit[^\n]*$",
 
-	header + "a,n,600,250,30,20\n\na,n,600,250,30,20": `^row 4, column A \("site_id"\): site "a" is also in row 2$`,
-	header + "1.2E+11,n,600,250,30,20":                "row 2, column A ",
-	header + "a,,600,250,30,20":                       "row 2, column B ",
-	header + "a,n,1.200,250,30,20":                    "row 2, column C .*decimals or thousands",
-	header + `a,n,"1,200",250,30,20`:                  "row 2, column C .*decimals or thousands",
-	header + "a,n,1e300,250,30,20":                    "row 2, column C .*outside",
-	header + "a,n,NaN,250,30,20":                      "row 2, column C .*not a number",
-	header + "a,n,600,250 kWh,30,20":                  "row 2, column D .*no valid unit",
-	header + "a,n,600,250,-30,20":                     "row 2, column E .*outside",
-	header + "a,n,600,250,30":                         "row 2, column F .*empty",
-	header + "a,n,600,250,30,0.2":                     "row 2, column F .*fraction",
-	header + "a,n,600,250,30,100":                     "row 2, column F .*exceeds the usable",
-	header + "a,n,600,5,250,30,20":                    "row 2, column G: .*beyond the header",
+	header + "a,n,600,250,30,20\n\na,n,600,250,30,20":    `^row 4, column A \("site_id"\): site "a" is also in row 2$`,
+	"a,n,600,250,30,20\n" + header + "z,n,600,250,30,20": "^row 1 holds a site, but is above the header in row 2",
+	header + "1.2E+11,n,600,250,30,20":                   "row 2, column A ",
+	header + "a,,600,250,30,20":                          "row 2, column B ",
+	header + "a,n,1.200,250,30,20":                       "row 2, column C .*decimals or thousands",
+	header + `a,n,"1,200",250,30,20`:                     "row 2, column C .*decimals or thousands",
+	header + "a,n,1e300,250,30,20":                       "row 2, column C .*outside",
+	header + "a,n,NaN,250,30,20":                         "row 2, column C .*not a number",
+	header + "a,n,600,250 kWh,30,20":                     "row 2, column D .*no valid unit",
+	header + "a,n,600,250,-30,20":                        "row 2, column E .*outside",
+	header + "a,n,600,250,30":                            "row 2, column F .*empty",
+	header + "a,n,600,250,30,0.2":                        "row 2, column F .*fraction",
+	header + "a,n,600,250,30,100":                        "row 2, column F .*exceeds the usable",
+	header + "a,n,600,5,250,30,20":                       "row 2, column G: .*beyond the header",
 }
 
 func TestSpreadsheetFormsGiveTheSameSite(t *testing.T) {

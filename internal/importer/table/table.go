@@ -46,12 +46,14 @@ func (r Row) GetCell(column int) string {
 type Table struct {
 	Header Row // Without cells if the input has no header.
 	Rows   []Row
+	// Titles are the rows above the header.
+	Titles []Row
 	// Delimiter is a tab if no row has two cells.
 	Delimiter rune
 }
 
-// Read parses input. The header is the first leading row that satisfies isHeader; rows above it and
-// repetitions of it are dropped. If no row does, or isHeader is nil, Rows holds every row.
+// Read parses input. The header is the first leading row that satisfies isHeader; rows above it are titles,
+// and repetitions of it are dropped. If no row does, or isHeader is nil, Rows holds every row.
 func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 	decoder := textunicode.BOMOverride(textunicode.UTF8.NewDecoder())
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(input, decoder), MaxSize+1))
@@ -89,9 +91,9 @@ func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 	return table, nil
 }
 
-// SetHeader makes Rows[index] the header, and drops the rows above it and its repetitions.
+// SetHeader makes Rows[index] the header, makes the rows above it titles, and drops its repetitions.
 func (t *Table) SetHeader(index int) {
-	t.Header = t.Rows[index]
+	t.Titles, t.Header = t.Rows[:index], t.Rows[index]
 	t.Rows = slices.DeleteFunc(t.Rows[index+1:], func(row Row) bool { return slices.Equal(row.Cells, t.Header.Cells) })
 }
 

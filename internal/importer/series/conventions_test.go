@@ -1,0 +1,89 @@
+package series
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLoadFollowsTheOffsetThatItStates(t *testing.T) {
+	options := LoadOptions{Options: Options{Location: mustLoadLocation("America/Los_Angeles")}}
+	for text, expectedUTC := range map[string]string{
+		"Start (UTC+00:00),kW|@0,1|@1,2":         "00:00",
+		"Start (GMT-5),kW|@0,1|@1,2":             "05:00",
+		"Time zone: UTC+02:00|time,kW|@0,1|@1,2": "22:00",
+		"Start (PT),kW|@0,1|@1,2":                "07:00",
+	} {
+		file, err := ReadLoad(strings.NewReader(expandTimes(text)), options)
+		require.NoError(t, err, text)
+		require.Equal(t, expectedUTC, file.Start.UTC().Format("15:04"), text)
+	}
+	_, err := ReadLoad(strings.NewReader(expandTimes("Start (ET),kW|@0,1|@1,2")), options)
+	require.ErrorContains(t, err, `time zone "ET" is not America/Los_Angeles; correct --time-zone`)
+}
+
+func TestLoadWithoutClockChangesNeedsItsClock(t *testing.T) {
+	text := []byte("time,kW")
+	for hour := range 24 {
+		text = fmt.Appendf(text, "\n2027-03-14 %02d:00,%d", hour, 100+hour%7)
+	}
+	options := LoadOptions{Options: Options{Location: mustLoadLocation("America/Los_Angeles")}}
+	_, err := ReadLoad(strings.NewReader(string(text)), options)
+	require.Regexp(t, "a value at 2027-03-14 02:00:00.*--load-clock", err)
+	for clock, expectedKW := range map[Clock]float64{StandardClock: 104, LocalClock: 105} {
+		options.Clock = clock
+		file, err := ReadLoad(strings.NewReader(string(text)), options)
+		require.NoError(t, err)
+		value, _ := file.GetValue(time.Date(2027, time.March, 14, 12, 0, 0, 0, options.Location))
+		require.Equal(t, expectedKW, value, clock)
+	}
+}
+
+func TestLoadWithMinusOneAsOnlyExportNeedsAnOption(t *testing.T) {
+	text := expandTimes("time,kW|@0,40|@1,-1|@2,80")
+	_, err := ReadLoad(strings.NewReader(text), LoadOptions{})
+	require.ErrorContains(t, err, "--missing-value to -1 or none")
+	file, err := ReadLoad(strings.NewReader(text), LoadOptions{MissingValue: "-1"})
+	require.NoError(t, err)
+	require.Equal(t, []float64{40, 60, 80}, file.Values)
+}
+
+func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
+	for _, text := range []string{
+		"utc,Prix (centimes/kWh)|@0,12.5|@1,25",
+		"utc,Price (mills/kWh)|@0,125|@1,250",
+	} {
+		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
+		require.NoError(t, err, text)
+		require.Equal(t, []float64{125, 250}, file.Values, text)
+	}
+	for text, expected := range map[string]string{
+		"utc,Price (\xa2/kWh)|@0,12.5|@1,25":                   "is not UTF-8",
+		"utc,Pris (\xf8re/kWh)|@0,12.5|@1,25":                  "is not UTF-8",
+		"utc,Price per kWh,Currency|@0,12.5,cents|@1,25,cents": `"cents" may state a fraction`,
+		"All prices in cents|utc,Price per kWh|@0,12.5|@1,25":  `"All prices in cents" may state a fraction`,
+		"utc,Price (stotinki/kWh)|@0,12.5|@1,25":               "may state a fraction",
+	} {
+		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
+		require.ErrorContains(t, err, expected, text)
+		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{Unit: "cents/kWh"})
+		require.NoError(t, err, text)
+		require.Equal(t, []float64{125, 250}, file.Values, text)
+	}
+}
+
+func TestPriceTimesFollowTheOptions(t *testing.T) {
+	london := mustLoadLocation("Europe/London")
+	for text, order := range map[string]DateOrder{
+		"Time (GMT/BST),Price (GBP/MWh)|2027-07-02 18:00,200|2027-07-02 19:00,100": "",
+		"Time,Price (GBP/MWh)|07.02.2027 18:00,200|07.02.2027 19:00,100":           MonthFirst,
+		"Time,Price (GBP/MWh)|02.07.2027 18:00,200|02.07.2027 19:00,100":           "",
+	} {
+		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{Location: london, DateOrder: order})
+		require.NoError(t, err, text)
+		require.Equal(t, "2027-07-02 17:00:00", file.Start.UTC().Format(time.DateTime), text)
+	}
+}

@@ -1,0 +1,103 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+var (
+	// endingPattern matches a normalized name without its brackets and time zone.
+	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
+		`^(he|settlementdate|(time|date|valid|period|delivery)?(to|until|stop)(time|date|utc|local)?|bis|fin)$`)
+	endingWordPattern   = regexp.MustCompile(`\b(end|ends|ending|ende|until|till|stop|bis|fin)\b`)
+	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
+	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
+	// endingCaptionPattern excludes a title such as "Period ending 31 March".
+	endingCaptionPattern = regexp.MustCompile(`^\D*\b((hours?|intervals?|periods?)[- ]end(ing)?|` +
+		`ends? of (the |each |its |an? )?(\w+ )?(hour|interval|period)s?)\b\D*$`)
+	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
+)
+
+// isEndingName reports whether the name of a column says that it holds the ends of intervals.
+func isEndingName(name string) bool {
+	words := splitWords(name)
+	name = table.NormalizeName(removeZone(bracketsPattern.ReplaceAllString(name, "")))
+	return (endingPattern.MatchString(name) || endingWordPattern.MatchString(words)) &&
+		!startingWordPattern.MatchString(words)
+}
+
+// applyEndingCaption takes the timestamps for ends if a caption says so, and the rows state no other time.
+func (l *layout) applyEndingCaption(data table.Table) {
+	_, end := cutRange(data.Rows[0].GetCell(l.time))
+	_, endClock := cutRange(data.Rows[0].GetCell(l.clock))
+	if l.isEnding || l.isStart || l.end >= 0 || l.endClock >= 0 || end+endClock != "" {
+		return
+	}
+	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
+		if words := splitWords(strings.Join(row.Cells, " ")); endingCaptionPattern.MatchString(words) {
+			l.isEnding = true
+			l.notes = append(
+				l.notes,
+				fmt.Sprintf("the timestamps were read as interval ends, as line %d says", row.Line),
+			)
+			return
+		}
+	}
+}
+
+// checkMeridiemColumn refuses a column that holds the AM or PM of a time.
+func checkMeridiemColumn(data table.Table) error {
+	for column, cell := range data.Rows[0].Cells {
+		isOther := func(row table.Row) bool { return !meridiemCellPattern.MatchString(row.GetCell(column)) }
+		hasOwnMeridiem := slices.ContainsFunc(data.Rows[0].Cells, meridiemPattern.MatchString)
+		if !hasOwnMeridiem && !slices.ContainsFunc(data.Rows, isOther) {
+			return fmt.Errorf("line %d: %q in column %d, %.60q, is part of the time; put it into the time's cell, or "+
+				"use 24-hour times", data.Rows[0].Line, cell, column+1, data.Header.GetCell(column))
+		}
+	}
+	return nil
+}
+
+// moveTrailingMidnights reads an end at 00:00 as 24:00 if it follows the last hour of the same date.
+func moveTrailingMidnights(samples []sample) {
+	for index := 1; index < len(samples); index++ {
+		row, distance := &samples[index], samples[index-1].wall.Sub(samples[index].wall)
+		if row.hourNumber < 0 && isMidnight(row.wall) && distance >= day-time.Hour && distance < day {
+			row.wall = row.wall.Add(day)
+		}
+	}
+}
+
+func isMidnight(wall time.Time) bool { return wall.Equal(wall.Truncate(day)) }
+
+// checkDeliveryDates refuses a time of day that may belong to the day after the date in its row.
+func checkDeliveryDates(columns layout, samples []sample) error {
+	if columns.clock < 0 || samples[0].hourNumber >= 0 {
+		return nil
+	}
+	precedes := func(index int, wall time.Time) bool {
+		return index >= 0 && index < len(samples) && samples[index].wall.Before(wall) &&
+			wall.Sub(samples[index].wall) <= time.Hour
+	}
+	for index, row := range samples {
+		isIsolatedEnd := columns.isEnding && isMidnight(row.wall) && !row.isDayEnd &&
+			!precedes(index-1, row.wall) && !precedes(index+1, row.wall)
+		isWrapped := index > 0 && samples[index-1].wall.Truncate(day).Equal(row.wall.Truncate(day)) &&
+			samples[index-1].wall.Sub(row.wall) > day/2 && !precedes(index+1, row.wall) &&
+			index > 1 && samples[index-2].wall.Before(samples[index-1].wall)
+		if isIsolatedEnd || isWrapped {
+			return fmt.Errorf(
+				"line %d: %s may be on the day after its date; write 24:00 for the end of a day, or give "+
+					`dates and times of day in one column`,
+				row.line,
+				row.wall.Format("15:04"),
+			)
+		}
+	}
+	return nil
+}

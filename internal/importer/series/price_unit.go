@@ -1,0 +1,93 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/currency"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+const (
+	priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
+	centsWords    = `¢|[öø]re\b|\b((euro?|us)?cents?|centimes?|c[eé]ntimos?|centavos?|centesimi|pence|rappen|grosz[ey]?)\b`
+)
+
+// These patterns match the result of splitWords.
+var (
+	// centsPattern takes a single letter only as the numerator, because "Zone C" names no currency.
+	centsPattern   = regexp.MustCompile(centsWords + `|\b(ct|cts|eurct|ore|rp|snt)\b|\b([cp][€$]?|gr) ?(/|per\b|kwh)`)
+	millsPattern   = regexp.MustCompile(`\bmills?\b`)
+	subunitPattern = regexp.MustCompile(centsWords + `|\b(in|unit:?) mills\b|\b(ct|c|p)/|^(ct|cts|mills?)$`)
+	// numeratorPattern has a group for the word before the slash of a price per kWh or Wh.
+	numeratorPattern = regexp.MustCompile(`(\pL+)\.? ?/ ?k?wh`)
+	wholeUnitPattern = regexp.MustCompile(
+		`^(euros?|dollars?|pounds?|francs?|fr|kr|kron[aeo]r?|zł|kč|yen|rs|r|us|prices?|preis|prix|pris|rate|cost|value)$`,
+	)
+	currencySignPattern = regexp.MustCompile(`[$€£]|\b(usd|eur|gbp|aud)\b`)
+)
+
+func parsePriceUnit(text string) unit {
+	words := splitWords(text)
+	denominator := findWattUnit(words)
+	switch {
+	case denominator.quantity != energy:
+		return unit{}
+	case centsPattern.MatchString(words):
+		return unit{quantity: price, factor: 10 / denominator.factor}
+	case millsPattern.MatchString(words) && denominator.factor <= 1:
+		return unit{quantity: price, factor: 1 / denominator.factor}
+	default:
+		return unit{quantity: price, factor: 1e3 / denominator.factor}
+	}
+}
+
+// checkSubunits refuses prices that were read in whole units of their currency, if the file may state a subunit.
+func checkSubunits(data table.Table, columns layout, column int, stated unit) error {
+	const perKWh = 1e3
+	texts := []string{columns.getHeading(data, column)}
+	for other := range countColumns(data) {
+		cell := data.Rows[0].GetCell(other)
+		isNamed := slices.Contains(findColumns(data.Header, `currency|^(units?|uom)$`), other)
+		if isNamed || parsePriceUnit(cell) != (unit{}) {
+			texts = append(texts, cell)
+		}
+	}
+	// A title may describe other columns, so it counts only if the prices' own text names no currency.
+	if !currencySignPattern.MatchString(splitWords(strings.Join(texts, " "))) {
+		for _, row := range columns.captions {
+			texts = append(texts, strings.TrimSpace(strings.Join(row.Cells, " ")))
+		}
+	}
+	if slices.ContainsFunc(texts, func(text string) bool {
+		words := splitWords(text)
+		return parsePriceUnit(text) == stated && (centsPattern.MatchString(words) || millsPattern.MatchString(words))
+	}) {
+		return nil
+	}
+	for index, text := range texts {
+		words := splitWords(text)
+		isUnitText := index == 0 || parsePriceUnit(text) != unit{} || utf8.RuneCountInString(text) <= len("cents")
+		switch {
+		case stated.factor >= perKWh && isUnitText && strings.ContainsRune(text, utf8.RuneError):
+			return fmt.Errorf("%.60q is not UTF-8, so its currency is unknown; save the file as CSV UTF-8, or set %s",
+				text, priceUnitHint)
+		case subunitPattern.MatchString(words) || hasUnknownNumerator(words):
+			return fmt.Errorf("%.60q may state a fraction of a currency; set %s", text, priceUnitHint)
+		}
+	}
+	return nil
+}
+
+func hasUnknownNumerator(words string) bool {
+	match := numeratorPattern.FindStringSubmatch(words)
+	if match == nil {
+		return false
+	}
+	_, err := currency.ParseISO(match[1])
+	return err != nil && !wholeUnitPattern.MatchString(match[1])
+}

@@ -1,0 +1,71 @@
+package series
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func readChicagoSchedule(text, unit string) (Schedule, error) {
+	options := chicagoOptions
+	options.Unit = unit
+	return ReadSchedule(strings.NewReader(expandSchedule(text)), options)
+}
+
+func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"start,Action,MW|@ 17:00,Buy,0.2|@ 18:00,Sell,0.3":               `"Action", gives a direction`,
+		"start,Trade Type,MW|@ 17:00,Charge,0.2|@ 18:00,Discharge,0.3":   `"Trade Type", gives a direction`,
+		"start,x,MW|@ 17:00,B,0.2|@ 18:00,S,0.3":                         `"x", gives a direction`,
+		"start,Geschäft,MW|@ 17:00,Kauf,0.2|@ 18:00,Kauf,0.3":            `"Geschäft", gives a direction`,
+		"start,Mode,MW|@ 17:00,fill,0.2|@ 18:00,drain,0.3":               `"Mode", gives a direction`,
+		"start,factor,MW|@ 17:00,-1,0.2|@ 18:00,1,0.3":                   `"factor", gives a direction`,
+		"start,Charge (MW)|@ 17:00,0.2|@ 18:00,0.3":                      `"Charge \(MW\)" may hold a charge`,
+		"start,MW (+ = charge)|@ 17:00,0.2|@ 18:00,-0.3":                 `may hold a charge`,
+		"Positive values are purchases|start,MW|@ 17:00,0.2|@ 18:00,0.3": `line 1: .* a positive value is a charge`,
+		"start,Sold (MWh),Awarded (MWh)|@ 17:00,0.2,0.1|@ 18:00,0.3,0.1": `2 columns .*--schedule-column`,
+		"start,Power (MW),Energy (MWh)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":  `"Power \(MW\)" and "Energy \(MWh\)" state different`,
+		"start,Volume,Plant (MW)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":        `2 columns .*--schedule-column`,
+		"Date,Time,AM/PM,kW|@,5:00,PM,1|@,6:00,PM,1":                     `"PM" in column 3, "AM/PM"`,
+		"start,Duration (min),kW|@ 17:00,1:30,2":                         `"1:30" is not a duration`,
+		"Delivery Date,Hour Ending,kW|@,17:00,1|@,18:00,1|@,00:00,1":     `line 4: 00:00 may be on the day after`,
+		"Times in Eastern time|start,kW|@ 17:00,1|@ 18:00,1":             `time zone "Eastern" is not America/Chicago`,
+		"Delivery Date,Start,kW|@,22:00,1|@,23:00,1|@,00:00,1":           `line 4: 00:00 may be on the day after`,
+		"start (Europe/London),kW|@ 17:00,1|@ 18:00,1":                   `time zone "Europe/London"`,
+	} {
+		_, err := readChicagoSchedule(text, "")
+		require.Regexp(t, expected, err, text)
+	}
+}
+
+func TestEquivalentSchedulesSellTheSame(t *testing.T) {
+	for text, unit := range map[string]string{
+		"start,volume,price_eur_mwh|@ 22:00,300,85.5|@ 23:00,-400,-12":              "kW",
+		"start,Sold (MWh),Max MW|@ 22:00,0.3,0.9|@ 23:00,-0.4,0.9":                  "",
+		"start,kW,Market type,Transaction ID|@ 22:00,300,DA,T1|@ 23:00,-400,RT,T2":  "",
+		"start,MW,MWh|@ 22:00,0.3,0.3|@ 23:00,-0.4,-0.4":                            "",
+		"start,kW,State of charge (%),Trader|@ 22:00,300,80,Kim|@ 23:00,-400,60,Jo": "",
+		"start,kW (+ = discharge; - = charge)|@ 22:00,300|@ 23:00,-400":             "",
+		"Interval End (CDT),kW|@ 23:00,300|2027-07-16 00:00,-400":                   "",
+		"Times are interval ends|time,kW|@ 23:00,300|2027-07-16 00:00,-400":         "",
+		"Delivery Date,Hour Ending,kW|@,23:00,300|@,00:00,-400":                     "",
+		"start (UTC-04:00),kW|@ 23:00,300|2027-07-16 00:00,-400":                    "",
+		"All times in UTC|start,kW|2027-07-16 03:00,300|2027-07-16 04:00,-400":      "",
+		"start,Duration (mm:ss),kW|@ 22:00,60:00,300|@ 23:00,60:00,-400":            "",
+		"start,Duration (hh:mm),kW|@ 22:00,1:00,300|@ 23:00,1:00,-400":              "",
+	} {
+		schedule, err := readChicagoSchedule(text, unit)
+		require.NoError(t, err, text)
+		var actual []string
+		for _, sale := range schedule.Sales {
+			actual = append(
+				actual,
+				fmt.Sprint(sale.Start.Format(time.DateTime+" "), sale.End.Sub(sale.Start), sale.PowerKW),
+			)
+		}
+		require.Equal(t, []string{"2027-07-15 22:00:00 1h0m0s 300", "2027-07-15 23:00:00 1h0m0s -400"}, actual, text)
+	}
+}
