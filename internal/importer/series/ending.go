@@ -18,7 +18,7 @@ var (
 	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
 	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
 	// endingCaptionPattern excludes a title such as "Period ending 31 March".
-	endingCaptionPattern = regexp.MustCompile(`^\D*\b((hours?|intervals?|periods?)[- ]end(ing)?|` +
+	endingCaptionPattern = regexp.MustCompile(`^\D*\b((hours?|intervals?|periods?)[- ]end(s|ing)?|` +
 		`ends? of (the |each |its |an? )?(\w+ )?(hour|interval|period)s?)\b\D*$`)
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
 )
