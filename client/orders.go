@@ -14,7 +14,7 @@ type OrderRequest struct {
 	Start      time.Time `json:"start,omitzero" doc:"Absent: at once."`
 	DurationMS int64     `json:"duration_ms,omitempty" minimum:"0" maximum:"31536000000" doc:"Zero: until replaced or cancelled."`
 	// Source and Sequence are set by Client.PlaceOrder if Source is empty.
-	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender. An order never replaces one with the same source and a higher sequence."`
+	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender. An order never replaces one with the same source and a higher sequence, unless its start is later."`
 	Sequence uint64 `json:"sequence,omitempty"`
 
 	PricePerMWh     *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`

@@ -38,7 +38,7 @@ func newPlaceCallCommand() *cobra.Command {
 	var duration, refillTime time.Duration
 	addFlag(command, &call.Power, parsePower, "power", "`power` such as 150MW")
 	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration` such as 4h")
-	addFlag(command, &call.Start, parseTime, "start", startFlagUsage)
+	start := addTimeFlag(command, "start", startFlagUsage)
 	addFlag(command, &refillTime, quantity.ParseDuration, "refill-within",
 		"`duration` after the call within which the commitment returns; 12h by default")
 	addTradePriceFlag(command, &call.PricePerMWh)
@@ -46,6 +46,8 @@ func newPlaceCallCommand() *cobra.Command {
 	requireFlags(command, "power", "for")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		call.DurationMS, call.RefillMS = duration.Milliseconds(), refillTime.Milliseconds()
+		ctx = withInputs(ctx, call, start.text)
+		call.Start = start.value
 		return api.PlaceStandbyCall(ctx, call)
 	})
 }

@@ -16,6 +16,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -208,5 +209,30 @@ func TestTableEscapesControlCharacters(t *testing.T) {
 	writeCalls(&output, client.StandbyCallList{Calls: []client.StandbyCall{{Reference: "a\x1b[2J\nb"}}})
 	if expected := `"a\x1b[2J\nb"`; !strings.Contains(output.String(), expected) {
 		t.Errorf("expected the reference %s, actual %q", expected, &output)
+	}
+}
+
+func TestRepetitionWithADerivedBodyReturnsTheFirstResult(t *testing.T) {
+	cluster := startCluster(t)
+	addSite := func(siteID string) {
+		assertOutput(t, "sites add "+siteID+" --region north --capacity 600kWh --power 200kW "+
+			"--maker-minimum 5% --client-reserve 10% --wait 0s", "saved")
+	}
+	addSite("clinic")
+	var offset time.Duration
+	cluster.UpdateView(func(view *round.View) { offset = time.Until(view.Time).Round(time.Hour) })
+	formatTime := func(hours time.Duration) string { return fmt.Sprintf("%+dh", offset/time.Hour+hours) }
+	for index, format := range []string{
+		"orders place --power %dkW --start " + formatTime(18),
+		"standby-calls place --power %dkW --for 1h --start " + formatTime(18),
+		"reserve raise --region north %d%% --ready-by " + formatTime(18) + " --until " + formatTime(66),
+		"reserve set --region north %d%%",
+	} {
+		format += fmt.Sprint(" --wait 0s --idempotency-key key-", index)
+		assertOutput(t, fmt.Sprintf(format, 20), "saved")
+		addSite(fmt.Sprint("site-", index))
+		time.Sleep(2 * time.Millisecond) // A relative time then resolves to another millisecond.
+		assertOutput(t, fmt.Sprintf(format, 20), "saved")
+		assertError(t, fmt.Sprintf(format, 30), "used for a different change")
 	}
 }

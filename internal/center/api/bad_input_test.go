@@ -66,3 +66,20 @@ func TestHeadRequestIsNotAudited(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	require.NotContains(t, operations, "HEAD")
 }
+
+func TestCallReferenceWithAControlCharacterIsInvalid(t *testing.T) {
+	_, operator := startFleet(t, 1)
+	call := client.StandbyCallRequest{Power: 1, DurationMS: 60_000, Reference: "a\x1b[2J"}
+	_, err := operator.PlaceStandbyCall(t.Context(), call)
+	assertRefused(t, client.CodeInvalid, err)
+}
+
+func TestDryRunRefusesAnImportThatExceedsTheLog(t *testing.T) {
+	_, operator := startFleet(t, 1)
+	csv := []byte("site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_kwh\n")
+	for index := range 70_000 {
+		csv = fmt.Appendf(csv, "%064d,%064d,600,250,30,30\n", index, 0)
+	}
+	_, err := operator.PreviewImport(t.Context(), csv)
+	require.ErrorContains(t, err, "bytes in the log")
+}

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -32,6 +34,9 @@ type CallPath struct {
 func (s *Server) placeCall(ctx context.Context, input *changeInput[client.StandbyCallRequest]) (client.Change, error) {
 	body := input.Body
 	start, err := parseStart(body.Start)
+	if strings.ContainsFunc(body.Reference, unicode.IsControl) {
+		err = newFinalRefusal(client.CodeInvalid, "reference %q contains a control character", body.Reference)
+	}
 	if err != nil {
 		return client.Change{}, err
 	}

@@ -29,6 +29,8 @@ const (
 // ChangeHeaders are the headers of every change. huma binds an embedded struct only if it is exported.
 type ChangeHeaders struct {
 	Key string `header:"Idempotency-Key" pattern:"^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$" doc:"A repeated key returns the first result. Random if absent."`
+
+	Fingerprint string `header:"Idempotency-Fingerprint" maxLength:"128" doc:"Identifies a repetition in place of its body."`
 }
 
 type changeInput[Body any] struct {
@@ -49,23 +51,26 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ clien
 	return saved, err
 }
 
+// checkChangeSize omits the key and the actor, for which maxChangeSize leaves room, so that a dry run agrees with it.
+func checkChangeSize(change fleet.Change) error {
+	change.Key, change.Actor = "", ""
+	encoded, err := json.Marshal(change)
+	if err == nil && len(encoded) > maxChangeSize {
+		return newFinalRefusal(client.CodeInvalid,
+			"the change takes %d bytes in the log and the limit is %d: send fewer sites", len(encoded), maxChangeSize)
+	}
+	return err
+}
+
 func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Change, error) {
 	change.Actor, _ = ctx.Value(actorKey{}).(string)
 	if _, failure := s.checkActor(ctx); failure != nil && change.EnrollSite == nil {
 		return client.Change{}, failure
 	}
-	encoded, err := json.Marshal(change)
-	if err != nil {
+	if err := checkChangeSize(change); err != nil {
 		return client.Change{}, err
 	}
-	if len(encoded) > maxChangeSize {
-		return client.Change{}, newFinalRefusal(
-			client.CodeInvalid,
-			"the change takes %d bytes in the log and the limit is %d: send fewer sites",
-			len(encoded),
-			maxChangeSize,
-		)
-	}
+	change.Fingerprint = s.getFingerprint(ctx)
 	result, err := s.backend.Submit(ctx, change)
 	if err != nil {
 		return client.Change{}, convertBackendError(err)

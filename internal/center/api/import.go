@@ -55,6 +55,9 @@ func (s *Server) previewImport(
 	input *struct{ Body client.ImportRequest },
 ) (client.ImportPreview, error) {
 	file, err := s.checkImport(ctx, input.Body.CSV, "")
+	if err == nil {
+		err = checkChangeSize(fleet.Change{AddSites: listImportedSites(file)})
+	}
 	if err != nil {
 		return client.ImportPreview{}, err
 	}
@@ -66,6 +69,12 @@ func (s *Server) importSites(ctx context.Context, input *changeInput[client.Impo
 	if err != nil {
 		return client.Change{}, err
 	}
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: listImportedSites(file)})
+	change.Warnings = append(change.Warnings, file.Warnings...)
+	return change, err
+}
+
+func listImportedSites(file *siteimport.File) []fleet.SiteDefinition {
 	termsByID := map[string]*commercial.TermsUpdate{}
 	for _, terms := range file.Terms {
 		siteID := terms.SiteIDs[0]
@@ -76,7 +85,5 @@ func (s *Server) importSites(ctx context.Context, input *changeInput[client.Impo
 	for index, site := range sites {
 		sites[index].Terms = termsByID[site.ID]
 	}
-	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: sites})
-	change.Warnings = append(change.Warnings, file.Warnings...)
-	return change, err
+	return sites
 }

@@ -51,6 +51,8 @@ type Session struct {
 	// id and key identify the site's certificate.
 	id  string
 	key auth.SiteKey
+	// bootID is that of the Hello.
+	bootID lease.BootID
 	// secret is from the TLS connection. channel is nil until Welcome.
 	secret  *datagram.Secret
 	channel *datagram.Channel
@@ -151,7 +153,7 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 		if message.SiteID != s.id {
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
 		}
-		s.placement.canMove = message.CanMove
+		s.placement.canMove, s.bootID = message.CanMove, message.BootID
 		return s.answerHello(now)
 	case *wire.Spare:
 		if message.Primary == 0 {
@@ -172,7 +174,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 		return nil
 	}
 	if errors.Is(err, ErrRevoked) && primary == 0 {
-		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, now)), true)
+		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, s.bootID, now)), true)
 	}
 	if err != nil {
 		return err

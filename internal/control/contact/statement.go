@@ -32,8 +32,11 @@ func (r *StatusRecord) RecordDisconnect(closure Closure, now units.Instant) {
 }
 
 // NewRevocationRecord returns a record without a status, for a site that was refused as revoked when it connected.
-func NewRevocationRecord(site units.SiteIndex, now units.Instant) StatusRecord {
-	return StatusRecord{Site: site, Closure: ClosureRevoked, ReceivedAt: now}
+// bootID is that of the refused controller, or zero if it is unknown.
+func NewRevocationRecord(site units.SiteIndex, bootID lease.BootID, now units.Instant) StatusRecord {
+	record := StatusRecord{Site: site, Closure: ClosureRevoked, ReceivedAt: now}
+	record.Status.Anchor.BootID = bootID
+	return record
 }
 
 // NewSpareClosureRecord returns a record without a status, for a site whose host closed its spare connection without

@@ -77,11 +77,24 @@ func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
 func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
 	var table Table
 	table.Store(
-		[]StatusRecord{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))},
+		[]StatusRecord{
+			newStatingRecord(1, testSampleTime, 0),
+			NewRevocationRecord(0, 0, testSampleTime.Add(time.Second)),
+		},
 	)
 	require.Equal(t, ClosureInconclusive, table.Records[0].Closure)
-	table.Store([]StatusRecord{NewRevocationRecord(0, testSampleTime.Add(10*time.Second))})
+	table.Store([]StatusRecord{NewRevocationRecord(0, 0, testSampleTime.Add(10*time.Second))})
 	require.Equal(t, ClosureRevoked, table.Records[0].Closure)
+}
+
+func TestRefusedKeyCountsOnlyForTheBootThatWasRefused(t *testing.T) {
+	status := newStatingRecord(1, testSampleTime, 0)
+	status.Status.Anchor.BootID = 7
+	for bootID, expected := range map[lease.BootID]Closure{7: ClosureRevoked, 8: ClosureInconclusive} {
+		var table Table
+		table.Store([]StatusRecord{status, NewRevocationRecord(0, bootID, testSampleTime.Add(10*time.Second))})
+		require.Equal(t, expected, table.Records[0].Closure)
+	}
 }
 
 func TestClosedSpareIsEvidenceOnlySoonAfterTheNewestStatus(t *testing.T) {

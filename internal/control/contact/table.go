@@ -186,7 +186,8 @@ func (r *StatusRecord) merge(record *StatusRecord) {
 	switch delay := record.ReceivedAt.Sub(r.ReceivedAt); {
 	case record.Status.Sequence == 0 && record.Closure == ClosureRevoked:
 		// The refused key may be an old one of a site that still reports with its new key.
-		if r.Disconnected && delay > -EvidenceTimeout || delay > EvidenceTimeout {
+		isOtherBoot := record.Status.Anchor.BootID != 0 && record.Status.Anchor.BootID != r.Status.Anchor.BootID
+		if !isOtherBoot && (r.Disconnected && delay > -EvidenceTimeout || delay > EvidenceTimeout) {
 			r.Closure = ClosureRevoked
 		}
 	case record.Status.Sequence == 0 && record.Closure == ClosureStopped:

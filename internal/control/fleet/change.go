@@ -19,6 +19,9 @@ type Change struct {
 	Key string
 	// Actor is the name of the operator's token.
 	Actor string
+	// Fingerprint, unless it is zero, identifies a change that holds values that can differ between its attempts.
+	// It needs cluster version 4.
+	Fingerprint uint64 `json:",omitempty"`
 
 	AddSites    []SiteDefinition   `json:",omitempty"`
 	RetireSite  string             `json:",omitempty"`

@@ -201,9 +201,9 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 		hasStarted := other.State != OrderScheduled && other.State != OrderCancelled ||
 			other.Start <= max(order.Start, other.ClosedAt)
 		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence &&
-			hasStarted
+			hasStarted && (isImmediate || other.GetRunStart() >= order.Start) // Without a delay, other would follow it.
 	}
-	isSuperseded := isImmediate && order.Source != "" &&
+	isSuperseded := (isImmediate || t.HasVersion4()) && order.Source != "" &&
 		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))
 	if t.keepsHistory() {
 		order.SavedAt = t.command.Time

@@ -11,9 +11,12 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// ComputeDigest returns the hash that Result.Digest holds for this change.
+// ComputeDigest returns the hash that Result.Digest holds for this change. It omits Fingerprint, so that an attempt
+// from before cluster version 4 has the same digest.
 func (c *Change) ComputeDigest() (uint64, error) {
-	encoded, err := json.Marshal(c)
+	content := *c
+	content.Fingerprint = 0
+	encoded, err := json.Marshal(&content)
 	if err != nil {
 		return 0, err
 	}
@@ -31,6 +34,7 @@ func (t *transaction) applyRequest(request *Request) {
 	t.equipment = request.Equipment
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
+	result.Fingerprint = change.Fingerprint
 	if t.HasVersion3() {
 		result.Actor = change.Actor
 	}
@@ -43,11 +47,17 @@ func (t *transaction) applyRequest(request *Request) {
 		t.applyCallMetering(change.MeterCall)
 	case saved != nil && saved.Digest == digest:
 		result = saved
+	case saved != nil && saved.Fingerprint == change.Fingerprint && change.Fingerprint != 0:
+		*result = *saved
+		result.Digest = digest // The leader finds the waiting attempt by it.
 	case saved != nil:
 		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
 		t.Audit.AddChange(change, result, nil)
 	case change.SetSignal != nil:
 		t.applySignalValue(change, result)
+		if t.HasVersion4() {
+			t.Results.addSignalResult(result)
+		}
 	case t.lacksAdmission(request):
 		t.effect.Unadmitted = append(t.effect.Unadmitted, *change)
 		return

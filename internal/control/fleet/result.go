@@ -69,7 +69,10 @@ type Result struct {
 	// Actor owns Key. It is empty in a result from before cluster version 3, when all actors shared their keys.
 	Actor string
 	// Digest is a hash of the change. It detects the reuse of Key for another change.
-	Digest  uint64
+	Digest uint64
+	// Fingerprint is that of the change. A change with the same one is a repetition, whatever its Digest.
+	Fingerprint uint64
+
 	Version lease.Version
 	Time    UnixMilli
 	// Refusal is set if nothing was saved.
@@ -126,11 +129,15 @@ const (
 	// maxResultCount and maxResultSiteCount bound the results kept for idempotency, and the sites that they list.
 	maxResultCount     = 100_000
 	maxResultSiteCount = 2_000_000
+	// maxSignalResultCount bounds the results of signal values.
+	maxSignalResultCount = 10_000
 )
 
 // ResultLog holds the newest results, oldest first.
 type ResultLog struct {
 	Results []*Result
+	// SignalResults holds those of signal values, which are too frequent to share the bounds of the others.
+	SignalResults []*Result
 
 	// byKey holds the results of all actors under each key, oldest first.
 	byKey     map[string][]*Result
@@ -169,18 +176,33 @@ func (s *State) FindResult(change *Change) *Result {
 }
 
 func (l *ResultLog) add(result *Result) {
+	l.appendResult(&l.Results, result)
+	l.siteCount += result.countItems()
+	for len(l.Results) > maxResultCount || l.siteCount > maxResultSiteCount {
+		l.siteCount -= l.Results[0].countItems()
+		l.removeOldest(&l.Results)
+	}
+}
+
+func (l *ResultLog) addSignalResult(result *Result) {
+	l.appendResult(&l.SignalResults, result)
+	if len(l.SignalResults) > maxSignalResultCount {
+		l.removeOldest(&l.SignalResults)
+	}
+}
+
+func (l *ResultLog) appendResult(results *[]*Result, result *Result) {
 	if l.byKey == nil {
 		l.byKey = map[string][]*Result{}
 	}
-	l.Results, l.byKey[result.Key] = append(l.Results, result), append(l.byKey[result.Key], result)
-	l.siteCount += result.countItems()
-	for len(l.Results) > maxResultCount || l.siteCount > maxResultSiteCount {
-		oldest := l.Results[0]
-		l.Results[0], l.Results = nil, l.Results[1:]
-		l.siteCount -= oldest.countItems()
-		l.byKey[oldest.Key] = slices.Delete(l.byKey[oldest.Key], 0, 1)
-		if len(l.byKey[oldest.Key]) == 0 {
-			delete(l.byKey, oldest.Key)
-		}
+	*results, l.byKey[result.Key] = append(*results, result), append(l.byKey[result.Key], result)
+}
+
+func (l *ResultLog) removeOldest(results *[]*Result) {
+	oldest := (*results)[0]
+	(*results)[0], *results = nil, (*results)[1:]
+	l.byKey[oldest.Key] = slices.DeleteFunc(l.byKey[oldest.Key], func(result *Result) bool { return result == oldest })
+	if len(l.byKey[oldest.Key]) == 0 {
+		delete(l.byKey, oldest.Key)
 	}
 }

@@ -40,6 +40,46 @@ type Signal struct {
 	// DirectionsChangedAt is the time of the newest value that started the signal, or changed a direction beside other
 	// trades. It is zero before cluster version 3.
 	DirectionsChangedAt UnixMilli
+	// EarlierSources holds the sources whose values another source has replaced, oldest first.
+	// It is empty before cluster version 4.
+	EarlierSources []SignalSource
+}
+
+// SignalSource is the sequence and the time of a source's newest value.
+type SignalSource struct {
+	Source   string
+	Sequence uint64
+	SavedAt  UnixMilli
+}
+
+const (
+	// maxValueDelay is the time for which a replaced source is remembered. It exceeds the lifetime of any request.
+	maxValueDelay         = time.Minute
+	maxEarlierSourceCount = 16
+)
+
+// isOutdated reports whether the source of value has sent a newer one.
+func (s *Signal) isOutdated(value *SignalValue, now UnixMilli) bool {
+	if value.Source == s.Source {
+		return value.Source != "" && value.Sequence < s.Sequence
+	}
+	return slices.ContainsFunc(s.EarlierSources, func(earlier SignalSource) bool {
+		return earlier.Source == value.Source && value.Sequence < earlier.Sequence &&
+			now < earlier.SavedAt.Add(maxValueDelay)
+	})
+}
+
+// rememberSource precedes the replacement of the value by one of nextSource. A projection may share EarlierSources.
+func (s *Signal) rememberSource(nextSource string) {
+	if nextSource == s.Source {
+		return
+	}
+	isNext := func(earlier SignalSource) bool { return earlier.Source == nextSource }
+	sources := slices.DeleteFunc(slices.Clone(s.EarlierSources), isNext)
+	if s.Source != "" {
+		sources = append(sources, SignalSource{s.Source, s.Sequence, s.SavedAt})
+	}
+	s.EarlierSources = sources[max(len(sources)-maxEarlierSourceCount, 0):]
 }
 
 // GetExpiry returns the time at which the signal returns to zero.
@@ -74,7 +114,7 @@ func (t *transaction) rewindSignals() {
 	}
 }
 
-// applySignalValue saves a value in place of the previous one. Its result is not kept, so the state does not grow.
+// applySignalValue saves a value in place of the previous one.
 func (t *transaction) applySignalValue(change *Change, result *Result) {
 	value, now := change.SetSignal, t.command.Time
 	scope, refusal := t.FindScope(value.Region)
@@ -89,8 +129,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		t.Signals = append(t.Signals, Signal{Scope: scope, IsExpired: true})
 	}
 	signal := &t.Signals[index]
-	isOutdated := value.Source != "" && value.Source == signal.Source && value.Sequence < signal.Sequence
-	if isOutdated || change.Key == signal.Key && (change.Actor == signal.Actor || !t.HasVersion3()) {
+	if signal.isOutdated(value, now) || change.Key == signal.Key && (change.Actor == signal.Actor || !t.HasVersion3()) {
 		return
 	}
 	if signal.IsExpired || signal.Actor != change.Actor {
@@ -103,6 +142,9 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 	}
 	t.recordSignals(signal, now)
 	directions := t.listDirections(now)
+	if t.HasVersion4() {
+		signal.rememberSource(value.Source)
+	}
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
 	signal.SavedAt, signal.IsExpired = now, false
 	if t.HasVersion3() {

@@ -90,10 +90,13 @@ func (s *State) rebuildIndexes() {
 	for index := range units.SiteIndex(len(s.Sites)) {
 		s.siteIndexes[s.Sites[index].ID] = index
 	}
-	results := s.Results.Results
+	saved := s.Results
 	s.Results = ResultLog{}
-	for _, result := range results {
+	for _, result := range saved.Results {
 		s.Results.add(result)
+	}
+	for _, result := range saved.SignalResults {
+		s.Results.addSignalResult(result)
 	}
 }
 

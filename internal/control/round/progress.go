@@ -71,6 +71,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Schedule != 0 {
 		return v.getScheduleProgress(result)
 	}
+	if result.Operation == fleet.OperationStartSignal { // GetSignalProgress applies to the newest value.
+		return ProgressSuperseded
+	}
 	overwrite := v.State.Results.FindOverwrite(result)
 	switch progress := v.getValueProgress(result, &overwrite); {
 	case overwrite.OverwrittenCount > 0 && overwrite.OverwrittenCount == overwrite.ValueCount:

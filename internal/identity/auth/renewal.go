@@ -3,8 +3,12 @@ package auth
 import (
 	"context"
 	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"zephra.example/zephra/internal/platform/atomicfile"
@@ -63,6 +67,16 @@ func (r Renewal) replaceCertificate(ctx context.Context) error {
 	certificate, err := tls.X509KeyPair(chain, r.Credentials.key)
 	if err != nil {
 		return err
+	}
+	previous, err := os.ReadFile(r.CertificateFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The file may also hold the key.
+	for block, rest := pem.Decode(previous); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			chain = append(chain, pem.EncodeToMemory(block)...)
+		}
 	}
 	if err := atomicfile.Replace(r.CertificateFile, chain); err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteruntime"
 )
@@ -160,6 +162,10 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 	c.startNode(0)
 	outdated := c.newClient(first, 0)
 	c.waitForSuccess(func() error { return outdated.Connect(t.Context()) })
+	_, statusErr := outdated.GetClusterStatus(t.Context())
+	expectedfailure.Run(t, "the token is revoked", func(t require.TestingT) {
+		require.Error(t, statusErr, "the token is revoked")
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_, err = outdated.ListTokens(ctx)
@@ -186,4 +192,38 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 			{Name: "alice", Role: "operator"},
 		}, list.Tokens)
 	}
+}
+
+func TestRepeatedRevocationIgnoresTheConfiguredTokens(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t).startFleet()
+	const revocation = "tokens revoke read-only --idempotency-key revocation"
+	c.requireCommand(revocation)
+	c.stopAllNodes()
+	_, added := config.GenerateToken("added", config.RoleReadOnly)
+	for index := range nodeCount {
+		node := c.loadNode(index)
+		node.Tokens = append(node.Tokens, added)
+		c.runNode(index, node)
+	}
+	c.requireCommand(revocation)
+}
+
+func TestOneFileForCertificateAndKeySurvivesEnrollmentAndRenewal(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t).startFleet()
+	settings := c.configureOfflineSite(siteID)
+	files := &settings.Sites[0]
+	c.setExpiry(files.CertificateFile, time.Now().Add(time.Hour))
+	certificate, certificateErr := os.ReadFile(files.CertificateFile)
+	key, keyErr := os.ReadFile(files.KeyFile)
+	files.KeyFile = files.CertificateFile
+	require.NoError(
+		t,
+		errors.Join(certificateErr, keyErr, os.WriteFile(files.KeyFile, append(key, certificate...), 0o600)),
+	)
+	require.ErrorContains(t, c.enrollSite(settings, c.createSecret(siteID)), "enrollment needs two files")
+	enrollment.StartRenewal(t.Context(), settings, *files, c.loadCredentials(files.KeyFile, files.KeyFile), c.logger)
+	c.waitForLogLines("certificate renewed", 1)
+	c.waitForWelcome(settings, 0)
 }

@@ -1,7 +1,9 @@
 package enrollment_test
 
 import (
+	"crypto/tls"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -106,4 +109,23 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	earlierGateway.Members = restored.Nodes[0].Members
 	c.runNode(voterCount, earlierGateway)
 	c.waitForLogLines(fmt.Sprintf("node %d was removed from the cluster", earlierGateway.ID), 1)
+}
+
+func TestOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
+	c := initCluster(t)
+	removed := c.loadNode(0)
+	_, err := backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{
+		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
+	})
+	require.NoError(t, err)
+	listener, err := tls.Listen("tcp", c.addresses[0].API,
+		c.loadCredentials(removed.CertificateFile, removed.KeyFile).NewAPIServerConfig())
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.NotFoundHandler()}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	_, err = c.newClient(config.GetProfileFile(c.directory), 0).GetClusterStatus(t.Context())
+	expectedfailure.Run(t, "HTTP status 404", func(t require.TestingT) {
+		require.ErrorContains(t, err, "certificate")
+	})
 }

@@ -26,6 +26,9 @@ const exchangeTimeout = 15 * time.Second
 // EnrollSite generates a key, has the cluster certify it in exchange for secret, and writes the site's key
 // and certificate files. After any failure, or after success, it can be repeated with the same secret.
 func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.Site, secret string) error {
+	if filepath.Clean(site.CertificateFile) == filepath.Clean(site.KeyFile) {
+		return fmt.Errorf("certificate_file and key_file are both %s; enrollment needs two files", site.KeyFile)
+	}
 	authority, err := os.ReadFile(config.CAFile)
 	if err != nil {
 		return fmt.Errorf("ca_file: %w", err)

@@ -189,6 +189,7 @@ func (m *Hello) code(c *codec.Codec) {
 	codec.Uint(c, codec.Untagged, &m.ProtocolVersion)
 	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)
 	codec.Bool(c, 5, &m.CanMove)
+	codec.Uint(c, 6, &m.BootID)
 }
 
 func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }

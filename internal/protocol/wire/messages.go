@@ -162,6 +162,8 @@ type Hello struct {
 	SiteID          string
 	// CanMove means that the site understands Move and Watch.
 	CanMove bool
+	// BootID tells a refused controller from the one that has replaced it. It is zero from an earlier release.
+	BootID lease.BootID
 }
 
 // NewHello returns the Hello of this protocol version.

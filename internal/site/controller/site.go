@@ -62,6 +62,9 @@ func New(now Time, config Config) *Site {
 // GetEnvelope returns the newest envelope that the site has applied.
 func (s *Site) GetEnvelope() lease.Envelope { return s.controller.envelope }
 
+// GetBootID returns the ID of this run of the controller.
+func (s *Site) GetBootID() lease.BootID { return s.config.BootID }
+
 // GetStatement returns what the site would state now (D3), and the instant of the origin of that statement.
 func (s *Site) GetStatement() (wire.Statement, units.Instant) {
 	return s.controller.createStatement(), s.controller.regulator.sampledAt.Instant

@@ -117,7 +117,9 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 
 func (d *Dialer) sendHello(now units.Instant, link *Link) {
 	link.helloSentAt = now
-	link.Send(wire.NewHello(d.config.SiteID))
+	hello := wire.NewHello(d.config.SiteID)
+	hello.BootID = d.config.Site.GetBootID()
+	link.Send(hello)
 }
 
 // handleAnswer processes a message on an attempt. The first Welcome ends the search.
