@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,8 +27,11 @@ func TestVoterWithoutQuorumFollowsNoUnmarkedGateway(t *testing.T) {
 		Term: new(uint64(gatewayTerm)),
 	}})
 	require.NoError(t, err)
-	voter.group.handleMessage(gatewayID, heartbeat)
 	expectedfailure.Run(t, "the term of the gateway", func(t require.TestingT) {
-		require.Less(t, voter.group.Status().Term, uint64(gatewayTerm), "the term of the gateway")
+		// The voter ignores unknown senders for as long as a late message of a stopped peer gives it a quorum.
+		require.Never(t, func() bool {
+			voter.group.handleMessage(gatewayID, heartbeat)
+			return voter.group.Status().Term >= gatewayTerm
+		}, time.Minute, 10*time.Millisecond, "the term of the gateway")
 	})
 }
