@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -66,7 +67,19 @@ func newForceRecoveryCommand() *cobra.Command {
 		Use:   "force-recovery NODE_FILE",
 		Short: "Replace a lost majority with new nodes that start from a stopped survivor's disk",
 	}
-	return bindRestore(command, backup.ForceRecovery)
+	discardsTelemetry := command.Flags().Bool(
+		"discard-telemetry",
+		false,
+		"start without the readings, settlement, audit log and reports, if the survivor's copy is empty or corrupt",
+	)
+	return bindRestore(command, func(path string, options backup.Options) (backup.Restored, error) {
+		options.DiscardsTelemetry = *discardsTelemetry
+		restored, err := backup.ForceRecovery(path, options)
+		if errors.Is(err, backup.ErrSurvivorTelemetry) && !*discardsTelemetry {
+			err = fmt.Errorf("%w; if no other survivor has it, pass --discard-telemetry to recover without it", err)
+		}
+		return restored, err
+	})
 }
 
 func bindRestore(

@@ -4,4 +4,4 @@ Found by a review (a-m 30). It needs a gateway that sends Raft messages, which t
 
 No fix is possible at the voter. A certificate from before the gateway mark is the same for a gateway and for a voter that
 was added after this voter's log, and it must follow that voter to catch up. A new gateway directory has the mark.
-`TestVoterWithoutQuorumFollowsNoUnmarkedGateway` is expected to fail.
+`TestKnownIssueVoterWithoutQuorumFollowsNoUnmarkedGateway` is expected to fail.

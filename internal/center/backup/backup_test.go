@@ -82,6 +82,28 @@ func TestIndexesOfLostSitesAreNotReused(t *testing.T) {
 	require.Zero(t, state.Ledger.ShareCapacity, "every site must be retired")
 }
 
+func TestSurvivorWithoutTelemetryIsRecoveredOnlyIfThatIsDiscarded(t *testing.T) {
+	options, _ := initCluster(t)
+	restoreVersion1(t, options)
+	survivor, dataDirectory := config.GetNodeFile(
+		options.ClusterDirectory,
+		4,
+	), config.GetDataDirectory(
+		options.ClusterDirectory,
+		4,
+	)
+	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, config.TelemetryDirectory)))
+	_, err := ForceRecovery(survivor, options)
+	require.ErrorIs(t, err, ErrSurvivorTelemetry)
+	options.DiscardsTelemetry = true
+	_, err = ForceRecovery(survivor, options)
+	require.NoError(t, err)
+	options.DiscardsTelemetry = false
+	_, err = ForceRecovery(config.GetNodeFile(options.ClusterDirectory, 7), options)
+	require.NoError(t, err, "the new voter's telemetry must be readable")
+	require.Equal(t, 3, readControlState(t, options, 10).CountAdmittedSites())
+}
+
 // version1Path is a backup in format version 1, with the enrolled sites clinic, school and depot and the tokens alice
 // and prometheus.
 const version1Path = "testdata/version-1.zip"
@@ -193,7 +215,7 @@ func TestRecoveredNodesHaveNoPublicSiteAddressOfTheTemplate(t *testing.T) {
 	}
 }
 
-func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
+func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	options, _ := initCluster(t)
 	restoreVersion1(t, options) // A revocation of school after this backup leaves no trace in the command's inputs.
 	state := readControlState(t, options, 4)

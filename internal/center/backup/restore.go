@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
@@ -38,7 +36,12 @@ type Options struct {
 	KeptTokens []string
 	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
 	RevokedSites []string
+	// DiscardsTelemetry makes ForceRecovery start with empty telemetry, for a survivor whose copy is unreadable.
+	DiscardsTelemetry bool
 }
+
+// ErrSurvivorTelemetry means that ForceRecovery failed on the telemetry only. See Options.DiscardsTelemetry.
+var ErrSurvivorTelemetry = errors.New("the survivor's control log is whole, but its telemetry cannot be recovered")
 
 // Restored describes a cluster that Restore or ForceRecovery has formed.
 type Restored struct {
@@ -99,42 +102,47 @@ func ForceRecovery(path string, options Options) (Restored, error) {
 		return Restored{}, err
 	}
 	var staged *telemetry.StagedStore
+	var telemetryErr error
 	return recoverCluster(options, source{
 		clusterID: survivor.ClusterID,
-		readControl: func(workDirectory string, control *controlState) (index uint64, err error) {
-			index, staged, err = replayLogs(survivor, workDirectory, control)
-			return index, err
+		readControl: func(workDirectory string, control *controlState) (uint64, error) {
+			var staging sync.WaitGroup
+			defer staging.Wait()
+			staging.Go(func() {
+				staged, telemetryErr = stageSurvivorTelemetry(survivor, workDirectory, options.DiscardsTelemetry)
+			})
+			directory, err := copySurvivorLog(survivor, workDirectory, config.ControlDirectory)
+			if err != nil {
+				return 0, err
+			}
+			return consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
 		},
-		stageTelemetry: func(string) (*telemetry.StagedStore, error) { return staged, nil },
+		stageTelemetry: func(string) (*telemetry.StagedStore, error) {
+			if telemetryErr != nil {
+				return nil, fmt.Errorf("%w: %w", ErrSurvivorTelemetry, telemetryErr)
+			}
+			return staged, nil
+		},
 	})
 }
 
-// replayLogs copies both logs of survivor to workDirectory, and applies them concurrently.
-func replayLogs(
-	survivor *config.Node,
-	workDirectory string,
-	control *controlState,
-) (controlIndex uint64, staged *telemetry.StagedStore, err error) {
-	var replays errgroup.Group
-	startReplay := func(name string, replay func(directory string) error) {
-		replays.Go(func() error {
-			directory := filepath.Join(workDirectory, name)
-			if err := consensus.CopyStoppedVoter(directory, filepath.Join(survivor.DataDirectory, name)); err != nil {
-				return err
-			}
-			return replay(directory)
-		})
+// copySurvivorLog copies the subdirectory name of survivor's data directory to workDirectory, and returns the copy.
+func copySurvivorLog(survivor *config.Node, workDirectory, name string) (directory string, err error) {
+	directory = filepath.Join(workDirectory, name)
+	return directory, consensus.CopyStoppedVoter(directory, filepath.Join(survivor.DataDirectory, name))
+}
+
+func stageSurvivorTelemetry(
+	survivor *config.Node, workDirectory string, isDiscarded bool,
+) (*telemetry.StagedStore, error) {
+	if isDiscarded {
+		return telemetry.StageEmptyStore(workDirectory)
 	}
-	startReplay(config.ControlDirectory, func(directory string) (err error) {
-		controlIndex, err = consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
-		return err
-	})
-	startReplay(config.TelemetryDirectory, func(directory string) (err error) {
-		staged, err = telemetry.StageVoter(directory, telemetry.Retention(survivor.Retention))
-		return err
-	})
-	err = replays.Wait()
-	return controlIndex, staged, err
+	directory, err := copySurvivorLog(survivor, workDirectory, config.TelemetryDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return telemetry.StageVoter(directory, telemetry.Retention(survivor.Retention))
 }
 
 func recoverCluster(options Options, data source) (restored Restored, err error) {

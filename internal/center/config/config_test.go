@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,6 +96,8 @@ func TestInvalidSpecWritesNothing(t *testing.T) {
 		{Voters: voters[:2]},
 		{Voters: voters, Gateways: voters[:1]},
 		{Voters: voters, Retention: Retention{Totals: -1}},
+		{Voters: voters, Retention: Retention{Readings: 30 * time.Second}},
+		{Voters: voters, Retention: Retention{Totals: 30 * time.Second}},
 	}
 	for _, spec := range invalidSpecs {
 		directory := filepath.Join(t.TempDir(), "cluster")

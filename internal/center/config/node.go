@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
@@ -97,8 +98,9 @@ func (n *Node) validate() error {
 		return errors.New("data_directory, ca_file, certificate_file and key_file are required")
 	case len(n.Members) < 3:
 		return fmt.Errorf("expected at least 3 voters, actual %d", len(n.Members))
-	case n.Retention.Readings < 0 || n.Retention.Totals < 0:
-		return fmt.Errorf("retention %+v must not be negative", n.Retention)
+	}
+	if err := telemetry.Retention(n.Retention).Validate(); err != nil {
+		return err
 	}
 	if _, err := n.Listen.parseHosts(); err != nil {
 		return fmt.Errorf("listen: %w", err)

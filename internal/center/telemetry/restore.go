@@ -57,6 +57,11 @@ func StageSnapshot(workDirectory string, index uint64, source io.Reader) (*Stage
 	return stageStore(workDirectory, Retention{}, func(opened *store) error { return opened.Restore(index, source) })
 }
 
+// StageEmptyStore creates a store without data in workDirectory.
+func StageEmptyStore(workDirectory string) (*StagedStore, error) {
+	return stageStore(workDirectory, Retention{}, func(*store) error { return nil })
+}
+
 // StageVoter verifies the store in workDirectory, a copy of a voter's directory, and applies its log. See
 // consensus.ReplayDirectory.
 func StageVoter(workDirectory string, retention Retention) (*StagedStore, error) {

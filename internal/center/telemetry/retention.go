@@ -21,6 +21,12 @@ const (
 	generationsPerRetention = 8
 )
 
+// Validate returns the error with which a service would refuse r.
+func (r Retention) Validate() error {
+	_, err := r.resolveDefaults()
+	return err
+}
+
 // resolveDefaults replaces zero fields with their defaults and validates the result.
 func (r Retention) resolveDefaults() (Retention, error) {
 	r = Retention{cmp.Or(r.Readings, DefaultReadingRetention), cmp.Or(r.Totals, DefaultTotalRetention)}

@@ -85,7 +85,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	statementCount := len(command.Statements)
 	view.saveStatement(site, command)
 	switch {
-	case hasNewAnchor && (isReturning || isDue) && isAnswering && !needsCapacityEdit(row, status):
+	case hasNewAnchor && (isReturning || isDue) && isAnswering && !l.mustDelayAdoption(row, status):
 		if isAnchorRefuted {
 			command.RefutedAnchors.Add(site, row.Anchor)
 		}
@@ -123,18 +123,5 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	}
 	if needsAcknowledgement || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
 		command.Acknowledgements.Add(site, ack)
-	}
-}
-
-// getEnforcedFloors returns the floors that a site's first envelope in a recovery epoch must keep.
-// A site that has restarted has forgotten them, so all of its charge is kept until E3 and E5 release it.
-func (l *leader) getEnforcedFloors(row *escrow.Row, status *wire.Status) lease.Floors {
-	switch accounting := l.State.Ledger.Policy.Accounting; {
-	case status.Mode != wire.ModeHold:
-		return status.InheritedFloors
-	case row.State == escrow.NeverLeased && !l.State.AwaitsCommitment:
-		return row.GetFloors(accounting)
-	default:
-		return row.ComputeFloorsHolding(status.Held, accounting)
 	}
 }

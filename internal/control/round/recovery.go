@@ -1,8 +1,11 @@
 package round
 
 import (
+	"cmp"
+
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -16,10 +19,35 @@ func (l *leader) planTradeCancellation(view *View) Proposal {
 	return Proposal{Commands: []*fleet.Command{newCommand(fleet.KindOperator, view)}}
 }
 
+// hasForgottenFloors reports whether a site has restarted since it may have enforced floors that the recovery lost.
+func (l *leader) hasForgottenFloors(row *escrow.Row, status *wire.Status) bool {
+	return status.Mode == wire.ModeHold && (row.State != escrow.NeverLeased || l.State.AwaitsCommitment)
+}
+
+// getEnforcedFloors returns the floors that a site's first envelope in a recovery epoch must keep.
+// If it has forgotten them, all of its charge is kept until E3 and E5 release it. A fault sets Held to zero (E8), but
+// leaves the charge.
+func (l *leader) getEnforcedFloors(row *escrow.Row, status *wire.Status) lease.Floors {
+	switch accounting := l.State.Ledger.Policy.Accounting; {
+	case l.hasForgottenFloors(row, status):
+		return row.ComputeFloorsHolding(cmp.Or(status.Held, status.Charge), accounting)
+	case status.Mode == wire.ModeHold:
+		return row.GetFloors(accounting)
+	default:
+		return status.InheritedFloors
+	}
+}
+
+// mustDelayAdoption reports whether an envelope could lower the floors of a recovered site. One that has forgotten them
+// and cannot read its charge stays in wire.ModeHold until it can.
+func (l *leader) mustDelayAdoption(row *escrow.Row, status *wire.Status) bool {
+	return row.AwaitsFloors &&
+		(needsCapacityEdit(row, status) || l.hasForgottenFloors(row, status) && status.HasLastingChargeFault())
+}
+
 // needsCapacityEdit reports whether a recovered row is too small for the floors that the site's larger battery
 // enforces. Any envelope would lower them, so the site stays in fallback until its capacity is edited.
 func needsCapacityEdit(row *escrow.Row, status *wire.Status) bool {
 	floors := &status.InheritedFloors
-	return row.AwaitsFloors && status.Capacity > row.Capacity &&
-		max(floors.Base(), floors.Share) > escrow.GetUsableCapacity(row.Capacity)
+	return status.Capacity > row.Capacity && max(floors.Base(), floors.Share) > escrow.GetUsableCapacity(row.Capacity)
 }

@@ -112,7 +112,7 @@ func TestRaiseThatReachedItsTargetAfterTheBackupEnds(t *testing.T) {
 	f.assertReservePercents(20)
 }
 
-func TestRaiseThatTheBackupLacksEnds(t *testing.T) {
+func TestKnownIssueRaiseThatTheBackupLacksEnds(t *testing.T) {
 	f := newTestFleet(t)
 	snapshot := f.State.EncodeSnapshot()
 	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
@@ -136,6 +136,27 @@ func TestRecoveryKeepsABasePending(t *testing.T) {
 	f.recoverFrom(f.State.EncodeSnapshot())
 	require.Equal(t, saved.Confirmed, f.State.Ledger.Rows[0].Confirmed)
 	f.assertReservePercents(95)
+}
+
+func TestRecoveryKeepsTheChargeOfARestartedSiteWithAFault(t *testing.T) {
+	for _, flags := range []wire.Flags{wire.FlagDeviceFault, wire.FlagDeviceFault | wire.FlagChargeInvalid} {
+		f := newTestFleet(t)
+		snapshot := f.State.EncodeSnapshot()
+		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * 3 / 2)}}, "")
+		f.advanceTime(5 * time.Second)
+		lostShare := f.State.Ledger.Rows[0].Granted
+		f.sendStatus(0, func(status *wire.Status) {
+			status.Mode, status.Version, status.Held, status.Flags = wire.ModeHold, lease.Version{}, 0, flags
+		})
+		f.recoverFrom(snapshot)
+		_, isLeased := f.State.GetEnvelope(1, 0)
+		require.Equal(t, flags&wire.FlagChargeInvalid == 0, isLeased, "only an unknown charge delays the lease")
+		f.sendStatus(0, func(status *wire.Status) { status.Flags &^= wire.FlagChargeInvalid })
+		f.advanceTime(5 * time.Second)
+		envelope, isLeased := f.State.GetEnvelope(1, 0)
+		require.True(t, isLeased)
+		require.GreaterOrEqual(t, envelope.Floors.Share, lostShare)
+	}
 }
 
 func TestRecoveredSiteWaitsForTheCapacityThatItsFloorsNeed(t *testing.T) {

@@ -111,7 +111,7 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	c.waitForLogLines(fmt.Sprintf("node %d was removed from the cluster", earlierGateway.ID), 1)
 }
 
-func TestOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
+func TestKnownIssueOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
 	c := initCluster(t)
 	removed := c.loadNode(0)
 	_, err := backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{

@@ -12,7 +12,7 @@ import (
 )
 
 // The transport does not report a gateway whose certificate predates the gateway mark.
-func TestVoterWithoutQuorumFollowsNoUnmarkedGateway(t *testing.T) {
+func TestKnownIssueVoterWithoutQuorumFollowsNoUnmarkedGateway(t *testing.T) {
 	const gatewayTerm = 2000
 	c := startCluster(t, 0)
 	c.saveValues(1, 1)
