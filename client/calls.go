@@ -43,8 +43,9 @@ type StandbyCall struct {
 
 	Called       WattHours `json:"called_wh"`
 	Released     WattHours `json:"released_wh" doc:"Reserve that the call has taken. The rest comes from free charge."`
-	Delivered    WattHours `json:"delivered_wh" doc:"Until delivered_at. From the reported power, unless metered."`
+	Delivered    WattHours `json:"delivered_wh" doc:"Until delivered_at. From the reported power at first."`
 	IsMetered    bool      `json:"metered" doc:"delivered_wh and shortfall_wh come from every site's meter."`
+	Uncertainty  WattHours `json:"uncertainty_wh,omitempty" doc:"By how much missing readings may change delivered_wh."`
 	DeliveredAt  time.Time `json:"delivered_at,omitzero"`
 	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which only the meters cover."`
 	Shortfall    WattHours `json:"shortfall_wh" doc:"Energy that was not delivered or, as far as is known, will not be."`

@@ -27,7 +27,9 @@ const (
 	SettlementIncomplete SettlementStatus = "incomplete"
 	// SettlementInProgress means that the row is complete so far, and that its time has not ended.
 	SettlementInProgress SettlementStatus = "in_progress"
-	SettlementComplete   SettlementStatus = "complete"
+	// SettlementEstimated is final. A site took no readings at a start or an end, so some energy is interpolated.
+	SettlementEstimated SettlementStatus = "estimated"
+	SettlementComplete  SettlementStatus = "complete"
 )
 
 // SettlementRow compares requested with metered energy. Energy is net, and positive for discharge.
@@ -46,8 +48,10 @@ type SettlementRow struct {
 	Revenue         float64 `json:"revenue" doc:"The sum of both amounts."`
 	LacksPrice      bool    `json:"lacks_price" doc:"Some of the energy has no price, and the amounts omit it."`
 
-	Status           SettlementStatus `json:"status" enum:"incomplete,in_progress,complete"`
+	Status           SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`
 	MissingSiteCount int              `json:"missing_site_count" doc:"Most sites that lack readings in one interval."`
+
+	Uncertainty WattHours `json:"uncertainty_wh,omitempty" doc:"Bounds the error of the interpolated energy."`
 }
 
 // SiteSettlement is one site's part of a trade.
@@ -56,7 +60,7 @@ type SiteSettlement struct {
 	Region  string           `json:"region"`
 	Battery WattHours        `json:"battery_wh" doc:"All that the battery metered while the trade applied."`
 	Metered WattHours        `json:"metered_wh" doc:"The part of battery_wh that belongs to this trade."`
-	Status  SettlementStatus `json:"status" enum:"incomplete,in_progress,complete"`
+	Status  SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`
 }
 
 // SettlementReport covers the trades of a period.
@@ -142,14 +146,27 @@ func (r SettlementReport) ListRows() [][]string {
 	rows := [][]string{{
 		"trade", "reference", "region", "start", "end", "requested_kwh", "metered_kwh", "displaced_kwh",
 		"contract_amount", "imbalance_amount", "revenue", "lacks_price", "missing_site_count", "status",
+		"uncertainty_kwh",
 	}}
 	for _, row := range r.Rows {
 		rows = append(rows, []string{
-			row.Trade, escapeFormula(row.Reference), row.Region,
-			row.Start.Format(time.RFC3339Nano), row.End.Format(time.RFC3339Nano),
-			formatKWh(row.Requested), formatKWh(row.Metered), formatKWh(row.Displaced),
-			formatAmount(row.ContractAmount), formatAmount(row.ImbalanceAmount), formatAmount(row.Revenue),
-			fmt.Sprint(row.LacksPrice), fmt.Sprint(row.MissingSiteCount), string(row.Status),
+			row.Trade,
+			escapeFormula(row.Reference),
+			row.Region,
+			row.Start.Format(time.RFC3339Nano),
+			row.End.Format(time.RFC3339Nano),
+			formatKWh(row.Requested),
+			formatKWh(row.Metered),
+			formatKWh(row.Displaced),
+			formatAmount(row.ContractAmount),
+			formatAmount(row.ImbalanceAmount),
+			formatAmount(row.Revenue),
+			fmt.Sprint(
+				row.LacksPrice,
+			),
+			fmt.Sprint(row.MissingSiteCount),
+			string(row.Status),
+			formatKWh(row.Uncertainty),
 		})
 	}
 	return rows

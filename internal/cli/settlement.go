@@ -64,6 +64,9 @@ func writeSettlement(output io.Writer, report client.SettlementReport) {
 		if row.MissingSiteCount > 0 {
 			status += fmt.Sprintf(", sites without readings: %d", row.MissingSiteCount)
 		}
+		if row.Status == client.SettlementEstimated {
+			status += " within " + formatValue(row.Uncertainty)
+		}
 		if row.LacksPrice {
 			status += ", lacks a price"
 		}

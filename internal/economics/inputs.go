@@ -41,6 +41,10 @@ type Site struct {
 	Region                  int
 	Capacity, Floor, Charge units.WattHours
 	RatedPower, Load        units.Watts
+	// FormerPower is a higher RatedPower that the site has had, or 0.
+	FormerPower units.Watts
+	// IsInactive is set for a site that is retired, or has never had a lease.
+	IsInactive bool
 	// HasStatus is false if Charge and Load are unknown, or the site is retired or out of service.
 	HasStatus bool
 	// IsRefilling is true while a blackout explains a charge below Floor.
@@ -64,8 +68,11 @@ type Inputs struct {
 	Saved   commercial.Inputs
 	Regions []string
 	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
-	Sites     []Site
-	FleetSize int
+	Sites        []Site
+	FleetSize    int
+	ClosedMonths commercial.ClosedMonths
+	// StartZones and EndZones hold, by site ID, the time zones in which the adjacent months were closed, if they were.
+	StartZones, EndZones map[string]string
 	// Reservation is nil unless this node leads and energy is sold ahead.
 	Reservation *capability.Reservation
 	// IsBackground, unless nil, limits UpdateReport to one core for as long as it returns true.
@@ -76,10 +83,11 @@ type Inputs struct {
 func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	state := view.State
 	inputs := &Inputs{
-		Time:      view.Time,
-		Saved:     state.Economics,
-		Regions:   slices.Clone(state.Regions),
-		FleetSize: len(state.Sites),
+		Time:         view.Time,
+		Saved:        state.Economics,
+		Regions:      slices.Clone(state.Regions),
+		FleetSize:    len(state.Sites),
+		ClosedMonths: state.ClosedMonths,
 	}
 	if inputs.Saved.Revision == (lease.Version{}) {
 		return inputs
@@ -90,14 +98,16 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]
 		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
 			inputs.Sites = append(inputs.Sites, Site{
-				Index:      index,
-				ID:         state.Sites[index].ID,
-				Region:     row.Region,
-				Capacity:   view.GetCapacity(index),
-				Floor:      state.GetFloors(index).Total(),
-				Charge:     record.Status.Charge,
-				RatedPower: state.Sites[index].RatedPower,
-				Load:       record.Status.Load,
+				Index:       index,
+				ID:          state.Sites[index].ID,
+				Region:      row.Region,
+				Capacity:    view.GetCapacity(index),
+				Floor:       state.GetFloors(index).Total(),
+				Charge:      record.Status.Charge,
+				RatedPower:  state.Sites[index].RatedPower,
+				FormerPower: state.Sites[index].FormerPower,
+				IsInactive:  row.State == escrow.Retired || row.State == escrow.NeverLeased,
+				Load:        record.Status.Load,
 				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
 					record.Status.Flags&wire.FlagLoadUnknown == 0 &&
 					!view.LacksMeter(index) &&
@@ -205,8 +215,8 @@ func (s *Site) convertUsage(usage telemetry.IntervalUsage) (loadKW, batteryKW fl
 	if count < minCompleteCount {
 		count = readingsPerInterval
 	}
-	batteryKW = (usage.Discharged - usage.Charged).KWh() / telemetry.TotalInterval.Hours()
-	if math.Abs(batteryKW) > maxOverload*s.RatedPower.KW() {
+	batteryKW = convertToKW(usage.GetNet())
+	if math.Abs(batteryKW) > maxOverload*max(s.RatedPower, s.FormerPower).KW() {
 		batteryKW = 0 // The interval holds the energy of a preceding gap, which would set a false demand peak.
 	}
 	return usage.Load.Sum.KW() / float64(count), batteryKW

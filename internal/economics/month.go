@@ -2,10 +2,13 @@ package economics
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // MonthSettler is reused from site to site, because garbage collection would compete with orders.
@@ -21,28 +24,50 @@ type MeteredMonth struct {
 	LoadKW, BilledKW series.Series
 	Revenue, SoldKWh float64
 	Energy           telemetry.Energy
+	// UnpricedAt is the start of the first interval whose energy the market would settle, but that has no price.
+	UnpricedAt time.Time
 }
 
 // SettleMonth takes the calendar of a whole month. The result is valid until the next call.
 func (m *MonthSettler) SettleMonth(site *Site, calendar planner.Calendar, readUsage telemetry.UsageReader,
 ) (month MeteredMonth, err error) {
 	start := calendar.Intervals[0].Start
-	m.intervals, err = readUsage(site.Index, newTimeRange(start, start.AddDate(0, 1, 0)), m.intervals)
+	end := start.Add(time.Duration(len(calendar.Intervals)) * calendar.Step)
+	m.intervals, err = readUsage(site.Index, newTimeRange(start, end), m.intervals)
 	if err != nil {
 		return month, fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 	}
 	if len(m.intervals) == 0 {
 		return month, nil
 	}
+	hasPrice := func(interval planner.Interval) bool { return interval.HasPrice }
+	isTraded := calendar.Tariff == nil || slices.ContainsFunc(calendar.Intervals, hasPrice)
 	calendar = calendar.Slice(findSlot(start, m.intervals[0]), findSlot(start, m.intervals[len(m.intervals)-1])+1)
 	start, slotCount := calendar.Intervals[0].Start, len(calendar.Intervals)
 	m.powersKW = append(m.powersKW[:0], make([]float64, 2*slotCount)...)
 	loadKW, batteryKW := m.powersKW[:slotCount], m.powersKW[slotCount:]
+	gapStart := 0
 	for _, usage := range m.intervals {
-		slot := findSlot(start, usage)
-		loadKW[slot], batteryKW[slot] = site.convertUsage(usage)
 		month.Energy.Charged += usage.Charged
 		month.Energy.Discharged += usage.Discharged
+		slot := findSlot(start, usage)
+		if gapStart < slot { // Billed in one interval, the energy of a gap would set a false demand peak.
+			usage.Discharged -= usage.Gap.GetNet()
+			for index := gapStart; index < slot; index++ {
+				batteryKW[index] = convertToKW(usage.Gap.GetNet()) / float64(slot-gapStart)
+			}
+		}
+		// The grid neither supplies nor pays for an island.
+		usage.Discharged -= usage.Island
+		loadKW[slot], batteryKW[slot] = site.convertUsage(usage)
+		loadKW[slot] = max(loadKW[slot]-convertToKW(usage.Island), min(loadKW[slot], 0))
+		gapStart = slot + 1
+	}
+	for slot, powerKW := range batteryKW {
+		if isTraded && !calendar.Intervals[slot].HasPrice && (powerKW > 0 || powerKW < 0 && calendar.Tariff == nil) {
+			month.UnpricedAt = calendar.Intervals[slot].Start
+			break
+		}
 	}
 	month.Intervals = m.intervals
 	settlement := m.settler.Settle(calendar, loadKW, batteryKW)
@@ -50,4 +75,9 @@ func (m *MonthSettler) SettleMonth(site *Site, calendar planner.Calendar, readUs
 	month.LoadKW = series.Series{Start: start, Step: calendar.Step, Values: loadKW}
 	month.BilledKW = series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW}
 	return month, nil
+}
+
+// convertToKW returns the mean power of energy in one interval.
+func convertToKW(energy units.WattHours) float64 {
+	return energy.KWh() / telemetry.TotalInterval.Hours()
 }

@@ -2,7 +2,6 @@ package alarming
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/center/presenter"
@@ -18,14 +17,15 @@ const (
 	missedEnergyDivisor = 100
 )
 
-// describeCallShortfall returns "" unless an open standby call is expected to miss its energy.
-func describeCallShortfall(view *round.View) string {
-	var messages []string
+// findShortCalls returns the open standby calls that are expected to miss their energy.
+func findShortCalls(view *round.View) (subjects []subjectMessage) {
 	forecasts := view.ForecastCalls()
 	for _, call := range view.State.Calls.ListOpen() {
-		messages = presenter.AppendText(messages, presenter.DescribeForecast(&call, forecasts[call.ID]))
+		if message := presenter.DescribeForecast(&call, forecasts[call.ID]); message != "" {
+			subjects = append(subjects, subjectMessage{call.ID, message})
+		}
 	}
-	return strings.Join(messages, ". ")
+	return subjects
 }
 
 // describeOverdueRefill returns "" unless the commitment has missed a deadline after a standby call.
@@ -38,9 +38,8 @@ func describeOverdueRefill(view *round.View) string {
 		refill.Due.KWh(), refill.Deadline.Format(time.RFC3339))
 }
 
-// describeMissedCalls returns "" unless the meters have recently shown that a call ended short of its energy.
-func describeMissedCalls(view *round.View) string {
-	var messages []string
+// findMissedCalls returns the calls that the meters have recently shown to have ended short of their energy.
+func findMissedCalls(view *round.View) (subjects []subjectMessage) {
 	for index := range view.State.Calls {
 		call := &view.State.Calls[index]
 		if call.Metering.Count == 0 || view.Time.Sub(call.Metering.At.Time()) > missedCallAlarmTime {
@@ -53,26 +52,29 @@ func describeMissedCalls(view *round.View) string {
 		message := fmt.Sprintf("standby call %d ended %.3f kWh short of its %.3f kWh",
 			call.ID, shortfall.KWh(), call.GetEnergy().KWh())
 		if !call.IsMetered() {
-			message += fmt.Sprintf("; the readings of %d sites have yet to arrive", call.Metering.MissingSiteCount)
+			message += fmt.Sprintf(", but the readings of %d sites have yet to arrive", call.Metering.MissingSiteCount)
 		}
-		messages = append(messages, message)
+		subjects = append(subjects, subjectMessage{call.ID, message})
 	}
-	return strings.Join(messages, ". ")
+	return subjects
 }
 
 func describeOpenADRFailure(view *round.View) string { return view.State.OpenADR.Progress.Failure }
 
-// describeOpenADRProblem describes the newest event that is not followed in full, and counts the others.
-func describeOpenADRProblem(view *round.View) (message string) {
-	eventCount := 0
+// findOpenADRProblems returns the events that are not followed in full. Only the newest has a message.
+func findOpenADRProblems(view *round.View) (subjects []subjectMessage) {
+	var message string
 	for _, event := range view.State.OpenADR.Progress.Events {
 		if event.Problem != "" {
 			message = fmt.Sprintf("OpenADR event %q: %s", event.ID, event.Problem)
-			eventCount++
+			subjects = append(subjects, subjectMessage{id: event.ID})
 		}
 	}
-	if eventCount > 1 {
-		message += fmt.Sprintf(" (`zephra openadr show` lists all %d such events)", eventCount)
+	if len(subjects) > 1 {
+		message += fmt.Sprintf(" (`zephra openadr show` lists all %d such events)", len(subjects))
 	}
-	return message
+	if len(subjects) > 0 {
+		subjects[0].message = message
+	}
+	return subjects
 }

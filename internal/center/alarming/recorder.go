@@ -4,7 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
@@ -35,6 +39,8 @@ type Recorder struct {
 	store   recordstore.Writer
 	// pending is indexed like alarmRules.
 	pending []pendingTransition
+	// peakDeficit is the highest argument of ObserveDeficit that SaveTransitions has yet to save.
+	peakDeficit atomic.Int64
 }
 
 // pendingTransition is a difference from the saved alarms that the leader of term has seen without interruption.
@@ -49,24 +55,47 @@ func NewRecorder(backend controllog.Backend, store recordstore.Writer) *Recorder
 	return &Recorder{backend: backend, store: store, pending: make([]pendingTransition, len(alarmRules))}
 }
 
+// ObserveDeficit makes a deficit raise its alarm even if it ends before the next call of SaveTransitions (A7).
+// It may run concurrently with the other methods, but not with itself.
+func (r *Recorder) ObserveDeficit(deficit units.WattHours) {
+	if int64(deficit) > r.peakDeficit.Load() {
+		r.peakDeficit.Store(int64(deficit))
+	}
+}
+
 // SaveTransitions evaluates every rule, and saves the transitions that have lasted for their delay.
 func (r *Recorder) SaveTransitions(ctx context.Context) error {
 	status, _ := r.backend.WatchStatus()
 	if !status.IsLeader {
+		r.peakDeficit.Store(0)
 		return nil
 	}
-	members := r.backend.Progress().Members
+	members, peakDeficit := r.backend.Progress().Members, r.peakDeficit.Load()
+	isPeakDeferred := false
 	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
+		if deficit := units.WattHours(peakDeficit); deficit > view.State.Ledger.GetDeficit() {
+			isDeficit := func(condition alarmlog.AlarmCondition) bool { return condition.Name == reserveDeficitName }
+			conditions[slices.IndexFunc(conditions, isDeficit)].Message = describeDeficit(deficit)
+			open := view.State.Alarms.FindOpen(reserveDeficitName)
+			isPeakDeferred = open != nil && !isRevisionDue(view, open)
+		}
 		return alarmlog.Update{
 			Observations: r.selectObservations(view, status.Term, conditions),
 			Revisions:    selectRevisions(view, conditions),
 		}
 	})
-	if len(update.Observations)+len(update.Revisions) == 0 {
-		return err
+	if len(update.Observations)+len(update.Revisions) > 0 {
+		err = r.submitUpdate(ctx, update)
 	}
-	return r.submitUpdate(ctx, update)
+	if err == nil && !isPeakDeferred {
+		r.peakDeficit.CompareAndSwap(peakDeficit, 0)
+	}
+	return err
+}
+
+func isRevisionDue(view *round.View, open *alarmlog.Alarm) bool {
+	return view.Time.Sub(open.GetNewestRevision().Time.Time()).Abs() >= minRevisionInterval
 }
 
 // selectRevisions returns the conditions whose open alarm has an outdated message.
@@ -79,8 +108,8 @@ func selectRevisions(view *round.View, conditions []alarmlog.AlarmCondition) (re
 		if condition.Message == "" || alarms.ClassifyCondition(condition) == alarmlog.Raised {
 			continue
 		}
-		newest := alarms.FindOpen(condition.Name).GetNewestRevision()
-		if newest.Message != condition.Message && view.Time.Sub(newest.Time.Time()).Abs() >= minRevisionInterval {
+		open := alarms.FindOpen(condition.Name)
+		if open.GetNewestRevision().Message != condition.Message && isRevisionDue(view, open) {
 			revisions = append(revisions, alarmlog.Observation{AlarmCondition: condition, Since: now})
 		}
 	}
@@ -149,8 +178,24 @@ func encodeAlarm(alarm alarmlog.Alarm) recordstore.Item {
 		return client.AlarmRevision{Time: revision.Time.Time(), Message: revision.Message}
 	})
 	value, _ := json.Marshal(converted) // Only a year after 9999 fails.
+	for length := recordstore.MaxValueSize; len(value) > recordstore.MaxValueSize && length > 0; {
+		length = length * 3 / 4
+		converted.Message = shortenMessage(converted.Message, length)
+		for index := range converted.Revisions {
+			converted.Revisions[index].Message = shortenMessage(converted.Revisions[index].Message, length)
+		}
+		value, _ = json.Marshal(converted)
+	}
 	key := recordstore.NewKey(int64(alarm.Start), alarmRecordVersion, uint64(alarm.ID), 0)
 	return recordstore.Item{Key: key, Value: value}
+}
+
+// shortenMessage cuts a message after length characters, and marks the cut.
+func shortenMessage(message string, length int) string {
+	if utf8.RuneCountInString(message) <= length {
+		return message
+	}
+	return fmt.Sprintf("%.*s…", length, message)
 }
 
 // OverlayUnarchived returns a reader of the alarms in archive and those that only the control state holds. It reads the

@@ -16,9 +16,13 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-const maxAlarmSiteCount = 20
+const (
+	maxAlarmSiteCount  = 20
+	reserveDeficitName = "reserve_deficit"
+)
 
-// alarmRule is a kind of alarm. It has either describeFleet, or findCondition, or affectsSite and siteCondition.
+// alarmRule is a kind of alarm. It has either describeFleet, or findSubjects, or findCondition, or affectsSite and
+// siteCondition.
 type alarmRule struct {
 	name, severity string
 	// delay is the time for which the leader must see the condition before the alarm is active.
@@ -26,6 +30,8 @@ type alarmRule struct {
 	// describeFleet and findCondition return "" while the alarm is inactive. members is nil except on the leader.
 	describeFleet func(*round.View) string
 	findCondition func(view *round.View, members []replica.MemberProgress) (string, alarmlog.Scope)
+	// findSubjects returns a message for each affected trade or raise.
+	findSubjects func(*round.View) []subjectMessage
 	// affectsSite is called for reachable sites or, if isForSilentSites is set, for the others.
 	isForSilentSites bool
 	affectsSite      func(*round.View, units.SiteIndex) bool
@@ -35,11 +41,8 @@ type alarmRule struct {
 }
 
 var alarmRules = []alarmRule{
-	{name: "reserve_deficit", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall(
-			"the enforced reserve is %.3f kWh below the active commitment",
-			view.State.Ledger.GetDeficit(),
-		)
+	{name: reserveDeficitName, severity: "critical", describeFleet: func(view *round.View) string {
+		return describeDeficit(view.State.Ledger.GetDeficit())
 	}},
 	{name: "reserve_uncertain", severity: "critical", describeFleet: func(view *round.View) string {
 		ledger := &view.State.Ledger
@@ -50,10 +53,10 @@ var alarmRules = []alarmRule{
 		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
 			"so charging takes precedence over orders", view.GetUncoveredCommitment())
 	}},
-	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
+	{name: "standby_call_short", severity: "critical", findSubjects: findShortCalls},
 	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
-	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
-	{name: "standby_call_missed", severity: "critical", describeFleet: describeMissedCalls},
+	{name: "openadr_event_refused", severity: "critical", findSubjects: findOpenADRProblems},
+	{name: "standby_call_missed", severity: "critical", findSubjects: findMissedCalls},
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{
 		name:          "site_below_floor",
@@ -61,8 +64,8 @@ var alarmRules = []alarmRule{
 		affectsSite:   presenter.IsBelowFloor,
 		siteCondition: "charge is below the enforced floor",
 	},
-	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
-	{name: "schedule_displaced", severity: "warning", describeFleet: describeDisplacedSchedules},
+	{name: "schedule_at_risk", severity: "critical", findSubjects: findSchedulesAtRisk},
+	{name: "schedule_displaced", severity: "warning", findSubjects: findDisplacedSchedules},
 	{name: "split", severity: "warning", findCondition: findSplit},
 	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
@@ -105,9 +108,13 @@ var alarmRules = []alarmRule{
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
 		siteCondition: "the lease has expired"},
-	{name: "raise_late", severity: "warning", describeFleet: describeLateRaises},
+	{name: "raise_late", severity: "warning", findSubjects: findLateRaises},
 	{name: "export_blocked", severity: "warning", affectsSite: isReserveExportBlocked,
 		siteCondition: "the export limit is 0, so no reserve counts"},
+}
+
+func describeDeficit(deficit units.WattHours) string {
+	return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", deficit)
 }
 
 func describeShortfall(format string, shortfall client.WattHours) string {
@@ -143,6 +150,8 @@ func findConditions(view *round.View, members []replica.MemberProgress) []alarml
 		switch {
 		case rule.describeFleet != nil:
 			condition.Message = rule.describeFleet(view)
+		case rule.findSubjects != nil:
+			condition.Message, condition.Scope = joinSubjects(view, rule.findSubjects(view))
 		case rule.findCondition != nil:
 			condition.Message, condition.Scope = rule.findCondition(view, members)
 		case condition.Scope.SiteCount > 0:
@@ -154,6 +163,9 @@ func findConditions(view *round.View, members []replica.MemberProgress) []alarml
 
 func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {
 	scope.SiteCount++
+	if view.State.HasVersion4() {
+		scope.AddSiteIndex(site)
+	}
 	if scope.SiteCount <= maxAlarmSiteCount {
 		scope.Sites = append(scope.Sites, view.State.Sites[site].ID)
 	}

@@ -38,24 +38,32 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 	return strings.Join(messages, "; "), alarmlog.Scope{Regions: slices.Compact(missedRegions)}
 }
 
-func describeSchedulesAtRisk(view *round.View) string {
-	return strings.Join(presenter.DescribeRisks(&view.State.Schedules, view.State.Schedules.Risks), "; ")
+func findSchedulesAtRisk(view *round.View) (subjects []subjectMessage) {
+	book := &view.State.Schedules
+	for index, message := range presenter.DescribeRisks(book, book.Risks) {
+		subjects = append(subjects, subjectMessage{book.Risks[index].Schedule, message})
+	}
+	return subjects
 }
 
-func describeDisplacedSchedules(view *round.View) string {
-	return strings.Join(presenter.DescribeDisplacements(view, func(position.Displacement) bool { return true }), "; ")
+func findDisplacedSchedules(view *round.View) (subjects []subjectMessage) {
+	messages := presenter.DescribeDisplacements(view, func(found position.Displacement) bool {
+		subjects = append(subjects, subjectMessage{id: found.Schedule})
+		return true
+	})
+	for index, message := range messages {
+		subjects[index].message = message
+	}
+	return subjects
 }
 
-func describeLateRaises(view *round.View) string {
-	var descriptions []string
+func findLateRaises(view *round.View) (subjects []subjectMessage) {
 	for _, raise := range view.State.Raises.Open {
 		if converted := presenter.ConvertRaise(view, &raise); converted.State == "late" {
-			descriptions = append(
-				descriptions,
-				fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
-					raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount),
-			)
+			message := fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
+				raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount)
+			subjects = append(subjects, subjectMessage{raise.ID, message})
 		}
 	}
-	return strings.Join(descriptions, "; ")
+	return subjects
 }

@@ -18,6 +18,9 @@ import (
 // anonymousActor is not a valid name for a created token.
 const anonymousActor = "(anonymous)"
 
+// auditSaveTimeout bounds the wait of a successful request for its audit record.
+const auditSaveTimeout = 2 * time.Second
+
 // RecordStore holds the audit log, the standby records and the ended alarms.
 type RecordStore interface {
 	recordstore.Reader
@@ -71,6 +74,11 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 	if !s.auditQueue.AddRequest(record, selectAuditedBody(request, actor, body, failure)) {
 		s.metrics.droppedAuditCount.Inc()
+	} else if failure == nil {
+		// A crash after the answer must not lose the record. After an error, the node's periodic job saves it.
+		ctx, cancel := context.WithTimeout(request.Context(), auditSaveTimeout)
+		defer cancel()
+		_ = s.auditQueue.SaveRecords(ctx, s.records)
 	}
 }
 

@@ -120,10 +120,11 @@ func convertCall(call *fleet.Call) client.StandbyCall {
 		Released:       call.Released,
 		Delivered:      call.GetDeliveredEnergy(),
 		IsMetered:      call.IsMetered(),
+		Uncertainty:    call.Metering.Uncertainty,
 		UnobservedMS:   call.GetUnobservedTime().Milliseconds(),
 		SuspendsOrders: call.IsOpen() && call.SuspendsOrders,
 	}
-	if call.IsMetered() {
+	if call.IsMetered() || call.Metering.Uncertainty > 0 {
 		converted.DeliveredAt = call.End.Time()
 	} else if call.Run.SampledUntil != 0 {
 		converted.DeliveredAt = call.Run.SampledUntil.Time()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/economics/settlement"
 )
 
@@ -72,18 +74,21 @@ func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthR
 			"month %s has not ended in UTC and in the time zone of every site", request.Month)
 	}
 	var monthRecord settlement.MonthRecord
-	monthRecord.Earnings, err = s.getEarnings(ctx, &earningsInput{Month: request.Month, IncludeSites: true})
+	var source earnings.Report
+	monthRecord.Earnings, source, err = s.computeEarnings(ctx, &earningsInput{Month: request.Month, IncludeSites: true})
 	if err != nil {
 		return closure, err
 	}
-	if err := s.settlement.RecordPeriod(ctx, inputs, period); err != nil {
-		return closure, convertSettlementError(err)
+	monthRecord.TimeZones = map[string]string{}
+	for index := range source.Sites {
+		monthRecord.TimeZones[source.Sites[index].SiteID] = source.Sites[index].TimeZone
 	}
-	monthRecord.Lines, err = s.settlement.ListLines(ctx, inputs, period)
+	trades, err := s.settlement.PrepareMonth(ctx, inputs, period, request.AllowsIncomplete)
 	if err != nil {
 		return closure, convertSettlementError(err)
 	}
-	if gap := monthRecord.DescribeGap(inputs); gap != "" && !request.AllowsIncomplete {
+	monthRecord.Lines, monthRecord.Pages = trades.Lines, trades.Pages
+	if gap := cmp.Or(trades.Gap, source.DescribeGap()); gap != "" && !request.AllowsIncomplete {
 		return closure, newRefusal(client.CodeConflict, // Another attempt may find the missing data.
 			"month %s is incomplete: %s; wait for the data, or allow an incomplete month record", request.Month, gap)
 	}

@@ -45,33 +45,41 @@ func newEarningsCopier(siteID string, permittedSites []units.SiteIndex) func(*ro
 }
 
 func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
+	report, _, err := s.computeEarnings(ctx, input)
+	return report, err
+}
+
+// computeEarnings also returns the source of the report, which is empty for a closed month.
+func (s *Server) computeEarnings(ctx context.Context, input *earningsInput,
+) (_ client.EarningsReport, source earnings.Report, _ error) {
 	permittedSites := s.listPermittedSites(ctx)
 	inputs, err := readFleetView(ctx, s.backend, newEarningsCopier(input.SiteID, permittedSites))
 	if err != nil {
-		return client.EarningsReport{}, err
+		return client.EarningsReport{}, source, err
 	}
 	presentTime := inputs.GetEarliestLocalTime()
 	report := client.EarningsReport{Month: cmp.Or(input.Month, presentTime.Format(settlement.MonthLayout))}
 	if closed := s.getClosedMonths().Find(report.Month); closed != nil {
-		return s.getClosedEarnings(ctx, input, closed)
+		report, err = s.getClosedEarnings(ctx, input, closed)
+		return report, source, err
 	}
 	if len(inputs.Sites) == 0 {
-		return report, nil
+		return report, source, nil
 	}
 	month, err := time.Parse(settlement.MonthLayout, report.Month)
 	if err != nil {
-		return report, err
+		return report, source, err
 	}
 	result, err := s.reports.GetReport(ctx, inputs, month, input.SiteID == "" && permittedSites == nil)
 	if err != nil {
-		return report, convertReportError(err)
+		return report, source, convertReportError(err)
 	}
 	report.Coverage = result.GetCoverage()
 	for index, completeness := range result.ListCompleteness() {
 		site := &result.Sites[index]
 		addEarnings(&report, convertEarnings(site, completeness), site.HasReadings, input.IncludeSites)
 	}
-	return report, nil
+	return report, result.Report, nil
 }
 
 func convertReportError(err error) error {

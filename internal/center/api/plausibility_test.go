@@ -81,14 +81,21 @@ func TestLateRaiseHasAnAlarmWhoseHistoryKeepsLaterMessages(t *testing.T) {
 	f.runSeconds(2)
 	require.Empty(t, f.listActive())
 	f.runSeconds(20)
-	alarms := requireValue(f.operator.ListAlarmHistory(t.Context(), client.AlarmQuery{Search: "Raise late"}))(t).Alarms
-	require.Len(t, alarms, 1)
+	requireValue(f.operator.EndReserveRaise(t.Context(), 1))(t)
+	f.runSeconds(1)
+	alarms := f.searchHistory("Raise late")
+	require.Len(t, alarms, 2)
 	const firstMessage = "raise 1 was due at 2027-07-14T16:00:03Z, and 2 of its 2 sites lack their reserve"
-	require.Equal(t, firstMessage, alarms[0].Message)
-	require.Equal(t, []client.AlarmRevision{{
-		Time:    apitest.StartTime.Add(9 * time.Second),
-		Message: firstMessage + "; raise 2 was due at 2027-07-14T16:00:06Z, and 2 of its 2 sites lack their reserve",
-	}}, alarms[0].Revisions)
+	const secondMessage = "raise 2 was due at 2027-07-14T16:00:06Z, and 2 of its 2 sites lack their reserve"
+	require.Equal(t, firstMessage, alarms[1].Message)
+	require.Equal(t, firstMessage+"; "+secondMessage, alarms[0].Message)
+	require.Equal(
+		t,
+		[]client.AlarmRevision{
+			{Time: apitest.StartTime.Add(22 * time.Second), Message: secondMessage},
+		},
+		alarms[0].Revisions,
+	)
 }
 
 func TestSiteIsDrainingUntilItHasDroppedItsSetpoint(t *testing.T) {

@@ -43,7 +43,7 @@ func (h *controlHost) HandleEntry(command *fleet.Command, effect *fleet.Effect) 
 
 func (h *controlHost) HandleLeaderReset() {
 	h.changes.abandonAll()
-	h.standby.tracker.DiscardSpans()
+	h.standby.endTerm()
 }
 
 func (h *controlHost) AbandonChange(change *fleet.Change) { h.changes.abandonChange(change) }

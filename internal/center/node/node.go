@@ -176,6 +176,7 @@ func runNode(ctx context.Context, options Options) error {
 		IngestChannel:      channelIngest,
 		WitnessPath:        settings.GetWitnessPath(config.TelemetryDirectory),
 		Retention:          telemetry.Retention(settings.Retention),
+		GetRetentionHold:   n.getRetentionHold,
 		Logger:             n.Logger.With("log", "telemetry"),
 	})
 	if err != nil {
@@ -196,16 +197,27 @@ func runNode(ctx context.Context, options Options) error {
 	return n.runWorkers(ctx, siteListener, apiListener)
 }
 
+func (n *node) getRetentionHold() telemetry.RetentionHold {
+	n.plane.RLock()
+	defer n.plane.RUnlock()
+	return settling.GetRetentionHold(n.plane.State)
+}
+
 func (n *node) createControlParts() {
 	replica, log, admission := n.plane, &n.log, &siteAdmission{}
-	changes := &changeQueue{plane: replica, waiters: map[changeIdentity]*waiter{}}
 	auditLog := &auditRecorder{plane: replica, log: log, store: n.readings}
+	changes := &changeQueue{
+		plane:           replica,
+		waiters:         map[changeIdentity]*waiter{},
+		auditedSequence: &auditLog.savedSequence,
+	}
 	standbyLog := &standbyRecorder{plane: replica, log: log, store: n.readings, nodeID: n.Node.ID}
 	reads := readreplica.New(replica.ReadView)
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, plane: replica, barrier: statusBarrier{plane: replica, log: log},
 		watchdog: &n.watchdog, reads: reads,
 	}
+	standbyLog.alarms = alarming.NewRecorder(n.backend, n.readings)
 	n.machine = &stateMachine{
 		plane:     replica,
 		admission: admission,
@@ -236,8 +248,9 @@ func (n *node) createControlParts() {
 }
 
 func (n *node) createOperatorAPI() {
-	sampler, reports := sampling.NewSampler(n.backend, n.Logger), reporting.NewService(n.backend, n.readings)
 	settlements, auditQueue := settlement.NewService(n.readings, n.readings), &audit.Queue{}
+	sampler := sampling.NewSampler(n.backend, n.Logger)
+	reports := reporting.NewService(n.backend, n.readings, settlements)
 	n.operatorAPI = api.New(api.Config{
 		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
 		Sampler: sampler, Reports: reports, Settlement: settlements, AuditQueue: auditQueue, Logger: n.Logger,
@@ -250,7 +263,7 @@ func (n *node) createOperatorAPI() {
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
 		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
-		alarms, trades := alarming.NewRecorder(n.backend, n.readings), settling.NewRecorder(n.backend, settlements)
+		alarms, trades := n.host.standby.alarms, settling.NewRecorder(n.backend, settlements)
 		n.jobs = append(n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},

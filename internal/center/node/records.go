@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/recordstore"
@@ -17,6 +19,9 @@ import (
 
 // recordInterval is the period at which a node saves audit and standby records.
 const recordInterval = 500 * time.Millisecond
+
+// auditBatchLength is the number of records after which saved changes make room for the ones that wait.
+const auditBatchLength = 10_000
 
 // auditRecorder copies decided changes from the control state to the audit log.
 type auditRecorder struct {
@@ -33,19 +38,22 @@ func (r *auditRecorder) saveRecords(ctx context.Context) error {
 		return nil
 	}
 	r.plane.RLock()
-	changes, lastSequence := slices.Clone(r.plane.State.Audit.Changes), r.plane.State.Audit.LastSequence
+	changes, _ := r.plane.State.Audit.ListAfter(r.savedSequence.Load())
+	changes = slices.Clone(changes)
 	r.plane.RUnlock()
 	var records []recordstore.Item
-	for _, change := range changes {
-		if change.Sequence > r.savedSequence.Load() {
-			records = append(records, audit.ConvertChange(change)...)
+	for index, change := range changes {
+		records = append(records, audit.ConvertChange(change)...)
+		if len(records) < auditBatchLength && index < len(changes)-1 {
+			continue
 		}
+		if err := r.store.SaveRecords(ctx, recordstore.Audit, records); err != nil {
+			return err
+		}
+		r.savedSequence.Store(change.Sequence)
+		records = nil
 	}
-	err := r.store.SaveRecords(ctx, recordstore.Audit, records)
-	if err == nil {
-		r.savedSequence.Store(lastSequence)
-	}
-	return err
+	return nil
 }
 
 // standbyRecorder saves the leader's observations of the reserve, from which the standby report is computed.
@@ -56,6 +64,8 @@ type standbyRecorder struct {
 	nodeID units.NodeID
 	// tracker is protected by the replica's lock.
 	tracker standby.Tracker
+	outbox  standby.Outbox
+	alarms  *alarming.Recorder
 }
 
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
@@ -64,11 +74,24 @@ func (r *standbyRecorder) observeReserve(renewed []units.SiteIndex) {
 		view := r.plane.GetPresentView()
 		r.tracker.VisitSites(view, slices.Values(renewed))
 		r.tracker.ObserveView(view)
+		r.alarms.ObserveDeficit(view.State.Ledger.GetDeficit())
 	}
 }
 
-// saveRecords does nothing unless this node leads.
+// endTerm keeps the deficits that only this node has observed. The caller holds the replica's lock.
+func (r *standbyRecorder) endTerm() {
+	r.outbox.AddDeficits(r.tracker.Spans, r.nodeID, r.plane.GetLeaderTerm())
+	r.tracker.DiscardSpans()
+}
+
+// saveRecords also saves what this node observed in a term that has ended.
 func (r *standbyRecorder) saveRecords(ctx context.Context) error {
+	err := r.confirmSpans(ctx)
+	return errors.Join(err, r.outbox.SaveRecords(ctx, r.store))
+}
+
+// confirmSpans moves the observations to the outbox. It does nothing unless this node leads.
+func (r *standbyRecorder) confirmSpans(ctx context.Context) error {
 	if !r.log.getStatus().IsLeader {
 		return nil
 	}
@@ -80,18 +103,12 @@ func (r *standbyRecorder) saveRecords(ctx context.Context) error {
 	if err := r.log.group.WaitForRead(ctx); err != nil {
 		return err
 	}
-	if r.log.getStatus().Term != term {
-		return nil
-	}
-	records := make([]recordstore.Item, len(spans))
-	for index, span := range spans {
-		records[index] = span.EncodeRecord(r.nodeID, term)
-	}
-	if err := r.store.SaveRecords(ctx, recordstore.Standby, records); err != nil {
-		return err
-	}
+	isConfirmed := r.log.getStatus().Term == term
 	r.plane.Lock()
 	defer r.plane.Unlock()
-	r.tracker.RemoveSpans(spans)
+	if isConfirmed && r.plane.GetLeaderTerm() == term {
+		r.outbox.AddSpans(spans, r.nodeID, term)
+		r.tracker.RemoveSpans(spans)
+	}
 	return nil
 }

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/controlplane"
@@ -27,6 +29,8 @@ type waiter struct {
 	done   chan struct{}
 	result *fleet.Result
 	err    error
+	// byteCount is the size of the encoded change.
+	byteCount int
 }
 
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
@@ -36,11 +40,15 @@ type changeQueue struct {
 	submitMutex sync.Mutex
 	// waiters is protected by the replica's lock.
 	waiters map[changeIdentity]*waiter
+	// waitingByteCount sums waiter.byteCount, under the same lock.
+	waitingByteCount int
+	// auditedSequence is auditRecorder.savedSequence.
+	auditedSequence *atomic.Uint64
 }
 
 // Submit implements api.Backend.
 func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
-	pending, err := q.queueChange(change)
+	pending, err := retryWhileBacklogged(ctx, func() (*waiter, error) { return q.queueChange(change) })
 	if err != nil {
 		return nil, err
 	}
@@ -58,12 +66,16 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 		return nil, err
 	}
 	identity := changeIdentity{key: change.Key, digest: digest}
+	encoded, _ := json.Marshal(&change) // It succeeded in ComputeDigest.
 	q.submitMutex.Lock()
 	defer q.submitMutex.Unlock()
 	q.plane.Lock()
 	defer q.plane.Unlock()
+	backlogErr := q.checkBacklogs(&change, len(encoded))
 	switch {
 	case q.waiters[identity] != nil:
+	case backlogErr != nil:
+		return nil, backlogErr
 	case len(q.waiters) >= maxWaiterCount && !change.IsDispatch(), len(q.waiters) >= 2*maxWaiterCount:
 		return nil, consensus.ErrOverloaded
 	case !q.plane.CanWriteEntries():
@@ -72,7 +84,8 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 	case !q.plane.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
-		q.waiters[identity] = &waiter{done: make(chan struct{})}
+		q.waiters[identity] = &waiter{done: make(chan struct{}), byteCount: len(encoded)}
+		q.waitingByteCount += len(encoded)
 		q.plane.RequestPlan()
 	}
 	return q.waiters[identity], nil
@@ -103,6 +116,7 @@ func (q *changeQueue) abandonChange(change *fleet.Change) {
 func (q *changeQueue) completeWaiter(identity changeIdentity, result *fleet.Result, err error) {
 	if pending := q.waiters[identity]; pending != nil {
 		pending.result, pending.err = result, err
+		q.waitingByteCount -= pending.byteCount
 		close(pending.done)
 		delete(q.waiters, identity)
 	}

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/controlplane"
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
@@ -18,9 +16,7 @@ type idleHost struct{ controlplane.Host }
 func (idleHost) RequestPlan() {}
 
 func TestRepetitionOfAnAbandonedChangeIsSubmittedAgain(t *testing.T) {
-	plane := controlplane.New(1, contact.NewExchange(1, 1), idleHost{}, slog.New(slog.DiscardHandler))
-	plane.StartLeading(1, 1, 1)
-	queue := &changeQueue{plane: plane, waiters: map[changeIdentity]*waiter{}}
+	queue := newLeadingQueue()
 	change := fleet.Change{Key: "key", RetireSite: "north-0"}
 	first, err := queue.queueChange(change)
 	require.NoError(t, err)

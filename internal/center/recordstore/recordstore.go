@@ -35,6 +35,15 @@ func NewKey(unixMilli int64, source, sequence uint64, part uint32) (key Key) {
 	return key
 }
 
+// WithPart returns the key that differs from k only in the last argument of NewKey.
+func (k Key) WithPart(part uint32) Key {
+	binary.BigEndian.PutUint32(k[24:], part)
+	return k
+}
+
+// MaxValueSize is the largest size of Item.Value, in bytes.
+const MaxValueSize = 64 << 10
+
 // Item is an encoded record, which the store does not interpret. It replaces an earlier one with the same key.
 type Item struct {
 	Key   Key

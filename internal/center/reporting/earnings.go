@@ -40,14 +40,15 @@ type Telemetry interface {
 
 // Service computes earnings, and keeps the fleet's reports of the present and the previous month in a cache.
 type Service struct {
-	backend   controllog.Backend
-	telemetry Telemetry
-	caches    reportCaches
+	backend    controllog.Backend
+	telemetry  Telemetry
+	settlement *settlement.Service
+	caches     reportCaches
 }
 
 // NewService returns a service with an empty cache.
-func NewService(backend controllog.Backend, readings Telemetry) *Service {
-	return &Service{backend: backend, telemetry: readings}
+func NewService(backend controllog.Backend, readings Telemetry, settlements *settlement.Service) *Service {
+	return &Service{backend: backend, telemetry: readings, settlement: settlements}
 }
 
 // GetReport returns the earnings of the sites of inputs in month. Only a report of the whole fleet is reused.
@@ -113,6 +114,10 @@ func (s *Service) newSettleFunc(ctx context.Context, inputs *economics.Inputs, m
 		if err != nil {
 			return result, ReadError{err}
 		}
+		inputs, err := s.addClosedZones(readContext, *inputs, month)
+		if err != nil {
+			return result, ReadError{err}
+		}
 		readUntilCancelled := func(
 			site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage,
 		) ([]telemetry.IntervalUsage, error) {
@@ -126,6 +131,16 @@ func (s *Service) newSettleFunc(ctx context.Context, inputs *economics.Inputs, m
 		result.SetFleetUsage(fleetUsage)
 		return result, err
 	}
+}
+
+// addClosedZones returns inputs with the time zones of the closed months before and after month.
+func (s *Service) addClosedZones(ctx context.Context, inputs economics.Inputs, month time.Time,
+) (_ *economics.Inputs, err error) {
+	inputs.StartZones, err = s.settlement.LoadTimeZones(ctx, inputs.ClosedMonths, month.AddDate(0, -1, 0))
+	if err == nil {
+		inputs.EndZones, err = s.settlement.LoadTimeZones(ctx, inputs.ClosedMonths, month.AddDate(0, 1, 0))
+	}
+	return &inputs, err
 }
 
 // SetStoredStaleness raises the staleness of coverage to that of the newest stored reading of each unretired site in

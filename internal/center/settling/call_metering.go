@@ -27,7 +27,9 @@ func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
 // meterCalls saves what the meters counted for each call whose metering is due.
 func (r *Recorder) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error {
 	var calls fleet.CallLog
+	var hasVersion4 bool
 	r.backend.ReadApplied(func(view *round.View) {
+		hasVersion4 = view.State.HasVersion4()
 		if view.State.HasVersion3() {
 			isSkipped := func(call fleet.Call) bool { return !isMeteringDue(&call, horizon) }
 			calls = slices.DeleteFunc(slices.Clone(view.State.Calls), isSkipped)
@@ -49,15 +51,28 @@ func (r *Recorder) meterCalls(ctx context.Context, horizon fleet.UnixMilli) erro
 			continue
 		}
 		row := report.Rows[0]
-		if row.Status != client.SettlementComplete && row.MissingSiteCount == 0 {
+		isUnmetered := row.Status == client.SettlementIncomplete && row.MissingSiteCount == 0
+		if isUnmetered || row.Status == client.SettlementInProgress {
 			continue // The leader has yet to record some of its intervals.
 		}
-		update := &fleet.CallMeteringUpdate{ID: call.ID}
-		update.Energy, update.MissingSiteCount = row.Metered, row.MissingSiteCount
+		update := &fleet.CallMeteringUpdate{ID: call.ID, CallMetering: convertRow(&call, &row)}
+		if !hasVersion4 {
+			update.Uncertainty = 0
+		}
 		_, err = r.backend.Submit(ctx, fleet.Change{MeterCall: update})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// convertRow returns the metering of call. What its sites reported beyond their meters is uncertain, not delivered.
+func convertRow(call *fleet.Call, row *client.SettlementRow) fleet.CallMetering {
+	metering := fleet.CallMetering{Energy: row.Metered, MissingSiteCount: row.MissingSiteCount}
+	metering.Uncertainty = row.Uncertainty
+	if row.MissingSiteCount > 0 {
+		metering.Uncertainty = max(row.Uncertainty, call.Run.GetEnergy()-row.Metered)
+	}
+	return metering
 }

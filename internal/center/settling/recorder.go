@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
@@ -36,20 +37,57 @@ func (r *Recorder) RecordSettlement(ctx context.Context) error {
 	if !controllog.IsLeader(r.backend) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
+	recordingContext, cancel := context.WithTimeout(ctx, recordingTimeout)
 	defer cancel()
-	err := r.backend.WaitForRead(ctx)
+	err := r.backend.WaitForRead(recordingContext)
 	if err != nil {
 		return err
 	}
 	var horizon fleet.UnixMilli
+	var update fleet.SettlementUpdate
 	r.backend.ReadApplied(func(view *round.View) {
 		horizon, err = settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli())), CheckRecordSupport(view)
+		update.AcceptedSteps = view.State.Calendar.Steps.Accepted
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.settlement.RecordIntervals(ctx, horizon, r.readInputs), r.meterCalls(ctx, horizon))
+	progress, err := r.settlement.RecordIntervals(recordingContext, horizon, r.readInputs)
+	update.StoredUntil, update.Awaited = progress.StoredUntil, fleet.RunPeriod(progress.Awaited)
+	return errors.Join(err, r.meterCalls(recordingContext, horizon), r.saveProgress(ctx, &update))
+}
+
+// saveProgress lets the control state drop old trades, and retention delete old readings.
+func (r *Recorder) saveProgress(ctx context.Context, update *fleet.SettlementUpdate) error {
+	var isNeeded bool
+	r.backend.ReadApplied(
+		func(view *round.View) { isNeeded = view.State.NeedsSettlementUpdate(update.SettlementProgress) },
+	)
+	if !isNeeded {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, JobInterval)
+	defer cancel()
+	_, err := r.backend.Submit(ctx, fleet.Change{UpdateSettlement: update})
+	return err
+}
+
+// GetRetentionHold returns the times whose readings settlement still needs.
+func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
+	// The neighbors of an interval's first and last reading lie in the adjacent intervals.
+	widen := func(start, end fleet.UnixMilli) telemetry.TimeRange {
+		margin := telemetry.TotalInterval.Milliseconds()
+		return telemetry.TimeRange{FromUnixMilli: int64(start) - margin, ToUnixMilli: int64(end) + margin}
+	}
+	progress := state.Settlement
+	if progress.StoredUntil == 0 {
+		return telemetry.HoldAll()
+	}
+	hold := telemetry.RetentionHold{Unsettled: widen(progress.StoredUntil, state.Calendar.Time)}
+	if progress.Awaited != (fleet.RunPeriod{}) {
+		hold.Awaited = widen(progress.Awaited.Start, progress.Awaited.End)
+	}
+	return hold
 }
 
 func (r *Recorder) readInputs(ctx context.Context) (*settlement.Inputs, error) {

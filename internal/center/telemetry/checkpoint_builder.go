@@ -28,9 +28,12 @@ func (s *store) newCheckpointBuilder(index uint64) *checkpointBuilder {
 
 func (b *checkpointBuilder) addBuffer(sealed *sealedBuffer) error {
 	for site, changes := range sealed.changes.iterateValues() {
-		if err := errors.Join(b.addSite(site, changes), b.addTotals(site, changes.totals)); err != nil {
+		if err := b.addSite(site, changes); err != nil {
 			return err
 		}
+	}
+	if err := b.addAllTotals(sealed.changes); err != nil {
+		return err
 	}
 	metadata := appendVarints(nil, formatVersion, int64(sealed.index), int64(sealed.age))
 	return errors.Join(b.setValue([]byte{prefixMetadata}, metadata), b.applyRetention(sealed.age))
@@ -75,6 +78,24 @@ func (b *checkpointBuilder) addSite(site units.SiteIndex, changes *siteChanges) 
 		}
 	}
 	return b.setValue(buildStateKey(site), changes.state)
+}
+
+// addAllTotals writes in the order of the keys: the sites' totals, their adjustments, and then the fleet's totals.
+func (b *checkpointBuilder) addAllTotals(changed buffer) (err error) {
+	for site, changes := range changed.iterateValues() {
+		if err == nil && site != fleetIndex {
+			err = b.addTotals(site, changes.totals)
+		}
+	}
+	for site, changes := range changed.iterateValues() {
+		if err == nil {
+			err = b.addTotals(getAdjustmentIndex(site), changes.adjustments)
+		}
+	}
+	if fleet := changed.findValue(fleetIndex); err == nil && fleet != nil {
+		err = b.addTotals(fleetIndex, fleet.totals)
+	}
+	return err
 }
 
 // addTotals adds changes to the stored totals of site. Totals have one generation, so that a

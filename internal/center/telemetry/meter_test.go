@@ -85,7 +85,7 @@ func TestMeterFlagsEachEstimate(t *testing.T) {
 		_, isComplete := s.readEnergy(readings[first].CorrectedUnixMilli, readings[last].CorrectedUnixMilli)
 		return isComplete
 	}
-	require.True(t, isComplete(10, 200), "a site that has never reported")
+	require.False(t, isComplete(10, 200), "a site whose first readings have yet to arrive")
 	s.applyReadings(0, Live, readings[:100]...)
 	require.False(t, isComplete(10, 200), "a silent site")
 	s.applyReadings(0, Live, readings[300:]...)

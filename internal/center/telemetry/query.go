@@ -39,19 +39,26 @@ var totalListPool = sync.Pool{New: func() any { return new(totalList) }}
 func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error) {
 	sum := totalListPool.Get().(*totalList)
 	defer totalListPool.Put(sum)
+	usage := buffer[:0]
 	err := s.readSite(site, timeRange, func(buffered []siteChanges) error {
-		return s.sumTotals(sum, site, timeRange, buffered)
-	})
-	if err != nil {
-		return nil, err
-	}
-	totals := slices.Grow(buffer[:0], len(*sum))
-	for _, total := range *sum {
-		if start := total.interval * TotalInterval.Milliseconds(); timeRange.contains(start) {
-			totals = append(totals, IntervalUsage{IntervalTotal{start, total.Energy}, total.load})
+		if err := s.sumTotals(sum, site, timeRange, buffered); err != nil {
+			return err
 		}
-	}
-	return totals, nil
+		usage = slices.Grow(usage, len(*sum))
+		for _, total := range *sum {
+			if start := total.interval * TotalInterval.Milliseconds(); timeRange.contains(start) {
+				usage = append(
+					usage,
+					IntervalUsage{IntervalTotal: IntervalTotal{start, total.Energy}, Load: total.load},
+				)
+			}
+		}
+		if site == fleetIndex {
+			return nil
+		}
+		return s.addAdjustments(usage, site, timeRange, buffered)
+	})
+	return usage, err
 }
 
 // sumTotals replaces sum with the totals of site in the days of timeRange, and with those in buffered.
@@ -160,10 +167,10 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	for _, source := range append(buffers, s.open) {
 		if changes := source.findValue(site); changes != nil {
 			// Row data is append-only, so the copy can share it.
-			copies = append(
-				copies,
-				siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)},
-			)
+			copies = append(copies, siteChanges{
+				rows: changes.rows, records: changes.records,
+				totals: slices.Clone(changes.totals), adjustments: slices.Clone(changes.adjustments),
+			})
 		}
 	}
 	return copies

@@ -20,7 +20,7 @@ import (
 const (
 	// recordEntryPrefix starts a log entry that holds a recordBatch as JSON. Its digit is the format version.
 	recordEntryPrefix   = "R1"
-	maxRecordSize       = 64 << 10
+	maxRecordSize       = recordstore.MaxValueSize
 	maxRecordBatchBytes = 1 << 20
 	recordKeySize       = len(partition{}) + len(recordstore.Key{})
 )

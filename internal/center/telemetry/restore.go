@@ -103,6 +103,7 @@ func stageStore(workDirectory string, retention Retention, prepare func(*store) 
 	if err != nil {
 		return nil, err
 	}
+	opened.getHold = HoldAll // The recovered cluster applies retention, once it knows what settlement needs.
 	// Every ingestion leaves its staging directory, and WriteVoter copies only regular files.
 	if err := errors.Join(prepare(opened), opened.Close(), os.RemoveAll(opened.getStagingDirectory())); err != nil {
 		return nil, err

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -46,11 +48,40 @@ func (r Retention) computeGenerationLength() time.Duration {
 	return r.Readings / generationsPerRetention
 }
 
+// RetentionHold names the times whose readings and totals outlive their retention, because settlement needs them.
+type RetentionHold struct {
+	// Unsettled is kept without a limit.
+	Unsettled TimeRange
+	// Awaited is kept for DefaultReadingRetention, in which a site's spool can deliver its backlog.
+	Awaited TimeRange
+}
+
+// HoldAll returns the hold for a time at which the progress of settlement is unknown.
+func HoldAll() RetentionHold {
+	return RetentionHold{Unsettled: TimeRange{math.MinInt64, math.MaxInt64}}
+}
+
+// keepsPartition reports whether the hold applies to a partition that was last written idleTime ago.
+func (h RetentionHold) keepsPartition(target partition, stored marker, idleTime time.Duration) bool {
+	length := totalsPeriod.Milliseconds()
+	if target[0] == prefixChunk {
+		length = chunkPeriod.Milliseconds()
+	}
+	start := int64(binary.BigEndian.Uint64(target[1:])^1<<63) * length
+	stored.firstUnixMilli = max(stored.firstUnixMilli, start)
+	stored.lastUnixMilli = min(stored.lastUnixMilli, start+length-1)
+	return stored.overlaps(h.Unsettled) || stored.overlaps(h.Awaited) && idleTime <= DefaultReadingRetention
+}
+
 // applyRetention marks the written partitions with age and deletes those whose mark is older than their
 // retention. No wall clock takes part, so a reading with a wrong time is kept as long as any other.
 func (b *checkpointBuilder) applyRetention(age time.Duration) error {
 	s := b.store
 	var updates []tableRecord
+	var hold RetentionHold
+	if s.getHold != nil {
+		hold = s.getHold()
+	}
 	err := scanRange(s.db, buildPrefixRange(prefixPartition), func(key, value []byte) error {
 		stored, err := parseMarker(value)
 		if err != nil {
@@ -65,7 +96,7 @@ func (b *checkpointBuilder) applyRetention(age time.Duration) error {
 			return nil
 		}
 		isPermanent := recordstore.Kind(target[0]) == recordstore.MonthRecord
-		if isPermanent || age-stored.age <= retention {
+		if isPermanent || age-stored.age <= retention || hold.keepsPartition(target, stored, age-stored.age) {
 			return nil
 		}
 		if target[0] == prefixTotals {

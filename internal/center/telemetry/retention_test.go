@@ -87,3 +87,20 @@ func TestSiteRestartsDoNotExtendTheRetentionOfTotals(t *testing.T) {
 	}
 	requireEqual(t, "days with totals", 3, len(s.readAllTotals(fleetIndex)))
 }
+
+func TestRetentionWaitsForSettlement(t *testing.T) {
+	s, readings := openTestStore(t, vfs.NewMem(), "store", shortRetention), newReadingGenerator(1).generateReadings(10)
+	period := TimeRange{startUnixMilli, startUnixMilli + TotalInterval.Milliseconds()}
+	hold := RetentionHold{Awaited: period}
+	s.getHold = func() RetentionHold { return hold }
+	s.applyReadings(0, Live, readings...)
+	s.writeCheckpoint()
+	s.advanceAndCheckpoint(DefaultReadingRetention)
+	s.requireHistories(readings)
+	hold = RetentionHold{Unsettled: period}
+	s.advanceAndCheckpoint(DefaultReadingRetention)
+	s.requireHistories(readings)
+	hold = RetentionHold{Unsettled: TimeRange{period.ToUnixMilli, allTime.ToUnixMilli}, Awaited: period}
+	s.advanceAndCheckpoint(time.Second)
+	require.Empty(t, s.readAllReadings())
+}

@@ -9,7 +9,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// maxRunCount bounds a site's runList. Above it the least recently extended run is evicted.
+// maxRunCount bounds a site's runList. Above it SiteState evicts the least recently extended run.
 const maxRunCount = 1024
 
 // meterPoint is the meter state in one reading. The zero value stands for no valid reading.
@@ -44,13 +44,13 @@ type runList []run
 // energyRecorder receives a signed change of the total of one interval.
 type energyRecorder func(interval int64, change Energy)
 
-// insertReading adds reading and passes the resulting changes of totals to record.
-// It returns false, and changes nothing, if the reading is a duplicate.
-func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
+// insertReading adds reading and passes the resulting changes of totals to record. It passes those of gaps to
+// recordGap too. It returns false, and changes nothing, if the reading is a duplicate.
+func (l *runList) insertReading(reading *Reading, record, recordGap energyRecorder) bool {
 	runs := *l
 	added := newRun(reading)
 	if len(runs) > 0 && runs.canAppend(&added) {
-		runs[len(runs)-1] = joinRuns(runs[len(runs)-1], added, record)
+		runs[len(runs)-1] = joinRuns(runs[len(runs)-1], added, record, recordGap)
 		return true
 	}
 	if slices.ContainsFunc(runs, func(r run) bool { return r.contains(added.bootID, added.first) }) {
@@ -67,9 +67,9 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 	runs = slices.DeleteFunc(runs, func(existing run) bool {
 		switch {
 		case existing.precedes(&added):
-			added = joinRuns(existing, added, record)
+			added = joinRuns(existing, added, record, recordGap)
 		case added.precedes(&existing):
-			added = joinRuns(added, existing, record)
+			added = joinRuns(added, existing, record, recordGap)
 		default:
 			return false
 		}
@@ -79,9 +79,7 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 	runs.recordGaps(isAffected, changes.addEnergy)
 	for _, change := range changes {
 		record(change.interval, change.Energy)
-	}
-	if len(runs) > maxRunCount {
-		runs = slices.Delete(runs, 0, 1)
+		recordGap(change.interval, change.Energy)
 	}
 	*l = runs
 	return true
@@ -193,9 +191,13 @@ func (r *run) isExtendedBy(added *run) bool {
 
 // joinRuns concatenates two adjacent runs and records the energy between them. A decrease that the site
 // did not mark is recorded as negative energy, so that the register's return adds nothing to the total.
-func joinRuns(earlier, later run, record energyRecorder) run {
+func joinRuns(earlier, later run, record, recordGap energyRecorder) run {
 	if earlier.tail.isValid && later.head.isValid && earlier.tail.epoch == later.head.epoch {
-		record(later.head.interval, later.head.registers.subtract(earlier.tail.registers))
+		energy := later.head.registers.subtract(earlier.tail.registers)
+		record(later.head.interval, energy)
+		if later.head.interval > earlier.tail.interval+1 {
+			recordGap(later.head.interval, energy)
+		}
 	}
 	earlier.last = later.last
 	earlier.head = cmp.Or(earlier.head, later.head)

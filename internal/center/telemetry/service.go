@@ -28,7 +28,9 @@ type Config struct {
 	// ReplicationChannel and IngestChannel are distinct channels that nothing else uses.
 	ReplicationChannel, IngestChannel peer.Channel
 	Retention                         Retention
-	Logger                            *slog.Logger
+	// GetRetentionHold, unless nil, is called in each checkpoint.
+	GetRetentionHold func() RetentionHold
+	Logger           *slog.Logger
 
 	// checkpointBytes replaces defaultCheckpointBytes in tests.
 	checkpointBytes int
@@ -106,6 +108,7 @@ func (s *Service) openReplica() (err error) {
 	if err != nil {
 		return err
 	}
+	s.store.getHold = config.GetRetentionHold
 	s.group, err = consensus.Open(consensus.Config{
 		ID:                 config.ID,
 		Directory:          config.Directory,

@@ -2,11 +2,13 @@ package telemetry
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // maxLiveDelay is the longest time by which a live reading of an earlier boot is expected to trail one of
@@ -17,6 +19,8 @@ const maxLiveDelay = 2 * time.Minute
 type SiteState struct {
 	SiteSummary
 	runs runList
+	// countedUntil holds, for each epoch of an evicted run, the registers below which all energy is in the totals.
+	countedUntil []meterPoint
 	// usageVersion is not saved.
 	usageVersion UsageVersion
 }
@@ -24,19 +28,68 @@ type SiteState struct {
 // AddReading counts reading, and passes each change of an interval's total to record.
 // It returns false if the reading is a duplicate (T1).
 func (s *SiteState) AddReading(reading *Reading, priority Priority, record func(interval int64, change Energy)) bool {
+	return s.addReading(reading, priority, record, func(int64, Energy) {})
+}
+
+// addReading is AddReading with the recordGap of runList.insertReading.
+func (s *SiteState) addReading(reading *Reading, priority Priority, record, recordGap energyRecorder) bool {
 	if priority == Live {
 		s.updateNewest(reading)
+	}
+	if len(s.countedUntil) > 0 && s.isCounted(newRun(reading).head) {
+		reading = new(*reading)
+		reading.Flags |= wire.FlagMeterInvalid
 	}
 	isNew := s.runs.insertReading(reading, func(interval int64, change Energy) {
 		if change != (Energy{}) {
 			s.Lifetime = s.Lifetime.add(change)
 			record(interval, change)
 		}
-	})
+	}, recordGap)
 	if isNew {
 		s.ReadingCount++
 	}
+	if len(s.runs) > maxRunCount {
+		s.evictRun()
+	}
 	return isNew
+}
+
+// isCounted reports whether the energy around point is already in the totals, from an evicted run or the gap after it.
+func (s *SiteState) isCounted(point meterPoint) bool {
+	return point.isValid &&
+		slices.ContainsFunc(s.countedUntil, func(limit meterPoint) bool { return limit.exceeds(&point) })
+}
+
+// evictRun forgets the sequence numbers of the first run. No reading adds its energy again (T2).
+func (s *SiteState) evictRun() {
+	evicted := s.runs[0]
+	s.runs = slices.Delete(s.runs, 0, 1)
+	if !evicted.head.isValid {
+		return
+	}
+	if evicted.head.epoch != evicted.tail.epoch {
+		evicted.head.registers = Energy{math.MaxInt64, math.MaxInt64}
+		s.markCounted(evicted.head)
+	}
+	limit, hasSuccessor := evicted.tail, false
+	for index := range s.runs {
+		head := &s.runs[index].head
+		isLater := head.isValid && head.epoch == limit.epoch && !evicted.tail.exceeds(head)
+		if isLater && (!hasSuccessor || limit.exceeds(head)) {
+			limit, hasSuccessor = *head, true
+		}
+	}
+	s.markCounted(limit)
+}
+
+func (s *SiteState) markCounted(limit meterPoint) {
+	index := slices.IndexFunc(s.countedUntil, func(p meterPoint) bool { return p.epoch == limit.epoch })
+	if index >= 0 {
+		s.countedUntil[index].registers = s.countedUntil[index].registers.computeMax(limit.registers)
+		return
+	}
+	s.countedUntil = append(s.countedUntil[max(len(s.countedUntil)+1-maxRunCount, 0):], limit)
 }
 
 // updateNewest replaces the newest reading with live, unless live is older.
@@ -51,7 +104,8 @@ func (s *SiteState) updateNewest(live *Reading) {
 	}
 }
 
-// Value counts in an encoded SiteState: the summary, then each run.
+// Value counts in an encoded SiteState: the summary, then each run. An element of countedUntil is the tail of a run
+// with sequence number 0.
 const (
 	summaryValueCount = 3 + columnCount
 	pointValueCount   = 5
@@ -62,6 +116,9 @@ func (s *SiteState) appendEncoded(data []byte) []byte {
 	newest := newRow(&s.Newest)
 	data = appendVarints(data, int64(s.Lifetime.Charged), int64(s.Lifetime.Discharged), int64(s.ReadingCount))
 	data = appendVarints(data, newest[:]...)
+	for _, limit := range s.countedUntil {
+		data = appendMeterPoint(appendMeterPoint(appendVarints(data, 0, 0, 0), meterPoint{}), limit)
+	}
 	for index := range s.runs {
 		r := &s.runs[index]
 		data = appendVarints(data, int64(r.bootID), int64(r.first), int64(r.last))
@@ -87,6 +144,10 @@ func parseSiteState(data []byte) (*SiteState, error) {
 		},
 	}
 	for fields := range slices.Chunk(values[summaryValueCount:], runValueCount) {
+		if fields[1] == 0 {
+			state.countedUntil = append(state.countedUntil, decodeMeterPoint(fields[3+pointValueCount:]))
+			continue
+		}
 		state.runs = append(state.runs, run{
 			bootID: lease.BootID(fields[0]), first: uint64(fields[1]), last: uint64(fields[2]),
 			head: decodeMeterPoint(fields[3:]), tail: decodeMeterPoint(fields[3+pointValueCount:]),

@@ -27,6 +27,8 @@ type store struct {
 	options   *pebble.Options
 	retention Retention
 	readClock func() units.Instant
+	// getHold is Config.GetRetentionHold.
+	getHold func() RetentionHold
 
 	// commitMutex orders the commits of sealed buffers, and protects generation.
 	commitMutex sync.Mutex
@@ -70,6 +72,8 @@ type siteChanges struct {
 	// rows is append-only, and is decoded by parseRows.
 	rows   []byte
 	totals totalList
+	// adjustments are stored under getAdjustmentIndex.
+	adjustments totalList
 	// records is append-only, and belongs to fleetIndex.
 	records []storedRecord
 	// state is the encoded SiteState. It is set when the buffer is sealed.
@@ -180,6 +184,11 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		fleet.totals.addEnergy(interval, change)
 		state.usageVersion.RecordChange(interval)
 	}
+	recordGap := func(interval int64, change Energy) {
+		if change != (Energy{}) {
+			changes.adjustments.addEnergy(interval, change)
+		}
+	}
 	successorCount := 0
 	loadBase := func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool {
 		if successorCount%prefetchCount == 0 {
@@ -200,13 +209,16 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		reading := r.toReading()
 		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
 		changes.isChanged = true
-		if !state.AddReading(&reading, entry.priority, record) {
+		if !state.addReading(&reading, entry.priority, record, recordGap) {
 			return
 		}
 		s.openByteCount += changes.appendRow(&state.lastBuffered, r)
 		if reading.Flags&wire.FlagMeterInvalid == 0 {
 			interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
 			changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
+			if reading.Flags&wire.FlagIslanded != 0 {
+				changes.adjustments.addUsage(interval, Energy{}, LoadSamples{reading.Power, 1})
+			}
 			fleet.totals.countReading(reading.CorrectedUnixMilli)
 			state.usageVersion.RecordChange(interval)
 		}

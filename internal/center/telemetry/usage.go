@@ -1,9 +1,12 @@
 package telemetry
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -26,6 +29,43 @@ func newLoadSamples(reading *wire.Reading) LoadSamples {
 type IntervalUsage struct {
 	IntervalTotal
 	Load LoadSamples
+	// Gap is the part of Energy that was metered across missing readings, and may belong to earlier intervals.
+	Gap Energy
+	// Island is the part of the net energy that the battery gave its building in a blackout.
+	Island units.WattHours
+}
+
+// getAdjustmentIndex returns the site index under which the totals hold IntervalUsage.Gap of site as their energy, and
+// the battery's power in an island as their load.
+func getAdjustmentIndex(site units.SiteIndex) units.SiteIndex { return site | 1<<31 }
+
+// addAdjustments sets Gap and Island in usage, which are the intervals of site in timeRange.
+func (s *store) addAdjustments(
+	usage []IntervalUsage, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
+) error {
+	adjustments := totalListPool.Get().(*totalList)
+	defer totalListPool.Put(adjustments)
+	for index := range buffered {
+		buffered[index].totals = buffered[index].adjustments
+	}
+	err := s.sumTotals(adjustments, getAdjustmentIndex(site), timeRange, buffered)
+	for _, adjustment := range *adjustments {
+		index, exists := slices.BinarySearchFunc(usage, getIntervalRange(adjustment.interval).FromUnixMilli,
+			func(u IntervalUsage, start int64) int { return cmp.Compare(u.StartUnixMilli, start) })
+		if !exists {
+			continue
+		}
+		u := &usage[index]
+		u.Gap = Energy{
+			units.LimitAmount(adjustment.Charged, u.Charged),
+			units.LimitAmount(adjustment.Discharged, u.Discharged),
+		}
+		u.Island = min(max(adjustment.load.Sum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
+		if adjustment.load.Count > 0 && adjustment.load.Count == u.Load.Count {
+			u.Island = u.GetNet() - u.Gap.GetNet() // The registers are more exact than the samples.
+		}
+	}
+	return err
 }
 
 // UsageReader returns, in ascending order, the intervals with readings of site that start in timeRange.
@@ -56,6 +96,7 @@ func (s *Service) ListNewestReadings(ctx context.Context, sites []units.SiteInde
 type UsageVersion struct {
 	// Generation changes when the usage of any site may have changed without a reading.
 	Generation uint64
+	Extent     ReadingExtent
 	// lateChangeCount counts the changes to a month that had ended, in some time zone, by latestInterval.
 	changeCount, lateChangeCount uint64
 	latestInterval               int64
@@ -99,9 +140,9 @@ func (s *Service) GetUsageVersion(site units.SiteIndex) UsageVersion {
 func (s *store) getUsageVersion(site units.SiteIndex) (version UsageVersion) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	if state := s.sites.findValue(site); state != nil {
-		version = state.usageVersion
-	}
+	state := cmp.Or(s.sites.findValue(site), &residentSite{})
+	version = state.usageVersion
+	version.Extent = state.getExtent()
 	version.Generation = s.usageGeneration.Load()
 	return version
 }

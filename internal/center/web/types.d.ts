@@ -191,7 +191,7 @@ interface SitePlan {
 interface SettlementRow {
   trade: string; reference?: string; region?: string; start: string; end: string; status: string;
   requested_wh: number; metered_wh: number; displaced_wh: number; revenue: number;
-  lacks_price: boolean; missing_site_count: number;
+  lacks_price: boolean; missing_site_count: number; uncertainty_wh?: number;
 }
 
 interface SettlementReport {

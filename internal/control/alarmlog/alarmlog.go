@@ -18,12 +18,36 @@ type Scope struct {
 	// Sites holds the IDs of the first of SiteCount sites.
 	Sites     []string `json:",omitempty"`
 	SiteCount int      `json:",omitempty"`
+	// SiteMask has the bit of each site's index set. Subjects names the affected trades, raises or events.
+	// Both are empty before cluster version 4.
+	SiteMask []byte   `json:",omitempty"`
+	Subjects []string `json:",omitempty"`
 }
 
-// Contains reports whether other affects nothing beyond s. If s omits site IDs, only the site counts are compared.
+// AddSiteIndex sets the bit of site in SiteMask.
+func (s *Scope) AddSiteIndex(site units.SiteIndex) {
+	s.SiteMask = append(s.SiteMask, make([]byte, max(int(site)/8+1-len(s.SiteMask), 0))...)
+	s.SiteMask[site/8] |= 1 << (site % 8)
+}
+
+// Contains reports whether other affects nothing beyond s. If s omits site IDs, and either has no SiteMask, only the
+// site counts are compared.
 func (s Scope) Contains(other Scope) bool {
 	return isSubset(other.Regions, s.Regions) && isSubset(other.Nodes, s.Nodes) && other.SiteCount <= s.SiteCount &&
-		(len(s.Sites) < s.SiteCount || isSubset(other.Sites, s.Sites))
+		(len(s.Sites) < s.SiteCount || isSubset(other.Sites, s.Sites)) && isSubset(other.Subjects, s.Subjects) &&
+		(len(s.SiteMask) == 0 || isSubmask(other.SiteMask, s.SiteMask))
+}
+
+func isSubmask(submask, mask []byte) bool {
+	for index, bits := range submask {
+		if index < len(mask) {
+			bits &^= mask[index]
+		}
+		if bits != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func isSubset[T comparable](subset, set []T) bool {

@@ -3,7 +3,8 @@ package auditlog
 
 import "encoding/json"
 
-// maxOutboxBytes bounds the encoded changes in an Outbox. Beyond it the oldest are dropped.
+// maxOutboxBytes bounds the encoded changes in an Outbox. Beyond it the oldest are dropped, unless
+// DefersEviction is set.
 const maxOutboxBytes = 32 << 20
 
 // DecidedChange is a change and its result. It is immutable.
@@ -23,6 +24,8 @@ type Outbox[Change, Result any] struct {
 	Changes                    []DecidedChange[Result]
 	LastSequence, DroppedCount uint64
 	ByteCount                  int
+	// DefersEviction is set from cluster version 4. The leader then delays new changes to bound the outbox.
+	DefersEviction bool
 }
 
 // AddChange appends change with its result, and with the changes that would restore the previous values.
@@ -35,10 +38,19 @@ func (o *Outbox[Change, Result]) AddChange(change *Change, result *Result, previ
 	}
 	o.Changes = append(o.Changes, decided)
 	o.ByteCount += decided.countBytes()
-	for o.ByteCount > maxOutboxBytes {
+	for o.ByteCount > maxOutboxBytes && !o.DefersEviction {
 		o.DroppedCount++
 		o.RemoveThrough(o.Changes[0].Sequence)
 	}
+}
+
+// ListAfter returns the changes after sequence, and their size. The result shares memory with o.
+func (o *Outbox[Change, Result]) ListAfter(sequence uint64) (changes []DecidedChange[Result], byteCount int) {
+	changes, byteCount = o.Changes, o.ByteCount
+	for ; len(changes) > 0 && changes[0].Sequence <= sequence; changes = changes[1:] {
+		byteCount -= changes[0].countBytes()
+	}
+	return changes, byteCount
 }
 
 // RemoveThrough removes the changes up to and including sequence.

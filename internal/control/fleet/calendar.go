@@ -47,6 +47,14 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 	case (steps.Held - expected).Abs() > contact.MaxClockStep:
 		return newRefusal(RefusedConflict, "the held step is %v, not %v", steps.Held.Round(time.Second), expected)
 	}
+	// Trades in a closed month would appear in no report.
+	month := t.command.Time.Add(steps.Held).Time().Format("2006-01")
+	for _, closed := range t.ClosedMonths {
+		if closed.Month == month && t.HasVersion4() {
+			return newRefusal(RefusedConflict,
+				"the step leads into the closed month %s; accept it once the clocks have passed that month", month)
+		}
+	}
 	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
 	return nil
 }

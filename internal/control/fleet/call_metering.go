@@ -11,6 +11,8 @@ type CallMetering struct {
 	Energy units.WattHours
 	// MissingSiteCount is the number of sites whose readings had yet to arrive.
 	MissingSiteCount int
+	// Uncertainty bounds the error of Energy where readings are missing. It is zero before cluster version 4.
+	Uncertainty units.WattHours `json:",omitempty"`
 	// At is the time of the newest of Count meterings. Both are zero before the first.
 	At    UnixMilli `json:"-"`
 	Count int       `json:"-"`
@@ -33,9 +35,10 @@ func (t *transaction) applyCallMetering(update *CallMeteringUpdate) {
 // IsMetered reports whether the readings of every site are in Metering.
 func (c *Call) IsMetered() bool { return c.Metering.Count > 0 && c.Metering.MissingSiteCount == 0 }
 
-// GetDeliveredEnergy returns the metered energy or, while readings are missing, the reported energy if that is more.
+// GetDeliveredEnergy returns the metered energy, or the reported energy before the first metering. A metering that
+// lacks readings and states no uncertainty, as in cluster version 3, yields to a higher reported energy.
 func (c *Call) GetDeliveredEnergy() units.WattHours {
-	if c.IsMetered() {
+	if c.IsMetered() || c.Metering.Uncertainty > 0 {
 		return c.Metering.Energy
 	}
 	return max(c.Metering.Energy, c.Run.GetEnergy())

@@ -140,7 +140,10 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	}
 	call.Start, call.End = max(call.Start, now), end.Add(callResponseTime)
 	call.Duration, call.RefillTime = (end - call.Start).GetOffset(), cmp.Or(call.RefillTime, DefaultRefillTime)
-	t.Calls, result.Call = append(t.Calls[max(len(t.Calls)+1-maxCallCount, 0):], call), call.ID
+	if !t.HasVersion4() { // From then on, only a SettlementUpdate removes calls.
+		t.Calls = t.Calls[max(len(t.Calls)+1-maxCallCount, 0):]
+	}
+	t.Calls, result.Call = append(t.Calls, call), call.ID
 	t.Calls.advance(now)
 	return nil
 }

@@ -34,7 +34,8 @@ type Change struct {
 	PlaceCall   *CallRequest       `json:",omitempty"`
 	EndCall     CallID             `json:",omitempty"`
 
-	MeterCall *CallMeteringUpdate `json:",omitempty"`
+	MeterCall        *CallMeteringUpdate `json:",omitempty"`
+	UpdateSettlement *SettlementUpdate   `json:",omitempty"`
 
 	EditSite   *SiteEdit      `json:",omitempty"`
 	SetService *ServiceUpdate `json:",omitempty"`

@@ -63,6 +63,9 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 		t.Regions = append(slices.Clip(t.Regions), region)
 	}
 	t.Ledger.EditSite(index, slices.Index(t.Regions, region), capacity)
+	if power < previous.RatedPower && t.HasVersion4() {
+		t.Sites[index].FormerPower = max(t.Sites[index].FormerPower, previous.RatedPower)
+	}
 	t.Sites[index].RatedPower = power
 	t.issueEnvelope(index)
 	result.Sites = []units.SiteIndex{index}

@@ -87,6 +87,8 @@ func (o *Order) GetEnd() UnixMilli {
 type OrderBook struct {
 	Open, Closed []Order
 	LastID       OrderID
+	// DefersEviction is set from cluster version 4. Only a SettlementUpdate then shortens Closed.
+	DefersEviction bool
 }
 
 // Find returns the order with the given ID, or nil.
@@ -140,7 +142,10 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 			order.FinalPower = sumScopePower(order.Scope, command.RegionPower)
 		}
 		order.State, order.ClosedAt = state, command.Time
-		b.Closed = append(b.Closed[max(len(b.Closed)+1-maxClosedOrderCount, 0):], order)
+		b.Closed = append(b.Closed, order)
+		if !b.DefersEviction {
+			b.Closed = b.Closed[max(len(b.Closed)-maxClosedOrderCount, 0):]
+		}
 		return true
 	})
 }

@@ -45,6 +45,8 @@ func (t *transaction) applyRequest(request *Request) {
 		t.Alarms.ApplyUpdate(change.UpdateAlarms)
 	case change.MeterCall != nil:
 		t.applyCallMetering(change.MeterCall)
+	case change.UpdateSettlement != nil:
+		t.applySettlementUpdate(change.UpdateSettlement)
 	case saved != nil && saved.Digest == digest:
 		result = saved
 	case saved != nil && saved.Fingerprint == change.Fingerprint && change.Fingerprint != 0:

@@ -8,7 +8,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// maxClosedIntervalCount bounds the intervals of closed schedules. Beyond it the oldest schedules are dropped.
+// maxClosedIntervalCount bounds the intervals of closed schedules. Beyond it the oldest settled ones are dropped.
 const maxClosedIntervalCount = 200_000
 
 // ScheduleID numbers schedules from 1, in the order in which they were accepted.
@@ -86,6 +86,8 @@ type ScheduleBook struct {
 	AdvancedTo UnixMilli
 	// Risks lists the open schedules that the leader expects to fall short, by ID.
 	Risks []ScheduleRisk
+	// DefersEviction is set from cluster version 4. Only a SettlementUpdate then shortens Closed.
+	DefersEviction bool
 }
 
 // ScheduleRisk is the first expected shortfall of a schedule's scope in an interval of that schedule.
@@ -169,12 +171,19 @@ func (b *ScheduleBook) advance(now UnixMilli) {
 
 func (b *ScheduleBook) addClosed(schedule Schedule) {
 	b.Closed = append(b.Closed, schedule)
+	if !b.DefersEviction {
+		b.Closed = b.Closed[b.countSurplus():]
+	}
+}
+
+// countSurplus returns the number of the oldest closed schedules that exceed the usual size of the history.
+func (b *ScheduleBook) countSurplus() int {
 	intervalCount := 0
 	for index := len(b.Closed) - 1; index >= 0; index-- {
 		intervalCount += len(b.Closed[index].Intervals)
 		if intervalCount > maxClosedIntervalCount || len(b.Closed)-index > maxClosedOrderCount {
-			b.Closed = b.Closed[index+1:]
-			return
+			return index + 1
 		}
 	}
+	return 0
 }

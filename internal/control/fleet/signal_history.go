@@ -62,7 +62,15 @@ func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundarie
 		spans[last].WattMilliseconds += int64(signal.Power) * int64(spanEnd-start)
 		start = spanEnd
 	}
-	*h = spans[max(len(spans)-maxSignalSpanCount, 0):]
+	*h = spans
+}
+
+// evictSignalSpans bounds history before cluster version 4. From then on, only a SettlementUpdate does.
+func (s *State) evictSignalSpans(history SignalHistory) SignalHistory {
+	if s.HasVersion4() {
+		return history
+	}
+	return history[max(len(history)-maxSignalSpanCount, 0):]
 }
 
 // isFillingFast reports whether half of the history's capacity was used within minSignalRetention.
@@ -80,6 +88,7 @@ func (s *State) CopySignalHistory(now UnixMilli) SignalHistory {
 func (t *transaction) recordSignals(replaced *Signal, now UnixMilli) {
 	if !t.HasVersion3() {
 		t.SignalHistory.addValue(replaced, replaced.SavedAt, now, nil)
+		t.SignalHistory = t.evictSignalSpans(t.SignalHistory)
 		return
 	}
 	t.SignalHistory, t.SignalsRecordedUntil = t.appendSignalValues(t.SignalHistory, now), now
@@ -99,6 +108,7 @@ func (s *State) appendSignalValues(history SignalHistory, now UnixMilli) SignalH
 			boundaries = s.listTradeBoundaries(period)
 		}
 		history.addValue(signal, period.Start, now, boundaries)
+		history = s.evictSignalSpans(history)
 	}
 	return history
 }

@@ -17,7 +17,10 @@ import (
 type Site struct {
 	ID         string
 	RatedPower units.Watts
-	Weight     float64
+	// FormerPower is the highest RatedPower that an edit has lowered, which past readings may show. It is zero before
+	// cluster version 4.
+	FormerPower units.Watts
+	Weight      float64
 	// Goal is the site's share at the end of the newest rebalance.
 	// AwaitsMove is set until that rebalance first changes the share.
 	Goal       units.WattHours
@@ -113,6 +116,8 @@ type State struct {
 	// SignalHistory holds the values of all signals up to SignalsRecordedUntil, which is zero before cluster version 3.
 	SignalHistory        SignalHistory
 	SignalsRecordedUntil UnixMilli
+
+	Settlement SettlementProgress
 
 	OpenADR      openadrstate.State
 	ClosedMonths commercial.ClosedMonths

@@ -28,6 +28,9 @@ func (s *State) raiseClusterVersion(command *Command) {
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
 	}
+	if s.HasVersion4() {
+		s.deferEvictions()
+	}
 }
 
 func (v ClusterVersion) checkSupport() error {

@@ -1,6 +1,7 @@
 package earnings
 
 import (
+	"fmt"
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
@@ -71,4 +72,37 @@ func (r Report) ListCompleteness() []Completeness {
 		list[index] = Completeness{Period: period, Metered: min(metered, period)}
 	}
 	return list
+}
+
+// DescribeGap names the first readings or price that keep the report of an ended month from being final, or returns "".
+func (r Report) DescribeGap() string {
+	for index, completeness := range r.ListCompleteness() {
+		site := &r.Sites[index]
+		switch {
+		case site.lacksReadings(completeness):
+			return fmt.Sprintf("the earnings of site %q lack readings", site.SiteID)
+		case !site.unpricedAt.IsZero():
+			return fmt.Sprintf("the earnings of site %q lack a price at %s",
+				site.SiteID, site.unpricedAt.UTC().Format(time.RFC3339))
+		}
+	}
+	return ""
+}
+
+// lacksReadings ignores the time before a site's first reading ever, and after the last of an inactive one.
+func (e *Earnings) lacksReadings(completeness Completeness) bool {
+	saved, monthStart, monthEnd := e.saved, int64(e.monthStart), int64(e.monthEnd)
+	hasBacklog := saved.Backlog.FromUnixMilli < monthEnd && saved.Backlog.ToUnixMilli > monthStart
+	if !e.isInactive && (saved.ToUnixMilli <= monthEnd || hasBacklog) {
+		return true
+	}
+	start, end := e.monthEnd.Add(-completeness.Period), e.monthEnd
+	if (saved.HasStart || e.isInactive) && saved.FromUnixMilli >= monthStart {
+		start = max(start, fleet.UnixMilli(min(saved.FromUnixMilli, monthEnd)), e.extent.firstAt)
+	}
+	if e.isInactive {
+		end = min(end, fleet.UnixMilli(saved.NewestUnixMilli))
+	}
+	completeness.Period = (end - start).GetOffset()
+	return completeness.Period > maxSavingDelay && !completeness.IsComplete()
 }

@@ -17,21 +17,75 @@ import (
 
 // Earnings are one site's result for a month. The bills cover the period from its first to its last reading.
 type Earnings struct {
-	SiteID, Region, Tariff                       string
+	SiteID, Region, Tariff, TimeZone             string
 	BillWithoutBattery, BillWithBattery, Revenue float64
 	Sold                                         units.WattHours
 	Energy                                       telemetry.Energy
 	HasReadings                                  bool
 	extent                                       readingExtent
+	unpricedAt                                   time.Time
+	isInactive                                   bool
+	// saved is that of the newest UpdateReport, also in reused earnings.
+	saved telemetry.ReadingExtent
 
 	// The other fields decide whether UpdateReport can reuse the result.
 	// usageEnd is the end of the last interval with readings.
 	site                           units.SiteIndex
+	attributes                     siteAttributes
 	usageVersion                   telemetry.UsageVersion
 	monthStart, usageEnd, monthEnd fleet.UnixMilli
 	// carryoverStart is the start of the first month whose usage can affect the bills.
 	carryoverStart fleet.UnixMilli
 	carryovers     economics.Carryovers
+}
+
+// siteAttributes are the inputs of a site's earnings that are not in its terms.
+type siteAttributes struct {
+	region             int
+	highestPower       units.Watts
+	startZone, endZone string
+}
+
+func getAttributes(inputs *economics.Inputs, site *economics.Site) siteAttributes {
+	zone := inputs.Saved.GetTerms(site.Index).TimeZone
+	getZone := func(closedZones map[string]string) string {
+		if closedZone, exists := closedZones[site.ID]; exists {
+			return closedZone
+		}
+		return zone
+	}
+	return siteAttributes{
+		site.Region, max(site.RatedPower, site.FormerPower), getZone(inputs.StartZones), getZone(inputs.EndZones),
+	}
+}
+
+// monthCalendars builds one month's calendars for a group of sites. It is safe for concurrent use.
+type monthCalendars struct {
+	sites *economics.Group
+	month time.Time
+
+	mutex   sync.Mutex
+	byZones map[[2]string]planner.Calendar
+}
+
+// getCalendar returns the month as it joins its closed neighbors, so that a new time zone neither repeats nor skips
+// an hour (P6).
+func (c *monthCalendars) getCalendar(attributes siteAttributes) (planner.Calendar, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	zones := [2]string{attributes.startZone, attributes.endZone}
+	if _, exists := c.byZones[zones]; !exists {
+		var bounds [2]time.Time
+		for index, zone := range zones {
+			location, err := time.LoadLocation(zone)
+			if err != nil {
+				return planner.Calendar{}, err
+			}
+			bounds[index] = time.Date(c.month.Year(), c.month.Month()+time.Month(index), 1, 0, 0, 0, 0, location)
+		}
+		c.byZones[zones] = c.sites.BuildCalendar(bounds[0], bounds[1], telemetry.TotalInterval)
+	}
+	return c.byZones[zones], nil
 }
 
 // earningsWorkers is a semaphore, with which concurrent reports use no more cores than one.
@@ -46,8 +100,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 	var backgroundMutex sync.Mutex
 	err := inputs.ProcessGroups(func(sites *economics.Group) func([]int) error {
 		start := time.Date(month.Year(), month.Month(), 1, 0, 0, 0, 0, sites.Location)
-		end := start.AddDate(0, 1, 0)
-		calendar := sites.BuildCalendar(start, end, telemetry.TotalInterval)
+		calendars := &monthCalendars{sites: sites, month: month, byZones: map[[2]string]planner.Calendar{}}
 		carryoverStart := sites.GetCarryoverStart(start)
 		getEarlierMonths := sync.OnceValue(func() []planner.Calendar {
 			return sites.BuildMonths(carryoverStart, start)
@@ -73,6 +126,12 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 						return err
 					}
 				}
+				attributes := getAttributes(inputs, site)
+				calendar, err := calendars.getCalendar(attributes)
+				if err != nil {
+					return err
+				}
+				monthStart := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
 				metered, err := memory.SettleMonth(site, calendar, readUsage)
 				if err != nil {
 					return err
@@ -81,9 +140,11 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					SiteID:         site.ID,
 					Region:         inputs.Regions[site.Region],
 					Tariff:         inputs.Saved.GetTerms(site.Index).Tariff,
+					TimeZone:       inputs.Saved.GetTerms(site.Index).TimeZone,
 					site:           site.Index,
-					monthStart:     fleet.UnixMilli(start.UnixMilli()),
-					monthEnd:       fleet.UnixMilli(end.UnixMilli()),
+					attributes:     attributes,
+					monthStart:     monthStart,
+					monthEnd:       monthStart.Add(time.Duration(len(calendar.Intervals)) * calendar.Step),
 					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()),
 					carryovers:     earlier,
 					extent:         measureExtent(metered.Intervals, inputs.Time),
@@ -100,7 +161,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 
 // setAmounts takes a month with readings. rate is nil for a site without a tariff.
 func (e *Earnings) setAmounts(rate *tariff.Tariff, month economics.MeteredMonth) {
-	e.Energy, e.Revenue = month.Energy, month.Revenue
+	e.Energy, e.Revenue, e.unpricedAt = month.Energy, month.Revenue, month.UnpricedAt
 	e.Sold = units.WattHours(math.Round(month.SoldKWh * float64(units.KilowattHour)))
 	e.HasReadings, e.usageEnd = true, fleet.UnixMilli(month.LoadKW.End().UnixMilli())
 	if rate != nil {

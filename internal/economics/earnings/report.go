@@ -45,6 +45,7 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 			previous.Sites = previous.Sites[1:]
 		}
 		if len(previous.Sites) > 0 && previous.Sites[0].site == site.Index &&
+			previous.Sites[0].attributes == getAttributes(inputs, &site) &&
 			hasSameRates(&previous.Sites[0], site.Region) {
 			earlier := &previous.Sites[0]
 			isUnchanged := version.IsUnchangedSince(earlier.usageVersion, earlier.monthEnd.Time())
@@ -53,6 +54,7 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 				if isUnchanged {
 					report.Sites[position].extent.checkedAt = fleet.UnixMilli(inputs.Time.UnixMilli())
 				}
+				report.Sites[position].isInactive, report.Sites[position].saved = site.IsInactive, version.Extent
 				continue
 			}
 			if version.IsUnchangedSince(earlier.usageVersion, earlier.monthStart.Time()) {
@@ -67,6 +69,8 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 	report.ComputeTime = time.Duration(busyTime.Load()) / time.Duration(cap(earningsWorkers))
 	for index, position := range changedPositions {
 		results[index].usageVersion = report.Sites[position].usageVersion
+		results[index].isInactive = changed.Sites[index].IsInactive
+		results[index].saved = results[index].usageVersion.Extent
 		report.Sites[position] = results[index]
 	}
 	return report, err
@@ -88,7 +92,8 @@ func newRateComparison(before, after *commercial.Inputs) func(earnings *Earnings
 	}
 	firstChanges := map[regionMonth]fleet.UnixMilli{}
 	return func(earnings *Earnings, region int) bool {
-		key, terms := regionMonth{region, earnings.carryoverStart, earnings.monthEnd}, after.GetTerms(earnings.site)
+		key := regionMonth{region, min(earnings.carryoverStart, earnings.monthStart), earnings.monthEnd}
+		terms := after.GetTerms(earnings.site)
 		firstChange, exists := firstChanges[key]
 		if !exists {
 			firstChange = findPriceChange(before.GetPrices(region), after.GetPrices(region), key.start, key.end)

@@ -2,10 +2,12 @@ package settlement
 
 import (
 	"cmp"
+	"time"
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Amounts are the payments for a line, in the currency of prices. Positive is income.
@@ -29,7 +31,14 @@ func computeAmounts(line *Line, saved *commercial.Inputs) (amounts Amounts) {
 	if line.Scope != dispatch.FleetRegion && len(metered) > 0 {
 		firstRegion, metered = line.Scope, metered[line.Scope:line.Scope+1]
 	}
-	for index, requested := range divideEnergy(line.Requested, metered) {
+	bases := metered
+	if line.RegionPower != nil {
+		bases = make([]units.WattHours, len(line.RegionPower))
+		for region, power := range line.RegionPower {
+			bases[region] = power.For(time.Hour)
+		}
+	}
+	for index, requested := range divideEnergy(line.Requested, bases) {
 		realTime := findPrice(saved.GetMarketPrices(firstRegion+index, commercial.RealTime))
 		contract := cmp.Or(line.Price, findPrice(saved.GetPrices(firstRegion+index)), realTime)
 		amounts.Contract += requested.MWh() * contract.PerMWh

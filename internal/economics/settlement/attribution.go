@@ -24,20 +24,31 @@ func AttributeEnergy(trades []Trade, period Period, regionEnergy []units.WattHou
 	for index, trade := range trades {
 		lines[index] = Line{Trade: trade, Metering: Metering{RegionEnergy: make([]units.WattHours, len(regionEnergy))}}
 	}
-	attributeSegment(lines, period, regionEnergy)
+	attributeSegment(listPointers(lines), period, regionEnergy, noCallLimit)
 	for index := range lines {
 		meterings[index] = lines[index].Metering
 	}
 	return meterings
 }
 
+func listPointers(lines []Line) []*Line {
+	pointers := make([]*Line, len(lines))
+	for index := range lines {
+		pointers[index] = &lines[index]
+	}
+	return pointers
+}
+
+// noCallLimit is a callLimit that never applies.
+const noCallLimit units.WattHours = math.MaxInt64
+
 // attributeSegment divides the energy that each region metered in segment among the lines. Each watt-hour goes to at
-// most one line, in the order of their ranks (D1).
-func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHours) {
+// most one line, in the order of their ranks (D1). The calls take at most callLimit from other trades.
+func attributeSegment(lines []*Line, segment Period, regionEnergy []units.WattHours, callLimit units.WattHours) {
 	calls, scopes := selectClaims(lines, segment)
 	fleetClaims := scopes[dispatch.FleetRegion]
 	regional, remaining := separateRegions(calls, scopes, segment, regionEnergy)
-	called := takeCalledEnergy(calls, fleetClaims, segment, regional, remaining)
+	called := takeCalledEnergy(calls, fleetClaims, segment, regional, remaining, callLimit)
 	var trades []claim
 	var shortfalls []units.WattHours
 	addTrade := func(c claim, due, part units.WattHours) {
@@ -95,6 +106,14 @@ func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regi
 	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
 	regional = position.ComputeOwnParts(convertClaims(claims), getDue, regionEnergy)
 	remaining = slices.Clone(regionEnergy)
+	// As in position.ComputeSaleShortfalls, a region carries at most the fleet's own claims. The rest is its own error.
+	carried := slices.DeleteFunc(slices.Concat(calls, scopes[dispatch.FleetRegion]), claim.isOrder)
+	onTop := sumEnergy(listEnergies(carried, segment))
+	for region := range regional {
+		if len(scopes[region]) > 0 {
+			regional[region] = regionEnergy[region] - units.LimitAmount(regionEnergy[region]-regional[region], onTop)
+		}
+	}
 	for region, energy := range regional {
 		remaining[region] -= energy
 	}
@@ -104,12 +123,13 @@ func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regi
 // takeCalledEnergy moves the energy of calls out of remaining and, if that is too little, out of regional.
 // It returns that energy. Without fleetClaims, the calls also get what the fleet delivered beyond them.
 func takeCalledEnergy(calls, fleetClaims []claim, segment Period, regional, remaining []units.WattHours,
+	limit units.WattHours,
 ) units.WattHours {
 	if len(calls) == 0 {
 		return 0
 	}
 	requested := listEnergies(calls, segment)
-	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested))
+	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested), limit)
 	// A fleet order below the regions' targets charges the difference, which hides that much of the calls in remaining.
 	charged := min(sumEnergy(listFleetEnergies(fleetClaims, segment, regional)), 0)
 	available := max(sumEnergy(remaining)-charged, 0)
@@ -142,10 +162,9 @@ func convertClaims(claims []claim) []position.Claim {
 
 // selectClaims returns the standby calls, and by scope the other trades that dispatch followed in segment.
 // It records on each line whether it applied or was displaced.
-func selectClaims(lines []Line, segment Period) (calls []claim, scopes map[int][]claim) {
+func selectClaims(lines []*Line, segment Period) (calls []claim, scopes map[int][]claim) {
 	var claims []claim
-	for index := range lines {
-		line := &lines[index]
+	for _, line := range lines {
 		if spans := line.selectSpans(segment); len(spans) > 0 {
 			claims = append(claims, claim{line, spans[0]})
 		}

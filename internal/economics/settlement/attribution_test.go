@@ -45,6 +45,9 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		"fleet schedule before a region's order": {
 			schedule(500), newLine(KindOrder, 0, 900), energies{400, 150}, energies{500, 50}, energies{0, 0},
 		},
+		"error of a region that another offsets": {
+			schedule(100), newLine(KindSchedule, 0, -200), energies{-50, -50}, energies{50, -150}, energies{0, 0},
+		},
 		"two calls":                   {call(300), call(100), energies{100, 100}, energies{150, 50}, energies{0, 0}},
 		"call beside a schedule":      {call(300), schedule(200), energies{250, 250}, energies{300, 200}, energies{0, 0}},
 		"call takes only what it got": {call(50), schedule(200), energies{30, 30}, energies{50, 10}, energies{0, 50}},
@@ -105,7 +108,7 @@ func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 			lines = append(lines, newLine(kind, random.IntN(3)-1, units.Watts(100*random.IntN(11)-500)))
 		}
 		metered := energies{units.WattHours(77 * (random.IntN(21) - 5)), units.WattHours(77 * (random.IntN(21) - 5))}
-		attributeSegment(lines, oneHour, metered)
+		attributeSegment(listPointers(lines), oneHour, metered, noCallLimit)
 		attributed := make(energies, len(metered))
 		for _, line := range lines {
 			for region, energy := range line.RegionEnergy {

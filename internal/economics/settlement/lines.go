@@ -1,8 +1,8 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -53,6 +53,20 @@ type Metering struct {
 	// IslandedGroups has the bit of getSiteGroup set for each site that supplied an island in the interval.
 	// A list of the sites could exceed the size of a record.
 	IslandedGroups uint64 `json:",omitempty"`
+	// Uncertainty is the energy of the gaps in which a span starts or ends. It bounds the error of the estimates.
+	Uncertainty units.WattHours `json:",omitempty"`
+	// HasGap is set if any site has a gap in the interval. Its backlog may reveal an island.
+	HasGap bool `json:",omitempty"`
+	// Awaited is the first gap that a site may yet fill, or nil.
+	Awaited *AwaitedReadings `json:",omitempty"`
+	// RegionPower is each region's rated power, by which the request of a fleet trade without energy is priced.
+	RegionPower []units.Watts `json:",omitempty"`
+}
+
+// AwaitedReadings is a period whose energy at one site is not final.
+type AwaitedReadings struct {
+	Site int
+	Period
 }
 
 // siteGroupCount is the number of bits in Metering.IslandedGroups.
@@ -60,6 +74,7 @@ const siteGroupCount = 64
 
 func getSiteGroup(siteIndex int) int { return siteIndex % siteGroupCount }
 
+// isComplete reports whether the line has all readings that its sites took.
 func (l *Line) isComplete() bool { return l.Version != 0 && l.MissingSiteCount == 0 }
 
 func (l *Line) getIntervalStart() fleet.UnixMilli {
@@ -78,6 +93,17 @@ type intervalLines map[fleet.UnixMilli][]Line
 
 // addTrades adds a line that is not metered for each trade and interval of period that has none.
 func (l intervalLines) addTrades(trades []Trade, period Period) {
+	type lineKey struct {
+		start fleet.UnixMilli
+		kind  Kind
+		id    uint64
+	}
+	isStored := map[lineKey]bool{}
+	for start, lines := range l {
+		for index := range lines {
+			isStored[lineKey{start, lines[index].Kind, lines[index].ID}] = true
+		}
+	}
 	for index := range trades {
 		trade := &trades[index]
 		extent := trade.getExtent().intersect(period)
@@ -85,7 +111,7 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 			continue
 		}
 		for start := extent.Align().Start; start < extent.End; start += intervalLength {
-			if slices.ContainsFunc(l[start], func(line Line) bool { return line.isSameTrade(trade) }) {
+			if isStored[lineKey{start, trade.Kind, trade.ID}] {
 				continue
 			}
 			interval, line := extent.intersect(Period{start, start + intervalLength}), Line{Trade: *trade}
@@ -112,44 +138,38 @@ func (s Span) getRequested(period Period) units.WattHours {
 func (s *Service) loadLines(ctx context.Context, inputs *Inputs, period Period) (intervalLines, error) {
 	lines, lineCount := intervalLines{}, 0
 	from, to := recordstore.NewKey(int64(period.Start), 0, 0, 0), recordstore.NewKey(int64(period.End), 0, 0, 0)
+	var decoder lineDecoder
 	var err error
 	scanErr := s.records.ScanRecords(ctx, recordstore.Settlement, from, to, func(item recordstore.Item) bool {
-		var line Line
-		err = json.Unmarshal(item.Value, &line)
-		lineCount++
-		switch {
-		case err != nil:
-		case line.Version != formatVersion || len(line.Spans) == 0:
-			err = fmt.Errorf("a line has version %d and %d spans, expected version %d and at least 1 span",
-				line.Version, len(line.Spans), formatVersion)
-		case lineCount > maxLineCount:
+		var line *Line
+		if line, err = decoder.decodeRecord(item); line != nil {
+			lines[line.getIntervalStart()] = append(lines[line.getIntervalStart()], *line)
+			lineCount++
+		}
+		if lineCount > s.maxLineCount {
 			err = ErrTooLarge
-		default:
-			lines[line.getIntervalStart()] = append(lines[line.getIntervalStart()], line)
 		}
 		return err == nil
 	})
-	if scanErr != nil {
-		return nil, scanErr
+	if err := cmp.Or(scanErr, err); err != nil {
+		return nil, err
 	}
 	lines.addTrades(inputs.Trades, Period{period.Start, min(period.End, inputs.Horizon)})
-	return lines, err
+	return lines, nil
 }
 
 func (s *Service) saveLines(ctx context.Context, lines []Line) error {
-	items := make([]recordstore.Item, len(lines))
-	for index, line := range lines {
-		value, err := json.Marshal(line)
+	var heads, continuations []recordstore.Item
+	for index := range lines {
+		items, err := encodeLine(lines[index])
 		if err != nil {
 			return err
 		}
-		key := recordstore.NewKey(
-			int64(line.getIntervalStart()),
-			uint64(slices.Index(storedKinds, line.Kind)),
-			line.ID,
-			0,
-		)
-		items[index] = recordstore.Item{Key: key, Value: value}
+		heads, continuations = append(heads, items[0]), append(continuations, items[1:]...)
 	}
-	return s.records.SaveRecords(ctx, recordstore.Settlement, items)
+	// A head is saved only after the records that it refers to.
+	if err := s.records.SaveRecords(ctx, recordstore.Settlement, continuations); err != nil {
+		return err
+	}
+	return s.records.SaveRecords(ctx, recordstore.Settlement, heads)
 }

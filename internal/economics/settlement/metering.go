@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -54,16 +55,50 @@ func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, group
 
 func (s Site) isInScope(scope int) bool { return scope == dispatch.FleetRegion || scope == s.Region }
 
-// isComplete reports whether the site's energy between two values is final.
-func (s Site) isComplete(start, end telemetry.MeterValue) bool {
-	return end.IsCompleteSince(start) || s.IsRetired && start.IsAfterReadings
+// dataQuality says how well the readings of a site determine its energy in a period.
+type dataQuality int
+
+// Values of dataQuality.
+const (
+	qualityExact dataQuality = iota
+	// qualityEstimated means that the period starts or ends in a gap in which the site took no reading.
+	qualityEstimated
+	// qualityLost means that the meter was reset, or that readings have expired.
+	qualityLost
+	// qualityAwaited means that the site may have readings that have yet to arrive.
+	qualityAwaited
+)
+
+// classifyData takes the site's values at the start and the end of a period.
+func (s Site) classifyData(start, end telemetry.MeterValue) dataQuality {
+	for _, value := range []*telemetry.MeterValue{&start, &end} {
+		// An inactive site sends no further reading, and delivers nothing for a trade after its last one.
+		value.IsKnown = value.IsKnown || s.IsInactive && value.IsAfterReadings
+		value.IsFinal = value.IsFinal || s.IsInactive
+	}
+	switch {
+	case end.IsCompleteSince(start):
+		return qualityExact
+	case start.IsExpired || end.IsExpired:
+		return qualityLost
+	case !start.IsFinal || !end.IsFinal:
+		return qualityAwaited
+	case end.HasResetSince(start) || !start.IsKnown && start.Gap.Energy == 0 || !end.IsKnown && end.Gap.Energy == 0:
+		return qualityLost
+	default:
+		return qualityEstimated
+	}
+}
+
+func sortLines(lines []Line) []Line {
+	return slices.SortedFunc(slices.Values(lines), func(a, b Line) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
+	})
 }
 
 // clearMetering returns a sorted copy of lines without their Metering. Rounding depends on the order.
 func clearMetering(lines []Line, regionCount int) []Line {
-	lines = slices.SortedFunc(slices.Values(lines), func(a, b Line) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
-	})
+	lines = sortLines(lines)
 	for index := range lines {
 		lines[index].Metering = Metering{RegionEnergy: make([]units.WattHours, regionCount)}
 	}
@@ -85,46 +120,167 @@ func listSegments(lines []Line) (times []int64, segments []Period) {
 	return times, segments
 }
 
-// meterLines returns a copy of the lines of one interval with a new Metering.
-func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) ([]Line, error) {
-	lines = clearMetering(lines, len(inputs.Regions))
-	times, segments := listSegments(lines)
-	energies := make([][]units.WattHours, len(segments))
-	for index := range segments {
-		energies[index] = make([]units.WattHours, len(inputs.Regions))
-	}
-	addSite := func(siteIndex int, values []telemetry.MeterValue) {
-		site := inputs.Sites[siteIndex]
-		var gaps []Period
-		for index, segment := range segments {
-			energies[index][site.Region] += values[index+1].Net - values[index].Net
-			if !site.isComplete(values[index], values[index+1]) {
-				gaps = appendPeriod(gaps, segment)
-			}
-		}
-		countMissingSite(lines, site, gaps)
-		if values[0].HasIsland {
-			for index := range lines {
-				lines[index].IslandedGroups |= 1 << getSiteGroup(siteIndex)
-			}
-		}
-	}
-	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
-		return nil, err
-	}
-	for index, segment := range segments {
-		attributeSegment(lines, segment, energies[index])
-	}
-	return lines, nil
+// segmentMeter sums the readings of all sites for one segment.
+type segmentMeter struct {
+	Period
+	// lineIndexes are those of the lines that have a span in the segment.
+	lineIndexes []int
+	// firstTime and lastTime are the indexes of Start and End among the times at which the meters are read.
+	firstTime, lastTime int
+	regionEnergy        []units.WattHours
 }
 
-// countMissingSite counts site on each line of its scope that overlaps one of gaps.
-func countMissingSite(lines []Line, site Site, gaps []Period) {
-	for index := range lines {
-		line := &lines[index]
-		overlaps := func(gap Period) bool { return len(line.selectSpans(gap)) > 0 }
-		if site.isInScope(line.Scope) && slices.ContainsFunc(gaps, overlaps) {
-			line.MissingSiteCount++
+// intervalMeter sums the readings of all sites for the lines of one interval.
+type intervalMeter struct {
+	inputs   *Inputs
+	lines    []Line
+	segments []segmentMeter
+	times    []int64
+	// fleetEnergy holds the fleet's energy from each of times to the next.
+	fleetEnergy []units.WattHours
+	// counted holds the newest site that each line has counted as missing, and the newest gap in its uncertainty.
+	counted           []countedData
+	islandedGroups    uint64
+	hasGap, isExpired bool
+}
+
+type countedData struct {
+	missingSite, gapSite *Site
+	gapStart             int64
+}
+
+func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
+	boundaries, periods := listSegments(lines)
+	m := &intervalMeter{inputs: inputs, lines: lines, counted: make([]countedData, len(lines))}
+	for _, period := range periods {
+		m.segments = append(m.segments,
+			segmentMeter{Period: period, regionEnergy: make([]units.WattHours, len(inputs.Regions))})
+	}
+	for lineIndex := range lines {
+		for _, span := range lines[lineIndex].Spans {
+			first, _ := slices.BinarySearch(boundaries, int64(span.Start))
+			for index := first; boundaries[index] < int64(span.End); index++ {
+				m.segments[index].lineIndexes = append(m.segments[index].lineIndexes, lineIndex)
+			}
 		}
 	}
+	isCall := func(lineIndex int) bool { return lines[lineIndex].Kind == KindCall }
+	for index := range m.segments {
+		segment, step := &m.segments[index], telemetry.TotalInterval
+		if len(segment.lineIndexes) > 1 && slices.ContainsFunc(segment.lineIndexes, isCall) {
+			step = lease.ReportInterval // See computeCallLimit.
+		}
+		segment.firstTime = len(m.times)
+		for at := segment.Start; at < segment.End; at = at.Add(step) {
+			m.times = append(m.times, int64(at))
+		}
+		segment.lastTime = len(m.times)
+	}
+	m.fleetEnergy, m.times = make([]units.WattHours, len(m.times)), append(m.times, boundaries[len(boundaries)-1])
+	return m
+}
+
+func (m *intervalMeter) addSite(siteIndex int, values []telemetry.MeterValue) {
+	site := &m.inputs.Sites[siteIndex]
+	for index := range m.fleetEnergy {
+		m.fleetEnergy[index] += values[index+1].Net - values[index].Net
+	}
+	for index := range m.segments {
+		segment := &m.segments[index]
+		start, end := values[segment.firstTime], values[segment.lastTime]
+		segment.regionEnergy[site.Region] += end.Net - start.Net
+		m.isExpired = m.isExpired || start.IsExpired || end.IsExpired
+		if quality := site.classifyData(start, end); quality != qualityExact {
+			m.addInexactData(siteIndex, segment, quality, start.Gap, end.Gap)
+		}
+	}
+	m.hasGap = m.hasGap || values[0].HasGap
+	if values[0].HasIsland {
+		m.islandedGroups |= 1 << getSiteGroup(siteIndex)
+	}
+}
+
+// addInexactData records a site's quality on each line of segment that has the site in its scope.
+func (m *intervalMeter) addInexactData(
+	siteIndex int, segment *segmentMeter, quality dataQuality, gaps ...telemetry.MeterGap,
+) {
+	site := &m.inputs.Sites[siteIndex]
+	for _, lineIndex := range segment.lineIndexes {
+		line, counted := &m.lines[lineIndex], &m.counted[lineIndex]
+		if !site.isInScope(line.Scope) {
+			continue
+		}
+		for _, gap := range gaps {
+			if gap.Energy != 0 && (counted.gapSite != site || counted.gapStart != gap.StartUnixMilli) {
+				counted.gapSite, counted.gapStart = site, gap.StartUnixMilli
+				line.Uncertainty += gap.Energy
+			}
+		}
+		if quality != qualityEstimated && counted.missingSite != site {
+			counted.missingSite = site
+			line.MissingSiteCount++
+		}
+		if quality == qualityAwaited && (line.Awaited == nil || siteIndex < line.Awaited.Site) {
+			line.Awaited = &AwaitedReadings{siteIndex, segment.Period}
+		}
+	}
+}
+
+// computeCallLimit returns the most energy that the calls of segment can have received. At each time that is the
+// fleet's power up to theirs, or what it exceeds the other trades by. Without this limit, the energy of another trade
+// would make up for a time in which the fleet delivered nothing.
+func (m *intervalMeter) computeCallLimit(segment *segmentMeter) (limit units.WattHours) {
+	if segment.lastTime-segment.firstTime == 1 {
+		return noCallLimit
+	}
+	for index := segment.firstTime; index < segment.lastTime; index++ {
+		period := Period{fleet.UnixMilli(m.times[index]), fleet.UnixMilli(m.times[index+1])}
+		var called, traded units.WattHours
+		for _, lineIndex := range segment.lineIndexes {
+			line := &m.lines[lineIndex]
+			if energy := line.selectSpans(period)[0].getEnergy(period); line.Kind == KindCall {
+				called += energy
+			} else {
+				traded += max(energy, 0)
+			}
+		}
+		limit += max(min(m.fleetEnergy[index], called), m.fleetEnergy[index]-traded, 0)
+	}
+	return limit
+}
+
+// attributeEnergy completes the lines after the last call of addSite.
+func (m *intervalMeter) attributeEnergy() {
+	for index := range m.segments {
+		segment := &m.segments[index]
+		lines := make([]*Line, len(segment.lineIndexes))
+		for position, lineIndex := range segment.lineIndexes {
+			lines[position] = &m.lines[lineIndex]
+		}
+		attributeSegment(lines, segment.Period, segment.regionEnergy, m.computeCallLimit(segment))
+	}
+	regionPower := make([]units.Watts, len(m.inputs.Regions))
+	for _, site := range m.inputs.Sites {
+		if !site.IsInactive {
+			regionPower[site.Region] += site.RatedPower
+		}
+	}
+	for index := range m.lines {
+		line := &m.lines[index]
+		line.IslandedGroups, line.HasGap = m.islandedGroups, m.hasGap
+		hasEnergy := slices.ContainsFunc(line.RegionEnergy, func(energy units.WattHours) bool { return energy != 0 })
+		if line.Scope == dispatch.FleetRegion && !hasEnergy {
+			line.RegionPower = regionPower
+		}
+	}
+}
+
+// meterLines returns a copy of the lines of one interval with a new Metering, and whether readings have expired.
+func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) (_ []Line, isExpired bool, _ error) {
+	meter := newIntervalMeter(inputs, clearMetering(lines, len(inputs.Regions)))
+	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{meter.times}, meter.addSite); err != nil {
+		return nil, false, err
+	}
+	meter.attributeEnergy()
+	return meter.lines, meter.isExpired, nil
 }

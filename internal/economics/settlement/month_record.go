@@ -23,17 +23,30 @@ import (
 const (
 	// MonthLayout is the time layout of a month's name.
 	MonthLayout = planner.MonthLayout
+	// pagedVersion is the version of a month record with Pages.
+	pagedVersion = 2
 	// monthRecordPartSize is below the largest size of a record.
 	monthRecordPartSize = 32 << 10
 )
 
 // MonthRecord holds all that a closed month freezes. It is stored as compressed JSON, and is immutable.
 type MonthRecord struct {
-	Version  int
-	Lines    []Line
+	Version int
+	Lines   []Line
+	// Pages holds the lines of a month that has more than one report can read, in place of Lines.
+	Pages    []LinePage `json:",omitempty"`
 	Earnings client.EarningsReport
+	// TimeZones holds the time zone of each site of Earnings by its ID. Records of earlier releases have none.
+	TimeZones map[string]string `json:",omitempty"`
 
 	digest string
+}
+
+// LinePage refers to a further MonthRecord, which has only Lines.
+type LinePage struct {
+	// Period covers the intervals of those lines.
+	Period
+	Digest string
 }
 
 // GetMonthPeriod returns the month in UTC that has the year and month of at.
@@ -47,10 +60,10 @@ func getClosedPeriod(closure commercial.MonthClosure) Period {
 	return GetMonthPeriod(month)
 }
 
-// DescribeGap names the first readings or price that the month record lacks. It is empty if none is missing.
-func (s *MonthRecord) DescribeGap(inputs *Inputs) string {
-	for index := range s.Lines {
-		line := &s.Lines[index]
+// describeGap names the first readings or price that lines lack. It is empty if none is missing.
+func describeGap(inputs *Inputs, lines []Line) string {
+	for index := range lines {
+		line := &lines[index]
 		if line.isComplete() && !line.Amounts.LacksPrice {
 			continue
 		}
@@ -64,11 +77,6 @@ func (s *MonthRecord) DescribeGap(inputs *Inputs) string {
 			missing,
 			line.Spans[0].Start.FormatRFC3339(),
 		)
-	}
-	for _, site := range s.Earnings.Sites {
-		if !site.IsComplete {
-			return fmt.Sprintf("the earnings of site %q lack readings", site.SiteID)
-		}
 	}
 	return ""
 }
@@ -89,6 +97,9 @@ func (s *Service) SaveMonthRecord(
 	monthRecord MonthRecord,
 ) (commercial.MonthClosure, error) {
 	monthRecord.Version = formatVersion
+	if len(monthRecord.Pages) > 0 {
+		monthRecord.Version = pagedVersion
+	}
 	var data bytes.Buffer
 	writer := gzip.NewWriter(&data)
 	if err := errors.Join(json.NewEncoder(writer).Encode(monthRecord), writer.Close()); err != nil {
@@ -125,6 +136,27 @@ func (s *Service) LoadMonthRecord(ctx context.Context, closure commercial.MonthC
 	return monthRecord, nil
 }
 
+// LoadTimeZones returns MonthRecord.TimeZones, or nil for a month that is open or unreadable.
+// The caller must not modify the result.
+func (s *Service) LoadTimeZones(ctx context.Context, months commercial.ClosedMonths, month time.Time,
+) (map[string]string, error) {
+	closed := months.Find(month.Format(MonthLayout))
+	if closed == nil {
+		return nil, nil
+	}
+	if zones, exists := s.timeZones.Load(closed.Digest); exists {
+		return zones.(map[string]string), nil
+	}
+	monthRecord, err := s.LoadMonthRecord(ctx, closed.MonthClosure)
+	if errors.Is(err, ErrUnreadable) {
+		return nil, nil // Its own reports show that error, which must not block the later months.
+	} else if err != nil {
+		return nil, err
+	}
+	s.timeZones.Store(closed.Digest, monthRecord.TimeZones)
+	return monthRecord.TimeZones, nil
+}
+
 // ErrUnreadable means that the stored month record of a closed month is missing, damaged or of a newer version.
 var ErrUnreadable = errors.New("the stored month record is unreadable")
 
@@ -142,8 +174,8 @@ func decodeMonthRecord(data []byte, expectedDigest string) (*MonthRecord, error)
 	if err == nil {
 		err = json.NewDecoder(reader).Decode(monthRecord)
 	}
-	if err == nil && monthRecord.Version != formatVersion {
-		err = fmt.Errorf("its version is %d, expected %d", monthRecord.Version, formatVersion)
+	if err == nil && monthRecord.Version != formatVersion && monthRecord.Version != pagedVersion {
+		err = fmt.Errorf("its version is %d, expected at most %d", monthRecord.Version, pagedVersion)
 	}
 	return monthRecord, err
 }
@@ -156,5 +188,19 @@ func (s *Service) listClosedLines(ctx context.Context, inputs *Inputs, period Pe
 		return nil, err
 	}
 	isOutside := func(line Line) bool { return line.getExtent().intersect(period).isEmpty() }
-	return slices.DeleteFunc(slices.Clone(monthRecord.Lines), isOutside), nil
+	lines := slices.DeleteFunc(slices.Clone(monthRecord.Lines), isOutside)
+	for _, page := range monthRecord.Pages {
+		if page.intersect(period).isEmpty() {
+			continue
+		}
+		loaded, err := s.LoadMonthRecord(ctx, commercial.MonthClosure{Month: closed.Month, Digest: page.Digest})
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, slices.DeleteFunc(slices.Clone(loaded.Lines), isOutside)...)
+		if len(lines) > s.maxLineCount {
+			return nil, ErrTooLarge
+		}
+	}
+	return lines, nil
 }

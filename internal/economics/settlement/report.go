@@ -75,7 +75,7 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 		trade := &inputs.Trades[index]
 		rowIndex, exists := indexes[buildKey(trade, inputs.Horizon)]
 		continues := min(trade.getExtent().End, query.Period.End) > inputs.Horizon
-		if exists && continues && rows[rowIndex].Status == client.SettlementComplete {
+		if exists && continues && rows[rowIndex].Status != client.SettlementIncomplete {
 			rows[rowIndex].Status = client.SettlementInProgress
 		}
 	}
@@ -107,7 +107,10 @@ func addLine(row *client.SettlementRow, line *Line) {
 	row.Revenue = row.ContractAmount + row.ImbalanceAmount
 	row.LacksPrice = row.LacksPrice || line.Amounts.LacksPrice
 	row.MissingSiteCount = max(row.MissingSiteCount, line.MissingSiteCount)
+	row.Uncertainty += line.Uncertainty
 	if !line.isComplete() {
 		row.Status = client.SettlementIncomplete
+	} else if line.Uncertainty > 0 && row.Status == client.SettlementComplete {
+		row.Status = client.SettlementEstimated
 	}
 }

@@ -1,22 +1,27 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
 	// recordedAge is the age up to which intervals are metered and stored.
 	recordedAge = 93 * 24 * time.Hour
+	// polledAge is the age up to which RecordIntervals polls awaited readings. It exceeds what a site's spool holds.
+	polledAge = 8 * 24 * time.Hour
 	// maxLiveIntervalCount bounds the intervals that one report meters because their stored lines are outdated.
 	maxLiveIntervalCount = 3
 )
@@ -37,14 +42,29 @@ type Records interface {
 type Service struct {
 	meters  Meters
 	records Records
-	// recorded holds the fingerprint of each interval as of the last time that RecordIntervals examined it.
-	recorded          fingerprints
+	// recorded describes each interval, by its start, as of the last time that RecordIntervals stored it.
+	recorded          map[fleet.UnixMilli]recordedInterval
 	newestMonthRecord atomic.Pointer[MonthRecord]
+	// timeZones caches MonthRecord.TimeZones by digest.
+	timeZones sync.Map
+	// maxLineCount is the constant of that name, except in tests.
+	maxLineCount int
+
+	closingMutex sync.Mutex
+	closing      *monthClosing
+}
+
+type recordedInterval struct {
+	fingerprint uint64
+	awaited     []AwaitedReadings
 }
 
 // NewService returns a Service that has examined no interval.
 func NewService(meters Meters, records Records) *Service {
-	return &Service{meters: meters, records: records, recorded: fingerprints{}}
+	return &Service{
+		meters: meters, records: records,
+		recorded: map[fleet.UnixMilli]recordedInterval{}, maxLineCount: maxLineCount,
+	}
 }
 
 // fingerprints holds, by the start of an interval, a value that changes when readings in or next to it arrive.
@@ -66,27 +86,64 @@ func (s *Service) readFingerprints(ctx context.Context, period Period, horizon f
 	return result, err
 }
 
-// isOutdated reports whether metering the lines of one interval could change them.
-func isOutdated(lines []Line, fingerprint uint64) bool {
-	return slices.ContainsFunc(lines, func(line Line) bool {
-		return line.Version == 0 || line.MissingSiteCount > 0 && line.Fingerprint != fingerprint
+// listAwaited returns the awaited readings of lines, once for each site.
+func listAwaited(lines []Line) (list []AwaitedReadings) {
+	for index := range lines {
+		awaited := lines[index].Awaited
+		if awaited != nil &&
+			!slices.ContainsFunc(list, func(other AwaitedReadings) bool { return other.Site == awaited.Site }) {
+			list = append(list, *awaited)
+		}
+	}
+	return list
+}
+
+// changeDetector finds the intervals whose metering could change.
+type changeDetector struct {
+	fingerprints fingerprints
+	readMeter    telemetry.MeterReader
+}
+
+func (s *Service) newChangeDetector(ctx context.Context, period Period, horizon fleet.UnixMilli,
+) (detector changeDetector, err error) {
+	detector.fingerprints, err = s.readFingerprints(ctx, period, horizon)
+	if err == nil {
+		detector.readMeter, err = s.meters.OpenMeterReader(ctx)
+	}
+	return detector, err
+}
+
+// hasArrived reports whether any of list is no longer awaited. A site that took no reading for a long time ends its gap
+// without changing a fingerprint. A failed read counts too, so that the metering reports its error.
+func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool {
+	return slices.ContainsFunc(list, func(awaited AwaitedReadings) bool {
+		if awaited.Site >= len(inputs.Sites) {
+			return false
+		}
+		values, err := d.readMeter(units.SiteIndex(awaited.Site), []int64{int64(awaited.Start), int64(awaited.End)})
+		return err != nil || inputs.Sites[awaited.Site].classifyData(values[0], values[1]) != qualityAwaited
 	})
 }
 
-// updateLines meters the lines of one interval. It keeps stored results if fewer readings are present than when they
-// were metered, as after the end of retention.
+// isOutdated reports whether metering the lines of the interval at start could change them.
+func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines []Line) bool {
+	return slices.ContainsFunc(lines, func(line Line) bool {
+		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap
+		return line.Version == 0 || isInexact && line.Fingerprint != d.fingerprints[start]
+	}) || d.hasArrived(inputs, listAwaited(lines))
+}
+
+// updateLines meters the lines of one interval. It keeps stored results if readings have expired since.
 func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line, fingerprint uint64) ([]Line, error) {
-	updated, err := s.meterLines(ctx, inputs, lines)
+	updated, isExpired, err := s.meterLines(ctx, inputs, lines)
 	if err != nil {
 		return nil, err
 	}
-	isStored, addedMissingCount := true, 0
-	for index := range lines {
-		isStored = isStored && lines[index].Version != 0
-		addedMissingCount += updated[index].MissingSiteCount - lines[index].MissingSiteCount
-	}
-	if isStored && addedMissingCount > 0 {
+	if isExpired && !slices.ContainsFunc(lines, func(line Line) bool { return line.Version == 0 }) {
 		updated = lines
+		for index := range updated {
+			updated[index].Awaited = nil
+		}
 	}
 	for index := range updated {
 		updated[index].Version, updated[index].Fingerprint = formatVersion, fingerprint
@@ -94,38 +151,70 @@ func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line,
 	return updated, nil
 }
 
+// Progress is the result of RecordIntervals.
+type Progress struct {
+	// StoredUntil is the time before which every trade has its lines. It is zero if that is unknown.
+	StoredUntil fleet.UnixMilli
+	// Awaited covers the recent intervals that a site's backlog may yet complete. It is zero if there is none.
+	Awaited Period
+}
+
 // RecordIntervals meters and stores the intervals that have ended by horizon and are new or have received a backlog,
-// newest first. It calls copyInputs only if there is one. Only the leader calls it, from one goroutine.
+// newest first. An interval that fails does not stop the others, and the Progress is valid after any error.
+// It calls copyInputs at most once. Only the leader calls it, from one goroutine.
 func (s *Service) RecordIntervals(
 	ctx context.Context, horizon fleet.UnixMilli, copyInputs func(context.Context) (*Inputs, error),
-) error {
+) (Progress, error) {
 	end := truncateTime(horizon, intervalLength)
 	period := Period{end.Add(-recordedAge), end}
-	current, err := s.readFingerprints(ctx, period, horizon)
+	detector, err := s.newChangeDetector(ctx, period, horizon)
 	if err != nil {
-		return err
+		return Progress{}, err
 	}
-	maps.DeleteFunc(s.recorded, func(start fleet.UnixMilli, _ uint64) bool { return start < period.Start })
+	maps.DeleteFunc(s.recorded, func(start fleet.UnixMilli, _ recordedInterval) bool {
+		return start < period.Start || start >= period.End // Calendar time can step back.
+	})
 	var inputs *Inputs
 	var hasTrade map[fleet.UnixMilli]bool
+	var firstErr error
+	progress := Progress{StoredUntil: end}
 	for start := end - intervalLength; start >= period.Start; start -= intervalLength {
-		if previous, isExamined := s.recorded[start]; isExamined && previous == current[start] {
+		previous, isRecorded := s.recorded[start]
+		isUnchanged := isRecorded && previous.fingerprint == detector.fingerprints[start]
+		isPolled := start >= end.Add(-polledAge)
+		if isUnchanged && (len(previous.awaited) == 0 || !isPolled) {
 			continue
 		}
 		if inputs == nil {
-			inputs, err = copyInputs(ctx)
-			if err != nil {
-				return err
+			if inputs, err = copyInputs(ctx); err != nil {
+				return Progress{}, err
 			}
 			hasTrade = findTradedIntervals(inputs.Trades, period)
 		}
-		if hasTrade[start] || current[start] != 0 {
-			if err := s.recordOutdated(ctx, inputs, Period{start, start + intervalLength}, current); err != nil {
-				return err
+		if !isUnchanged || detector.hasArrived(inputs, previous.awaited) {
+			if err := s.recordInterval(ctx, inputs, start, hasTrade[start], detector); err != nil {
+				progress.StoredUntil, firstErr = start, cmp.Or(firstErr, err)
 			}
 		}
-		s.recorded[start] = current[start]
+		if isPolled && len(s.recorded[start].awaited) > 0 {
+			progress.Awaited = Period{start, cmp.Or(progress.Awaited.End, start+intervalLength)}
+		}
 	}
+	return progress, firstErr
+}
+
+func (s *Service) recordInterval(
+	ctx context.Context, inputs *Inputs, start fleet.UnixMilli, hasTrade bool, detector changeDetector,
+) (err error) {
+	recorded := recordedInterval{fingerprint: detector.fingerprints[start]}
+	if hasTrade || recorded.fingerprint != 0 {
+		var intervals intervalLines
+		if intervals, err = s.recordOutdated(ctx, inputs, Period{start, start + intervalLength}, detector); err != nil {
+			return err
+		}
+		recorded.awaited = listAwaited(intervals[start])
+	}
+	s.recorded[start] = recorded
 	return nil
 }
 
@@ -143,31 +232,33 @@ func findTradedIntervals(trades []Trade, period Period) map[fleet.UnixMilli]bool
 
 // RecordPeriod meters and stores every outdated interval of an aligned period that has ended.
 func (s *Service) RecordPeriod(ctx context.Context, inputs *Inputs, period Period) error {
-	current, err := s.readFingerprints(ctx, period, inputs.Horizon)
-	if err != nil {
-		return err
+	detector, err := s.newChangeDetector(ctx, period, inputs.Horizon)
+	if err == nil {
+		_, err = s.recordOutdated(ctx, inputs, period, detector)
 	}
-	return s.recordOutdated(ctx, inputs, period, current)
+	return err
 }
 
-func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Period, current fingerprints) error {
+// recordOutdated returns the lines of period as they are stored afterwards.
+func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Period, detector changeDetector,
+) (intervalLines, error) {
 	intervals, err := s.loadLines(ctx, inputs, period)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for start, lines := range intervals {
-		if !isOutdated(lines, current[start]) {
+		if !detector.isOutdated(inputs, start, lines) {
 			continue
 		}
-		lines, err = s.updateLines(ctx, inputs, lines, current[start])
+		intervals[start], err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
 		if err == nil {
-			err = s.saveLines(ctx, lines)
+			err = s.saveLines(ctx, intervals[start])
 		}
 		if err != nil {
-			return fmt.Errorf("settle the interval at %s: %w", start.FormatRFC3339(), err)
+			return nil, fmt.Errorf("settle the interval at %s: %w", start.FormatRFC3339(), err)
 		}
 	}
-	return nil
+	return intervals, nil
 }
 
 // ListLines returns the priced lines of an aligned period in the order of their intervals. Those of a closed month
@@ -190,7 +281,7 @@ func (s *Service) ListLines(ctx context.Context, inputs *Inputs, period Period) 
 
 // listOpenLines meters the newest outdated intervals itself. The others stay incomplete until the leader records them.
 func (s *Service) listOpenLines(ctx context.Context, inputs *Inputs, period Period) ([]Line, error) {
-	current, err := s.readFingerprints(ctx, period, inputs.Horizon)
+	detector, err := s.newChangeDetector(ctx, period, inputs.Horizon)
 	if err != nil {
 		return nil, err
 	}
@@ -202,9 +293,9 @@ func (s *Service) listOpenLines(ctx context.Context, inputs *Inputs, period Peri
 	liveCount := 0
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(intervals))) {
 		lines := intervals[start]
-		if liveCount < maxLiveIntervalCount && isOutdated(lines, current[start]) {
+		if liveCount < maxLiveIntervalCount && detector.isOutdated(inputs, start, lines) {
 			liveCount++
-			lines, err = s.updateLines(ctx, inputs, lines, current[start])
+			lines, err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
 			if err != nil {
 				return nil, err
 			}

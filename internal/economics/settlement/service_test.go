@@ -23,9 +23,13 @@ var tradeStart = fleet.UnixMilli(time.Date(2027, 7, 14, 10, 0, 0, 0, time.UTC).U
 type fakeStore struct {
 	// silentCount is the number of sites without readings.
 	silentCount int
+	// editValue, if set, changes each value that the meters return.
+	editValue func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue)
 	// island is the whole intervals in which the first site supplies its building.
 	island  Period
 	records map[recordstore.Kind][]recordstore.Item
+	// refusedKey is that of a record that cannot be saved.
+	refusedKey recordstore.Key
 }
 
 func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
@@ -45,7 +49,10 @@ func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, err
 			}
 			if int(site) >= f.silentCount {
 				net := units.WattHours((at - int64(excluded)) / 1000)
-				values[index] = telemetry.MeterValue{Net: net, IsKnown: true, HasIsland: hasIsland}
+				values[index] = telemetry.MeterValue{Net: net, IsKnown: true, IsFinal: true, HasIsland: hasIsland}
+			}
+			if f.editValue != nil {
+				f.editValue(site, fleet.UnixMilli(at), &values[index])
 			}
 		}
 		return values, nil
@@ -62,6 +69,11 @@ func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]tele
 }
 
 func (f *fakeStore) SaveRecords(_ context.Context, kind recordstore.Kind, items []recordstore.Item) error {
+	for _, item := range items {
+		if len(item.Value) > recordstore.MaxValueSize || item.Key == f.refusedKey {
+			return telemetry.ErrInvalidArgument
+		}
+	}
 	all := slices.Concat(items, f.records[kind])
 	slices.SortStableFunc(all, func(a, b recordstore.Item) int { return b.Key.Compare(a.Key) })
 	f.records[kind] = slices.CompactFunc(all, func(a, b recordstore.Item) bool { return a.Key == b.Key })
@@ -96,9 +108,12 @@ func newFixture(t *testing.T) fixture {
 	}}
 }
 
-func (f fixture) recordIntervals() {
-	copyInputs := func(context.Context) (*Inputs, error) { return f.inputs, nil }
-	require.NoError(f.t, f.service.RecordIntervals(f.t.Context(), f.inputs.Horizon, copyInputs))
+func (f fixture) copyInputs(context.Context) (*Inputs, error) { return f.inputs, nil }
+
+func (f fixture) recordIntervals() Progress {
+	progress, err := f.service.RecordIntervals(f.t.Context(), f.inputs.Horizon, f.copyInputs)
+	require.NoError(f.t, err)
+	return progress
 }
 
 func (f fixture) buildReport(by client.SettlementGrouping) client.SettlementReport {
@@ -150,8 +165,11 @@ func TestExpiredReadingsDoNotChangeStoredLines(t *testing.T) {
 	f := newFixture(t)
 	f.silentCount = 1
 	f.recordIntervals()
-	f.silentCount = 2
-	f.recordIntervals()
+	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		*value = telemetry.MeterValue{IsExpired: true}
+	}
+	f.silentCount = 0
+	require.Zero(t, f.recordIntervals().Awaited)
 	f.requireResult(client.SettlementIncomplete, 3_600)
 }
 

@@ -36,7 +36,7 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 		}
 		isMetered = isMetered && line.Version != 0
 	}
-	if status == client.SettlementIncomplete && isMetered {
+	if (status == client.SettlementIncomplete || status == client.SettlementEstimated) && isMetered {
 		status = client.SettlementComplete // Only the sites that lack readings are incomplete.
 		if lines[len(lines)-1].getExtent().End == inputs.Horizon {
 			status = client.SettlementInProgress
@@ -101,8 +101,11 @@ func (s *Service) meterSites(ctx context.Context, inputs *Inputs, lines []Line, 
 		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.Region], Status: status}
 		for pair := range slices.Chunk(values, 2) {
 			row.Battery += pair[1].Net - pair[0].Net
-			if !site.isComplete(pair[0], pair[1]) {
+			switch quality := site.classifyData(pair[0], pair[1]); {
+			case quality > qualityEstimated:
 				row.Status = client.SettlementIncomplete
+			case quality == qualityEstimated && row.Status != client.SettlementIncomplete:
+				row.Status = client.SettlementEstimated
 			}
 		}
 	})
@@ -175,7 +178,7 @@ func computeSiteParts(inputs *Inputs, trade *Trade, lines []Line, segment Period
 		regionEnergy[site.Region] += energies[index]
 	}
 	lines = clearMetering(lines, len(inputs.Regions))
-	attributeSegment(lines, segment, regionEnergy)
+	attributeSegment(listPointers(lines), segment, regionEnergy, noCallLimit)
 	for _, line := range lines {
 		if len(line.Applied) == 0 {
 			continue

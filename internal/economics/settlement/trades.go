@@ -79,9 +79,11 @@ func (t *Trade) selectSpans(period Period) []Span {
 
 // Site is the copied state of one site.
 type Site struct {
-	ID        string
-	Region    int
-	IsRetired bool
+	ID         string
+	Region     int
+	RatedPower units.Watts
+	// IsInactive is set for a site that is retired, or has never had a lease.
+	IsInactive bool
 }
 
 // Inputs is a copy of the control state that settlement needs.
@@ -109,7 +111,10 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	}
 	for index := range inputs.Sites {
 		row := &state.Ledger.Rows[index]
-		inputs.Sites[index] = Site{state.Sites[index].ID, row.Region, row.State == escrow.Retired}
+		inputs.Sites[index] = Site{
+			ID: state.Sites[index].ID, Region: row.Region, RatedPower: state.Sites[index].RatedPower,
+			IsInactive: row.State == escrow.Retired || row.State == escrow.NeverLeased,
+		}
 	}
 	for _, closed := range state.ClosedMonths {
 		// A closed month stays ended if calendar time steps back.

@@ -115,7 +115,7 @@ func (f settlementFixture) requireBatteryTotals(report client.SettlementReport) 
 }
 
 // advanceToNextMonth steps the clocks past an order of six intervals. A report meters only three itself, so the
-// leader must record the others. No site has readings for the skipped time.
+// leader must record the others. The registers around the skipped time bound its energy.
 func (f settlementFixture) advanceToNextMonth() {
 	f.runCommand(0, "orders", "place", "--power", "1kW", "--start", "2027-08-01T00:00:00Z", "--for", "30m")
 	for _, node := range f.target.Nodes {
@@ -128,7 +128,8 @@ func (f settlementFixture) advanceToNextMonth() {
 		report, err := f.api.GetSettlement(f.t.Context(), query)
 		require.NoError(t, err)
 		require.Len(t, report.Rows, 6)
-		require.Equal(t, len(f.plan.Sites), report.Rows[0].MissingSiteCount)
+		require.NotEqual(t, client.SettlementIncomplete, report.Rows[0].Status)
+		require.Equal(t, report.Rows[0].Uncertainty > 0, report.Rows[0].Status == client.SettlementEstimated)
 	})
 }
 

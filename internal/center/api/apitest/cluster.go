@@ -100,13 +100,14 @@ func StartCluster(t testing.TB) *Cluster {
 		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens, KeyFile: c.KeyFile}
 		replica, logger := backend{Cluster: c, id: member.ID}, slog.New(slog.DiscardHandler)
 		sampler, auditQueue := sampling.NewSampler(replica, logger), &audit.Queue{}
+		settlements := settlement.NewService(fixedTelemetry{}, &c.records)
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial:    c.dialNode,
-			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}),
-			Settlement: settlement.NewService(fixedTelemetry{}, &c.records), AuditQueue: auditQueue, Logger: logger,
+			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}, settlements),
+			Settlement: settlements, AuditQueue: auditQueue, Logger: logger,
 		})
 		c.samplers = append(c.samplers, sampler)
 		c.AlarmRecorders = append(c.AlarmRecorders, alarming.NewRecorder(replica, &c.records))

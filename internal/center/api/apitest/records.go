@@ -3,6 +3,7 @@ package apitest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -31,7 +32,13 @@ func (m *memoryRecords) SaveRecords(_ context.Context, kind recordstore.Kind, re
 	if m.records == nil {
 		m.records = map[recordstore.Kind][]recordstore.Item{}
 	}
-	m.records[kind] = append(m.records[kind], records...)
+	for _, record := range records {
+		if len(record.Value) > recordstore.MaxValueSize {
+			return fmt.Errorf("record size %d exceeds %d", len(record.Value), recordstore.MaxValueSize)
+		}
+		isReplaced := func(stored recordstore.Item) bool { return stored.Key == record.Key }
+		m.records[kind] = append(slices.DeleteFunc(m.records[kind], isReplaced), record)
+	}
 	return nil
 }
 

@@ -112,7 +112,9 @@ func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIn
 }
 
 func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
-	return telemetry.UsageVersion{}
+	extent := telemetry.ReadingExtent{NewestUnixMilli: math.MaxInt64}
+	extent.ToUnixMilli = math.MaxInt64
+	return telemetry.UsageVersion{Extent: extent}
 }
 
 // OpenMeterReader gives each site a constant discharge of 1 Wh a second.

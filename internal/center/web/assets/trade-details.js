@@ -14,9 +14,11 @@ const MAX_ROW_COUNT = 100;
 export const INTERVAL_MINUTES = "5";
 
 /** @param {SettlementRow} row @returns {HTMLElement} */
-function createStatusCell({ status, missing_site_count: missingCount, lacks_price: lacksPrice }) {
+function createStatusCell(row) {
+  const { status, missing_site_count: missingCount, lacks_price: lacksPrice, uncertainty_wh: uncertainty = 0 } = row;
   return createHtml("div", {}, createBadge(status),
     missingCount > 0 && createNote(`Sites without readings: ${formatInteger(missingCount)}`),
+    status === "estimated" && createNote(`Within ${formatEnergy(uncertainty)}`),
     lacksPrice && createNote("Lacks a price"));
 }
 

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/replication/consensus"
+)
+
+func newLeadingQueue() *changeQueue {
+	plane := controlplane.New(1, contact.NewExchange(1, 1), idleHost{}, slog.New(slog.DiscardHandler))
+	plane.StartLeading(1, 1, 1)
+	return &changeQueue{plane: plane, waiters: map[changeIdentity]*waiter{}, auditedSequence: new(atomic.Uint64)}
+}
+
+func TestLargeChangeWaitsForTheAuditLog(t *testing.T) {
+	queue := newLeadingQueue()
+	queue.plane.State.Audit.AddChange(
+		&fleet.Change{Actor: strings.Repeat("x", maxUnauditedBytes)},
+		&fleet.Result{},
+		nil,
+	)
+	large := fleet.Change{Key: "large", SetReserves: make([]fleet.ReserveUpdate, 1_000)}
+	_, err := queue.queueChange(large)
+	require.ErrorIs(t, err, consensus.ErrOverloaded)
+	_, err = queue.queueChange(fleet.Change{Key: "order", PlaceOrder: &fleet.OrderRequest{}})
+	require.NoError(t, err)
+
+	_, err = retryWhileBacklogged(t.Context(), func() (*waiter, error) {
+		defer queue.auditedSequence.Store(1)
+		return queue.queueChange(large)
+	})
+	require.NoError(t, err)
+}
+
+func TestFullHistoryRefusesOrdersButNotCalls(t *testing.T) {
+	queue := newLeadingQueue()
+	queue.plane.State.Orders.Closed = make([]fleet.Order, 60_000)
+	_, err := queue.queueChange(fleet.Change{Key: "order", PlaceOrder: &fleet.OrderRequest{}})
+	require.ErrorIs(t, err, consensus.ErrOverloaded)
+	require.ErrorContains(t, err, "60000 orders wait for settlement")
+	_, err = queue.queueChange(fleet.Change{Key: "call", PlaceCall: &fleet.CallRequest{}})
+	require.NoError(t, err)
+}

@@ -1,0 +1,37 @@
+package settling
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestReportedPowerDoesNotOutrankTheMeters(t *testing.T) {
+	call := fleet.Call{State: fleet.CallCompleted, End: 3_600_000, Run: fleet.OrderRun{WattSeconds: 4_100 * 3_600}}
+	call.Power, call.Duration = 4_000, time.Hour
+	call.Metering = convertRow(&call, &client.SettlementRow{Metered: 3_200, MissingSiteCount: 1})
+	call.Metering.Count = 1
+	require.Equal(t, []units.WattHours{3_200, 800, 900},
+		[]units.WattHours{call.GetDeliveredEnergy(), call.GetFinalShortfall(), call.Metering.Uncertainty})
+}
+
+func TestRetentionHoldFollowsSettlement(t *testing.T) {
+	const hour = 3_600_000
+	state := fleet.NewState()
+	require.Equal(t, telemetry.HoldAll(), GetRetentionHold(state))
+	state.Calendar.Time = 9 * hour
+	state.Settlement = fleet.SettlementProgress{
+		StoredUntil: 8 * hour,
+		Awaited:     fleet.RunPeriod{Start: hour, End: 2 * hour},
+	}
+	require.Equal(t, telemetry.RetentionHold{
+		Unsettled: telemetry.TimeRange{FromUnixMilli: 8*hour - 300_000, ToUnixMilli: 9*hour + 300_000},
+		Awaited:   telemetry.TimeRange{FromUnixMilli: hour - 300_000, ToUnixMilli: 2*hour + 300_000},
+	}, GetRetentionHold(state))
+}

@@ -1,0 +1,47 @@
+package telemetry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+)
+
+// An order of 360 kW runs from 20.5 s to 21.5 s, between the readings at 20 s and 22 s.
+func TestKnownIssueTwoStepsBetweenReadingsShiftEnergy(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyReadings(0, Live, site.takeReadings(10, 0)...)
+	site.Discharged += 100
+	s.applyReadings(0, Live, site.takeReadings(10, 0)...)
+	energy, _ := s.readEnergy(startUnixMilli+20_500, startUnixMilli+21_500)
+	expectedfailure.Run(t, "energy of the order", func(t require.TestingT) {
+		require.EqualValues(t, 100, energy, "energy of the order")
+	})
+}
+
+func TestKnownIssueReadingOfAnEvictedRunIsListedTwice(t *testing.T) {
+	s, readings := openMemoryStore(t), newScriptedSite().takeReadings(2*maxRunCount+2, 0)
+	for index := 0; index < len(readings); index += 2 {
+		s.applyReadings(0, Backlog, readings[index])
+	}
+	s.applyReadings(0, Backlog, readings[0])
+	stored := s.readAllPages(ReadingQuery{Range: allTime, Limit: MaxPageSize})
+	expectedfailure.Run(t, "count of stored readings", func(t require.TestingT) {
+		require.Equal(t, maxRunCount+1, len(stored), "count of stored readings")
+	})
+}
+
+// The register dips by 500 Wh in the first reading after a restart, and the site does not flag it.
+func TestKnownIssueDipAtTheEdgeOfAGapStaysInTheTotals(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	site.Discharged = 1_000
+	s.applyReadings(0, Live, site.takeReadings(10, 0)...)
+	site.BootID, site.Sequence, site.Discharged = 2, 0, 500
+	s.applyReadings(0, Live, site.takeReadings(1, 0)...)
+	site.Discharged = 1_000
+	s.applyReadings(0, Live, site.takeReadings(10, 0)...)
+	expectedfailure.Run(t, "energy of an idle battery", func(t require.TestingT) {
+		require.Zero(t, s.getSiteSummary(0).Lifetime, "energy of an idle battery")
+	})
+}

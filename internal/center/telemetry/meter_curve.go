@@ -1,0 +1,242 @@
+package telemetry
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// curvePoint is a reading with valid registers. Its power and net, the energy since the first point of its curve, are
+// those that reached the grid. islandEnergy is the rest of the energy since the previous point.
+type curvePoint struct {
+	time              int64
+	bootID            lease.BootID
+	sequence, epoch   uint64
+	registers         Energy
+	power             units.Watts
+	net, islandEnergy units.WattHours
+	isIslanded        bool
+}
+
+// meterPass holds successive points whose times ascend.
+type meterPass []curvePoint
+
+// meterCurve holds the points of one site near one TotalInterval. rows and totals are reused memory.
+type meterCurve struct {
+	points []curvePoint
+	// passes has one element, and another for each step back of the readings' times.
+	passes []meterPass
+	rows   []row
+	totals totalList
+}
+
+var meterCurvePool = sync.Pool{New: func() any { return new(meterCurve) }}
+
+// loadPoints appends the points of site in window to curve.
+func (s *store) loadPoints(curve *meterCurve, site units.SiteIndex, window TimeRange, buffered []siteChanges) error {
+	addRows := func() {
+		for index := range curve.rows {
+			r := &curve.rows[index]
+			if window.contains(r[columnTime]) && wire.Flags(r[columnFlags])&wire.FlagMeterInvalid == 0 {
+				point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
+				point.bootID, point.sequence = lease.BootID(r[columnBootID]), uint64(r[columnSequence])
+				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
+				if wire.Flags(r[columnFlags])&wire.FlagIslanded != 0 {
+					point.isIslanded, point.power = true, 0
+				}
+				curve.points = append(curve.points, point)
+			}
+		}
+	}
+	err := s.scanChunkPartitions(window, func(source partition) error {
+		return s.scanChunks(source, site, window, func(chunk []byte) (err error) {
+			curve.rows, err = parseChunk(curve.rows[:0], chunk)
+			addRows()
+			return err
+		})
+	})
+	for index := 0; err == nil && index < len(buffered); index++ {
+		curve.rows, err = parseRows(curve.rows[:0], buffered[index].rows)
+		addRows()
+	}
+	return err
+}
+
+// sortPoints puts the points in the order in which the site took them, and removes those that were loaded twice.
+// Time alone does not give that order, because calendar time can step back (R6).
+func (c *meterCurve) sortPoints() {
+	slices.SortStableFunc(c.points, func(a, b curvePoint) int { return cmp.Compare(a.time, b.time) })
+	var bootIDs []lease.BootID
+	for index := range c.points {
+		if bootID := c.points[index].bootID; !slices.Contains(bootIDs, bootID) {
+			bootIDs = append(bootIDs, bootID)
+		}
+	}
+	comparePoints := func(a, b curvePoint) int {
+		if a.bootID == b.bootID {
+			return cmp.Compare(a.sequence, b.sequence)
+		}
+		return cmp.Compare(slices.Index(bootIDs, a.bootID), slices.Index(bootIDs, b.bootID))
+	}
+	slices.SortFunc(c.points, comparePoints)
+	c.points = slices.CompactFunc(c.points, func(a, b curvePoint) bool { return comparePoints(a, b) == 0 })
+}
+
+// buildPasses divides the loaded points into passes, and computes their energies.
+func (c *meterCurve) buildPasses() {
+	c.sortPoints()
+	c.passes = c.passes[:0]
+	for first, end := 0, 1; first < len(c.points); first, end = end, end+1 {
+		for end < len(c.points) && c.points[end].time >= c.points[end-1].time {
+			end++
+		}
+		pass := meterPass(c.points[first:end])
+		if first > 0 && c.points[first-1].bootID == pass[0].bootID && c.points[first-1].sequence+1 == pass[0].sequence {
+			// As in the totals, the energy between the readings around a step belongs to the later one.
+			previous := c.points[first-1]
+			previous.time, previous.islandEnergy = pass[0].time-lease.ReportInterval.Milliseconds(), 0
+			pass = append(meterPass{previous}, pass...)
+		}
+		pass.sumEnergies()
+		c.passes = append(c.passes, pass)
+	}
+}
+
+func (p meterPass) sumEnergies() {
+	for index := 1; index < len(p); index++ {
+		point, previous := &p[index], &p[index-1]
+		point.net = previous.net
+		if point.epoch != previous.epoch {
+			continue
+		}
+		energy := point.registers.subtract(previous.registers).GetNet()
+		if point.isIslanded || previous.isIslanded { // The grid is taken to fail or return halfway between them.
+			gap := min(time.Duration(point.time-previous.time)*time.Millisecond, MaxMeterGap)
+			point.islandEnergy = energy - (previous.power + point.power).For(gap/2)
+		}
+		point.net += energy - point.islandEnergy
+	}
+}
+
+// countPoints returns the number of loaded points in window.
+func (c *meterCurve) countPoints(window TimeRange) (count int64) {
+	for index := range c.points {
+		if window.contains(c.points[index].time) {
+			count++
+		}
+	}
+	return count
+}
+
+// inspectInterval returns the island energy of the points in interval, and whether a gap with energy overlaps it.
+func (c *meterCurve) inspectInterval(interval TimeRange) (islandEnergy units.WattHours, hasGap bool) {
+	for _, pass := range c.passes {
+		first, end := pass.findPoint(interval.FromUnixMilli), pass.findPoint(interval.ToUnixMilli)
+		for _, point := range pass[first:end] {
+			islandEnergy += point.islandEnergy
+		}
+		for index := max(first, 1); index < min(end+1, len(pass)); index++ {
+			hasGap = hasGap || isGap(&pass[index-1], &pass[index])
+		}
+	}
+	return islandEnergy, hasGap
+}
+
+// isGap reports whether the energy between two successive points cannot be located in time.
+func isGap(before, after *curvePoint) bool {
+	return after.time-before.time > MaxMeterGap.Milliseconds() && before.registers != after.registers
+}
+
+// computeValue returns the value at a time in the interval that ends at end. Its Net is relative to the last point
+// before end. A time that calendar time passed twice has the energy of both passes.
+func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue) {
+	for _, pass := range c.passes {
+		value.Net -= pass[max(pass.findPoint(end)-1, 0)].net
+		index := pass.findPoint(at)
+		if index == 0 || index == len(pass) {
+			value.Net += pass[max(index-1, 0)].net
+			continue
+		}
+		before, after := &pass[index-1], &pass[index]
+		if value.epoch == nil {
+			value.IsKnown, value.IsFinal, value.epoch = true, true, new(before.epoch)
+		}
+		energy := estimateEnergy(*before, *after, at)
+		if before.epoch != after.epoch {
+			value.IsKnown, value.isAtReset = false, true
+			value.IsFinal = value.IsFinal && runs.isFinalGap(before, after)
+			energy = 0
+		} else if after.time-before.time > MaxMeterGap.Milliseconds() {
+			change := after.registers.subtract(before.registers)
+			charged, discharged := max(change.Charged, -change.Charged), max(change.Discharged, -change.Discharged)
+			energy = min(max(energy, -charged), discharged)
+			if isGap(before, after) {
+				value.IsKnown, value.IsFinal = false, value.IsFinal && runs.isFinalGap(before, after)
+				value.Gap = MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + charged + discharged}
+			}
+		}
+		value.Net += before.net + energy
+	}
+	return value
+}
+
+// isFinalGap reports whether the site has no valid reading between two saved ones. A site sends the first reading of a
+// boot in a backlog, and backlogs go oldest first, so nothing of an earlier boot follows that reading.
+func (l runList) isFinalGap(before, after *curvePoint) bool {
+	return slices.ContainsFunc(l, func(r run) bool {
+		return r.contains(after.bootID, after.sequence) && (r.first == 1 || r.contains(before.bootID, before.sequence))
+	})
+}
+
+// mayOverlap decodes only the time column of chunk. It returns true for a malformed chunk, which parseChunk reports.
+func mayOverlap(chunk []byte, window TimeRange) bool {
+	isValid := true
+	readValue := func() int64 {
+		value, size := binary.Varint(chunk)
+		chunk, isValid = chunk[max(size, 0):], isValid && size > 0
+		return value
+	}
+	rowCount, encoding, at := readValue(), readValue(), readValue()
+	var delta int64
+	for index := int64(1); index < min(rowCount, maxChunkRowCount) && !window.contains(at); index++ {
+		switch {
+		case encoding == encodingDeltaOfDelta:
+			delta += readValue()
+		case encoding == encodingDelta || index == 1:
+			delta = readValue()
+		}
+		at += delta
+	}
+	return window.contains(at) || !isValid
+}
+
+// findPoint returns the index of the first point at or after the given time.
+func (p meterPass) findPoint(at int64) int {
+	return sort.Search(len(p), func(index int) bool { return p[index].time >= at })
+}
+
+// estimateEnergy returns the energy from before to a time up to after. A trade starts and ends with a step of power,
+// which linear interpolation would spread over the whole gap. So the power is taken to step once, at the time that
+// best explains the registers, and only the unexplained energy is spread evenly.
+func estimateEnergy(before, after curvePoint, at int64) units.WattHours {
+	const millisecondsPerHour = float64(time.Hour / time.Millisecond)
+	gapHours := float64(after.time-before.time) / millisecondsPerHour
+	hours := float64(at-before.time) / millisecondsPerHour
+	// excess is the metered energy beyond that of an unchanged power.
+	excess := float64(after.net-before.net) - float64(before.power)*gapHours
+	step, hoursAfterStep := float64(after.power-before.power), 0.0
+	if step != 0 {
+		hoursAfterStep = min(max(excess/step, 0), gapHours)
+	}
+	stepEnergy := step * max(hours-gapHours+hoursAfterStep, 0)
+	unexplained := (excess - step*hoursAfterStep) * hours / gapHours
+	return units.WattHours(math.Round(float64(before.power)*hours + stepEnergy + unexplained))
+}

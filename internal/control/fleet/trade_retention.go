@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// maxHistoryFactor is the multiple of its usual size at which a history of trades takes no further one.
+const maxHistoryFactor = 6
+
+// SettlementProgress says what settlement has stored. It is zero before cluster version 4.
+type SettlementProgress struct {
+	// StoredUntil is the time before which settlement has stored every trade.
+	StoredUntil UnixMilli
+	// Awaited covers the stored intervals that a site's backlog may yet complete.
+	Awaited RunPeriod
+}
+
+// SettlementUpdate is the leader's own change. It needs cluster version 4, and has no saved result or audit record.
+type SettlementUpdate struct {
+	// SettlementProgress is zero if settlement has failed.
+	SettlementProgress
+	// AcceptedSteps is that of the calendar time in which the progress was measured.
+	AcceptedSteps time.Duration
+}
+
+// deferEvictions leaves the removal of trades to applySettlementUpdate, and that of audit records to the audit log.
+func (s *State) deferEvictions() {
+	s.Orders.DefersEviction, s.Schedules.DefersEviction, s.Audit.DefersEviction = true, true, true
+}
+
+// NeedsSettlementUpdate reports whether an update with progress could change the state.
+func (s *State) NeedsSettlementUpdate(progress SettlementProgress) bool {
+	return s.HasVersion4() && (progress.StoredUntil != 0 && progress != s.Settlement || len(s.Calls) > maxCallCount)
+}
+
+// applySettlementUpdate removes the old trades that settlement has stored, or that never ran.
+func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
+	var storedUntil UnixMilli
+	if update.StoredUntil != 0 && update.AcceptedSteps == t.Calendar.Steps.Accepted {
+		t.Settlement, storedUntil = update.SettlementProgress, update.StoredUntil
+	}
+	isStored := func(runs ...RunPeriod) bool {
+		return !slices.ContainsFunc(
+			runs,
+			func(run RunPeriod) bool { return run.Start < run.End && run.End > storedUntil },
+		)
+	}
+	orders, schedules := &t.Orders.Closed, &t.Schedules.Closed
+	*orders = deleteOldest(*orders, len(*orders)-maxClosedOrderCount, func(order Order) bool {
+		return isStored(order.ListRuns()...)
+	})
+	*schedules = deleteOldest(*schedules, t.Schedules.countSurplus(), func(schedule Schedule) bool {
+		return schedule.GetEnd() <= storedUntil
+	})
+	t.SignalHistory = deleteOldest(
+		t.SignalHistory,
+		len(t.SignalHistory)-maxSignalSpanCount,
+		func(span SignalSpan) bool {
+			return span.End <= storedUntil
+		},
+	)
+	// Cancelled calls do not displace those that ran, which alarms and the utility's reports still need.
+	t.Calls = deleteOldest(
+		t.Calls,
+		len(t.Calls)-maxCallCount,
+		func(call Call) bool { return call.State == CallCancelled },
+	)
+	surplus := len(t.Calls) - maxCallCount
+	for index := range t.Calls {
+		if t.Calls[index].State == CallCancelled {
+			surplus--
+		}
+	}
+	t.Calls = deleteOldest(t.Calls, surplus, func(call Call) bool { return isStored(call.ListRuns()...) })
+}
+
+// deleteOldest removes those of the first count elements that match. It does not modify list.
+func deleteOldest[List ~[]Element, Element any](list List, count int, matches func(Element) bool) List {
+	if count <= 0 {
+		return list
+	}
+	return append(slices.DeleteFunc(slices.Clone(list[:count]), matches), list[count:]...)
+}
+
+// CheckHistorySpace returns an error if change adds a trade to a history that settlement must first shorten.
+func (s *State) CheckHistorySpace(change *Change) error {
+	checkCount := func(name string, count, usualCount int) error {
+		if count < maxHistoryFactor*usualCount {
+			return nil
+		}
+		return fmt.Errorf("%d %s wait for settlement, which is the limit", count, name)
+	}
+	switch {
+	case change.PlaceOrder != nil:
+		return checkCount("orders", len(s.Orders.Closed), maxClosedOrderCount)
+	case change.PlaceCall != nil:
+		return checkCount("standby calls", len(s.Calls), maxCallCount)
+	case change.SetSignal != nil:
+		return checkCount("spans of signals", len(s.SignalHistory), maxSignalSpanCount)
+	case change.SetSchedule != nil && change.SetSchedule.ID == 0:
+		intervalCount := 0
+		for index := range s.Schedules.Closed {
+			intervalCount += len(s.Schedules.Closed[index].Intervals)
+		}
+		return errors.Join(checkCount("schedules", len(s.Schedules.Closed), maxClosedOrderCount),
+			checkCount("intervals of schedules", intervalCount, maxClosedIntervalCount))
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,143 @@
+package earnings
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/economicstest"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+var july, august = time.Date(2027, 7, 1, 0, 0, 0, 0, time.UTC), time.Date(2027, 8, 1, 0, 0, 0, 0, time.UTC)
+
+// siteFixture is one site of 200 kW without a tariff, in UTC, at 100 per MWh from June 30 to August 1.
+type siteFixture struct {
+	t       *testing.T
+	inputs  *economics.Inputs
+	usage   []telemetry.IntervalUsage
+	version telemetry.UsageVersion
+	report  Report
+}
+
+func buildPriceBook(perMWh float64) (book commercial.PriceBook) {
+	for day := range int64(33) {
+		book = append(
+			book,
+			commercial.PriceDay{Day: july.Unix()/86400 - 1 + day, PerMWh: slices.Repeat([]float64{perMWh}, 288)},
+		)
+	}
+	return book
+}
+
+func newSiteFixture(t *testing.T) *siteFixture {
+	inputs := economicstest.NewInputs(1)
+	inputs.Time, inputs.Regions = august.Add(24*time.Hour), []string{"north", "south"}
+	inputs.Saved.Terms[0].Tariff, inputs.Saved.Terms[0].TimeZone = "", "UTC"
+	inputs.Saved.Prices = []commercial.PriceBook{buildPriceBook(100), buildPriceBook(500)}
+	return &siteFixture{t: t, inputs: inputs}
+}
+
+// addUsage adds complete intervals from start up to end, which each discharge energy, and returns the last.
+func (f *siteFixture) addUsage(start, end time.Time, energy units.WattHours) *telemetry.IntervalUsage {
+	for ; start.Before(end); start = start.Add(telemetry.TotalInterval) {
+		usage := telemetry.IntervalUsage{Load: telemetry.LoadSamples{Count: 150}}
+		usage.StartUnixMilli, usage.Discharged = start.UnixMilli(), energy
+		f.usage = append(f.usage, usage)
+	}
+	f.version.Extent = telemetry.ReadingExtent{HasStart: true, NewestUnixMilli: end.UnixMilli()}
+	f.version.Extent.FromUnixMilli, f.version.Extent.ToUnixMilli = f.usage[0].StartUnixMilli, end.UnixMilli()
+	return &f.usage[len(f.usage)-1]
+}
+
+func (f *siteFixture) updateReport() Earnings {
+	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+	) ([]telemetry.IntervalUsage, error) {
+		return slices.DeleteFunc(slices.Clone(f.usage), func(usage telemetry.IntervalUsage) bool {
+			return usage.StartUnixMilli < period.FromUnixMilli || usage.StartUnixMilli >= period.ToUnixMilli
+		}), nil
+	}
+	var err error
+	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return f.version }
+	f.report, err = UpdateReport(f.report, f.inputs, july, false, getVersion, readUsage)
+	require.NoError(f.t, err)
+	f.report.SetFleetUsage([]telemetry.IntervalUsage{{IntervalTotal: telemetry.IntervalTotal{StartUnixMilli: 1}}})
+	return f.report.Sites[0]
+}
+
+func TestEditsOfASiteReachItsPastEarnings(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july, july.Add(time.Hour), 10_000)
+	require.InDelta(t, 12, f.updateReport().Revenue, 1e-9)
+	f.inputs.Sites[0].Region = 1
+	require.InDelta(t, 60, f.updateReport().Revenue, 1e-9, "a new region")
+	f.inputs.Sites[0].RatedPower, f.inputs.Sites[0].FormerPower, f.report = 50_000, 200_000, Report{}
+	require.InDelta(t, 60, f.updateReport().Revenue, 1e-9, "a lower rated power")
+}
+
+func TestIslandEarnsNothing(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july, july.Add(telemetry.TotalInterval), 10_000).Island = 8_000
+	require.EqualValues(t, 2_000, f.updateReport().Sold)
+}
+
+func TestEnergyOfAGapIsSpreadOverIt(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july, july.Add(5*time.Minute), 0)
+	f.addUsage(july.Add(55*time.Minute), july.Add(time.Hour), 101_000).Gap.Discharged = 100_000
+	require.EqualValues(t, 101_000, f.updateReport().Sold)
+}
+
+func TestMonthStartsWhereTheClosedMonthEnded(t *testing.T) {
+	for _, zone := range []string{"Europe/Berlin", "America/New_York"} {
+		f := newSiteFixture(t)
+		f.addUsage(july.Add(-6*time.Hour), july.Add(6*time.Hour), 1_000)
+		f.inputs.Saved.Terms[0].TimeZone, f.inputs.StartZones = zone, map[string]string{"0": "UTC"}
+		require.EqualValues(t, 72_000, f.updateReport().Sold, zone)
+	}
+}
+
+func TestGapsThatKeepAMonthFromClosing(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, test := range map[string]struct {
+		prepare     func(f *siteFixture)
+		expectedGap string
+	}{
+		"added in the month":    {func(f *siteFixture) { f.addUsage(july.Add(9*day), august.Add(day), 1) }, ""},
+		"added after the month": {func(f *siteFixture) { f.addUsage(august.Add(time.Hour), august.Add(day), 1) }, ""},
+		"retired in the month": {func(f *siteFixture) {
+			f.addUsage(july, july.Add(day), 1)
+			f.inputs.Sites[0].IsInactive = true
+		}, ""},
+		"retired earlier": {func(f *siteFixture) {
+			f.addUsage(july.Add(-2*day), july.Add(-day), 1)
+			f.inputs.Sites[0].IsInactive = true
+		}, ""},
+		"a missing day": {func(f *siteFixture) {
+			f.addUsage(july.Add(-day), july, 1)
+			f.addUsage(july.Add(day), august.Add(day), 1)
+		}, "lack readings"},
+		"silent in the last hour": {func(f *siteFixture) { f.addUsage(july, august.Add(-time.Hour), 1) }, "lack readings"},
+		"an outstanding backlog": {func(f *siteFixture) {
+			f.addUsage(july, august.Add(-time.Hour), 1)
+			f.addUsage(august, august.Add(day), 1)
+			f.version.Extent.Backlog.FromUnixMilli = august.Add(-time.Hour).UnixMilli()
+			f.version.Extent.Backlog.ToUnixMilli = august.UnixMilli()
+		}, "lack readings"},
+		"a missing price": {func(f *siteFixture) {
+			f.addUsage(july, august.Add(day), 1)
+			f.inputs.Saved.Prices[0] = f.inputs.Saved.Prices[0][:31]
+		}, "lack a price at 2027-07-31T00:00:00Z"},
+	} {
+		f := newSiteFixture(t)
+		test.prepare(f)
+		f.updateReport()
+		require.Contains(t, f.report.DescribeGap(), test.expectedGap, name)
+		require.Equal(t, test.expectedGap == "", f.report.DescribeGap() == "", name)
+	}
+}

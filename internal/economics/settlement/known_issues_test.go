@@ -1,0 +1,46 @@
+package settlement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// One site charges the 3.6 kW of an order. The other charges 36 kW for its floor, which no reading states.
+func TestKnownIssueRechargeOfAFloorCountsForATrade(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Trades[0].Spans[0].Power = -3_600
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.Net *= []units.WattHours{-1, -10}[site]
+	}
+	f.recordIntervals()
+	row := f.listRows()["order-1"]
+	expectedfailure.Run(t, "energy of the order", func(t require.TestingT) {
+		require.EqualValues(t, -3_600, row.Metered, "energy of the order")
+	})
+}
+
+func TestKnownIssueBacklogAfterTheRetentionIsNotSettled(t *testing.T) {
+	f := newFixture(t)
+	f.silentCount = 1
+	f.recordIntervals()
+	f.silentCount, f.inputs.Horizon = 0, f.inputs.Horizon.Add(telemetry.DefaultReadingRetention+time.Hour)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 1 {
+			value.IsKnown, value.IsFinal, value.IsExpired = false, false, true
+		}
+	}
+	f.recordIntervals()
+	row := f.listRows()["order-1"]
+	require.Equal(t, row.Metered == 7_200, row.Status == client.SettlementComplete)
+	expectedfailure.Run(t, "energy of both sites", func(t require.TestingT) {
+		require.EqualValues(t, 7_200, row.Metered, "energy of both sites")
+	})
+}

@@ -1,0 +1,159 @@
+package settlement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (f fixture) listRows() map[string]client.SettlementRow {
+	report, err := f.service.BuildReport(f.t.Context(), f.inputs, Query{Period: GetMonthPeriod(tradeStart.Time())})
+	require.NoError(f.t, err)
+	rows := map[string]client.SettlementRow{}
+	for _, row := range report.Rows {
+		rows[row.Trade] = row
+	}
+	return rows
+}
+
+// The signal has 3,000 spans, and the schedule applies in 1,500 periods between the orders.
+func TestLinesBeyondOneRecordAreStored(t *testing.T) {
+	f := newFixture(t)
+	signal := Trade{Kind: KindSignal, Scope: fleetScope}
+	interval := Span{Period: Period{tradeStart, tradeStart + intervalLength}, Power: 3_600}
+	f.inputs.Trades = []Trade{{Kind: KindSchedule, ID: 1, Scope: fleetScope, Spans: []Span{interval}}}
+	for index := range fleet.UnixMilli(3_000) {
+		span := Span{Period: Period{tradeStart + 100*index, tradeStart + 100*index + 100}, Power: 3_600}
+		signal.Spans = append(signal.Spans, span)
+		if index%2 == 0 {
+			order := Trade{Kind: KindOrder, ID: uint64(index + 1), Scope: fleetScope, Spans: []Span{span}}
+			f.inputs.Trades = append(f.inputs.Trades, order)
+		}
+	}
+	f.inputs.Trades = append(f.inputs.Trades, signal)
+	expected, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
+	require.NoError(t, err)
+	f.recordIntervals()
+	f.inputs.Trades = nil
+	stored, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
+	require.NoError(t, err)
+	require.Len(t, stored, 1_502)
+	require.Equal(t, sortLines(expected), sortLines(stored))
+}
+
+func TestFailedIntervalDoesNotBlockOlderOnes(t *testing.T) {
+	f, failedStart := newFixture(t), tradeStart+8*intervalLength
+	f.refusedKey = recordstore.NewKey(int64(failedStart), 0, 1, 0)
+	progress, err := f.service.RecordIntervals(t.Context(), f.inputs.Horizon, f.copyInputs)
+	require.ErrorIs(t, err, telemetry.ErrInvalidArgument)
+	require.Equal(t, failedStart, progress.StoredUntil)
+	require.Len(t, f.records[recordstore.Settlement], 11)
+	f.refusedKey = recordstore.Key{}
+	require.Equal(t, Progress{StoredUntil: f.inputs.Horizon}, f.recordIntervals())
+	f.inputs.Trades = nil
+	f.requireResult(client.SettlementComplete, 7_200)
+}
+
+// The site returns hours later, so no fingerprint of the trade's intervals changes.
+func TestGapWithoutReadingsBecomesFinal(t *testing.T) {
+	for expectedStatus, gapEnergy := range map[client.SettlementStatus]units.WattHours{
+		client.SettlementComplete: 0, client.SettlementEstimated: 50,
+	} {
+		f, hasReturned := newFixture(t), false
+		f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+			if site == 0 {
+				*value = telemetry.MeterValue{IsKnown: hasReturned && gapEnergy == 0, IsFinal: hasReturned}
+			}
+			if site == 0 && hasReturned {
+				value.Gap.Energy = gapEnergy
+			}
+		}
+		require.Equal(t, Period{tradeStart, tradeStart.Add(time.Hour)}, f.recordIntervals().Awaited)
+		f.requireResult(client.SettlementIncomplete, 3_600)
+		hasReturned = true
+		require.Zero(t, f.recordIntervals().Awaited)
+		f.requireResult(expectedStatus, 3_600)
+		require.Equal(t, gapEnergy, f.buildReport(client.ByInterval).Rows[0].Uncertainty/3)
+		require.Equal(t, expectedStatus, f.buildReport(client.BySite).Sites[0].Status)
+	}
+}
+
+func TestOnlyAnInactiveSiteNeedsNoReadings(t *testing.T) {
+	f := newFixture(t)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 0 {
+			*value = telemetry.MeterValue{IsAfterReadings: true}
+		}
+	}
+	f.recordIntervals()
+	f.requireResult(client.SettlementIncomplete, 3_600)
+	f.inputs.Sites[0].IsInactive = true
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 3_600)
+}
+
+func TestBacklogOfAnInnerGapIsMeteredAgain(t *testing.T) {
+	f := newFixture(t)
+	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) { value.HasGap = true }
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 7_200)
+	f.island, f.editValue = Period{tradeStart, tradeStart + intervalLength}, nil
+	f.silentCount = -1 // This changes only the fingerprints.
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 6_900)
+}
+
+// The sites deliver 7.2 kW for 60 s of a call of 1.8 kW for 240 s, and then stop.
+func TestOrderDoesNotMakeUpForAnOutageOfACall(t *testing.T) {
+	f, period := newFixture(t), Period{tradeStart, tradeStart.Add(4 * time.Minute)}
+	f.inputs.Trades = []Trade{
+		{Kind: KindOrder, ID: 1, Scope: fleetScope, Spans: []Span{{Period: period, Power: 5_400}}},
+		{Kind: KindCall, ID: 1, Scope: fleetScope, Spans: []Span{{Period: period, Power: 1_800}}},
+	}
+	f.editValue = func(_ units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.Net = units.WattHours(min(at-tradeStart, 60_000) / 1000)
+	}
+	rows := f.listRows()
+	require.Equal(t, energies{30, 90}, energies{rows["call-1"].Metered, rows["order-1"].Metered})
+}
+
+func TestRegionWithoutBatteriesDoesNotPriceAnUndeliveredTrade(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Regions = []string{"north", "south"}
+	f.inputs.Sites = []Site{{RatedPower: 5_000}, {Region: 1, RatedPower: 5_000, IsInactive: true}}
+	f.inputs.Trades[0].Price = fleet.TradePrice{IsSet: true, PerMWh: 100}
+	f.inputs.Economics.RealTimePrices = slices.Concat(buildPrices(9_000), buildPrices(0))
+	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) { value.Net = 0 }
+	f.recordIntervals()
+	require.InDelta(t, 0.008*(100-9_000), f.listRows()["order-1"].Revenue, 1e-9)
+}
+
+func TestMonthWithMoreLinesThanOneReportCloses(t *testing.T) {
+	f, month := newFixture(t), GetMonthPeriod(tradeStart.Time())
+	f.inputs.Economics.Prices, f.service.maxLineCount = buildPrices(1_000), 5
+	f.recordIntervals()
+	period := Period{tradeStart + 2*intervalLength, tradeStart + 7*intervalLength}
+	expected, err := f.service.ListLines(t.Context(), f.inputs, period)
+	require.NoError(t, err)
+	require.Len(t, expected, 5)
+
+	prepared, err := f.service.PrepareMonth(t.Context(), f.inputs, month, false)
+	require.NoError(t, err)
+	require.Empty(t, prepared.Gap)
+	closure, err := f.service.SaveMonthRecord(t.Context(), "2027-07", MonthRecord{Pages: prepared.Pages})
+	require.NoError(t, err)
+	f.inputs.ClosedMonths = commercial.ClosedMonths{{MonthClosure: closure}}
+	delete(f.records, recordstore.Settlement)
+	actual, err := f.service.ListLines(t.Context(), f.inputs, period)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

@@ -1,0 +1,9 @@
+# Open: energy that a trade did not cause counts for it (also n-z 26)
+
+- **Found:** In `market` seed 1208, and in a real run with two steps between readings. The journal admitted both.
+- **Cause:** A reading has registers and a power, but neither the reason for that power nor the time of a step.
+- **Not fixed:** The stored readings cannot separate a floor's recharge from a trade, or resolve two steps within 2 s. A
+  fix needs a register for each purpose, or a reading at each change of setpoint, in the site protocol and the store. That
+  was not attempted. Capping a trade at its request would hide real imbalance, which the market bills.
+- **Tests:** `TestKnownIssueRechargeOfAFloorCountsForATrade` and `TestKnownIssueTwoStepsBetweenReadingsShiftEnergy` are
+  expected to fail.

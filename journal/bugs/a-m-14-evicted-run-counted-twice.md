@@ -1,0 +1,8 @@
+# Readings of an evicted run were counted twice (also n-z 24)
+
+- **Found:** The documents admitted it. The new test confirms it, also for a late backlog between evicted runs.
+- **Cause:** Beyond 1,024 runs the store forgot that their energy was in the totals.
+- **Fix:** It remembers, for each epoch, the registers below which all energy is counted. Keeping every run was dropped,
+  because a site could then slow down every voter.
+- **Tests:** `TestReadingsOfEvictedRunsAddNoEnergyAgain`.
+- **Cost:** One more entry in such a site's state, in the old layout. The repeated raw reading is still listed twice.
