@@ -16,7 +16,8 @@ const (
 	LapseNever LapseKind = iota
 	// LapseUnlessConfirmed returns to the setpoints before the step, unless the site's node confirms the step.
 	LapseUnlessConfirmed
-	// LapseUnlessProlonged returns to zero, unless the site's node keeps repeating the envelope.
+	// LapseUnlessProlonged returns to zero, unless the site's node keeps repeating the envelope. Only leaders of
+	// earlier releases select it.
 	LapseUnlessProlonged
 )
 

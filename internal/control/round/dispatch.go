@@ -26,9 +26,11 @@ type dispatchState struct {
 	changed, unsaved siteSet
 	// restated holds the unresponsive sites that have been sent their statements.
 	restated siteSet
-	timers   siteTimers
-	sweep    sweepState
-	policy   sitePolicy
+	// lapseCheckedCount is the number of sites whose saved lapse this leader has examined.
+	lapseCheckedCount int
+	timers            siteTimers
+	sweep             sweepState
+	policy            sitePolicy
 	selection
 	ramps map[units.SiteIndex]ramp
 	// unsold is indexed like intervals.

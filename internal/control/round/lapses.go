@@ -20,35 +20,30 @@ const (
 	burstKeepCount  = 8
 	burstWindow     = 8 * time.Second
 	maxBurstPause   = 3 * time.Second
-	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
-	// under 2% of the time, which is not worth the loss of an order in a stall.
-	minProlongedRoundTrip = 25 * time.Millisecond
-	// maxProlongedSiteCount is the largest fleet that gets prolongations.
-	maxProlongedSiteCount = 70_000
 )
 
 // stepHistory holds the recent large steps of one region.
 type stepHistory struct {
 	// stepTimes holds the times of up to burstStartCount steps, oldest first.
 	stepTimes []units.Instant
-	// kind is the lapse that the newest round has selected, or LapseNever before this leader's first round.
-	kind fleet.LapseKind
+	isBurst   bool
 }
 
-func (h *stepHistory) addStep(now units.Instant) {
-	h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStartCount, 0):], now)
-}
-
-// getBurstEnd returns the time until which a burst lasts without a further step, or zero.
-func (h *stepHistory) getBurstEnd() units.Instant {
-	count, requiredCount := len(h.stepTimes), burstStartCount
-	if h.kind == fleet.LapseUnlessProlonged {
+// addStep records a large step, and returns its lapse. The steps of a burst are final: one of them would so often await
+// its confirmation that a stall of the center would return the fleet to an earlier order (D2).
+func (h *stepHistory) addStep(now units.Instant) fleet.LapseKind {
+	requiredCount := burstStartCount
+	if h.isBurst {
 		requiredCount = burstKeepCount
 	}
-	if count < requiredCount {
-		return 0
+	isPaused := len(h.stepTimes) > 0 && now.Sub(h.stepTimes[len(h.stepTimes)-1]) >= maxBurstPause
+	h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStartCount, 0):], now)
+	first := len(h.stepTimes) - requiredCount
+	h.isBurst = !isPaused && first >= 0 && now.Sub(h.stepTimes[first]) < burstWindow
+	if h.isBurst {
+		return fleet.LapseNever
 	}
-	return min(h.stepTimes[count-requiredCount].Add(burstWindow), h.stepTimes[count-1].Add(maxBurstPause))
+	return fleet.LapseUnlessConfirmed
 }
 
 // hasLargeStep reports whether the setpoints that the round saves are a large step from the saved ones.
@@ -56,46 +51,31 @@ func (r *regionState) hasLargeStep(now time.Duration) bool {
 	return r.step.Abs() > max(r.timetable.getPower(now).Abs()/stepPowerDivisor, r.ratedPower/stepRatingDivisor)
 }
 
-// selectLapse records a round in the history of region, and marks its sites as unsaved if their kind of lapse changes.
-func (l *leader) selectLapse(now units.Instant, region *regionState, isLargeStep bool) {
-	state, history := &l.dispatch, &region.history
-	if history.kind == fleet.LapseNever && slices.ContainsFunc(region.sites, l.isProlonged) {
-		history.stepTimes = slices.Repeat([]units.Instant{now}, burstStartCount) // The previous leader was in a burst.
-	}
-	if isLargeStep {
-		history.addStep(now)
-	}
-	kind, burstEnd := fleet.LapseUnlessConfirmed, history.getBurstEnd()
-	// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
-	if now < burstEnd && state.sweep.minRoundTrip >= minProlongedRoundTrip &&
-		len(state.inputs) <= maxProlongedSiteCount {
-		kind, state.wakeAt = fleet.LapseUnlessProlonged, min(state.wakeAt, burstEnd)
-	}
-	if kind != history.kind {
-		history.kind = kind
-		state.unsaved.addAll(region.sites)
-	}
-}
-
+// isProlonged reports whether a leader of an earlier release has left a lapse to zero in the envelope of site.
 func (l *leader) isProlonged(site units.SiteIndex) bool {
 	return l.State.Sites[site].Lapse.Kind == fleet.LapseUnlessProlonged
 }
 
 // saveLapses adds the lapses of the command's setpoints to it (D2). Only a request makes a large step: a site
-// already has each change that was known in advance, and a correction should outlast a stall. In a burst, every
-// responsive site has a prolonged lapse, which stays saved through later setpoints.
+// already has each change that was known in advance, and a correction should outlast a stall.
 func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Command) {
 	state := &l.dispatch
 	if !l.State.HasVersion3() {
 		return
 	}
-	isLargeStep := make([]bool, len(state.regions))
+	isLargeStep, kinds := make([]bool, len(state.regions)), make([]fleet.LapseKind, len(state.regions))
 	for index := range state.regions {
-		isLargeStep[index] = hasNewRequest && state.regions[index].hasLargeStep(state.getNow())
-		l.selectLapse(view.Now, &state.regions[index], isLargeStep[index])
+		if region := &state.regions[index]; hasNewRequest && region.hasLargeStep(state.getNow()) {
+			isLargeStep[index], kinds[index] = true, region.history.addStep(view.Now)
+		}
+	}
+	for ; state.lapseCheckedCount < len(state.inputs); state.lapseCheckedCount++ {
+		if index := units.SiteIndex(state.lapseCheckedCount); l.isProlonged(index) {
+			state.unsaved.add(index)
+		}
 	}
 	setpoints := command.Setpoints
-	if slices.Contains(isLargeStep, true) {
+	if slices.Contains(kinds, fleet.LapseUnlessConfirmed) {
 		command.Lapses = make(fleet.SiteValues[fleet.LapseKind], 0, len(setpoints))
 	}
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
@@ -103,15 +83,15 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 			setpoints = setpoints[1:]
 		}
 		input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
-		switch kind := state.regions[input.Region].history.kind; {
-		case !input.isResponsive:
-			// Its setpoints are its own statement, which already includes any lapse (D3).
+		hasStep := isLargeStep[input.Region] && hasSetpoint
+		switch {
+		// The setpoints of an unresponsive site are its own statement, which already includes any lapse (D3).
+		case !input.isResponsive, l.isProlonged(index), hasStep && kinds[input.Region] == fleet.LapseNever:
 			if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
 				command.Lapses.Add(index, fleet.LapseNever)
 			}
-		case l.isProlonged(index) != (kind == fleet.LapseUnlessProlonged),
-			kind == fleet.LapseUnlessConfirmed && isLargeStep[input.Region] && hasSetpoint:
-			command.Lapses.Add(index, kind)
+		case hasStep:
+			command.Lapses.Add(index, fleet.LapseUnlessConfirmed)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -181,14 +182,28 @@ func TestStallSoonAfterAnOrderKeepsIt(t *testing.T) {
 	}
 }
 
-func TestCutUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+// The sites cannot tell this stall from a cut that has lost their acknowledgements, so they return to the earlier order.
+func TestKnownIssueStallWithinARoundTripOfAnIsolatedStepLosesIt(t *testing.T) {
+	_, maxMiss := runSteps(t, 0, func(r *stepRun) { r.reverseOrder(); r.scheduleStall(50 * time.Millisecond) })
+	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+		require.Less(t, maxMiss, time.Second, "time off target")
+	})
+}
+
+// measureCutUnderFrequentOrders returns the longest time off target after a cut at delay after an order.
+func measureCutUnderFrequentOrders(t *testing.T, seed uint64, delay time.Duration) time.Duration {
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+		// Random intervals would sometimes leave too few orders before the cut for them to be frequent.
+		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+		r.scheduleCut(delay, sweepDelay/2, true, true)
+	})
+	return maxMiss
+}
+
+func TestCutBetweenFrequentOrdersCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(8) {
-		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-			// Random intervals would sometimes leave too few orders before the cut for them to be frequent.
-			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-			r.scheduleCut(time.Duration(seed)*20*time.Millisecond, sweepDelay/2, true, true)
-		})
-		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
+		delay := 100*time.Millisecond + time.Duration(seed)*20*time.Millisecond
+		require.Less(t, measureCutUnderFrequentOrders(t, seed, delay), 2*time.Second, "seed %d", seed)
 	}
 }
 
@@ -204,6 +219,17 @@ func TestStallUnderFrequentOrdersKeepsTheLastOneOnFastLinks(t *testing.T) {
 	require.Less(t, maxMiss, time.Second)
 }
 
+func TestStallUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
+	for seed := range uint64(4) {
+		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+			r.startOrders(func() time.Duration { return 330 * time.Millisecond })
+			r.isStalled = true
+			r.scheduleStall(time.Duration(60+80*seed) * time.Millisecond)
+		})
+		require.Less(t, maxMiss, time.Second, "seed %d", seed)
+	}
+}
+
 func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 	for seed := range uint64(4) {
 		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
@@ -216,27 +242,65 @@ func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 	}
 }
 
-func TestIsolatedMinorityUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+// measureIsolationUnderFrequentOrders is measureCutUnderFrequentOrders for an isolated minority of the voters.
+func measureIsolationUnderFrequentOrders(t *testing.T, seed uint64, delay time.Duration) time.Duration {
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+		r.runFor(delay)
+		r.isolateMinority()
+	})
+	return maxMiss
+}
+
+func TestIsolatedMinorityBetweenFrequentOrdersCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(4) {
-		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-			r.isolateMinority()
-		})
-		require.Less(t, maxMiss, 3*time.Second, "seed %d", seed)
+		require.Less(t, measureIsolationUnderFrequentOrders(t, seed, 200*time.Millisecond), 3*time.Second, "seed %d", seed)
 	}
+}
+
+// measureCutAfterElection is measureCutUnderFrequentOrders for an order of a new leader.
+func measureCutAfterElection(t *testing.T, seed uint64, delay time.Duration) time.Duration {
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+		const interval = 450 * time.Millisecond
+		r.startOrders(func() time.Duration { return interval })
+		r.stopVoters([]*voter{r.findLeader().voter}, false)
+		r.runFor(2 * time.Second)
+		r.isStalled = true // No other order is in transit at the cut.
+		r.reverseOrder()
+		r.scheduleAfter(nil, interval, func() { r.isStalled = false })
+		r.scheduleCut(delay, sweepDelay/2, true, true)
+	})
+	return maxMiss
 }
 
 func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(10) {
-		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-			const interval = 450 * time.Millisecond
-			r.startOrders(func() time.Duration { return interval })
-			r.stopVoters([]*voter{r.findLeader().voter}, false)
-			r.runFor(2 * time.Second)
-			r.reverseOrder()
-			r.scheduleCut(time.Duration(3+seed)*10*time.Millisecond, sweepDelay/2, true, true)
+		delay := time.Duration(25+seed) * 10 * time.Millisecond
+		require.Less(t, measureCutAfterElection(t, seed, delay), 2*time.Second, "seed %d", seed)
+	}
+}
+
+// A site cannot tell a cut from a stall of the center, and keeps its step in both. The leader cannot tell whether the
+// cut has lost the envelope or its acknowledgement.
+func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
+	for name, test := range map[string]struct {
+		measure                      func(*testing.T, uint64, time.Duration) time.Duration
+		seedCount                    uint64
+		firstDelay, delayStep, limit time.Duration
+	}{
+		"cut":       {measureCutUnderFrequentOrders, 8, 0, 20 * time.Millisecond, 2 * time.Second},
+		"isolation": {measureIsolationUnderFrequentOrders, 4, 0, 0, 3 * time.Second},
+		"election":  {measureCutAfterElection, 10, 30 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var maxMiss time.Duration
+			for seed := range test.seedCount {
+				maxMiss = max(maxMiss, test.measure(t, seed, test.firstDelay+time.Duration(seed)*test.delayStep))
+			}
+			expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+				require.Less(t, maxMiss, test.limit, "time off target")
+			})
 		})
-		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
 	}
 }
 

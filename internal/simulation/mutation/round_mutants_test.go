@@ -105,7 +105,7 @@ var roundMutants = []mutant{
 		}},
 	{"E5 a late task lowers shares on old evidence",
 		detector{"control/round", "TestLateTaskLowersNothingOnOldEvidence", "shares were lowered"},
-		[]replacement{{"control/round/reserve_task.go", "age > maxTaskAge", "false"}}},
+		[]replacement{{"control/round/reserve_task.go", "age > maxTaskAge", "false && age > maxTaskAge"}}},
 	{"E5 a verdict decides a later lowering",
 		detector{"control/round", "TestVerdictDecidesNoLoweringThatArrivedDuringItsTask", "Not equal"},
 		[]replacement{{"control/round/evidence.go", "checks.lowerings[:verdict.count] {", "checks.lowerings {"}}},
