@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -102,13 +103,16 @@ type ReadingConverter struct {
 	record    contact.StatusRecord
 	now       units.Instant
 	fleetTime time.Time
+	calendar  fleet.Calendar
 	readAt    time.Time
 }
 
 // NewReadingConverter copies a site's live status and the clocks of view. readAt must not be later than the view, so
 // that staleness is never understated.
 func NewReadingConverter(view *round.View, site units.SiteIndex, readAt time.Time) ReadingConverter {
-	return ReadingConverter{record: view.Records[site], now: view.Now, fleetTime: view.Time, readAt: readAt}
+	return ReadingConverter{
+		record: view.Records[site], now: view.Now, fleetTime: view.Time, calendar: view.State.Calendar, readAt: readAt,
+	}
 }
 
 // ConvertStoredReading returns reading with its present staleness.
@@ -118,6 +122,7 @@ func (c *ReadingConverter) ConvertStoredReading(reading telemetry.Reading) clien
 	calendarAge := now.Sub(ConvertUnixMilli(reading.CorrectedUnixMilli))
 	freshness := newFreshness(now, calendarAge, reading.SiteUnixMilli)
 	freshness.StalenessMS = client.UnknownStalenessMS
+	calendarAge += c.calendar.BoundRepeatedTime(fleet.UnixMilli(reading.CorrectedUnixMilli))
 	if age, isBounded := c.record.BoundReadingAge(&reading.Reading, calendarAge, c.now.Add(elapsed)); isBounded {
 		_, freshness.StalenessMS = describeAge(now, age)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -23,4 +24,21 @@ func TestSlowLinkShowsReadingsBeforeItStoresThem(t *testing.T) {
 		require.Equal(t, waited < 6*time.Second, record.IsUndated, "undated after %v", waited)
 		require.Equal(t, waited >= 30*time.Second, clock.isKnown, "stored after %v", waited)
 	}
+}
+
+// A node measures only round trips, so it cannot tell a slow downlink from a slow uplink.
+func TestKnownIssueSlowDownlinkDatesStoredReadingsEarly(t *testing.T) {
+	const delay = 2100 * time.Millisecond
+	var clock siteClock
+	var dateError time.Duration
+	for stamp := units.Instant(time.Hour); !clock.isKnown; stamp = stamp.Add(lease.ReportInterval) {
+		sampledAt := stamp.Add(delay)
+		record := contact.StatusRecord{ContactAt: stamp, SampledAt: stamp, ReceivedAt: sampledAt}
+		record.Status.Echo, record.Status.SampledAt = lease.Echo{Stamp: stamp, ReceivedAt: sampledAt}, sampledAt
+		clock.dateRecord(&record)
+		dateError = sampledAt.Sub(record.SampledAt)
+	}
+	expectedfailure.Run(t, "the stored timestamp is early", func(t require.TestingT) {
+		require.LessOrEqual(t, dateError, maxDatingError, "the stored timestamp is early")
+	})
 }

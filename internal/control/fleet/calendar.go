@@ -10,6 +10,9 @@ import (
 // OperationAcceptClockStep is the operation of Change.AcceptClockStep.
 const OperationAcceptClockStep Operation = "accept_clock_step"
 
+// maxStepDelay is the time for which a node that has yet to apply an accepted step may still date readings without it.
+const maxStepDelay = time.Minute
+
 // ClockSteps describes the leader's calendar time when it planned an entry (R6). Its values are whole milliseconds.
 type ClockSteps struct {
 	// Accepted is the sum of the accepted steps that the entry's time includes.
@@ -25,6 +28,18 @@ type Calendar struct {
 	Steps ClockSteps
 	// AcceptedSteps is the value of ClockSteps.Accepted for the entries that are planned from now on.
 	AcceptedSteps time.Duration
+	// StepsBack is the sum of the magnitudes of the accepted steps back. No reading from before one of them has a
+	// timestamp after RepeatedUntil.
+	StepsBack     time.Duration `json:",omitempty"`
+	RepeatedUntil UnixMilli     `json:",omitempty"`
+}
+
+// BoundRepeatedTime returns the most by which accepted steps back have reduced the calendar time since timestamp.
+func (c *Calendar) BoundRepeatedTime(timestamp UnixMilli) time.Duration {
+	if timestamp > c.RepeatedUntil {
+		return 0
+	}
+	return c.StepsBack
 }
 
 // GetSaved returns the values from which a node continues calendar time.
@@ -56,6 +71,10 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 		}
 	}
 	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
+	if steps.Held < 0 && t.HasVersion4() {
+		t.Calendar.StepsBack -= steps.Held
+		t.Calendar.RepeatedUntil = max(t.Calendar.RepeatedUntil, t.command.Time.Add(maxStepDelay))
+	}
 	return nil
 }
 

@@ -85,3 +85,14 @@ func TestOrderKeepsTheDatesOfItsRunBeforeAStepBack(t *testing.T) {
 		}, runs)
 	}
 }
+
+func TestStepBackIsRememberedAfterAStepForward(t *testing.T) {
+	f := newTestFleet(t)
+	f.stepClock(time.Hour, true)
+	f.advanceTime(time.Second)
+	timestamp := fleet.UnixMilli(f.GetView(f.getTime()).Time.UnixMilli())
+	require.Zero(t, f.State.Calendar.BoundRepeatedTime(timestamp))
+	f.stepClock(-time.Hour, true)
+	require.InDelta(t, time.Hour, f.State.Calendar.BoundRepeatedTime(timestamp), float64(time.Second))
+	require.Zero(t, f.State.Calendar.BoundRepeatedTime(timestamp.Add(2*time.Minute)))
+}

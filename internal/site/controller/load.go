@@ -33,10 +33,12 @@ type loadEstimator struct {
 
 func newLoadEstimator(nameplate device.Nameplate) loadEstimator {
 	rated, delay := nameplate.RatedPower, nameplate.MeterDelay
+	minStep := max(rated/responseStepDivisor, 2)
+	trial := responseTrial{duration: delay + nameplate.ResponseDelay + lease.ReportInterval, minStep: minStep}
 	return loadEstimator{
 		nameplate:  nameplate,
 		repetition: repetitionCheck{meterDelay: delay, probePower: max(rated/meterProbeDivisor, 2)},
-		response:   responseCheck{meterDelay: delay, minStep: max(rated/responseStepDivisor, 2)},
+		response:   responseCheck{meterDelay: delay, minStep: minStep, trial: trial},
 	}
 }
 
@@ -59,6 +61,7 @@ func (e *loadEstimator) addSample(now units.Instant, sample device.Sample, appro
 		e.newest, e.confirmed, e.hasEstimate = sample.Load, sample.Load, true
 		e.repetition.restartCheck(now, sample.Load-sample.Power, powers)
 		e.response.restartCheck(now, sample.Load-sample.Power, powers)
+		e.response.trial.change = 0
 		return
 	}
 	grid := sample.Load - sample.Power
@@ -124,7 +127,18 @@ func (e *loadEstimator) isMeterUnresponsive(now units.Instant) bool {
 }
 
 // addProbe returns power, changed within allowed if limits depend on a reading that has not changed for long.
-func (e *loadEstimator) addProbe(power units.Watts, allowed lease.PowerRange, limits lease.MeterLimits) units.Watts {
+// A running responseTrial takes precedence.
+func (e *loadEstimator) addProbe(
+	now units.Instant, power units.Watts, allowed lease.PowerRange, limits lease.MeterLimits,
+) units.Watts {
+	if e.nameplate.MeterDelay == 0 {
+		return power
+	}
+	trial := &e.response.trial
+	trial.recordLimits(now, power, allowed, computeMeterRange(limits, e.getRange()))
+	if trial.isRunning() {
+		return trial.changePower(power, allowed)
+	}
 	if !e.repetition.isProbing || limits == (lease.MeterLimits{}) {
 		return power
 	}

@@ -36,6 +36,8 @@ type meterFixture struct {
 	*fixture
 	setpoint units.Watts
 	limits   lease.MeterLimits
+	// isSetpointClamped limits each granted setpoint to the range that the site last stated, as dispatch does.
+	isSetpointClamped bool
 }
 
 func newMeterFixture(t *testing.T, battery siteconfig.Battery) *meterFixture {
@@ -56,7 +58,11 @@ func (f *meterFixture) observePower(duration time.Duration) (powers lease.PowerR
 	powers = createPointRange(f.getTruePower())
 	for elapsed := time.Duration(0); elapsed < duration; elapsed += observationStep {
 		if elapsed%lease.RenewalInterval == 0 {
-			f.grantMeterLimits(f.setpoint, f.limits)
+			setpoint := f.setpoint
+			if f.isSetpointClamped {
+				setpoint = f.getStatus().Available.Clamp(setpoint)
+			}
+			f.grantMeterLimits(setpoint, f.limits)
 		}
 		f.advanceTime(observationStep)
 		powers, faults = extendRange(powers, f.getTruePower()), faults|f.getStatus().Faults
@@ -208,15 +214,100 @@ func TestGoodMeterEndsItsFaultByShowingTheStop(t *testing.T) {
 	f := newMeterFixture(t, siteconfig.Battery{Load: 100 * units.Kilowatt})
 	f.limits = lease.MeterLimits{Demand: createLimit(100), Export: createLimit(0)}
 	f.observePower(time.Minute)
-	// The load rises by exactly the battery's power, up to maxRise, which hides the battery from the meter.
+	// Until the fault, the load follows the battery's power, which hides the battery from the meter.
 	const maxRise = 150 * units.Kilowatt
 	var rise, noise units.Watts
+	hasFault := false
 	f.battery.modifySample = func(s *device.Sample) {
-		rise, noise = min(max(rise, s.Power+30*units.Kilowatt), maxRise), 100-noise
+		hasFault = hasFault || f.getStatus().Faults != 0
+		rise, noise = s.Power+30*units.Kilowatt, 100-noise
+		if hasFault {
+			rise = maxRise
+		}
 		s.Load += rise + noise
 	}
 	_, faults := f.observePower(10 * time.Minute)
 	assertEqual(t, "Faults during the rise", faults, meterFaults)
 	assertEqual(t, "Faults after the rise", f.getStatus().Faults, 0)
 	require.InDelta(t, maxRise.KW(), f.getTruePower().KW(), 1)
+}
+
+// rampLoad adds a load that changes by rate in each second up to maxChange, behind a meter that updates every interval.
+func (f *meterFixture) rampLoad(rate, maxChange units.Watts, interval time.Duration) {
+	start, random := f.now, rand.New(rand.NewPCG(uint64(rate), 0))
+	var reading units.Watts
+	var updateAt units.Instant
+	f.replaceGridReading(func(grid units.Watts) units.Watts {
+		if f.now >= updateAt {
+			change := min(units.Watts(float64(rate)*f.now.Sub(start).Seconds()), maxChange)
+			reading, updateAt = grid+change+units.Watts(random.IntN(600)), f.now.Add(interval)
+		}
+		return reading
+	})
+}
+
+func TestLoadRampNeitherLosesTheMeterNorStopsTheBattery(t *testing.T) {
+	const maxRise = 250 * units.Kilowatt
+	for name, configure := range map[string]func(*meterFixture){
+		"import limit":     func(*meterFixture) {},
+		"both limits":      func(f *meterFixture) { f.limits.Export = createLimit(100) },
+		"clamped setpoint": func(f *meterFixture) { f.isSetpointClamped = true },
+		"clamped order": func(f *meterFixture) {
+			f.setpoint, f.limits, f.isSetpointClamped = testPower, lease.MeterLimits{Export: createLimit(0)}, true
+		},
+	} {
+		for _, interval := range []time.Duration{0, 4 * time.Second, 7 * time.Second} {
+			for rate := units.Watts(400); rate <= 6000; rate += 400 {
+				t.Run(fmt.Sprintf("%s, %v, %d W per s", name, interval, rate), func(t *testing.T) {
+					f := newMeterFixture(t, siteconfig.Battery{})
+					f.limits.Import = createLimit(0)
+					configure(f)
+					f.rampLoad(rate, maxRise, interval)
+					var peak units.Watts
+					for range 180 {
+						powers, faults := f.observePower(lease.RenewalInterval)
+						assertEqual(t, "Faults", faults, 0)
+						if peak > testPower/4 {
+							assertInRange(t, "lowest power", powers.Min, peak/4, testPower)
+						}
+						peak = max(peak, powers.Max)
+					}
+					require.InDelta(t, maxRise.KW(), f.getTruePower().KW(), 4)
+				})
+			}
+		}
+	}
+}
+
+func TestWrongMeterSlightlyBeyondALimitIsLost(t *testing.T) {
+	for name, limits := range map[string]lease.MeterLimits{
+		"import limit": {Import: createLimit(100)},
+		"both limits":  {Import: createLimit(100), Export: createLimit(0)},
+	} {
+		f, random := newMeterFixture(t, siteconfig.Battery{Load: 20 * units.Kilowatt}), rand.New(rand.NewPCG(1, 0))
+		f.replaceGridReading(func(units.Watts) units.Watts { return 105_000 + units.Watts(random.IntN(1000)) })
+		f.restartSite()
+		f.limits, f.isSetpointClamped = limits, true
+		powers, _ := f.observePower(10 * time.Minute)
+		assertEqual(t, "Faults under the "+name, f.getStatus().Faults, meterFaults)
+		assertInRange(t, "highest power under the "+name, powers.Max, 0, testPower/2)
+	}
+}
+
+func TestReversedMeterUnderAnImportLimitIsLostAtEveryDelay(t *testing.T) {
+	for delay := int64(0); delay < 9000; delay += 1000 {
+		for _, load := range []units.Watts{-105 * units.Kilowatt, -130 * units.Kilowatt} {
+			f := newMeterFixture(t, siteconfig.Battery{MeterDelayMillis: delay})
+			var noise units.Watts
+			f.replaceGridReading(func(grid units.Watts) units.Watts {
+				noise = 100 - noise
+				return noise - grid - load
+			})
+			f.restartSite()
+			f.limits = lease.MeterLimits{Import: createLimit(100), Export: createLimit(200)}
+			f.observePower(5 * time.Minute)
+			powers, _ := f.observePower(10 * time.Minute)
+			assertEqual(t, fmt.Sprintf("power at a delay of %d ms and %d W", delay, load), powers, lease.PowerRange{})
+		}
+	}
 }

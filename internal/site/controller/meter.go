@@ -14,12 +14,14 @@ const minRechargeDivisor = 200
 
 // ApplyMeterLimits returns the power at which a leased site runs under load, within what its battery allows.
 func ApplyMeterLimits(limits lease.MeterLimits, battery lease.PowerRange, load, setpoint units.Watts) units.Watts {
-	constraints := append(make([]constraint, 0, 4), constraint{wire.LimitPower, battery})
-	loads := createPointRange(load)
-	constraints = appendConnectionLimits(constraints, limits, loads)
-	constraints = appendImportLimit(constraints, wire.LimitDemand, limits.Demand, loads)
-	allowed, _ := solveConstraints(constraints, setpoint)
-	return allowed.Clamp(setpoint)
+	return battery.Clamp(computeMeterRange(limits, createPointRange(load)).Clamp(setpoint))
+}
+
+// computeMeterRange returns the powers that the export, import and demand limits allow under loads.
+func computeMeterRange(limits lease.MeterLimits, loads lease.PowerRange) lease.PowerRange {
+	constraints := appendConnectionLimits(make([]constraint, 0, 3), limits, loads)
+	allowed, _ := solveConstraints(appendImportLimit(constraints, wire.LimitDemand, limits.Demand, loads), 0)
+	return allowed
 }
 
 // appendConnectionLimits applies each limit to the value among loads that puts its bound nearest to zero power.
@@ -59,7 +61,9 @@ func areMeterLimitsValid(limits lease.MeterLimits) bool {
 
 // selectFallbackPower is selectPower without a lease (L5). The site discharges only to hold a limit, and then
 // returns to the charge that it had before. constraints holds the limits that apply in every mode.
-func (r *regulator) selectFallbackPower(constraints []constraint, target goal) (power units.Watts, isForced bool) {
+func (r *regulator) selectFallbackPower(
+	now units.Instant, constraints []constraint, target goal,
+) (power units.Watts, isForced bool) {
 	r.available, _ = solveConstraints(constraints, 0)
 	var setpoint units.Watts
 	if r.getCharge()+r.deadband < r.refillLevel {
@@ -76,7 +80,8 @@ func (r *regulator) selectFallbackPower(constraints []constraint, target goal) (
 		r.limit = wire.LimitNoLease
 	}
 	allowed = lease.PowerRange{Min: math.MinInt64, Max: max(loads.Min, 0)}.ClampRange(allowed)
-	power = r.loadEstimator.addProbe(allowed.Clamp(setpoint), allowed, target.meter)
+	target.meter.Demand = target.meter.FallbackDemand
+	power = r.loadEstimator.addProbe(now, allowed.Clamp(setpoint), allowed, target.meter)
 	if power > 0 {
 		r.refillLevel = max(r.refillLevel, r.getCharge())
 	}

@@ -64,6 +64,7 @@ type responseCheck struct {
 	grid               lease.PowerRange
 	gridFall, gridRise units.Watts
 	faultEnd           units.Instant
+	trial              responseTrial
 }
 
 func (c *responseCheck) restartCheck(now units.Instant, grid units.Watts, powers lease.PowerRange) {
@@ -71,15 +72,32 @@ func (c *responseCheck) restartCheck(now units.Instant, grid units.Watts, powers
 	c.grid, c.gridFall, c.gridRise = createPointRange(grid), 0, 0
 }
 
-// addReading judges a step once every recent power is beyond it. The reading must have shown half of it.
+// addReading takes the grid import and the range of the battery's recent powers.
 func (c *responseCheck) addReading(now units.Instant, grid units.Watts, powers lease.PowerRange) {
 	c.grid = extendRange(c.grid, grid)
 	c.gridFall, c.gridRise = max(c.gridFall, c.grid.Max-grid), max(c.gridRise, grid-c.grid.Min)
+	if c.trial.isRunning() {
+		if c.trial.addReading(now, grid, powers) {
+			c.faultEnd = now.Add(responseFaultDuration)
+			c.restartCheck(now, c.trial.startGrid, c.trial.startPowers) // A good meter then shows the whole stop.
+		}
+		return
+	}
+	c.judgeStep(now, grid, powers)
+	if now >= c.faultEnd && c.trial.startIfDue(now, grid, powers) {
+		c.restartCheck(now, grid, powers)
+	}
+}
+
+// judgeStep judges a step once every recent power is beyond it. The reading must have shown half of it.
+func (c *responseCheck) judgeStep(now units.Instant, grid units.Watts, powers lease.PowerRange) {
 	before := c.baseline.value
 	// magnitude is the power in the step's direction. A fault needs enough of it for the stop to be judged as a step.
 	step, response, magnitude := powers.Min-before.Max, c.gridFall, powers.Min
+	shownPower := before.Max + 2*response
 	if fall := before.Min - powers.Max; fall > step {
 		step, response, magnitude = fall, c.gridRise, -powers.Max
+		shownPower = before.Min - 2*response
 	}
 	switch width := powers.Max - powers.Min; {
 	case step < c.minStep:
@@ -89,10 +107,10 @@ func (c *responseCheck) addReading(now units.Instant, grid units.Watts, powers l
 			return
 		}
 	case response >= step/2:
-		c.faultEnd = 0
+		c.faultEnd, c.trial.provenPower = 0, powers.Clamp(shownPower)
 	case magnitude > 0 && min(step, magnitude) < maxMissedStepRatio*c.minStep:
 		return
-	case magnitude > 0:
+	case magnitude > 0 && !c.trial.isDriven:
 		c.faultEnd = now.Add(responseFaultDuration)
 	}
 	c.restartCheck(now, grid, powers)

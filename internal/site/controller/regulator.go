@@ -23,6 +23,9 @@ const (
 	// maintenanceDivisor is the ratio of rated power to the power that replaces self-discharge.
 	maintenanceDivisor = 20
 
+	// holdMarginDelay is the time without a floor from which a site stores the self-discharge of its next downtime.
+	holdMarginDelay = lease.Duration
+
 	maxConstraintCount = 14
 )
 
@@ -70,6 +73,9 @@ type regulator struct {
 	deadband units.WattHours
 	// holdLevel is the charge to keep while the floor is unknown.
 	holdLevel units.WattHours
+	// holdMargin is added to holdLevel from holdMarginAt on, and is zero while the floor is known.
+	holdMargin   units.WattHours
+	holdMarginAt units.Instant
 	// rechargePower is the magnitude of the forced charge, or zero.
 	rechargePower units.Watts
 	// refillLevel is the charge before a discharge in fallback that is not yet replaced, or zero.
@@ -106,6 +112,7 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 		tracker:      newPowerTracker(nameplate),
 		guardBand:    guardBand,
 		deadband:     guardBand / 4,
+		holdMarginAt: now.Add(holdMarginDelay),
 		// The last command of the previous boot is unknown.
 		dischargePower:       nameplate.RatedPower,
 		dischargeEnd:         now.Add(CommandTimeout),
@@ -120,7 +127,8 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	// know.
 	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10
 	if r.hasInheritedRecharge {
-		r.holdLevel = max(r.holdLevel, r.getCharge())
+		// The battery has charged throughout the downtime, so no self-discharge is left to replace.
+		r.holdLevel, r.holdMarginAt = max(r.holdLevel, r.getCharge()), math.MaxInt64
 	}
 	target.floor = r.island.releaseFloors(now.Instant, target)
 	r.restLevel = r.updateRestLevel(target)
@@ -162,21 +170,25 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 }
 
 func (r *regulator) updateRestLevel(target goal) units.WattHours {
+	r.holdMargin = 0
 	if target.hasFloor {
 		return target.floor + 2*r.guardBand
 	}
 	if r.holdLevel == 0 {
 		r.holdLevel = r.getCharge()
 	}
+	if r.sampledAt.Instant >= r.holdMarginAt {
+		r.holdMargin = r.nameplate.Capacity / guardBandDivisor // The last downtime may have used that much.
+	}
 	// This puts the recharge threshold at holdLevel, so repeated restarts cannot lower the charge in steps.
-	return r.holdLevel + r.guardBand - r.deadband
+	return r.holdLevel + r.holdMargin + r.guardBand - r.deadband
 }
 
 // updateRecharge starts a slow recharge one deadband above the guard band, and a fast one inside it (E7).
 func (r *regulator) updateRecharge(target goal) {
 	switch deficit := r.restLevel - r.getCharge(); {
 	case !r.isChargeValid():
-	case deficit > r.guardBand:
+	case deficit > r.guardBand+r.holdMargin:
 		r.rechargePower = r.nameplate.RatedPower
 	case deficit > r.guardBand-r.deadband && !target.hasFloor:
 		// The center has no statement from a site that restarted without contact, so this power would miss its order.
@@ -236,13 +248,13 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -rechargePower))
 	}
 	if now >= target.leaseEnd {
-		return r.selectFallbackPower(constraints, target)
+		return r.selectFallbackPower(now, constraints, target)
 	}
 	r.refillLevel = 0
 	constraints = append(constraints, constraint{wire.LimitPower, target.power})
 	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.loadEstimator.getRange())
 	r.available, r.limit = solveConstraints(constraints, target.setpoint)
-	power = r.loadEstimator.addProbe(r.available.Clamp(target.setpoint), r.available, target.meter)
+	power = r.loadEstimator.addProbe(now, r.available.Clamp(target.setpoint), r.available, target.meter)
 	return power, r.limit == wire.LimitRecharge
 }
 

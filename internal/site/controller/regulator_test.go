@@ -236,3 +236,20 @@ func TestRestartedControllerKeepsBatteryFull(t *testing.T) {
 	f.advanceTime(6 * time.Hour)
 	assertInRange(t, "lowest charge", f.computeMinCharge(), testCapacity-testGuardBand/3, testCapacity)
 }
+
+func TestDowntimesWithoutContactDoNotAddUp(t *testing.T) {
+	for _, uptime := range []time.Duration{2 * time.Minute, 10 * time.Minute, 4 * time.Hour} {
+		f := newFixture(t, testFloor+2*testGuardBand)
+		for range 10 {
+			f.advanceTime(uptime)
+			f.now = f.now.Add(5*time.Hour + 50*time.Minute)
+			f.restartSite()
+		}
+		assertInRange(t, "lowest charge", f.computeMinCharge(), testFloor, testCapacity)
+		for _, record := range f.records {
+			if record.Battery != nil {
+				assertInRange(t, "recorded power", record.Battery.Power, -testPower/minRechargeDivisor, 0)
+			}
+		}
+	}
+}

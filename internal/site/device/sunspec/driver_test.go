@@ -9,6 +9,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -231,6 +232,29 @@ func TestHungDeviceBlocksOneRequestAndReconnects(t *testing.T) {
 	f.SetInterceptor(f.ForwardRequest)
 	require.Eventually(t, f.canReadSample, time.Minute, 10*time.Millisecond)
 	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+}
+
+// Model 704 has only a relative timer, and Modbus cannot withdraw a request.
+func TestKnownIssueDelayedWriteRunsAfterTheLease(t *testing.T) {
+	f := newFixture(t, 0)
+	delayed := make(chan *request, 1)
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if !r.IsWrite {
+			return f.ForwardRequest(r)
+		}
+		delayed <- r
+		<-t.Context().Done()
+		return nil, modbus.ErrServerDeviceBusy
+	})
+	require.ErrorIs(t, f.driver.WriteCommand(f.createCommand(testPower)), modbus.ErrRequestTimedOut)
+	f.elapsed.Add(int64(lease.Duration))
+	_, err := f.ForwardRequest(<-delayed)
+	require.NoError(t, err)
+	expectedfailure.Run(t, "the battery discharges after its lease", func(t require.TestingT) {
+		require.Zero(t, f.ComputeState().Power, "the battery discharges after its lease")
+	})
+	f.elapsed.Add(int64(3 * time.Second))
+	require.Zero(t, f.ComputeState().Power)
 }
 
 func TestReconnectionRefusesAnotherSerialNumber(t *testing.T) {

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// Until the probe goes unanswered, a stuck meter gives the same readings as a constant load.
+func TestKnownIssueStuckMeterPassesALimitUntilItIsFound(t *testing.T) {
+	const load, lowerLoad = 80 * units.Kilowatt, 20 * units.Kilowatt
+	f := newMeterFixture(t, siteconfig.Battery{Load: load})
+	var noise units.Watts
+	f.replaceGridReading(func(grid units.Watts) units.Watts {
+		noise = 100 - noise
+		return grid + noise
+	})
+	f.setpoint, f.limits = testPower, lease.MeterLimits{Export: createLimit(0)}
+	f.observePower(time.Minute)
+	f.replaceGridReading(func(units.Watts) units.Watts { return 0 }) // The load falls to lowerLoad now.
+	f.observePower(testMeterDelay + 2*lease.ReportInterval)
+	expectedfailure.Run(t, "the site still exports", func(t require.TestingT) {
+		require.LessOrEqual(t, f.getTruePower(), lowerLoad, "the site still exports")
+	})
+	f.observePower(2 * testMeterDelay)
+	assertEqual(t, "true power", f.getTruePower(), 0)
+}
+
+// The locks that exclude a second controller cover one host, and an inverter has no point that names its client.
+func TestKnownIssueTwoHostsOnOneInverterCountItsEnergyTwice(t *testing.T) {
+	first, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	second := &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100}
+	second.battery, second.driver = first.battery, first.driver
+	second.restartSite()
+	for range 60 {
+		for _, host := range []*fixture{first, second} {
+			host.grantEnvelope(host.createEnvelope(testFloor, testPower))
+		}
+		first.advanceTime(time.Second)
+		second.advanceTime(time.Second)
+	}
+	counted, metered := first.sumDischarged()+second.sumDischarged(), first.battery.ComputeState().DischargedWh
+	require.Positive(t, metered)
+	expectedfailure.Run(t, "the energy is counted twice", func(t require.TestingT) {
+		require.LessOrEqual(t, float64(counted), metered, "the energy is counted twice")
+	})
+}
