@@ -185,6 +185,11 @@ func (c *Client) Rebalance(ctx context.Context, weights []SiteWeight) (Change, e
 	return c.submitChange(ctx, http.MethodPost, "/v1/rebalance", RebalanceRequest{Weights: weights})
 }
 
+// GetRebalanceStatus returns FleetStatus.Rebalance without waiting for a pass over the fleet.
+func (c *Client) GetRebalanceStatus(ctx context.Context) (RebalanceStatus, error) {
+	return getResource[RebalanceStatus](ctx, c, "/v1/rebalance", nil)
+}
+
 // GetClusterStatus returns the local view of the node that responds. It needs no quorum and is not linearizable.
 func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 	return getResource[ClusterStatus](ctx, c, "/v1/cluster", nil)

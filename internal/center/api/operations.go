@@ -70,6 +70,14 @@ func (s *Server) registerOperations() *http.ServeMux {
 		"Set weights and start a rebalance",
 		s.startRebalance,
 	)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/rebalance",
+		"get-rebalance",
+		"Progress of the newest rebalance",
+		s.getRebalanceStatus,
+	)
 	registerOperation(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
 	registerOperation(
 		api,

@@ -77,6 +77,7 @@ var restrictedRoles = map[string][]config.Role{
 	"get-standby-call":    traderOnly,
 
 	"update-settings":     noRestrictedRole,
+	"get-rebalance":       noRestrictedRole,
 	"start-rebalance":     noRestrictedRole,
 	"set-client-reserves": noRestrictedRole,
 	"place-standby-call":  noRestrictedRole,

@@ -14,6 +14,12 @@ func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetS
 	})
 }
 
+func (s *Server) getRebalanceStatus(context.Context, *struct{}) (client.RebalanceStatus, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.RebalanceStatus, error) {
+		return presenter.ConvertRebalance(&view.State.Rebalance), nil
+	})
+}
+
 func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterStatus, error) {
 	status, _ := s.backend.WatchStatus()
 	progress := s.backend.Progress()

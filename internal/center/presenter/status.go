@@ -35,15 +35,11 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 		Split:            split != "",
 		AwaitsCommitment: state.AwaitsCommitment,
 		SplitReason:      split,
-		Rebalance: client.RebalanceStatus{
-			Active:           state.Rebalance.Running,
-			SavedChangeCount: state.Rebalance.SavedCount,
-			TotalChangeCount: state.Rebalance.TotalCount,
-		},
-		Refill:  ConvertRefill(state),
-		Regions: regions,
-		Orders:  ConvertOrders(view, state.Orders.Open...),
-		Claims:  listActiveClaims(view), Target: summary.sumTargets(),
+		Rebalance:        ConvertRebalance(&state.Rebalance),
+		Refill:           ConvertRefill(state),
+		Regions:          regions,
+		Orders:           ConvertOrders(view, state.Orders.Open...),
+		Claims:           listActiveClaims(view), Target: summary.sumTargets(),
 	}
 }
 
@@ -110,4 +106,11 @@ var ContingencyModes = []client.ContingencyMode{
 	escrow.ContingencyLargestRegion: client.ContingencyLargestRegion,
 	escrow.ContingencyNone:          client.ContingencyNone,
 	escrow.ContingencyFixed:         client.ContingencyFixed,
+}
+
+// ConvertRebalance returns the progress of the newest rebalance.
+func ConvertRebalance(rebalance *fleet.Rebalance) client.RebalanceStatus {
+	return client.RebalanceStatus{
+		Active: rebalance.Running, SavedChangeCount: rebalance.SavedCount, TotalChangeCount: rebalance.TotalCount,
+	}
 }

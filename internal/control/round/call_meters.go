@@ -30,6 +30,8 @@ type siteEnergy struct {
 	energy, offset float64
 	epoch          uint64
 	hasOffset      bool
+	// isOffsetStated is set if the site was silent at the start, so that offset rests on its statement.
+	isOffsetStated bool
 }
 
 // correctCallEnergy sets the CallCorrection of those commands that hold a power sample.
@@ -88,18 +90,24 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 	m.sites = append(m.sites, make([]siteEnergy, len(view.Records)-len(m.sites))...)
 	for index := range units.SiteIndex(len(m.sites)) {
 		site, record := &m.sites[index], &view.Records[index]
-		// What a site did in a silence before the calls is no part of them.
-		isUsable := record.Meter.IsValid && !view.isRecordOutdated(index) &&
-			m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
+		isValid := record.Meter.IsValid && !view.isRecordOutdated(index)
+		isUsable := isValid && m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
 		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
+			register := record.GetStatedWattSeconds(view.Now)
+			if site.isOffsetStated {
+				// A site that leaves its statement stops, so the end of its silence lacks that energy first. The rest
+				// of the difference precedes the calls.
+				site.offset = register - min(max(register-site.offset, min(site.energy, 0)), max(site.energy, 0))
+				site.isOffsetStated = false
+			}
 			// A false register moves the sum by no more than the site could (R5).
 			limit := float64(view.State.Sites[index].RatedPower) * view.Now.Sub(m.startedAt).Seconds()
-			site.energy = min(max(record.GetStatedWattSeconds(view.Now)-site.offset, -limit), limit)
+			site.energy = min(max(register-site.offset, -limit), limit)
 		} else {
 			site.energy += float64(view.GetStatedPower(index, 0).Expected) * view.Now.Sub(m.readAt).Seconds()
-			if isUsable {
+			if isUsable || isValid && !site.hasOffset {
 				site.offset = record.GetStatedWattSeconds(view.Now) - site.energy
-				site.epoch, site.hasOffset = record.Meter.Epoch, true
+				site.epoch, site.hasOffset, site.isOffsetStated = record.Meter.Epoch, true, !isUsable
 			}
 		}
 		total += site.energy

@@ -80,3 +80,31 @@ func TestCallEstimateMatchesTheMetersAfterDegradedLinks(t *testing.T) {
 		})
 	}
 }
+
+// The frozen controllers have stated that they go on charging, but their batteries stop before the call.
+func TestCallStopsCatchingUpForChargingThatTheMetersRefute(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
+		s.regionCount = 2
+		s.addSites(8)
+		s.runFor(10 * time.Second)
+		var ratedPower units.Watts
+		for _, h := range s.sites {
+			h.setChargePercent(80)
+			ratedPower += h.battery.GetNameplate().RatedPower
+		}
+		s.runFor(10 * time.Second)
+		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -ratedPower / 2}})
+		s.runFor(5 * time.Second)
+		for _, h := range s.sites[:6] {
+			h.controller.isPaused = true
+			s.scheduleAfter(nil, 14*time.Second, h.controller.resumeEvents)
+		}
+		s.runFor(9 * time.Second)
+		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: ratedPower / 20, Duration: time.Minute}})
+		s.runFor(4 * time.Second)
+		require.Positive(t, s.findLeader().control.State.Calls.Find(1).CatchUpPower, "in the silence")
+		s.runFor(6 * time.Second)
+		require.Zero(t, s.findLeader().control.State.Calls.Find(1).CatchUpPower, "after the silence")
+	})
+	require.NoError(t, err)
+}

@@ -60,23 +60,14 @@ func expectViolation(pattern string) detector {
 	return detector{"simulation/dst", "TestSeeds", `seed \d+ at \S+ (` + pattern + `)`}
 }
 
-// listRuns returns the arguments of the test binary for each run. Seeds run without the tracking check, because a few
-// fail it without any mutant.
+// listRuns returns the arguments of the test binary for each run.
 func (d detector) listRuns() (runs [][]string) {
 	selection := "-test.run=^" + d.testName + "$"
 	if d.testName != "TestSeeds" {
 		return [][]string{{selection}}
 	}
 	for seed := 0; seed < maxSeedCount; seed += seedBatchSize {
-		runs = append(
-			runs,
-			[]string{
-				selection,
-				"-tracking=false",
-				"-seed=" + strconv.Itoa(seed),
-				"-seeds=" + strconv.Itoa(seedBatchSize),
-			},
-		)
+		runs = append(runs, []string{selection, "-seed=" + strconv.Itoa(seed), "-seeds=" + strconv.Itoa(seedBatchSize)})
 	}
 	return runs
 }

@@ -106,8 +106,9 @@ func (s *scheduler) armTriggeredEvents(ctx context.Context, events []*firing) (i
 
 func (s *scheduler) waitForHalfDoneRebalance(ctx context.Context) bool {
 	for load.SleepUntil(ctx, clock.Now().Add(triggerPollInterval)) && clock.Now() < s.end {
-		status, err := s.operator.Client.GetFleetStatus(ctx)
-		if progress := status.Rebalance; err == nil && progress.Active && progress.SavedChangeCount > 0 &&
+		// The fleet status would wait for a pass over the fleet, which can outlast the state that is awaited.
+		progress, err := s.operator.Client.GetRebalanceStatus(ctx)
+		if err == nil && progress.Active && progress.SavedChangeCount > 0 &&
 			progress.SavedChangeCount < progress.TotalChangeCount {
 			return true
 		}

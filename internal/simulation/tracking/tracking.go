@@ -216,6 +216,7 @@ func (f *Fleet) Evaluate() *Result {
 			f.checkExcursion(scope, excursion, result)
 		}
 	}
+	f.checkCallEnds(result)
 	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(scopeSpans)
 	return result
 }

@@ -30,7 +30,7 @@ type CallReport struct {
 	// MeteredMWh is the batteries' true discharge that served the call, and TradedMWh that which served trades.
 	MeteredMWh float64 `json:"metered_mwh"`
 	TradedMWh  float64 `json:"traded_mwh"`
-	// UnavoidableMWh is what the call lost to stops without evidence, and had no time to make up.
+	// UnavoidableMWh is what the call lost to stops without evidence, and had no time to make up. It excuses nothing.
 	UnavoidableMWh float64 `json:"unavoidable_mwh"`
 	// RefillS is the time from the called end until the sites hold the commitment again, or -1.
 	RefillS float64 `json:"refill_s"`
@@ -148,8 +148,8 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 	unavoidableWh := a.measureUnavoidableShortfall(fleet, c, meteredWh)
 	report.UnavoidableMWh = convertToMWh(min(unavoidableWh, max(c.getEnergy()-meteredWh, 0)))
 	freeWh, releasableWh := a.computeCallSupply(c)
-	isShort := meteredWh < c.getEnergy()-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
-	lacksOwedEnergy := isShort && meteredWh < a.computeOwedEnergy(c, freeWh)-unavoidableWh
+	isShort := meteredWh < c.getEnergy() && c.getPossibleRun().end < a.run.SettledAt
+	lacksOwedEnergy := isShort && meteredWh < a.computeOwedEnergy(c, freeWh)
 	isDeliverable := freeWh+releasableWh > (1+callTolerance)*c.getEnergy()
 	isTraded := tradedWh > callTolerance*c.getEnergy() && (isDeliverable || a.isStable(run))
 	if a.countCheck(NoDoubleCount, isShort && isTraded) {

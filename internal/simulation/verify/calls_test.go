@@ -80,7 +80,7 @@ func TestStandbyCallAfterControllersStop(t *testing.T) {
 		script  func(*scriptedFleet, *scriptedSite)
 		isShort bool
 	}{
-		"paused until its end":                  {runCall(history.PauseSites, 2*megawatt, 30, 29), false},
+		"paused until its end":                  {runCall(history.PauseSites, 2*megawatt, 30, 29), true},
 		"more is missing than paused sites had": {runCall(history.PauseSites, megawatt*18/10, 30, 29), true},
 		"killed with evidence":                  {runCall(history.KillSites, 2*megawatt, 30, 29), true},
 		"back in time, and made up":             {runCall(history.PauseSites, 2*megawatt, 20, 32.5), false},

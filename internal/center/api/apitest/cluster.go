@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,8 @@ type Cluster struct {
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 	// InterceptDial, if set before the first request, runs before a node connects to another.
 	InterceptDial func()
+	// FleetReadCount is the number of reads that needed a pass over the fleet.
+	FleetReadCount atomic.Int64
 
 	samplers []*sampling.Sampler
 	records  memoryRecords
@@ -269,6 +272,7 @@ func (b backend) WaitForRead(context.Context) error {
 func (b backend) ReadApplied(read func(*round.View)) { b.UpdateView(read) }
 
 func (b backend) ReadFleet(_ context.Context, read func(*round.View)) error {
+	b.FleetReadCount.Add(1)
 	b.UpdateView(read)
 	return nil
 }
