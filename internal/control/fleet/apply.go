@@ -108,9 +108,7 @@ func (s *State) ResolveAnchor(renewal SiteValue[lease.Anchor]) lease.Anchor {
 }
 
 func (t *transaction) applyLeases() {
-	for _, adoption := range t.command.Adoptions {
-		t.adoptFloors(adoption.Site, adoption.Value)
-	}
+	t.applyAdoptions()
 	for _, refuted := range t.command.RefutedAnchors {
 		t.Ledger.DiscardAnchor(refuted.Site, refuted.Value)
 	}

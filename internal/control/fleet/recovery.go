@@ -38,17 +38,27 @@ func (t *transaction) cancelRecoveredTrades() {
 	}
 }
 
+func (t *transaction) applyAdoptions() {
+	heldBases := map[units.SiteIndex]units.WattHours{}
+	for _, base := range t.command.HeldBases {
+		heldBases[base.Site] = base.Value
+	}
+	for _, adoption := range t.command.Adoptions {
+		t.adoptFloors(adoption.Site, adoption.Value, heldBases[adoption.Site])
+	}
+}
+
 // adoptFloors adopts the floors that a site enforces at its first renewal in a recovery epoch. A site reports only
 // the sum of its regular and temporary reserves. A sum that no saved raise explains may be a lost regular reserve, so
-// it is adopted as that.
-func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors) {
+// it is adopted as that. Only a base above both heldBase and the saved active one is pending.
+func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, heldBase units.WattHours) {
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
 	saved, regular := *row, t.GetRegularReserve(index)
 	t.Ledger.AdoptFloors(index, enforced, t.Version)
 	if !t.HasVersion4() || saved.AwaitsFloors == row.AwaitsFloors {
 		return
 	}
-	t.Ledger.LimitActiveBase(index, saved.ActiveBase)
+	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
 	if reported := enforced.ClientReserve; reported != saved.ClientReserve && reported != site.RaiseTarget {
 		regular = max(regular, reported)
 	}

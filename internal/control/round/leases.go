@@ -101,7 +101,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 			view.addStatement(site, command)
 		}
 		if row.AwaitsFloors {
-			command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
+			l.addAdoption(site, status, command)
 		}
 		// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved
 		// even if it changes nothing, so that no older one can count the share again (S4).

@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -17,6 +18,22 @@ func (l *leader) planTradeCancellation(view *View) Proposal {
 	}
 	l.isInFlight[fleet.KindOperator] = true
 	return Proposal{Commands: []*fleet.Command{newCommand(fleet.KindOperator, view)}}
+}
+
+// addAdoption adds the floors that a recovered site enforces to command.
+func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command *fleet.Command) {
+	floors := l.getEnforcedFloors(&l.State.Ledger.Rows[site], status)
+	command.Adoptions.Add(site, floors)
+	if status.Mode == wire.ModeHold || !l.State.HasVersion4() {
+		return
+	}
+	// The lost ledger assigned the site's energy to its share before a pending base (E1). If that energy is unknown,
+	// the whole base counts as active, so that no call can spend a reserve that was enforced.
+	heldBase := floors.Base()
+	if held := cmp.Or(status.Held, status.Charge); !status.HasLastingChargeFault() {
+		heldBase -= min(max(floors.Total()-held, 0), heldBase)
+	}
+	command.HeldBases.Add(site, heldBase)
 }
 
 // hasForgottenFloors reports whether a site has restarted since it may have enforced floors that the recovery lost.

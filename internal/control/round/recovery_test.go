@@ -138,6 +138,20 @@ func TestRecoveryKeepsABasePending(t *testing.T) {
 	f.assertReservePercents(95)
 }
 
+// The saved share no longer fits beside the reserve, whose energy it must not take.
+func TestRecoveryKeepsAnEnforcedReserveActive(t *testing.T) {
+	f := newTestFleet(t)
+	f.isHeldLimitedByCharge = true
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newReserveChange(88, "site-0"), "")
+	f.advanceTime(20 * time.Second)
+	lost := f.State.Ledger.Rows[0]
+	require.False(t, lost.HasPendingBase())
+	f.recoverFrom(snapshot)
+	require.Greater(t, f.State.Ledger.Rows[0].Granted, lost.Granted)
+	require.Equal(t, lost.ActiveBase, f.State.Ledger.Rows[0].ActiveBase)
+}
+
 func TestRecoveryKeepsTheChargeOfARestartedSiteWithAFault(t *testing.T) {
 	for _, flags := range []wire.Flags{wire.FlagDeviceFault, wire.FlagDeviceFault | wire.FlagChargeInvalid} {
 		f := newTestFleet(t)
