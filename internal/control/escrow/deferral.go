@@ -26,8 +26,11 @@ func (d Deferral) limitFloors(floors lease.Floors) lease.Floors {
 
 // GetEnvelopeFloors returns the floors that a site's envelope carries.
 func (l *Ledger) GetEnvelopeFloors(site units.SiteIndex) lease.Floors {
-	row := &l.Rows[site]
-	return row.Deferral.limitFloors(row.GetFloors(l.Policy.Accounting))
+	return l.Rows[site].getEnvelopeFloors(l.Policy.Accounting)
+}
+
+func (r *Row) getEnvelopeFloors(accounting lease.Accounting) lease.Floors {
+	return r.Deferral.limitFloors(r.GetFloors(accounting))
 }
 
 // computeDeferral returns the site's deferral, or the one that DeferPendingFloors would start.

@@ -191,14 +191,15 @@ func (l *Ledger) SetBase(
 		return err
 	}
 	l.ShareCapacity, *row = shareCapacity, next
-	row.ActiveBase = min(row.ActiveBase, row.GetBase())
 	l.recordFloorChange(row, version)
 	return nil
 }
 
 func (l *Ledger) recordFloorChange(row *Row, version lease.Version) {
 	row.FloorsVersion = version
-	row.Acknowledged.Held = min(row.Acknowledged.Held, row.GetFloors(l.Policy.Accounting).Total())
+	floors := row.getEnvelopeFloors(l.Policy.Accounting)
+	row.Acknowledged.Held = min(row.Acknowledged.Held, floors.Total())
+	row.ActiveBase = min(row.ActiveBase, floors.Base())
 }
 
 // Retire removes a site from every total, subject to E3 and E7. The site keeps its floors.

@@ -153,7 +153,11 @@ func (l *Ledger) activateAccounting() {
 	}
 	var total units.WattHours
 	for site := range l.Rows {
-		if row := &l.Rows[site]; row.Counted {
+		row := &l.Rows[site]
+		if row.getEnvelopeFloors(l.Policy.Accounting).Accounting != l.Policy.Accounting {
+			return // A deferral keeps the site in the old mode.
+		}
+		if row.Counted {
 			total += row.Delivery.ComputeReserve(recount(row))
 		}
 	}

@@ -113,4 +113,7 @@ func (r *Row) acknowledge(ack Acknowledgement, accounting lease.Accounting) {
 	} else {
 		r.ActiveBase += max(ack.Held-activeFloors.Total(), 0)
 	}
+	if r.Deferral.IsActive { // A share may cover the deferred reserve, but only until a call spends it.
+		r.ActiveBase = min(r.ActiveBase, r.getEnvelopeFloors(accounting).Base())
+	}
 }
