@@ -5,3 +5,5 @@
 - **Fix.** It skips only learners.
 - **Test.** `TestDeadVoterIsReportedUntilItsReplacementHasJoined`.
 - **Cost.** The alarm lasts until the replacement has finished.
+- **Rerun.** A model tester later reported a wrong alarm after `cluster replace`, and its script was lost. On real
+  processes with this fix, the alarm of a dead voter was raised once, lasted through the replacement, and then cleared.

@@ -75,6 +75,8 @@ type Replica struct {
 	reconfiguringTerm, reconfigurationBarrier uint64
 	// heartbeatAt is the arrival time of the last heartbeat, even a dropped one.
 	heartbeatAt units.Instant
+	// lastProbes holds the last large probe to each follower.
+	lastProbes map[uint64]probe
 
 	log      durableLog
 	diskLag  diskLag
@@ -130,6 +132,7 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 		return nil, err
 	}
 	r.election.lastMessageAt = map[units.NodeID]units.Instant{}
+	r.lastProbes = map[uint64]probe{}
 	r.reads.nonce = config.Random.Uint64()
 	r.startRecovery()
 	if config.Witness.provesCurrent(r.log.saved) {
@@ -307,6 +310,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		if message.GetFrom() != uint64(r.config.ID) {
 			return // The library forwards another voter's read to the new leader. That voter retries by itself.
 		}
+		r.trimRepeatedProbe(message)
 		outgoing := Message{From: r.config.ID, To: units.NodeID(to), Kind: KindRaft, Raft: message}
 		if message.GetType() == raftpb.MsgSnap {
 			r.tasks = append(r.tasks, Task{SendSnapshot: new(outgoing)})
