@@ -125,6 +125,9 @@ func writeClusterStatus(output io.Writer, status client.ClusterStatus) {
 	table.addField("Reported by", "node %v at applied index %v", status.NodeID, status.AppliedIndex)
 	table.addRow("Term", status.Term)
 	table.addRow("Quorum", status.HasQuorum)
+	if status.WaitingReason != "" {
+		table.addField("Waiting", "%v", status.WaitingReason)
+	}
 	table.addRow()
 	table.addRow("NODE", "API", "ROLE", "ACTIVE", "SAVED INDEX")
 	for _, member := range status.Members {

@@ -7,8 +7,8 @@
 - **Fix.** A start on another host has no witness, so it sends a fence term to its peers. They now remember it, in their
   own witnesses, and pass it on. A witness is valid only once a majority knows of no later fence term of that voter.
 - **Rejected.** Comparing plain terms needs no new state, but any election during a restart would void the witness.
-- **Tests.** `TestWitnessOfMovedVoterIsRejected`, `TestWitnessSurvivesRestartWithoutPeers`. The reproduction passes.
+- **Tests.** `TestWitnessOfMovedVoterIsRejected`, `TestOutdatedWitnessesDoNotConfirmEachOther`. The reproduction passes.
 - **Cost.** One round trip at each start. The witness file has version 2, and version 1 is still read. Recovery messages
   have two more fields, which older nodes ignore.
-- **Left.** Two of five voters that both move and return within five minutes can confirm each other, beside a third that
-  missed both moves. That looks exactly like a restart of three processes while two voters are down.
+- **Second step.** The first fix let two moved voters of five confirm each other, beside a third that had missed both
+  moves. That looks exactly like a restart of two processes while two voters are down, so these now wait for a fourth.

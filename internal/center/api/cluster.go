@@ -165,7 +165,7 @@ func describeWait(progress replica.Progress) string {
 	if len(progress.AwaitedVoters) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("this node has no valid witness, so its disk may lack saved changes; it waits for voters %d. "+
+	return fmt.Sprintf("this node cannot yet prove that its disk has every saved change, and waits for voters %d. "+
 		"Start them, with an empty data directory if a disk is lost", progress.AwaitedVoters)
 }
 

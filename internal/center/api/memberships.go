@@ -95,9 +95,9 @@ func (m memberships) computeRemoval(id units.NodeID, progress replica.Progress) 
 
 func (m memberships) checkNoChangeInProgress() error {
 	for _, member := range m.listMembers() {
-		if state := m.getMemberState(member.ID); state != client.MemberVoter {
+		if m.getMemberState(member.ID) != client.MemberVoter {
 			return newFinalRefusal(client.CodeConflict,
-				"node %d is still %s; wait, or remove or replace the joining node", member.ID, state)
+				"node %d is still joining or leaving; wait, or remove or replace the joining node", member.ID)
 		}
 	}
 	return nil

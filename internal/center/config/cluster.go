@@ -203,7 +203,7 @@ func writeNode(path string, node Node, authority *auth.Authority, formatData fun
 	if err != nil || node.IsGateway() {
 		return err
 	}
-	return errors.Join(writeSecretKey(authority, node.getSecretKeyFile()), formatData(&node))
+	return errors.Join(writeSecretKey(authority, node.getSecretKeyFile()), formatData(&node), node.ClaimDataDirectory())
 }
 
 func formatLogs(node *Node) error {

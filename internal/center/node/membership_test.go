@@ -18,6 +18,8 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/node"
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -161,4 +163,13 @@ func TestVoterThatCopiesTelemetryNeitherLeadsNorServesBackups(t *testing.T) {
 		require.Contains(t, []units.NodeID{1, 2}, f.getLeader(t))
 		f.sendRequest(t, request{Operation: "GET /v1/audit"})
 	})
+}
+
+func TestDataDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	f, other := newFixture(t).selectNode(1), newFixture(t).selectNode(1)
+	f.node.DataDirectory = other.node.DataDirectory
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel() // A node that accepts the directory stops at once, without an error.
+	err := node.Run(ctx, node.Options{Node: f.node, WallClock: clock.New(0, 0), Logger: f.logger})
+	require.ErrorContains(t, err, fmt.Sprintf("belongs to cluster %d", other.node.ClusterID))
 }

@@ -133,6 +133,11 @@ func runNode(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if !settings.IsGateway() {
+		if err := settings.ClaimDataDirectory(); err != nil {
+			return err
+		}
+	}
 	var listeners [3]net.Listener
 	for index, address := range []string{settings.Listen.Peer, settings.Listen.Site, settings.Listen.API} {
 		listeners[index], err = (&net.ListenConfig{KeepAlive: keepaliveInterval}).Listen(ctx, "tcp", address)

@@ -70,6 +70,8 @@ type simulatedCluster struct {
 
 	// getDelays returns one delay for each delivery of a message: none for loss, several for duplication.
 	getDelays func(Message) []time.Duration
+	// holdSnapshot, if set, receives each snapshot, whose transfer then never ends.
+	holdSnapshot func(Message)
 
 	digests       map[uint64]uint64
 	leaders       map[uint64]units.NodeID
@@ -281,6 +283,10 @@ func (c *simulatedCluster) runTask(node *simulatedNode, task Task) {
 }
 
 func (c *simulatedCluster) sendSnapshot(node *simulatedNode, message Message) {
+	if c.holdSnapshot != nil {
+		c.holdSnapshot(message)
+		return
+	}
 	state := node.state
 	require.Equal(c.t, max(state.index, InitialIndex), GetSnapshotPosition(message.Raft.Snapshot).Index)
 	isDelivered := c.sendMessage(message, func(receiver *simulatedNode, message Message) {

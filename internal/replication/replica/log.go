@@ -155,12 +155,13 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 	}
 }
 
-// getSlowestFollowerIndex returns the lowest index that an active follower has or is receiving a snapshot of.
+// getSlowestFollowerIndex returns the lowest index that an active follower has. It ignores the library's pending
+// snapshot, which after a new term is ahead of the one in transfer.
 func (r *Replica) getSlowestFollowerIndex() uint64 {
 	index := uint64(math.MaxUint64)
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if r.isLeading() && r.isActive(units.NodeID(id)) {
-			index = min(index, max(progress.Match, progress.PendingSnapshot))
+			index = min(index, progress.Match)
 		}
 	})
 	return index

@@ -159,7 +159,7 @@ func (r *Replica) countResponses(voters []Member, isUsable func(Message) bool) (
 // listAwaitedVoters returns the value of Progress.AwaitedVoters.
 func (r *Replica) listAwaitedVoters() (ids []units.NodeID) {
 	for _, voter := range r.membership.ListVoters() {
-		if !r.recovery.isFenced && !r.recovery.hasWitness && r.isAwaited(voter) {
+		if !r.recovery.isFenced && r.isAwaited(voter) {
 			ids = append(ids, voter.ID)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // The entry is saved on three of five voters. Two of them return with old disks while the third is unreachable.
@@ -54,7 +56,7 @@ func TestWitnessSurvivesRestartWithoutPeers(t *testing.T) {
 	for _, node := range c.nodes {
 		c.killNode(node)
 	}
-	for _, node := range []*simulatedNode{followers[0], followers[0], followers[1], followers[2]} {
+	for _, node := range []*simulatedNode{followers[0], followers[0], followers[1], followers[2], followers[3]} {
 		c.startProcess(node)
 		c.runFor(100 * time.Millisecond)
 	}
@@ -130,5 +132,65 @@ func TestLearnerAheadOfAllVotersDoesNotBlockElection(t *testing.T) {
 		c.startNode(successor)
 		c.waitForLeader(term+1, 3*time.Second)
 		c.waitForConvergence(time.Second)
+	}
+}
+
+// Two of five voters save an entry on other hosts, and return together to a voter that has missed both moves.
+func TestOutdatedWitnessesDoNotConfirmEachOther(t *testing.T) {
+	c, _, followers := startConvergedCluster(t, 5)
+	moved, lagging := followers[:2], followers[2]
+	originals := []simulatedNode{*moved[0], *moved[1]}
+	c.isolateNodes(lagging)
+	for _, node := range moved {
+		c.startNode(node)
+		c.runFor(2 * time.Second)
+	}
+	leader, _ := c.waitForLeader(0, time.Second)
+	c.commitEntries(leader, 1)
+	c.isolateNodes(moved[0], moved[1], lagging)
+	for index, node := range moved {
+		node.disk, node.witness = originals[index].disk, originals[index].witness
+		c.startProcess(node)
+	}
+	c.requireUnavailable(moved[0], moved[1], lagging)
+	require.Len(t, moved[0].replica.GetProgress().AwaitedVoters, 2)
+	c.isolateNodes()
+	c.waitForConvergence(2 * time.Second)
+}
+
+func TestThreeOfFiveVotersServeAfterOneRestarts(t *testing.T) {
+	c, leader, followers := startConvergedCluster(t, 5)
+	for _, node := range []*simulatedNode{followers[0], followers[1], leader} {
+		c.killNode(node)
+	}
+	term := leader.status.Term
+	c.runFor(2 * time.Second)
+	c.startProcess(leader)
+	c.waitForLeader(term, time.Second)
+}
+
+// A known issue. The running voters cannot tell this from TestOldDiskDoesNotElectLaggingVoter,
+// TestTwoOldDisksWaitForLastCopy or TestOutdatedWitnessesDoNotConfirmEachOther.
+func TestMajorityWithIntactDisksServes(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, downCount, restartCount int
+		restart                             func(*simulatedCluster, *simulatedNode)
+	}{
+		{3, 1, 1, (*simulatedCluster).startNode},
+		{5, 1, 2, (*simulatedCluster).startNode},
+		{5, 2, 2, (*simulatedCluster).startProcess},
+	} {
+		c, _, _ := startConvergedCluster(t, test.voterCount)
+		running := c.nodes[test.downCount:]
+		for _, node := range c.nodes[:test.downCount] {
+			c.killNode(node)
+		}
+		for _, node := range running[:test.restartCount] {
+			test.restart(c, node)
+		}
+		c.runFor(30 * time.Second)
+		expectedfailure.Run(t, "no leader", func(t require.TestingT) {
+			require.NotZero(t, running[0].status.Leader, "no leader")
+		})
 	}
 }

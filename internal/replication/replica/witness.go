@@ -106,13 +106,13 @@ func (r *Replica) confirmWitness() (isConfirmed bool) {
 	return true
 }
 
-// hasWitnessMajority counts this replica and the responders that cannot have forgotten a Fence.
+// hasWitnessMajority counts this replica and the responders that cannot have forgotten a Fence. Of those whose own
+// witness is unconfirmed, it discounts as many as could form a minority of outdated voters with this one.
 func (r *Replica) hasWitnessMajority(membership Membership) bool {
 	voters := membership.ListVoters()
-	count := r.countResponses(
-		voters,
-		func(response Message) bool { return !response.IsRecovering || response.HasWitness },
-	)
+	unconfirmedCount := r.countResponses(voters, func(response Message) bool { return response.HasWitness })
+	count := r.countResponses(voters, func(response Message) bool { return !response.IsRecovering }) +
+		max(unconfirmedCount-max((len(voters)-1)/2-1, 0), 0)
 	if FindMember(voters, r.config.ID) != nil {
 		count++
 	}

@@ -17,8 +17,7 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-// MaxAge is how long a witness stays valid after its process has ended. It limits the time in which several voters
-// could all return from other hosts, and confirm each other's outdated witnesses.
+// MaxAge is how long a witness stays valid after its process has ended.
 const MaxAge = 5 * time.Minute
 
 const (
