@@ -37,7 +37,45 @@ func hasShortfall(calls []*Claim, t units.Instant, measureShortfall func(*Claim)
 func (f *Fleet) measureCallLack(call *Claim, t units.Instant) (energyWh float64) {
 	run := Interval{call.Start.Start, call.End.Start}
 	dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
-	return dueWh - f.getCallEnergy(call, run, t)
+	return dueWh - f.getCallEnergy(call, run, t) + f.sumSharedEnergy(call, t)
+}
+
+// sumSharedEnergy returns the part of getCallEnergy that belongs to earlier calls. While one runs on for energy that it
+// truly lacks, and the fleet cannot serve both, the calls share its power in proportion, as in their settlement.
+func (f *Fleet) sumSharedEnergy(call *Claim, t units.Instant) (energyWh float64) {
+	var countedUntil units.Instant
+	for _, overrun := range f.listOverruns(Interval{call.Start.Start, min(t, call.End.Start)}) {
+		for at := max(overrun.Start, countedUntil); at < overrun.End; at = at.Add(limitsInterval) {
+			var runningPower, behindPower float64
+			for _, other := range f.listOpenCalls(at) {
+				if at < other.End.Start {
+					runningPower += float64(other.Power)
+				} else if f.isCallBehind(other, at) {
+					behindPower += float64(other.Power)
+				}
+			}
+			if actual := float64(f.Scopes[fleetIndex].getPower(at)); actual > 0 && runningPower > 0 {
+				lostFraction := min(actual/runningPower, 1) - min(actual/(runningPower+behindPower), 1)
+				energyWh += lostFraction * float64(call.Power) * min(limitsInterval, overrun.End.Sub(at)).Hours()
+			}
+		}
+		countedUntil = max(countedUntil, overrun.End)
+	}
+	return energyWh
+}
+
+// listOverruns returns the parts of window in which a call may run on, by start.
+func (f *Fleet) listOverruns(window Interval) (overruns []Interval) {
+	for index := range f.claims {
+		call := &f.claims[index]
+		if call.Kind != Call || call.End.Start >= window.End {
+			continue
+		}
+		latestEnd := call.End.End.Add(GetMaxCallOverrun(call.End.Start.Sub(call.Start.Start)))
+		overruns = append(overruns, Interval{max(call.End.Start, window.Start), min(latestEnd, window.End)})
+	}
+	slices.SortFunc(overruns, func(x, y Interval) int { return cmp.Compare(x.Start, y.Start) })
+	return overruns
 }
 
 // sumUnobservedEnergy bounds the discharge since the start of call that the sites still silent at t have not shown.
