@@ -116,15 +116,23 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 }
 
 // distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out
-// early. A region whose discharge is suspended does not charge instead, for example to offset a silent site.
+// early.
 func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
-	if slices.Contains(l.allocation.call.suspendedRegions, site.Region) {
-		site.Available.Min = site.Available.Clamp(0)
-		if site.Offer != nil {
-			site.Offer.PeakHeadroom = 0
-		}
-	}
 	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
 		site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(powers[index])}
+	}
+}
+
+// suspendCharging keeps a region whose discharge is suspended from charging instead, for example to offset a silent
+// site. That ends with the calls, so it depends on the start of the interval.
+func (l *leader) suspendCharging(start fleet.UnixMilli, site *dispatch.Site) {
+	if !slices.Contains(l.allocation.call.suspendedRegions, site.Region) ||
+		!slices.ContainsFunc(l.State.Calls.ListActive(), func(call fleet.Call) bool { return start < call.End }) {
+		return
+	}
+	site.Available.Min = site.Available.Clamp(0)
+	if site.Offer != nil {
+		site.Offer = new(*site.Offer) // The site's input shares it.
+		site.Offer.PeakHeadroom = 0
 	}
 }

@@ -81,3 +81,20 @@ func TestPendingStackedAccountingKeepsTheCallableEnergy(t *testing.T) {
 	call := m.placeCall(fleet.CallRequest{Power: callable.Over(2 * time.Hour), Duration: time.Hour})
 	require.InEpsilon(t, call.GetEnergy().KWh(), m.meterFor(t, time.Hour).KWh(), 0.01)
 }
+
+func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
+	const guardBand = 100
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	m.raiseReserves(len(m.sites))
+	view := m.GetView(m.getTime())
+	call := fleet.Call{CallRequest: fleet.CallRequest{Power: callTestPower, Duration: callTestDuration}}
+	call.End = fleet.UnixMilli(view.Time.UnixMilli()).Add(callTestDuration)
+	for index := range units.SiteIndex(len(m.sites)) {
+		view.Records[index].Status.Charge = m.State.Ledger.GetCallFloors(index).Total()
+		view.Records[index].Status.SelfDischarge = 0
+		view.Records[index].Status.RestLevel = m.State.GetFloors(index).Total() + guardBand
+	}
+	supply := view.computeCallSupply(fleet.CallLog{call})
+	require.NotEmpty(t, supply.deferrals)
+	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
+}

@@ -193,6 +193,9 @@ func (s *callSupply) computeSelfDischarge(backing units.WattHours) (loss units.W
 			s.view.State.Ledger.Rows[index].Capacity.Over(minSelfDischargeTime),
 		)
 		missing := max(min(status.RestLevel, s.sites[index].restLevel)-status.Charge, 0)
+		if _, isDeferred := slices.BinarySearch(s.deferrals, index); isDeferred {
+			missing = 0 // It has lost nothing, and was still charging toward its guard band.
+		}
 		stored := missing + units.WattHours(math.Ceil(float64(rate)*hours))
 		loss += min(stored, s.sites[index].releasable)
 	}

@@ -258,6 +258,7 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	}
 	*site = input.Site
 	site.Current = current
+	l.suspendCharging(l.dispatch.intervals[position].Start, site)
 	l.applyAllowance(index, position, site)
 	if input.isSlow { // It would delay the whole order, so it keeps its setpoint unless the others are exhausted.
 		site.Sustained = lease.PowerRange{Min: current, Max: current}

@@ -254,7 +254,13 @@ func measureIsolationUnderFrequentOrders(t *testing.T, seed uint64, delay time.D
 
 func TestIsolatedMinorityBetweenFrequentOrdersCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(4) {
-		require.Less(t, measureIsolationUnderFrequentOrders(t, seed, 200*time.Millisecond), 3*time.Second, "seed %d", seed)
+		require.Less(
+			t,
+			measureIsolationUnderFrequentOrders(t, seed, 200*time.Millisecond),
+			3*time.Second,
+			"seed %d",
+			seed,
+		)
 	}
 }
 

@@ -1,0 +1,42 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// The center is down at the end of the call, so the sites have only their timetables (D2).
+func TestRegionThatACallHasSuspendedChargesAfterThatCall(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
+		s.regionCount = 1
+		s.addSites(4)
+		s.runFor(10 * time.Second)
+		var ratedPower units.Watts
+		for _, h := range s.sites {
+			h.setChargePercent(80)
+			ratedPower += h.battery.GetNameplate().RatedPower
+		}
+		s.runFor(10 * time.Second)
+		region, order := s.sites[0].definition.Region, -ratedPower/10
+		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: ratedPower / 10}})
+		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 2 * ratedPower, Duration: 5 * time.Second}})
+		s.runFor(7 * time.Second)
+		call := s.findLeader().control.State.Calls.Find(1)
+		require.True(t, call.SuspendsOrders)
+		s.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: order, Start: call.GetLatestEnd()}},
+		)
+		s.runFor(time.Second)
+		for _, v := range s.voters {
+			s.stopNode(v.node, true)
+		}
+		s.runFor(4 * time.Second)
+		require.InEpsilon(t, order.For(time.Second).KWh(), s.meterFor(time.Second).KWh(), 0.01)
+	})
+	require.NoError(t, err)
+}
