@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -37,6 +38,13 @@ type Config struct {
 	PreviousReading *wire.Reading
 }
 
+// A timetable can change at any rate, but a node ends a session above 10 unsolicited messages a second and a burst of
+// 100. Announcements use half of both, which leaves room for reports and backlogs.
+const (
+	announcementInterval = 200 * time.Millisecond
+	announcementBurst    = 50
+)
+
 // Site is one boot of a site controller. It is not safe for concurrent use.
 // After each call the caller arranges a call of HandleTimer at GetDeadline.
 type Site struct {
@@ -45,7 +53,10 @@ type Site struct {
 	nextTick   units.Instant
 	// deferredStepAt is the arrival of the oldest message that waits for a step, or zero.
 	deferredStepAt units.Instant
-	statusSequence uint64
+	// announcedUntil advances by announcementInterval with each Status that answers no message.
+	// announceAt is the time of such a Status that the rate limit has delayed, or zero.
+	announcedUntil, announceAt units.Instant
+	statusSequence             uint64
 	// session is nil without a connection.
 	session *session
 }
@@ -72,7 +83,8 @@ func (s *Site) GetStatement() (wire.Statement, units.Instant) {
 
 // GetDeadline returns the time of the next call of HandleTimer.
 func (s *Site) GetDeadline() units.Instant {
-	return s.controller.limitDeadline(min(s.nextTick, cmp.Or(s.deferredStepAt, s.nextTick)))
+	return s.controller.limitDeadline(
+		min(s.nextTick, cmp.Or(s.deferredStepAt, s.nextTick), cmp.Or(s.announceAt, s.nextTick)))
 }
 
 // HandleTimer runs the control step that is due. An early call does nothing.
@@ -80,10 +92,15 @@ func (s *Site) HandleTimer(now Time) {
 	if now.Instant < s.GetDeadline() {
 		return
 	}
-	s.deferredStepAt = 0
+	isAnswer := s.deferredStepAt != 0
+	s.deferredStepAt, s.announceAt = 0, 0
 	if now.Instant < s.nextTick {
 		s.controller.runStep(now, false)
-		s.sendStatus()
+		if isAnswer {
+			s.sendStatus()
+		} else {
+			s.announceStatus(now.Instant)
+		}
 		return
 	}
 	s.controller.runStep(now, true)
@@ -91,6 +108,16 @@ func (s *Site) HandleTimer(now Time) {
 	s.nextTick = now.Instant.Add(lease.ReportInterval - now.Instant.Sub(s.nextTick)%lease.ReportInterval)
 	s.tickSession(now)
 	s.reportReading()
+}
+
+// announceStatus sends a Status that answers no message, or delays it until the rate limit permits one.
+func (s *Site) announceStatus(now units.Instant) {
+	if permittedAt := s.announcedUntil.Add(-announcementBurst * announcementInterval); now < permittedAt {
+		s.announceAt = permittedAt
+		return
+	}
+	s.announcedUntil = max(s.announcedUntil, now).Add(announcementInterval)
+	s.sendStatus()
 }
 
 // reportReading spools the newest sample, and sends it live if a node has accepted the site.

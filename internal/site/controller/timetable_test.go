@@ -195,3 +195,19 @@ func TestRenewalWithAReceiptIsAnsweredOnlyIfItChangesTheStatement(t *testing.T) 
 	assertEqual(t, "answers to a late one", countAnswers((lease.MaxAnchorLag+1)*lease.ReportInterval, 1000), 1)
 	assertEqual(t, "answers to a new setpoint", countAnswers(lease.ReportInterval, 2000), 1)
 }
+
+func TestFrequentChangesOfATimetableStayWithinTheMessageRateOfANode(t *testing.T) {
+	const changeCount, changeInterval = 400, 25 * time.Millisecond
+	f := newFixture(t, 2*testFloor)
+	envelope := f.createEnvelope(testFloor, 0)
+	for index := range changeCount {
+		change := lease.PowerChange{Offset: time.Duration(index+1) * changeInterval, Power: units.Watts(1000 + index)}
+		envelope.Changes = append(envelope.Changes, change)
+	}
+	f.grantEnvelope(envelope)
+	f.connection.messages = nil
+	f.advanceTime(changeCount*changeInterval + announcementInterval)
+	// A node permits a burst of 100 messages, and 10 more in each second.
+	assertInRange(t, "count of messages", len(f.connection.messages), announcementBurst, 100+10*10)
+	assertEqual(t, "newest reported Setpoint", f.getStatus().Setpoint, envelope.Changes[changeCount-1].Power)
+}
