@@ -6,3 +6,4 @@
   because a site could then slow down every voter.
 - **Tests:** `TestReadingsOfEvictedRunsAddNoEnergyAgain`.
 - **Cost:** One more entry in such a site's state, in the old layout. The repeated raw reading is still listed twice.
+  The fix starts at cluster version 4.

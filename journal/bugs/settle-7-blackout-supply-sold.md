@@ -6,5 +6,5 @@
   readings. Earnings leave out the island, and spread a gap over its empty intervals.
 - **Tests:** `TestUsageSeparatesGapsAndIslands`, `TestIslandEarnsNothing`, `TestEnergyOfAGapIsSpreadOverIt`.
 - **Rerun:** The reproduction `blackout-supply-earns-revenue` passes on real processes.
-- **Cost:** A second read for each site and day. The series needs no gate, because 3c86fe0 ignores its keys, but it
-  covers only the readings that a voter applied after its upgrade. The edge of an island is exact to 2 s.
+- **Cost:** A second read for each site and day. The series [starts at cluster version
+  4](ops3-2-upgraded-voters-differ-in-earnings.md). The edge of an island is exact to 2 s.

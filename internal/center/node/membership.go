@@ -118,7 +118,7 @@ func (s *supervisor) resignIfUnready(ctx context.Context) {
 }
 
 // reconcileTelemetryMembers makes the telemetry leader copy the control log's target voters. It also passes on the
-// cluster version that allows compact telemetry entries, and ends a control leadership that serves no purpose.
+// cluster versions that allow newer telemetry entries, and ends a control leadership that serves no purpose.
 func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 	isUpgraded := false
 	for ticks := time.Tick(supervisionInterval); s.log.group != nil; {
@@ -130,6 +130,9 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 		if !isUpgraded && s.hasVersion3() {
 			isUpgraded = true
 			s.readings.AllowCompactEntries()
+		}
+		if s.hasVersion4() {
+			s.readings.StartAdjustments()
 		}
 		s.resignIfUnready(ctx)
 		control, readings := s.GetMemberships()
@@ -153,6 +156,12 @@ func (s *supervisor) hasVersion3() bool {
 	s.exchange.plane.RLock()
 	defer s.exchange.plane.RUnlock()
 	return s.exchange.plane.State.HasVersion3()
+}
+
+func (s *supervisor) hasVersion4() bool {
+	s.exchange.plane.RLock()
+	defer s.exchange.plane.RUnlock()
+	return s.exchange.plane.State.HasVersion4()
 }
 
 // drainNode sends this node's sites to other nodes, and transfers its leadership of either log.

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -30,8 +31,10 @@ func TestRetentionHoldFollowsSettlement(t *testing.T) {
 		StoredUntil: 8 * hour,
 		Awaited:     fleet.RunPeriod{Start: hour, End: 2 * hour},
 	}
+	state.ClosedMonths = commercial.ClosedMonths{{MonthClosure: commercial.MonthClosure{Month: "1970-01"}}}
 	require.Equal(t, telemetry.RetentionHold{
-		Unsettled: telemetry.TimeRange{FromUnixMilli: 8*hour - 300_000, ToUnixMilli: 9*hour + 300_000},
-		Awaited:   telemetry.TimeRange{FromUnixMilli: hour - 300_000, ToUnixMilli: 2*hour + 300_000},
+		ClosedMonths: []telemetry.TimeRange{{ToUnixMilli: 31 * 24 * hour}},
+		Unsettled:    telemetry.TimeRange{FromUnixMilli: 8*hour - 300_000, ToUnixMilli: 9*hour + 300_000},
+		Awaited:      telemetry.TimeRange{FromUnixMilli: hour - 300_000, ToUnixMilli: 2*hour + 300_000},
 	}, GetRetentionHold(state))
 }

@@ -87,6 +87,11 @@ func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
 	if progress.Awaited != (fleet.RunPeriod{}) {
 		hold.Awaited = widen(progress.Awaited.Start, progress.Awaited.End)
 	}
+	for _, closed := range state.ClosedMonths {
+		month := settlement.GetClosedPeriod(closed.MonthClosure)
+		hold.ClosedMonths = append(hold.ClosedMonths,
+			telemetry.TimeRange{FromUnixMilli: int64(month.Start), ToUnixMilli: int64(month.End)})
+	}
 	return hold
 }
 

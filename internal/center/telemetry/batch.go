@@ -13,6 +13,10 @@ import (
 // apply it (R4), and formatVersion until then.
 const compactVersion = 2
 
+// adjustmentVersion is the version of an entry from which on every voter records adjustments and the registers of
+// evicted runs. Its layout is that of compactVersion. The leader writes it once every voter can apply it (R4).
+const adjustmentVersion = 3
+
 // batchHeader starts a log entry, after its version. Submissions follow it, as docs/telemetry.md describes.
 type batchHeader struct {
 	// origin is the node that waits for the confirmation of id.
@@ -24,8 +28,8 @@ type batchHeader struct {
 // batch is a validated log entry.
 type batch struct {
 	batchHeader
-	isCompact   bool
-	submissions []byte
+	isCompact, startsAdjustments bool
+	submissions                  []byte
 	// successorSites lists the site of each successor, in order.
 	successorSites []units.SiteIndex
 	records        []storedRecord
@@ -47,6 +51,11 @@ func newBatchWriter(header batchHeader, isCompact bool) batchWriter {
 	}
 	data := appendVarints(nil, version, int64(header.origin), int64(header.id), int64(header.priority))
 	return batchWriter{data: data, isCompact: isCompact}
+}
+
+// encodeAdjustmentStart returns an entry of adjustmentVersion without submissions.
+func encodeAdjustmentStart(origin units.NodeID) []byte {
+	return appendVarints(nil, adjustmentVersion, int64(origin), 0, int64(Live))
 }
 
 // validateSubmission returns an error for arguments that parseBatch would reject, or that exceed MaxSubmissionSize.
@@ -96,19 +105,20 @@ func parseBatch(data []byte) (batch, error) {
 	switch {
 	case reader.HasFailed:
 		return batch{}, fmt.Errorf("%w: batch has no complete header", errMalformed)
-	case version != formatVersion && version != compactVersion:
+	case version < formatVersion || version > adjustmentVersion:
 		return batch{}, fmt.Errorf(
 			"%w: batch version is %d, expected at most %d",
 			errMalformed,
 			version,
-			compactVersion,
+			adjustmentVersion,
 		)
 	case uint64(priority) >= priorityCount:
 		return batch{}, fmt.Errorf("%w: batch priority is %d", errMalformed, priority)
 	}
 	parsed := batch{
 		batchHeader: batchHeader{units.NodeID(origin), uint64(id), Priority(priority)},
-		isCompact:   version == compactVersion, submissions: reader.Data,
+		isCompact:   version >= compactVersion, startsAdjustments: version == adjustmentVersion,
+		submissions: reader.Data,
 	}
 	listSite := func(_ int, site units.SiteIndex, _ uint32, _ *row) bool {
 		parsed.successorSites = append(parsed.successorSites, site)

@@ -51,9 +51,10 @@ func (r Retention) computeCheckpointInterval() time.Duration {
 type sealedBuffer struct {
 	changes buffer
 	// byteCount is the size of the rows and records in changes.
-	byteCount int
-	index     uint64
-	age       time.Duration
+	byteCount      int
+	index          uint64
+	age            time.Duration
+	hasAdjustments bool
 	// snapshot, if not nil, receives an iterator over the state at index. commitMutex protects it.
 	snapshot *snapshot
 }
@@ -76,7 +77,7 @@ func (s *store) sealBuffer(target *snapshot) *sealedBuffer {
 	}
 	sealed := &sealedBuffer{
 		changes: s.open, byteCount: s.openByteCount, index: s.appliedIndex, age: s.readClock().Sub(s.createdAt),
-		snapshot: target,
+		hasAdjustments: s.hasAdjustments, snapshot: target,
 	}
 	s.sealed = append(s.sealed, sealed)
 	s.open, s.openByteCount = make(buffer, len(s.open)), 0

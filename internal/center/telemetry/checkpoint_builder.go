@@ -36,6 +36,9 @@ func (b *checkpointBuilder) addBuffer(sealed *sealedBuffer) error {
 		return err
 	}
 	metadata := appendVarints(nil, formatVersion, int64(sealed.index), int64(sealed.age))
+	if sealed.hasAdjustments {
+		metadata = appendVarints(metadata, adjustmentVersion)
+	}
 	return errors.Join(b.setValue([]byte{prefixMetadata}, metadata), b.applyRetention(sealed.age))
 }
 

@@ -131,7 +131,7 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 	for name, entry := range map[string][]byte{
 		"empty":         nil,
 		"truncated":     valid[:len(valid)-1],
-		"newer version": appendVarints(nil, compactVersion+1, 1, 1, 0),
+		"newer version": appendVarints(nil, adjustmentVersion+1, 1, 1, 0),
 		"priority":      encodeEntry(0, priorityCount, readings),
 		"site index":    encodeEntry(fleetIndex, Live, readings),
 		"sequence":      encodeEntry(0, Live, []Reading{{}}),

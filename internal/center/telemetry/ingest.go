@@ -38,6 +38,14 @@ func (s *Service) confirmBatch(header batchHeader, unmatched []int64) {
 // to the other nodes.
 func (s *Service) AllowCompactEntries() { s.allowsCompact.Store(true) }
 
+// StartAdjustments tells a voter that every voter applies adjustmentVersion (R4). The leader proposes such an entry
+// unless it has applied one. A proposal can be lost, so call it periodically.
+func (s *Service) StartAdjustments() {
+	if s.leaderTerm.Load() != 0 && !s.store.getHasAdjustments() {
+		s.handleMessage(s.config.ID, message{kind: messageProposal, entry: encodeAdjustmentStart(s.config.ID)})
+	}
+}
+
 func (s *Service) handleStatus(status consensus.Status) {
 	var term uint64
 	if status.IsLeader {

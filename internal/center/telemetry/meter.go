@@ -150,7 +150,8 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 	if err != nil {
 		return nil, err
 	}
-	isExpired = isExpired || total != nil && curve.countPoints(interval) < max(total.load.Count, 1)
+	isExpired = isExpired || total != nil && curve.countPoints(interval) < max(total.load.Count, 1) ||
+		total == nil && interval.FromUnixMilli == q.extent.FromUnixMilli
 	islandEnergy, hasGap := curve.inspectInterval(interval)
 	q.netAtEnd -= islandEnergy
 	hasEarlierPoint := curve.countPoints(TimeRange{math.MinInt64, interval.ToUnixMilli}) > 0
@@ -201,8 +202,8 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 // expired, the end of a run stands for an earlier one. It reports whether nothing does.
 func (q *meterQuery) loadNeighbor(interval, direction int64) (isExpired bool, _ error) {
 	neighbor, exists, err := q.findNeighbor(interval, direction)
-	if !exists {
-		return false, err
+	if !exists { // The totals have expired too, unless the site's readings begin in this interval.
+		return direction < 0 && getIntervalRange(interval).FromUnixMilli > q.extent.FromUnixMilli, err
 	}
 	curve, window := q.curve, getIntervalRange(neighbor)
 	if err := q.store.loadPoints(curve, q.site, window, q.buffered); err != nil || curve.countPoints(window) > 0 {

@@ -104,6 +104,7 @@ func TestRepeatedTimeKeepsTheEnergyOfItsFirstPass(t *testing.T) {
 
 func TestUsageSeparatesGapsAndIslands(t *testing.T) {
 	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyEntry(encodeAdjustmentStart(1))
 	readings := site.takeReadings(460, 360_000)
 	for index := 10; index < 15; index++ {
 		readings[index].Flags = wire.FlagIslanded
@@ -125,6 +126,7 @@ func TestUsageSeparatesGapsAndIslands(t *testing.T) {
 func TestReadingsOfEvictedRunsAddNoEnergyAgain(t *testing.T) {
 	fs, site := vfs.NewMem(), newScriptedSite()
 	s, readings := openTestStore(t, fs, "store", Retention{}), site.takeReadings(3*(maxRunCount+50), 360_000)
+	s.applyEntry(encodeAdjustmentStart(1))
 	for index := range readings {
 		if index%3 != 1 { // Each gap ends a run.
 			s.applyReadings(0, Backlog, readings[index])
@@ -149,4 +151,51 @@ func TestExtentShowsAnOutstandingBacklog(t *testing.T) {
 	)
 	s.applyReadings(0, Backlog, readings[200:455]...)
 	require.Zero(t, s.getUsageVersion(0).Extent.Backlog)
+}
+
+// The site discharges across the end of a day. Only its later day is written again.
+func TestTotalsOutliveTheirReadings(t *testing.T) {
+	s, site := openTestStore(t, vfs.NewMem(), "store", Retention{Totals: time.Minute}), newScriptedSite()
+	midnight := (startUnixMilli/totalsPeriod.Milliseconds() + 1) * totalsPeriod.Milliseconds()
+	site.CorrectedUnixMilli = midnight - 400_000
+	s.applyReadings(0, Live, site.takeReadings(400, 360_000)...)
+	for range 3 {
+		s.advanceAndCheckpoint(time.Hour)
+		energy, isComplete := s.readEnergy(midnight-350_000, midnight+10_000)
+		require.EqualValues(t, 36_000, energy)
+		require.True(t, isComplete)
+	}
+}
+
+func TestValuesAreExpiredOnceTheTotalsHaveExpiredToo(t *testing.T) {
+	s, site := openTestStore(t, vfs.NewMem(), "store", shortRetention), newScriptedSite()
+	s.applyReadings(0, Live, site.takeReadings(400, 360_000)...)
+	s.writeCheckpoint()
+	s.advanceAndCheckpoint(shortRetention.Totals + time.Hour)
+	for _, offset := range []time.Duration{time.Minute, 7 * time.Minute} {
+		require.True(t, s.readValue(offset).IsExpired, "at %v", offset)
+	}
+}
+
+// A voter of an earlier release applies every entry before the first of adjustmentVersion, and replays start anywhere.
+func TestAdjustmentsStartAtTheSameEntryOnEveryVoter(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	site.Flags = wire.FlagIslanded
+	readings := site.takeReadings(3*(maxRunCount+50), 360_000)
+	s.applyReadings(0, Live, readings[:10]...)
+	for index := 0; index < len(readings); index += 3 {
+		s.applyReadings(1, Backlog, readings[index])
+	}
+	require.Empty(t, s.sites.findValue(1).countedUntil)
+	s.applyEntry(encodeAdjustmentStart(1))
+	s.writeCheckpoint()
+	_, err := s.Load()
+	require.NoError(t, err)
+	s.applyReadings(0, Live, readings[10:15]...)
+	usage, err := s.listUsage(0, allTime, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 5*200, usage[0].Island)
+	usage, err = s.listUsage(1, allTime, nil)
+	require.NoError(t, err)
+	require.Zero(t, usage[0].Gap)
 }

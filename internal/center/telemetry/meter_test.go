@@ -102,20 +102,26 @@ func TestMeterFlagsEachEstimate(t *testing.T) {
 func TestMonthRecordsOutliveRetention(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem(), "store", shortRetention)
 	for _, kind := range recordstore.Kinds {
-		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: buildStoreKey(kind, recordstore.Key{})}}})
+		key := buildStoreKey(kind, recordstore.NewKey(0, 0, 0, 0))
+		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: key}}})
 		require.NoError(t, err)
 		s.applyEntry(append([]byte(recordEntryPrefix), entry...))
 	}
 	s.writeCheckpoint()
-	s.advanceAndCheckpoint(2 * shortRetention.Totals)
-	var kinds []recordstore.Kind
-	require.NoError(t, scanRange(s.db, allKeys, func(key, _ []byte) error {
-		if len(key) == recordKeySize {
-			kinds = append(kinds, recordstore.Kind(key[0]))
-		}
-		return nil
-	}))
-	require.Equal(t, []recordstore.Kind{recordstore.MonthRecord}, kinds)
+	listKindsAfterRetention := func() (kinds []recordstore.Kind) {
+		s.advanceAndCheckpoint(2 * shortRetention.Totals)
+		require.NoError(t, scanRange(s.db, allKeys, func(key, _ []byte) error {
+			if len(key) == recordKeySize {
+				kinds = append(kinds, recordstore.Kind(key[0]))
+			}
+			return nil
+		}))
+		return kinds
+	}
+	require.Equal(t, []recordstore.Kind{recordstore.Settlement, recordstore.MonthRecord}, listKindsAfterRetention(),
+		"the month is open")
+	s.getHold = func() RetentionHold { return RetentionHold{ClosedMonths: []TimeRange{{0, 1}}} }
+	require.Equal(t, []recordstore.Kind{recordstore.MonthRecord}, listKindsAfterRetention())
 }
 
 func TestFleetUsageChangesWithTheReadingAfterAnInterval(t *testing.T) {

@@ -29,7 +29,8 @@ func (r Retention) Validate() error {
 	return err
 }
 
-// resolveDefaults replaces zero fields with their defaults and validates the result.
+// resolveDefaults replaces zero fields with their defaults and validates the result. It raises Totals to Readings,
+// because a MeterReader needs the totals of the readings that it reads.
 func (r Retention) resolveDefaults() (Retention, error) {
 	r = Retention{cmp.Or(r.Readings, DefaultReadingRetention), cmp.Or(r.Totals, DefaultTotalRetention)}
 	if min(r.Readings, r.Totals) < MinRetention {
@@ -41,6 +42,7 @@ func (r Retention) resolveDefaults() (Retention, error) {
 			MinRetention,
 		)
 	}
+	r.Totals = max(r.Totals, r.Readings)
 	return r, nil
 }
 
@@ -54,6 +56,9 @@ type RetentionHold struct {
 	Unsettled TimeRange
 	// Awaited is kept for DefaultReadingRetention, in which a site's spool can deliver its backlog.
 	Awaited TimeRange
+	// ClosedMonths are the periods whose settlement records are also in a month record. Those of any other time are
+	// kept for DefaultTotalRetention.
+	ClosedMonths []TimeRange
 }
 
 // HoldAll returns the hold for a time at which the progress of settlement is unknown.
@@ -70,7 +75,10 @@ func (h RetentionHold) keepsPartition(target partition, stored marker, idleTime 
 	start := int64(binary.BigEndian.Uint64(target[1:])^1<<63) * length
 	stored.firstUnixMilli = max(stored.firstUnixMilli, start)
 	stored.lastUnixMilli = min(stored.lastUnixMilli, start+length-1)
-	return stored.overlaps(h.Unsettled) || stored.overlaps(h.Awaited) && idleTime <= DefaultReadingRetention
+	isOnlyCopy := recordstore.Kind(target[0]) == recordstore.Settlement &&
+		!slices.ContainsFunc(h.ClosedMonths, func(month TimeRange) bool { return month.contains(start) })
+	return isOnlyCopy && idleTime <= DefaultTotalRetention ||
+		stored.overlaps(h.Unsettled) || stored.overlaps(h.Awaited) && idleTime <= DefaultReadingRetention
 }
 
 // applyRetention marks the written partitions with age and deletes those whose mark is older than their

@@ -28,10 +28,11 @@ type SiteState struct {
 // AddReading counts reading, and passes each change of an interval's total to record.
 // It returns false if the reading is a duplicate (T1).
 func (s *SiteState) AddReading(reading *Reading, priority Priority, record func(interval int64, change Energy)) bool {
+	defer s.limitRuns(true)
 	return s.addReading(reading, priority, record, func(int64, Energy) {})
 }
 
-// addReading is AddReading with the recordGap of runList.insertReading.
+// addReading is AddReading with the recordGap of runList.insertReading, and without limitRuns.
 func (s *SiteState) addReading(reading *Reading, priority Priority, record, recordGap energyRecorder) bool {
 	if priority == Live {
 		s.updateNewest(reading)
@@ -49,9 +50,6 @@ func (s *SiteState) addReading(reading *Reading, priority Priority, record, reco
 	if isNew {
 		s.ReadingCount++
 	}
-	if len(s.runs) > maxRunCount {
-		s.evictRun()
-	}
 	return isNew
 }
 
@@ -61,11 +59,15 @@ func (s *SiteState) isCounted(point meterPoint) bool {
 		slices.ContainsFunc(s.countedUntil, func(limit meterPoint) bool { return limit.exceeds(&point) })
 }
 
-// evictRun forgets the sequence numbers of the first run. No reading adds its energy again (T2).
-func (s *SiteState) evictRun() {
+// limitRuns forgets the sequence numbers of the first run if there are over maxRunCount. If keepsRegisters is set, no
+// reading adds its energy again (T2).
+func (s *SiteState) limitRuns(keepsRegisters bool) {
+	if len(s.runs) <= maxRunCount {
+		return
+	}
 	evicted := s.runs[0]
 	s.runs = slices.Delete(s.runs, 0, 1)
-	if !evicted.head.isValid {
+	if !evicted.head.isValid || !keepsRegisters {
 		return
 	}
 	if evicted.head.epoch != evicted.tail.epoch {

@@ -44,8 +44,10 @@ type store struct {
 
 	memoryMutex  sync.Mutex
 	appliedIndex uint64
-	sites        siteTable[residentSite]
-	open         buffer
+	// hasAdjustments is set from the first entry of adjustmentVersion on.
+	hasAdjustments bool
+	sites          siteTable[residentSite]
+	open           buffer
 	// openByteCount is the size of the rows and records in open.
 	openByteCount int
 	// prefetchSum keeps the compiler from removing the loads of prefetchSites.
@@ -129,9 +131,10 @@ func (s *store) Load() (uint64, error) {
 
 // residentState is the part of a checkpoint that a store keeps in memory.
 type residentState struct {
-	index uint64
-	age   time.Duration
-	sites siteTable[residentSite]
+	index          uint64
+	age            time.Duration
+	sites          siteTable[residentSite]
+	hasAdjustments bool
 }
 
 // parseRecord is a keyVisitor that reads the metadata and the site states, and skips other keys.
@@ -146,6 +149,7 @@ func (r *residentState) parseRecord(key, value []byte) error {
 			return err
 		}
 		r.index, r.age = uint64(values[0]), time.Duration(values[1])
+		r.hasAdjustments = len(values) > 2 && values[2] >= adjustmentVersion
 	case prefixSite:
 		state, err := parseSiteState(value)
 		if err != nil {
@@ -161,8 +165,14 @@ func (s *store) installState(state residentState) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.appliedIndex, s.sites, s.open, s.openByteCount, s.sealed = state.index, state.sites, buffer{}, 0, nil
-	s.createdAt = s.readClock().Add(-state.age)
+	s.createdAt, s.hasAdjustments = s.readClock().Add(-state.age), state.hasAdjustments
 	s.usageGeneration.Add(1)
+}
+
+func (s *store) getHasAdjustments() bool {
+	s.memoryMutex.Lock()
+	defer s.memoryMutex.Unlock()
+	return s.hasAdjustments
 }
 
 // applyBatch applies the log entry at index. It returns the indexes of the submissions that it skipped, because
@@ -170,7 +180,7 @@ func (s *store) installState(state residentState) {
 func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	s.appliedIndex = index
+	s.appliedIndex, s.hasAdjustments = index, s.hasAdjustments || entry.startsAdjustments
 
 	var changes *siteChanges
 	var state *residentSite
@@ -185,7 +195,7 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		state.usageVersion.RecordChange(interval)
 	}
 	recordGap := func(interval int64, change Energy) {
-		if change != (Energy{}) {
+		if s.hasAdjustments && change != (Energy{}) {
 			changes.adjustments.addEnergy(interval, change)
 		}
 	}
@@ -209,14 +219,16 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		reading := r.toReading()
 		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
 		changes.isChanged = true
-		if !state.addReading(&reading, entry.priority, record, recordGap) {
+		isNew := state.addReading(&reading, entry.priority, record, recordGap)
+		state.limitRuns(s.hasAdjustments)
+		if !isNew {
 			return
 		}
 		s.openByteCount += changes.appendRow(&state.lastBuffered, r)
 		if reading.Flags&wire.FlagMeterInvalid == 0 {
 			interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
 			changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
-			if reading.Flags&wire.FlagIslanded != 0 {
+			if s.hasAdjustments && reading.Flags&wire.FlagIslanded != 0 {
 				changes.adjustments.addUsage(interval, Energy{}, LoadSamples{reading.Power, 1})
 			}
 			fleet.totals.countReading(reading.CorrectedUnixMilli)

@@ -55,7 +55,8 @@ func GetMonthPeriod(at time.Time) Period {
 	return Period{fleet.UnixMilli(start.UnixMilli()), fleet.UnixMilli(start.AddDate(0, 1, 0).UnixMilli())}
 }
 
-func getClosedPeriod(closure commercial.MonthClosure) Period {
+// GetClosedPeriod returns the month of closure in UTC.
+func GetClosedPeriod(closure commercial.MonthClosure) Period {
 	month, _ := time.Parse(MonthLayout, closure.Month) // The API has validated the month.
 	return GetMonthPeriod(month)
 }
@@ -84,7 +85,7 @@ func describeGap(inputs *Inputs, lines []Line) string {
 // buildPartKey includes the digest, so that concurrent attempts to close a month do not overwrite each other.
 func buildPartKey(closure commercial.MonthClosure, part uint32) recordstore.Key {
 	attempt := crc64.Checksum([]byte(closure.Digest), crc64.MakeTable(crc64.ECMA))
-	return recordstore.NewKey(int64(getClosedPeriod(closure).Start), attempt, 0, part)
+	return recordstore.NewKey(int64(GetClosedPeriod(closure).Start), attempt, 0, part)
 }
 
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }

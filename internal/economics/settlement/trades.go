@@ -118,7 +118,7 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	}
 	for _, closed := range state.ClosedMonths {
 		// A closed month stays ended if calendar time steps back.
-		inputs.Horizon = max(inputs.Horizon, getClosedPeriod(closed.MonthClosure).End)
+		inputs.Horizon = max(inputs.Horizon, GetClosedPeriod(closed.MonthClosure).End)
 	}
 	addTrades(inputs, convertOrder, state.Orders.Closed, state.Orders.Open)
 	addTrades(inputs, convertSchedule, state.Schedules.Closed, state.Schedules.Open)
