@@ -18,7 +18,7 @@ type Alarm struct {
 	Regions   []string `json:"regions,omitempty"`
 	NodeIDs   []uint64 `json:"node_ids,omitempty"`
 	SiteCount int      `json:"site_count,omitempty"`
-	SiteIDs   []string `json:"site_ids,omitempty" doc:"The first 20 of site_count sites."`
+	SiteIDs   []string `json:"site_ids,omitempty" doc:"The first 20 of site_count sites, and up to 20 more that match a search."`
 
 	Start           time.Time        `json:"start,omitzero"`
 	End             time.Time        `json:"end,omitzero"`

@@ -33,7 +33,7 @@ type Totals struct {
 	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 
-	MinPower     Watts     `json:"min_power_w" doc:"Lowest power that the reachable sites offer now."`
+	MinPower     Watts     `json:"min_power_w" doc:"Lowest power that the reachable sites offer to an order now."`
 	MaxPower     Watts     `json:"max_power_w" doc:"Highest power that the reachable sites offer now."`
 	FreeCapacity WattHours `json:"free_capacity_wh" nullable:"true" doc:"Uncharged capacity of reachable sites."`
 

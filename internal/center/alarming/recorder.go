@@ -1,18 +1,14 @@
 package alarming
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
-	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
-	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
@@ -28,8 +24,6 @@ const (
 	recoveryDelay = 10 * time.Second
 	// minRevisionInterval is the shortest time between two saved messages of an alarm.
 	minRevisionInterval = 5 * time.Second
-	// alarmRecordVersion is the format of an archived alarm, a client.Alarm as JSON. It is a part of the key.
-	alarmRecordVersion = 1
 )
 
 // Recorder saves alarms in the control state, and moves ended ones to the record store.
@@ -37,8 +31,9 @@ const (
 type Recorder struct {
 	backend controllog.Backend
 	store   recordstore.Writer
-	// pending is indexed like alarmRules.
-	pending []pendingTransition
+	// pending and recovering are indexed like alarmRules. recovering is for the part of an open alarm that has
+	// recovered while the alarm's replacement waits for its delay.
+	pending, recovering []pendingTransition
 	// peakDeficit is the highest argument of ObserveDeficit that SaveTransitions has yet to save.
 	peakDeficit atomic.Int64
 }
@@ -52,7 +47,10 @@ type pendingTransition struct {
 
 // NewRecorder returns a recorder that archives to store.
 func NewRecorder(backend controllog.Backend, store recordstore.Writer) *Recorder {
-	return &Recorder{backend: backend, store: store, pending: make([]pendingTransition, len(alarmRules))}
+	return &Recorder{
+		backend: backend, store: store,
+		pending: make([]pendingTransition, len(alarmRules)), recovering: make([]pendingTransition, len(alarmRules)),
+	}
 }
 
 // ObserveDeficit makes a deficit raise its alarm even if it ends before the next call of SaveTransitions (A7).
@@ -120,20 +118,53 @@ func (r *Recorder) selectObservations(
 	view *round.View, term uint64, conditions []alarmlog.AlarmCondition,
 ) (observations []alarmlog.Observation) {
 	for index, condition := range conditions {
-		pending, transition := &r.pending[index], view.State.Alarms.ClassifyCondition(condition)
-		if pending.transition != transition || pending.term != term {
-			*pending = pendingTransition{transition: transition, term: term, since: view.Now}
+		delay := alarmRules[index].delay
+		due := r.pending[index].observeCondition(view, term, condition, delay)
+		if delay > 0 {
+			remaining := restrictToOpenAlarm(condition, view.State.Alarms.FindOpen(condition.Name))
+			due = cmp.Or(due, r.recovering[index].observeCondition(view, term, remaining, delay))
 		}
-		delay := recoveryDelay
-		if transition == alarmlog.Raised {
-			delay = alarmRules[index].delay
-		}
-		if elapsed := view.Now.Sub(pending.since); transition != alarmlog.Unchanged && elapsed >= delay {
-			since := fleet.UnixMilli(view.Time.Add(-elapsed).UnixMilli())
-			observations = append(observations, alarmlog.Observation{AlarmCondition: condition, Since: since})
+		if due != nil {
+			observations = append(observations, *due)
 		}
 	}
 	return observations
+}
+
+// observeCondition returns nil until the transition to condition has lasted for raiseDelay, or for recoveryDelay.
+func (p *pendingTransition) observeCondition(
+	view *round.View, term uint64, condition alarmlog.AlarmCondition, raiseDelay time.Duration,
+) *alarmlog.Observation {
+	transition := view.State.Alarms.ClassifyCondition(condition)
+	if p.transition != transition || p.term != term {
+		*p = pendingTransition{transition: transition, term: term, since: view.Now}
+	}
+	delay, elapsed := recoveryDelay, view.Now.Sub(p.since)
+	if transition == alarmlog.Raised {
+		delay = raiseDelay
+	}
+	if transition == alarmlog.Unchanged || elapsed < delay {
+		return nil
+	}
+	return &alarmlog.Observation{AlarmCondition: condition, Since: fleet.UnixMilli(view.Time.Add(-elapsed).UnixMilli())}
+}
+
+// restrictToOpenAlarm returns the part of condition that concerns the nodes and regions of open, which may be nil.
+func restrictToOpenAlarm(condition alarmlog.AlarmCondition, open *alarmlog.Alarm) alarmlog.AlarmCondition {
+	if open == nil {
+		return alarmlog.AlarmCondition{Name: condition.Name}
+	}
+	scope, hadScope := &condition.Scope, len(condition.Scope.Nodes)+len(condition.Scope.Regions) > 0
+	scope.Nodes = intersectLists(scope.Nodes, open.PresentScope.Nodes)
+	scope.Regions = intersectLists(scope.Regions, open.PresentScope.Regions)
+	if hadScope && len(scope.Nodes)+len(scope.Regions) == 0 {
+		condition.Message = ""
+	}
+	return condition
+}
+
+func intersectLists[T comparable](list, other []T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(element T) bool { return !slices.Contains(other, element) })
 }
 
 // ArchiveAlarms copies the ended alarms to the record store, and then removes them from the control state.
@@ -170,36 +201,4 @@ func (r *Recorder) submitUpdate(ctx context.Context, update alarmlog.Update) err
 func listUnarchivedAlarms(backend controllog.Backend) (alarms []alarmlog.Alarm) {
 	backend.ReadApplied(func(view *round.View) { alarms = view.State.Alarms.Alarms })
 	return alarms
-}
-
-func encodeAlarm(alarm alarmlog.Alarm) recordstore.Item {
-	converted := convertAlarm(alarm)
-	converted.Revisions = presenter.ConvertAll(alarm.Revisions, func(revision alarmlog.Revision) client.AlarmRevision {
-		return client.AlarmRevision{Time: revision.Time.Time(), Message: revision.Message}
-	})
-	value, _ := json.Marshal(converted) // Only a year after 9999 fails.
-	for length := recordstore.MaxValueSize; len(value) > recordstore.MaxValueSize && length > 0; {
-		length = length * 3 / 4
-		converted.Message = shortenMessage(converted.Message, length)
-		for index := range converted.Revisions {
-			converted.Revisions[index].Message = shortenMessage(converted.Revisions[index].Message, length)
-		}
-		value, _ = json.Marshal(converted)
-	}
-	key := recordstore.NewKey(int64(alarm.Start), alarmRecordVersion, uint64(alarm.ID), 0)
-	return recordstore.Item{Key: key, Value: value}
-}
-
-// shortenMessage cuts a message after length characters, and marks the cut.
-func shortenMessage(message string, length int) string {
-	if utf8.RuneCountInString(message) <= length {
-		return message
-	}
-	return fmt.Sprintf("%.*s…", length, message)
-}
-
-// OverlayUnarchived returns a reader of the alarms in archive and those that only the control state holds. It reads the
-// control state first, because an alarm leaves it only after the record store has it.
-func OverlayUnarchived(backend controllog.Backend, archive recordstore.Reader) recordstore.Reader {
-	return recordstore.Overlay{Base: archive, Items: presenter.ConvertAll(listUnarchivedAlarms(backend), encodeAlarm)}
 }

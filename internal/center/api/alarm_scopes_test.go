@@ -103,3 +103,27 @@ func TestAlarmBeyondOneRecordIsArchived(t *testing.T) {
 	f.cluster.UpdateView(func(view *round.View) { require.Empty(t, view.State.Alarms.Alarms) })
 	require.Len(t, f.searchHistory("schedule_at_risk")[0].Revisions, 20)
 }
+
+func TestSearchFindsAnAlarmByASiteBeyondTheListedOnes(t *testing.T) {
+	cluster, operator := startFleet(t, 30)
+	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f := alarmFixture{t, cluster, operator}
+	for site := range units.SiteIndex(29) {
+		cluster.ReportSite(site, 400_000, 0)
+		cluster.UpdateView(func(view *round.View) { view.Records[site].Status.Flags = wire.FlagDeviceFault })
+	}
+	require.NoError(t, cluster.AlarmRecorders[0].SaveTransitions(t.Context()))
+	cluster.UpdateView(func(view *round.View) {
+		open := view.State.Alarms.FindOpen("device_fault")
+		open.End = open.Start + 1
+	})
+	cluster.AdvanceTime(time.Second)
+	for range 2 {
+		alarms := f.searchHistory("SITE-28")
+		require.Len(t, alarms, 1)
+		require.Equal(t, []string{"site-19", "site-28"}, alarms[0].SiteIDs[19:])
+		require.Empty(t, f.searchHistory("site-29"))
+		require.Empty(t, f.searchHistory("////"), "the encoded mask is not searched")
+		require.NoError(t, cluster.AlarmRecorders[0].ArchiveAlarms(t.Context()))
+	}
+}

@@ -22,7 +22,7 @@ func (s *Server) registerAlarms(api huma.API) {
 	registerOperation(api, http.MethodPost, "/v1/alarms/{alarm_id}/acknowledgement", "acknowledge-alarm",
 		"Record who handles an alarm", s.acknowledgeAlarm)
 	names := presenter.ConvertAll(alarming.ListKinds(), func(kind alarming.Kind) any { return kind.Name })
-	api.OpenAPI().Components.Schemas.Map()["Alarm"].Properties["name"].Enum = names
+	api.OpenAPI().Components.Schemas.Map()["Alarm"].Properties["name"].Enum = append(names, alarmlog.LeaderOutageName)
 }
 
 func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList, error) {
@@ -35,7 +35,7 @@ func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList,
 }
 
 func (s *Server) listAlarmHistory(ctx context.Context, query *RecordQuery) (page client.AlarmPage, err error) {
-	reader := alarming.OverlayUnarchived(s.backend, s.records)
+	reader := alarming.OpenHistory(s.backend, s.records, query.Search)
 	page.Alarms, page.NextPageToken, err = readRecordPage[client.Alarm](ctx, reader, recordstore.Alarm, query, nil)
 	return page, err
 }

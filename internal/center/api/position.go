@@ -48,7 +48,8 @@ func convertDisplacement(displacement position.Displacement) client.Displacement
 	}
 }
 
-// listSaleWarnings names the schedules that a saved change displaces, and those that are at risk after it (D4).
+// listSaleWarnings names the schedules that a saved change displaces, the trades that it offsets, and the schedules
+// that are at risk after it (D4).
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
 	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
@@ -68,6 +69,13 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 				}
 				return found.Schedule == uint64(result.Schedule) || found.Displacer.ID == ids[found.Displacer.Kind]
 			})
+		}
+		if change.PlaceOrder != nil {
+			offset := presenter.DescribeOffset(view, position.KindOrder, uint64(result.Order))
+			warnings = presenter.AppendText(warnings, offset)
+		} else if change.SetSchedule != nil {
+			offset := presenter.DescribeOffset(view, position.KindSchedule, uint64(result.Schedule))
+			warnings = presenter.AppendText(warnings, offset)
 		}
 	})
 	if !mayAffectSchedules {

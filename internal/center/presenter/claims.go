@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // ConvertClaim converts claim, whose scope is an index of regions.
@@ -48,6 +49,41 @@ func DescribeDisplacements(view *round.View, isIncluded func(position.Displaceme
 		}
 	}
 	return messages
+}
+
+// DescribeOffset returns "" unless a fleet order, while the given trade applies, makes the other regions run against
+// the targets of some regions. A fleet order includes those targets (D4).
+func DescribeOffset(view *round.View, kind position.Kind, id uint64) string {
+	isTrade := func(claim position.Claim) bool { return claim.Kind == kind && claim.ID == id }
+	isFleetOrder := func(claim position.Claim) bool {
+		return claim.Kind == position.KindOrder && claim.Scope == dispatch.FleetRegion
+	}
+	isRegional := func(claim position.Claim) bool { return claim.Kind.HasPower() && claim.Scope != dispatch.FleetRegion }
+	claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
+	if !slices.ContainsFunc(claims.Claims, isFleetOrder) || !slices.ContainsFunc(claims.Claims, isRegional) {
+		return ""
+	}
+	for _, interval := range claims.ListIntervals() {
+		index := slices.IndexFunc(interval.Claims, isFleetOrder)
+		if index < 0 || !slices.ContainsFunc(interval.Claims, isTrade) {
+			continue
+		}
+		order := &interval.Claims[index]
+		var regional units.Watts
+		for _, target := range position.ComputeTargets(interval.Claims) {
+			if target.Region != dispatch.FleetRegion {
+				regional += target.Power
+			}
+		}
+		rest := order.Power - regional
+		isOpposed := rest < 0 && regional > 0 || rest > 0 && regional < 0
+		if isOpposed && position.FindDisplacer(interval.Claims, order) == nil {
+			return fmt.Sprintf("from %s, fleet order %d includes regional trades of %.3f MW, "+
+				"so the other regions run at %.3f MW, which is what settlement counts for that order",
+				interval.Start.FormatRFC3339(), order.ID, regional.MW(), rest.MW())
+		}
+	}
+	return ""
 }
 
 // DescribeRisks returns a message for each of risks, which concern schedules of book.

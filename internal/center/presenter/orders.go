@@ -2,6 +2,7 @@ package presenter
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -9,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -66,17 +68,43 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 			target -= claim.Power
 		}
 	}
+	subtractSignal := func(power units.Watts) units.Watts {
+		return power - position.ComputeSignalPower(f.claims, order.Scope, power+scope.unconfirmedPower)
+	}
 	delivery := &client.Delivery{
-		Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
+		Dispatched: subtractSignal(scope.dispatchedPower), Delivered: subtractSignal(scope.Power),
+		Unconfirmed:    scope.unconfirmedPower,
 		UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
-		Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
+		Coverage: scope.Coverage, Reasons: scope.explainDifference(target),
 	}
 	_, delivery.IsMissed = scope.compareWithTarget(target)
-	isWithheld := scope.available.Clamp(target).Abs()-scope.dispatchedPower.Abs() > scope.getTolerance(target)
-	if delivery.IsMissed && isWithheld && f.hasSchedules && !order.TakesSoldEnergy {
+	attainable := f.limitToRegionTargets(order.Scope, scope.available).Clamp(target)
+	isWithheld := attainable.Abs()-scope.dispatchedPower.Abs() > scope.getTolerance(target)
+	if delivery.IsMissed && isWithheld && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy {
 		delivery.Reasons = []string{SoldEnergyReason}
 	}
 	return delivery
+}
+
+// limitToRegionTargets returns the part of available that an order of scope can use. A region with its own target gives
+// a fleet order only that target (D4).
+func (f *fleetSummary) limitToRegionTargets(scope int, available lease.PowerRange) lease.PowerRange {
+	for _, target := range f.targets {
+		if scope == dispatch.FleetRegion && target.Region != dispatch.FleetRegion {
+			own := f.regions[target.Region].available
+			available.Min += own.Clamp(target.Power) - own.Min
+			available.Max += own.Clamp(target.Power) - own.Max
+		}
+	}
+	available.Min = min(available.Min, available.Max)
+	return available
+}
+
+// hasScheduleIn reports whether an open schedule can need the energy of sites in scope.
+func (f *fleetSummary) hasScheduleIn(scope int) bool {
+	return slices.ContainsFunc(f.scheduleScopes, func(other int) bool {
+		return other == scope || other == dispatch.FleetRegion || scope == dispatch.FleetRegion
+	})
 }
 
 // convertOrderRun returns nil for a run of which nothing was observed.

@@ -36,9 +36,10 @@ type fleetSummary struct {
 	fleet   scopeSummary
 	regions []scopeSummary
 	// claims are those that apply now, and targets follow from them.
-	claims       []position.Claim
-	targets      []dispatch.Target
-	hasSchedules bool
+	claims  []position.Claim
+	targets []dispatch.Target
+	// scheduleScopes holds the scope of each open schedule.
+	scheduleScopes []int
 	// missingReserve is the share capacity that the installed batteries lack.
 	missingReserve units.WattHours
 }
@@ -49,7 +50,8 @@ func summarizeFleet(view *round.View) *fleetSummary { return round.Memoize(view,
 func computeSummary(view *round.View) *fleetSummary {
 	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions))}
 	now := fleet.UnixMilli(view.Time.UnixMilli())
-	summary.claims, summary.hasSchedules = view.State.ListActiveClaims(now), len(view.State.Schedules.Open) > 0
+	summary.claims = view.State.ListActiveClaims(now)
+	summary.scheduleScopes = ConvertAll(view.State.Schedules.Open, func(open fleet.Schedule) int { return open.Scope })
 	summary.targets = position.ComputeTargets(summary.claims)
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
@@ -172,7 +174,7 @@ func (f *fleetSummary) addLiveDetails(view *round.View) {
 		}
 		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
 			if record.IsReachable(view.Now) {
-				addOffer(totals, view.GetCapacity(record.Site), &record.Status)
+				addOffer(totals, view, record.Site)
 			} else if totals.ReachableCount == 0 {
 				addLastContact(totals, view, record)
 			}
@@ -180,13 +182,14 @@ func (f *fleetSummary) addLiveDetails(view *round.View) {
 	}
 }
 
-func addOffer(totals *client.Totals, capacity client.WattHours, status *wire.Status) {
-	totals.MinPower += status.Available.Min
+func addOffer(totals *client.Totals, view *round.View, site units.SiteIndex) {
+	status := &view.Records[site].Status
+	totals.MinPower += view.GetLowestPower(site)
 	totals.MaxPower += status.Available.Max
 	if status.Flags&wire.FlagChargeInvalid != 0 {
 		totals.UnknownChargeCount++
 	} else {
-		totals.FreeCapacity += max(capacity-status.Charge, 0)
+		totals.FreeCapacity += max(view.GetCapacity(site)-status.Charge, 0)
 	}
 }
 

@@ -2,6 +2,7 @@
 package alarmlog
 
 import (
+	"fmt"
 	"slices"
 
 	"zephra.example/zephra/internal/control/refusal"
@@ -28,6 +29,11 @@ type Scope struct {
 func (s *Scope) AddSiteIndex(site units.SiteIndex) {
 	s.SiteMask = append(s.SiteMask, make([]byte, max(int(site)/8+1-len(s.SiteMask), 0))...)
 	s.SiteMask[site/8] |= 1 << (site % 8)
+}
+
+// HasSiteIndex reports whether the bit of site is set in SiteMask.
+func (s Scope) HasSiteIndex(site units.SiteIndex) bool {
+	return int(site)/8 < len(s.SiteMask) && s.SiteMask[site/8]&(1<<(site%8)) != 0
 }
 
 // Contains reports whether other affects nothing beyond s. If s omits site IDs, and either has no SiteMask, only the
@@ -221,4 +227,16 @@ func (l *Log) Acknowledge(request *Acknowledgement, actor string, now units.Unix
 	}
 	alarm.AcknowledgedAt, alarm.AcknowledgedBy, alarm.Note = now, actor, request.Note
 	return nil
+}
+
+// LeaderOutageName is the name of the alarm that AddOutage records. It is never open, because that needs a leader.
+const LeaderOutageName = "leader_outage"
+
+// AddOutage records, as an ended alarm, that no leader saved an entry from start to end.
+func (l *Log) AddOutage(start, end units.UnixMilli) {
+	l.LastID++
+	alarm := Alarm{ID: l.LastID, Start: start, End: end}
+	alarm.Name, alarm.Severity = LeaderOutageName, "critical"
+	alarm.Message = fmt.Sprintf("no leader renewed a lease or recorded an alarm for %d s", (end-start)/1000)
+	l.Alarms = append(slices.Clip(l.Alarms), alarm)
 }

@@ -32,6 +32,8 @@ type Calendar struct {
 	// timestamp after RepeatedUntil.
 	StepsBack     time.Duration `json:",omitempty"`
 	RepeatedUntil UnixMilli     `json:",omitempty"`
+	// Term is that of the entry of Time. It is zero before cluster version 4.
+	Term uint64
 }
 
 // BoundRepeatedTime returns the most by which accepted steps back have reduced the calendar time since timestamp.
@@ -84,6 +86,7 @@ func (t *transaction) advanceCalendar() {
 		return
 	}
 	step := t.command.ClockSteps.Accepted - t.Calendar.Steps.Accepted
+	t.recordOutage(t.Calendar.Time.Add(step))
 	t.Calendar.Time, t.Calendar.Steps = t.command.Time, t.command.ClockSteps
 	if step == 0 {
 		return

@@ -114,9 +114,12 @@ func (t *transaction) recordOrderPower() {
 	for index := range t.Orders.Open {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
 			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
+			claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
 			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) && t.HasVersion3() {
-				claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
 				power = position.ComputeOwnPowers(claims, t.command.RegionPower)[order.Scope]
+			}
+			if t.HasVersion4() {
+				power -= position.ComputeSignalPower(claims, order.Scope, power)
 			}
 			until := order.limitToEnd(t.command.Time)
 			if interruption := t.Orders.FindInterruption(order); interruption.At != 0 && t.HasVersion4() {

@@ -35,3 +35,14 @@ func TestOrderEndsAtItsSuccessorsStartWithoutAnEntry(t *testing.T) {
 		require.Equal(t, version == 4, replaced.GetReportedState() == OrderReplaced, "cluster version %d", version)
 	}
 }
+
+func TestRunOfAnOrderLeavesOutTheSignalFromVersion4(t *testing.T) {
+	for version, expected := range map[ClusterVersion]units.Watts{3: 2_160_000, 4: 360_000} {
+		s := tradingState{NewState(), t}
+		s.Regions, s.ClusterVersion = []string{"north"}, version
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Power: 360_000}})
+		s.applyChange(1, Change{SetSignal: &SignalValue{Power: 1_800_000, Timeout: 10 * time.Second}})
+		s.Apply(s.Version.Index+1, 1, &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{2_160_000}})
+		require.Equal(t, expected, s.Orders.Open[0].Run.GetMeanPower(), "cluster version %d", version)
+	}
+}

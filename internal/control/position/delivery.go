@@ -48,6 +48,17 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 	return own
 }
 
+// ComputeSignalPower returns the part of power that serves the signal of scope, where power serves that signal and the
+// scope's order. As in settlement, both share a difference in proportion to their size.
+func ComputeSignalPower(active []Claim, scope int, power units.Watts) units.Watts {
+	order, signal := findClaim(active, KindOrder, scope), findClaim(active, KindSignal, scope)
+	if order == nil || signal == nil || signal.Power == 0 || FindDisplacer(active, signal) != nil {
+		return 0
+	}
+	fraction := float64(signal.Power.Abs()) / float64(signal.Power.Abs()+order.Power.Abs())
+	return signal.Power + units.Watts(fraction*float64(power-order.Power-signal.Power))
+}
+
 // scopeSum holds the sums of the served claims of one scope. sold is that of its calls and schedules.
 type scopeSum[T ~int64] struct {
 	due, sold T

@@ -116,23 +116,42 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 		return
 	}
 	site.Preferred, site.Offer = step.Plan.Setpoint, &step.Offer
-	isHeldAtZero := status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault|wire.FlagIslanded) != 0 ||
-		status.Faults&wire.FaultsWithoutPower != 0
-	if !step.Plan.Demand.IsSet || isHeldAtZero {
+	if !step.Plan.Demand.IsSet || isHeldAtZero(status) {
 		return
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
-	chargeHeadroom := max(view.GetCapacity(index)-status.Charge, 0)
-	lowest := max(-l.State.Sites[index].RatedPower, -chargeHeadroom.Over(commandHorizon))
-	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
-	lowest = min(lowest, max(status.Power, -l.State.Sites[index].RatedPower))
-	if limit := l.State.Economics.GetTerms(index).Import; limit.IsSet {
-		lowest = max(lowest, status.Load-limit.Power)
-	}
 	site.Available.Min = site.Available.Clamp(status.Load - step.Plan.Demand.Power)
 	if status.Load-step.Plan.Demand.Power >= site.Available.Min {
-		step.Offer.PeakHeadroom = max(site.Available.Min-lowest, 0)
+		step.Offer.PeakHeadroom = max(site.Available.Min-view.estimateLowestPower(index), 0)
 	}
+}
+
+func isHeldAtZero(status *wire.Status) bool {
+	return status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault|wire.FlagIslanded) != 0 ||
+		status.Faults&wire.FaultsWithoutPower != 0
+}
+
+// estimateLowestPower returns the lowest power of a responsive site without its demand limit.
+func (v *View) estimateLowestPower(index units.SiteIndex) units.Watts {
+	status, rated := &v.Records[index].Status, v.State.Sites[index].RatedPower
+	chargeHeadroom := max(v.GetCapacity(index)-status.Charge, 0)
+	lowest := max(-rated, -chargeHeadroom.Over(commandHorizon))
+	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
+	lowest = min(lowest, max(status.Power, -rated))
+	if limit := v.State.Economics.GetTerms(index).Import; limit.IsSet {
+		lowest = max(lowest, status.Load-limit.Power)
+	}
+	return lowest
+}
+
+// GetLowestPower returns the lowest power that a responsive site offers to an order.
+// An order outranks the site's demand limit (D1).
+func (v *View) GetLowestPower(index units.SiteIndex) units.Watts {
+	status, limit := &v.Records[index].Status, v.State.GetPlan(index).Demand
+	if !limit.IsSet || isHeldAtZero(status) || status.Load-limit.Power < status.Available.Min {
+		return status.Available.Min
+	}
+	return min(v.estimateLowestPower(index), status.Available.Min)
 }
 
 // savePlan adds a responsive site's plan to command if it has changed. It suspends a demand limit that an order's
