@@ -58,11 +58,11 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	}
 	var isUpgrading bool
 	s.backend.ReadApplied(func(view *round.View) {
-		isUpgrading = view.State.ClusterVersion != 0 && !view.State.HasVersion3()
+		isUpgrading = view.State.ClusterVersion != 0 && !view.State.HasVersion4()
 	})
 	if isUpgrading {
 		return client.Change{}, newFinalRefusal(client.CodeConflict,
-			"the secret cannot be encrypted until every voter is upgraded")
+			"the OpenADR settings cannot change until every voter is upgraded")
 	}
 	key, err := s.node.LoadSecretKey()
 	if err != nil {

@@ -88,6 +88,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 			call.Duration,
 			"refill",
 			call.RefillTime,
+			"replaces_call_id",
+			call.Replaces,
 			"reference",
 			call.Reference,
 			"price_per_mwh",

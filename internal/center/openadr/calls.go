@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -60,6 +59,28 @@ func (s span) matchesCall(call *fleet.Call, now fleet.UnixMilli) bool {
 	return isOnTime && call.Actor == actor && call.Reference == s.formatReference()
 }
 
+// findEndedCall returns the call of the span's event that an operator ended, and that overlaps the span, or nil.
+func (s *snapshot) findEndedCall(current span) *fleet.Call {
+	for index := range s.endedCalls {
+		if call := &s.endedCalls[index]; call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
+			return call
+		}
+	}
+	return nil
+}
+
+func (s span) overlapsCall(call *fleet.Call) bool {
+	return call.Start < s.end && s.start < call.GetDueEnd()
+}
+
+// isFinished reports whether the span's call has completed, or an operator ended it.
+func (s *snapshot) isFinished(current span) bool {
+	reference := current.formatReference()
+	return s.findEndedCall(current) != nil || slices.ContainsFunc(s.calls, func(call fleet.Call) bool {
+		return call.Actor == actor && call.Reference == reference && call.State == fleet.CallCompleted
+	})
+}
+
 // listCallSpans returns the calls that the events require from now on, by start. A zero power takes part in the
 // priorities like any other. Among equal priorities the highest power prevails.
 func (s *snapshot) listCallSpans(events []*savedEvent) []span {
@@ -84,7 +105,7 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
 	})
 	return slices.DeleteFunc(spans, func(current span) bool {
-		return current.selected.value < 1 || current.end <= s.now || current.start > horizon
+		return !current.selected.requestsPower() || current.end <= s.now || current.start > horizon
 	})
 }
 
@@ -97,6 +118,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	}
 	missing := state.listCallSpans(state.parseEvents())
 	missing = missing[:min(len(missing), maxPlacedCallCount)]
+	var outdated fleet.CallLog
 	for _, call := range state.calls.ListOpen() {
 		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
 		// A call runs past its duration to complete its energy.
@@ -104,12 +126,37 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		if index >= 0 {
 			missing = slices.Delete(missing, index, index+1)
 		} else if call.Actor == actor && !isCompleting {
-			if err := c.submitChange(ctx, fleet.Change{Key: formatEndKey(&call), EndCall: call.ID}); err != nil {
+			outdated = append(outdated, call)
+		}
+	}
+	missing = slices.DeleteFunc(missing, state.isFinished)
+	for _, call := range outdated {
+		if state.hasVersion4 && call.State == fleet.CallActive && len(missing) > 0 && missing[0].start <= state.now {
+			// One entry ends the call and starts its successor, which keeps the released energy (D5).
+			request := missing[0].buildRequest()
+			request.Replaces = call.ID
+			key := fmt.Sprintf("openadr-replace-%d-%d", call.ID, int64(state.now))
+			err := c.submitChange(ctx, fleet.Change{Key: key, PlaceCall: request})
+			if err == nil {
+				missing = missing[1:]
+				continue
+			}
+			if _, isRefused := errors.AsType[refusalError](err); !isRefused {
 				return err
 			}
 		}
+		if err := c.submitChange(ctx, fleet.Change{Key: formatEndKey(&call), EndCall: call.ID}); err != nil {
+			return err
+		}
 	}
 	return c.placeCalls(ctx, state, missing)
+}
+
+func (s span) buildRequest() *fleet.CallRequest {
+	return &fleet.CallRequest{
+		Power: units.Watts(math.Round(s.selected.value)), Reference: s.formatReference(),
+		Start: s.start, Duration: (s.end - s.start).GetOffset(),
+	}
 }
 
 // placeCalls repeats a refused call only after the calls have changed, because each refusal is an audit record.
@@ -121,16 +168,10 @@ func (c *Client) placeCalls(ctx context.Context, state *snapshot, spans []span) 
 			refusals[reference] = refusal
 			continue
 		}
-		if state.isFinished[reference] {
-			continue
-		}
 		// A repetition after an unknown outcome is harmless, because two open calls cannot share a reference.
 		err := c.submitChange(ctx, fleet.Change{
-			Key: fmt.Sprintf("openadr-call-%d-%d-%d", int64(state.now), version.lastID, index),
-			PlaceCall: &fleet.CallRequest{
-				Power: units.Watts(math.Round(current.selected.value)), Reference: reference,
-				Start: current.start, Duration: (current.end - current.start).GetOffset(),
-			},
+			Key:       fmt.Sprintf("openadr-call-%d-%d-%d", int64(state.now), version.lastID, index),
+			PlaceCall: current.buildRequest(),
 		})
 		if _, isRefused := errors.AsType[refusalError](err); isRefused {
 			refusals[reference] = callRefusal{reason: err, version: version}
@@ -154,30 +195,44 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 		problems[current.selected.source.ID] = cmp.Or(problems[current.selected.source.ID], problem)
 	}
 	for _, current := range events {
-		requestsPower := slices.ContainsFunc(current.segments[client.OpenADRStandbyCall],
-			func(part segment) bool { return part.value >= 1 })
-		hasCall := func(call fleet.Call) bool {
-			return call.Actor == actor && strings.HasPrefix(call.Reference, current.ID+"/")
-		}
-		if requestsPower && !current.IsDeleted && current.end <= s.now && !slices.ContainsFunc(s.calls, hasCall) {
-			problems[current.ID] = fmt.Errorf("it ended at %s without a call", current.end.FormatRFC3339())
+		if problem := s.findMissedCall(current); problem != nil {
+			problems[current.ID] = problem
 		}
 	}
 	return problems
 }
 
+// findMissedCall returns an error if the event has asked for a call that is over and was never placed.
+func (s *snapshot) findMissedCall(event *savedEvent) error {
+	hasCall, hasCallAtMissedEnd := event.IsReported, false
+	for _, call := range s.calls {
+		if call.BelongsToEvent(event.ID) {
+			hasCall = true
+			hasCallAtMissedEnd = hasCallAtMissedEnd ||
+				call.Start < event.MissedUntil && event.MissedUntil <= call.GetDueEnd()
+		}
+	}
+	requestsPower := slices.ContainsFunc(event.segments[client.OpenADRStandbyCall], segment.requestsPower)
+	switch {
+	case event.IsDeleted:
+	case requestsPower && event.end <= s.now && !hasCall:
+		return fmt.Errorf("it ended at %s without a call", event.end.FormatRFC3339())
+	case s.now < event.MissedUntil.Add(retentionTime) && !hasCallAtMissedEnd:
+		return fmt.Errorf("its interval until %s was over when it was received, and had no call",
+			event.MissedUntil.FormatRFC3339())
+	}
+	return nil
+}
+
 func (s *snapshot) findSpanProblem(current span, refusals map[string]callRefusal) error {
-	reference := current.formatReference()
-	if reason := refusals[reference].reason; reason != nil {
+	if reason := refusals[current.formatReference()].reason; reason != nil {
 		return fmt.Errorf("its call until %s was refused: %w", current.end.FormatRFC3339(), reason)
 	}
-	for _, call := range slices.Backward(s.calls) {
-		wasEnded := call.State == fleet.CallEndedEarly || call.State == fleet.CallCancelled
-		if call.Reference == reference && wasEnded && s.isFinished[reference] {
-			return fmt.Errorf("an operator ended its call %d", call.ID)
-		}
-		overlaps := call.Start < current.end && current.start < call.GetDueEnd()
-		if call.Actor != actor && call.IsOpen() && overlaps {
+	if call := s.findEndedCall(current); call != nil {
+		return fmt.Errorf("an operator ended its call %d", call.ID)
+	}
+	for _, call := range s.calls.ListOpen() {
+		if call.Actor != actor && current.overlapsCall(&call) {
 			return fmt.Errorf("it adds to the operator's call %d; end that call if it is for this event", call.ID)
 		}
 	}

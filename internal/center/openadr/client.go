@@ -13,14 +13,14 @@ import (
 	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
 const (
 	// JobInterval is the period of PollServer and ReconcileCalls.
 	JobInterval = 250 * time.Millisecond
-	// actor names the client in the audit log and in its calls.
-	actor = "(openadr)"
+	actor       = openadrstate.Actor
 )
 
 // Backend is the part of api.Backend that the client uses.
@@ -56,8 +56,10 @@ type snapshot struct {
 	calls       fleet.CallLog
 	economics   commercial.Inputs
 	hasVersion3 bool
-	// isFinished holds the references of the calls that completed or that an operator ended.
-	isFinished map[string]bool
+	hasVersion4 bool
+	isRecovered bool
+	// endedCalls holds the client's calls that an operator ended or cancelled.
+	endedCalls fleet.CallLog
 }
 
 // readSnapshot returns nil unless this node leads and the client has ever been configured.
@@ -72,11 +74,16 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		state = &snapshot{
 			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
-			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(), isFinished: map[string]bool{},
+			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(),
+			hasVersion4: view.State.HasVersion4(), isRecovered: view.State.Version.Epoch > lease.FirstEpoch,
 		}
-		for index := range state.calls {
-			if call := &state.calls[index]; call.Actor == actor && !call.IsOpen() {
-				state.isFinished[call.Reference] = view.State.Results.FindForActor(actor, formatEndKey(call)) == nil
+		for _, call := range state.calls {
+			if call.Actor != actor || call.IsOpen() || call.State == fleet.CallCompleted || call.EndedBy == actor {
+				continue
+			}
+			// Cluster version 3 saved who ended a call only in the result of the request.
+			if call.EndedBy != "" || view.State.Results.FindForActor(actor, formatEndKey(&call)) == nil {
+				state.endedCalls = append(state.endedCalls, call)
 			}
 		}
 	})

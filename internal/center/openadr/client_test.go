@@ -29,6 +29,8 @@ type fixture struct {
 	cluster  *apitest.Cluster
 	operator *client.Client
 	poller   *openadr.Client
+	// missingSiteCount is the number of sites whose readings each metering lacks.
+	missingSiteCount int
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -39,14 +41,34 @@ func startFixture(t *testing.T) *fixture {
 		ClusterVersion: fleet.SupportedVersion,
 		Requests:       []fleet.Request{{Change: fleet.Change{Key: "a", AddSites: sites}}},
 	})
-	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
-	require.NoError(t, err)
+	f.saveSettings()
 	return f
 }
 
-func (f *fixture) pollAfter(delay time.Duration) client.OpenADRStatus {
+func (f *fixture) saveSettings() {
+	_, err := f.operator.SetOpenADR(f.t.Context(), f.Settings)
+	require.NoError(f.t, err)
+}
+
+// advanceTime also meters each call that has closed, at 1 kWh times its ID.
+func (f *fixture) advanceTime(delay time.Duration) {
 	f.cluster.AdvanceTime(delay)
 	f.cluster.ApplyCommand(fleet.Command{Kind: fleet.KindDispatch})
+	var command fleet.Command
+	f.cluster.UpdateView(func(view *round.View) {
+		for _, call := range view.State.Calls {
+			if !call.IsOpen() && !call.IsMetered() {
+				update := &fleet.CallMeteringUpdate{ID: call.ID}
+				update.Energy, update.MissingSiteCount = units.WattHours(call.ID)*units.KilowattHour, f.missingSiteCount
+				command.Requests = append(command.Requests, fleet.Request{Change: fleet.Change{MeterCall: update}})
+			}
+		}
+	})
+	f.cluster.ApplyCommand(command)
+}
+
+func (f *fixture) pollAfter(delay time.Duration) client.OpenADRStatus {
+	f.advanceTime(delay)
 	require.NoError(f.t, f.poller.PollServer(f.t.Context()))
 	require.NoError(f.t, f.poller.ReconcileCalls(f.t.Context()))
 	status, err := f.operator.GetOpenADRStatus(f.t.Context())
@@ -173,11 +195,14 @@ func TestRestartAfterEveryChangeRepeatsNothing(t *testing.T) {
 	for range 15 {
 		restarted := f.cluster.NewOpenADRClient(1)
 		_ = errors.Join(restarted.PollServer(t.Context()), restarted.ReconcileCalls(t.Context()))
-		f.cluster.AdvanceTime(time.Second)
-		f.cluster.ApplyCommand(fleet.Command{Kind: fleet.KindDispatch})
+		f.advanceTime(time.Second)
 	}
-	f.requireCallsAfter(0, "completed 5kW 5s")
-	require.Len(t, f.ListReports(), 1)
+	f.cluster.InterceptSubmit = nil
+	// The client stopped between saving its attempt and sending the report, so its successor waits for the request.
+	for range 3 {
+		f.requireCallsAfter(2*time.Minute, "completed 5kW 5s")
+		require.Len(t, f.ListReports(), 1)
+	}
 }
 
 func TestErrorsOmitTheSecret(t *testing.T) {

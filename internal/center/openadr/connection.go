@@ -10,23 +10,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
 
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
 const (
-	requestTimeout  = 10 * time.Second
-	maxResponseSize = 4 << 20
-	pageSize        = 50
-	maxObjectCount  = 100_000
+	requestTimeout = 10 * time.Second
+	maxObjectSize  = 4 << 20
 )
 
 // statusError is an HTTP status outside 2xx. It omits the response body, which may quote a credential.
@@ -42,6 +39,10 @@ type connection struct {
 	secret     string
 	httpClient *http.Client
 	token      *oauth2.Token
+	// unlistedSince holds, by ID, the first of the consecutive polls whose list lacked an ended event.
+	unlistedSince map[string]fleet.UnixMilli
+	// isRecovered is set if a recovery may have lost events.
+	isRecovered bool
 }
 
 func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKey, error)) *connection {
@@ -88,7 +89,7 @@ func (c *connection) renewToken(ctx context.Context) (err error) {
 		return err
 	}
 	var server struct{ TokenURL string }
-	err = c.sendOnce(ctx, http.MethodGet, "/auth/server", nil, &server)
+	err = c.sendOnce(ctx, http.MethodGet, "/auth/server", nil, decodeInto(&server))
 	if err != nil {
 		return err
 	}
@@ -106,10 +107,17 @@ func (c *connection) renewToken(ctx context.Context) (err error) {
 	return err
 }
 
+// bodyDecoder reads the body of a successful response.
+type bodyDecoder func(io.Reader) error
+
+func decodeInto(result any) bodyDecoder {
+	return func(body io.Reader) error { return json.NewDecoder(io.LimitReader(body, maxObjectSize)).Decode(result) }
+}
+
 // sendRequest renews the token once after status 401 or 403, because servers use either for an invalid token.
-func (c *connection) sendRequest(ctx context.Context, method, path string, body []byte, result any) error {
+func (c *connection) sendRequest(ctx context.Context, method, path string, body []byte, decode bodyDecoder) error {
 	if c.token.Valid() {
-		err := c.sendOnce(ctx, method, path, body, result)
+		err := c.sendOnce(ctx, method, path, body, decode)
 		if !errors.Is(err, statusError(http.StatusUnauthorized)) && !errors.Is(err, statusError(http.StatusForbidden)) {
 			return err
 		}
@@ -118,10 +126,10 @@ func (c *connection) sendRequest(ctx context.Context, method, path string, body 
 		// The cause is not wrapped: its status 404 does not mean that the object at path was deleted.
 		return errors.New("authenticate: " + err.Error())
 	}
-	return c.sendOnce(ctx, method, path, body, result)
+	return c.sendOnce(ctx, method, path, body, decode)
 }
 
-func (c *connection) sendOnce(ctx context.Context, method, path string, body []byte, result any) error {
+func (c *connection) sendOnce(ctx context.Context, method, path string, body []byte, decode bodyDecoder) error {
 	address := strings.TrimSuffix(c.settings.URL, "/") + path
 	request, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
@@ -138,32 +146,10 @@ func (c *connection) sendOnce(ctx context.Context, method, path string, body []b
 	defer response.Body.Close()
 	err = statusError(response.StatusCode)
 	if response.StatusCode < http.StatusMultipleChoices {
-		err = json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(result)
+		err = decode(response.Body)
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", method, path, err)
 	}
 	return nil
-}
-
-// visitObjects calls visit for each object of a collection, until a page fails.
-func visitObjects[Object any](
-	ctx context.Context, c *connection, path string, query url.Values, visit func(Object),
-) error {
-	query.Set("limit", strconv.Itoa(pageSize))
-	for objectCount := 0; objectCount < maxObjectCount; {
-		query.Set("skip", strconv.Itoa(objectCount))
-		var page []Object
-		if err := c.sendRequest(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &page); err != nil {
-			return err
-		}
-		for _, object := range page {
-			visit(object)
-		}
-		if len(page) < pageSize {
-			return nil
-		}
-		objectCount += len(page)
-	}
-	return fmt.Errorf("%s lists %d objects or more", path, maxObjectCount)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -51,10 +50,12 @@ type parsedEvent struct {
 	IntervalPeriod       period
 	Intervals            []interval
 	ReportDescriptors    []json.RawMessage
-	PayloadDescriptors   []struct{ PayloadType, Units string }
+	PayloadDescriptors   []openadrstate.PayloadUnits
 
 	// segments holds the mapped values by action.
 	segments map[string][]segment
+	// valueEnds holds, by action, the end of each value before equal ones were merged.
+	valueEnds map[string][]fleet.UnixMilli
 	// end is zero unless the event has intervals with valid times.
 	end fleet.UnixMilli
 	// startsOnReceipt is set if the event starts "now".
@@ -68,6 +69,21 @@ type segment struct {
 	intervalID int32
 	start, end fleet.UnixMilli
 	value      float64
+}
+
+func (s segment) requestsPower() bool { return s.value >= 1 }
+
+// listEndedSegments returns the parts of the action's segments whose intervals have ended by now.
+func (e *parsedEvent) listEndedSegments(action string, now fleet.UnixMilli) (ended []segment) {
+	ends := slices.Sorted(slices.Values(e.valueEnds[action]))
+	endedCount, _ := slices.BinarySearch(ends, now+1)
+	for _, part := range e.segments[action] {
+		if endedCount > 0 && part.start < ends[endedCount-1] {
+			part.end = min(part.end, ends[endedCount-1])
+			ended = append(ended, part)
+		}
+	}
+	return ended
 }
 
 // addDuration returns the end of a period. Whole years and months follow the calendar.
@@ -84,9 +100,12 @@ func addDuration(start fleet.UnixMilli, text string) (fleet.UnixMilli, error) {
 	return fleet.UnixMilli(min(end, float64(endOfTime))), nil
 }
 
+// startOnReceipt is the date that stands for "now".
+const startOnReceipt = "0001-01-01"
+
 // parseStart returns defaultStart for an absent start, and for year 1.
 func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, error) {
-	if text == "" || strings.HasPrefix(text, "0001-01-01") {
+	if text == "" || strings.HasPrefix(text, startOnReceipt) {
 		return defaultStart, nil
 	}
 	start, err := time.Parse(time.RFC3339, text)
@@ -97,11 +116,16 @@ func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, err
 }
 
 // parseEvent returns an event without segments together with any error.
-func parseEvent(saved openadrstate.Event, mappings []openadrstate.Mapping) (parsedEvent, error) {
-	parsed := parsedEvent{Priority: math.MaxUint32, segments: map[string][]segment{}}
+func parseEvent(
+	saved openadrstate.Event, mappings []openadrstate.Mapping, programUnits ...openadrstate.PayloadUnits,
+) (parsedEvent, error) {
+	parsed := parsedEvent{
+		Priority: math.MaxUint32, segments: map[string][]segment{}, valueEnds: map[string][]fleet.UnixMilli{},
+	}
 	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
 		return parsedEvent{}, err
 	}
+	parsed.inheritUnits(programUnits)
 	periods, err := parsed.parsePeriods(saved.ReceivedAt)
 	if err != nil {
 		return parsedEvent{}, err
@@ -110,6 +134,15 @@ func parseEvent(saved openadrstate.Event, mappings []openadrstate.Mapping) (pars
 		return parsedEvent{end: parsed.end, startsOnReceipt: parsed.startsOnReceipt}, err
 	}
 	return parsed, nil
+}
+
+// isCancelled reports whether the event's period has a zero duration that means a cancellation. Zero is also the
+// schema's default, so it means nothing beside a real start if every interval has its own duration.
+func (e *parsedEvent) isCancelled() bool {
+	end, err := addDuration(0, e.IntervalPeriod.Duration)
+	inheritsDuration := func(current interval) bool { return current.Period.Duration == "" }
+	return err == nil && end == 0 &&
+		(strings.HasPrefix(e.IntervalPeriod.Start, startOnReceipt) || slices.ContainsFunc(e.Intervals, inheritsDuration))
 }
 
 // parsePeriods returns the period of each interval, and sets the event's end.
@@ -121,11 +154,15 @@ func (e *parsedEvent) parsePeriods(receivedAt fleet.UnixMilli) (periods []segmen
 	if e.Intervals[0].Period.Start+e.IntervalPeriod.Start == "" {
 		return nil, errors.New("the first interval has no start")
 	}
+	isCancelled := e.isCancelled()
 	for _, current := range e.Intervals {
 		start, startErr := parseStart(current.Period.Start, next)
 		end, durationErr := addDuration(start, cmp.Or(current.Period.Duration, e.IntervalPeriod.Duration))
 		if err := cmp.Or(startErr, durationErr); err != nil {
 			return nil, fmt.Errorf("interval %d: %w", current.ID, err)
+		}
+		if isCancelled {
+			end = start
 		}
 		periods, next = append(periods, segment{intervalID: current.ID, start: start, end: end}), end
 		e.end = max(e.end, end)
@@ -164,35 +201,6 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 	if slices.ContainsFunc(e.segments[client.OpenADRStandbyCall], func(part segment) bool { return part.value <= -1 }) {
 		e.omissions = append(e.omissions,
 			errors.New("a value asks for charging, which no standby call does; check the sign of the mapping's scale"))
-	}
-	return nil
-}
-
-var (
-	wattsByUnit = map[string]float64{"W": 1, "KW": 1e3, "MW": 1e6}
-	// priceScaleByUnit holds the factor from a price per unit to one per MWh.
-	priceScaleByUnit = map[string]float64{"WH": 1e6, "KWH": 1e3, "MWH": 1}
-	scalesByAction   = map[string]map[string]float64{
-		client.OpenADRStandbyCall:   wattsByUnit,
-		client.OpenADRDayAheadPrice: priceScaleByUnit,
-		client.OpenADRRealTimePrice: priceScaleByUnit,
-	}
-)
-
-// checkUnits refuses an event that states a unit which contradicts the action or the scale of its mapping.
-func (e *parsedEvent) checkUnits(mappings []openadrstate.Mapping) error {
-	for _, descriptor := range e.PayloadDescriptors {
-		mapping := findMapping(mappings, descriptor.PayloadType)
-		scales := scalesByAction[mapping.Action]
-		switch expected := scales[strings.ToUpper(descriptor.Units)]; {
-		case scales == nil || descriptor.Units == "":
-		case expected == 0:
-			return fmt.Errorf("%s has units %.40q, and the action %s needs one of %s",
-				mapping.PayloadType, descriptor.Units, mapping.Action, slices.Sorted(maps.Keys(scales)))
-		case math.Abs(mapping.Scale) != expected:
-			return fmt.Errorf("%s has units %s, which need a scale of ±%g, but its mapping has %g",
-				mapping.PayloadType, descriptor.Units, expected, mapping.Scale)
-		}
 	}
 	return nil
 }
@@ -239,12 +247,14 @@ func (e *parsedEvent) addPayload(current payload, mapping openadrstate.Mapping, 
 
 // addSegment merges adjacent segments of equal value. It drops an empty one, which is how an event is cancelled.
 func (e *parsedEvent) addSegment(action string, part segment) {
+	if part.end <= part.start {
+		return
+	}
+	e.valueEnds[action] = append(e.valueEnds[action], part.end)
 	segments := e.segments[action]
-	switch last := len(segments) - 1; {
-	case part.end <= part.start:
-	case last >= 0 && segments[last].end == part.start && segments[last].value == part.value:
+	if last := len(segments) - 1; last >= 0 && segments[last].end == part.start && segments[last].value == part.value {
 		segments[last].end = part.end
-	default:
+	} else {
 		e.segments[action] = append(segments, part)
 	}
 }

@@ -34,71 +34,135 @@ func (c *connection) fetchEvents(
 		switch {
 		case isListed[received.ID]:
 		case !objectIDPattern.MatchString(received.ID):
-			failure = errors.Join(failure, fmt.Errorf("event ID %.128q is invalid", received.ID))
+			failure = cmp.Or(failure, fmt.Errorf("event ID %.128q is invalid", received.ID))
 		case byteCount+len(received.JSON) > maxEventBytes:
-			failure = cmp.Or(failure,
-				fmt.Errorf("event %q exceeds the limit of %d bytes for all events", received.ID, maxEventBytes))
+			failure = cmp.Or[error](failure, eventSizeError(received.ID))
 		default:
 			byteCount += len(received.JSON)
 			isListed[received.ID] = true
-			mergeEvent(progress, received)
+			if c.isRecovered && findLatestVersion(progress.Events, received.ID) < 0 {
+				c.restoreReceipt(ctx, &received)
+			}
+			c.mergeEvent(progress, received)
 		}
 	}
-	if listErr != nil {
+	if len(isListed) > 0 && c.token.Valid() {
+		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress))
+	}
+	if _, isOverLimit := errors.AsType[eventSizeError](listErr); listErr != nil && !isOverLimit {
 		return nil, listErr
 	}
+	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now))
+}
+
+// eventSizeError is the ID of an event that is not saved.
+type eventSizeError string
+
+func (e eventSizeError) Error() string {
+	return fmt.Sprintf("event %.128q exceeds the limit of %d bytes for all events", string(e), maxEventBytes)
+}
+
+// confirmUnlistedEvents requests the saved events that the list lacked, and adds those that still exist to isListed.
+// An ended one matters only while it could start again or awaits its report, and for at most retentionTime.
+func (c *connection) confirmUnlistedEvents(
+	ctx context.Context, progress *openadrstate.Progress, isListed map[string]bool, now fleet.UnixMilli,
+) (failure error) {
+	earlier := c.unlistedSince
+	c.unlistedSince = map[string]fleet.UnixMilli{}
 	for _, saved := range slices.Clone(progress.Events) {
-		parsed, _ := parseEvent(saved, nil) // Only the end matters.
-		if isListed[saved.ID] || saved.IsDeleted || parsed.end != 0 && parsed.end <= now {
+		if isListed[saved.ID] || saved.IsDeleted {
 			continue
 		}
-		var encoded json.RawMessage
-		err := c.sendRequest(ctx, http.MethodGet, "/events/"+saved.ID, nil, &encoded)
-		switch {
-		case errors.Is(err, statusError(http.StatusNotFound)) || err == nil && !c.isTargeted(encoded):
-			markDeleted(&progress.Events[findLatestVersion(progress.Events, saved.ID)])
-		case err != nil:
-			failure = cmp.Or(failure, err)
-			isListed[saved.ID] = true
-		default:
-			mergeEvent(progress, newReceivedEvent(saved.ID, encoded, now))
-			isListed[saved.ID] = true
+		parsed, _ := parseEvent(saved, nil) // Only the times matter.
+		hasEnded := parsed.end != 0 && parsed.end <= now
+		if hasEnded {
+			since := cmp.Or(earlier[saved.ID], now)
+			c.unlistedSince[saved.ID] = since
+			if !saved.AwaitsReport && (!parsed.startsOnReceipt || since.Add(retentionTime) <= now) {
+				continue
+			}
 		}
+		switch encoded, err := c.fetchEvent(ctx, saved.ID); {
+		case errors.Is(err, statusError(http.StatusNotFound)) || err == nil && !c.isFollowed(encoded):
+			markDeleted(&progress.Events[findLatestVersion(progress.Events, saved.ID)])
+			continue
+		case err == nil:
+			c.mergeEvent(progress, newReceivedEvent(saved.ID, encoded, now))
+		case !hasEnded:
+			failure = cmp.Or(failure, err)
+		}
+		isListed[saved.ID] = true
 	}
-	return isListed, failure
+	return failure
+}
+
+func (c *connection) fetchEvent(ctx context.Context, id string) (encoded json.RawMessage, _ error) {
+	path := "/events/" + id
+	if err := c.sendRequest(ctx, http.MethodGet, path, nil, decodeInto(&encoded)); err != nil {
+		return nil, err
+	}
+	if actual := decodeHeader(encoded).ID; actual != id {
+		return nil, fmt.Errorf("GET %s: the response has the ID %.128q", path, actual)
+	}
+	if len(encoded) > maxEventBytes {
+		return nil, eventSizeError(id)
+	}
+	return encoded, nil
 }
 
 // listEvents returns the fleet's events that have not expired, with those of standby calls first. With an error it
 // returns those that it has received. A server answers a query for targets without the events for the whole program,
 // and may ignore the filter for active events.
 func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) (_ []openadrstate.Event, err error) {
-	var calls, others []openadrstate.Event
-	addEvent := func(encoded json.RawMessage) {
+	var calls, others eventList
+	var sizeErr error
+	addEvent := func(encoded []byte) {
 		received := newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
 		parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
 		switch {
-		case parsed.hasExpired(now) || !c.isTargeted(encoded):
+		case parsed.hasExpired(now) || !c.isFollowed(encoded):
 		case len(parsed.segments[client.OpenADRStandbyCall]) > 0 && now < parsed.end:
-			calls = append(calls, received)
+			sizeErr = cmp.Or(sizeErr, calls.addEvent(received))
 		default:
-			others = append(others, received)
+			sizeErr = cmp.Or(sizeErr, others.addEvent(received))
 		}
 	}
 	for _, targets := range slices.CompactFunc([][]string{c.settings.Targets, nil}, slices.Equal) {
 		query := url.Values{"programID": {c.settings.ProgramID}, "active": {"true"}, "targets": targets}
-		err = cmp.Or(err, visitObjects(ctx, c, "/events", query, addEvent))
+		err = cmp.Or(err, c.visitObjects(ctx, "/events", query, addEvent))
 	}
-	return append(calls, others...), err
+	return append(calls.events, others.events...), cmp.Or(err, sizeErr)
 }
 
-// isTargeted is false if the event names targets, and the fleet has only others.
-func (c *connection) isTargeted(encoded []byte) bool {
-	var header struct{ Targets []string }
-	if json.Unmarshal(encoded, &header) != nil || len(header.Targets) == 0 || len(c.settings.Targets) == 0 {
-		return true
+// eventList holds events with distinct IDs, of at most maxEventBytes in total.
+type eventList struct {
+	events    []openadrstate.Event
+	byteCount int
+}
+
+func (l *eventList) addEvent(received openadrstate.Event) error {
+	switch {
+	case findLatestVersion(l.events, received.ID) >= 0:
+	case l.byteCount+len(received.JSON) > maxEventBytes:
+		return eventSizeError(received.ID)
+	default:
+		l.events, l.byteCount = append(l.events, received), l.byteCount+len(received.JSON)
 	}
-	return slices.ContainsFunc(header.Targets,
-		func(name string) bool { return slices.Contains(c.settings.Targets, name) })
+	return nil
+}
+
+// isFollowed is false if the event names another program, or names targets and the fleet has only others.
+func (c *connection) isFollowed(encoded []byte) bool {
+	var header struct {
+		ProgramID string
+		Targets   []string
+	}
+	_ = json.Unmarshal(encoded, &header) // An invalid field excludes nothing.
+	if header.ProgramID != "" && !strings.EqualFold(header.ProgramID, c.settings.ProgramID) {
+		return false
+	}
+	return len(header.Targets) == 0 || len(c.settings.Targets) == 0 ||
+		slices.ContainsFunc(header.Targets, func(name string) bool { return slices.Contains(c.settings.Targets, name) })
 }
 
 type eventHeader struct {
@@ -129,7 +193,9 @@ func markDeleted(saved *openadrstate.Event) { saved.IsDeleted, saved.IsApplied =
 
 // mergeEvent appends a new or modified event. The earlier version stays as a deleted event until its prices are
 // removed. "Now" keeps its meaning unless the modification changes the start.
-func mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
+func (c *connection) mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
+	now := received.ReceivedAt
+	var earlier parsedEvent
 	if index := findLatestVersion(progress.Events, received.ID); index >= 0 {
 		saved := &progress.Events[index]
 		if saved.JSON == received.JSON && !saved.IsDeleted {
@@ -138,7 +204,19 @@ func mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
 		if decodeHeader([]byte(saved.JSON)) == decodeHeader([]byte(received.JSON)) {
 			received.ReceivedAt = saved.ReceivedAt
 		}
+		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
+		received.MissedUntil = saved.MissedUntil
+		earlier, _ = parseEvent(*saved, c.settings.Mappings, progress.ProgramUnits...)
 		markDeleted(saved)
+	}
+	parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
+	for _, part := range parsed.listEndedSegments(client.OpenADRStandbyCall, now) {
+		wasAnnounced := slices.ContainsFunc(earlier.segments[client.OpenADRStandbyCall], func(other segment) bool {
+			return other.requestsPower() && other.start < part.end && part.start < other.end
+		})
+		if part.requestsPower() && !wasAnnounced && !received.IsReported {
+			received.MissedUntil = max(received.MissedUntil, part.end)
+		}
 	}
 	progress.Events = append(progress.Events, received)
 }

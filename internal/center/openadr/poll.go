@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"reflect"
 	"slices"
 	"strings"
@@ -30,7 +29,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 	} else if (state.now - c.polledAt).GetOffset().Abs() < time.Duration(state.Settings.PollSeconds)*time.Second {
 		return nil
 	}
-	c.polledAt = state.now
+	c.polledAt, c.connection.isRecovered = state.now, state.isRecovered
 	progress := state.Progress
 	progress.Events = slices.Clone(progress.Events)
 	isListed, failure := c.connection.fetchEvents(ctx, &progress, state.now)
@@ -44,15 +43,18 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return err
 	}
 	failure = cmp.Or(failure, err)
-	progress = openadrstate.Progress{Revision: state.Progress.Revision, HasPolled: true}
+	progress = openadrstate.Progress{HasPolled: true, ProgramUnits: state.Progress.ProgramUnits}
 	callProblems := state.findCallProblems(events, *c.refusals.Load())
 	for index, current := range events {
-		saved := current.Event
-		if findLatestVersion(state.Progress.Events, saved.ID) != index {
+		if findLatestVersion(state.Progress.Events, current.ID) != index {
 			continue
 		}
+		saved := current.Event
 		saved.IsApplied, saved.Problem = true, current.describeProblem(state, callProblems[saved.ID])
-		isPending, err := c.reportEvent(ctx, state, &saved)
+		isPending, err := c.reportEvent(ctx, state, current, &saved)
+		if errors.Is(err, errSuperseded) {
+			return err
+		}
 		failure = cmp.Or(failure, err)
 		// The prices of an ended event still outrank others, and a new problem must reach the audit log.
 		isNeeded := isPending || saved.Problem != current.Problem && saved.Problem != "" ||
@@ -64,6 +66,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 	if failure != nil {
 		progress.Failure = c.connection.describeFailure(failure)
 	}
+	progress.Revision = state.Progress.Revision
 	_, err = c.saveProgress(ctx, state, progress)
 	return err
 }
@@ -77,7 +80,7 @@ type savedEvent struct {
 
 func (s *snapshot) parseEvents() (events []*savedEvent) {
 	for _, saved := range s.Progress.Events {
-		parsed, err := parseEvent(saved, s.Settings.Mappings)
+		parsed, err := parseEvent(saved, s.Settings.Mappings, s.Progress.ProgramUnits...)
 		events = append(events, &savedEvent{Event: saved, parsedEvent: parsed, parseErr: err})
 	}
 	return events
@@ -85,7 +88,7 @@ func (s *snapshot) parseEvents() (events []*savedEvent) {
 
 // describeProblem returns the reasons why parts of the event are not followed, or "".
 func (e *savedEvent) describeProblem(state *snapshot, callProblem error) string {
-	_, reportProblem := e.listReportMappings(state.Settings.Mappings)
+	_, reportProblem := e.listReportMappings(&state.State)
 	_, dayAheadProblem := e.listPrices(client.OpenADRDayAheadPrice)
 	_, realTimeProblem := e.listPrices(client.OpenADRRealTimePrice)
 	problems := []error{e.parseErr, callProblem, dayAheadProblem, realTimeProblem, reportProblem}
@@ -98,37 +101,18 @@ func (e *savedEvent) describeProblem(state *snapshot, callProblem error) string 
 
 // saveProgress returns the state with progress. It writes no log entry if nothing differs.
 func (c *Client) saveProgress(ctx context.Context, state *snapshot, progress openadrstate.Progress) (*snapshot, error) {
-	old := state.Progress
-	hasSameOutcome := old.Failure == progress.Failure && old.HasPolled == progress.HasPolled
-	if hasSameOutcome && slices.Equal(old.Events, progress.Events) {
+	if !state.hasVersion4 {
+		progress = progress.ConvertToVersion3()
+	}
+	if progress.HasSameContent(state.Progress) {
 		return state, nil
 	}
 	if err := c.submitChange(ctx, fleet.Change{UpdateOpenADR: &progress}); err != nil {
 		return nil, err
 	}
 	saved := c.readSnapshot()
-	if saved == nil || !reflect.DeepEqual(saved.Settings, state.Settings) {
+	if saved == nil || !reflect.DeepEqual(saved.Settings, state.Settings) || !progress.HasSameContent(saved.Progress) {
 		return nil, errSuperseded
 	}
 	return saved, nil
-}
-
-// reportEvent sends the event's report if it is due. isPending is set while the event has work left.
-func (c *Client) reportEvent(ctx context.Context, state *snapshot, saved *openadrstate.Event) (bool, error) {
-	outgoing, isPending := state.buildReport(*saved)
-	if outgoing == nil {
-		return isPending, nil
-	}
-	// A majority confirms the leadership, so that a deposed leader does not send the report too.
-	if c.backend.WaitForRead(ctx) != nil || c.readSnapshot() == nil {
-		return true, errSuperseded
-	}
-	err := c.connection.sendReport(ctx, outgoing)
-	saved.IsReported = err == nil
-	status, _ := errors.AsType[statusError](err)
-	finalStatuses := []statusError{http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
-	if saved.IsDeleted && slices.Contains(finalStatuses, status) {
-		return false, nil // The server accepts no report for an event that it has deleted.
-	}
-	return err != nil, err
 }

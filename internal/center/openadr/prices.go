@@ -47,6 +47,8 @@ type priceSlot struct {
 	expected *float64
 	// isChanged is set if a new, modified or deleted event may replace the saved price.
 	isChanged bool
+	// correctors are the events with a new price for an interval that has ended.
+	correctors []*savedEvent
 }
 
 // priceWindow holds consecutive slots from start.
@@ -65,8 +67,42 @@ func (w priceWindow) updateSlots(start, end fleet.UnixMilli, update func(*priceS
 	}
 }
 
-// resolvePrices returns the slots of action around now. A past price stays, because it was in force, unless an interval
-// that is wholly past corrects it. Among equal priorities the latest modification prevails.
+// listPriceVersions returns events and, after a change of the mappings, what each meant before as an earlier version.
+func (s *snapshot) listPriceVersions(events []*savedEvent) (versions []*savedEvent) {
+	if s.Progress.PricedMappings == nil {
+		return events
+	}
+	for _, current := range events {
+		earlier := &savedEvent{Event: current.Event}
+		earlier.IsDeleted = true
+		earlier.parsedEvent, _ = parseEvent(current.Event, s.Progress.PricedMappings, s.Progress.ProgramUnits...)
+		if versions = append(versions, earlier); !current.IsDeleted {
+			versions = append(versions, current)
+		}
+	}
+	return versions
+}
+
+// markCorrections marks the slots of the event's ended intervals, unless its first version had the same price there.
+func (w priceWindow) markCorrections(event, firstVersion *savedEvent, action string, now fleet.UnixMilli) {
+	earlierPrices := map[*priceSlot]float64{}
+	if firstVersion != event {
+		claims, _ := firstVersion.listPrices(action) // An invalid version set no price.
+		for _, part := range claims {
+			w.updateSlots(part.start, part.end, func(slot *priceSlot) { earlierPrices[slot] = part.value })
+		}
+	}
+	for _, part := range event.listEndedSegments(action, now) {
+		w.updateSlots(part.start, part.end, func(slot *priceSlot) {
+			if earlier, exists := earlierPrices[slot]; !exists || earlier != part.value {
+				slot.correctors = append(slot.correctors, event)
+			}
+		})
+	}
+}
+
+// resolvePrices returns the slots of action around now. A past price stays, because it was in force, unless the
+// prevailing event changes an interval that has ended. Among equal priorities the latest modification prevails.
 func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) priceWindow {
 	first := now.Time().Add(-retentionTime).Truncate(commercial.PriceInterval)
 	last := now.Time().Truncate(24 * time.Hour).Add(priceHorizon)
@@ -84,10 +120,13 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 			continue
 		}
 		for _, part := range claims {
-			if current.IsDeleted || now < part.end {
-				part.start = max(part.start, now)
+			if now < part.end {
+				window.updateSlots(max(part.start, now), part.end, func(slot *priceSlot) { slot.isChanged = true })
 			}
-			window.updateSlots(part.start, part.end, func(slot *priceSlot) { slot.isChanged = true })
+		}
+		if !current.IsDeleted {
+			first := slices.IndexFunc(events, func(other *savedEvent) bool { return other.ID == current.ID })
+			window.markCorrections(current, events[first], action, now)
 		}
 	}
 	compareModifications := func(a, b claim) int {
@@ -96,11 +135,10 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 		return aTime.Compare(bTime)
 	}
 	for _, current := range resolveOverlaps(live, compareModifications) {
-		window.updateSlots(
-			current.start,
-			current.end,
-			func(slot *priceSlot) { slot.expected = &current.selected.value },
-		)
+		window.updateSlots(current.start, current.end, func(slot *priceSlot) {
+			slot.expected = &current.selected.value
+			slot.isChanged = slot.isChanged || slices.Contains(slot.correctors, current.selected.source)
+		})
 	}
 	return window
 }
@@ -134,6 +172,7 @@ func (w priceWindow) listUpdates(book commercial.PriceBook) []commercial.PriceUp
 
 // savePrices makes the prices of every region match the events. A repetition changes nothing.
 func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*savedEvent) error {
+	events = state.listPriceVersions(events)
 	for action, market := range marketsByAction {
 		window := resolvePrices(events, action, state.now)
 		for index, region := range state.regions {

@@ -1,20 +1,23 @@
 package openadr
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 )
 
-// reportName identifies, with the event ID and the client name, the one report of an event.
-const reportName = "delivered-energy"
+const (
+	// maxMeteringWait is how long after a call its report waits for the readings of every site.
+	maxMeteringWait = time.Hour
+	// maxCancellationTime is the time within which a withdrawn call is expected to be cancelled.
+	maxCancellationTime = 5 * time.Minute
+)
 
 // unitsByScale names the units that OpenADR defines for energy.
 var unitsByScale = map[float64]string{1000: "KWH", -1000: "KWH"}
@@ -46,82 +49,79 @@ type resource struct {
 	Intervals []interval `json:"intervals"`
 }
 
+// reportMapping is a mapping for a report, and the units that the utility asked for, if any.
+type reportMapping struct {
+	openadrstate.Mapping
+	units string
+}
+
 // listReportMappings returns the mappings of the supported descriptors, and an error if there is any other.
-func (e *parsedEvent) listReportMappings(
-	mappings []openadrstate.Mapping,
-) (requested []openadrstate.Mapping, err error) {
+func (e *parsedEvent) listReportMappings(state *openadrstate.State) (requested []reportMapping, err error) {
 	for index, encoded := range e.ReportDescriptors {
 		descriptor := struct {
 			reportTiming
-			PayloadType string
+			openadrstate.PayloadUnits
 		}{reportTiming: finalReportTiming}
 		isFinal := json.Unmarshal(encoded, &descriptor) == nil && descriptor.reportTiming == finalReportTiming
-		mapping := findMapping(mappings, descriptor.PayloadType)
-		if isFinal && mapping.Action == client.OpenADREnergyReport {
-			requested = append(requested, mapping)
-		} else {
+		mapping := findMapping(state.Settings.Mappings, descriptor.PayloadType)
+		stated := cmp.Or(descriptor.Units, findUnits(state.Progress.ProgramUnits, descriptor.PayloadType))
+		if !isFinal || mapping.Action != client.OpenADREnergyReport {
 			err = fmt.Errorf("reportDescriptors[%d] needs the default timing and an energy_report mapping for %.128q",
 				index, descriptor.PayloadType)
+		} else if scaleErr := checkScale(mapping, stated, wattHoursByUnit); scaleErr != nil {
+			err = fmt.Errorf("reportDescriptors[%d]: %w", index, scaleErr)
+		} else {
+			requested = append(requested, reportMapping{mapping, cmp.Or(stated, unitsByScale[mapping.Scale])})
 		}
 	}
 	return requested, err
 }
 
-// buildReport returns one interval for each call of the event that has started. isPending is set while a call of
-// the event is open or still to come.
-func (s *snapshot) buildReport(saved openadrstate.Event) (result *report, isPending bool) {
-	parsed, _ := parseEvent(saved, s.Settings.Mappings) // describeProblem reports both errors.
-	mappings, _ := parsed.listReportMappings(s.Settings.Mappings)
+// buildReport returns an unnamed report with one interval for each call of the event that has run. isPending is set
+// while a call of the event is open or still to come, or its report waits for the meters.
+func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending bool) {
 	isUnfinished := func(part segment) bool { return s.now < part.end }
-	if !saved.IsDeleted && slices.ContainsFunc(parsed.segments[client.OpenADRStandbyCall], isUnfinished) {
+	if !event.IsDeleted && slices.ContainsFunc(event.segments[client.OpenADRStandbyCall], isUnfinished) {
 		return nil, true
 	}
+	mappings, _ := event.listReportMappings(&s.State) // describeProblem reports the error.
+	isRequested := len(mappings) > 0 && !event.IsReported
 	var intervals []interval
 	for _, call := range s.calls {
-		var current interval
-		_, err := fmt.Sscanf(call.Reference, saved.ID+"/%d/", &current.ID)
-		if err != nil || call.Actor != actor || call.State == fleet.CallCancelled {
+		// The event has no interval left, so ReconcileCalls cancels a call that has yet to start.
+		isWithdrawn := call.State == fleet.CallCancelled || s.now.Add(maxCancellationTime) < call.Start
+		if !call.BelongsToEvent(event.ID) || isWithdrawn || call.End <= call.Start {
 			continue
 		}
-		if call.State == fleet.CallScheduled || call.State == fleet.CallActive {
+		if call.IsOpen() || isRequested && !call.IsMetered() && s.now < call.End.Add(maxMeteringWait) {
 			return nil, true
 		}
-		seconds := (call.End - call.Start).GetOffset().Seconds()
-		current.Period = period{Start: call.Start.FormatRFC3339(), Duration: fmt.Sprintf("PT%.0fS", seconds)}
-		for _, mapping := range mappings {
-			value := float64(call.Run.GetEnergy()) / mapping.Scale
-			current.Payloads = append(current.Payloads, payload{Type: mapping.PayloadType, Values: []any{value}})
-		}
-		intervals = append(intervals, current)
+		intervals = append(intervals, buildInterval(&call, event.ID, mappings))
 	}
-	if len(intervals) == 0 || len(mappings) == 0 || saved.IsReported {
+	if len(intervals) == 0 || !isRequested {
 		return nil, false
 	}
 	result = &report{
-		EventID: saved.ID, ClientName: s.Settings.ClientName, ReportName: reportName,
+		EventID: event.ID, ClientName: s.Settings.ClientName,
 		Resources: []resource{{Name: "AGGREGATED_REPORT", Intervals: intervals}},
 	}
 	for _, mapping := range mappings {
 		result.Descriptors = append(result.Descriptors,
-			payloadDescriptor{"REPORT_PAYLOAD_DESCRIPTOR", mapping.PayloadType, unitsByScale[mapping.Scale]})
+			payloadDescriptor{"REPORT_PAYLOAD_DESCRIPTOR", mapping.PayloadType, mapping.units})
 	}
 	return result, false
 }
 
-// sendReport queries the server first, because a server stores a repeated report twice.
-func (c *connection) sendReport(ctx context.Context, outgoing *report) error {
-	type header struct{ EventID, ClientName, ReportName string }
-	query := url.Values{"eventID": {outgoing.EventID}, "clientName": {outgoing.ClientName}}
-	isStored := false
-	err := visitObjects(ctx, c, "/reports", query, func(stored header) {
-		isStored = isStored || stored == header{outgoing.EventID, outgoing.ClientName, reportName}
-	})
-	if err != nil || isStored {
-		return err
+func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping) (result interval) {
+	_, _ = fmt.Sscanf(call.Reference, eventID+"/%d/", &result.ID) // formatReference wrote it.
+	seconds := (call.End - call.Start).GetOffset().Seconds()
+	result.Period = period{Start: call.Start.FormatRFC3339(), Duration: fmt.Sprintf("PT%.0fS", seconds)}
+	for _, mapping := range mappings {
+		value := float64(call.GetDeliveredEnergy()) / mapping.Scale
+		result.Payloads = append(result.Payloads, payload{Type: mapping.PayloadType, Values: []any{value}})
 	}
-	body, err := json.Marshal(outgoing)
-	if err != nil {
-		return err
+	if !call.IsMetered() {
+		result.Payloads = append(result.Payloads, payload{Type: "DATA_QUALITY", Values: []any{"ESTIMATED"}})
 	}
-	return c.sendRequest(ctx, http.MethodPost, "/reports", body, &header{})
+	return result
 }

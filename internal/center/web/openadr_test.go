@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
 	"zephra.example/zephra/internal/center/web/webtest"
@@ -31,4 +33,24 @@ func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
 	f.ClickText("Disable")
 	f.ClickText("Confirm")
 	f.WaitForText("The client is disabled")
+}
+
+func TestOpenADRFormKeepsTheSettingsThatItCannotEdit(t *testing.T) {
+	f := startFixture(t)
+	operator, expected := f.cluster.NewClient(t, 1), openadrtest.StartServer(t).Settings
+	expected.Mappings = append(expected.Mappings,
+		client.OpenADRMapping{PayloadType: "SIMPLE", Action: client.OpenADRStandbyCall, Scale: 500})
+	_, err := operator.SetOpenADR(t.Context(), expected)
+	require.NoError(t, err)
+	f.signIn(apitest.GatewayID, "/openadr", f.cluster.Profile.Token)
+	f.WaitForText("SIMPLE standby_call 500")
+	expected.URL += "/3.1"
+	f.typeField("url", expected.URL)
+	f.typeField("client_secret", openadrtest.Secret)
+	f.ClickText("Save settings")
+	f.ClickText("Confirm")
+	f.ClickText("Close")
+	status, err := operator.GetOpenADRStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected.OpenADRSettings, *status.Settings)
 }

@@ -160,18 +160,37 @@ func (t *transaction) spendCommitment(call *Call) {
 	call.HasSpent = true
 }
 
-// returnUnusedEnergy gives back the commitment that call has spent for the time from its End to its due end. Active
-// calls that found too little commitment get it first, and the rest undoes the spending, also for earlier refills (D5).
-func (t *transaction) returnUnusedEnergy(call *Call) {
-	if !call.HasSpent || !t.HasVersion4() {
+// getUndeliveredRelease returns the energy that was released for the call, and that it has not delivered.
+func (c *Call) getUndeliveredRelease() units.WattHours {
+	return max(c.Released-max(c.Run.GetEnergy(), 0), 0)
+}
+
+// transferReleasedEnergy gives an active successor the energy that was released for the call that it replaces. The
+// successor spends only what it needs beyond that, and needs no contact check to deliver it (D5).
+func (t *transaction) transferReleasedEnergy(replaced, successor *Call) {
+	if successor.State == CallActive {
+		successor.Released = min(replaced.getUndeliveredRelease(), successor.GetEnergy())
+		replaced.Released -= successor.Released
+	}
+	t.returnUnusedEnergy(replaced, successor.Released)
+}
+
+// returnUnusedEnergy gives back the commitment that call has spent for the time from its End to its due end, less what
+// it has transferred to a successor. Active calls that found too little commitment get it first, and the rest undoes
+// the spending, also for earlier refills (D5).
+func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours) {
+	if !call.HasSpent && call.Replaces == 0 || !t.HasVersion4() {
 		return
 	}
-	unused := max(call.Power.For((call.GetDueEnd()-call.End).GetOffset()-callResponseTime)-call.Excess, 0)
+	unused := max(call.Power.For((call.GetDueEnd()-call.End).GetOffset()-callResponseTime)-call.Excess-transferred, 0)
+	if !call.HasSpent { // It holds only what its predecessor has spent.
+		unused = min(unused, call.getUndeliveredRelease())
+	}
 	active := t.Calls.ListActive()
 	for index := range active {
 		other := &active[index]
 		covered := min(unused, other.Excess)
-		released := units.LimitAmount(call.Released-max(call.Run.GetEnergy(), 0), covered)
+		released := min(call.getUndeliveredRelease(), covered)
 		other.Excess, unused = other.Excess-covered, unused-covered
 		other.Released, call.Released = other.Released+released, call.Released-released
 	}

@@ -55,6 +55,8 @@ type CallRequest struct {
 	RefillTime time.Duration `json:",omitempty"`
 	// Reference is the utility's name for the call. No two open calls have the same.
 	Reference string `json:",omitempty"`
+	// Replaces is an open call that ends in the same entry. It needs cluster version 4.
+	Replaces CallID `json:",omitempty"`
 
 	Price TradePrice `json:",omitzero"`
 }
@@ -65,6 +67,8 @@ type Call struct {
 	ID    CallID
 	Actor string
 	State CallState
+	// EndedBy is the actor that ended or replaced the call. It is empty before cluster version 4.
+	EndedBy string `json:",omitempty"`
 	// End is the planned end of an open call, and the actual end of any other.
 	End UnixMilli
 	// HasSpent is set once the call has lowered the commitment. Released is the share that was lowered for it.
@@ -138,6 +142,11 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	if call.Power <= 0 {
 		return newRefusal(RefusedInvalid, "the call's power is %d W, expected a positive value", call.Power)
 	}
+	if call.Replaces != 0 {
+		if refusal := t.closeCall(call.Replaces, change.Actor); refusal != nil {
+			return refusal
+		}
+	}
 	call.Start, call.End = max(call.Start, now), end.Add(callResponseTime)
 	call.Duration, call.RefillTime = (end - call.Start).GetOffset(), cmp.Or(call.RefillTime, DefaultRefillTime)
 	if !t.HasVersion4() { // From then on, only a SettlementUpdate removes calls.
@@ -145,6 +154,9 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	}
 	t.Calls, result.Call = append(t.Calls, call), call.ID
 	t.Calls.advance(now)
+	if call.Replaces != 0 {
+		t.transferReleasedEnergy(t.Calls.Find(call.Replaces), t.Calls.Find(id))
+	}
 	return nil
 }
 
@@ -167,7 +179,17 @@ func (t *transaction) checkOpenCalls(reference string) *Refusal {
 	return nil
 }
 
-func (t *transaction) endCall(id CallID, result *Result) *Refusal {
+func (t *transaction) endCall(change *Change, result *Result) *Refusal {
+	if refusal := t.closeCall(change.EndCall, change.Actor); refusal != nil {
+		return refusal
+	}
+	t.returnUnusedEnergy(t.Calls.Find(change.EndCall), 0)
+	result.Call = change.EndCall
+	return nil
+}
+
+// closeCall ends an open call for actor, and leaves the commitment as it is.
+func (t *transaction) closeCall(id CallID, actor string) *Refusal {
 	switch call := t.Calls.Find(id); {
 	case call == nil:
 		return newRefusal(RefusedNotFound, "standby call %d does not exist", id)
@@ -175,7 +197,8 @@ func (t *transaction) endCall(id CallID, result *Result) *Refusal {
 		return newRefusal(RefusedConflict, "standby call %d is already %s", id, call.State)
 	}
 	t.Calls.endCalls(t.command.Time, func(call *Call) bool { return call.ID == id })
-	t.returnUnusedEnergy(t.Calls.Find(id))
-	result.Call = id
+	if t.HasVersion4() {
+		t.Calls.Find(id).EndedBy = actor
+	}
 	return nil
 }

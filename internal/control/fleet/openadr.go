@@ -1,6 +1,11 @@
 package fleet
 
-import "zephra.example/zephra/internal/control/openadrstate"
+import (
+	"slices"
+	"strings"
+
+	"zephra.example/zephra/internal/control/openadrstate"
+)
 
 // Values of Operation for the OpenADR client. The last two occur only as refusals in the audit log.
 const (
@@ -8,6 +13,30 @@ const (
 	OperationPollOpenADR        Operation = "poll_openadr"
 	OperationFollowOpenADREvent Operation = "follow_openadr_event"
 )
+
+func (t *transaction) setOpenADR(settings *openadrstate.Settings) {
+	if t.HasVersion4() {
+		t.OpenADR.SetSettings(settings)
+	} else {
+		t.OpenADR.SetVersion3Settings(settings)
+	}
+}
+
+// BelongsToEvent reports whether the OpenADR client placed the call for the event with the given ID.
+func (c *Call) BelongsToEvent(id string) bool {
+	return c.Actor == openadrstate.Actor && strings.HasPrefix(c.Reference, id+"/")
+}
+
+// isNeededByOpenADR reports whether a closed call has yet to be reported, or records that an operator ended it.
+func (s *State) isNeededByOpenADR(call *Call, now UnixMilli) bool {
+	if call.Actor != openadrstate.Actor {
+		return false
+	}
+	isEndedByOperator := call.EndedBy != "" && call.EndedBy != call.Actor
+	awaitsReport := func(event openadrstate.Event) bool { return event.AwaitsReport && call.BelongsToEvent(event.ID) }
+	return isEndedByOperator && now < call.GetDueEnd() ||
+		call.State != CallCancelled && slices.ContainsFunc(s.OpenADR.Progress.Events, awaitsReport)
+}
 
 // applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.
 func (t *transaction) applyOpenADRProgress(change *Change) {

@@ -118,7 +118,7 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 	case change.PlaceCall != nil:
 		return OperationPlaceCall, t.placeCall(change, result)
 	case change.EndCall != 0:
-		return OperationEndCall, t.endCall(change.EndCall, result)
+		return OperationEndCall, t.endCall(change, result)
 	case len(change.SetReserves) > 0:
 		return OperationSetReserves, t.setReserves(change.SetReserves, evidence, result)
 	case len(change.AddSites) > 0:
@@ -143,7 +143,7 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		err := t.Alarms.Acknowledge(change.AcknowledgeAlarm, change.Actor, t.command.Time)
 		return OperationAcknowledgeAlarm, convertRefusal(err)
 	case change.SetOpenADR != nil:
-		t.OpenADR.SetSettings(change.SetOpenADR)
+		t.setOpenADR(change.SetOpenADR)
 		return OperationSetOpenADR, nil
 	case change.CloseMonth != nil:
 		err := t.ClosedMonths.Add(*change.CloseMonth, change.Actor, t.command.Time)

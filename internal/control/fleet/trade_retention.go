@@ -66,7 +66,9 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 	t.Calls = deleteOldest(
 		t.Calls,
 		len(t.Calls)-maxCallCount,
-		func(call Call) bool { return call.State == CallCancelled },
+		func(call Call) bool {
+			return call.State == CallCancelled && !t.isNeededByOpenADR(&call, t.command.Time)
+		},
 	)
 	surplus := len(t.Calls) - maxCallCount
 	for index := range t.Calls {
@@ -74,7 +76,9 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 			surplus--
 		}
 	}
-	t.Calls = deleteOldest(t.Calls, surplus, func(call Call) bool { return isStored(call.ListRuns()...) })
+	t.Calls = deleteOldest(t.Calls, surplus, func(call Call) bool {
+		return isStored(call.ListRuns()...) && !t.isNeededByOpenADR(&call, t.command.Time)
+	})
 }
 
 // deleteOldest removes those of the first count elements that match. It does not modify list.

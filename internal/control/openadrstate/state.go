@@ -7,6 +7,9 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// Actor names the client in the audit log and in its calls.
+const Actor = "(openadr)"
+
 // Settings configure the OpenADR client. An empty URL disables it.
 type Settings struct {
 	// ClientSecret is plain text, which only cluster version 2 saved.
@@ -33,7 +36,17 @@ type Event struct {
 	IsDeleted, IsApplied, IsReported bool
 	// Problem is the reason why a part of the event is not followed.
 	Problem string
+
+	// The remaining fields need cluster version 4. AwaitsReport keeps the event's calls in the call log.
+	AwaitsReport bool `json:",omitempty"`
+	// ReportSentAt is the time of a report request whose outcome is unknown.
+	ReportSentAt units.UnixMilli `json:",omitempty"`
+	// MissedUntil is the end of the newest interval that asked for a call and was over when it was received.
+	MissedUntil units.UnixMilli `json:",omitempty"`
 }
+
+// PayloadUnits are the units that a descriptor states for a payload type.
+type PayloadUnits struct{ PayloadType, Units string }
 
 // Progress is the outcome of the leader's polls. Events are in the order of their last modification.
 type Progress struct {
@@ -42,6 +55,27 @@ type Progress struct {
 	HasPolled bool
 	Failure   string
 	Events    []Event
+
+	// The remaining fields need cluster version 4. ProgramUnits apply where an event states no units.
+	ProgramUnits []PayloadUnits `json:",omitempty"`
+	// PricedMappings, unless nil, are the earlier mappings from which the saved prices were derived.
+	PricedMappings []Mapping `json:",omitempty"`
+}
+
+// ConvertToVersion3 returns p without the fields that cluster version 3 cannot decode.
+func (p Progress) ConvertToVersion3() Progress {
+	p.Events, p.ProgramUnits, p.PricedMappings = slices.Clone(p.Events), nil, nil
+	for index := range p.Events {
+		event := &p.Events[index]
+		event.AwaitsReport, event.ReportSentAt, event.MissedUntil = false, 0, 0
+	}
+	return p
+}
+
+// HasSameContent reports whether p and other differ at most in Revision.
+func (p Progress) HasSameContent(other Progress) bool {
+	return p.Failure == other.Failure && p.HasPolled == other.HasPolled && slices.Equal(p.Events, other.Events) &&
+		slices.Equal(p.ProgramUnits, other.ProgramUnits) && slices.Equal(p.PricedMappings, other.PricedMappings)
 }
 
 // State is the replicated state of the OpenADR client. Its slices are replaced, never modified.
@@ -50,8 +84,35 @@ type State struct {
 	Progress Progress
 }
 
-// SetSettings keeps the events only while the server and the program stay the same.
+// SetSettings keeps following the events of the same program, whose server may have a new URL. Those of any other
+// stay as deleted events until the next poll, so that one that started on receipt does not start again.
 func (s *State) SetSettings(settings *Settings) {
+	progress := s.Progress
+	progress.Revision, progress.HasPolled, progress.Failure = progress.Revision+1, false, ""
+	progress.Events = slices.Clone(progress.Events)
+	hasNewProgram := settings.URL == "" || settings.ProgramID != s.Settings.ProgramID
+	hasNewMappings := !slices.Equal(settings.Mappings, s.Settings.Mappings)
+	if hasNewProgram {
+		progress.ProgramUnits = nil
+	}
+	if hasNewMappings && progress.PricedMappings == nil {
+		progress.PricedMappings = slices.Clone(s.Settings.Mappings)
+	}
+	for index, event := range progress.Events {
+		if hasNewProgram {
+			progress.Events[index] = Event{
+				ID: event.ID, JSON: event.JSON, ReceivedAt: event.ReceivedAt,
+				IsDeleted: true, IsApplied: true, IsReported: true,
+			}
+		} else if hasNewMappings && !event.IsDeleted {
+			progress.Events[index].IsApplied = false
+		}
+	}
+	*s = State{Settings: *settings, Progress: progress}
+}
+
+// SetVersion3Settings is SetSettings as cluster versions 2 and 3 applied it.
+func (s *State) SetVersion3Settings(settings *Settings) {
 	progress := Progress{Revision: s.Progress.Revision + 1}
 	if settings.URL == s.Settings.URL && settings.ProgramID == s.Settings.ProgramID {
 		progress.Events = slices.Clone(s.Progress.Events)

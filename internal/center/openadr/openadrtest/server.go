@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,10 @@ type State struct {
 	UnlistedID, FailingURL string
 	// OnReport runs after a report is stored and before the response.
 	OnReport func()
+	// MaxPageSize, unless zero, overrides a larger limit of a query.
+	MaxPageSize int
+	// Intercept, if set, replaces the response to an authenticated request by returning a nonzero status.
+	Intercept func(*http.Request) (status int, body any)
 }
 
 // Server listens on the loopback interface.
@@ -99,10 +104,10 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	})
 }
 
+type object = map[string]any
+
 func (s *State) handleRequest(request *http.Request) (status int, body any) {
-	type object = map[string]any
-	path, query := request.URL.Path, request.URL.Query()
-	switch event := s.Events[strings.TrimPrefix(path, "/events/")]; {
+	switch path := request.URL.Path; {
 	case path == "/auth/server":
 		return http.StatusOK, object{"tokenURL": "https://" + request.Host + "/auth/token"}
 	case s.FailingURL != "" && strings.Contains(request.URL.String(), s.FailingURL):
@@ -114,6 +119,24 @@ func (s *State) handleRequest(request *http.Request) (status int, body any) {
 		return http.StatusOK, object{"access_token": strconv.Itoa(s.TokenCount), "token_type": "Bearer"}
 	case request.Header.Get("Authorization") != fmt.Sprint("Bearer ", s.TokenCount):
 		return cmp.Or(s.InvalidTokenStatus, http.StatusUnauthorized), object{}
+	case s.Intercept != nil:
+		if status, body := s.Intercept(request); status != 0 {
+			return status, body
+		}
+	}
+	return s.handleAuthenticatedRequest(request)
+}
+
+func (s *State) selectPage(objects []json.RawMessage, query url.Values) []json.RawMessage {
+	skip, _ := strconv.Atoi(query.Get("skip"))
+	limit, _ := strconv.Atoi(query.Get("limit"))
+	limit = min(limit, cmp.Or(s.MaxPageSize, limit))
+	return objects[min(skip, len(objects)):min(skip+limit, len(objects))]
+}
+
+func (s *State) handleAuthenticatedRequest(request *http.Request) (status int, body any) {
+	path, query := request.URL.Path, request.URL.Query()
+	switch event := s.Events[strings.TrimPrefix(path, "/events/")]; {
 	case path == "/events":
 		events := []json.RawMessage{}
 		for _, id := range slices.Sorted(maps.Keys(s.Events)) {
@@ -123,18 +146,16 @@ func (s *State) handleRequest(request *http.Request) (status int, body any) {
 				events = append(events, s.Events[id])
 			}
 		}
-		skip, _ := strconv.Atoi(query.Get("skip"))
-		limit, _ := strconv.Atoi(query.Get("limit"))
-		return http.StatusOK, events[min(skip, len(events)):min(skip+limit, len(events))]
+		return http.StatusOK, s.selectPage(events, query)
 	case event != nil:
 		return http.StatusOK, event
 	case path == "/reports" && request.Method == http.MethodGet:
-		return http.StatusOK, s.Reports
+		return http.StatusOK, s.selectPage(s.Reports, query)
 	case path == "/reports":
 		content, _ := io.ReadAll(request.Body)
-		report := json.RawMessage(`{"id":"report","objectType":"REPORT","clientID":"fleet",
-			"createdDateTime":"2027-01-01T00:00:00Z","modificationDateTime":"2027-01-01T00:00:00Z",` +
-			strings.TrimPrefix(string(content), "{"))
+		report := json.RawMessage(fmt.Sprintf(`{"id":"report-%d","objectType":"REPORT","clientID":"fleet",
+			"createdDateTime":"2027-01-01T00:00:00Z","modificationDateTime":"2027-01-01T00:00:00Z",%s`,
+			len(s.Reports), strings.TrimPrefix(string(content), "{")))
 		s.Reports = append(s.Reports, report)
 		if s.OnReport != nil {
 			s.OnReport()

@@ -19,9 +19,10 @@ import {
  * @property {string[]} [targets]
  * @property {string} [ca_certificate]
  * @property {number} poll_seconds
- * @property {{payload_type: string, action: string, scale: number}[]} mappings
+ * @property {OpenAdrMapping[]} mappings
  */
 
+/** @typedef {{payload_type: string, action: string, scale: number}} OpenAdrMapping */
 /** @typedef {{id: string, received_at: string, reported: boolean, problem?: string}} OpenAdrEvent */
 
 const PATH = "/v1/openadr";
@@ -38,6 +39,14 @@ function splitList(text) {
 }
 
 /**
+ * The form has fields for the first mapping of each action.
+ * @param {OpenAdrMapping} mapping @param {number} index @param {OpenAdrMapping[]} mappings @returns {boolean}
+ */
+function isEditable(mapping, index, mappings) {
+  return mapping.action === "ignore" || mappings.findIndex(({ action }) => action === mapping.action) === index;
+}
+
+/**
  * Shows the saved settings in each field that the user has not edited, so that one change keeps the others.
  * @param {HTMLFormElement} form @param {OpenAdrSettings} settings @returns {void}
  */
@@ -45,7 +54,7 @@ function fillForm(form, { url, program_id, client_name, client_id, targets = [],
   const ignored = mappings.filter(({ action }) => action === "ignore").map((mapping) => mapping.payload_type);
   /** @type {Record<string, string>} */
   const values = {
-    ...Object.fromEntries(mappings.flatMap(({ action, payload_type: type, scale }) =>
+    ...Object.fromEntries(mappings.filter(isEditable).flatMap(({ action, payload_type: type, scale }) =>
       [[action, type], [`${action}_scale`, String(scale)]])),
     url, program_id, client_name, client_id, targets: targets.join(", "), ignore: ignored.join(", "),
   };
@@ -57,17 +66,22 @@ function proposeSettings(fields, saved) {
   const { url, program_id, client_name, client_id, client_secret } = fields;
   const mappings = ACTIONS.filter(([action]) => fields[action])
     .map(([action]) => ({ action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]) }))
+    .concat(saved?.mappings.filter((mapping, index, all) => !isEditable(mapping, index, all)) ?? [])
     .concat(splitList(fields.ignore).map((type) => ({ action: "ignore", payload_type: type, scale: 0 })));
   proposeChange({
     title: `Follow program ${program_id} at ${url}`, method: "PUT", path: PATH,
     body: {
       url, program_id, client_name, client_id, client_secret, mappings,
       targets: splitList(fields.targets),
-      poll_seconds: saved?.poll_seconds, ca_certificate: saved?.url === url ? saved.ca_certificate : undefined,
+      poll_seconds: saved?.poll_seconds, ca_certificate: saved?.ca_certificate,
     },
     details: mappings.map((mapping) =>
       `${mapping.payload_type}: ${mapping.action}${mapping.scale ? `, scale ${mapping.scale}` : ""}`),
-    warnings: ["The fleet follows this server's events without confirmation."],
+    warnings: [
+      "The fleet follows this server's events without confirmation.",
+      saved?.ca_certificate && saved.url !== url
+        && "The saved ca_certificate also applies to the new URL. Change it with `zephra openadr set`.",
+    ],
   });
 }
 

@@ -1,0 +1,134 @@
+package openadr_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func formatOffset(offset time.Duration) string {
+	return apitest.StartTime.Add(offset).Format(time.RFC3339)
+}
+
+// setTwoIntervals sets an event that asks for 4 kW for duration, then for 2 kW for two hours, and for a report.
+func (f *fixture) setTwoIntervals(start, duration string) {
+	f.SetEvent("a", fmt.Sprintf(`"intervalPeriod":{"start":%q,"duration":%q},
+		"reportDescriptors":[{"payloadType":"DELTA_USAGE"}],"intervals":[
+		{"id":0,"payloads":[{"type":"DISPATCH_SETPOINT","values":[-4]}]},
+		{"id":1,"intervalPeriod":{"duration":"PT2H"},"payloads":[{"type":"DISPATCH_SETPOINT","values":[-2]}]}]`,
+		start, duration))
+}
+
+func TestCancellationCoversIntervalsWithTheirOwnDuration(t *testing.T) {
+	for _, start := range []string{startNow, formatOffset(day)} {
+		f := startFixture(t)
+		f.setTwoIntervals(formatOffset(day), "PT1H")
+		f.pollAfter(0)
+		f.setTwoIntervals(start, "PT0S")
+		f.requireCallsAfter(time.Second, "cancelled 2kW 7200s", "cancelled 4kW 3600s")
+	}
+}
+
+func TestCallThatAnOperatorEndedStaysEndedBesideAnotherEvent(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("a", setpoint, 0, "PT1H", -5, 9)
+	f.pollAfter(0)
+	_, err := f.operator.EndStandbyCall(t.Context(), 1)
+	require.NoError(t, err)
+	f.setValue("b", setpoint, 50*time.Minute, "PT10M", -6, 0)
+	f.requireCallsAfter(time.Second, "scheduled 6kW 600s", "ended_early 5kW 3600s")
+	f.requireProblem("a", "an operator ended its call 1")
+}
+
+func TestOverriddenCallReturnsAfterItsResultIsEvicted(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("a", setpoint, day, "PT1H", -5, 9)
+	f.pollAfter(0)
+	f.setValue("zero", setpoint, day, "PT1H", 0, 0)
+	f.requireCallsAfter(time.Second, "cancelled 5kW 3600s")
+	f.cluster.UpdateView(func(view *round.View) { view.State.Results = fleet.ResultLog{} })
+	f.deleteEvent("zero")
+	f.requireCallsAfter(time.Second, "scheduled 5kW 3600s", "cancelled 5kW 3600s")
+}
+
+func TestIntervalThatEndedBeforeItsReceiptIsAProblem(t *testing.T) {
+	f := startFixture(t)
+	f.setTwoIntervals(formatOffset(-time.Hour), "PT10M")
+	f.requireProblem("a", "interval until 2027-07-14T15:10:00Z was over")
+	f.requireCallsAfter(0, "active 2kW 4199s")
+
+	f = startFixture(t)
+	f.setTwoIntervals(formatOffset(0), "PT10M")
+	f.pollAfter(0)
+	f.setTwoIntervals(formatOffset(0), "PT600S")
+	require.Empty(t, f.pollAfter(time.Hour).Events[0].Problem, "a modification misses no interval that has run")
+}
+
+func TestSavingTheSettingsAgainRepeatsNoCall(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"url": func(f *fixture) { f.Settings.URL += "/" },
+		"disable": func(f *fixture) {
+			_, err := f.operator.DisableOpenADR(f.t.Context())
+			require.NoError(f.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			f.SetCall("a", startNow, "PT1M", 5)
+			f.pollAfter(0)
+			f.pollAfter(time.Hour)
+			change(f)
+			f.saveSettings()
+			f.requireCallsAfter(time.Second, "completed 5kW 60s")
+			require.Len(t, f.ListReports(), 1)
+		})
+	}
+}
+
+func TestModifiedCallKeepsItsReleasedEnergy(t *testing.T) {
+	const released = 5 * units.KilowattHour
+	f := startFixture(t)
+	f.SetCall("a", startNow, "PT1H", 5)
+	f.pollAfter(0)
+	f.cluster.UpdateView(func(view *round.View) {
+		call, ledger := view.State.Calls.GetActive(), &view.State.Ledger
+		call.HasSpent, call.Released = true, released
+		ledger.Policy.Commitment, ledger.ActiveCommitment = 4*released, 4*released
+		ledger.SpendCommitment(released)
+	})
+	for extensionHours := range 2 {
+		f.SetCall("a", startNow, fmt.Sprintf("PT%dH1S", 2+extensionHours), 5)
+		f.pollAfter(time.Second)
+		f.cluster.UpdateView(func(view *round.View) {
+			call := view.State.Calls.GetActive()
+			require.EqualValues(t, 2+extensionHours, call.ID)
+			require.Equal(t, released, call.Released)
+			require.Equal(t, 3*released, view.State.Ledger.Policy.GetCommitment())
+			require.Equal(t, call.GetEnergy()-released, view.State.GetCallBacking(call, call.Start))
+		})
+	}
+}
+
+func TestClusterVersion3GetsNoNewerField(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.UpdateView(func(view *round.View) { view.State.ClusterVersion = 3 })
+	f.setTwoIntervals(formatOffset(-time.Hour), "PT10M")
+	f.pollAfter(0)
+	f.setTwoIntervals(formatOffset(-time.Hour), "PT11M")
+	f.pollAfter(time.Second)
+	f.cluster.UpdateView(func(view *round.View) {
+		require.Equal(t, view.State.OpenADR.Progress.ConvertToVersion3(), view.State.OpenADR.Progress)
+		require.Len(t, view.State.Calls, 2)
+		require.Zero(t, view.State.Calls[0].EndedBy)
+		require.Zero(t, view.State.Calls[1].Replaces)
+	})
+	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
+	require.ErrorContains(t, err, "until every voter is upgraded")
+}

@@ -1,0 +1,125 @@
+package openadr_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/openadr/openadrtest"
+)
+
+// interceptRequests answers each request whose method and path start with prefix. A zero status ends that.
+func (f *fixture) interceptRequests(prefix string, status int, body string) {
+	f.UpdateState(func(state *openadrtest.State) {
+		state.Intercept = func(request *http.Request) (int, any) {
+			if !strings.HasPrefix(request.Method+" "+request.URL.Path, prefix) {
+				return 0, nil
+			}
+			return status, json.RawMessage(body)
+		}
+	})
+}
+
+func TestEndedEventThatOnePollOmitsDoesNotRunAgain(t *testing.T) {
+	f := startFixture(t)
+	f.SetCall("a", startNow, "PT1M", 5)
+	f.pollAfter(0)
+	f.pollAfter(2 * day)
+	f.UpdateState(func(s *openadrtest.State) { s.UnlistedID = "a" })
+	f.pollAfter(time.Second)
+	f.UpdateState(func(s *openadrtest.State) { s.UnlistedID = "" })
+	f.requireCallsAfter(time.Second, "completed 5kW 60s")
+
+	f.UpdateState(func(s *openadrtest.State) { s.UnlistedID = "a" })
+	require.Len(t, f.pollAfter(time.Second).Events, 1)
+	require.Empty(t, f.pollAfter(day).Events, "an ended event is forgotten after a day without being listed")
+}
+
+func TestResponseThatIsNotTheEventEndsNoCall(t *testing.T) {
+	for _, body := range []string{"null", "[]", "{}"} {
+		f := startFixture(t)
+		f.SetCall("a", startNow, "PT1H", 5)
+		f.pollAfter(0)
+		f.interceptRequests("GET /events", http.StatusOK, body)
+		require.Equal(t, "failing", f.pollAfter(time.Second).State, body)
+		f.interceptRequests("", 0, "")
+		f.requireCallsAfter(time.Second, "active 5kW 3600s")
+	}
+}
+
+func TestShortPagesHideNoCall(t *testing.T) {
+	f := startFixture(t)
+	f.UpdateState(func(s *openadrtest.State) { s.MaxPageSize = 20 })
+	for index := range 24 {
+		f.SetEvent(fmt.Sprint(index), `"intervals":[]`)
+	}
+	f.setValue("call", setpoint, 0, "PT1H", -5, 1)
+	f.requireCallsAfter(0, "active 5kW 3600s")
+}
+
+func TestListEndsIfTheServerIgnoresSkip(t *testing.T) {
+	for eventCount, expected := range map[int]string{3: "connected", 50: "failing"} {
+		f := startFixture(t)
+		for index := range eventCount {
+			f.SetEvent(fmt.Sprint(index), `"intervals":[]`)
+		}
+		f.UpdateState(func(s *openadrtest.State) {
+			s.Intercept = func(request *http.Request) (int, any) {
+				query := request.URL.Query()
+				query.Del("skip")
+				request.URL.RawQuery = query.Encode()
+				return 0, nil
+			}
+		})
+		f.UpdateState(func(s *openadrtest.State) { s.FailingURL = "skip=150" }) // A client without the check ends here.
+		status := f.pollAfter(0)
+		require.Equal(t, expected, status.State)
+		require.Len(t, status.Events, eventCount)
+		require.Equal(t, expected == "failing", strings.Contains(status.Failure, "does not page"))
+	}
+}
+
+func TestLargeExpiredEventsHideNoCall(t *testing.T) {
+	f := startFixture(t)
+	setLargeEvent := func(id string, byteCount int) {
+		f.SetEvent(id, `"eventName":"`+strings.Repeat("x", byteCount)+`",
+			"intervalPeriod":{"start":"2027-01-01T00:00:00Z","duration":"PT1H"},"intervals":[{"id":0,"payloads":[]}]`)
+	}
+	for index := range 5 {
+		setLargeEvent(fmt.Sprint(index), 1<<20)
+	}
+	f.setValue("call", setpoint, 0, "PT1H", -5, 1)
+	f.requireCallsAfter(0, "active 5kW 3600s")
+	require.Equal(t, "connected", f.pollAfter(0).State)
+
+	setLargeEvent("0", 5<<20)
+	f.setValue("call", setpoint, 0, "PT1H", -6, 1)
+	f.requireCallsAfter(time.Minute, "active 6kW 3540s", "ended_early 5kW 3600s")
+	require.Contains(t, f.pollAfter(0).Failure, "an object exceeds the limit")
+}
+
+func TestEventThatMovedToAnotherProgramIsCancelled(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("a", setpoint, day, "PT1H", -5, 1)
+	f.pollAfter(0)
+	f.UpdateState(func(s *openadrtest.State) {
+		s.UnlistedID, s.Events["a"] = "a", []byte(strings.Replace(string(s.Events["a"]), "standby", "other", 1))
+	})
+	f.requireCallsAfter(time.Second, "cancelled 5kW 3600s")
+}
+
+func TestProgramsUnitsApplyWhereAnEventStatesNone(t *testing.T) {
+	f := startFixture(t)
+	f.interceptRequests("GET /programs/standby", http.StatusOK,
+		`{"id":"standby","payloadDescriptors":[{"payloadType":"DISPATCH_SETPOINT","units":"W"}]}`)
+	f.setValue("a", setpoint, 0, "PT1H", -5000, 1)
+	f.setValue("prices", "PRICE", 0, "PT1H", 1, 1)
+	f.requireProblem("a", "units W, which need a scale of ±1,")
+	f.requireCallsAfter(0)
+	f.requirePricesAfter(0, map[time.Duration]float64{0: 1000})
+}
