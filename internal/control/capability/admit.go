@@ -164,7 +164,7 @@ func (f *Fleet) explainFailure(request Sale, failure *shortfall) *fleet.Refusal 
 	switch {
 	case failing.Power == 0:
 		reason += "holds the scope at rest, which does not fit"
-	case failing.Power.Abs() < 10*units.Kilowatt:
+	case failing.Power.Abs() < 10*units.Kilowatt || (failing.Power-fit.Power).Abs() < units.Kilowatt:
 		reason += fmt.Sprintf("asks for %d W, and %d W would fit", failing.Power, fit.Power)
 	default:
 		reason += fmt.Sprintf("asks for %.3f MW, and %.3f MW would fit",
@@ -190,6 +190,10 @@ func findFailingInterval(
 	fittingCount, failingCount := 0, 1
 	for failingCount < len(intervals) && intervals[failingCount].Start <= failedAt {
 		failingCount++
+	}
+	// Later intervals change how the earlier ones are divided among the sites, so they can cause an earlier failure.
+	if failingCount < len(intervals) && canDeliverFirst(failingCount) {
+		fittingCount, failingCount = failingCount, len(intervals)
 	}
 	for count := failingCount - 1; count > fittingCount; count = (fittingCount + failingCount) / 2 {
 		if canDeliverFirst(count) {

@@ -171,6 +171,40 @@ func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
 	require.Len(t, f.ListRisks(), 1)
 }
 
+func TestEstimateOfALaterChargeCountsOnlyThePresentRoom(t *testing.T) {
+	f := newTestFleet(newSite(455))
+	estimate, _ := f.EstimateOrder(f.placeOrder(2, time.Hour, -100))
+	require.False(t, estimate.IsComplete)
+	require.InEpsilon(t, 45/0.9, -estimate.Power.For(estimate.Duration).KWh(), 0.005)
+}
+
+func TestEstimateIgnoresABoundaryInItsFirstMinute(t *testing.T) {
+	other := newSite(300)
+	other.Region = 1
+	f := newTestFleet(newSite(101), other)
+	placeOrder := func(region string, duration time.Duration) fleet.OrderID {
+		order := &fleet.OrderRequest{Region: region, Duration: duration, Power: 100_000}
+		return f.applyRequest(fleet.Request{Change: fleet.Change{PlaceOrder: order}}).Order
+	}
+	placeOrder("south", 30*time.Second)
+	estimate, _ := f.EstimateOrder(placeOrder("north", time.Hour))
+	require.InEpsilon(t, 0.9*60, estimate.Power.KW(), 0.01)
+	require.InEpsilon(t, 1, estimate.Duration.Minutes(), 0.02)
+}
+
+func TestRefusalNamesAPowerBelowTheRequestedOne(t *testing.T) {
+	site := newSite(300)
+	site.Power.Max = 10_500
+	refusal := newTestFleet(site).submitSchedule(newRequest(0, 1, 10.4)).Refusal
+	require.Contains(t, refusal.Reason, fmt.Sprintf("asks for 10400 W, and %d W would fit", refusal.Fit.Power))
+
+	// The failure is in the first interval, but only the third causes it.
+	index := findFailingInterval(newRequest(0, 1, 1, 2, 3, 4).Intervals, getHour(0.5), func(count int) bool {
+		return count < 3
+	})
+	require.Equal(t, 2, index)
+}
+
 // TestStatedPowerIsDeliverable runs each site through its part of a schedule that a refusal said would fit.
 func TestStatedPowerIsDeliverable(t *testing.T) {
 	for seed := range uint64(120) {

@@ -37,6 +37,8 @@ type Fleet struct {
 	// SkipsAllowances saves ComputeReservation most of its time, for a caller that has no sold energy to protect.
 	SkipsAllowances bool
 
+	// keepsCharge lets a site without a target discharge only as its plan does.
+	keepsCharge bool
 	// newest and newestBaseline save work in a search, which solves many similar timelines.
 	newest, newestBaseline *solution
 }

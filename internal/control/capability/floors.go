@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// RaiseLeadTime is the time before Raise.ReadyBy at which planned charging ends.
-	RaiseLeadTime = 15 * time.Minute
-	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
-	raisePowerDivisor = 2
 	// raiseReleaseTime is the time after Raise.Until in which the floors come down, which needs a contact check (E5).
 	raiseReleaseTime = 10 * time.Second
 	// maxRechargeCount bounds the slots that recharges add.
@@ -28,12 +24,6 @@ type Raise struct {
 	ReadyBy, Until fleet.UnixMilli
 	// Held is the part of Target that the site's floor already includes.
 	Held, Target units.WattHours
-}
-
-// ComputeRaiseSlack returns the part of a raise's target that it does not claim yet, because a site that can charge at
-// maxPower easily adds it in the remaining time. So a raise has no effect until it needs the time (D4).
-func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.WattHours {
-	return (maxPower / raisePowerDivisor).For(max(remaining-RaiseLeadTime, 0))
 }
 
 // placeDisplacedShares moves, for each raise, the shares for which its sites will have no room to the sites that have.
@@ -106,13 +96,17 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 	for _, raise := range c.Raises {
 		if start < raise.Until.Add(raiseReleaseTime) {
 			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
-			slack := ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
+			slack := fleet.ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
 			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())
 			if energy > bounds.minEnergy {
 				bounds.minEnergy = energy
 				bounds.mayStopRecharge = variant != exact && current.start >= raise.Until && current.precedesDischarge
 			}
 		}
+	}
+	if current.isRefillDue {
+		bounds.forcedEnergy = bounds.minEnergy
+		return bounds
 	}
 	// A share that is pending or awaits its refill keeps a site from discharging, but does not make it charge (D1).
 	bounds.forcedEnergy = bounds.minEnergy - float64(c.pending)

@@ -20,7 +20,8 @@ type OrderEstimate struct {
 	Duration time.Duration
 	// IsComplete is true if the whole power lasts until the order's end.
 	IsComplete bool
-	// YieldsToSales is true if Duration ends where the order would begin to take the energy of a schedule.
+	// YieldsToSales is true if Duration ends where the order would begin to take the energy of a schedule or of an
+	// announced call.
 	YieldsToSales bool
 }
 
@@ -35,21 +36,36 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	}
 	order := claims.Claims[index]
 	start, end := max(order.Start, claims.Time), min(order.End, horizonEnd)
-	findShortfall := func(solved *solution) *shortfall {
-		for _, found := range solved.shortfalls {
+	// Sites discharge ahead only to make room for a sold charge.
+	estimator := &Fleet{Supply: f.Supply, keepsCharge: order.Power < 0 && !f.Position.HasSoldCharge()}
+	findShortfall := func(power units.Watts, extra ...fleet.UnixMilli) *shortfall {
+		edited := claims.Edit(func(claim *position.Claim) {
+			if isOrder(*claim) {
+				claim.Power = power
+			}
+		})
+		for _, found := range estimator.solveClaims(edited, exact, extra...).shortfalls {
 			if found.target.Region == order.Scope && start <= found.at && found.at < end {
 				return &found
 			}
 		}
 		return nil
 	}
-	first := findShortfall(f.solveClaims(claims, exact, min(start.Add(minDeliveryTime), end)))
+	minEnd := min(start.Add(minDeliveryTime), end)
+	first := findShortfall(order.Power, minEnd)
 	estimate := OrderEstimate{IsComplete: first == nil}
-	if first != nil && first.at < start.Add(minDeliveryTime) {
-		order.Power = units.LimitAmount(order.Power-first.missing, order.Power)
+	if first != nil && first.at < minEnd {
+		held := units.LimitAmount(order.Power-first.missing, order.Power)
+		if first.slot > estimator.newest.countSlotsBefore(start) && order.Power != 0 {
+			// The earlier slots ran at the whole power, so held is too low for a constant one.
+			held = scalePower(order.Power, searchFraction(float64(held)/float64(order.Power), func(part float64) bool {
+				found := findShortfall(scalePower(order.Power, part), minEnd)
+				return found == nil || found.at >= minEnd
+			}))
+		}
 		// At exactly their summed ratings, the first site to run out would end the estimate.
-		order.Power = scalePower(order.Power, 1-searchPrecision/2)
-		first = findShortfall(f.solveClaims(claims.Remove(isOrder).Add(order), exact))
+		order.Power = scalePower(held, 1-searchPrecision/2)
+		first = findShortfall(order.Power)
 	}
 	if first != nil {
 		end = first.at
@@ -78,7 +94,7 @@ func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
 // findUnsoldEnd returns the time until which an order or a signal takes nothing that the schedules need with their
 // margin (D4).
 func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
-	if order.IsFirm() || !f.Position.Has(position.KindSchedule) {
+	if order.IsFirm() || !f.Position.HasPromisedEnergy() {
 		return order.End
 	}
 	end := f.searchUnsoldEnd(f.Position.GetFirm(), order)
@@ -97,9 +113,9 @@ func (f *Fleet) searchUnsoldEnd(claims position.Position, order position.Claim) 
 	start := max(order.Start, f.Position.Time)
 	length := float64(order.End - start)
 	order.Power = scalePower(order.Power, 1/marginFactor)
-	tolerated := addSearchTolerance(f.solveClaims(claims, firm).sumMissedSales())
+	tolerated := addSearchTolerance(f.solveClaims(claims, firm).sumMissedPromises())
 	return start + fleet.UnixMilli(length*searchFraction(1, func(fraction float64) bool {
 		order.End = start + fleet.UnixMilli(length*fraction)
-		return f.solveClaims(claims.Add(order), firm).sumMissedSales() <= tolerated
+		return f.solveClaims(claims.Add(order), firm).sumMissedPromises() <= tolerated
 	}))
 }

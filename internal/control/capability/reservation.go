@@ -81,11 +81,11 @@ type Band struct {
 // ComputeReservation divides the position among the sites. previous may be nil.
 func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 	reservation, claims := &Reservation{UnlimitedUntil: position.NoEnd}, f.Position.GetPlanned()
-	hasSales := f.Position.Has(position.KindSchedule)
+	hasSales, hasPromises := f.Position.Has(position.KindSchedule), f.Position.HasPromisedEnergy()
 	hasOrders := f.Position.Has(position.KindOrder, position.KindSignal)
 	reservation.planned = f.solveSafely(claims)
 	reservation.Holdings = reservation.planned.listHoldings()
-	if hasSales {
+	if hasPromises {
 		reservation.sold = reservation.planned
 		reservation.firmPower = computePowerRange(f.Position.RemoveOptional().Claims)
 		if hasOrders {
@@ -97,7 +97,7 @@ func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 			holding := &reservation.Holdings[index]
 			holding.Sold, holding.Claimed = sold.Claimed, max(holding.Claimed, sold.Claimed)
 		}
-		if hasOrders && reservation.planned.sumMissedSales() > reservation.sold.sumMissedSales() {
+		if hasOrders && reservation.planned.sumMissedPromises() > reservation.sold.sumMissedPromises() {
 			reservation.planned = reservation.sold // The orders get only what the schedules leave.
 		}
 	}
@@ -351,7 +351,7 @@ func (e *Reservation) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) 
 }
 
 // ListBands returns the band that each site would have at end, if the claims that apply at the time at lasted until
-// then. It returns none unless the position had schedules.
+// then. It returns none unless the position had schedules or announced calls.
 //
 // Only a firm discharge sets Band.Min, and only a firm charge sets Band.Max. The solution also divides the orders that
 // help the schedules (Position.GetFirm), and their own energy must not be withheld from them.

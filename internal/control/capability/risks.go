@@ -90,15 +90,23 @@ func (s *solution) listMissedSales() []shortfall {
 	})
 }
 
-// sumMissedSales returns the energy of listMissedSales.
-func (s *solution) sumMissedSales() (energy float64) {
-	for _, found := range s.listMissedSales() {
-		energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
+// sumMissedPromises returns the energy of the shortfalls that hit a schedule or an announced call.
+func (s *solution) sumMissedPromises() (energy float64) {
+	isAnnounced := func(claim position.Claim) bool {
+		return claim.Kind == position.KindCall && claim.Start > s.slots[0].start
+	}
+	for _, found := range s.shortfalls {
+		current := &s.slots[found.slot]
+		hitsCall := found.target.Region == dispatch.FleetRegion && slices.ContainsFunc(current.claims, isAnnounced)
+		if hitsCall || len(s.listSales(&found)) > 0 {
+			energy += float64(found.missing.Abs()) * current.hours
+		}
 	}
 	return energy
 }
 
-// sumUndelivered is sumMissedSales without the targets that the sites exceed, as a floor's recharge exceeds a purchase.
+// sumUndelivered returns the energy of listMissedSales without the targets that the sites exceed, as a floor's recharge
+// exceeds a purchase.
 func (s *solution) sumUndelivered() (energy float64) {
 	for _, found := range s.listMissedSales() {
 		if units.LimitAmount(found.missing, found.target.Power) != 0 {

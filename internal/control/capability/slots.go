@@ -2,6 +2,7 @@ package capability
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
@@ -44,15 +45,47 @@ type slot struct {
 	callStart fleet.UnixMilli
 	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
 	needsRefill bool
+	// isRefillDue is true for a slot without a call in which an outstanding refill would override the targets (D1).
+	isRefillDue bool
+}
+
+// listRefillPeriods returns the periods in which a refill overrides the targets, unless the sites have charged for it
+// before. Each ends with the next call, which has a deadline of its own.
+func (s *Supply) listRefillPeriods(claims position.Position) (periods []fleet.RunPeriod) {
+	var chargingPower float64
+	for index := range s.cohorts {
+		chargingPower -= float64(s.cohorts[index].Power.Min)
+	}
+	for _, claim := range claims.Claims {
+		period := fleet.RunPeriod{Start: claim.OverridesAt, End: position.NoEnd}
+		if claim.Kind == position.KindCall && claim.RefillTime != 0 {
+			hours := min(float64(claim.Energy)/max(chargingPower, 1), claim.RefillTime.Hours())
+			delay := fleet.EstimateOverrideDelay(time.Duration(hours*float64(time.Hour)), claim.RefillTime)
+			period.Start = claim.End.Add(delay)
+		}
+		if period.Start == 0 {
+			continue
+		}
+		for _, next := range claims.Claims {
+			if next.Kind == position.KindCall && next.Start >= period.Start {
+				period.End = min(period.End, next.Start)
+			}
+		}
+		periods = append(periods, period)
+	}
+	return periods
 }
 
 // listBoundaries returns the starts and ends of the claims of positions, the extra times, the quarter hours between
-// them, and the ends of recharges under a target. It ends with the last claim on power or extra time, and at the latest
-// after fleet.ScheduleHorizon.
+// them, the times at which refills become due, and the ends of recharges under a target. It ends with the last claim on
+// power or extra time, and at the latest after fleet.ScheduleHorizon.
 func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.UnixMilli) []fleet.UnixMilli {
 	now, step := positions[0].Time, fleet.UnixMilli(OutlookStep.Milliseconds())
 	times := append([]fleet.UnixMilli{now}, extra...)
 	end, rechargeEnds := slices.Max(times), s.listRechargeEnds(now)
+	for _, period := range s.listRefillPeriods(positions[0]) {
+		times = append(times, period.Start)
+	}
 	for _, claims := range positions {
 		for _, claim := range claims.Claims {
 			times = append(times, claim.Start, claim.End)
@@ -84,6 +117,7 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 // buildSlots divides claims at boundaries, which include their starts and ends.
 func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 	slots, followsCall := make([]slot, len(boundaries)-1), false
+	refillPeriods := s.listRefillPeriods(claims)
 	for index, interval := range claims.ListIntervals(boundaries...)[:len(slots)] {
 		current := &slots[index]
 		*current = slot{
@@ -110,6 +144,10 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
 		current.needsRefill = followsCall && !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
+		current.isRefillDue = !current.hasClaim(position.KindCall) &&
+			slices.ContainsFunc(refillPeriods, func(period fleet.RunPeriod) bool {
+				return period.Start <= current.start && current.start < period.End
+			})
 	}
 	for index := len(slots) - 1; index > 0; index-- {
 		next := &slots[index]

@@ -192,6 +192,9 @@ func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limit
 		site := &f.cohorts[index]
 		bounds, targetIndex := siteLimits[index], current.targetByRegion[site.Region]
 		if targetIndex == noTarget {
+			if f.keepsCharge {
+				bounds.maxPower = clamp(max(site.getPlannedPower(current), 0), bounds.minPower, bounds.maxPower)
+			}
 			reaches[index] = site.widenReach(reaches[index], bounds, current.hours)
 			continue
 		}

@@ -218,6 +218,14 @@ func (c *cohort) divideEnergy(site *Site, energy float64) float64 {
 	return site.getEnergy() + part*change
 }
 
+// getPlannedPower returns the power of the cohort's plans in a slot, or 0 if it has none.
+func (c *cohort) getPlannedPower(current *slot) float64 {
+	if c.Outlook == nil {
+		return 0
+	}
+	return c.outlookScale * convertKilo(c.Outlook.Slots[current.outlookSlot].PowerKW)
+}
+
 // dividePower returns a site's part of a power of its cohort.
 func (c *cohort) dividePower(site *Site, power float64) float64 {
 	return power * float64(site.Power.Min) / float64(min(c.Power.Min, -1))

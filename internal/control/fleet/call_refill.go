@@ -117,6 +117,12 @@ func (t *transaction) updateRefill() {
 	}
 }
 
+// EstimateOverrideDelay returns the time from the end of a call until its refill overrides orders, if the fleet needs
+// chargingTime for it at full power.
+func EstimateOverrideDelay(chargingTime, refillTime time.Duration) time.Duration {
+	return max(refillTime-refillTimeFactor*chargingTime-refillRampTime, 0)
+}
+
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
 	if s.HasVersion4() {

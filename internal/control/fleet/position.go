@@ -11,8 +11,15 @@ import (
 // GetPosition returns every claim from now on (D4). Its time does not depend on the number of sites.
 func (s *State) GetPosition(now UnixMilli) position.Position {
 	commitment := s.Ledger.Policy.Commitment
+	var overridesAt UnixMilli
+	for _, part := range s.ListRefills() {
+		overridesAt = min(cmp.Or(overridesAt, position.NoEnd), part.OverridesAt)
+	}
 	claims := []position.Claim{
-		{Kind: position.KindCommitment, Scope: dispatch.FleetRegion, End: position.NoEnd, Energy: commitment},
+		{
+			Kind: position.KindCommitment, Scope: dispatch.FleetRegion, End: position.NoEnd, Energy: commitment,
+			OverridesAt: overridesAt,
+		},
 		{
 			Kind: position.KindContingency, Scope: dispatch.FleetRegion, End: position.NoEnd,
 			Energy: max(s.Ledger.Confirmed-s.Ledger.Policy.GetCommitment(), 0),
@@ -117,10 +124,14 @@ func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
 
 // GetCallClaim returns a call's claim, which it has from the moment at which it is announced (D5).
 func (s *State) GetCallClaim(call *Call) position.Claim {
+	refillTime := call.RefillTime
+	if call.State == CallActive && s.Ledger.Policy.IsCalled { // Calls without a gap share the shortest time.
+		refillTime = min(refillTime, s.Refill.Time)
+	}
 	return position.Claim{
 		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
 		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
-		IsExclusive: call.SuspendsOrders,
+		IsExclusive: call.SuspendsOrders, DisplacesWholeScope: !s.HasVersion4(), RefillTime: refillTime,
 	}
 }
 

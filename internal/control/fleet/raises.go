@@ -3,9 +3,17 @@ package fleet
 import (
 	"iter"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// RaiseLeadTime is the time before Raise.ReadyBy at which planned charging ends.
+	RaiseLeadTime = 15 * time.Minute
+	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
+	raisePowerDivisor = 2
 )
 
 // RaiseID identifies a Raise. The first is 1.
@@ -42,6 +50,26 @@ func (r *Raise) GetTarget(capacity units.WattHours) units.WattHours {
 	return min(r.Reserve.resolveEnergy(capacity, 0), escrow.GetUsableCapacity(capacity))
 }
 
+// ComputeRaiseSlack returns the part of a raise's target that it does not claim yet, because a site that can charge at
+// maxPower easily adds it in the remaining time. So a raise has no effect until it needs the time (D4).
+func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.WattHours {
+	return (maxPower / raisePowerDivisor).For(max(remaining-RaiseLeadTime, 0))
+}
+
+// GetClaimedReserve returns the part of its target that raise claims of a site by now, if that charges at rated power.
+func (s *State) GetClaimedReserve(raise *Raise, site units.SiteIndex) units.WattHours {
+	slack := ComputeRaiseSlack((raise.ReadyBy - s.Calendar.Time).GetOffset(), s.Sites[site].RatedPower)
+	return max(raise.GetTarget(s.Ledger.Rows[site].Capacity)-slack, 0)
+}
+
+// GetHighestClaimedReserve returns the highest GetClaimedReserve of a site's active raises.
+func (s *State) GetHighestClaimedReserve(site units.SiteIndex) (highest units.WattHours) {
+	for raise := range s.Raises.ListActive(site) {
+		highest = max(highest, s.GetClaimedReserve(raise, site))
+	}
+	return highest
+}
+
 // ListActive returns the raises that include site and have not ended.
 func (b *RaiseBook) ListActive(site units.SiteIndex) iter.Seq[*Raise] {
 	return func(yield func(*Raise) bool) {
@@ -66,7 +94,11 @@ func (s *State) GetExcessReserve(index units.SiteIndex) units.WattHours {
 	if site.TemporaryReserve == 0 || row.State == escrow.Retired {
 		return 0
 	}
-	return min(site.TemporaryReserve, max(row.ClientReserve-site.RaiseTarget, 0))
+	kept := site.RaiseTarget
+	if site.HoldsEndedRaise {
+		kept = s.GetHighestClaimedReserve(index)
+	}
+	return min(site.TemporaryReserve, max(row.ClientReserve-kept, 0))
 }
 
 // ComputeRaisedShareCapacity returns the ledger's ShareCapacity once every active raise has reached its target.
@@ -132,6 +164,7 @@ func (t *transaction) addTemporaryReserve(site units.SiteIndex, energy units.Wat
 	err := t.Ledger.SetBase(site, row.MakerMinimum, row.ClientReserve+energy, t.Version)
 	if err == nil {
 		t.Sites[site].TemporaryReserve += energy
+		t.Sites[site].HoldsEndedRaise = t.Sites[site].HoldsEndedRaise && energy < 0 && t.GetExcessReserve(site) > 0
 		t.issueEnvelope(site)
 	}
 }
@@ -140,6 +173,15 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	raise.HasEnded, raise.Until = true, min(raise.Until, t.command.Time)
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
+	if !t.HasVersion4() {
+		return
+	}
+	for _, index := range raise.Sites {
+		if site := &t.Sites[index]; site.TemporaryReserve > 0 && site.RaiseTarget > 0 {
+			site.HoldsEndedRaise = site.HoldsEndedRaise ||
+				t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index)
+		}
+	}
 }
 
 // completeRaise reports whether raise has ended at all of its sites, and then adds an audit record.

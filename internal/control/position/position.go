@@ -5,6 +5,7 @@ package position
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -49,6 +50,13 @@ type Claim struct {
 	TakesSoldEnergy bool
 	// IsExclusive marks a call that leaves no energy for any lower claim.
 	IsExclusive bool
+	// DisplacesWholeScope marks a call before cluster version 4, under which a signal that makes its scope's sum charge
+	// is displaced together with the scope's discharge.
+	DisplacesWholeScope bool
+	// RefillTime is the time after the End of a call within which its Energy must be back.
+	RefillTime time.Duration
+	// OverridesAt, unless zero, is the time from which the refill of the commitment charges against every trade.
+	OverridesAt units.UnixMilli
 }
 
 // IsFirm reports whether the claim may spend the energy that schedules have sold (D4).

@@ -12,7 +12,8 @@ const (
 	// expected to go on.
 	OpenEndedHorizon = time.Hour
 	// PowerHoldTime is the time for which the sites under an order or a signal claim their rated power, because the
-	// next value may ask for all of it. That claim outranks only the restoring of a contingency (D1).
+	// next value may ask for all of it. That claim ends with the orders, and outranks only the restoring of a
+	// contingency (D1).
 	PowerHoldTime = 15 * time.Minute
 	// SplitPowerHoldTime replaces it in a split. No share can then make room for a client's raised reserve, so that
 	// charge must also cover those raises. See journal/position.md.
@@ -94,13 +95,22 @@ func (p Position) GetPlanned() Position {
 	})
 }
 
-// GetFirm returns the position in which orders and signals take nothing that a schedule needs, unless they say so
-// (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because a sale recharges in that
-// time only if it must. An order whose direction no firm claim has keeps its power, which can only help them.
+// HasPromisedEnergy reports whether a schedule or an announced call has energy that no order may take (D1).
+func (p Position) HasPromisedEnergy() bool { return slices.ContainsFunc(p.Claims, p.isPromised) }
+
+// isPromised excludes an active call, which suspends the other claims itself.
+func (p Position) isPromised(claim Claim) bool {
+	return isSchedule(claim) || claim.Kind == KindCall && claim.Start > p.Time
+}
+
+// GetFirm returns the position in which orders and signals take nothing that a schedule or an announced call needs,
+// unless they say so (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because a sale
+// recharges in that time only if it must. An order whose direction no firm claim has keeps its power, which can only
+// help them.
 func (p Position) GetFirm() Position {
 	end, hasDirection := p.Time, map[bool]bool{}
 	for _, claim := range p.Claims {
-		if isSchedule(claim) {
+		if p.isPromised(claim) {
 			end = max(end, claim.End)
 		}
 		if claim.Kind.HasPower() && claim.IsFirm() {

@@ -11,8 +11,9 @@ import (
 // FindDisplacer returns the element of active that keeps claim from being delivered, or nil. active lists the claims
 // that apply at one time.
 //
-// An order displaces the schedules of its scope (D4). A call displaces the trades of each scope whose sum would charge,
-// because that would cancel its power at the grid, and every trade while it is exclusive (D1).
+// An order displaces the schedules of its scope (D4). A call displaces every trade while it is exclusive (D1). In a
+// scope whose sum would charge, and so cancel its power at the grid, it displaces the signal, and also the order or the
+// schedules if those charge.
 func FindDisplacer(active []Claim, claim *Claim) *Claim {
 	if !claim.Kind.HasPower() || claim.Kind == KindCall {
 		return nil
@@ -21,7 +22,12 @@ func FindDisplacer(active []Claim, claim *Claim) *Claim {
 		return order
 	}
 	for index := range active {
-		if call := &active[index]; call.Kind == KindCall && (call.IsExclusive || sumTrades(active, claim.Scope) < 0) {
+		call := &active[index]
+		if call.Kind != KindCall {
+			continue
+		}
+		base, signal := sumTrades(active, claim.Scope)
+		if call.IsExclusive || base+signal < 0 && (base < 0 || claim.Kind == KindSignal || call.DisplacesWholeScope) {
 			return call
 		}
 	}
@@ -37,18 +43,20 @@ func findClaim(active []Claim, kind Kind, scope int) *Claim {
 	return nil
 }
 
-// sumTrades returns the order of scope, or else the sum of its schedules, plus its signal.
-func sumTrades(active []Claim, scope int) (power units.Watts) {
-	base := KindSchedule
+// sumTrades returns the order of scope, or else the sum of its schedules, and its signal.
+func sumTrades(active []Claim, scope int) (base, signal units.Watts) {
+	baseKind := KindSchedule
 	if findClaim(active, KindOrder, scope) != nil {
-		base = KindOrder
+		baseKind = KindOrder
 	}
 	for _, claim := range active {
-		if claim.Scope == scope && (claim.Kind == base || claim.Kind == KindSignal) {
-			power += claim.Power
+		if claim.Scope == scope && claim.Kind == baseKind {
+			base += claim.Power
+		} else if claim.Scope == scope && claim.Kind == KindSignal {
+			signal += claim.Power
 		}
 	}
-	return power
+	return base, signal
 }
 
 // listServed returns the claims of active that set a target, by rank and with the regions' before the fleet's.

@@ -19,6 +19,8 @@ func TestComputeTargets(t *testing.T) {
 	call := newClaim(KindCall, fleet, 1000)
 	exclusiveCall := call
 	exclusiveCall.IsExclusive = true
+	earlierCall := call
+	earlierCall.DisplacesWholeScope = true
 	for name, test := range map[string]struct {
 		claims   []Claim
 		expected []dispatch.Target
@@ -48,6 +50,14 @@ func TestComputeTargets(t *testing.T) {
 		"a call adds to discharge and displaces charge": {
 			[]Claim{call, newClaim(KindSchedule, north, 300), newClaim(KindSchedule, south, -300)},
 			[]dispatch.Target{{Region: north, Power: 300}, {Region: fleet, Power: 1300, OnTop: 1000}},
+		},
+		"a call displaces a signal that outweighs a sale, and not that sale": {
+			[]Claim{call, newClaim(KindSchedule, fleet, 100), newClaim(KindSignal, fleet, -110)},
+			[]dispatch.Target{{Region: fleet, Power: 1100, OnTop: 1100}},
+		},
+		"before cluster version 4 it displaces both": {
+			[]Claim{earlierCall, newClaim(KindSchedule, fleet, 100), newClaim(KindSignal, fleet, -110)},
+			[]dispatch.Target{{Region: fleet, Power: 1000, OnTop: 1000}},
 		},
 		"an exclusive call displaces every trade": {
 			[]Claim{exclusiveCall, newClaim(KindSchedule, north, 300), newClaim(KindOrder, fleet, 500)},

@@ -25,6 +25,8 @@ type supplyReading struct {
 	supply   *capability.Supply
 	readAt   units.Instant
 	revision uint64
+	// needsSilentShares is set if the commitment is not covered without the shares of silent sites.
+	needsSilentShares bool
 }
 
 // VisitSites calls visit for every site. read must call its argument with a view under the replica's lock. No call
@@ -41,13 +43,14 @@ func VisitSites(read func(func(*View)), visit func(*View, units.SiteIndex)) {
 }
 
 // ReadCapability returns the position, and the supply of the sites that can be dispatched. read is that of VisitSites.
+// The shares of silent sites may expire at any time, so the supply lacks the charge that would replace them (D1).
 func ReadCapability(read func(func(*View))) *capability.Fleet {
-	inputs, _ := readCapability(read)
+	inputs, _ := readCapability(read, false)
 	return inputs
 }
 
 // readCapability reuses the supply of the leader's newest escrow while that is recent.
-func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
+func readCapability(read func(func(*View)), countsSilentShares bool) (*capability.Fleet, supplyReading) {
 	var reading supplyReading
 	var reserve capability.Reserve
 	var siteCount int
@@ -56,7 +59,8 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 		if l := view.leader; l != nil {
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
-			if newest := l.sales.reading; newest.revision == l.supplyRevision && view.Now.Sub(newest.readAt) < maxAge {
+			if newest := l.sales.reading; newest.revision == l.supplyRevision && view.Now.Sub(newest.readAt) < maxAge &&
+				(countsSilentShares || !newest.needsSilentShares) {
 				reading = newest
 			}
 		}
@@ -67,12 +71,19 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 	})
 	if reading.supply == nil {
 		sites := make([]capability.Site, 0, siteCount)
+		var silentReserve units.WattHours
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			sites = view.appendSupply(sites, index)
-			if row := &view.State.Ledger.Rows[index]; row.Counted {
+			if row := &view.State.Ledger.Rows[index]; row.Counted && view.Records[index].IsReachable(view.Now) {
 				reserve.Pending -= row.Delivery.ComputeReserve(row.Granted)
+			} else if row.Counted {
+				silentReserve += row.Delivery.ComputeReserve(row.Granted)
 			}
 		})
+		reading.needsSilentShares = silentReserve > 0 && reserve.Pending > 0
+		if countsSilentShares {
+			reserve.Pending -= silentReserve
+		}
 		reading.supply = capability.NewSupply(sites, reserve)
 	}
 	return ReadPosition(read, reading.supply.Share()), reading
@@ -117,8 +128,12 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		if site.OnlyRecharges { // It keeps the floor that it has until the release, whatever its target.
 			target = max(present-floor, 0)
 		}
+		held := min(present-floor, target)
+		if claimed := v.State.GetClaimedReserve(raise, index); claimed < v.State.GetHighestClaimedReserve(index) {
+			held = min(held, max(v.computeRaisedFloor(index, claimed)-floor, 0)) // The rest ends with another raise.
+		}
 		site.Raises = append(site.Raises, capability.Raise{
-			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: min(present-floor, target), Target: target,
+			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: held, Target: target,
 		})
 	}
 	return append(sites, site)

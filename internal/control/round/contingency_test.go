@@ -126,6 +126,21 @@ func TestOrdersStayFeasibleWhileContingencyCharges(t *testing.T) {
 	require.LessOrEqual(t, result.infeasibleCount, 2, "only the orders before the cut is detected may miss")
 }
 
+func TestShortOrderLeavesTheChargeBeyondItsEndToTheContingency(t *testing.T) {
+	var shortfalls []units.WattHours
+	for _, power := range []units.Watts{0, units.Megawatt} {
+		m := newEnergyModel(shortFleet, rand.New(rand.NewPCG(1, 0)))
+		m.setRegionCut(0, true)
+		m.runFor(30 * time.Second)
+		if power != 0 {
+			m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 30 * time.Second}})
+		}
+		m.runFor(20 * time.Second)
+		shortfalls = append(shortfalls, m.State.Ledger.GetRequirementShortfall())
+	}
+	require.InDelta(t, shortfalls[0].KWh(), shortfalls[1].KWh(), 300, "2% of the commitment")
+}
+
 func TestIdleFleetRestoresContingencyAtFullPower(t *testing.T) {
 	m := newEnergyModel(shortFleet, rand.New(rand.NewPCG(1, 0)))
 	m.setRegionCut(0, true)

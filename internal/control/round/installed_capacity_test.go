@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -33,4 +35,43 @@ func TestCommitmentIsCheckedAgainstInstalledCapacity(t *testing.T) {
 	require.Equal(t, []units.SiteIndex{0}, result.Sites)
 	require.Equal(t, fleet.RefusedCapacity, result.SiteRefusals[0].Code)
 	f.assertOutcome(newReserveChange(20, "site-0"), "")
+}
+
+// restartCenter replaces the engine with one that has the saved state, and no status of any site.
+func (f *testFleet) restartCenter() {
+	state := f.State
+	f.Engine, f.outbox = NewEngine(contact.NewExchange(1, 1)), testOutbox{}
+	f.Restore(state, f.now)
+	f.electLeader()
+}
+
+// newSmallBatteryFleet returns a fleet whose first site has two thirds of its registered capacity.
+func newSmallBatteryFleet(t *testing.T) *testFleet {
+	f := newTestFleet(t)
+	f.sites[0].status.Capacity = testCapacity * 2 / 3
+	f.advanceTime(3 * time.Second)
+	return f
+}
+
+func TestRestartKeepsARaiseWithinTheInstalledCapacity(t *testing.T) {
+	f := newSmallBatteryFleet(t)
+	f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Hour), "")
+	f.advanceTime(3 * time.Second)
+	f.assertReservePercents(50, 75)
+	f.setCut(1, true)
+	f.restartCenter()
+	f.advanceTime(5 * time.Second)
+	f.assertReservePercents(50, 75)
+}
+
+// The installed capacity is only in the statuses, which a restart of all voters loses.
+func TestKnownIssuePercentageOfAnOfflineSiteUsesTheRegisteredCapacity(t *testing.T) {
+	f := newSmallBatteryFleet(t)
+	f.setCut(1, true)
+	f.restartCenter()
+	f.advanceTime(5 * time.Second)
+	f.assertOutcome(newReserveChange(75, "site-0"), "")
+	expectedfailure.Run(t, "client reserve", func(t require.TestingT) {
+		require.Equal(t, testCapacity/2, f.State.Ledger.Rows[0].ClientReserve, "client reserve")
+	})
 }

@@ -17,7 +17,7 @@ import (
 
 func (m *energyModel) getBlockOffer(scope int, start time.Time, duration time.Duration) capability.IntervalOffers {
 	first := fleet.UnixMilli(start.UnixMilli())
-	_, block := ReadCapability(func(read func(*View)) { read(m.GetView(m.getTime())) }).ComputeOffers(
+	_, block := m.readCapability().ComputeOffers(
 		capability.Window{Scope: scope, Start: first, End: first.Add(duration), Step: duration})
 	return block
 }

@@ -3,7 +3,6 @@ package round
 import (
 	"time"
 
-	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -60,7 +59,7 @@ func (v *View) ListChargeGoals(site units.SiteIndex) (goals []ChargeGoal) {
 			capacity := v.GetCapacity(site)
 			goals = append(goals, ChargeGoal{
 				Charge: min(v.computeRaisedFloor(site, target)+capacity/raiseStepDivisor, capacity),
-				Start:  raise.ReadyBy.Time().Add(-capability.RaiseLeadTime), End: raise.Until.Time(),
+				Start:  raise.ReadyBy.Time().Add(-fleet.RaiseLeadTime), End: raise.Until.Time(),
 			})
 		}
 	}
@@ -78,8 +77,7 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 	for site := range units.SiteIndex(len(view.Records)) {
 		row, excess := &l.State.Ledger.Rows[site], l.State.GetExcessReserve(site)
 		switch {
-		case l.State.Sites[site].RaiseTarget > row.ClientReserve:
-			l.planSiteRaise(view, site, command)
+		case l.State.Sites[site].RaiseTarget > row.ClientReserve && l.planSiteRaise(view, site, command):
 		case excess == 0 || l.State.AwaitsCommitment: // A lost entry may have extended the raise.
 		case row.State == escrow.NeverLeased || l.checks.hasAnswered(state.check, &view.Records[site], view.Now):
 			command.ReleasedReserves.Add(site, excess)
@@ -95,9 +93,12 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 
 // planSiteRaise makes a site's floor follow its charge, because a floor above the charge forces full power.
 // It leaves the raise's slack, and the energy that a standby call or the site's demand limit needs, until the remaining
-// time requires the target.
-func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.Command) {
+// time requires the target. It reports whether it has raised the floor.
+func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.Command) bool {
 	row, record := l.State.Ledger.Rows[site], &view.Records[site]
+	if !record.IsKnown() { // The target depends on the installed capacity, which only a status gives.
+		return false
+	}
 	row.Capacity = view.GetCapacity(site)
 	// Under overlapping accounting a share is the whole floor, so this is the highest floor that needs no charging.
 	_, maxFloor := view.computePresentShares(site, &row, lease.Overlapping, overrideRampTime)
@@ -117,24 +118,25 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 		case remaining <= forcedChargeMargin || isUrgent:
 			reserve = max(reserve, target)
 		case isChargeKnown && target > row.ClientReserve && l.State.Calls.GetActive() == nil:
-			slack := capability.ComputeRaiseSlack(remaining, view.getMaxChargePower(site))
+			slack := fleet.ComputeRaiseSlack(remaining, view.getMaxChargePower(site))
 			if held := target - max(deficit+peakEnergy, slack); held == target || held >= row.ClientReserve+step {
 				reserve = max(reserve, held)
 			}
-			power := (gridEnergy + step).Over(max(remaining-capability.RaiseLeadTime, remaining/2))
+			power := (gridEnergy + step).Over(max(remaining-fleet.RaiseLeadTime, remaining/2))
 			l.raises.chargePowers[site] = max(l.raises.chargePowers[site], power)
 		}
 	}
 	if reserve > row.ClientReserve {
 		command.RaisedReserves.Add(site, reserve)
 	}
+	return reserve > row.ClientReserve
 }
 
 // hasNearRaise reports whether a raise of the site has less slack than its capacity. Its share then starts to make
 // room, which leaves the other sites the time to charge for it.
 func (v *View) hasNearRaise(site units.SiteIndex) bool {
 	for raise := range v.State.Raises.ListActive(site) {
-		slack := capability.ComputeRaiseSlack(raise.ReadyBy.Time().Sub(v.Time), v.getMaxChargePower(site))
+		slack := fleet.ComputeRaiseSlack(raise.ReadyBy.Time().Sub(v.Time), v.getMaxChargePower(site))
 		if slack < v.GetCapacity(site) {
 			return true
 		}

@@ -33,11 +33,15 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 	for index := range min(len(sites), len(l.sitePlans.bySite)) {
 		sites[index].Claimed = l.sitePlans.bySite[index].PeakEnergy
 	}
-	isOrdered := map[int]bool{}
+	holdTimes := map[int]time.Duration{} // The key is a scope.
 	claims := l.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
 	for _, claim := range claims.Claims {
-		if claim.Kind == position.KindOrder || claim.Kind == position.KindSignal {
-			isOrdered[claim.Scope] = true
+		switch claim.Kind {
+		case position.KindOrder:
+			remaining := (claim.End - max(claim.Start, claims.Time)).GetOffset()
+			holdTimes[claim.Scope] = min(holdTimes[claim.Scope]+remaining, holdTime)
+		case position.KindSignal:
+			holdTimes[claim.Scope] = holdTime
 		}
 	}
 	// Until the reservation says what each site must keep, the claims may need all of it.
@@ -45,8 +49,9 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		l.sales.reservation != nil && l.sales.reservation.Revision == l.State.Schedules.Revision
 	for index := range sites {
 		site := &sites[index]
-		if len(isOrdered) > 0 && (isOrdered[dispatch.FleetRegion] || isOrdered[site.Region]) {
-			site.Claimed += l.State.Sites[index].RatedPower.For(holdTime)
+		if len(holdTimes) > 0 {
+			siteHoldTime := max(holdTimes[dispatch.FleetRegion], holdTimes[site.Region])
+			site.Claimed += l.State.Sites[index].RatedPower.For(siteHoldTime)
 		}
 		if !isKnown {
 			site.Claimed, site.Sold = site.Present, site.Present

@@ -61,7 +61,8 @@ type SalesTask struct {
 // Run performs the computation. read is that of VisitSites.
 func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
-		inputs, reading := readCapability(read)
+		// No order yields to the replacement of a share before its expiry (E4).
+		inputs, reading := readCapability(read, true)
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision = t.revision

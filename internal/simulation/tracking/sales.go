@@ -87,14 +87,15 @@ func (f *Fleet) addSaleSample(
 	p := f.getRequested(t)
 	own, soldWh := &p[scope.index], float64(power.Abs())*hours
 	outcome.SoldWh, outcome.NetWh = outcome.SoldWh+soldWh, outcome.NetWh+float64(power)*hours
-	if !own[Order].mayBeIdle || !p[fleetIndex][Call].mayBeIdle && own.getTraded().getHull().Low < 0 {
+	isCharging := own.getTraded().getHull().Low < 0 && own.getBase().getHull().Low < 0
+	if !own[Order].mayBeIdle || !p[fleetIndex][Call].mayBeIdle && isCharging {
 		outcome.DisplacedWh += soldWh
 		if !f.LacksQuorum(t) {
 			outcome.EvidentTime += window.getDuration()
 		}
 		return true
 	}
-	if own.getTraded().getHull().Low < 0 && f.sumCallOverruns(t) > 0 {
+	if isCharging && f.sumCallOverruns(t) > 0 {
 		outcome.OverrunWh += soldWh
 	}
 	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
@@ -112,7 +113,7 @@ func (f *Fleet) addSaleSample(
 	sums := p.sumByKind(scope.index)
 	shortfall -= sums[Order].add(sums[Signal]).clamp(shortfall)
 	for _, call := range f.listOpenCalls(t) {
-		if t >= call.End.Start && own.getTraded().getHull().Low >= 0 { // The excess is that of a call that runs on.
+		if t >= call.End.Start && !isCharging { // The excess is that of a call that runs on.
 			shortfall -= PowerRange{-call.Power, 0}.clamp(shortfall)
 		}
 	}

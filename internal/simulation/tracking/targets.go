@@ -9,9 +9,18 @@ import (
 // scopeDemands holds the sum of one scope's claims of each ClaimKind.
 type scopeDemands [Call + 1]demand
 
-// getTraded returns the scope's order, or else its schedules, plus its signal (D4).
-func (d *scopeDemands) getTraded() demand {
-	return d[Order].selectByActivity(d[Order].getActive(), d[Sale]).add(d[Signal])
+// getBase returns the scope's order, or else its schedules (D4).
+func (d *scopeDemands) getBase() demand {
+	return d[Order].selectByActivity(d[Order].getActive(), d[Sale])
+}
+
+// getTraded returns the scope's base plus its signal.
+func (d *scopeDemands) getTraded() demand { return d.getBase().add(d[Signal]) }
+
+// getBesideCall returns what a call leaves of base and the scope's signal: their sum if that discharges, or else base if
+// that does, or else replacement.
+func (d *scopeDemands) getBesideCall(base, replacement demand) demand {
+	return base.add(d[Signal]).getDischarge(base.getDischarge(replacement))
 }
 
 // position holds the demands of each element of Fleet.Scopes at one time.
@@ -43,18 +52,18 @@ func (p position) resolveTarget(scopeIndex int) (target demand, addition PowerRa
 		traded, added := p[scopeIndex].getTraded(), order.selectByActivity(fleet[Signal], unordered)
 		// Beside a call the signal stays or goes with the order, by the direction of their sum.
 		kept := order.selectByActivity(
-			ordered.getDischarge(idle).selectByActivity(fleet[Signal], idle), unordered.getDischarge(idle))
+			ordered.getDischarge(idle).selectByActivity(fleet[Signal], idle), fleet.getBesideCall(fleet[Sale], idle))
 		addition = call.selectByActivity(kept.add(call), added).getHull().include(0)
-		return call.selectByActivity(traded.getDischarge(idle), traded), addition
+		return call.selectByActivity(p[scopeIndex].getBesideCall(p[scopeIndex].getBase(), idle), traded), addition
 	}
 	regions, regionalDischarge := idle, idle
 	for index := fleetIndex + 1; index < len(p); index++ {
-		traded := p[index].getTraded()
-		regions, regionalDischarge = regions.add(traded), regionalDischarge.add(traded.getDischarge(idle))
+		regions = regions.add(p[index].getTraded())
+		regionalDischarge = regionalDischarge.add(p[index].getBesideCall(p[index].getBase(), idle))
 	}
 	traded := order.selectByActivity(ordered, unordered.selectByActivity(unordered.getActive().add(regions), idle))
-	discharge := order.selectByActivity(
-		ordered.getDischarge(regionalDischarge), unordered.getDischarge(idle).add(regionalDischarge))
+	discharge := order.selectByActivity(fleet.getBesideCall(order.getActive(), regionalDischarge),
+		fleet.getBesideCall(fleet[Sale], idle).add(regionalDischarge))
 	return call.selectByActivity(call.getActive().add(discharge), traded), PowerRange{}
 }
 

@@ -1,0 +1,119 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// newTightModel returns two regions of three sites without a contingency. Each site holds a share of 50 kWh, and
+// freeEnergy above it.
+func newTightModel(freeEnergy units.WattHours) *energyModel {
+	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.runFor(10 * time.Second)
+	for index := range m.sites {
+		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel + freeEnergy)
+	}
+	m.runFor(5 * time.Second)
+	return m
+}
+
+func (m *energyModel) readCapability() *capability.Fleet {
+	return ReadCapability(func(read func(*View)) { read(m.GetView(m.getTime())) })
+}
+
+func TestOrderLeavesTheEnergyOfAnAnnouncedCall(t *testing.T) {
+	m := newTightModel(70 * units.KilowattHour)
+	start, power := m.getTime().Wall.Add(time.Hour), 550*units.Kilowatt
+	m.placeCall(fleet.CallRequest{Power: power, Duration: time.Hour, Start: fleet.UnixMilli(start.UnixMilli())})
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 3598 * time.Second}})
+	m.runStep()
+	estimate, _ := m.readCapability().EstimateOrder(1)
+	ordered := m.runUntil(start, func() {})
+	require.InEpsilon(t, power.KW(), m.runUntil(start.Add(time.Hour), func() {}).KWh(), 0.005, "called energy")
+	require.Greater(t, ordered, 100*units.KilowattHour, "the order gets the rest")
+	require.True(t, estimate.YieldsToSales)
+	require.InEpsilon(t, ordered.KWh(), estimate.Power.For(estimate.Duration).KWh(), 0.1, "estimated energy")
+}
+
+func TestSaleIsRefusedWhileARefillWouldOverrideIt(t *testing.T) {
+	for _, delay := range []time.Duration{0, 21 * time.Minute} { // The call is active, or has ended.
+		for refillTime, expectedCount := range map[time.Duration]int{time.Hour: 0, 12 * time.Hour: 1} {
+			m := newTightModel(0)
+			call := m.placeCall(
+				fleet.CallRequest{Power: 600 * units.Kilowatt, Duration: 20 * time.Minute, RefillTime: refillTime})
+			m.runFor(delay)
+			m.submitChange(newBlockSale("a", call.End.Time().Add(2*time.Minute), time.Hour, 0))
+			m.runStep()
+			require.Len(t, m.State.Schedules.Open, expectedCount, "refill within %v, sale after %v", refillTime, delay)
+		}
+	}
+}
+
+func TestSaleIsAtRiskFromTheRefillOfALaterCall(t *testing.T) {
+	m := newTightModel(0)
+	m.submitChange(newBlockSale("a", m.getTime().Wall.Add(21*time.Minute), time.Hour, 0))
+	m.runStep()
+	m.placeCall(fleet.CallRequest{Power: 600 * units.Kilowatt, Duration: 20 * time.Minute, RefillTime: time.Hour})
+	m.runFor(5 * time.Second)
+	require.Len(t, m.State.Schedules.Risks, 1)
+	expectedAt := m.State.Schedules.Risks[0].At
+	m.runFor(21 * time.Minute)
+	require.WithinDuration(t, m.State.Refill.OverridesAt.Time(), expectedAt.Time(), time.Minute)
+}
+
+func TestSaleLeavesTheChargeThatReplacesSilentShares(t *testing.T) {
+	m := newTightModel(100 * units.KilowattHour)
+	m.setRegionCut(1, true)
+	m.runFor(12 * time.Second)
+	start := m.getTime().Wall.Add(2 * time.Second)
+	power := m.getBlockOffer(dispatch.FleetRegion, start, time.Hour).Up.Power * 95 / 100
+	m.submitChange(newBlockSale("a", start, time.Hour, power))
+	m.runUntil(start, func() {})
+	var soldWh float64
+	m.runUntil(start.Add(time.Hour), func() {
+		for _, site := range m.sites[:3] {
+			soldWh += float64(site.status.Power) * modelStep.Hours()
+		}
+	})
+	require.InEpsilon(t, float64(power), soldWh, 0.01, "sold energy")
+}
+
+func TestEndedRaiseIsReleasedBesideADistantOne(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{4}, minCharge: 0.9, maxCharge: 0.9})
+	now := m.getTime().Wall
+	m.submitChange(newRaiseChange(85, now.Add(480*time.Hour), time.Hour))
+	m.submitChange(newRaiseChange(85, now.Add(5*time.Minute), time.Minute))
+	start, power := now.Add(7*time.Minute), m.sumPower((*modelSite).getRatedPower)*9/10
+	m.submitChange(newBlockSale("a", start, 30*time.Minute, power))
+	m.runUntil(start, func() { require.Empty(t, m.State.Schedules.Risks) })
+	require.Len(t, m.State.Raises.Open, 1)
+	for index, site := range m.sites {
+		require.Equal(t, site.ClientReserve, m.State.Ledger.Rows[index].ClientReserve)
+	}
+	require.InEpsilon(t, power.KW()/2, m.runUntil(start.Add(30*time.Minute), func() {}).KWh(), 0.01, "sold energy")
+}
+
+func TestEndedRaiseKeepsWhatANearOneClaims(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{1}, minCharge: 0.9, maxCharge: 0.9})
+	now, row := m.getTime().Wall, &m.State.Ledger.Rows[0]
+	m.submitChange(newRaiseChange(85, now, time.Minute))
+	m.submitChange(newRaiseChange(80, now.Add(76*time.Minute), time.Hour))
+	m.runFor(70 * time.Second)
+	require.InEpsilon(t, (row.Capacity*8/10 - (m.sites[0].RatedPower / 2).For(time.Hour)).KWh(),
+		row.ClientReserve.KWh(), 0.01)
+	previous := row.ClientReserve
+	m.runUntil(now.Add(76*time.Minute), func() {
+		require.GreaterOrEqual(t, row.ClientReserve, previous)
+		previous = row.ClientReserve
+	})
+	require.Equal(t, row.Capacity*8/10, row.ClientReserve)
+}

@@ -1,0 +1,13 @@
+# An order spent the energy of an announced call (trading-7)
+
+**Found.** A model tester announced a call that needed free charge. An order ran until its start, and the call got 2,580
+of 6,250 Wh.
+
+**Cause.** The bands that keep orders from sold energy, and the order's estimate, were computed only beside a schedule.
+
+**Fix.** `Position.HasPromisedEnergy` covers schedules and announced calls, and the bands and estimates use it.
+
+**Test.** `TestOrderLeavesTheEnergyOfAnAnnouncedCall`.
+
+**Cost.** An order beside an announced call needs one more solve, and stops earlier. No site charges against an order
+for a call.
