@@ -49,6 +49,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.effect.Updated = slices.Grow(t.effect.Updated, max(len(command.Setpoints), len(command.Renewals)))
 	t.advanceCalendar()
 	t.recordOrderPower()
+	t.updateCallCheckpoint()
 	t.recordCallPower()
 	t.rewindSignals()
 	t.cancelRecoveredTrades()

@@ -97,6 +97,8 @@ type Command struct {
 	SilentCharging units.Watts
 	// CallCorrection is the energy, in watt-seconds, that the registers add to the samples of the active calls.
 	CallCorrection int64
+	// CallRegisters, as of RegionPower, start a new State.CallCheckpoint. They need cluster version 4.
+	CallRegisters SiteValues[Register]
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
 	SetsRisks bool
 	Risks     []ScheduleRisk

@@ -90,6 +90,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 33, &c.Deferrals, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 35, &c.CallCorrection)
+	codeSiteStructs(coder, 36, &c.CallRegisters, codeRegister)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codeSiteInts(coder, 45, &c.RaisedReserves)
@@ -116,6 +117,11 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.Bool(coder, 2, &round.Spends)
 	codec.Bool(coder, 3, &round.SuspendsOrders)
 	codec.Bool(coder, 4, &round.IsInSplit)
+}
+
+func codeRegister(coder *codec.Codec, register *Register) {
+	codec.Uint(coder, 1, &register.Epoch)
+	codec.Int(coder, 2, &register.WattSeconds)
 }
 
 func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledgement) {

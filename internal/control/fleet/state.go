@@ -120,7 +120,8 @@ type State struct {
 	SignalHistory        SignalHistory
 	SignalsRecordedUntil UnixMilli
 
-	Settlement SettlementProgress
+	CallCheckpoint CallCheckpoint
+	Settlement     SettlementProgress
 
 	OpenADR      openadrstate.State
 	ClosedMonths commercial.ClosedMonths

@@ -13,16 +13,18 @@ import (
 // silent site at its statement and a slow one at an old status, and only the registers show what it really delivered.
 // All energies are in watt-seconds since startedAt.
 type callMeters struct {
-	// lastCall and callCount identify the set of active calls.
-	lastCall                     fleet.CallID
-	callCount                    int
+	calls                        fleet.CallSet
 	startedAt, sampledAt, readAt units.Instant
 	sites                        []siteEnergy
-	// sampled is the fleet's energy according to the samples. In those, the calls lacked shortfall, and surplus
-	// was beyond them.
-	sampled, shortfall, surplus float64
+	// The Shortfall and Surplus of samples include those of inherited.
+	samples fleet.CallSamples
 	// corrected is the sum of the proposed corrections.
 	corrected float64
+	// inherited is the checkpoint of an earlier leader, until this one saves its own at checkpointAt.
+	// inheritedExcess is the newest result of measureInheritedExcess.
+	inherited       fleet.CallCheckpoint
+	inheritedExcess float64
+	checkpointAt    units.Instant
 }
 
 // siteEnergy is the energy of one battery. If hasOffset, it is the register of epoch less offset.
@@ -34,7 +36,7 @@ type siteEnergy struct {
 	isOffsetStated bool
 }
 
-// correctCallEnergy sets the CallCorrection of those commands that hold a power sample.
+// correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
 func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	meters, active := &l.callMeters, l.State.Calls.ListActive()
 	if len(active) == 0 || !l.State.HasVersion3() {
@@ -42,41 +44,42 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 		return
 	}
 	for _, command := range commands {
-		switch lastCall := active.GetActive().ID; {
+		switch calls := active.GetActiveSet(); {
 		case len(command.RegionPower) == 0:
-		case meters.lastCall != lastCall || meters.callCount != len(active):
-			*meters = callMeters{
-				lastCall: lastCall, callCount: len(active), startedAt: view.Now, sampledAt: view.Now, readAt: view.Now,
-			}
+		case meters.calls != calls:
+			*meters = callMeters{calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now}
 			meters.readRegisters(view)
+			if l.State.CallCheckpoint.Calls == calls {
+				meters.inheritCheckpoint(view, command)
+			}
 		default:
-			meters.addSample(view.Now, command.RegionPower, active.GetActivePower())
+			meters.samples.AddPower(command.SumRegionPower(), active.GetActivePower(), view.Now.Sub(meters.sampledAt))
+			meters.sampledAt = view.Now
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
-			if endsCall || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
+			// An order waits for a dispatch command, so that carries no checkpoint.
+			isCheckpointDue := view.Now >= meters.checkpointAt && command.Kind != fleet.KindDispatch &&
+				l.State.HasVersion4()
+			if endsCall || isCheckpointDue || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
 				command.CallCorrection = meters.takeCorrection(view, active.GetActivePower())
+			}
+			if isCheckpointDue {
+				command.CallRegisters = meters.takeCheckpoint()
 			}
 		}
 	}
 }
 
-func (m *callMeters) addSample(now units.Instant, regionPower []units.Watts, calledPower units.Watts) {
-	var power units.Watts
-	for _, part := range regionPower {
-		power += part
-	}
-	seconds := now.Sub(m.sampledAt).Seconds()
-	m.sampledAt = now
-	m.sampled += float64(power) * seconds
-	m.shortfall += float64(max(calledPower-max(power, 0), 0)) * seconds
-	m.surplus += float64(max(power-calledPower, 0)) * seconds
-}
-
 // takeCorrection reads the registers, and returns the correction that is due.
 func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSeconds int64) {
+	excess := m.readRegisters(view) - float64(m.samples.Sampled)
+	if len(m.inherited.Registers) > 0 {
+		m.inheritedExcess = m.measureInheritedExcess(view)
+	}
+	excess += m.inheritedExcess
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
-	excess := m.readRegisters(view) - m.sampled
-	correction := min(max(excess, 0), m.shortfall) + min(excess+m.surplus, 0) - m.corrected
+	correction := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+float64(m.samples.Surplus), 0) -
+		m.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
 	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() {
 		return 0

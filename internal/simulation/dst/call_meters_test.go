@@ -108,3 +108,34 @@ func TestCallStopsCatchingUpForChargingThatTheMetersRefute(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// The sites deliver until their leases end, which is later than any sample can stand for.
+func TestCallCountsTheEnergyOfAnOutageOfTheCenter(t *testing.T) {
+	for _, outage := range []time.Duration{12 * time.Second, 17 * time.Second, 19 * time.Second, 25 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			metered := runCallWithFault(t, func(s *simulation) {
+				for _, v := range s.voters {
+					s.stopNode(v.node, true)
+					s.scheduleAfter(nil, outage, func() { s.startNode(v) })
+				}
+			})
+			require.Less(t, metered, 1.03, "the call ran on with its energy")
+		})
+	}
+}
+
+// The earlier leader has counted the frozen controllers at their statements.
+func TestNewLeaderMakesUpForFrozenControllers(t *testing.T) {
+	metered := runCallWithFault(t, func(s *simulation) {
+		for _, h := range s.sites[:3] {
+			h.controller.isPaused = true
+			s.scheduleAfter(nil, 14*time.Second, h.controller.resumeEvents)
+		}
+		s.scheduleAfter(nil, 13*time.Second, func() {
+			leader := s.findLeader()
+			s.stopNode(leader, false)
+			s.startNode(leader.voter)
+		})
+	})
+	require.GreaterOrEqual(t, metered, 1.0, "the call is short")
+}

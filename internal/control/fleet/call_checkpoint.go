@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Register is the net discharge that a battery's meter has counted in one of its epochs.
+type Register struct {
+	Epoch       uint64
+	WattSeconds int64
+}
+
+// CallSet identifies a set of active calls.
+type CallSet struct {
+	LastID CallID
+	Count  int
+}
+
+// GetActiveSet returns the zero value if no call is active.
+func (l CallLog) GetActiveSet() CallSet {
+	if call := l.GetActive(); call != nil {
+		return CallSet{LastID: call.ID, Count: len(l.ListActive())}
+	}
+	return CallSet{}
+}
+
+// CallCheckpoint lets a new leader compare the power samples of the active calls with the batteries' registers, also
+// for the time without a leader (D5). It is zero unless it was saved during the present set of active calls.
+type CallCheckpoint struct {
+	Calls     CallSet
+	Registers SiteValues[Register]
+	// Samples covers the time since Registers were read.
+	Samples CallSamples
+}
+
+// CallSamples sums the power samples of a period, in watt-seconds.
+type CallSamples struct {
+	Duration time.Duration
+	// Sampled is the fleet's energy, of which silent sites charged SilentCharged. The calls lacked Shortfall, and Surplus
+	// was beyond them.
+	Sampled, SilentCharged, Shortfall, Surplus int64
+}
+
+// AddPower counts the fleet's power for duration, in which the calls asked for calledPower.
+func (s *CallSamples) AddPower(power, calledPower units.Watts, duration time.Duration) {
+	s.Duration += duration
+	s.Sampled += convertToWattSeconds(power, duration)
+	s.Shortfall += convertToWattSeconds(max(calledPower-max(power, 0), 0), duration)
+	s.Surplus += convertToWattSeconds(max(power-calledPower, 0), duration)
+}
+
+// AddCommand counts the power sample of command as the active calls will, and must precede that.
+func (s *CallSamples) AddCommand(command *Command, active CallLog) {
+	call := active.GetActive()
+	gap := max(command.Time-max(call.Run.SampledUntil, call.Start), 0).GetOffset()
+	var power units.Watts
+	if gap <= maxCallSampleGap {
+		power = command.SumRegionPower()
+	}
+	s.AddPower(power, active.GetActivePower(), gap)
+	s.SilentCharged += convertToWattSeconds(command.SilentCharging, gap)
+	s.Sampled, s.Shortfall = s.Sampled+command.CallCorrection, max(s.Shortfall-command.CallCorrection, 0)
+}
+
+func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {
+	return int64(float64(power) * duration.Seconds())
+}
+
+// SumRegionPower returns the fleet's power according to the command's sample.
+func (c *Command) SumRegionPower() units.Watts {
+	return sumScopePower(dispatch.FleetRegion, c.RegionPower)
+}
+
+// updateCallCheckpoint must precede recordCallPower.
+func (t *transaction) updateCallCheckpoint() {
+	switch checkpoint, calls := &t.CallCheckpoint, t.Calls.GetActiveSet(); {
+	case calls.Count > 0 && len(t.command.CallRegisters) > 0:
+		*checkpoint = CallCheckpoint{Calls: calls, Registers: t.command.CallRegisters}
+	case calls.Count == 0 || calls != checkpoint.Calls:
+		*checkpoint = CallCheckpoint{}
+	case len(t.command.RegionPower) > 0:
+		checkpoint.Samples.AddCommand(t.command, t.Calls.ListActive())
+	}
+}

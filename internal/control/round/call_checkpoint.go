@@ -1,0 +1,57 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// callCheckpointInterval is the period at which a leader saves the registers during a call. A new leader has that long
+// to hear from the sites, and cannot know what those that stay silent have delivered since.
+const callCheckpointInterval = 30 * time.Second
+
+// inheritCheckpoint continues the comparison of an earlier leader. command holds this leader's first sample, which
+// stands for the time without a leader.
+func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
+	m.inherited, m.checkpointAt = view.State.CallCheckpoint, view.Now.Add(callCheckpointInterval)
+	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
+	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
+}
+
+// measureInheritedExcess returns the energy beyond the samples that the registers prove for the time from the inherited
+// checkpoint to startedAt. It is negative if they prove that the samples were too high.
+func (m *callMeters) measureInheritedExcess(view *View) float64 {
+	samples, saved := &m.inherited.Samples, m.inherited.Registers
+	seconds := (samples.Duration + contact.MaxClockStep).Seconds() // Calendar time can lose that much in an outage.
+	var excess, unknownCharge, unknownDischarge float64
+	for index := range units.SiteIndex(len(m.sites)) {
+		site, limit := &m.sites[index], float64(view.State.Sites[index].RatedPower)*seconds
+		register, isSaved := findSiteValue(saved, index)
+		switch state := view.State.Ledger.Rows[index].State; {
+		case isSaved && site.hasOffset && site.epoch == register.Epoch:
+			excess += min(max(site.offset-float64(register.WattSeconds), -limit), limit)
+		case state != escrow.NeverLeased:
+			unknownCharge += float64(max(-view.GetStatedPower(index, 0).Expected, 0)) * seconds
+			unknownDischarge += limit
+		}
+	}
+	excess -= float64(samples.Sampled)
+	if unknownDischarge > 0 {
+		unknownCharge = max(unknownCharge, float64(samples.SilentCharged))
+	}
+	return min(max(0, excess-unknownCharge), excess+unknownDischarge)
+}
+
+// takeCheckpoint returns the registers at readAt. Those of silent sites include the energy at which they were counted.
+func (m *callMeters) takeCheckpoint() (registers fleet.SiteValues[fleet.Register]) {
+	m.inherited, m.checkpointAt = fleet.CallCheckpoint{}, m.readAt.Add(callCheckpointInterval)
+	for index := range units.SiteIndex(len(m.sites)) {
+		if site := &m.sites[index]; site.hasOffset {
+			registers.Add(index, fleet.Register{Epoch: site.epoch, WattSeconds: int64(site.offset + site.energy)})
+		}
+	}
+	return registers
+}
