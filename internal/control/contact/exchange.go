@@ -23,6 +23,8 @@ type link struct {
 	incarnation uint64
 	// echo holds the stamp and arrival time of the node's newest batch.
 	echo lease.Echo
+	// echoedStamp is the newest stamp of this node that the other has returned, and echoedAt when it first did.
+	echoedStamp, echoedAt units.Instant
 	// tightestEcho converts the node's instants to the local clock.
 	tightestEcho lease.Echo
 	// wallOffset is the node's wall clock minus the local monotonic clock, as of wallMeasuredAt.
@@ -159,6 +161,9 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
 	if batch.EchoIncarnation != e.incarnation {
 		return orphans // The age of the batch is unbounded.
+	}
+	if batch.Echo.Stamp > link.echoedStamp {
+		link.echoedStamp, link.echoedAt = batch.Echo.Stamp, now
 	}
 	link.tightestEcho = SelectTighterEcho(link.tightestEcho, batch.Echo, batch.Stamp, now)
 	e.receiveClocks(link, batch, now)

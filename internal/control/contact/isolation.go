@@ -34,9 +34,15 @@ func (e *Exchange) IsMajorityStopped() bool {
 func (e *Exchange) hasMajorityContact(now units.Instant, period time.Duration) bool {
 	contactCount := 0
 	for _, voter := range e.voters {
-		if voter == e.self || now.Sub(e.findLink(voter).echo.ReceivedAt) <= period {
+		if voter == e.self || now.Sub(e.findLink(voter).getContactTime()) <= period {
 			contactCount++
 		}
 	}
 	return 2*contactCount > len(e.voters)
+}
+
+// getContactTime returns the last time at which the link worked in both directions. The margin allows for two batches
+// of the other node between two of this one.
+func (l *link) getContactTime() units.Instant {
+	return min(l.echo.ReceivedAt, l.echoedAt.Add(FlushInterval))
 }
