@@ -278,6 +278,7 @@ func (n *node) createOperatorAPI() {
 			periodicJob{openadr.JobInterval, utility.PollServer, "OpenADR events not saved; retrying"},
 			periodicJob{openadr.JobInterval, utility.ReconcileCalls, "OpenADR call not saved; retrying"},
 			periodicJob{settling.JobInterval, trades.RecordSettlement, "trades not settled; retrying"},
+			periodicJob{settling.MeteringInterval, trades.MeterCalls, "standby calls not metered; retrying"},
 			periodicJob{sampling.Interval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{reporting.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}

@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
 )
 
-// maxMeteringAge is the time after its end for which a call is metered.
-const maxMeteringAge = 7 * 24 * time.Hour
+const (
+	// MeteringInterval is the period of Recorder.MeterCalls.
+	MeteringInterval = 2 * time.Second
+	// maxMeteringAge is the time after its end for which a call is metered.
+	maxMeteringAge = 7 * 24 * time.Hour
+)
 
 // isMeteringDue reports whether the call has ended by horizon and lacks readings. The wait doubles with each attempt,
 // because a site may stay away for days.
@@ -24,12 +29,22 @@ func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
 		call.Metering.At.Add(JobInterval<<call.Metering.Count/4) <= horizon
 }
 
-// meterCalls saves what the meters counted for each call whose metering is due.
-func (r *Recorder) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error {
+// MeterCalls saves what the meters counted for each call whose metering is due. It does nothing unless this node leads,
+// and may run concurrently with RecordSettlement.
+func (r *Recorder) MeterCalls(ctx context.Context) error {
+	if !controllog.IsLeader(r.backend) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
+	defer cancel()
+	if err := r.backend.WaitForRead(ctx); err != nil {
+		return err
+	}
 	var calls fleet.CallLog
 	var hasVersion4 bool
 	r.backend.ReadApplied(func(view *round.View) {
 		hasVersion4 = view.State.HasVersion4()
+		horizon := settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli()))
 		if view.State.HasVersion3() {
 			isSkipped := func(call fleet.Call) bool { return !isMeteringDue(&call, horizon) }
 			calls = slices.DeleteFunc(slices.Clone(view.State.Calls), isSkipped)

@@ -1,4 +1,4 @@
-// Package settling runs the leader's job that settles ended intervals, and meters ended standby calls.
+// Package settling runs the leader's jobs that settle ended intervals, and meter ended standby calls.
 package settling
 
 import (
@@ -31,8 +31,7 @@ func NewRecorder(backend controllog.Backend, service *settlement.Service) *Recor
 	return &Recorder{backend: backend, settlement: service}
 }
 
-// RecordSettlement stores the settlement of the intervals and the standby calls that have ended. It does nothing unless
-// this node leads.
+// RecordSettlement stores the settlement of the intervals that have ended. It does nothing unless this node leads.
 func (r *Recorder) RecordSettlement(ctx context.Context) error {
 	if !controllog.IsLeader(r.backend) {
 		return nil
@@ -54,7 +53,7 @@ func (r *Recorder) RecordSettlement(ctx context.Context) error {
 	}
 	progress, err := r.settlement.RecordIntervals(recordingContext, horizon, r.readInputs)
 	update.StoredUntil, update.Awaited = progress.StoredUntil, fleet.RunPeriod(progress.Awaited)
-	return errors.Join(err, r.meterCalls(recordingContext, horizon), r.saveProgress(ctx, &update))
+	return errors.Join(err, r.saveProgress(ctx, &update))
 }
 
 // saveProgress lets the control state drop old trades, and retention delete old readings.
