@@ -26,6 +26,8 @@ const (
 type Reservation struct {
 	// Revision is the fleet.ScheduleBook.Revision that the position includes. The caller of ComputeReservation sets it.
 	Revision uint64
+	// Released is what the active calls had released when the computation began.
+	Released units.WattHours
 	// Risks lists the schedules that the sites cannot deliver even without the margin.
 	Risks []fleet.ScheduleRisk
 	// OverridesDemandLimits is true if the claims do not fit under the demand limits of the sites' plans.

@@ -100,3 +100,18 @@ func TestEndingAndPlacingACallAgainKeepsTheContingency(t *testing.T) {
 		require.Less(t, m.State.Ledger.GetContingencyShortfall(), request.Power.For(time.Minute), "pause of %v", pause)
 	}
 }
+
+// The reservation is from before the release, as it is for up to minReservationSpacing.
+func TestContingencyTakesNoEnergyThatACallHasJustReleased(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyLargestRegion}})
+	m.submitChange(fleet.Change{CancelOrder: 1})
+	m.runStep()
+	require.Positive(t, m.State.Ledger.GetContingencyShortfall())
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration})
+	m.runSalesTask(m.getTime())
+	require.Zero(t, call.Released)
+	m.leader.sales.earliestReservationAt = m.now.Add(3 * modelStep)
+	m.runFor(10 * modelStep)
+	require.InEpsilon(t, call.GetEnergy().KWh(), call.Released.KWh(), 0.01)
+}

@@ -65,9 +65,7 @@ func readCapability(read func(func(*View)), countsSilentShares bool) (*capabilit
 			}
 		}
 		reserve.Pending = view.State.Ledger.Policy.Commitment
-		for _, call := range view.State.Calls.ListActive() {
-			reserve.Released += call.Released
-		}
+		reserve.Released = sumReleasedEnergy(view.State)
 	})
 	if reading.supply == nil {
 		sites := make([]capability.Site, 0, siteCount)

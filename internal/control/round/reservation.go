@@ -44,9 +44,11 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			holdTimes[claim.Scope] = holdTime
 		}
 	}
-	// Until the reservation says what each site must keep, the claims may need all of it.
+	// Until the reservation says what each site must keep, the claims may need all of it. One from before a call's
+	// release would leave the released energy to the contingency (D1).
 	isKnown := !claims.Has(powerKinds...) ||
-		l.sales.reservation != nil && l.sales.reservation.Revision == l.State.Schedules.Revision
+		l.sales.reservation != nil && l.sales.reservation.Revision == l.State.Schedules.Revision &&
+			l.sales.reservation.Released >= sumReleasedEnergy(l.State)
 	for index := range sites {
 		site := &sites[index]
 		if len(holdTimes) > 0 {

@@ -50,6 +50,8 @@ type SalesTask struct {
 	// revision is the ScheduleBook.Revision at the start of the task.
 	revision  uint64
 	startedAt units.Instant
+	// released is what the active calls had released at startedAt.
+	released units.WattHours
 	// isUnsold is set if no energy was sold at startedAt.
 	isUnsold bool
 	// request is the change to admit. Without one, the task replaces reservation.
@@ -65,7 +67,7 @@ func (t *SalesTask) Run(read func(func(*View))) {
 		inputs, reading := readCapability(read, true)
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
-		t.reservation.Revision = t.revision
+		t.reservation.Revision, t.reservation.Released = t.revision, t.released
 		return
 	}
 	t.request.Admission = new(AdmitSchedule(read, t.request.Change.SetSchedule))
@@ -95,6 +97,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		leader:    r.leader,
 		revision:  r.State.Schedules.Revision,
 		startedAt: view.Now,
+		released:  sumReleasedEnergy(r.State),
 	}
 	isReservationDue := view.Now >= state.nextReservationAt
 	switch hasClaims := r.State.HasPowerClaims(); {
@@ -112,6 +115,13 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		return task
 	}
 	return nil
+}
+
+func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {
+	for _, call := range state.Calls.ListActive() {
+		energy += call.Released
+	}
+	return energy
 }
 
 // FinishSalesTask hands the result of task to the leader that started it. Call Plan afterwards.
