@@ -4,6 +4,7 @@
 - **Cause:** A reading has registers and a power, but neither the reason for that power nor the time of a step.
 - **Not fixed:** The stored readings cannot separate a floor's recharge from a trade, or resolve two steps within 2 s. A
   fix needs a register for each purpose, or a reading at each change of setpoint, in the site protocol and the store. That
-  was not attempted. Capping a trade at its request would hide real imbalance, which the market bills.
+  was not attempted. Capping a trade at its request would hide real imbalance, which the market bills. Leaving out the
+  recharging sites would be wrong too, because dispatch makes the others offset them.
 - **Tests:** `TestKnownIssueRechargeOfAFloorCountsForATrade` and `TestKnownIssueTwoStepsBetweenReadingsShiftEnergy` are
   expected to fail.

@@ -23,6 +23,15 @@ type SiteEdit struct {
 	RatedPower units.Watts     `json:",omitempty"`
 }
 
+// maxFormerRegionCount bounds Site.FormerRegions.
+const maxFormerRegionCount = 100
+
+// FormerRegion is the index of the region in which settlement counts a site's energy before Until.
+type FormerRegion struct {
+	Region int
+	Until  UnixMilli
+}
+
 // ServiceUpdate takes a site out of service, or returns it.
 type ServiceUpdate struct {
 	Site        string
@@ -61,6 +70,11 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 			return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", region, MaxRegionCount)
 		}
 		t.Regions = append(slices.Clip(t.Regions), region)
+	}
+	if region != previous.Region && row.State != escrow.NeverLeased && t.HasVersion4() {
+		former := t.Sites[index].FormerRegions
+		former = slices.Clip(former[max(len(former)+1-maxFormerRegionCount, 0):])
+		t.Sites[index].FormerRegions = append(former, FormerRegion{Region: row.Region, Until: t.command.Time})
 	}
 	t.Ledger.EditSite(index, slices.Index(t.Regions, region), capacity)
 	if power < previous.RatedPower && t.HasVersion4() {

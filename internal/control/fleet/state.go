@@ -20,7 +20,10 @@ type Site struct {
 	// FormerPower is the highest RatedPower that an edit has lowered, which past readings may show. It is zero before
 	// cluster version 4.
 	FormerPower units.Watts
-	Weight      float64
+	// FormerRegions holds the newest regions that the site has left, oldest first. It is never modified in place, and
+	// is empty before cluster version 4.
+	FormerRegions []FormerRegion
+	Weight        float64
 	// Goal is the site's share at the end of the newest rebalance.
 	// AwaitsMove is set until that rebalance first changes the share.
 	Goal       units.WattHours

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/escrow"
 )
 
 // historyFixture applies one change each 10 ms.
@@ -142,5 +143,16 @@ func TestStepIntoAClosedMonthIsRefusedFromVersion4(t *testing.T) {
 			Requests: []Request{{Change: Change{Key: "step", AcceptClockStep: new(-time.Hour)}}},
 		})
 		require.Equal(t, expectedSteps, f.Calendar.AcceptedSteps)
+	}
+}
+
+func TestEditRemembersAFormerRegionFromVersion4(t *testing.T) {
+	for version, expected := range map[ClusterVersion][]FormerRegion{3: nil, 4: {{Region: 0, Until: 1_000_020}}} {
+		f := newHistoryFixture(version)
+		f.applyChange(Change{AddSites: []SiteDefinition{{ID: "a", Region: "north", Capacity: 1_000, RatedPower: 300}}})
+		f.Ledger.Rows[0].State, f.Ledger.Rows[0].Service = escrow.Expired, escrow.OutOfService
+		f.applyChange(Change{EditSite: &SiteEdit{Site: "a", Region: "south"}})
+		f.applyChange(Change{EditSite: &SiteEdit{Site: "a", RatedPower: 100}})
+		require.Equal(t, expected, f.Sites[0].FormerRegions)
 	}
 }

@@ -113,7 +113,8 @@ func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 		for _, line := range lines {
 			for region, energy := range line.RegionEnergy {
 				attributed[region] += energy
-				require.True(t, energy == 0 || Site{Region: region}.isInScope(line.Scope), "iteration %d", iteration)
+				site := placement{region: region}
+				require.True(t, energy == 0 || site.isInScope(line.Scope), "iteration %d", iteration)
 			}
 		}
 		require.Equal(t, metered, attributed, "iteration %d", iteration)
@@ -133,7 +134,8 @@ func TestPartsOfASiteAddUpToItsEnergy(t *testing.T) {
 	}
 	expected, actual := energies{131, -29, 577, -83}, make(energies, len(inputs.Sites))
 	for _, line := range lines {
-		for site, part := range computeSiteParts(inputs, &line.Trade, lines, oneHour, expected) {
+		sites := inputs.listPlacements(oneHour)
+		for site, part := range computeSiteParts(inputs, sites, &line.Trade, lines, oneHour, expected) {
 			actual[site] += part
 		}
 	}

@@ -20,10 +20,10 @@ import (
 // meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
 var meterWorkers = make(chan struct{}, economics.ComputeWorkerCount())
 
-// readMeters passes the registers of each site in scope to visit, one site at a time. groupTimes holds the ascending
+// readMeters passes the registers of each of sites in scope to visit, one at a time. groupTimes holds the ascending
 // times for each value of getSiteGroup, or one list for all sites.
-func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, groupTimes [][]int64,
-	visit func(siteIndex int, values []telemetry.MeterValue),
+func (s *Service) readMeters(ctx context.Context, sites []placement, scope int, groupTimes [][]int64,
+	visit func(index int, values []telemetry.MeterValue),
 ) error {
 	readMeter, err := s.meters.OpenMeterReader(ctx)
 	if err != nil {
@@ -36,12 +36,14 @@ func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, group
 		tasks.Go(func() error {
 			defer func() { <-meterWorkers }()
 			for index := first; index < min(first+economics.SitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
-				if !sites[index].isInScope(scope) {
+				site := &sites[index]
+				if !site.isInScope(scope) {
 					continue
 				}
-				values, err := readMeter(units.SiteIndex(index), groupTimes[getSiteGroup(index)%len(groupTimes)])
+				times := site.clampTimes(groupTimes[getSiteGroup(site.siteIndex)%len(groupTimes)])
+				values, err := readMeter(units.SiteIndex(site.siteIndex), times)
 				if err != nil {
-					return fmt.Errorf("read the meter of site %q: %w", sites[index].ID, err)
+					return fmt.Errorf("read the meter of site %q: %w", site.ID, err)
 				}
 				mutex.Lock()
 				visit(index, values)
@@ -52,8 +54,6 @@ func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, group
 	}
 	return tasks.Wait()
 }
-
-func (s Site) isInScope(scope int) bool { return scope == dispatch.FleetRegion || scope == s.Region }
 
 // dataQuality says how well the readings of a site determine its energy in a period.
 type dataQuality int
@@ -133,6 +133,7 @@ type segmentMeter struct {
 // intervalMeter sums the readings of all sites for the lines of one interval.
 type intervalMeter struct {
 	inputs   *Inputs
+	sites    []placement
 	lines    []Line
 	segments []segmentMeter
 	times    []int64
@@ -145,13 +146,14 @@ type intervalMeter struct {
 }
 
 type countedData struct {
-	missingSite, gapSite *Site
+	missingSite, gapSite *placement
 	gapStart             int64
 }
 
 func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	boundaries, periods := listSegments(lines)
 	m := &intervalMeter{inputs: inputs, lines: lines, counted: make([]countedData, len(lines))}
+	m.sites = inputs.listPlacements(Period{periods[0].Start, periods[len(periods)-1].End})
 	for _, period := range periods {
 		m.segments = append(m.segments,
 			segmentMeter{Period: period, regionEnergy: make([]units.WattHours, len(inputs.Regions))})
@@ -180,31 +182,33 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	return m
 }
 
-func (m *intervalMeter) addSite(siteIndex int, values []telemetry.MeterValue) {
-	site := &m.inputs.Sites[siteIndex]
+func (m *intervalMeter) addSite(placementIndex int, values []telemetry.MeterValue) {
+	site := &m.sites[placementIndex]
 	for index := range m.fleetEnergy {
 		m.fleetEnergy[index] += values[index+1].Net - values[index].Net
 	}
 	for index := range m.segments {
 		segment := &m.segments[index]
+		if !site.overlaps(segment.Period) {
+			continue
+		}
 		start, end := values[segment.firstTime], values[segment.lastTime]
-		segment.regionEnergy[site.Region] += end.Net - start.Net
+		segment.regionEnergy[site.region] += end.Net - start.Net
 		m.isExpired = m.isExpired || start.IsExpired || end.IsExpired
 		if quality := site.classifyData(start, end); quality != qualityExact {
-			m.addInexactData(siteIndex, segment, quality, start.Gap, end.Gap)
+			m.addInexactData(site, segment, quality, start.Gap, end.Gap)
 		}
 	}
 	m.hasGap = m.hasGap || values[0].HasGap
 	if values[0].HasIsland {
-		m.islandedGroups |= 1 << getSiteGroup(siteIndex)
+		m.islandedGroups |= 1 << getSiteGroup(site.siteIndex)
 	}
 }
 
 // addInexactData records a site's quality on each line of segment that has the site in its scope.
 func (m *intervalMeter) addInexactData(
-	siteIndex int, segment *segmentMeter, quality dataQuality, gaps ...telemetry.MeterGap,
+	site *placement, segment *segmentMeter, quality dataQuality, gaps ...telemetry.MeterGap,
 ) {
-	site := &m.inputs.Sites[siteIndex]
 	for _, lineIndex := range segment.lineIndexes {
 		line, counted := &m.lines[lineIndex], &m.counted[lineIndex]
 		if !site.isInScope(line.Scope) {
@@ -220,8 +224,8 @@ func (m *intervalMeter) addInexactData(
 			counted.missingSite = site
 			line.MissingSiteCount++
 		}
-		if quality == qualityAwaited && (line.Awaited == nil || siteIndex < line.Awaited.Site) {
-			line.Awaited = &AwaitedReadings{siteIndex, segment.Period}
+		if quality == qualityAwaited && (line.Awaited == nil || site.siteIndex < line.Awaited.Site) {
+			line.Awaited = &AwaitedReadings{site.siteIndex, site.intersect(segment.Period)}
 		}
 	}
 }
@@ -260,9 +264,9 @@ func (m *intervalMeter) attributeEnergy() {
 		attributeSegment(lines, segment.Period, segment.regionEnergy, m.computeCallLimit(segment))
 	}
 	regionPower := make([]units.Watts, len(m.inputs.Regions))
-	for _, site := range m.inputs.Sites {
+	for _, site := range m.sites {
 		if !site.IsInactive {
-			regionPower[site.Region] += site.RatedPower
+			regionPower[site.region] += site.RatedPower
 		}
 	}
 	for index := range m.lines {
@@ -278,7 +282,7 @@ func (m *intervalMeter) attributeEnergy() {
 // meterLines returns a copy of the lines of one interval with a new Metering, and whether readings have expired.
 func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) (_ []Line, isExpired bool, _ error) {
 	meter := newIntervalMeter(inputs, clearMetering(lines, len(inputs.Regions)))
-	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{meter.times}, meter.addSite); err != nil {
+	if err := s.readMeters(ctx, meter.sites, dispatch.FleetRegion, [][]int64{meter.times}, meter.addSite); err != nil {
 		return nil, false, err
 	}
 	meter.attributeEnergy()

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -156,4 +157,31 @@ func TestMonthWithMoreLinesThanOneReportCloses(t *testing.T) {
 	actual, err := f.service.ListLines(t.Context(), f.inputs, period)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+// Site b moves from north to south after 12 minutes, which is within an interval. It is silent from 20 minutes on.
+func TestEnergyStaysInTheRegionThatASiteHadAtTheTime(t *testing.T) {
+	f, movedAt := newFixture(t), tradeStart.Add(12*time.Minute)
+	f.inputs.Regions, f.inputs.Trades[0].Scope = []string{"north", "south"}, 0
+	f.inputs.Sites[1] = Site{ID: "b", Region: 1, FormerRegions: []fleet.FormerRegion{{Region: 0, Until: movedAt}}}
+	f.editValue = func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 1 && at > tradeStart.Add(20*time.Minute) {
+			value.IsKnown, value.IsFinal = false, false
+		}
+	}
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 3_600+720)
+	listSiteRows := func() (rows []string) {
+		for _, row := range f.buildReport(client.BySite).Sites {
+			rows = append(rows, fmt.Sprint(row.SiteID, " ", row.Region, " ", row.Metered, " ", row.Status))
+		}
+		return rows
+	}
+	require.Equal(t, []string{"a north 3600 complete", "b north 720 complete"}, listSiteRows())
+
+	sites := f.inputs.Sites
+	f = newFixture(t)
+	f.inputs.Regions, f.inputs.Sites = []string{"north", "south"}, sites
+	f.recordIntervals()
+	require.Equal(t, []string{"a north 3600 complete", "b north 720 complete", "b south 2880 complete"}, listSiteRows())
 }

@@ -42,7 +42,8 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 			status = client.SettlementInProgress
 		}
 	}
-	rows, err := s.meterSites(ctx, inputs, lines, status)
+	sites := inputs.listPlacements(Period{lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End})
+	rows, err := s.meterSites(ctx, inputs, sites, lines, status)
 	if err != nil {
 		return nil, err
 	}
@@ -50,10 +51,10 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	for index, row := range rows {
 		energies[index] = row.Battery
 	}
-	if err := s.subtractOverlaps(ctx, inputs, lines, all, energies); err != nil {
+	if err := s.subtractOverlaps(ctx, inputs, sites, lines, all, energies); err != nil {
 		return nil, err
 	}
-	for index, part := range divideByRegion(inputs.Sites, regionEnergy, energies) {
+	for index, part := range divideByRegion(sites, regionEnergy, energies) {
 		rows[index].Metered = part
 	}
 	return slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" }), nil
@@ -81,9 +82,10 @@ func listReadTimes(lines []Line, group int) (times []int64, intervalCount int) {
 	return times, len(isRead)
 }
 
-// meterSites returns what each battery metered while the lines of one trade applied, by site index. The rows outside
-// its scope are zero.
-func (s *Service) meterSites(ctx context.Context, inputs *Inputs, lines []Line, status client.SettlementStatus,
+// meterSites returns what each of sites metered while the lines of one trade applied. The rows outside its scope are
+// zero.
+func (s *Service) meterSites(
+	ctx context.Context, inputs *Inputs, sites []placement, lines []Line, status client.SettlementStatus,
 ) ([]client.SiteSettlement, error) {
 	times, intervalCounts, readCount := make([][]int64, siteGroupCount), make([]int, siteGroupCount), 0
 	for group := range times {
@@ -95,11 +97,16 @@ func (s *Service) meterSites(ctx context.Context, inputs *Inputs, lines []Line, 
 	if readCount > max(maxMeterReadCount, 2*len(inputs.Sites)) {
 		return nil, ErrTooFragmented
 	}
-	rows := make([]client.SiteSettlement, len(inputs.Sites))
-	err := s.readMeters(ctx, inputs.Sites, lines[0].Scope, times, func(siteIndex int, values []telemetry.MeterValue) {
-		site, row := inputs.Sites[siteIndex], &rows[siteIndex]
-		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.Region], Status: status}
-		for pair := range slices.Chunk(values, 2) {
+	rows := make([]client.SiteSettlement, len(sites))
+	err := s.readMeters(ctx, sites, lines[0].Scope, times, func(index int, values []telemetry.MeterValue) {
+		site, row := &sites[index], &rows[index]
+		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.region], Status: status}
+		siteTimes := times[getSiteGroup(site.siteIndex)]
+		for first := 0; first < len(values); first += 2 {
+			if !site.overlaps(Period{fleet.UnixMilli(siteTimes[first]), fleet.UnixMilli(siteTimes[first+1])}) {
+				continue
+			}
+			pair := values[first : first+2]
 			row.Battery += pair[1].Net - pair[0].Net
 			switch quality := site.classifyData(pair[0], pair[1]); {
 			case quality > qualityEstimated:
@@ -112,23 +119,24 @@ func (s *Service) meterSites(ctx context.Context, inputs *Inputs, lines []Line, 
 	return rows, err
 }
 
-// divideByRegion divides each region's total among its sites with divideEnergy. bases and the result are by site index.
-func divideByRegion(sites []Site, totals, bases []units.WattHours) []units.WattHours {
+// divideByRegion divides each region's total among its sites with divideEnergy. bases and the result are like sites.
+func divideByRegion(sites []placement, totals, bases []units.WattHours) []units.WattHours {
 	parts, result := make([][]units.WattHours, len(totals)), make([]units.WattHours, len(sites))
 	for index, site := range sites {
-		parts[site.Region] = append(parts[site.Region], bases[index])
+		parts[site.region] = append(parts[site.region], bases[index])
 	}
 	for region := range parts {
 		parts[region] = divideEnergy(totals[region], parts[region])
 	}
 	for index, site := range sites {
-		result[index], parts[site.Region] = parts[site.Region][0], parts[site.Region][1:]
+		result[index], parts[site.region] = parts[site.region][0], parts[site.region][1:]
 	}
 	return result
 }
 
-// subtractOverlaps subtracts from energies, by site index, what the other trades of all took while own applied.
-func (s *Service) subtractOverlaps(ctx context.Context, inputs *Inputs, own, all []Line, energies []units.WattHours,
+// subtractOverlaps subtracts from the energies of sites what the other trades of all took while own applied.
+func (s *Service) subtractOverlaps(
+	ctx context.Context, inputs *Inputs, sites []placement, own, all []Line, energies []units.WattHours,
 ) error {
 	intervals, readCount := intervalLines{}, 0
 	for _, line := range all {
@@ -147,12 +155,12 @@ func (s *Service) subtractOverlaps(ctx context.Context, inputs *Inputs, own, all
 				pool[siteIndex] = values[index+1].Net - values[index].Net
 			}
 		}
-		if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
+		if err := s.readMeters(ctx, sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
 			return err
 		}
 		for index, segment := range segments {
 			if line.appliesIn(segment) {
-				for site, part := range computeSiteParts(inputs, &line.Trade, lines, segment, pools[index]) {
+				for site, part := range computeSiteParts(inputs, sites, &line.Trade, lines, segment, pools[index]) {
 					energies[site] += part - pools[index][site]
 				}
 			}
@@ -171,11 +179,12 @@ func (l *Line) overlaps(other Line) bool {
 
 // computeSiteParts returns the part of each site's energy in segment that belongs to trade. The lines take their
 // parts in a fixed order from what remains, so that the parts of a site add up to its energy.
-func computeSiteParts(inputs *Inputs, trade *Trade, lines []Line, segment Period, energies []units.WattHours,
+func computeSiteParts(
+	inputs *Inputs, sites []placement, trade *Trade, lines []Line, segment Period, energies []units.WattHours,
 ) (parts []units.WattHours) {
 	regionEnergy, remaining := make([]units.WattHours, len(inputs.Regions)), slices.Clone(energies)
-	for index, site := range inputs.Sites {
-		regionEnergy[site.Region] += energies[index]
+	for index, site := range sites {
+		regionEnergy[site.region] += energies[index]
 	}
 	lines = clearMetering(lines, len(inputs.Regions))
 	attributeSegment(listPointers(lines), segment, regionEnergy, noCallLimit)
@@ -183,9 +192,9 @@ func computeSiteParts(inputs *Inputs, trade *Trade, lines []Line, segment Period
 		if len(line.Applied) == 0 {
 			continue
 		}
-		parts = divideByRegion(inputs.Sites, line.RegionEnergy, remaining)
-		for index, site := range inputs.Sites {
-			if line.RegionEnergy[site.Region] == 0 {
+		parts = divideByRegion(sites, line.RegionEnergy, remaining)
+		for index, site := range sites {
+			if line.RegionEnergy[site.region] == 0 {
 				parts[index] = 0
 			}
 			remaining[index] -= parts[index]

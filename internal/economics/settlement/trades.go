@@ -83,7 +83,8 @@ type Site struct {
 	Region     int
 	RatedPower units.Watts
 	// IsInactive is set for a site that is retired, or has never had a lease.
-	IsInactive bool
+	IsInactive    bool
+	FormerRegions []fleet.FormerRegion
 }
 
 // Inputs is a copy of the control state that settlement needs.
@@ -113,7 +114,8 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		row := &state.Ledger.Rows[index]
 		inputs.Sites[index] = Site{
 			ID: state.Sites[index].ID, Region: row.Region, RatedPower: state.Sites[index].RatedPower,
-			IsInactive: row.State == escrow.Retired || row.State == escrow.NeverLeased,
+			IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
+			FormerRegions: state.Sites[index].FormerRegions,
 		}
 	}
 	for _, closed := range state.ClosedMonths {

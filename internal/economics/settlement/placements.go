@@ -1,0 +1,52 @@
+package settlement
+
+import (
+	"math"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+// placement is a site during the Period in which it belonged to one region.
+type placement struct {
+	*Site
+	Period
+	siteIndex, region int
+}
+
+// listPlacements returns the placements that overlap period, by site index. A site that moved in period has several.
+func (i *Inputs) listPlacements(period Period) []placement {
+	placements := make([]placement, 0, len(i.Sites))
+	for index := range i.Sites {
+		site, start := &i.Sites[index], fleet.UnixMilli(math.MinInt64)
+		addPlacement := func(region int, end fleet.UnixMilli) {
+			if next := (placement{site, Period{start, end}, index, region}); next.overlaps(period) {
+				placements = append(placements, next)
+			}
+			start = max(start, end) // Calendar time can step back.
+		}
+		for _, former := range site.FormerRegions {
+			addPlacement(former.Region, former.Until)
+		}
+		addPlacement(site.Region, math.MaxInt64)
+	}
+	return placements
+}
+
+func (p *placement) overlaps(period Period) bool { return !p.intersect(period).isEmpty() }
+
+func (p *placement) isInScope(scope int) bool {
+	return scope == dispatch.FleetRegion || scope == p.region
+}
+
+// clampTimes limits the ascending times to the placement, so that its meter counts no energy of another region.
+func (p *placement) clampTimes(times []int64) []int64 {
+	if len(times) == 0 || int64(p.Start) <= times[0] && times[len(times)-1] <= int64(p.End) {
+		return times
+	}
+	clamped := make([]int64, len(times))
+	for index, at := range times {
+		clamped[index] = min(max(at, int64(p.Start)), int64(p.End))
+	}
+	return clamped
+}

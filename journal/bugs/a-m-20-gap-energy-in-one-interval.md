@@ -1,0 +1,10 @@
+# The energy of a gap was billed in one interval, or not at all
+
+- **Found:** The journal admitted it.
+- **Cause:** The totals put the energy between two readings in the interval of the second. Earnings billed it there, or
+  dropped it above 120% of the rated power.
+- **Fix:** The store records that part separately, and earnings spread it over the empty intervals before it.
+- **Not fixed:** A gap that spans no whole interval moves up to 10 minutes of energy to the next. The energy between the
+  last reading before a meter reset and the first after it is in no register, so it cannot be counted.
+- **Tests:** `TestEnergyOfAGapIsSpreadOverIt`, `TestUsageSeparatesGapsAndIslands`.
+- **Cost:** A second series for each site with a gap, from cluster version 4.
