@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // ListRows returns the CSV form of the report's sites, with a header. Names start with a letter or
@@ -30,7 +32,7 @@ func (r EarningsReport) ListRows() [][]string {
 		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
 		labelCount := len(row)
 		for _, amount := range []float64{site.BillWithoutBattery, site.BillWithBattery, site.Savings, site.Revenue} {
-			row = append(row, fmt.Sprintf("%.2f", amount))
+			row = append(row, units.FormatMoney(amount))
 		}
 		for _, energy := range []WattHours{site.Sold, site.Charged, site.Discharged} {
 			row = append(row, fmt.Sprintf("%.3f", energy.KWh()))

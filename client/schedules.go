@@ -21,6 +21,8 @@ type ScheduleRequest struct {
 	Region      string             `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
 	PricePerMWh *float64           `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 	Intervals   []ScheduleInterval `json:"intervals" minItems:"1" maxItems:"2028" nullable:"false" doc:"By start."`
+
+	ReplacesVersion Version `json:"replaces_version,omitzero" doc:"An amendment is refused if the schedule has another version."`
 }
 
 // ScheduleState is the stage of a schedule's life cycle.

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // SettlementGrouping selects what one row of a SettlementReport covers.
@@ -128,7 +130,7 @@ func (c *Client) ListClosedMonths(ctx context.Context) (ClosedMonthList, error) 
 // ListRows returns the CSV form of the report's sites if it has any, and else of its rows, with a header.
 func (r SettlementReport) ListRows() [][]string {
 	formatKWh := func(energy WattHours) string { return fmt.Sprintf("%.3f", energy.KWh()) }
-	formatAmount := func(amount float64) string { return fmt.Sprintf("%.2f", amount) }
+	formatAmount := units.FormatMoney
 	if len(r.Sites) > 0 {
 		rows := [][]string{{"site_id", "region", "battery_kwh", "metered_kwh", "status"}}
 		for _, site := range r.Sites {

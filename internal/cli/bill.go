@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const rateFlagUsage = "`label` or name of the rate, if the tariff file has several"
@@ -173,7 +174,7 @@ func roundCharges(charges *tariff.Charges) {
 	}
 }
 
-func formatAmount(amount float64) string { return fmt.Sprintf("%.2f", amount) }
+func formatAmount(amount float64) string { return units.FormatMoney(amount) }
 
 func writeBill(output io.Writer, report billReport) {
 	table := newTable(output)

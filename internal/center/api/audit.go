@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 )
 
 // anonymousActor is not a valid name for a created token.
@@ -107,13 +110,33 @@ func selectAuditedBody(request *http.Request, actor string, body []byte, failure
 type listAuditInput struct {
 	RecordQuery
 	Actor   string `query:"actor" maxLength:"64" doc:"Whole token name, in any case."`
-	SiteID  string `query:"site_id" maxLength:"64" doc:"Whole site ID, in any case."`
+	SiteID  string `query:"site_id" maxLength:"64" doc:"Whole site ID, in any case. Includes the raises of its scope."`
 	Outcome string `query:"outcome" enum:"saved,refused,unknown"`
 }
 
 func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (client.AuditPage, error) {
 	query := &input.RecordQuery
-	fields := map[string]string{"actor": input.Actor, "site_id": input.SiteID, "outcome": input.Outcome}
+	fields := map[string]string{"actor": input.Actor, "outcome": input.Outcome}
+	if input.SiteID != "" {
+		s.backend.ReadApplied(func(view *round.View) { query.matchesSite = newSiteMatcher(view.State, input.SiteID) })
+	}
 	records, nextPageToken, err := readRecordPage[client.AuditRecord](ctx, s.records, recordstore.Audit, query, fields)
 	return client.AuditPage{Records: records, NextPageToken: nextPageToken}, err
+}
+
+// newSiteMatcher selects the records that name a site, and the raises of its present region or of the fleet, which
+// change its reserve without naming it.
+func newSiteMatcher(state *fleet.State, siteID string) func(encoded []byte) bool {
+	filters := []recordFilter{newRecordFilter("", map[string]string{"site_id": siteID})}
+	site := slices.IndexFunc(state.Sites, func(site fleet.Site) bool { return strings.EqualFold(site.ID, siteID) })
+	if site >= 0 {
+		region := state.Regions[state.Ledger.Rows[site].Region]
+		raises := map[string]string{"operation": string(fleet.OperationStartRaise)}
+		for _, scope := range []string{"region=" + region, "scope=fleet"} {
+			filters = append(filters, newRecordFilter(scope+" ", raises))
+		}
+	}
+	return func(encoded []byte) bool {
+		return slices.ContainsFunc(filters, func(filter recordFilter) bool { return filter.matchesRecord(encoded) })
+	}
 }

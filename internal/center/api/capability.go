@@ -113,12 +113,19 @@ func (i *WindowQuery) resolveWindow(view *round.View) (capability.Window, error)
 		return window, newFinalRefusal(client.CodeNotFound, "%s", refusal.Reason)
 	}
 	latestEnd := min(window.Start.Add(fleet.MaxScheduleLength), now.Add(fleet.ScheduleHorizon))
-	if window.End <= window.Start || window.End > latestEnd {
-		return window, newFinalRefusal(client.CodeInvalid,
-			"the window from %s to %s must end in the next 14 days, and within a week after its start",
-			from.UTC().Format(time.RFC3339), window.End.FormatRFC3339())
+	var problem string
+	switch {
+	case !window.End.Time().After(from):
+		problem = "must end after its start"
+	case window.End <= now:
+		problem = "has passed"
+	case window.End > latestEnd:
+		problem = "must end in the next 14 days, and within a week after its start"
+	default:
+		return window, nil
 	}
-	return window, nil
+	return window, newFinalRefusal(client.CodeInvalid, "the window from %s to %s %s",
+		from.UTC().Format(time.RFC3339), window.End.FormatRFC3339(), problem)
 }
 
 // capabilityQuery is the input of a query, which outlives the view.

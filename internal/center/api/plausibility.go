@@ -55,15 +55,39 @@ func bindCheck[Request any](check func(*round.View, Request) ([]string, error), 
 
 // checkNewSites warns of one site at most, which is enough to show a wrong unit in a whole file.
 func checkNewSites(view *round.View, sites []fleet.SiteDefinition) (warnings []string, _ error) {
+	regions := map[string]bool{}
 	for _, site := range sites {
 		if err := checkRegionSpelling(view.State, site.Region); err != nil {
 			return nil, err
+		}
+		if _, exists := view.State.FindSite(site.ID); !exists {
+			regions[site.Region] = true
 		}
 		if len(warnings) == 0 {
 			warnings = presenter.AppendText(nil, describeImplausiblePower(site.ID, site.Capacity, site.RatedPower))
 		}
 	}
-	return warnings, nil
+	return append(warnings, listRaiseWarnings(view.State, func(raise *fleet.Raise) bool {
+		return regions[raise.Region] || len(regions) > 0 && raise.Region == "" && coversFirstSites(raise)
+	})...), nil
+}
+
+// coversFirstSites reports whether raise has every site up to its last, as a raise of the whole fleet does.
+func coversFirstSites(raise *fleet.Raise) bool {
+	return len(raise.Sites) > 0 && int(raise.Sites[len(raise.Sites)-1]) == len(raise.Sites)-1
+}
+
+// listRaiseWarnings names the open raises whose scope a site joins. A raise keeps the sites of its start.
+func listRaiseWarnings(state *fleet.State, isJoined func(*fleet.Raise) bool) (warnings []string) {
+	for _, raise := range state.Raises.Open {
+		if !raise.HasEnded && isJoined(&raise) {
+			warnings = append(warnings, fmt.Sprintf(
+				"raise %d covers only the sites that it had at its start; start another raise for a later site",
+				raise.ID,
+			))
+		}
+	}
+	return warnings
 }
 
 func checkSiteEdit(view *round.View, edit *fleet.SiteEdit) ([]string, error) {
@@ -108,6 +132,9 @@ func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string
 	if edit.Region != "" && !slices.Contains(view.State.Regions, edit.Region) {
 		warnings = append(warnings, fmt.Sprintf("region %q is new, and has no other site", edit.Region))
 	}
+	warnings = append(warnings, listRaiseWarnings(view.State, func(raise *fleet.Raise) bool {
+		return edit.Region != "" && raise.Region == edit.Region && !slices.Contains(raise.Sites, site)
+	})...)
 	status := &view.Records[site].Status
 	if edit.Capacity != 0 && presenter.IsMismatch(status.Capacity, edit.Capacity) {
 		warnings = append(

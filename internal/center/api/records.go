@@ -19,6 +19,9 @@ type RecordQuery struct {
 	Search    string `query:"search" maxLength:"200" doc:"Substring of any value, in any case. Spaces match underscores."`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
 	PageToken string `query:"page_token" pattern:"^[0-7][0-9a-f]{55}$"`
+
+	// matchesSite, unless nil, is a further condition on each encoded record.
+	matchesSite func(encoded []byte) bool
 }
 
 // recordFilter examines encoded records, which is several times faster than decoding them. It ignores case.
@@ -88,7 +91,7 @@ func readRecordPage[Record any](
 		}
 		scanCount++
 		previousKey = stored.Key
-		if filter.matchesRecord(stored.Value) {
+		if filter.matchesRecord(stored.Value) && (query.matchesSite == nil || query.matchesSite(stored.Value)) {
 			var record Record
 			err = json.Unmarshal(stored.Value, &record)
 			records = append(records, record)

@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 const (
@@ -69,8 +70,29 @@ func (s *Server) amendSchedule(ctx context.Context, input *amendScheduleInput) (
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
-	request.ID = input.ScheduleID
+	request.ID, request.ReplacesVersion = input.ScheduleID, lease.Version(input.Body.ReplacesVersion)
+	if request.ReplacesVersion != (lease.Version{}) {
+		s.backend.ReadApplied(func(view *round.View) { err = resolveVersionDuringUpgrade(view.State, request) })
+	}
+	if err != nil {
+		return client.Change{}, err
+	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSchedule: request})
+}
+
+// resolveVersionDuringUpgrade checks and removes ReplacesVersion while a voter may be unable to. Its refusal is not
+// final, because an earlier attempt of the same request may have changed the version.
+func resolveVersionDuringUpgrade(state *fleet.State, request *fleet.ScheduleRequest) error {
+	if state.HasVersion4() {
+		return nil
+	}
+	if schedule := state.Schedules.Find(request.ID); schedule != nil {
+		if refusal := request.CheckVersion(schedule); refusal != nil {
+			return newRefusal(client.Code(refusal.Code), "%s", refusal.Reason)
+		}
+	}
+	request.ReplacesVersion = lease.Version{}
+	return nil
 }
 
 func (s *Server) withdrawSchedule(ctx context.Context, input *withdrawScheduleInput) (client.Change, error) {

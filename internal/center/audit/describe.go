@@ -61,8 +61,12 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart(change.SetService.Site, formatFields("in_service", &change.SetService.IsInService))
 	case change.StartRaise != nil:
 		raise := change.StartRaise
-		detail := formatFields("raise_id", result.Raise, "region", raise.Region, "client_reserve", raise.Reserve,
-			"ready_by", raise.ReadyBy, "until", raise.Until)
+		scope := ""
+		if raise.Region == "" && len(raise.Sites) == 0 {
+			scope = "fleet"
+		}
+		detail := formatFields("raise_id", result.Raise, "region", raise.Region, "scope", scope,
+			"client_reserve", raise.Reserve, "ready_by", raise.ReadyBy, "until", raise.Until)
 		for _, siteID := range append([]string{""}, raise.Sites...) {
 			addPart(siteID, detail)
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -77,7 +78,9 @@ func (c *connection) openSecret() (string, error) {
 func (c *connection) describeFailure(failure error) string {
 	cause := failure.Error()
 	if c.secret != "" {
-		cause = strings.ReplaceAll(cause, c.secret, "(secret)")
+		// A short secret can occur in the server's address, where a replacement would disclose it.
+		host, _, _ := strings.Cut(strings.TrimPrefix(c.settings.URL, "https://"), "/")
+		cause = strings.NewReplacer(host, host, c.secret, "(secret)").Replace(cause)
 	}
 	return fmt.Sprintf("the OpenADR poll failed: %.500s", cause)
 }
@@ -140,6 +143,9 @@ func (c *connection) sendOnce(ctx context.Context, method, path string, body []b
 		c.token.SetAuthHeader(request)
 	}
 	response, err := c.httpClient.Do(request)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return fmt.Errorf("no connection to the server at %s: %w", request.URL.Host, failure.Err)
+	}
 	if err != nil {
 		return err
 	}

@@ -67,8 +67,10 @@ type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;
 
 interface SitePage { sites: Site[]; match_count: number; next_page_token?: string }
 
+/** The amounts are null without readings. */
 interface EarningsFigures {
-  bill_without_battery: number; bill_with_battery: number; savings: number; revenue: number; sold_wh: number;
+  bill_without_battery: number | null; bill_with_battery: number | null; savings: number | null; revenue: number | null;
+  sold_wh: number;
 }
 
 interface Closure { closed_at: string; actor: string }
@@ -130,6 +132,9 @@ interface DemoFaults { cut_regions: string[]; killed_node_ids: number[] }
 /** A child of an element. A string becomes a text node; false and undefined are skipped. */
 type Child = Node | string | false | undefined;
 
+/** The rows of a table: undefined while they load, and null if their request has failed. */
+type Rows<Row> = Row[] | undefined | null;
+
 /** A page has a fixed element, and updates its content on each call of render. */
 interface Page { title: string; element: HTMLElement; render(): void }
 
@@ -151,7 +156,7 @@ interface ScheduleInterval { start: string; end: string; power_w: number }
 
 interface Schedule {
   id: number; state: string; reference: string; region?: string; price_per_mwh?: number; actor: string;
-  start?: string; end?: string; discharge_wh: number; charge_wh: number;
+  version: Change["version"]; start?: string; end?: string; discharge_wh: number; charge_wh: number;
   risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[];
   displaced_wh?: number; displacements?: { kind: string; id: number }[];
 }

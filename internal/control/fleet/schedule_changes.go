@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -33,6 +34,17 @@ type ScheduleRequest struct {
 	Price     TradePrice `json:",omitzero"`
 	// Intervals ascend and do not overlap.
 	Intervals []ScheduleInterval
+	// ReplacesVersion, unless zero, is the Schedule.Version that an amendment expects. It needs cluster version 4.
+	ReplacesVersion lease.Version `json:",omitzero"`
+}
+
+// CheckVersion refuses an amendment of schedule that was written for another version of it.
+func (r *ScheduleRequest) CheckVersion(schedule *Schedule) *Refusal {
+	if r.ReplacesVersion == (lease.Version{}) || r.ReplacesVersion == schedule.Version {
+		return nil
+	}
+	return newRefusal(RefusedConflict, "%s has changed schedule %d since version %d.%d; review it and amend it again",
+		schedule.Actor, schedule.ID, r.ReplacesVersion.Epoch, r.ReplacesVersion.Index)
 }
 
 // Admission is the leader's verdict on whether the fleet can deliver a ScheduleRequest (D4).
@@ -142,7 +154,7 @@ func (t *transaction) findAmendedSchedule(update *ScheduleRequest) (*Schedule, *
 	case update.Price.IsSet && update.Price != schedule.Price && schedule.Intervals[0].Start < t.command.Time:
 		return nil, newRefusal(RefusedConflict, "schedule %d has started, so its price cannot change", schedule.ID)
 	}
-	return schedule, nil
+	return schedule, update.CheckVersion(schedule)
 }
 
 func (t *transaction) findOpenSchedule(id ScheduleID) (*Schedule, *Refusal) {

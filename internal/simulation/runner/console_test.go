@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/center/web"
 	"zephra.example/zephra/internal/center/web/webtest"
 )
 
@@ -38,6 +39,37 @@ func readConsoleURL(t *testing.T, output *bufio.Reader) (consoleURL string) {
 		consoleURL, found = strings.CutPrefix(strings.TrimSpace(line), "Open the console: ")
 	}
 	return consoleURL
+}
+
+// One tab stays on the leader while a partition leaves it without a majority, and another is on the majority's side.
+func TestConsoleOnBothSidesOfAPartition(t *testing.T) {
+	f := launchFleet(t, "testdata/partition.yaml", t.ArtifactDir())
+	minority, majority := webtest.StartBrowser(t), webtest.StartBrowser(t)
+	status, err := f.target.Client.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	for browser, nodeID := range map[*webtest.Browser]uint64{minority: status.LeaderID, majority: status.LeaderID%3 + 1} {
+		server, err := web.StartLocalServer(0, f.newNodeClient(nodeID), nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = server.Close() })
+		browser.OpenURL(server.URL)
+		browser.WaitForText("Enforced reserve Met")
+	}
+	undo, err := f.target.Partition([]int{int(status.LeaderID) - 1}, nil, false)
+	require.NoError(t, err)
+	minority.WaitForText(`Disconnected .* center: no quorum.* Enforced reserve Unknown .* Replicas No quorum`)
+	minority.ClickText("Dispatch")
+	minority.FillField("power_mw", "200kW")
+	minority.ClickText("Place order")
+	minority.WaitForText("^(?!.*dial tcp).* Not sent: (no quorum|the center does not answer)")
+
+	majority.ClickText("Dispatch")
+	majority.FillField("power_mw", "100kW")
+	majority.ClickText("Place order")
+	majority.ClickText("Confirm")
+	majority.WaitForText("Enforced The change is in effect")
+
+	require.NoError(t, undo.Run())
+	minority.WaitForText("^(?!.*#2).* Live .* #1 Active Whole fleet 100 kW")
 }
 
 func TestDemoConsoleInjectsFaults(t *testing.T) {

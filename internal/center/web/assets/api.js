@@ -4,12 +4,17 @@ const TOKEN_KEY = "zephra.token";
 const READ_TIMEOUT_MS = 5_000;
 const CHANGE_TIMEOUT_MS = 20_000;
 
-/** Emits "update" whenever the page has new data to render. */
+/** Emits "update" whenever the page has new data to render, and "change" when a change may have outdated its data. */
 export const updates = new EventTarget();
 
 /** @returns {void} */
 export function requestRender() {
   updates.dispatchEvent(new Event("update"));
+}
+
+/** Makes every Resource repeat its request now. @returns {void} */
+export function requestRefresh() {
+  updates.dispatchEvent(new Event("change"));
 }
 
 /** @returns {string} */
@@ -38,6 +43,18 @@ export class ApiError extends Error {
 export function describeError(error) {
   return error instanceof ApiError
     ? error.body : { code: "unreachable", reason: `no valid response from ${location.host}`, outcome: "unknown" };
+}
+
+/** The reasons of these codes hold the text of a failed connection. @type {Record<string, string | undefined>} */
+const OUTAGE_CAUSES = {
+  no_quorum: "no quorum. Most replicas are down or cut off",
+  unreachable: "the center does not answer",
+  timeout: "the center does not answer in time",
+};
+
+/** Returns the cause of a failed read. @param {ErrorBody} error @returns {string} */
+export function describeCause({ code, reason }) {
+  return OUTAGE_CAUSES[code] ?? reason;
 }
 
 /**
@@ -105,6 +122,7 @@ export class Resource {
     this.options = options;
     document.addEventListener("visibilitychange", () => document.hidden || this.refreshValue(),
       { signal: options.signal });
+    updates.addEventListener("change", () => this.refreshValue(), { signal: options.signal });
     void this.refreshValue();
   }
 
@@ -125,6 +143,7 @@ export class Resource {
     const requestedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
     const [result] = await Promise.allSettled([/** @type {Promise<T>} */ (sendRequest("GET", this.getPath()))]);
     if (signal.aborted || requestNumber !== this.#requestCount) return;
+    if (!document.hidden) this.#timer = setTimeout(() => this.refreshValue(), intervalMs);
     if (result.status === "fulfilled") {
       this.value = result.value;
       this.error = undefined;
@@ -134,8 +153,16 @@ export class Resource {
       this.error = describeError(result.reason);
       onError?.(this.error);
     }
-    if (!document.hidden) this.#timer = setTimeout(() => this.refreshValue(), intervalMs);
     requestRender();
+  }
+
+  /**
+   * @template Row
+   * @param {(value: T) => Row[]} getRows
+   * @returns {Rows<Row>}
+   */
+  selectRows(getRows) {
+    return this.value ? getRows(this.value) : this.error && null;
   }
 
   /**

@@ -1,6 +1,6 @@
 // The card that asks what can be sold in a future window.
 
-import { buildPath, describeError, sendRequest } from "./api.js";
+import { buildPath, Resource } from "./api.js";
 import { formatClaimName } from "./claims.js";
 import { createHtml, updateChildren } from "./dom.js";
 import { formatDateTime, formatExactDuration, formatInteger, formatName, formatPower } from "./format.js";
@@ -9,6 +9,8 @@ import { formatSiteCoverage } from "./readings.js";
 import {
   createCard, createErrorBanner, createGroup, createInput, createNote, createRegionSelect, createSelect, createTable,
 } from "./widgets.js";
+
+const REFRESH_INTERVAL_MS = 10_000;
 
 /** @param {FirmPower} power @returns {Child} */
 export function createLimitCell({ limit, binding }) {
@@ -50,28 +52,45 @@ export function readWindow({ region, from, to, interval_minutes: minutes }) {
   return { region, from: start, to: end, interval_minutes: minutes };
 }
 
-/**
- * Fills answer with the result of one query, or with its error.
- * @template T
- * @param {HTMLElement} answer
- * @param {"capability" | "position"} resourceName
- * @param {Record<string, string>} query
- * @param {(value: T) => Child[]} createContent
- * @returns {Promise<void>}
- */
-export async function showAnswer(answer, resourceName, query, createContent) {
-  updateChildren(answer, createNote("Computing…"));
-  try {
-    updateChildren(answer, ...createContent(await sendRequest("GET", buildPath(`/v1/${resourceName}`, query))));
-  } catch (error) {
-    updateChildren(answer, createErrorBanner(`the ${resourceName}`, describeError(error)));
+/** The answer to a form's query. It follows the fleet until a field of the form changes. */
+export class Answer {
+  element = createGroup("stack");
+  #polling = new AbortController();
+
+  /** @param {"capability" | "position"} resourceName @param {AbortSignal} signal */
+  constructor(resourceName, signal) {
+    this.resourceName = resourceName;
+    this.signal = signal;
+  }
+
+  /** @returns {void} */
+  clearResult() {
+    this.#polling.abort();
+    this.element.replaceChildren();
+  }
+
+  /**
+   * @template T
+   * @param {Record<string, string>} query
+   * @param {(value: T) => Child[]} createContent
+   * @returns {void}
+   */
+  showResult(query, createContent) {
+    this.clearResult();
+    this.#polling = new AbortController();
+    this.element.append(createNote("Computing…"));
+    new Resource(() => buildPath(`/v1/${this.resourceName}`, query), {
+      intervalMs: REFRESH_INTERVAL_MS, signal: AbortSignal.any([this.signal, this.#polling.signal]),
+      onValue: (/** @type {T} */ value) => updateChildren(this.element, ...createContent(value)),
+      onError: (error) => updateChildren(this.element, createErrorBanner(`the ${this.resourceName}`, error)),
+    });
   }
 }
 
-/** @param {Record<string, string>} fields @param {HTMLElement} answer @returns {Promise<void>} */
+/** @param {Record<string, string>} fields @param {Answer} answer @returns {Promise<void>} */
 async function showCapability(fields, answer) {
   const powerW = fields.power_mw ? await parsePower(fields.power_mw, fields.direction) : 0;
-  await showAnswer(answer, "capability", { ...readWindow(fields), power_w: String(powerW) },
+  answer.showResult({ ...readWindow(fields), power_w: String(powerW) },
     (/** @type {Capability} */ capability) => createAnswer(capability, powerW));
 }
 
@@ -86,14 +105,15 @@ export function createWindowFields(status) {
   ];
 }
 
-/** @param {FleetStatus} status @returns {HTMLElement} */
-export function createCapabilityCard(status) {
-  const answer = createGroup("stack");
+/** @param {FleetStatus} status @param {AbortSignal} signal @returns {HTMLElement} */
+export function createCapabilityCard(status, signal) {
+  const answer = new Answer("capability", signal);
   const form = createQuantityForm("capability-form", (fields) => showCapability(fields, answer),
     ...createWindowFields(status),
     createQuantityInput("Longest duration at (MW)", { name: "power_mw", placeholder: "Optional" }),
     createDirectionSelect(),
     createHtml("button", { class: "primary" }, "Show capability"));
+  form.addEventListener("input", () => answer.clearResult());
   return createCard("Capability", createNote("The firm power that a new schedule can sell"),
-    createGroup("stack", form, answer));
+    createGroup("stack", form, answer.element));
 }

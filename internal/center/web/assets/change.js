@@ -1,6 +1,6 @@
 // The dialog that confirms a change, sends it, and follows its outcome: saved, refused or unknown (R3).
 
-import { describeError, Resource, sendRequest } from "./api.js";
+import { describeError, requestRefresh, Resource, sendRequest } from "./api.js";
 import { ACTIVATION_DELAY_MS } from "./clicks.js";
 import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatExactQuantity } from "./format.js";
@@ -16,6 +16,9 @@ const EXPLANATIONS = {
   completed: "The order, schedule, signal, call or raise has reached its end.",
 };
 
+/** The states of a saved change that a repetition of its request would not put back into effect. */
+const ENDED_STATES = ["partly_superseded", "superseded", "cancelled", "completed"];
+
 /**
  * @typedef {object} Proposal
  * @property {string} title
@@ -25,6 +28,7 @@ const EXPLANATIONS = {
  * @property {object} [numbering] Fields of the body that differ between otherwise equal changes.
  * @property {Child[]} [details] What the change does, such as its old and new values.
  * @property {Child[]} [warnings] What the operator may not intend.
+ * @property {() => void} [onSaved]
  */
 
 /**
@@ -48,22 +52,35 @@ function createParagraphs(texts, className) {
   return texts.filter(Boolean).map((text) => createHtml("p", { class: className }, text));
 }
 
+/** @returns {HTMLDialogElement} */
+function getDialog() {
+  return /** @type {HTMLDialogElement} */ (getElement("change"));
+}
+
+/** Closes the dialog, unless it awaits the outcome of its request. @returns {void} */
+export function closeChangeDialog() {
+  const dialog = getDialog();
+  if (dialog.dispatchEvent(new Event("cancel", { cancelable: true }))) dialog.close();
+}
+
 /** @param {Proposal} proposal @returns {void} */
-export function proposeChange({ title, method, path, body, numbering, details = [], warnings = [] }) {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("change"));
+export function proposeChange({ title, method, path, body, numbering, details = [], warnings = [], onSaved }) {
+  const dialog = getDialog();
   if (dialog.open) return;
   // The tab keeps a request until its outcome is known. An equal change repeats it, even after a reload.
   const storageKey = `zephra.unresolved ${method} ${path} ${JSON.stringify(body)}`;
   const unresolved = sessionStorage.getItem(storageKey);
   /** @type {{key: string, body?: object}} */
-  const request = unresolved
-    ? JSON.parse(unresolved) : { key: crypto.randomUUID(), body: body && { ...body, ...numbering } };
+  const newRequest = { key: crypto.randomUUID(), body: body && { ...body, ...numbering } };
+  /** @type {typeof newRequest} */
+  let request = unresolved ? JSON.parse(unresolved) : newRequest;
   const closed = new AbortController();
   let mayBeSaved = unresolved !== null;
   let activationTimer = 0;
   /** Those of an order's estimate are only in the first response. @type {string[] | undefined} */
   let savedWarnings;
   let versionText = "";
+  let shownState = "";
   const content = createGroup("stack");
   const actions = createHtml("fieldset", { class: "actions" });
 
@@ -95,6 +112,9 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     const texts = [...savedWarnings, ...(change.warnings ?? [])];
     versionText = `Version ${version.epoch}.${version.index}.`;
     showState(state, `${EXPLANATIONS[state]} ${versionText}`, [...new Set(texts)]);
+    if (state === shownState) return;
+    shownState = state;
+    requestRefresh();
   }
 
   /** A signal's value has no state once the next has replaced it. @param {ErrorBody} error @returns {void} */
@@ -111,6 +131,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     try {
       showProgress(await sendRequest(method, path, request));
       mayBeSaved = false;
+      onSaved?.();
       new Resource(() => `/v1/changes/${request.key}`,
         { intervalMs: 500, signal: closed.signal, onValue: showProgress, onError: showLostProgress });
     } catch (error) {
@@ -124,14 +145,37 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     enableButtons("Close", mayBeSaved ? "Retry" : undefined);
   }
 
-  const repetition = mayBeSaved
-    && "This change was sent before, with an unknown outcome. Confirm repeats that request, and cannot apply it twice.";
-  updateChildren(content, ...createParagraphs(details),
-    ...createParagraphs([repetition, ...warnings], "banner warning"));
+  /** @param {Child} [repetition] What Confirm does about an equal change. @returns {void} */
+  function showProposal(repetition) {
+    updateChildren(content, ...createParagraphs(details),
+      ...createParagraphs([repetition, ...warnings], "banner warning"));
+    enableButtons("Back", "Confirm");
+  }
+
+  /** Repeats the unresolved request, unless its change was saved and has ended since. @returns {Promise<void>} */
+  async function proposeRepetition() {
+    updateChildren(content, ...createParagraphs(["Reading the outcome of an equal change."]));
+    /** @type {Change | undefined} */
+    const earlier = await sendRequest("GET", `/v1/changes/${request.key}`).catch(() => undefined);
+    if (!earlier || !ENDED_STATES.includes(earlier.state)) {
+      return showProposal("This change was sent before, with an unknown outcome. "
+        + "Confirm repeats that request, and cannot apply it twice.");
+    }
+    sessionStorage.removeItem(storageKey);
+    [request, mayBeSaved] = [newRequest, false];
+    showProposal(`An equal change was saved before, and is now ${earlier.state.replace("_", " ")}. `
+      + "Confirm makes the change again.");
+  }
+
   dialog.replaceChildren(createHtml("h2", {}, title), content, actions);
   dialog.oncancel = null;
-  dialog.onclose = () => void (dialog.open || closed.abort());
+  dialog.onclose = () => {
+    if (dialog.open) return;
+    closed.abort();
+    if (shownState || mayBeSaved) requestRefresh();
+  };
   disableButtons();
-  enableButtons("Back", "Confirm");
+  if (unresolved) void proposeRepetition();
+  else showProposal();
   dialog.showModal();
 }

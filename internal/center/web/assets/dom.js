@@ -47,21 +47,31 @@ export function getElement(id) {
 
 /**
  * Makes the content of parent equal to children. It reuses existing nodes, so that focus, text selection
- * and a click in progress survive an update.
+ * and a click in progress survive an update. An element with the attribute data-key is reused only for the same key,
+ * and an absent child keeps its index, so that the focus never passes to the control of another item.
  * @param {Element} parent
  * @param {Child[]} children
  * @returns {void}
  */
 export function updateChildren(parent, ...children) {
-  const nodes = children.flatMap((child) => (typeof child === "string" ? new Text(child) : child || []));
+  const nodes = children.map((child) => (child instanceof Node ? child : new Text(child || "")));
+  const keys = new Set(nodes.map(getKey));
+  for (const child of [...parent.childNodes]) {
+    if (getKey(child) !== undefined && !keys.has(getKey(child))) child.remove();
+  }
   nodes.forEach((node, index) => {
     const current = parent.childNodes[index];
-    if (!current) parent.append(node);
+    if (!current || getKey(current) !== getKey(node)) parent.insertBefore(node, current ?? null);
     else if (current.nodeName !== node.nodeName) current.replaceWith(node);
     else if (current instanceof Element && node instanceof Element) updateElement(current, node);
     else if (current.nodeValue !== node.nodeValue) current.nodeValue = node.nodeValue;
   });
   while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/** @param {Node} node @returns {string | undefined} */
+function getKey(node) {
+  return node instanceof HTMLElement ? node.dataset.key : undefined;
 }
 
 /** @param {Element} target @param {Element} source @returns {void} */

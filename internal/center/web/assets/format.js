@@ -4,6 +4,9 @@ export const HOUR_MS = 3_600_000;
 
 const integerFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0, signDisplay: "negative" });
 const quantityFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 4, signDisplay: "negative" });
+const moneyFormat = new Intl.NumberFormat("en-US", {
+  minimumFractionDigits: 2, maximumFractionDigits: 2, signDisplay: "negative", useGrouping: false,
+});
 const exactFormat = new Intl.NumberFormat("en-US", {
   maximumFractionDigits: 6, signDisplay: "negative", useGrouping: false,
 });
@@ -11,6 +14,11 @@ const exactFormat = new Intl.NumberFormat("en-US", {
 /** @param {number} value @returns {string} */
 export function formatInteger(value) {
   return integerFormat.format(value);
+}
+
+/** @param {number | null} amount null if it is unknown. @returns {string} */
+export function formatMoney(amount) {
+  return amount === null ? "Unknown" : moneyFormat.format(amount);
 }
 
 /** @param {number} value @param {string} unit @param {Intl.NumberFormat} [format] @returns {string} */

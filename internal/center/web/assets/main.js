@@ -1,6 +1,7 @@
 // Sign-in, routing and the render loop.
 
-import { getToken, requestRender, Resource, setToken, updates } from "./api.js";
+import { describeCause, getToken, requestRender, Resource, setToken, updates } from "./api.js";
+import { closeChangeDialog } from "./change.js";
 import { ignoreRepeatedClicks } from "./clicks.js";
 import { startDemoControls } from "./demo.js";
 import { createHtml, getElement, updateChildren } from "./dom.js";
@@ -19,7 +20,7 @@ import { createSitesPage } from "./pages/sites.js";
 import { createStandbyPage } from "./pages/standby.js";
 import { createTradingPage } from "./pages/trading.js";
 import { isPermitted, setPermittedOperations } from "./permissions.js";
-import { RENDER_INTERVAL_MS } from "./readings.js";
+import { createContactKeeper, RENDER_INTERVAL_MS } from "./readings.js";
 import { createBadge, createBanner, readFields } from "./widgets.js";
 
 /** @type {Map<string, (context: PageContext) => Page>} */
@@ -38,12 +39,15 @@ const ROUTES = new Map([
   ["/standby", createStandbyPage],
 ]);
 
+/** The time after an outage of the center in which every running site has reported again. */
+const RECONNECTION_MS = 6_000;
+
 let session = new AbortController();
 
 /** @param {ErrorBody} error @param {Resource<ClusterStatus>} cluster @returns {string} */
 function describeOutage(error, cluster) {
-  const lacksQuorum = error.code === "no_quorum" || (!cluster.error && cluster.value?.has_quorum === false);
-  return lacksQuorum ? "no quorum. Most replicas are down or cut off" : error.reason;
+  const lacksQuorum = !cluster.error && cluster.value?.has_quorum === false;
+  return describeCause(lacksQuorum ? { ...error, code: "no_quorum" } : error);
 }
 
 /**
@@ -51,10 +55,12 @@ function describeOutage(error, cluster) {
  * @param {FleetStatus | undefined} status
  * @param {Resource<ClusterStatus>} cluster
  * @param {Alarm[]} alarms
+ * @param {number} outageAtMs The monotonic time of the newest failed request for status.
  */
-function renderConditions(clock, status, cluster, alarms) {
+function renderConditions(clock, status, cluster, alarms, outageAtMs) {
   const { value, error } = clock;
-  const cutRegions = alarms.find((alarm) => alarm.name === "region_cut_off");
+  const isReconnecting = !error && performance.now() - outageAtMs < RECONNECTION_MS && status?.split;
+  const cutRegions = !isReconnecting && alarms.find((alarm) => alarm.name === "region_cut_off");
   updateChildren(getElement("connection"), createBadge(error ? "disconnected" : value ? "live" : "connecting"),
     value && `${formatDateTime(value.time)} UTC`);
   updateChildren(getElement("banners"),
@@ -64,7 +70,9 @@ function renderConditions(clock, status, cluster, alarms) {
     status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state",
       "Set the commitment again on the Dispatch page."),
     cutRegions && createBanner("warning", `No contact: ${cutRegions.message}`, "The sites there keep their floors."),
-    status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
+    isReconnecting && createBanner("warning", "The center has returned, and sites are reconnecting",
+      "Until they have, they count as out of contact, also in alarms, and no reserve is lowered."),
+    !isReconnecting && status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
       "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, ",
       "changing the accounting mode, ",
       "raising a split threshold, and retiring a leased site. ", !error && "Orders and raises are accepted."));
@@ -98,6 +106,7 @@ function updateNavigation() {
  * @returns {void}
  */
 function runConsole(signal) {
+  let outageAtMs = -Infinity;
   const fleetPolling = new AbortController();
   const fleetSignal = AbortSignal.any([signal, fleetPolling.signal]);
   /** @type {Resource<OwnToken>} */
@@ -105,7 +114,10 @@ function runConsole(signal) {
     intervalMs: 2_000, signal, onValue: ({ operations }) => setPermittedOperations(operations),
   });
   /** @type {Resource<FleetStatus>} */
-  const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal: fleetSignal });
+  const fleet = new Resource(() => "/v1/fleet", {
+    intervalMs: 1_000, signal: fleetSignal, onValue: createContactKeeper(),
+    onError: () => void (outageAtMs = performance.now()),
+  });
   /** @type {PageContext["alarms"]} */
   const alarms = new Resource(() => "/v1/alarms", { intervalMs: 2_000, signal: fleetSignal });
   /** @type {Resource<ClusterStatus>} */
@@ -128,16 +140,30 @@ function runConsole(signal) {
     return opened;
   }
 
-  updates.addEventListener("update", () => {
+  /** @returns {void} */
+  function renderConsole() {
     const clock = isPermitted("get-fleet-status") ? fleet : token;
     if (token.value && clock === token) fleetPolling.abort();
     if (clock.error?.code === "unauthenticated") return restartSession("", clock.error.reason);
-    renderConditions(clock, fleet.value, cluster, alarms.value?.alarms ?? []);
+    renderConditions(clock, fleet.value, cluster, alarms.value?.alarms ?? [], outageAtMs);
     renderAlarmCount(alarms.value?.alarms ?? []);
     updateChildren(getElement("demo"), createDemoControls(fleet.value));
     if (token.value && clock.value) (page ??= openPage(/** @type {Clock} */ (clock))).render();
+  }
+
+  updates.addEventListener("update", () => {
+    try {
+      getElement("page").hidden = false;
+      renderConsole();
+    } catch (error) {
+      // The content of an unfinished render would keep its ages, and look current (P5).
+      getElement("page").hidden = true;
+      updateChildren(getElement("banners"), createBanner("critical", "This page cannot be shown", String(error)));
+      throw error;
+    }
   }, { signal });
   addEventListener("hashchange", () => {
+    closeChangeDialog();
     navigation.abort();
     navigation = new AbortController();
     page = undefined;
@@ -150,6 +176,7 @@ function runConsole(signal) {
 function restartSession(token, errorText = "") {
   session.abort();
   session = new AbortController();
+  closeChangeDialog();
   setToken(token);
   setPermittedOperations([]);
   for (const id of ["alarm-count", "connection", "demo", "banners", "page"]) getElement(id).replaceChildren();

@@ -7,7 +7,7 @@ import {
 } from "./format.js";
 import { isPermitted } from "./permissions.js";
 import { createCoverage, formatSiteCoverage, formatSum, getCurrentState } from "./readings.js";
-import { createBadge, createButton, createNote, createTable } from "./widgets.js";
+import { createBadge, createButton, createNote, createPageLink, createTable } from "./widgets.js";
 
 /**
  * @param {{requested_w: number, region?: string, start?: string, duration_ms?: number, price_per_mwh?: number}} order
@@ -36,13 +36,25 @@ function createStateCell(order, source) {
   return createHtml("div", {}, createBadge(state), isMissed && createNote(createBadge("not_met")));
 }
 
+/** @param {Order} order @returns {boolean} */
+function hasRun({ state, start, ended_at: endedAt }) {
+  return endedAt ? Date.parse(endedAt) > Date.parse(start) : state === "active";
+}
+
+/** Only an order that has run has a settlement. @param {Order} order @returns {Child} */
+function createIdCell(order) {
+  const href = `#/settlement?month=${order.start.slice(0, 7)}&trade=order-${order.id}`;
+  return hasRun(order) ? createPageLink("get-settlement", href, `#${order.id}`) : `#${order.id}`;
+}
+
 /** @param {Order} order @returns {Child} */
-function createDeliveredCell({ delivery, run, start, ended_at: endedAt }) {
+function createDeliveredCell(order) {
+  const { delivery, run } = order;
   if (delivery) {
     return createHtml("div", {}, formatSum(formatPower, delivery.delivered_w, delivery.coverage.reporting_site_count),
       createNote(describeSilentPower(delivery)));
   }
-  if (!run) return endedAt && Date.parse(endedAt) > Date.parse(start) ? "Unknown" : undefined;
+  if (!run) return order.ended_at && hasRun(order) ? "Unknown" : undefined;
   return createHtml("div", {}, `${formatPower(run.mean_power_w)} mean`, createNote(formatEnergy(run.energy_wh)));
 }
 
@@ -67,11 +79,10 @@ function proposeCancellation(order) {
   });
 }
 
-/** @param {Order[] | undefined} orders @param {import("./readings.js").Source} source @returns {HTMLElement} */
+/** @param {Rows<Order>} orders @param {import("./readings.js").Source} source @returns {HTMLElement} */
 export function createOrderTable(orders, source) {
   return createTable(orders, "No orders", [
-    ["Order", ({ id, start }) =>
-      createHtml("a", { href: `#/settlement?month=${start.slice(0, 7)}&trade=order-${id}` }, `#${id}`)],
+    ["Order", createIdCell],
     ["State", (order) => createStateCell(order, source)],
     ["Scope", (order) => order.region ?? "Whole fleet"],
     ["Ordered", (order) => formatPower(order.requested_w), "number"],

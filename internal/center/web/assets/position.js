@@ -1,6 +1,6 @@
 // The card that lists what a scope owes in each interval, and which claim limits a further sale.
 
-import { createLimitCell, createWindowFields, readWindow, showAnswer } from "./capability.js";
+import { Answer, createLimitCell, createWindowFields, readWindow } from "./capability.js";
 import { createClaimTable } from "./claims.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatPower } from "./format.js";
@@ -30,11 +30,12 @@ function createAnswer({ time, coverage, claims, intervals }) {
   ];
 }
 
-/** @param {FleetStatus} status @returns {HTMLElement} */
-export function createPositionCard(status) {
-  const answer = createGroup("stack");
-  const form = createForm("position-form", (fields) => showAnswer(answer, "position", readWindow(fields), createAnswer),
+/** @param {FleetStatus} status @param {AbortSignal} signal @returns {HTMLElement} */
+export function createPositionCard(status, signal) {
+  const answer = new Answer("position", signal);
+  const form = createForm("position-form", (fields) => answer.showResult(readWindow(fields), createAnswer),
     ...createWindowFields(status), createHtml("button", { class: "primary" }, "Show position"));
+  form.oninput = () => answer.clearResult();
   return createCard("Position", createNote("What is called, sold and ordered, and what binds a further sale"),
-    createGroup("stack", form, answer));
+    createGroup("stack", form, answer.element));
 }

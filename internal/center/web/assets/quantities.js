@@ -1,8 +1,11 @@
 // Forms with quantities. The center reads each with the parser of the command line, so both accept the same units.
 
-import { buildPath, describeError, sendRequest } from "./api.js";
+import { buildPath, describeCause, describeError, sendRequest } from "./api.js";
 import { createHtml } from "./dom.js";
 import { createForm, createInput, createSelect } from "./widgets.js";
+
+/** The time after which a form says that it still waits. */
+const NOTICE_DELAY_MS = 500;
 
 /** The reason why a form cannot be sent. */
 export class FieldError extends Error {}
@@ -27,7 +30,7 @@ export function createQuantityInput(label, attributes) {
 export async function parseQuantity(text, unit, capacityWh) {
   const path = buildPath("/v1/quantity", { text, unit, capacity_wh: capacityWh?.toString() });
   const { value } = await /** @type {Promise<{value: number}>} */ (sendRequest("GET", path)).catch((error) => {
-    throw new FieldError(describeError(error).reason);
+    throw new FieldError(describeCause(describeError(error)));
   });
   if (value < 0) throw new FieldError(`"${text}" must not be negative`);
   return value;
@@ -36,7 +39,7 @@ export async function parseQuantity(text, unit, capacityWh) {
 /**
  * Returns a form that shows the FieldError of onSubmit until a field changes.
  * @param {string} id
- * @param {(fields: Record<string, string>) => Promise<void>} onSubmit
+ * @param {(fields: Record<string, string>) => Promise<void> | void} onSubmit
  * @param {Child[]} children
  * @returns {HTMLFormElement}
  */
@@ -44,11 +47,15 @@ export function createQuantityForm(id, onSubmit, ...children) {
   const message = createHtml("p", { class: "note critical", role: "alert" });
   const form = createForm(id, async (fields) => {
     message.textContent = "";
+    const timer = setTimeout(() => message.replaceChildren("Not sent yet: waiting for the center."), NOTICE_DELAY_MS);
     try {
       await onSubmit(fields);
+      message.textContent = "";
     } catch (error) {
       if (!(error instanceof FieldError)) throw error;
       message.textContent = `Not sent: ${error.message}`;
+    } finally {
+      clearTimeout(timer);
     }
   }, ...children, message);
   form.oninput = () => message.replaceChildren();

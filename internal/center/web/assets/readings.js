@@ -1,5 +1,6 @@
 // Components for measured values. Each shows a timestamp, and an age that grows without new responses (P5).
 
+import { describeCause } from "./api.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatDuration, formatInteger, formatTime } from "./format.js";
 import { createMetric } from "./widgets.js";
@@ -53,6 +54,28 @@ export function createTotalsAge({ coverage, last_contact: lastContact }, source)
 }
 
 /**
+ * Returns a function that keeps each status from dating a scope's last contact before that of the previous status.
+ * The API gives the earliest possible time, which each transfer between nodes makes earlier by their possible drift.
+ * @returns {(status: FleetStatus) => void}
+ */
+export function createContactKeeper() {
+  /** @type {Map<string, Totals["last_contact"]>} */
+  const contactsByScope = new Map();
+  return (status) => {
+    for (const scope of [status, ...status.regions]) {
+      const name = "name" in scope ? scope.name : "";
+      const knownMs = Date.parse(contactsByScope.get(name)?.timestamp ?? "");
+      const contact = scope.last_contact;
+      // A known time in the future is from before a backward step of calendar time.
+      if (contact && Date.parse(contact.timestamp) < knownMs && knownMs <= Date.parse(status.time)) {
+        contact.timestamp = new Date(knownMs).toISOString();
+      }
+      contactsByScope.set(name, contact);
+    }
+  };
+}
+
+/**
  * Formats a sum over the readings of siteCount sites. Without readings it is unknown, not zero.
  * @param {(value: number) => string} formatValue
  * @param {number} sum
@@ -98,9 +121,12 @@ export function createEarningsMetric(earnings) {
   const { value, error } = earnings;
   const title = "Savings this month";
   if (!value?.coverage.site_count) {
-    return createMetric(title, undefined, "–", value ? "No tariff or prices" : error?.reason ?? "Loading…");
+    const cause = error ? describeCause(error) : "Loading…";
+    return createMetric(title, undefined, "–", value ? "No tariff or prices" : cause);
   }
-  if (!value.coverage.reporting_site_count) return createMetric(title, undefined, "Unknown", "No readings this month");
+  if (!value.coverage.reporting_site_count || value.savings === null || value.revenue === null) {
+    return createMetric(title, undefined, "Unknown", "No readings this month");
+  }
   return createMetric(title, undefined, formatInteger(value.savings), `Trading revenue ${formatInteger(value.revenue)}`,
     formatSiteCoverage(value.coverage), createCoverage(value.coverage, earnings, STALE_EARNINGS_AGE_MS));
 }

@@ -1,6 +1,6 @@
 // The forms that submit and amend a schedule, and the table of schedules.
 
-import { describeError, sendRequest } from "./api.js";
+import { describeCause, describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { formatClaimName } from "./claims.js";
 import { createHtml } from "./dom.js";
@@ -30,7 +30,7 @@ async function parseFile(fields, file) {
   const options = Object.keys(FILE_FIELD_LABELS).map((name) => [name, fields[name] || undefined]);
   const body = { csv_base64: await encodeFile(file), ...Object.fromEntries(options) };
   return /** @type {Promise<ParsedSchedule>} */ (sendRequest("POST", "/v1/schedule-files", { body })).catch((error) => {
-    throw new FieldError(describeError(error).reason.replace(/the field (\w+)/g,
+    throw new FieldError(describeCause(describeError(error)).replace(/the field (\w+)/g,
       (text, name) => (Object.hasOwn(FILE_FIELD_LABELS, name) ? `"${FILE_FIELD_LABELS[name]}"` : text)));
   });
 }
@@ -85,7 +85,7 @@ function proposeAmendment(schedule, price, { intervals, notes }) {
   const { id, reference, region, price_per_mwh: oldPrice, intervals: oldIntervals = [] } = schedule;
   proposeChange({
     title: `Replace the rest of schedule #${id}`, method: "PUT", path: `/v1/schedules/${id}`,
-    body: { intervals, price_per_mwh: price ? Number(price) : undefined },
+    body: { intervals, price_per_mwh: price ? Number(price) : undefined, replaces_version: schedule.version },
     details: [
       `Trade ${reference} in ${region ?? "the whole fleet"}.`,
       `Sold so far: ${describeIntervals(oldIntervals)}.`, `New file: ${describeIntervals(intervals)}.`,
@@ -133,7 +133,7 @@ function createStateCell(schedule, source) {
     displacers && createHtml("p", { class: "note warning" }, `${formatEnergy(displaced)} displaced by ${displacers}`));
 }
 
-/** @param {Schedule[] | undefined} schedules @param {import("./readings.js").Source} source @returns {HTMLElement} */
+/** @param {Rows<Schedule>} schedules @param {import("./readings.js").Source} source @returns {HTMLElement} */
 export function createScheduleTable(schedules, source) {
   return createTable(schedules, "No schedules", [
     ["Schedule", ({ id }) => createHtml("a", { href: `#/trading?schedule=${id}` }, `#${id}`)],

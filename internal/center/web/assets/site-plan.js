@@ -1,6 +1,6 @@
 // A site's plan for the next 24 hours.
 
-import { Resource } from "./api.js";
+import { describeCause, Resource } from "./api.js";
 import { createHtml, updateChildren } from "./dom.js";
 import { formatDateTime, formatEnergy, formatPower } from "./format.js";
 import { createGroup, createNote, createTable } from "./widgets.js";
@@ -37,7 +37,8 @@ export function createPlanCard(sitePath, signal) {
   return {
     element,
     render() {
-      updateChildren(content, ...(plan?.error ? [createNote(plan.error.reason)] : createPlanTable(plan?.value)));
+      const error = plan?.error;
+      updateChildren(content, ...(error ? [createNote(describeCause(error))] : createPlanTable(plan?.value)));
     },
   };
 }

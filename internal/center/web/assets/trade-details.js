@@ -3,7 +3,7 @@
 import { buildPath, Resource } from "./api.js";
 import { createChart } from "./chart.js";
 import { createHtml, updateChildren } from "./dom.js";
-import { formatDateTime, formatEnergy, formatInteger, formatPower, HOUR_MS } from "./format.js";
+import { formatDateTime, formatEnergy, formatInteger, formatMoney, formatPower, HOUR_MS } from "./format.js";
 import {
   createBadge, createCard, createErrorBanner, createGroup, createNote, createTable,
 } from "./widgets.js";
@@ -29,22 +29,23 @@ export const SETTLEMENT_COLUMNS = [
   ["Requested", (row) => formatEnergy(row.requested_wh), "number"],
   ["Metered", (row) => formatEnergy(row.metered_wh), "number"],
   ["Displaced", (row) => formatEnergy(row.displaced_wh), "number"],
-  ["Revenue", (row) => row.revenue.toFixed(2), "number"],
+  ["Revenue", (row) => formatMoney(row.revenue), "number"],
   ["Status", createStatusCell],
 ];
 
 /**
  * Returns a card with the first MAX_ROW_COUNT of rows.
- * @template Row
+ * @template {object} Row
  * @param {string} title
  * @param {HTMLElement} downloadButton
- * @param {Row[] | undefined} rows
+ * @param {Rows<Row>} rows
  * @param {import("./widgets.js").Column<Row>[]} columns
  * @returns {HTMLElement}
  */
 export function createRowCard(title, downloadButton, rows, columns) {
   const rowCount = rows?.length ?? 0;
-  return createCard(title, downloadButton, createTable(rows?.slice(0, MAX_ROW_COUNT), "None in this month", columns),
+  return createCard(title, downloadButton,
+    createTable(rows && rows.slice(0, MAX_ROW_COUNT), "None in this month", columns),
     rowCount > MAX_ROW_COUNT && createNote(`${MAX_ROW_COUNT} of ${formatInteger(rowCount)} rows. The CSV has all.`));
 }
 
@@ -90,10 +91,10 @@ export function createTradeDetails(query, options, createDownloadButton) {
         chart.render(listPowerSamples(rows), { startMs, endMs, maxGapMs: Infinity });
       }
       updateChildren(tables, createErrorBanner("the intervals and sites", intervals.error ?? sites.error),
-        createRowCard("Intervals, newest first", createDownloadButton("interval"), rows?.toReversed(),
-          SETTLEMENT_COLUMNS),
+        createRowCard("Intervals, newest first", createDownloadButton("interval"),
+          intervals.selectRows((report) => report.rows.toReversed()), SETTLEMENT_COLUMNS),
         createRowCard("Sites, incomplete first", createDownloadButton("site"),
-          sites.value && (sites.value.sites ?? []), [
+          sites.selectRows((report) => report.sites ?? []), [
             ["Site", (site) => site.site_id],
             ["Region", (site) => site.region],
             ["Battery", (site) => formatEnergy(site.battery_wh), "number"],

@@ -1,5 +1,6 @@
 // Stateless components that the pages share.
 
+import { describeCause } from "./api.js";
 import { createHtml, createSvg } from "./dom.js";
 import { formatName } from "./format.js";
 import { isPermitted } from "./permissions.js";
@@ -69,7 +70,7 @@ export function createBanner(severity, title, ...details) {
 
 /** @param {string} subject @param {ErrorBody | undefined} error @returns {Child} */
 export function createErrorBanner(subject, error) {
-  return error && createBanner("warning", `Cannot read ${subject}`, error.reason);
+  return error && createBanner("warning", `Cannot read ${subject}`, describeCause(error));
 }
 
 /** @param {number} fraction @param {Severity} severity @param {number} [markerFraction] @returns {SVGElement} */
@@ -89,20 +90,22 @@ export function createBar(fraction, severity, markerFraction) {
 /** @typedef {"number" | "wrap" | "secondary" | "number secondary"} ColumnClass */
 
 /**
- * @template Row
- * @param {Row[] | undefined} rows undefined while they load.
+ * @template {object} Row
+ * @param {Rows<Row>} rows A row with an id keeps its element, and so its focus, when other rows come and go.
  * @param {string} emptyText
  * @param {Column<Row>[]} columns
  * @returns {HTMLElement}
  */
 export function createTable(rows, emptyText, columns) {
+  if (rows === null) return createHtml("p", { class: "empty" }, "Unknown");
   if (!rows?.length) return createHtml("p", { class: "empty" }, rows ? emptyText : "Loading…");
   return createGroup("table", createHtml("table", {},
     createHtml("thead", {}, createHtml("tr", {},
       ...columns.map(([heading, , className]) => createHtml("th", { class: className }, heading)))),
     createHtml("tbody", {}, ...rows.map((row) =>
-      createHtml("tr", {}, ...columns.map(([heading, getCell, className]) =>
-        createHtml("td", { class: className, "data-heading": heading }, getCell(row) ?? "–")))))));
+      createHtml("tr", { "data-key": "id" in row && String(row.id) },
+        ...columns.map(([heading, getCell, className]) =>
+          createHtml("td", { class: className, "data-heading": heading }, getCell(row) ?? "–")))))));
 }
 
 /**

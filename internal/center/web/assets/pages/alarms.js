@@ -44,6 +44,7 @@ function createAcknowledgeButton(alarm, noteForm) {
       title: `Acknowledge alarm #${alarm.id}: ${formatName(alarm.name)}`,
       method: "POST", path: `/v1/alarms/${alarm.id}/acknowledgement`, body: { note },
       details: ["The alarm stays active. If it spreads, it needs a new acknowledgement.", note && `Note: ${note}`],
+      onSaved: () => noteForm.reset(),
     });
   }, { disabled: !alarm.id });
 }
@@ -67,9 +68,9 @@ function createHistory(context) {
   return {
     element: createGroup("stack", pager.filter, table),
     render() {
-      const { value, error } = pager.page;
-      updateChildren(table, createErrorBanner("the alarm history", error),
-        createCard("History", pager.createControls(), createTable(value?.alarms, "No alarm on this page matches", [
+      const rows = pager.page.selectRows((page) => page.alarms);
+      updateChildren(table, createErrorBanner("the alarm history", pager.page.error),
+        createCard("History", pager.createControls(), createTable(rows, "No alarm on this page matches", [
           ...COLUMNS,
           ["End", ({ end }) => (end ? formatDateTime(end) : "Open")],
           ["Acknowledged", describeAcknowledgement, "wrap"],
@@ -98,7 +99,7 @@ export function createAlarmsPage(context) {
         && createNote(`Readings of ${formatSiteCoverage(value.coverage)} · `, createCoverage(value.coverage, alarms));
       updateChildren(active, createErrorBanner("the alarms", error), createClockStepCard(clock.value), createCard(
         "Active alarms", coverage,
-        createTable(value?.alarms, error ? "The alarms are unknown" : "No active alarms", [
+        createTable(alarms.selectRows((list) => list.alarms), error ? "The alarms are unknown" : "No active alarms", [
           ...COLUMNS,
           ["Acknowledged", (alarm) => describeAcknowledgement(alarm)
             ?? (canAcknowledge ? createAcknowledgeButton(alarm, noteForm) : undefined), "wrap"],

@@ -19,10 +19,9 @@ export function createAuditPage(context) {
     title: "Audit log",
     element: createGroup("stack", createHtml("h1", {}, "Audit log"), pager.filter, table),
     render() {
-      const { value, error } = pager.page;
-      updateChildren(table, createErrorBanner("the audit log", error),
+      updateChildren(table, createErrorBanner("the audit log", pager.page.error),
         createCard("Newest first", pager.createControls(),
-          createTable(value?.records, "No record on this page matches", [
+          createTable(pager.page.selectRows((page) => page.records), "No record on this page matches", [
           ["Time", (record) => formatDateTime(record.time)],
           ["Actor", (record) => record.actor],
           ["Operation", (record) => record.operation],

@@ -114,7 +114,7 @@ export function createCallsPage({ fleet, signal }) {
           && createButton("Change", () => proposeCallInSplit(!fleet.value.settings.standby_call_in_split)));
       updateChildren(progress, createErrorBanner("the standby calls", list.error),
         list.value?.refill && createRefillBanner(list.value.refill),
-        createCard("Calls", undefined, createTable(list.value?.calls, "No standby calls", [
+        createCard("Calls", undefined, createTable(list.selectRows(({ calls }) => calls), "No standby calls", [
           ["Call", (call) => `#${call.id}`],
           ["State", (call) => createBadge(isOpen(call) ? getCurrentState(call.state, list) : call.state)],
           ["Request", describeCall],

@@ -55,7 +55,7 @@ export function createDispatchPage({ fleet, signal }) {
       updateChildren(commitment, `${formatEnergy(fleet.value.settings.commitment_wh)} `,
         createBadge(getCurrentState(fleet.value.commitment_state, fleet)));
       updateChildren(table, createErrorBanner("the orders", orders.error),
-        createCard("Orders", undefined, createOrderTable(orders.value?.orders, orders)));
+        createCard("Orders", undefined, createOrderTable(orders.selectRows((list) => list.orders), orders)));
     },
   };
 }

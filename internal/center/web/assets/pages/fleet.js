@@ -1,6 +1,6 @@
 // The fleet overview.
 
-import { buildPath, requestRender, Resource } from "../api.js";
+import { buildPath, describeCause, requestRender, Resource } from "../api.js";
 import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from "../chart.js";
 import { createClaimTable, formatClaimName } from "../claims.js";
 import { createHtml, updateChildren } from "../dom.js";
@@ -50,13 +50,14 @@ function createMetrics(fleet) {
   const unconfirmedCommitment = contingency.shortfall_wh - (contingency.required_wh - contingency.held_wh);
   return [
     createReserveMetric("Enforced reserve", enforcedState, status.enforced_reserve_wh,
-      `Commitment ${formatEnergy(status.active_commitment_wh)}`,
-      settings.commitment_wh > status.active_commitment_wh && `Rising to ${formatEnergy(settings.commitment_wh)}`,
+      `Commitment ${formatEnergy(settings.commitment_wh)}`,
+      settings.commitment_wh !== status.active_commitment_wh
+        && `Active commitment ${formatEnergy(status.active_commitment_wh)}`,
       status.deficit_wh > 0 ? `Deficit ${formatEnergy(status.deficit_wh)}` : "Includes sites in fallback"),
     fleet.getElapsedMs() > LEASE_DURATION_MS
       ? createMetric("Leased reserve", "unknown", "Unknown", "Every known lease has run out", createStatusAge(fleet))
       : createReserveMetric("Leased reserve", leasedSurplus < 0 ? "unmet" : "met", status.leased_reserve_wh,
-        `${formatEnergy(Math.abs(leasedSurplus))} ${leasedSurplus < 0 ? "below" : "above"} commitment`,
+        `${formatEnergy(Math.abs(leasedSurplus))} ${leasedSurplus < 0 ? "below" : "above"} active commitment`,
         `${formatInteger(status.leased_count)} leased, ${formatInteger(status.expired_count)} expired`),
     createReserveMetric("Contingency", contingency.met ? "met" : "unmet", contingency.held_wh,
       `Required ${formatEnergy(contingency.required_wh)}`,
@@ -74,6 +75,14 @@ function createMetrics(fleet) {
   ];
 }
 
+/** @param {Totals} totals @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
+function createReachableCell({ reachable_count: count, site_count: total }, fleet) {
+  if (getCurrentState("live", fleet) === "unknown") return createBadge("unknown");
+  return createHtml("span", { class: count < total / 2 && "critical" },
+    createBar(count / total, count < 0.9 * total ? "warning" : "good"),
+    `${formatInteger(count)} / ${formatInteger(total)}`);
+}
+
 /** @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
 function createRegionCard(fleet) {
   const { active, saved_change_count: savedCount, total_change_count: totalCount } = fleet.value.rebalance;
@@ -83,10 +92,7 @@ function createRegionCard(fleet) {
     : createNote("No rebalance in progress");
   return createCard("Regions", progress, createTable(fleet.value.regions, "No sites yet", [
     ["Region", ({ name }) => createPageLink("list-sites", buildPath("#/sites", { region: name }), name)],
-    ["Reachable sites", ({ reachable_count: count, site_count: total }) =>
-      createHtml("span", { class: count < total / 2 && "critical" },
-        createBar(count / total, count < 0.9 * total ? "warning" : "good"),
-        `${formatInteger(count)} / ${formatInteger(total)}`)],
+    ["Reachable sites", (region) => createReachableCell(region, fleet)],
     ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
     ["Leased", (region) => formatEnergy(region.leased_reserve_wh), "number"],
     ["Tradable", (region) => formatChargeSum(region.tradable_wh, region), "number"],
@@ -97,7 +103,9 @@ function createRegionCard(fleet) {
 
 /** @param {Resource<ClusterStatus>} cluster @returns {HTMLElement} */
 function createReplicaCard({ value: status, error }) {
-  if (error || !status) return createCard("Replicas", undefined, createNote(error?.reason ?? "Loading…"));
+  if (error || !status) {
+    return createCard("Replicas", undefined, createNote(error ? describeCause(error) : "Loading…"));
+  }
   // Only the leader knows the state of the other replicas.
   const isFromLeader = status.node_id === status.leader_id;
   /** @type {(member: ClusterStatus["members"][number]) => string} */
@@ -138,7 +146,8 @@ export function createFleetPage({ fleet, cluster, signal }) {
     createChart("Standby reserve", formatEnergy, (/** @type {FleetSample} */ sample) => sample.time, [
       { label: "Leased", className: "series-1", getValue: (sample) => sample.leased_reserve_wh },
       { label: "Enforced", className: "series-2", getValue: (sample) => sample.enforced_reserve_wh },
-      { label: "Commitment", className: "series-limit dashed", getValue: (sample) => sample.active_commitment_wh },
+      { label: "Active commitment", className: "series-limit dashed",
+        getValue: (sample) => sample.active_commitment_wh },
     ]),
     createChart("Power", formatPower, (/** @type {FleetSample} */ sample) => sample.time, [
       { label: "Target", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },

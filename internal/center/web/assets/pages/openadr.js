@@ -5,6 +5,7 @@ import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime } from "../format.js";
 import { isPermitted } from "../permissions.js";
+import { getCurrentState } from "../readings.js";
 import {
   createBanner, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote,
   createTable,
@@ -118,10 +119,11 @@ export function createOpenAdrPage({ signal }) {
       isPermitted("set-openadr") && createCard("New settings", undefined, form)),
     render() {
       const { state, failure, settings, events } = status.value ?? {};
+      const isCurrent = getCurrentState("live", status) !== "unknown";
       if (settings) fillForm(form, settings);
       updateChildren(summary, createErrorBanner("the OpenADR status", status.error),
         failure && createBanner("critical", "The utility's server is not usable", failure),
-        state && createNote(`The client is ${state}.`),
+        state && createNote(isCurrent ? `The client is ${state}.` : "The client's state is unknown."),
         settings && createCard(`Program ${settings.program_id} at ${settings.url}`,
           isPermitted("disable-openadr") && createButton("Disable", proposeDisabling),
           createTable(settings.mappings, "No mappings", [

@@ -3,7 +3,7 @@
 import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatDateTime, formatExactQuantity, formatInteger } from "../format.js";
+import { formatDateTime, formatEnergy, formatExactQuantity, formatInteger } from "../format.js";
 import { isPermitted } from "../permissions.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { getCurrentState } from "../readings.js";
@@ -28,6 +28,13 @@ function formatAmount({ reserve_wh: energy = 0, reserve_percent: percent }) {
   return percent ? `${percent}%` : formatExactQuantity(energy, "Wh");
 }
 
+/** @param {RaiseAmount} amount @param {Totals} scope @returns {Child} */
+function describeExcess({ reserve_wh: energy = 0 }, { capacity_wh: capacity, site_count: siteCount }) {
+  return siteCount > 0 && energy > capacity / siteCount
+    && `This exceeds the batteries' mean capacity of ${formatEnergy(capacity / siteCount)}. `
+      + "A battery that is too small charges to 99%, and holds no share until the raise ends.";
+}
+
 /** @param {Record<string, string>} fields @param {FleetStatus} status @returns {Promise<void>} */
 async function proposeRaise({ region, reserve, ready_by: readyBy, until }, status) {
   const body = {
@@ -42,6 +49,7 @@ async function proposeRaise({ region, reserve, ready_by: readyBy, until }, statu
       `The regular reserves return from ${formatDateTime(body.until)}.`,
     ],
     warnings: [
+      describeExcess(body, status.regions.find(({ name }) => name === region) ?? status),
       Date.parse(body.ready_by) <= Date.parse(status.time)
         && `"Ready by" has passed: it is ${formatDateTime(status.time)} UTC. The sites charge at once, at full power.`,
     ],
@@ -75,7 +83,7 @@ export function createRaisesPage({ fleet, signal }) {
       isPermitted("start-reserve-raise") && createCard("New temporary raise", undefined, form), progress),
     render() {
       updateChildren(progress, createErrorBanner("the raises", list.error),
-        createCard("Raises", undefined, createTable(list.value?.raises, "No temporary raises", [
+        createCard("Raises", undefined, createTable(list.selectRows(({ raises }) => raises), "No temporary raises", [
           ["Raise", (raise) => `#${raise.id}`],
           ["State", (raise) => createBadge(getCurrentState(raise.state, list))],
           ["Region", (raise) => raise.region ?? "–"],

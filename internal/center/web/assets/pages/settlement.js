@@ -4,16 +4,19 @@ import { buildPath, Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { Download } from "../download.js";
-import { formatDateTime, formatEnergy } from "../format.js";
+import { formatDateTime, formatEnergy, formatMoney } from "../format.js";
 import { createMonthForm, describeClosure } from "../month.js";
 import { isPermitted } from "../permissions.js";
+import { createQuantityForm, FieldError } from "../quantities.js";
 import {
   createRowCard, createTradeDetails, INTERVAL_MINUTES, REFRESH_INTERVAL_MS, SETTLEMENT_COLUMNS,
 } from "../trade-details.js";
-import { createButton, createErrorBanner, createForm, createGroup, createMetric, createSelect } from "../widgets.js";
+import { createButton, createErrorBanner, createGroup, createMetric, createSelect, readFields } from "../widgets.js";
 
-/** @param {string} month @param {boolean} allowsIncomplete @returns {void} */
-function proposeClosure(month, allowsIncomplete) {
+/** @param {HTMLFormElement} monthForm @param {boolean} allowsIncomplete @returns {void} */
+function proposeClosure(monthForm, allowsIncomplete) {
+  const { month } = readFields(monthForm);
+  if (!monthForm.checkValidity()) throw new FieldError(`"${month}" is not a month of the form 2027-07`);
   proposeChange({
     title: `Close the month ${month}`, method: "POST", path: "/v1/closed-months",
     body: { month, allow_incomplete: allowsIncomplete },
@@ -27,7 +30,7 @@ function createTotals({ requested_wh: requested, metered_wh: metered, revenue, m
   return createGroup("metrics",
     createMetric("Requested", undefined, formatEnergy(requested), "Discharge less charge"),
     createMetric("Metered", undefined, formatEnergy(metered), `Until ${formatDateTime(until)} UTC`),
-    createMetric("Revenue", closure ? "closed" : "open", revenue.toFixed(2), describeClosure(closure)));
+    createMetric("Revenue", closure ? "closed" : "open", formatMoney(revenue), describeClosure(closure)));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -43,10 +46,11 @@ export function createSettlementPage({ fleet, signal, query }) {
     buildPath("/v1/settlement.csv", { month, trade, by, interval_minutes: INTERVAL_MINUTES }),
     `${trade ?? "trades"}-${month}-by-${by}.csv`));
   const details = trade ? createTradeDetails({ month, trade }, options, createDownloadButton) : undefined;
-  const closingForm = createForm("closing-form", ({ gaps }) => proposeClosure(month, gaps === "allow"),
+  const monthForm = createMonthForm("#/settlement", { month, trade }, "Month (UTC)");
+  const closingForm = createQuantityForm("closing-form", ({ gaps }) => proposeClosure(monthForm, gaps === "allow"),
     createSelect("If readings or prices are missing", "gaps", [["refuse", "Do not close"], ["allow", "Close anyway"]]),
     createHtml("button", {}, "Close month"));
-  const forms = createGroup("fields", createMonthForm("#/settlement", { month, trade }, "Month (UTC)"), closingForm,
+  const forms = createGroup("fields", monthForm, closingForm,
     isPermitted("get-earnings") && createHtml("a", { href: `#/earnings?month=${month}` }, "Earnings of this month"));
   const tables = createGroup("stack");
   /** @param {SettlementRow} row @returns {HTMLElement} */
@@ -58,9 +62,11 @@ export function createSettlementPage({ fleet, signal, query }) {
       details?.element),
     render() {
       closingForm.hidden = !isPermitted("close-month") || trade !== undefined || report.value?.closure !== undefined;
+      const rows = report.selectRows((value) => value.rows.toReversed());
+      if (details) details.element.hidden = rows === null;
       updateChildren(tables, createErrorBanner("the settlement", report.error ?? download.error),
         report.value && createTotals(report.value),
-        createRowCard("Trades, newest first", createDownloadButton("trade"), report.value?.rows.toReversed(), [
+        createRowCard("Trades, newest first", createDownloadButton("trade"), rows, [
           ["Trade", createTradeLink],
           ["Reference", (row) => row.reference],
           ["Scope", (row) => row.region ?? "Whole fleet"],

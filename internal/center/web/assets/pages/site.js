@@ -63,8 +63,8 @@ function createMetrics(site, source) {
   ];
 }
 
-/** @param {Site} site @returns {HTMLElement} */
-function createFloorTable(site) {
+/** @param {Site} site @param {import("../readings.js").Source} source @returns {HTMLElement} */
+function createFloorTable(site, source) {
   return createTable([
     { name: "Maker minimum", energy: site.maker_minimum_wh },
     { name: "Client reserve", energy: site.client_reserve_wh, state: site.reserve_state },
@@ -75,7 +75,7 @@ function createFloorTable(site) {
     { name: "Total floor", energy: site.floor_wh },
   ], "", [
     ["Floor", (floor) => floor.name],
-    ["State", (floor) => floor.state && createBadge(floor.state)],
+    ["State", (floor) => floor.state && createBadge(getCurrentState(floor.state, source))],
     ["Energy", (floor) => formatEnergy(floor.energy), "number"],
     ["Of capacity", (floor) => `${((100 * floor.energy) / site.capacity_wh).toFixed(1)}%`, "number"],
   ]);
@@ -149,7 +149,7 @@ export function createSitePage({ clock, fleet, signal, query }) {
       const { value } = site;
       details.hidden = !value;
       updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(getCurrentState(value.lease, site)),
-        value && value.service !== "in_service" && createBadge(value.service),
+        value && value.service !== "in_service" && createBadge(getCurrentState(value.service, site)),
         createNote(value
           && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
         value && createWindowSelector(() => readings.refreshValue()));
@@ -162,7 +162,7 @@ export function createSitePage({ clock, fleet, signal, query }) {
       for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(clock));
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
         createEarningsMetric(earnings));
-      updateChildren(floors, createFloorTable(value));
+      updateChildren(floors, createFloorTable(value, site));
     },
   };
 }

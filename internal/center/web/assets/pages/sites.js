@@ -50,7 +50,7 @@ export function createSitesPage(context) {
       const { value, error } = pager.page;
       updateChildren(table, createErrorBanner("the sites", error),
         createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(),
-          createTable(value?.sites, "No site matches", [
+          createTable(pager.page.selectRows((page) => page.sites), "No site matches", [
           ["Site", (site) => createSiteLink(site.id)],
           ["Region", (site) => site.region],
           ["Lease", (site) => createBadge(getCurrentState(site.lease, pager.page))],

@@ -56,7 +56,7 @@ export function createStandbyPage({ fleet, signal }) {
     render() {
       if (!form.checkValidity()) return updateChildren(table, createNote("Choose a day from the year 2000 on."));
       const { note = "" } = report.value ?? {};
-      const intervals = note ? [] : report.value && listRows(report.value.intervals);
+      const intervals = note ? [] : report.selectRows((value) => listRows(value.intervals));
       updateChildren(table, createErrorBanner("the report", report.error ?? downloadError),
         createCard("Newest first", createNote(EXPLANATION), createTable(intervals, note, [
           ["Interval", ({ start, end }) => `${formatDateTime(start)} to ${formatTime(end)}`],

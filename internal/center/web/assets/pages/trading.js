@@ -16,7 +16,7 @@ import {
 } from "../schedules.js";
 import { createCard, createErrorBanner, createGroup, createNote, createRegionSelect, createTable } from "../widgets.js";
 
-/** @param {Signal[] | undefined} signals @returns {HTMLElement} */
+/** @param {Rows<Signal>} signals @returns {HTMLElement} */
 function createSignalTable(signals) {
   return createTable(signals, "No signal is being sent", [
     ["Scope", (signal) => signal.region ?? "Whole fleet"],
@@ -66,15 +66,15 @@ export function createTradingPage({ fleet, signal, query }) {
         createNote("Positive power is discharge"),
         selected && createHtml("a", { href: "#/trading" }, "Back to trading")),
       scheduleCard, tables, isPermitted("send-signal") && createSignalCard(fleet),
-      createPositionCard(fleet.value), createCapabilityCard(fleet.value)),
+      createPositionCard(fleet.value, signal), createCapabilityCard(fleet.value, signal)),
     render() {
       if (amendmentCard) amendmentCard.hidden = !selected?.value || !isOpen(selected.value);
       const intervals = selected?.value && (selected.value.intervals ?? []);
       updateChildren(tables,
         createErrorBanner("the schedules and signals", list.error ?? signals.error ?? selected?.error),
-        createCard("Schedules", undefined, createScheduleTable(list.value?.schedules, list)),
+        createCard("Schedules", undefined, createScheduleTable(list.selectRows((value) => value.schedules), list)),
         intervals && createCard(`Intervals of schedule #${selectedId}`, undefined, createIntervalTable(intervals)),
-        createCard("Regulation signals", undefined, createSignalTable(signals.value?.signals)));
+        createCard("Regulation signals", undefined, createSignalTable(signals.selectRows((value) => value.signals))));
     },
   };
 }
