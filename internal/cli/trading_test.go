@@ -44,6 +44,8 @@ func TestTraderWorkflow(t *testing.T) {
 	assertOutput(t, "orders place --power 500MW --for 2h", `Deliverable +99.\d kW for 2m3\d.*option take_sold_energy`)
 	assertOutput(t, "orders place --power 500MW --for 2h --take-sold-energy",
 		`Deliverable +99.\d kW for 1h54m.*schedule 1 \("DA"\) is expected to fall 0.090 MW short.*can deliver only`)
+	assertOutput(t, "reserve set north-0 300kWh --wait 0s", "saved")
+	assertOutput(t, "orders cancel 2", `schedule 1 \("DA"\) is expected to fall`)
 	assertOutput(t, "schedules withdraw 1", "enforced")
 	assertOutput(t, "schedules list", "1 +DA .* withdrawn")
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"zephra.example/zephra/client"
@@ -12,6 +13,9 @@ import (
 )
 
 const uncheckedSalesWarning = "the leader was too busy to check the open schedules; watch the alarm schedule_at_risk"
+
+const outrankedCallWarning = "the higher floor takes energy that was released for standby call %d, " +
+	"which may then fall short; watch the alarm standby_call_short"
 
 func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result client.Position, err error) {
 	err = s.runQuery(ctx, input, func(query *capabilityQuery) {
@@ -49,12 +53,12 @@ func convertDisplacement(displacement position.Displacement) client.Displacement
 }
 
 // listSaleWarnings names the schedules that a saved change displaces, the trades that it offsets, and the schedules
-// that are at risk after it (D4).
+// that are at risk after it (D4). A higher floor also names the standby calls that it outranks.
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
 	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
 		change.Economics != nil || change.SetService != nil || change.EditSite != nil ||
-		change.RetireSite != "" || change.RevokeCertificate != ""
+		change.RetireSite != "" || change.RevokeCertificate != "" || change.CancelOrder != 0 || change.EndCall != 0
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules
 		mayAffectSchedules = len(book.Open) > 0 &&
@@ -76,6 +80,9 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 		} else if change.SetSchedule != nil {
 			offset := presenter.DescribeOffset(view, position.KindSchedule, uint64(result.Schedule))
 			warnings = presenter.AppendText(warnings, offset)
+		}
+		for _, id := range view.ListOutrankedCalls(result) {
+			warnings = append(warnings, fmt.Sprintf(outrankedCallWarning, id))
 		}
 	})
 	if !mayAffectSchedules {

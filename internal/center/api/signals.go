@@ -38,12 +38,12 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 // value expires first.
 func (s *Server) describeCurtailment(ctx context.Context, region string) string {
 	var scope int
-	var hasSchedules bool
+	var hasPromisedEnergy bool
 	s.backend.ReadApplied(func(view *round.View) {
 		scope, _ = view.State.FindScope(region)
-		hasSchedules = len(view.State.Schedules.Open) > 0
+		hasPromisedEnergy = len(view.State.Schedules.Open) > 0 || view.State.Calls.HasScheduled()
 	})
-	if !hasSchedules {
+	if !hasPromisedEnergy {
 		return ""
 	}
 	if !s.capabilityLimiter.startEstimate(ctx) {

@@ -29,7 +29,7 @@ func TestSignalAnswerSaysWhenSoldEnergyCurtailsIt(t *testing.T) {
 	id := requireValue(f.operator.SubmitSchedule(t.Context(), newRequest(power*995/1000)))(t).ScheduleID
 	warnings := listWarnings(false)
 	require.Len(t, warnings, 1)
-	require.Regexp(t, `^the value will be curtailed after \d+s, because open schedules need`, warnings[0])
+	require.Regexp(t, `^the value will be curtailed after \d+s, because open schedules .* need`, warnings[0])
 	require.Empty(t, listWarnings(true))
 	listWarnings(false)
 	requireValue(f.operator.AmendSchedule(t.Context(), id, newRequest(power/2)))(t)

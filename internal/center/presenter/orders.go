@@ -15,9 +15,9 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// SoldEnergyReason explains an order that is cut short for the energy of open schedules.
-const SoldEnergyReason = "open schedules need the remaining energy or the time to recharge, " +
-	"which only the option take_sold_energy spends"
+// SoldEnergyReason explains an order that is cut short for the energy of open schedules or announced calls.
+const SoldEnergyReason = "open schedules or announced standby calls need the remaining energy " +
+	"or the time to recharge, which only the option take_sold_energy spends"
 
 // An order is delivered within 2% of its power, or 0.2% of its scope's rated power if that is more.
 const (

@@ -38,7 +38,7 @@ type fleetSummary struct {
 	// claims are those that apply now, and targets follow from them.
 	claims  []position.Claim
 	targets []dispatch.Target
-	// scheduleScopes holds the scope of each open schedule.
+	// scheduleScopes holds the scope of each open schedule, and the fleet's if a call is announced.
 	scheduleScopes []int
 	// missingReserve is the share capacity that the installed batteries lack.
 	missingReserve units.WattHours
@@ -52,6 +52,9 @@ func computeSummary(view *round.View) *fleetSummary {
 	now := fleet.UnixMilli(view.Time.UnixMilli())
 	summary.claims = view.State.ListActiveClaims(now)
 	summary.scheduleScopes = ConvertAll(view.State.Schedules.Open, func(open fleet.Schedule) int { return open.Scope })
+	if view.State.Calls.HasScheduled() {
+		summary.scheduleScopes = append(summary.scheduleScopes, dispatch.FleetRegion)
+	}
 	summary.targets = position.ComputeTargets(summary.claims)
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {

@@ -131,13 +131,16 @@ func (l *Ledger) Acknowledge(site units.SiteIndex, ack Acknowledgement) {
 	l.updateRow(site, func(row *Row) { row.acknowledge(ack, l.ActiveAccounting) })
 }
 
-// IsChangedBy reports whether Acknowledge would change anything that the ledger counts.
+// IsChangedBy reports whether Acknowledge would change anything that the ledger counts, or is the first to show that a
+// site has a pending base, which a standby call must know before it defers that.
 func (l *Ledger) IsChangedBy(site units.SiteIndex, ack Acknowledgement) bool {
 	before := &l.Rows[site]
 	after := *before
 	after.acknowledge(ack, l.ActiveAccounting)
 	return after.Confirmed != before.Confirmed || after.Counted != before.Counted ||
-		after.ActiveBase != before.ActiveBase || after.Acknowledged.Held != before.Acknowledged.Held
+		after.ActiveBase != before.ActiveBase || after.Acknowledged.Held != before.Acknowledged.Held ||
+		before.HasPendingBase() && before.Acknowledged.Version.Before(before.FloorsVersion) &&
+			!after.Acknowledged.Version.Before(before.FloorsVersion)
 }
 
 // SetShare saves a share. A raise is counted by Acknowledge (E1); a lowering is counted at once (E2, E3).
@@ -148,8 +151,9 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 	switch limit := row.GetShareLimit(l.Policy.Accounting); {
 	case row.State != Leased:
 		return fmt.Errorf("%w: site %d has no lease", ErrSiteState, site)
-	case isRaise && row.HasPendingBase():
-		// The share precedes the pending base, so the raise would take energy that is due to the client.
+	case isRaise && row.HasPendingBase() && !row.Deferral.IsActive:
+		// The share precedes the pending base, so the raise would take energy that is due to the client. Under a
+		// deferral it takes back what a call has released.
 		return fmt.Errorf("%w: site %d has a pending base", ErrSiteState, site)
 	case share < 0 || isRaise && share > limit:
 		return fmt.Errorf("%w: share %d Wh of site %d is outside [0, %d] Wh", ErrCapacity, share, site, limit)

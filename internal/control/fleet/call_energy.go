@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -129,7 +130,7 @@ func (t *transaction) applyCallRound() {
 		return
 	}
 	for index := range active {
-		active[index].SuspendsOrders = round.SuspendsOrders
+		t.setSuspension(&active[index], round.SuspendsOrders)
 	}
 	if round.Spends && !call.HasSpent && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
 		t.spendCommitment(call)
@@ -156,7 +157,11 @@ func (t *transaction) spendCommitment(call *Call) {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
 	t.startRefill(energy, call.RefillTime)
+	unconfirmed := t.Ledger.Policy.Uncalled - t.Ledger.ActiveCommitment // An earlier call has returned it.
 	t.Ledger.SpendCommitment(energy)
+	if t.HasVersion4() {
+		t.Ledger.ReturnCommitment(max(unconfirmed-call.Excess, 0))
+	}
 	call.HasSpent = true
 }
 
@@ -195,6 +200,9 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 		other.Released, call.Released = other.Released+released, call.Released-released
 	}
 	call.Returned = unused
+	if unused > 0 && slices.ContainsFunc(t.Ledger.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }) {
+		t.Refill.DefersUntil = t.command.Time.Add(UnusedReleaseTimeout)
+	}
 	t.Ledger.ReturnCommitment(unused)
 	for index := range t.Refill.Earlier {
 		t.Refill.Earlier[index].Commitment += unused

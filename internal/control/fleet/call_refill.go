@@ -14,6 +14,9 @@ const (
 	refillRampTime   = 2 * time.Minute
 )
 
+// UnusedReleaseTimeout is the time after the early end of a call in which shares take back the charge that it has left.
+const UnusedReleaseTimeout = 10 * time.Second
+
 const secondsPerHour = int64(time.Hour / time.Second)
 
 // shareStepDivisor is the ratio of a share's limit to the steps in which it follows the charge. Charging aims one step
@@ -30,6 +33,8 @@ type Refill struct {
 	OverridesAt, FullPowerAt, Deadline UnixMilli
 	// Earlier holds the refills that were outstanding when a later call began. Each keeps its deadline.
 	Earlier []RefillPart
+	// DefersUntil, unless zero, is the time before which no deferral ends, because a call has ended early.
+	DefersUntil UnixMilli `json:",omitempty"`
 }
 
 // RefillPart is an active commitment that must be reached by a deadline.
@@ -97,11 +102,7 @@ func (t *transaction) updateRefill() {
 	case t.Calls.GetActive() != nil:
 	case t.Ledger.Policy.IsCalled:
 		t.Ledger.RestoreCommitment()
-		for site := range units.SiteIndex(len(t.Sites)) {
-			if t.Ledger.EndDeferral(site) {
-				t.issueEnvelope(site)
-			}
-		}
+		t.endDeferrals()
 		t.activateLedger()
 		fullPowerTime := t.computeFullPowerTime()
 		refill.Deadline = t.command.Time.Add(refill.Time)
@@ -109,10 +110,26 @@ func (t *transaction) updateRefill() {
 		if t.HasVersion3() {
 			refill.FullPowerAt = refill.Deadline.Add(-fullPowerTime)
 		}
+	case refill.DefersUntil != 0:
+		t.endDeferrals()
 	case refill.Time != 0 && t.GetCalledEnergy() == 0:
 		*refill = Refill{}
 		for index := range t.Sites {
 			t.Sites[index].ShareBeforeCalls = 0
+		}
+	}
+}
+
+// endDeferrals returns the sites to their saved floors, unless a pending floor would then take an unused release before
+// the shares do (D5).
+func (t *transaction) endDeferrals() {
+	if t.command.Time < t.Refill.DefersUntil {
+		return
+	}
+	t.Refill.DefersUntil = 0
+	for site := range units.SiteIndex(len(t.Sites)) {
+		if t.Ledger.EndDeferral(site) {
+			t.issueEnvelope(site)
 		}
 	}
 }

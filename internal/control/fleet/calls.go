@@ -85,6 +85,8 @@ type Call struct {
 	// SuspendsOrders is set while the fleet has no energy or power beyond what the calls need.
 	// All active calls have the same value.
 	SuspendsOrders bool
+	// SuspensionChanges holds the times at which SuspendsOrders has changed. It is empty before cluster version 4.
+	SuspensionChanges []UnixMilli `json:",omitempty"`
 	// Run is the part of the fleet's power that served the call.
 	Run OrderRun
 	// EarlierRuns has a period for each accepted clock step.

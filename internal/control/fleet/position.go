@@ -53,7 +53,12 @@ func (s *State) HasPowerClaims() bool {
 func (s *State) HasSoldEnergy() bool {
 	return len(s.Schedules.Open) > 0 ||
 		slices.ContainsFunc(s.Orders.Open, func(order Order) bool { return order.Start > order.SavedAt }) ||
-		slices.ContainsFunc(s.Calls.ListOpen(), func(call Call) bool { return call.State == CallScheduled })
+		s.Calls.HasScheduled()
+}
+
+// HasScheduled reports whether a call is announced.
+func (l CallLog) HasScheduled() bool {
+	return slices.ContainsFunc(l.ListOpen(), func(call Call) bool { return call.State == CallScheduled })
 }
 
 // ListActiveClaims returns the claims on power at the given time, to which the state must have advanced.
@@ -94,7 +99,9 @@ func (s *State) ListDisplacements(schedule *Schedule) []position.Displacement {
 		addClaim(claim)
 	}
 	for index := range s.Calls {
-		addClaim(s.GetCallClaim(&s.Calls[index]))
+		for _, claim := range s.listCallClaims(&s.Calls[index]) {
+			addClaim(claim)
+		}
 	}
 	return position.New(start, len(s.Regions), claims).ListDisplacements()
 }

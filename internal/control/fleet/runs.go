@@ -64,7 +64,7 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 		call.EarlierRuns = cutLastRun(call.ListRuns(), steppedAt)
 		shift(&call.Start, &call.End, &call.Run.SampledUntil)
 	}
-	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline)
+	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)
 	for index := range s.Refill.Earlier {
 		part := &s.Refill.Earlier[index]
 		shift(&part.OverridesAt, &part.FullPowerAt, &part.Deadline)

@@ -1,6 +1,10 @@
 package round
 
 import (
+	"slices"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -39,6 +43,27 @@ func (v *View) GetCallableReserve(site units.SiteIndex) units.WattHours {
 	return v.State.Ledger.Rows[site].Delivery.ComputeReserve(stored)
 }
 
+// computeDeferredShares is computePresentShares under a deferral. The share rises only to its value before the calls,
+// because any further charge is due to the pending floor.
+func (v *View) computeDeferredShares(site units.SiteIndex, row escrow.Row) (present, confirmable units.WattHours) {
+	floors, limit := v.State.GetFloors(site), max(v.State.Sites[site].ShareBeforeCalls, row.Granted)
+	limit = min(limit, row.GetShareLimit(v.State.Ledger.Policy.Accounting))
+	row.ClientReserve = floors.ClientReserve
+	present, confirmable = v.computePresentShares(site, &row, floors.Accounting, v.getRampTime())
+	return min(present, limit), min(confirmable, limit)
+}
+
+// excludeRestMargin returns the held energy to acknowledge for a site. While the site charges for a pending base, that
+// leaves out the charge that it needs to rest at the floor reached so far, which a deferral would take from a call.
+func (v *View) excludeRestMargin(site units.SiteIndex, held units.WattHours) units.WattHours {
+	row, accounting := &v.State.Ledger.Rows[site], v.State.Ledger.ActiveAccounting
+	if !row.HasPendingBase() || held >= row.GetFloors(accounting).Total() {
+		return held
+	}
+	active := lease.Floors{ClientReserve: row.ActiveBase, Share: row.Granted, Accounting: accounting}
+	return min(held, max(active.Total(), held-row.Capacity/restMarginDivisor))
+}
+
 // addPendingSites makes the sites that charge for a pending floor sources of the calls, unless the other sites can
 // serve the calls and that charging together. A client's raise then goes on.
 func (s *callSupply) addPendingSites(pending []units.SiteIndex) {
@@ -65,4 +90,28 @@ func (s *callSupply) addPendingSites(pending []units.SiteIndex) {
 	}
 	s.deferrals = pending
 	s.selectHorizon()
+}
+
+// ListOutrankedCalls returns the active calls whose released energy lies under the floors that result raises (D1).
+func (v *View) ListOutrankedCalls(result *fleet.Result) (ids []fleet.CallID) {
+	state, raise := v.State, v.State.Raises.Find(result.Raise)
+	var sites []units.SiteIndex
+	if result.Operation == fleet.OperationSetReserves && len(result.Sites) > result.LoweredCount {
+		sites = result.Sites
+	} else if raise != nil && !raise.HasEnded {
+		sites = raise.Sites
+	}
+	for _, call := range state.Calls.ListActive() {
+		takesRelease := func(site units.SiteIndex) bool {
+			if state.Sites[site].ShareBeforeCalls == 0 || state.Ledger.Rows[site].Deferral.IsActive {
+				return false
+			}
+			return raise == nil || v.getRaiseTarget(raise, site) >
+				fleet.ComputeRaiseSlack((raise.ReadyBy-call.End).GetOffset(), v.getMaxChargePower(site))
+		}
+		if slices.ContainsFunc(sites, takesRelease) {
+			ids = append(ids, call.ID)
+		}
+	}
+	return ids
 }

@@ -98,3 +98,55 @@ func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
 	require.NotEmpty(t, supply.deferrals)
 	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
 }
+
+func TestEndedCallReturnsItsCommitmentBeforeAPendingFloorTakesIt(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.raiseReserves(len(m.sites))
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	m.submitChange(fleet.Change{EndCall: call.ID})
+	m.runFor(fleet.UnusedReleaseTimeout + 2*time.Second)
+	require.InEpsilon(t, callTestCommitment.KWh(), m.State.Ledger.ActiveCommitment.KWh(), 0.01)
+	require.Equal(t, -m.sumPower((*modelSite).getRatedPower), m.sumPower((*modelSite).getPower), "pending floors")
+}
+
+func TestLaterCallKeepsTheReturnedCommitmentFromAnOrder(t *testing.T) {
+	for _, pause := range []time.Duration{0, 5 * time.Second} {
+		m := newCallModel(t, escrow.ContingencyNone)
+		m.raiseReserves(len(m.sites))
+		small := fleet.CallRequest{Power: callTestPower / 100, Duration: callTestDuration}
+		m.placeCall(small)
+		ended := m.placeCall(fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration}).ID
+		m.runFor(5 * time.Second)
+		m.submitChange(fleet.Change{EndCall: ended})
+		m.runFor(pause)
+		m.placeCall(small)
+		m.runFor(10 * time.Minute)
+		active := m.State.Ledger.ActiveCommitment
+		require.InEpsilon(t, callTestCommitment.KWh()*0.98, active.KWh(), 0.02, "pause of %v", pause)
+	}
+}
+
+func TestSmallCallIsServedWhileClientReservesArePending(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.raiseReserves(len(m.sites))
+	m.submitChange(fleet.Change{CancelOrder: 1})
+	call := m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute})
+	m.runFor(20 * time.Second)
+	m.assertPowerFor(t, call.Power, 35*time.Second)
+}
+
+func TestHigherFloorNamesTheCallThatItOutranks(t *testing.T) {
+	f := newTestFleet(t)
+	call := &fleet.CallRequest{Power: units.Megawatt, Duration: time.Hour}
+	listCalls := func(change fleet.Change) []fleet.CallID {
+		result := f.assertOutcome(change, "")
+		return f.GetView(f.getTime()).ListOutrankedCalls(result)
+	}
+	require.Empty(t, listCalls(fleet.Change{PlaceCall: call}))
+	f.advanceTime(time.Second)
+	require.Empty(t, listCalls(newReserveChange(10, "site-0")))
+	require.Equal(t, []fleet.CallID{1}, listCalls(newReserveChange(30, "site-0")))
+	require.Empty(t, listCalls(newRaiseChange(40, f.getTime().Wall.Add(24*time.Hour), time.Hour)))
+	require.Equal(t, []fleet.CallID{1}, listCalls(newRaiseChange(40, f.getTime().Wall.Add(time.Hour), time.Hour)))
+}

@@ -117,3 +117,18 @@ func TestEndedRaiseKeepsWhatANearOneClaims(t *testing.T) {
 	})
 	require.Equal(t, row.Capacity*8/10, row.ClientReserve)
 }
+
+func TestScheduleShowsOnlyWhatACallHasSuspended(t *testing.T) {
+	m := newTightModel(50 * units.KilowattHour)
+	start, power := m.getTime().Wall.Add(2*time.Second), 260*units.Kilowatt
+	m.submitChange(newBlockSale("a", start, time.Hour, power))
+	m.runStep()
+	m.placeCall(fleet.CallRequest{Power: 400 * units.Kilowatt, Duration: time.Hour})
+	delivered := m.runUntil(start.Add(time.Hour), func() {}) - 400*units.KilowattHour
+	m.runFor(time.Minute)
+	var displaced units.WattHours
+	for _, displacement := range m.State.ListDisplacements(m.State.Schedules.Find(1)) {
+		displaced += displacement.Energy
+	}
+	require.InEpsilon(t, (power.For(time.Hour) - delivered).KWh(), displaced.KWh(), 0.02)
+}

@@ -110,7 +110,8 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 		command.Expiries.Add(site, row.Anchor)
 	}
 	ack := escrow.Acknowledgement{
-		Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site),
+		Version: status.Version, Sequence: status.Sequence,
+		Held: view.excludeRestMargin(site, view.getCountableEnergy(site)),
 	}
 	if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
 		ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.

@@ -66,7 +66,8 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 func (v *View) computeDisplacedShare(site units.SiteIndex) units.WattHours {
 	row, status := &v.State.Ledger.Rows[site], &v.Records[site].Status
 	offset := v.State.Ledger.Policy.Accounting.GetShareOffset(row.GetBase())
-	if !row.HasPendingBase() || offset == 0 || !v.canHoldShare(site) || status.Flags&wire.FlagChargeInvalid != 0 {
+	if !row.HasPendingBase() || row.Deferral.IsActive || offset == 0 || !v.canHoldShare(site) ||
+		status.Flags&wire.FlagChargeInvalid != 0 {
 		return 0
 	}
 	missing := offset + row.Confirmed + 2*row.Capacity/restMarginDivisor - status.Charge
@@ -84,7 +85,7 @@ func (v *View) canYieldToRaises() bool {
 func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
-	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
+	canRaise := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
 	exceedsCapacity := row.Service == escrow.InService &&
 		row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
 	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
@@ -92,6 +93,9 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	}
 	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
 	present, confirmable := v.computePresentShares(index, &row, accounting, v.getRampTime())
+	if row.Deferral.IsActive {
+		present, confirmable = v.computeDeferredShares(index, row)
+	}
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
 		CanIncrease: canRaise, FloorsExceedCapacity: exceedsCapacity,

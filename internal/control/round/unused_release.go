@@ -2,15 +2,11 @@ package round
 
 import (
 	"slices"
-	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
-
-// unusedReleaseTimeout is the time after the end of a call in which the allocator seeks the charge that it has left.
-const unusedReleaseTimeout = 10 * time.Second
 
 // unusedRelease is the energy that standby calls have released, and left when they ended early. It returns to the shares
 // even if an order claims it, because a contingency that was met is never given up for an order (E3).
@@ -31,7 +27,7 @@ func (u *unusedRelease) update(calls fleet.CallLog, now units.Instant) {
 		for _, call := range closed[max(len(closed)-(closedCount-u.closedCount), 0):] {
 			if call.State == fleet.CallEndedEarly {
 				u.energy += max(call.Released-max(call.Run.GetEnergy(), 0), 0)
-				u.expiresAt = now.Add(unusedReleaseTimeout)
+				u.expiresAt = now.Add(fleet.UnusedReleaseTimeout)
 			}
 		}
 	}

@@ -13,6 +13,28 @@ import (
 type callTruth struct {
 	// spentIDs lists the calls that have lowered the commitment.
 	spentIDs []fleet.CallID
+	// earlyEndCount calls have ended early, the last of them at endedAt. That time excludes accepted clock steps.
+	earlyEndCount int
+	endedAt       fleet.UnixMilli
+}
+
+// maxReturnTime is the time after the early end of a call for which pending floors may wait for its unused energy to
+// return to the shares.
+const maxReturnTime = 10 * time.Second
+
+// updateEarlyEnds reports whether a call has ended early within maxReturnTime.
+func (c *callTruth) updateEarlyEnds(state *fleet.State) bool {
+	now, count := state.Calendar.Time.Add(-state.Calendar.Steps.Accepted), 0
+	for _, call := range state.Calls {
+		if call.State == fleet.CallEndedEarly {
+			count++
+		}
+	}
+	if count > c.earlyEndCount {
+		c.endedAt = now
+	}
+	c.earlyEndCount = count
+	return now < c.endedAt.Add(maxReturnTime)
 }
 
 // placeCall calls up to 1.2 times the largest usual commitment, for at most half of the charge time.
@@ -36,11 +58,13 @@ func (s *simulation) setCallInSplit() {
 // entry may lower the active commitment, and the evidence that applies to its shares.
 func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (units.WattHours, *contactEvidence) {
 	active, before, after := state.Calls.ListActive(), &s.reserve.published, &state.Ledger
+	followsEarlyEnd := s.calls.updateEarlyEnds(state)
 	if len(active) == 0 {
 		if after.Policy.GetCommitment() != after.Policy.Commitment {
 			reportViolation("P2", "the commitment stays at %d Wh without a standby call", after.Policy.GetCommitment())
 		}
-		if slices.ContainsFunc(after.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }) {
+		isDeferred := slices.ContainsFunc(after.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive })
+		if isDeferred && !followsEarlyEnd {
 			reportViolation("P1", "a pending floor stays deferred without a standby call")
 		}
 		return 0, evidence
