@@ -92,7 +92,11 @@ func (t *transaction) advanceCalendar() {
 		return
 	}
 	for index := range t.Sites {
-		t.Sites[index].AnchorTime = t.Sites[index].AnchorTime.Add(step)
+		site := &t.Sites[index]
+		site.AnchorTime = site.AnchorTime.Add(step)
+		if site.Statement != nil && t.HasVersion4() {
+			site.Statement = site.Statement.shiftChanges(step)
+		}
 	}
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
@@ -100,6 +104,15 @@ func (t *transaction) advanceCalendar() {
 		t.Orders.shiftActive(steppedAt, step)
 		t.Schedules.markDelivered(steppedAt)
 	}
+}
+
+// shiftChanges returns a copy whose changes are later by step. A site keeps to its statement by its own clock.
+func (s SavedStatement) shiftChanges(step time.Duration) *SavedStatement {
+	s.Changes = slices.Clone(s.Changes)
+	for index := range s.Changes {
+		s.Changes[index].Offset += step
+	}
+	return &s
 }
 
 // shiftActive moves the active orders by step, so that none runs for longer than its duration.

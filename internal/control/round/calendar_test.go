@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -95,4 +96,20 @@ func TestStepBackIsRememberedAfterAStepForward(t *testing.T) {
 	f.stepClock(-time.Hour, true)
 	require.InDelta(t, time.Hour, f.State.Calendar.BoundRepeatedTime(timestamp), float64(time.Second))
 	require.Zero(t, f.State.Calendar.BoundRepeatedTime(timestamp.Add(2*time.Minute)))
+}
+
+func TestSavedStatementEndsOnTimeAfterAnAcceptedStep(t *testing.T) {
+	for _, step := range []time.Duration{-36 * time.Hour, 36 * time.Hour} {
+		f := newTestFleet(t)
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
+		f.advanceTime(5 * time.Second)
+		stated := f.State.Sites[0].Setpoint
+		f.setCut(1, true)
+		f.advanceTime(5 * time.Second)
+		f.stepClock(step, true)
+		f.advanceTime(2 * time.Second)
+		f.restartCenter()
+		require.Equal(t, stated, f.GetView(f.getTime()).GetStatedPower(0, 0).Expected, "after a step of %v", step)
+		require.Zero(t, f.GetView(f.getTime()).GetStatedPower(0, lease.Duration).Expected, "after a step of %v", step)
+	}
 }
