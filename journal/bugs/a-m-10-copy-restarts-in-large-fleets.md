@@ -5,4 +5,4 @@
 - **Cause.** The leader keeps at most 2 GiB of log for a follower that is copying the store.
 - **Not attempted.** Without the limit, a restart of the leader reads that whole log into memory. A fix needs a log that
   is loaded lazily, or a copy of files.
-- **Test.** `TestLogAfterRunningSnapshotIsKeptAtAnySize` is expected to fail.
+- **Test.** `TestKnownIssueLogAfterRunningSnapshotIsKeptAtAnySize` is expected to fail.

@@ -6,4 +6,4 @@
 - **Considered.** Holding every such gap as a step would put schedules and calls on the wrong hours after each real
   outage, until an operator came. The sites' monotonic clocks could bound the outage, but a site may misreport, and that
   needs a new rule for calendar time. Neither was built.
-- **Test.** `TestStepWhileAllVotersAreDownIsHeld` is expected to fail.
+- **Test.** `TestKnownIssueStepWhileAllVotersAreDownIsHeld` is expected to fail.

@@ -7,6 +7,6 @@
 - **Test.** `TestNodeThatHearsButCannotSendLosesTheMajority`. It was not run on real processes.
 - **Open.** Reports in the first 400 to 500 ms of a cut still extend a lease by as much. No node can know of a cut
   sooner, and the alternative of answering only after a majority has the status was rejected there.
-  `TestNodeMarksItsReceiptsFromTheStartOfACut` is expected to fail. Controllers of b11ac84 ignore the mark until they
+  `TestKnownIssueNodeMarksItsReceiptsFromTheStartOfACut` is expected to fail. Controllers of b11ac84 ignore the mark until they
   are upgraded.
 - **Cost.** None measured.

@@ -5,4 +5,4 @@
   other's.
 - **Not attempted.** A fix needs both directions of the old exchange, only for programs of that release. The joint
   restart in the changelog avoids it, and [tools-12](tools-12-upgraded-leader-saves-nothing.md) removed the hang.
-- **Test.** `TestBatchOfVersion2IsDecoded` is expected to fail.
+- **Test.** `TestKnownIssueBatchOfVersion2IsDecoded` is expected to fail.

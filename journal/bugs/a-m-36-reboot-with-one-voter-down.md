@@ -7,4 +7,4 @@
   cases, so serving in the first loses the change in the second. `TestOldDiskDoesNotElectLaggingVoter` is the second case.
 - **Change.** `waiting_reason` in the cluster status, and `/readyz`, name the missing voter and the way out. The
   reproduction, which accepts a stated reason, passes.
-- **Test.** `TestMajorityWithIntactDisksServes` is expected to fail. It also holds the two such cases of five voters.
+- **Test.** `TestKnownIssueMajorityWithIntactDisksServes` is expected to fail. It also holds the two such cases of five voters.

@@ -11,4 +11,5 @@
 - **Tests.** `TestCallCountsTheEnergyOfAnOutageOfTheCenter`, `TestNewLeaderMakesUpForFrozenControllers`.
 - **Cost.** One register for each site in the state, and in one entry every 30 s during a call (tag 36, cluster version 4).
 - **Left.** No correction spans the start or end of another call, or the time that the calendar loses in a restart of all
-  voters. The call then delivers too much, within its limit of 5 s and 1%.
+  voters, or a meter that was reset. The call then delivers too much, within its limit of 5 s and 1%.
+  `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` is expected to fail.

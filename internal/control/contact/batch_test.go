@@ -10,7 +10,7 @@ import (
 )
 
 // A known issue: during a rolling upgrade from b11ac84, the leader does not see the sites of the other release's nodes.
-func TestBatchOfVersion2IsDecoded(t *testing.T) {
+func TestKnownIssueBatchOfVersion2IsDecoded(t *testing.T) {
 	incarnation := uint64(7)
 	payload := codec.Append(nil, func(c *codec.Codec) {
 		codec.FormatVersion(c, 2)

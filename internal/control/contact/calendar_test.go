@@ -16,6 +16,7 @@ type testVoters struct {
 	nodes   [3]*testNode
 	elapsed time.Duration
 	saved   SavedCalendar
+	hasCall bool
 }
 
 func startVoters(t *testing.T) *testVoters {
@@ -52,7 +53,7 @@ func (v *testVoters) advanceTime(duration time.Duration) {
 				deliverBatches(v.t, from, to, nil, v.elapsed, v.elapsed)
 			}
 		}
-		if leader, at := running[0], running[0].getTime(v.elapsed); leader.AdjustCalendar(at, true) {
+		if leader, at := running[0], running[0].getTime(v.elapsed); leader.AdjustCalendar(at, !v.hasCall) {
 			v.saved.NewestTime = leader.GetFleetTime(at).Add(-v.saved.AcceptedSteps)
 			v.saved.HeldStep = leader.GetHeldStep(at)
 		}
@@ -171,7 +172,7 @@ func TestDelayedBatchesDoNotMoveCalendarTime(t *testing.T) {
 }
 
 // A known issue: the voters see the same as after an outage of 48 hours.
-func TestStepWhileAllVotersAreDownIsHeld(t *testing.T) {
+func TestKnownIssueStepWhileAllVotersAreDownIsHeld(t *testing.T) {
 	const step = 48 * time.Hour
 	v := startVoters(t)
 	for index := range v.nodes {
@@ -186,5 +187,20 @@ func TestStepWhileAllVotersAreDownIsHeld(t *testing.T) {
 			float64(time.Minute),
 			"held step",
 		)
+	})
+}
+
+// Calendar time must follow a slower majority even during a call, because the leader's own clock may run 1% fast.
+func TestKnownIssueSmallStepBackLengthensACall(t *testing.T) {
+	const duration = 100 * time.Second
+	v := startVoters(t)
+	leader := v.nodes[0]
+	startedAt := leader.GetFleetTime(leader.getTime(v.elapsed))
+	v.setWallOffsets(-4 * time.Second)
+	v.hasCall = true
+	v.advanceTime(duration)
+	expectedfailure.Run(t, "elapsed calendar time", func(t require.TestingT) {
+		require.WithinDuration(t, startedAt.Add(duration), leader.GetFleetTime(leader.getTime(v.elapsed)),
+			100*time.Millisecond, "elapsed calendar time")
 	})
 }

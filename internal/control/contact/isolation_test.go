@@ -23,7 +23,7 @@ func TestNodeThatHearsButCannotSendLosesTheMajority(t *testing.T) {
 }
 
 // A known issue: the Receipts of that time extend leases by reports that the leader never sees (D3).
-func TestNodeMarksItsReceiptsFromTheStartOfACut(t *testing.T) {
+func TestKnownIssueNodeMarksItsReceiptsFromTheStartOfACut(t *testing.T) {
 	v := startVoters(t)
 	now := v.nodes[0].getTime(v.elapsed + 250*time.Millisecond).Now
 	expectedfailure.Run(t, "not isolated", func(t require.TestingT) {

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -61,4 +64,28 @@ func TestFullBatteryShavesAnUnforeseenMorningSpike(t *testing.T) {
 	})
 	outcome := site.replay(0, false)
 	assertBetween(t, "shaved kW", outcome.BillWithoutBattery.Demand-outcome.BillWithBattery.Demand, 100, 200.01)
+}
+
+// The building closes in April, and the battery still charges at night under the peak that the forecast expects.
+func TestKnownIssueChargeForAPeakThatDoesNotComeRaisesTheDemandCharge(t *testing.T) {
+	start := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+	site := createDemandSite(start, 38, func(now time.Time) float64 {
+		if now.Month() == time.March && now.Hour() >= 12 && now.Hour() < 18 {
+			return 400
+		}
+		return 50
+	})
+	site.Tariff.Energy = []tariff.Tiers{{{Max: math.Inf(1), Rate: 0.01}}, {{Max: math.Inf(1), Rate: 0.03}}}
+	for month := range 12 {
+		for hour := 8; hour < 24; hour++ {
+			site.Tariff.EnergySchedule.Weekday[month][hour] = 1
+		}
+	}
+	march := site
+	march.LoadKW.Values = site.LoadKW.Values[:31*24]
+	total, earlier := site.replay(0, false), march.replay(0, false)
+	expectedfailure.Run(t, "demand charge of April", func(t require.TestingT) {
+		require.LessOrEqual(t, total.BillWithBattery.Demand-earlier.BillWithBattery.Demand,
+			total.BillWithoutBattery.Demand-earlier.BillWithoutBattery.Demand+0.01, "demand charge of April")
+	})
 }

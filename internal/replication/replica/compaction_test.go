@@ -51,7 +51,7 @@ func TestLogAfterRunningSnapshotSurvivesNewTerm(t *testing.T) {
 }
 
 // A known issue: the copy starts again, and never ends if this happens each time.
-func TestLogAfterRunningSnapshotIsKeptAtAnySize(t *testing.T) {
+func TestKnownIssueLogAfterRunningSnapshotIsKeptAtAnySize(t *testing.T) {
 	c, leader, _, snapshotIndex := startEndlessSnapshot(t)
 	c.commitEntries(leader, catchUpRetentionFactor*leader.replica.config.RetainedLogBytes/entryOverheadBytes)
 	c.compactLog(leader)

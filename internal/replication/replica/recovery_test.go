@@ -171,7 +171,7 @@ func TestThreeOfFiveVotersServeAfterOneRestarts(t *testing.T) {
 
 // A known issue. The running voters cannot tell this from TestOldDiskDoesNotElectLaggingVoter,
 // TestTwoOldDisksWaitForLastCopy or TestOutdatedWitnessesDoNotConfirmEachOther.
-func TestMajorityWithIntactDisksServes(t *testing.T) {
+func TestKnownIssueMajorityWithIntactDisksServes(t *testing.T) {
 	for _, test := range []struct {
 		voterCount, downCount, restartCount int
 		restart                             func(*simulatedCluster, *simulatedNode)

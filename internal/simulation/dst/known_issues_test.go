@@ -1,0 +1,131 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// expectMissedOrder expects that injectFault keeps the fleet off its order for too long in one of seedCount runs.
+func expectMissedOrder(t *testing.T, seedCount uint64, injectFault func(*deliveryRun)) {
+	t.Helper()
+	var maxMissedTime time.Duration
+	for seed := range seedCount {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			r := startDeliveryRun(s)
+			injectFault(r)
+			missedTime, _ := r.measureError()
+			maxMissedTime = max(maxMissedTime, missedTime)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+	expectMissedTime(t, maxMissedTime)
+}
+
+func expectMissedTime(t *testing.T, missedTime time.Duration) {
+	t.Helper()
+	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+		require.LessOrEqual(t, missedTime, tracking.MaxOffTarget, "time off target")
+	})
+}
+
+// The center receives the same messages as in a cut, during which the sites keep their power.
+func TestKnownIssueControllerThatStopsUnseenCountsAsRunning(t *testing.T) {
+	expectMissedOrder(t, 1, (*deliveryRun).pauseControllers)
+	expectMissedOrder(t, 1, (*deliveryRun).restartDuringCut)
+}
+
+// The center receives the same messages as in a cut of both directions, which the raise does not pass.
+func TestKnownIssueRechargeBehindAnUplinkCutIsNotOffset(t *testing.T) {
+	expectMissedOrder(t, 1, raiseThroughUplinkCut(25*time.Second))
+}
+
+func TestKnownIssueStarvedGatewayLosesItsSessions(t *testing.T) {
+	var lostCount int
+	_, err := runScript(Hour, 0, nil, func(s *simulation) {
+		s.addGateways()
+		startDeliveryRun(s)
+		s.runFor(time.Minute) // The sites move to the gateways.
+		sessions := map[*siteHost]*connection{}
+		for _, h := range s.sites {
+			sessions[h] = h.controller.getSession()
+			for _, v := range s.voters { // They stand for voters that have no capacity for these sites.
+				h.cutUntil[v.address] = s.now.Add(time.Minute)
+			}
+		}
+		s.stallGateways(5*time.Second, 4)
+		s.runFor(20 * time.Second)
+		for _, h := range s.sites {
+			if session := sessions[h]; session.node.isGateway && h.controller.getSession() != session {
+				lostCount++
+			}
+		}
+	})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "lost sessions", func(t require.TestingT) { require.Zero(t, lostCount, "lost sessions") })
+}
+
+// The new leader has no register that it could compare with the saved ones.
+func TestKnownIssueCallRunsOnAfterMetersResetInAnOutage(t *testing.T) {
+	var excessTime time.Duration
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		r := startDeliveryRun(s)
+		power := r.order
+		r.setOrder(0)
+		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: time.Minute}})
+		metered := s.meterFor(10 * time.Second)
+		for _, v := range s.voters {
+			s.stopNode(v.node, true)
+			s.scheduleAfter(nil, 20*time.Second, func() { s.startNode(v) })
+		}
+		for _, h := range s.sites {
+			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionResetMeter})
+		}
+		metered += s.meterFor(time.Minute)
+		excessTime = time.Duration(float64(metered)/float64(power)*float64(time.Hour)) - time.Minute
+	})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "excess time", func(t require.TestingT) {
+		require.LessOrEqual(t, excessTime, tracking.MaxOffTarget, "excess time")
+	})
+}
+
+// The statements of the sites were only in the memory of the voters.
+func TestKnownIssueSitesThatAreCutOffDuringARestartOfAllVotersAreMiscounted(t *testing.T) {
+	expectMissedOrder(t, 6, func(r *deliveryRun) {
+		r.stopVoters(r.voters, false)
+		r.scheduleAfter(nil, time.Second, r.cutBothWays)
+	})
+}
+
+// Dispatch does not prefer fast inverters.
+func TestKnownIssueSlowInvertersDelayAnOrderThatFastOnesCouldMeet(t *testing.T) {
+	var missedTime time.Duration
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		s.regionCount = 1
+		var definitions []fleet.SiteDefinition
+		for _, rampPercent := range []float64{5, 100} {
+			h := s.drawSiteHost()
+			h.definition.Capacity, h.definition.RatedPower = units.MegawattHour, 500*units.Kilowatt
+			h.definition.MakerMinimum, h.definition.ClientReserve = 0, 0
+			s.startSite(h, siteconfig.Battery{
+				InitialCharge: 900 * units.KilowattHour, Efficiency: 1, RampPercentPerSecond: rampPercent,
+			})
+			definitions = append(definitions, h.definition)
+		}
+		s.submitChange(fleet.Change{AddSites: definitions})
+		s.runFor(10 * time.Second)
+		r := &deliveryRun{simulation: s}
+		r.setOrder(500 * units.Kilowatt)
+		missedTime, _ = r.measureError()
+	})
+	require.NoError(t, err)
+	expectMissedTime(t, missedTime)
+}
