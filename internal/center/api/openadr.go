@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -105,7 +106,10 @@ func convertOpenADR(settings openadrstate.Settings, progress openadrstate.Progre
 			return client.OpenADRMapping(mapping)
 		}),
 	}
-	status.Events = presenter.ConvertAll(progress.Events, func(event openadrstate.Event) client.OpenADREvent {
+	events := slices.DeleteFunc(slices.Clone(progress.Events), func(event openadrstate.Event) bool {
+		return event.IsDeleted && event.IsApplied && !event.AwaitsReport
+	})
+	status.Events = presenter.ConvertAll(events, func(event openadrstate.Event) client.OpenADREvent {
 		return client.OpenADREvent{
 			ID: event.ID, ReceivedAt: event.ReceivedAt.Time(), IsReported: event.IsReported, Problem: event.Problem,
 		}

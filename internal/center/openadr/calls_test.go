@@ -74,6 +74,13 @@ func TestIntervalThatEndedBeforeItsReceiptIsAProblem(t *testing.T) {
 func TestSavingTheSettingsAgainRepeatsNoCall(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"url": func(f *fixture) { f.Settings.URL += "/" },
+		"mistyped program": func(f *fixture) {
+			expected := f.Settings.ProgramID
+			f.Settings.ProgramID = "other"
+			f.saveSettings()
+			require.Empty(f.t, f.pollAfter(time.Second).Events)
+			f.Settings.ProgramID = expected
+		},
 		"disable": func(f *fixture) {
 			_, err := f.operator.DisableOpenADR(f.t.Context())
 			require.NoError(f.t, err)

@@ -47,12 +47,26 @@ func (c *connection) fetchEvents(
 		}
 	}
 	if len(isListed) > 0 && c.token.Valid() {
+		earlierUnits := progress.ProgramUnits
 		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress))
+		c.markCorrectedEvents(progress, earlierUnits)
 	}
 	if _, isOverLimit := errors.AsType[eventSizeError](listErr); listErr != nil && !isOverLimit {
 		return nil, listErr
 	}
 	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now))
+}
+
+// markCorrectedEvents applies again the events that only the program's earlier units made invalid.
+func (c *connection) markCorrectedEvents(progress *openadrstate.Progress, earlierUnits []openadrstate.PayloadUnits) {
+	if slices.Equal(earlierUnits, progress.ProgramUnits) {
+		return
+	}
+	for index, saved := range progress.Events {
+		if _, err := parseEvent(saved, c.settings.Mappings, earlierUnits...); err != nil && !saved.IsDeleted {
+			progress.Events[index].IsApplied = false
+		}
+	}
 }
 
 // eventSizeError is the ID of an event that is not saved.
@@ -166,9 +180,9 @@ func (c *connection) isFollowed(encoded []byte) bool {
 }
 
 type eventHeader struct {
-	ID             string
-	IntervalPeriod struct{ Start string }
-	Intervals      [1]struct{ IntervalPeriod struct{ Start string } }
+	ID, CreatedDateTime string
+	IntervalPeriod      struct{ Start string }
+	Intervals           [1]struct{ IntervalPeriod struct{ Start string } }
 }
 
 func decodeHeader(encoded []byte) (header eventHeader) {

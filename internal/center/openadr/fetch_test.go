@@ -123,3 +123,15 @@ func TestProgramsUnitsApplyWhereAnEventStatesNone(t *testing.T) {
 	f.requireCallsAfter(0)
 	f.requirePricesAfter(0, map[time.Duration]float64{0: 1000})
 }
+
+func TestPricesApplyOnceTheProgramsUnitsAreCorrected(t *testing.T) {
+	const program = `{"id":"standby","payloadDescriptors":[{"payloadType":"PRICE","units":%q}]}`
+	f := startFixture(t)
+	f.setValue("base", "PRICE", 0, "PT2H", 1, 5)
+	f.pollAfter(0)
+	f.interceptRequests("GET /programs/standby", http.StatusOK, fmt.Sprintf(program, "THERMS"))
+	f.setValue("peak", "PRICE", time.Hour, "PT1H", 9, 0)
+	f.requirePricesAfter(time.Second, map[time.Duration]float64{time.Hour: 1000})
+	f.interceptRequests("GET /programs/standby", http.StatusOK, fmt.Sprintf(program, "KWH"))
+	f.requirePricesAfter(time.Second, map[time.Duration]float64{time.Hour: 9000})
+}

@@ -15,6 +15,12 @@ import (
 	"zephra.example/zephra/internal/control/openadrstate"
 )
 
+// These bound the deleted events that are kept for their time of receipt.
+const (
+	deletedEventRetention = 7 * 24 * time.Hour
+	maxDeletedEventBytes  = maxEventBytes / 2
+)
+
 var errSuperseded = errors.New("the leader or the settings changed during the poll")
 
 // PollServer saves the server's events, their prices and their problems, and sends the due reports, once in each poll
@@ -45,6 +51,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 	failure = cmp.Or(failure, err)
 	progress = openadrstate.Progress{HasPolled: true, ProgramUnits: state.Progress.ProgramUnits}
 	callProblems := state.findCallProblems(events, *c.refusals.Load())
+	deletedByteCount := 0
 	for index, current := range events {
 		if findLatestVersion(state.Progress.Events, current.ID) != index {
 			continue
@@ -59,6 +66,11 @@ func (c *Client) PollServer(ctx context.Context) error {
 		// The prices of an ended event still outrank others, and a new problem must reach the audit log.
 		isNeeded := isPending || saved.Problem != current.Problem && saved.Problem != "" ||
 			!saved.IsDeleted && current.hasPrices() && state.now < current.end.Add(retentionTime)
+		// Wrong settings hide an event as a deletion does. One that starts "now" must not start again when it returns.
+		if saved.IsDeleted && current.startsOnReceipt && state.now < saved.ReceivedAt.Add(deletedEventRetention) {
+			deletedByteCount += len(saved.JSON)
+			isNeeded = isNeeded || deletedByteCount <= maxDeletedEventBytes
+		}
 		if isNeeded || isListed == nil || isListed[saved.ID] {
 			progress.Events = append(progress.Events, saved)
 		}

@@ -85,7 +85,7 @@ type State struct {
 }
 
 // SetSettings keeps following the events of the same program, whose server may have a new URL. Those of any other
-// stay as deleted events until the next poll, so that one that started on receipt does not start again.
+// stay as deleted events, so that one that started on receipt does not start again.
 func (s *State) SetSettings(settings *Settings) {
 	progress := s.Progress
 	progress.Revision, progress.HasPolled, progress.Failure = progress.Revision+1, false, ""

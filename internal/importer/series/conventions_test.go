@@ -54,6 +54,12 @@ func TestLoadWithMinusOneAsOnlyExportNeedsAnOption(t *testing.T) {
 func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 	for _, text := range []string{
 		"utc,Prix (centimes/kWh)|@0,12.5|@1,25",
+		"utc,Price GBp/kWh|@0,12.5|@1,25",
+		"utc,Price per kWh (p)|@0,12.5|@1,25",
+		"utc,Price USc per kWh|@0,12.5|@1,25",
+		"utc,Price CT ($/MWh)|@0,125|@1,250",
+		"utc,Price CT ($/kWh)|@0,0.125|@1,0.25",
+		"utc,Mid-C per MWh|@0,125|@1,250",
 		"utc,Price (mills/kWh)|@0,125|@1,250",
 	} {
 		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})

@@ -10,6 +10,8 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
+const monthPrefixes = `(jan|feb|mar(ch|\b)|apr|may|jun|jul|aug|sep|oct|nov|dec)`
+
 var (
 	// endingPattern matches a normalized name without its brackets and time zone.
 	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
@@ -17,9 +19,12 @@ var (
 	endingWordPattern   = regexp.MustCompile(`\b(end|ends|ending|ende|until|till|stop|bis|fin)\b`)
 	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
 	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
-	// endingCaptionPattern excludes a title such as "Period ending 31 March".
-	endingCaptionPattern = regexp.MustCompile(`^\D*\b((hours?|intervals?|periods?)[- ]end(s|ing)?|` +
-		`ends? of (the |each |its |an? )?(\w+ )?(hour|interval|period)s?)\b\D*$`)
+	// endDatePattern matches a title such as "Period ending 31 March".
+	endDatePattern = regexp.MustCompile(
+		`\bend(s|ing)?:? +(on +)?(\pL+,? +)?(\d{4}|\d+[/.]\d|\d+[a-z]{0,2}[ -]*` + monthPrefixes + `|` + monthPrefixes + `)`,
+	)
+	endingCaptionPattern = regexp.MustCompile(`\b((hours?|intervals?|periods?)[- ]end(s|ing)?|` +
+		`ends? of (the |each |its |an? )?([\w-]+ ){0,2}(hour|interval|period)s?)\b`)
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
 )
 
@@ -39,7 +44,8 @@ func (l *layout) applyEndingCaption(data table.Table) {
 		return
 	}
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
-		if words := splitWords(strings.Join(row.Cells, " ")); endingCaptionPattern.MatchString(words) {
+		if words := splitWords(strings.Join(row.Cells, " ")); endingCaptionPattern.MatchString(words) &&
+			!endDatePattern.MatchString(words) {
 			l.isEnding = true
 			l.notes = append(
 				l.notes,

@@ -19,10 +19,16 @@ const (
 
 // These patterns match the result of splitWords.
 var (
-	// centsPattern takes a single letter only as the numerator, because "Zone C" names no currency.
-	centsPattern   = regexp.MustCompile(centsWords + `|\b(ct|cts|eurct|ore|rp|snt)\b|\b([cp][€$]?|gr) ?(/|per\b|kwh)`)
-	millsPattern   = regexp.MustCompile(`\bmills?\b`)
-	subunitPattern = regexp.MustCompile(centsWords + `|\b(in|unit:?) mills\b|\b(ct|c|p)/|^(ct|cts|mills?)$`)
+	centsPattern = regexp.MustCompile(centsWords)
+	// centsSymbolPattern takes a single letter only as the numerator or in brackets, because "Zone C" names no currency.
+	centsSymbolPattern = regexp.MustCompile(
+		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|gr) ?(/|per\b|kwh)|[(\[][cp][)\]]`)
+	// wholeNumeratorPattern matches a unit such as $/kWh, beside which CT is a zone and not cents.
+	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud) ?(/|per\b)`)
+	millsPattern          = regexp.MustCompile(`\bmills?\b`)
+	subunitPattern        = regexp.MustCompile(
+		centsWords + `|\b(in|unit:?) mills\b|\b(ct|cts|eurct|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
+	)
 	// numeratorPattern has a group for the word before the slash of a price per kWh or Wh.
 	numeratorPattern = regexp.MustCompile(`(\pL+)\.? ?/ ?k?wh`)
 	wholeUnitPattern = regexp.MustCompile(
@@ -31,13 +37,21 @@ var (
 	currencySignPattern = regexp.MustCompile(`[$€£]|\b(usd|eur|gbp|aud)\b`)
 )
 
+// statesCents reports whether the unit of a price is a hundredth of a currency. An abbreviation counts only per kWh.
+func statesCents(text string) bool {
+	words := splitWords(strings.ReplaceAll(text, "GBp", "GBX"))
+	return centsPattern.MatchString(words) ||
+		findWattUnit(words).factor <= 1 && centsSymbolPattern.MatchString(words) &&
+			!wholeNumeratorPattern.MatchString(words)
+}
+
 func parsePriceUnit(text string) unit {
 	words := splitWords(text)
 	denominator := findWattUnit(words)
 	switch {
 	case denominator.quantity != energy:
 		return unit{}
-	case centsPattern.MatchString(words):
+	case statesCents(text):
 		return unit{quantity: price, factor: 10 / denominator.factor}
 	case millsPattern.MatchString(words) && denominator.factor <= 1:
 		return unit{quantity: price, factor: 1 / denominator.factor}
@@ -65,7 +79,7 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 	}
 	if slices.ContainsFunc(texts, func(text string) bool {
 		words := splitWords(text)
-		return parsePriceUnit(text) == stated && (centsPattern.MatchString(words) || millsPattern.MatchString(words))
+		return parsePriceUnit(text) == stated && (statesCents(text) || millsPattern.MatchString(words))
 	}) {
 		return nil
 	}

@@ -45,6 +45,9 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	if err != nil {
 		return Schedule{}, err
 	}
+	if len(columns.findNumericColumns(data)) > 1 && options.ValueColumn == "" {
+		file.addNote("the sales were read from column %.60q", data.Header.GetCell(valueColumns[0]))
+	}
 	values, stated, err := parseAmounts(data, columns, valueColumns[0], options)
 	if err := cmp.Or(checkDirection(data, columns, valueColumns[0]), err); err != nil {
 		return Schedule{}, err

@@ -2,6 +2,7 @@ package series
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,11 +20,13 @@ var (
 	salePattern = regexp.MustCompile(`\b(sell|sells|selling|sold|sales?|discharg\w+|exports?|exported|generat\w+|` +
 		`inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
 	// sidePattern matches a whole cell that means a purchase in some markets.
-	sidePattern            = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
-	positivePattern        = regexp.MustCompile(`\+|\bpositive\b`)
-	negativePattern        = regexp.MustCompile(`[(=] ?[-−–]|^ *[-−–] |\bnegative\b`)
-	clauseSeparatorPattern = regexp.MustCompile(`[/,;]|\. | and `)
-	directionNamePattern   = regexp.MustCompile(
+	sidePattern     = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
+	positivePattern = regexp.MustCompile(`\+(\D|$)|>=? ?0|\b(positive|pos)\b`)
+	negativePattern = regexp.MustCompile(
+		`[(=:] ?[-−–](\D|$)|(^|[,;/]) *[-−–] | [-−–](\pL|\)| ?=)|<=? ?0|\b(negative|neg)\b`,
+	)
+	flagPattern          = regexp.MustCompile(`^(\pL|0|-?1|true|false|yes|no|ja|nein|oui|non)$`)
+	directionNamePattern = regexp.MustCompile(
 		`\b(action|(trade|deal) type|mode|flow|operation|sign|transaction type|direction|richtung|sens)\b|^type$`)
 	// otherMeaningPattern matches phrases in which a word of purchasePattern names no direction.
 	otherMeaningPattern = regexp.MustCompile(`state of charge|purchase (agreement|order)|demand charges?|no charge`)
@@ -58,14 +61,34 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 // meansPositiveCharge reports whether a heading or a title names only a purchase, or the opposite sign convention.
 func meansPositiveCharge(text string) bool {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
-	for _, clause := range clauseSeparatorPattern.Split(words, -1) {
-		isPurchase, isSale := purchasePattern.MatchString(clause), salePattern.MatchString(clause)
-		isPositive, isNegative := positivePattern.MatchString(clause), negativePattern.MatchString(clause)
-		if isPurchase != isSale && isPositive != isNegative && isPurchase == isPositive {
-			return true
+	directions, signs := listSigns(
+		words,
+		salePattern,
+		purchasePattern,
+	), listSigns(
+		words,
+		positivePattern,
+		negativePattern,
+	)
+	if len(directions) == len(signs) {
+		return !slices.Equal(directions, signs) // Each direction has its own sign, before or after it.
+	}
+	hasPurchase, hasSale := slices.Contains(directions, -1), slices.Contains(directions, 1)
+	return hasPurchase && (slices.Contains(signs, 1) || !hasSale && len(signs) == 0)
+}
+
+// listSigns returns 1 for each match of positive and -1 for each match of negative, in their order in words.
+func listSigns(words string, positive, negative *regexp.Regexp) (signs []int) {
+	signsByOffset := map[int]int{}
+	for sign, pattern := range map[int]*regexp.Regexp{1: positive, -1: negative} {
+		for _, match := range pattern.FindAllStringIndex(words, -1) {
+			signsByOffset[match[0]] = sign
 		}
 	}
-	return purchasePattern.MatchString(words) && !salePattern.MatchString(words) && !negativePattern.MatchString(words)
+	for _, offset := range slices.Sorted(maps.Keys(signsByOffset)) {
+		signs = append(signs, signsByOffset[offset])
+	}
+	return signs
 }
 
 // hasDirections reports whether a cell of column names a purchase, or its name suggests a direction and its cells vary.
@@ -80,10 +103,14 @@ func hasDirections(data table.Table, column int) bool {
 	if hasPair("b", "s") || hasPair("c", "d") || hasPair("1", "-1") || hasPair("+1", "-1") || hasPair("+", "-") {
 		return true
 	}
-	isNamed := directionNamePattern.MatchString(splitWords(data.Header.GetCell(column)))
+	name := otherMeaningPattern.ReplaceAllString(splitWords(data.Header.GetCell(column)), "")
+	isNamed := directionNamePattern.MatchString(name)
+	isFlagName := parseLoadUnit(name) == unit{} && !moneyPattern.MatchString(name) &&
+		(purchasePattern.MatchString(name) || salePattern.MatchString(name) && len(labels) > 1)
 	for label := range labels {
 		words := otherMeaningPattern.ReplaceAllString(splitWords(label), "")
-		isSide := sidePattern.MatchString(label) || isNamed && slices.Contains([]string{"b", "c", "-1"}, label)
+		isSide := sidePattern.MatchString(label) || isFlagName && flagPattern.MatchString(label) ||
+			isNamed && slices.Contains([]string{"b", "c", "-1"}, label)
 		if purchasePattern.MatchString(words) || isSide ||
 			isNamed && len(labels) > 1 && !salePattern.MatchString(words) {
 			return true

@@ -10,17 +10,23 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
-const scheduleUnitHint = "--schedule-unit to MW, kW, MWh or kWh"
+const (
+	scheduleUnitHint = "--schedule-unit to MW, kW, MWh or kWh"
+	saleNames        = `volume|vol|quantity|qty|position|sold|sale|scheduled?|setpoint|dispatch|awarded|award|cleared`
+)
 
 // These patterns match the result of splitWords for the name of a column.
 var (
 	moneyPattern = regexp.MustCompile(
 		`\b(prices?|preis|prix|precio|costs?|revenue|fees?|lb?mp|usd|eur|gbp|aud)\b|[$€£]`,
 	)
-	limitPattern = regexp.MustCompile(`\b(max|maximum|min|minimum|limit|cap|capacity|rated|rating|available|` +
-		`availability|headroom|soc|soe|state of (charge|energy)|stored|baseline|forecast|cumulative)\b`)
-	amountNamePattern = regexp.MustCompile(`\b(volume|vol|quantity|qty|amount|power|energy|value|position|sold|sale|` +
-		`scheduled?|setpoint|dispatch|awarded|award|cleared|net|menge|leistung)\b`)
+	limitPattern = regexp.MustCompile(
+		`(^|[^\d -]|\D[ -])\bmin\b|\b(max|maximum|minimum|limit|cap|capacity|rated|rating|available|` +
+			`availability|headroom|soc|soe|state of (charge|energy)|stored|baseline|forecast|cumulative)\b`,
+	)
+	saleNamePattern   = regexp.MustCompile(`\b(` + saleNames + `)\b`)
+	amountNamePattern = regexp.MustCompile(`\b(` + saleNames + `|amount|power|energy|value|net|menge|leistung)\b`)
+	bareUnitPattern   = regexp.MustCompile(`^\W*[km]?wh?\W*$`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -33,16 +39,21 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 		return func(column int) bool { return pattern.MatchString(splitWords(columns.getHeading(data, column))) }
 	}
 	getQuantity := func(column int) quantity { return parseLoadUnit(columns.getHeading(data, column)).quantity }
-	numeric := slices.DeleteFunc(columns.findNumericColumns(data), func(column int) bool {
-		return matches(moneyPattern)(column) || getQuantity(column) == unrelated
-	})
-	// A limit is the value only in a file without any other number.
-	candidates := prefer(numeric, func(column int) bool { return !matches(limitPattern)(column) })
 	isAmount := func(column int) bool { return getQuantity(column) != 0 || matches(amountNamePattern)(column) }
-	if len(candidates) < len(numeric) && !slices.ContainsFunc(candidates, isAmount) {
-		candidates = numeric
-	} else {
+	numeric := slices.DeleteFunc(columns.findNumericColumns(data), func(column int) bool {
+		return getQuantity(column) == unrelated || getQuantity(column) == 0 && matches(moneyPattern)(column)
+	})
+	isOtherAmount := func(column int) bool {
+		return (matches(limitPattern)(column) || matches(moneyPattern)(column)) && !matches(saleNamePattern)(column)
+	}
+	// A price or a limit yields only to a column whose name says that it is the sale, or states nothing but a unit.
+	candidates := slices.DeleteFunc(slices.Clone(numeric), isOtherAmount)
+	isSale := func(column int) bool { return matches(amountNamePattern)(column) || matches(bareUnitPattern)(column) }
+	switch {
+	case len(candidates) == len(numeric) || slices.ContainsFunc(candidates, isSale):
 		candidates = prefer(candidates, isAmount)
+	case len(numeric) > 1 || !matches(moneyPattern)(numeric[0]):
+		candidates = numeric
 	}
 	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(getQuantity(a), getQuantity(b)) })
 	if len(candidates) == 1 ||

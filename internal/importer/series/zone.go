@@ -24,16 +24,20 @@ var (
 	offsetPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:([-+−–]) ?(\d\d?)(?:[:.]?(\d\d))?)?|` +
 		`(?:^|[(\[] ?|[a-z] )([-+−–])(\d\d?)(?::?(\d\d))?(?:$| ?[)\]])`)
 	// zoneLabelPattern takes an unknown abbreviation only in brackets, and one of two letters only as the last word.
-	zoneLabelPattern = regexp.MustCompile(`\b(?:Africa|America|Asia|Atlantic|Australia|Europe|Pacific|US)/[\w/-]+|` +
-		`(?i:\b(?:[ECMP][SDP]T|[CEW]ES?T|MES?Z|BST|AE[SD]T|eastern|central|mountain|pacific)\b)|` +
-		`\b[ECMP]T[)\]]?$|[(\[][A-Z]{1,3}[SD]T[)\]]|[(\[](?:SGT|HKT|ART|BRT|CAT|EAT|WAT)[)\]]`)
+	zoneLabelPattern = regexp.MustCompile(
+		`\b(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Pacific|US)/[\w/+-]+|` +
+			`(?i:\b(?:[ECMP][SDP]T|[CEW]ES?T|MES?Z|BST|AE[SD]T|eastern|central|mountain|pacific)\b)|` +
+			`\b[ECMP]T[)\]]?$|[(\[][A-Z]{1,3}[SD]T[)\]]|[(\[](?:SGT|HKT|ART|BRT|CAT|EAT|WAT)[)\]]`,
+	)
 	// windowsZonePattern matches a zone such as (UTC+01:00) Amsterdam, which states only its standard offset.
 	windowsZonePattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[^)]*\) \pL{3}`)
 	zoneCaptionPattern = regexp.MustCompile(`(?i)\b(time ?zone|tz|times?|timestamps?|hours?)\b`)
 	// isolatedZonePattern matches a caption that ends in a zone, such as "Schedule (UTC)".
-	isolatedZonePattern = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
-	clockInTextPattern  = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
-	zoneLabelAliases    = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
+	isolatedZonePattern  = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
+	offsetCaptionPattern = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
+	negatedOffsetPattern = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
+	clockInTextPattern   = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
+	zoneLabelAliases     = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
 )
 
 func parseStatedZone(text string) statedZone {
@@ -91,13 +95,18 @@ func (l *layout) findZones(data table.Table) {
 			!zoneCaptionPattern.MatchString(text) && !isolatedZonePattern.MatchString(text) {
 			continue
 		}
-		if zone := parseStatedZone(text); zone.hasOffset {
+		if zone := parseStatedZone(text); zone.hasOffset && statesOffset(text) {
 			l.zone = zone
 			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
 		} else if zone.label != "" {
 			l.zoneLabels = append(l.zoneLabels, zone.label)
 		}
 	}
+}
+
+// statesOffset tells a caption with an offset from "Times are local, not UTC" and "Schedule for day +2".
+func statesOffset(caption string) bool {
+	return offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
 }
 
 // checkZoneLabels refuses local timestamps for which the file names another zone than the location in use.
