@@ -48,6 +48,7 @@ type trackingRecorder struct {
 	lacksQuorum timeline[bool]
 	needsCharge timeline[bool]
 	spareEnergy timeline[float64]
+	commitment  timeline[units.WattHours]
 }
 
 func (s *simulation) startTracking() *trackingRecorder {
@@ -71,6 +72,7 @@ func (r *trackingRecorder) takeSample() {
 	r.lacksQuorum.setValue(s.now, r.center.lacksQuorum())
 	r.needsCharge.setValue(s.now, r.center.needsCharge())
 	r.spareEnergy.setValue(s.now, reserveWh-float64(r.center.getOwedCommitment()))
+	r.commitment.setValue(s.now, s.reserve.published.Policy.Commitment)
 	s.scheduleAfter(nil, trackingInterval, r.takeSample)
 }
 
@@ -86,6 +88,7 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 		LacksQuorum:    r.lacksQuorum.getValue,
 		NeedsCharge:    r.needsCharge.getValue,
 		GetSpareEnergy: r.spareEnergy.getValue,
+		GetCommitment:  r.commitment.getValue,
 	}
 	for _, site := range r.sites {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})

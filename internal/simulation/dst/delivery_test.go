@@ -173,6 +173,10 @@ func (r *deliveryRun) startRecharge() {
 		}
 		r.submitChange(fleet.Change{Economics: &commercial.Update{SetTerms: terms}})
 	}
+	r.startRechargeAtUnknownEfficiency()
+}
+
+func (r *deliveryRun) startRechargeAtUnknownEfficiency() {
 	r.raiseReserves(25 * time.Second)
 	r.runFor(3 * time.Second)
 }
@@ -215,6 +219,8 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"cut before the acknowledgement", commandTimeout, (*deliveryRun).cutBeforeAcknowledgement},
 		{"recharge ends during a cut", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays() }},
 		{"recharge ends during a pause", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.pauseControllers() }},
+		{"recharge at an unknown efficiency ends during a cut", commandTimeout, func(r *deliveryRun) { r.startRechargeAtUnknownEfficiency(); r.cutBothWays() }},
+		{"recharge at an unknown efficiency ends during a pause", commandTimeout, func(r *deliveryRun) { r.startRechargeAtUnknownEfficiency(); r.pauseControllers() }},
 		{"restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
 		{"rolling restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays(); r.restartVotersInTurn() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},

@@ -175,7 +175,7 @@ func (o *evidenceObserver) boundError(
 	actual, known := powerHull{power, power}, &o.statuses[0]
 	include(undelivered, actual)
 	if o.isStatusLost {
-		include(powerHull{0, 0}.cover(now, clockTolerance, o.saved...), actual)
+		include(powerHull{}.cover(now, clockTolerance, o.saved...), actual)
 	}
 	if o.disturbedAt >= known.createdAt {
 		include(counted, actual)

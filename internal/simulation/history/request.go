@@ -119,7 +119,7 @@ type Read struct {
 	Commitment    *units.WattHours `json:"commitment_wh,omitempty"`
 	// ActiveCommitment is the part of Commitment that the center shows as no longer pending.
 	ActiveCommitment *units.WattHours `json:"active_commitment_wh,omitempty"`
-	// Shown lists the readings in the reply. For ReadFleet it is the aggregate's oldest input.
+	// Shown lists the readings in the reply. For ReadFleet they are the oldest inputs of the fleet and of each region.
 	Shown []ShownReading `json:"shown,omitempty"`
 }
 
@@ -133,4 +133,6 @@ type ShownReading struct {
 	Staleness time.Duration `json:"staleness_ns"`
 	// ReportingCount is the number of sites that contribute to an aggregate.
 	ReportingCount int `json:"reporting_count,omitempty"`
+	// Region is that of an aggregate. It is empty for the fleet.
+	Region string `json:"region,omitempty"`
 }

@@ -68,10 +68,12 @@ func (o *Operator) ReadFleet(ctx context.Context, scheduledAt units.Instant, aux
 	if status.CommitmentState == client.StateEnforced {
 		read.ActiveCommitment = read.Commitment
 	}
-	if status.Coverage.ReportingCount > 0 {
-		shown := newShownReading(status.Coverage.OldestTimestamp, status.Coverage.StalenessMS)
-		shown.ReportingCount = status.Coverage.ReportingCount
-		read.Shown = append(read.Shown, shown)
+	for _, scope := range append([]client.Region{{Totals: status.Totals}}, status.Regions...) {
+		if scope.Coverage.ReportingCount > 0 {
+			shown := newShownReading(scope.Coverage.OldestTimestamp, scope.Coverage.StalenessMS)
+			shown.ReportingCount, shown.Region = scope.Coverage.ReportingCount, scope.Name
+			read.Shown = append(read.Shown, shown)
+		}
 	}
 	o.recordRequest(request, client.Version{}, err)
 }

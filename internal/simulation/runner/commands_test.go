@@ -23,8 +23,21 @@ func TestEveryActionKeepsEveryPromise(t *testing.T) { runSmallScenarios(t, "ever
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	runSmallScenarios(t, "regional-cut", "mass-reconnect", "steady", "leader-crash", "earning", "replica-disks",
-		"maintenance")
+	runSmallScenarios(
+		t,
+		"regional-cut",
+		"mass-reconnect",
+		"steady",
+		"leader-crash",
+		"earning",
+		"replica-disks",
+		"maintenance",
+		"lossy-link",
+		"overlapping-faults",
+		"second-restart",
+		"stopped-controllers",
+		"unobservable-sites",
+	)
 }
 
 func runSmallScenarios(t *testing.T, names ...string) {

@@ -145,6 +145,9 @@ func (f *Fleet) sumRefills(scope *Scope, t units.Instant, lowestKind ClaimKind) 
 			energyWh += float64(call.Power) * call.End.Start.Sub(call.Start.Start).Hours()
 		}
 	}
+	if energyWh > 0 && f.GetCommitment != nil {
+		return min(energyWh, float64(f.GetCommitment(t)))
+	}
 	return energyWh
 }
 

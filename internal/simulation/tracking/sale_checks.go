@@ -90,7 +90,7 @@ func (f *Fleet) BoundSettlementError(
 				shortfall := target.getRange().clamp(power) - power
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error
 				// of the fleet in that direction.
-				carriable := newPoint(0).include(fleetError).include(meanFleetError).include(-target.Power)
+				carriable := newPoint(0).include(fleetError).include(meanFleetError)
 				carried := carriable.clamp(power + shortfall - target.Power)
 				unassigned := carried.Abs() +
 					max(bearable.getDistance(shortfall), bearable.getDistance(shortfall+overrunPower))

@@ -50,6 +50,8 @@ type Fleet struct {
 	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered
 	// by running calls. It is negative if only charging can restore the commitment.
 	GetSpareEnergy func(units.Instant) float64
+	// GetCommitment, if not nil, returns the commitment at a time, without any lowering by calls.
+	GetCommitment func(units.Instant) units.WattHours
 	// PrepareSpareEnergy, if not nil, is told the times at which GetSpareEnergy will probably be called.
 	PrepareSpareEnergy func([]units.Instant)
 

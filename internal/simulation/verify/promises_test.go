@@ -483,6 +483,22 @@ func TestStaleness(t *testing.T) {
 	})
 }
 
+func TestRegionStaleness(t *testing.T) {
+	// The north is cut off at 1 s. The read is sent at 11 s.
+	readRegion := func(staleness time.Duration) siteScript {
+		return func(f *scriptedFleet, _ *scriptedSite) {
+			defer f.startFault(history.Fault{Action: history.IsolateSites}, f.getNorth()...)()
+			f.advanceTo(10.9)
+			shown := []history.ShownReading{{UnixMilli: 1, Staleness: staleness, ReportingCount: 1, Region: "north"}}
+			f.sendRequest(history.Answered, history.Request{Read: &history.Read{Kind: history.ReadFleet, Shown: shown}})
+		}
+	}
+	runCases(t, []historyCase{
+		{"exact", "", readRegion(10 * time.Second)},
+		{"understated", "P5: a fleet read showed staleness 2s", readRegion(2 * time.Second)},
+	})
+}
+
 func TestFleetSummaryStaleness(t *testing.T) {
 	// One site is cut off at 1 s and another at 8 s. The read is sent at 11 s.
 	readSummary := func(omittedCount int, staleness time.Duration) siteScript {

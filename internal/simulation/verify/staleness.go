@@ -28,7 +28,7 @@ func (a *analysis) checkStaleness() {
 	}
 }
 
-// faultGroup is a number of sites that have the same faults as example.
+// faultGroup is a number of sites that have the same faults and region as example.
 type faultGroup struct {
 	example   *site
 	siteCount int
@@ -40,7 +40,11 @@ func (a *analysis) groupSitesByFaults() (groups []faultGroup) {
 		prefixID int
 		last     *history.Fault
 	}
-	listIDs, groupIndexes := map[faultList]int{}, map[int]int{}
+	type groupKey struct {
+		listID int
+		region string
+	}
+	listIDs, groupIndexes := map[faultList]int{}, map[groupKey]int{}
 	for _, s := range a.sites {
 		listID := 0
 		for _, fault := range s.faults {
@@ -48,10 +52,11 @@ func (a *analysis) groupSitesByFaults() (groups []faultGroup) {
 			listID = cmp.Or(listIDs[list], len(listIDs)+1)
 			listIDs[list] = listID
 		}
-		if _, exists := groupIndexes[listID]; !exists {
-			groupIndexes[listID], groups = len(groups), append(groups, faultGroup{example: s})
+		key := groupKey{listID, s.Region}
+		if _, exists := groupIndexes[key]; !exists {
+			groupIndexes[key], groups = len(groups), append(groups, faultGroup{example: s})
 		}
-		groups[groupIndexes[listID]].siteCount++
+		groups[groupIndexes[key]].siteCount++
 	}
 	return groups
 }
@@ -115,7 +120,8 @@ func (a *analysis) checkShownReading(
 func (a *analysis) checkShownAggregate(r request, shown history.ShownReading, groups []faultGroup) {
 	freshCount := 0
 	for _, group := range groups {
-		if r.SentAt.Sub(group.example.getNewestVisibleTime(r.repliedAt)) <= shown.Staleness+stalenessResolution {
+		age := r.SentAt.Sub(group.example.getNewestVisibleTime(r.repliedAt))
+		if group.example.isInScope(shown.Region) && age <= shown.Staleness+stalenessResolution {
 			freshCount += group.siteCount
 		}
 	}
@@ -123,9 +129,10 @@ func (a *analysis) checkShownAggregate(r request, shown history.ShownReading, gr
 		a.addViolation(
 			Staleness,
 			r.repliedAt,
-			"a fleet read showed staleness %s for %d sites, but at most %d had a status that recent",
+			"a fleet read showed staleness %s for %d sites (region %q), but at most %d had a status that recent",
 			shown.Staleness,
 			shown.ReportingCount,
+			shown.Region,
 			freshCount,
 		)
 	}

@@ -93,6 +93,10 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		HasPlans:       a.run.HasPlans,
 		LacksQuorum:    func(t units.Instant) bool { return a.quorumLosses.overlaps(interval{t, t}) },
 		GetSpareEnergy: a.computeSpareEnergy, PrepareSpareEnergy: a.freeCharges.PrepareSums,
+		GetCommitment: func(t units.Instant) units.WattHours {
+			_, highest := a.commitment.getRange(interval{t, t}, nil)
+			return highest
+		},
 	}
 	fleet.Sites = slices.Concat(parallel.MapParts(a.sites, func(part []*site) (sites []tracking.Site) {
 		for _, s := range part {

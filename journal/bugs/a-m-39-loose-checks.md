@@ -1,0 +1,20 @@
+# Checks that were loosened after failing runs
+
+Listed by a review (a-m 39 to 41, n-z 40 to 42), and reviewed again by a model.
+
+| Allowance or gap | Result |
+| --- | --- |
+| A lost status may count as zero. A region's sale may be settled without what the region carries against it. | Removed |
+| A call above the commitment counts in full toward the refill. | Limited to the commitment |
+| The recharge cases give the center the true efficiency. | Both run without it again, within 4.1 s in place of 10 s |
+| The ages of regions are unchecked. | Checked (`TestRegionStaleness`) |
+| Five small scenarios run in no test. | `TestSmallScenariosKeepEveryPromise` runs them |
+| A disruption lets a sale lack any amount if an alarm names it. | Kept. D4 promises no more, and tracking bounds the power. |
+| The end of a charge order is unjudged while the reserve is short. | Kept. Sites must then charge without a target. |
+| Early replacement may reach 25% of the silent shares. | Kept. An envelope does not say why a share rose. |
+| A stalled site process makes a run invalid. | Kept. Such a run does not pass. |
+| `stop_without_evidence` and `receipt_in_transit` in tracking | Kept. They mark the open bugs a-m 12 and n-z 9, and each report lists them. |
+| A sale's settlement may be off by its scope's error. A site's statement is taken as given. Ages of orders and earnings, violations within the clock error, and settlement across a clock step are unchecked. | Not reached |
+
+The first two rows exposed nothing: the same 7 of 2,000 `minute` seeds fail with and without them, and the 4 of 1,600 `market`
+seeds that fail without them also fail with them.
