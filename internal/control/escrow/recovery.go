@@ -33,6 +33,9 @@ func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, versio
 	if row.GetFloors(accounting).Total() < enforced.Total() { // The accounting modes differ.
 		row.Granted = enforced.Total() - accounting.GetShareOffset(row.GetBase())
 	}
+	if row.Deferral.limitFloors(enforced) != enforced { // A lost entry has ended the deferral.
+		row.Deferral = Deferral{}
+	}
 	row.ActiveBase, row.AwaitsFloors = enforced.Base(), false
 	l.ShareCapacity += row.GetReserveLimit(accounting)
 	l.recordFloorChange(row, version)

@@ -64,7 +64,7 @@ type Command struct {
 	Statements  SiteValues[SavedStatement]
 	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
 	Adoptions SiteValues[lease.Floors]
-	// HeldBases are the parts of the bases in Adoptions that the sites hold beside those shares.
+	// HeldBases are the parts of the bases in Adoptions that count as active.
 	HeldBases SiteValues[units.WattHours]
 
 	// Shares are saved in order. A lowering needs EvidenceTerm to equal the entry's term (E5).

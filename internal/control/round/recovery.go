@@ -22,16 +22,22 @@ func (l *leader) planTradeCancellation(view *View) Proposal {
 
 // addAdoption adds the floors that a recovered site enforces to command.
 func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command *fleet.Command) {
-	floors := l.getEnforcedFloors(&l.State.Ledger.Rows[site], status)
+	row := &l.State.Ledger.Rows[site]
+	floors := l.getEnforcedFloors(row, status)
 	command.Adoptions.Add(site, floors)
 	if status.Mode == wire.ModeHold || !l.State.HasVersion4() {
 		return
 	}
-	// The lost ledger assigned the site's energy to its share before a pending base (E1). If that energy is unknown,
-	// the whole base counts as active, so that no call can spend a reserve that was enforced.
+	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,
+	// and only if no other recovery lies between. In doubt the base comes first, so that no call can spend it.
+	preceding := floors
+	preceding.Share = min(floors.Share, row.Granted)
+	if floors.Base() > row.GetBase() || status.Version.Epoch != l.State.Sites[site].Version.Epoch {
+		preceding.Share = 0
+	}
 	heldBase := floors.Base()
 	if held := cmp.Or(status.Held, status.Charge); !status.HasLastingChargeFault() {
-		heldBase -= min(max(floors.Total()-held, 0), heldBase)
+		heldBase -= min(max(preceding.Total()-held, 0), heldBase)
 	}
 	command.HeldBases.Add(site, heldBase)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -140,16 +141,35 @@ func TestRecoveryKeepsABasePending(t *testing.T) {
 
 // The saved share no longer fits beside the reserve, whose energy it must not take.
 func TestRecoveryKeepsAnEnforcedReserveActive(t *testing.T) {
-	f := newTestFleet(t)
-	f.isHeldLimitedByCharge = true
-	snapshot := f.State.EncodeSnapshot()
-	f.assertOutcome(newReserveChange(88, "site-0"), "")
-	f.advanceTime(20 * time.Second)
-	lost := f.State.Ledger.Rows[0]
-	require.False(t, lost.HasPendingBase())
-	f.recoverFrom(snapshot)
-	require.Greater(t, f.State.Ledger.Rows[0].Granted, lost.Granted)
-	require.Equal(t, lost.ActiveBase, f.State.Ledger.Rows[0].ActiveBase)
+	for _, isPendingInBackup := range []bool{false, true} {
+		f := newTestFleet(t)
+		f.isHeldLimitedByCharge = true
+		snapshot := f.State.EncodeSnapshot()
+		f.assertOutcome(newReserveChange(88, "site-0"), "")
+		if isPendingInBackup {
+			require.True(t, f.State.Ledger.Rows[0].HasPendingBase())
+			snapshot = f.State.EncodeSnapshot()
+		}
+		f.advanceTime(20 * time.Second)
+		lost := f.State.Ledger.Rows[0]
+		require.False(t, lost.HasPendingBase())
+		for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
+			f.recoverFrom(snapshot)
+			require.Greater(t, f.State.Ledger.Rows[0].Granted, lost.Granted)
+			require.Equal(t, lost.ActiveBase, f.State.Ledger.Rows[0].ActiveBase, "recovery %d", recoveryCount)
+		}
+	}
+}
+
+func TestRecoveryKeepsOnlyADeferralThatTheSiteStillHas(t *testing.T) {
+	for _, reportedReserve := range []units.WattHours{100, 300} {
+		ledger := &escrow.Ledger{}
+		ledger.AddSite(0, 1000, 0, 300, lease.Version{})
+		ledger.Rows[0].Deferral = escrow.Deferral{IsActive: true, ClientReserve: 100}
+		ledger.StartEpoch(lease.Version{Epoch: 2})
+		ledger.AdoptFloors(0, lease.Floors{ClientReserve: reportedReserve}, lease.Version{Epoch: 2})
+		require.Equal(t, reportedReserve, ledger.GetEnvelopeFloors(0).ClientReserve)
+	}
 }
 
 func TestRecoveryKeepsTheChargeOfARestartedSiteWithAFault(t *testing.T) {
