@@ -62,7 +62,10 @@ func (s span) matchesCall(call *fleet.Call, now fleet.UnixMilli) bool {
 // findEndedCall returns the call of the span's event that an operator ended, and that overlaps the span, or nil.
 func (s *snapshot) findEndedCall(current span) *fleet.Call {
 	for index := range s.endedCalls {
-		if call := &s.endedCalls[index]; call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
+		call := &s.endedCalls[index]
+		// The client may itself have ended a call of cluster version 3, so that blocks only its exact repetition.
+		isCertain := call.EndedBy != "" || call.Reference == current.formatReference()
+		if isCertain && call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
 			return call
 		}
 	}

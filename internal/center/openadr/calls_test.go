@@ -139,3 +139,16 @@ func TestClusterVersion3GetsNoNewerField(t *testing.T) {
 	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
 	require.ErrorContains(t, err, "until every voter is upgraded")
 }
+
+func TestCallThatVersion3CancelledBlocksNoModification(t *testing.T) {
+	f := startFixture(t)
+	for powerKW := 5; powerKW <= 6; powerKW++ {
+		f.SetCall("a", formatOffset(day), "PT1H", powerKW)
+		f.pollAfter(time.Second)
+	}
+	f.cluster.UpdateView(func(view *round.View) {
+		view.State.Results, view.State.Calls.Find(1).EndedBy = fleet.ResultLog{}, ""
+	})
+	f.SetCall("a", formatOffset(day), "PT1H", 7)
+	f.requireCallsAfter(time.Second, "scheduled 7kW 3600s", "cancelled 6kW 3600s", "cancelled 5kW 3600s")
+}

@@ -36,7 +36,9 @@ func (c *Client) reportEvent(
 		err = c.deliverReport(ctx, state, outgoing, saved)
 		saved.IsReported, isPending = err == nil, err != nil
 		status, _ := errors.AsType[statusError](err)
-		finalStatuses := []statusError{http.StatusBadRequest, http.StatusNotFound, http.StatusConflict}
+		finalStatuses := []statusError{
+			http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusGone,
+		}
 		if saved.IsDeleted && slices.Contains(finalStatuses, status) {
 			isPending, err = false, nil // The server accepts no report for an event that it has deleted.
 		}

@@ -83,14 +83,16 @@ func TestReportWithoutAnAnswerIsNotRepeatedWhileItMayBeStored(t *testing.T) {
 }
 
 func TestReportOfAnEventThatWasDeletedAtItsEndIsGivenUp(t *testing.T) {
-	f := startFixture(t)
-	f.SetCall("a", formatOffset(0), "PT1M", 5)
-	f.pollAfter(0)
-	f.deleteEvent("a")
-	f.interceptRequests("POST /reports", http.StatusNotFound, "{}")
-	status := f.pollAfter(2 * time.Minute)
-	require.Equal(t, "connected", status.State)
-	require.Empty(t, status.Events)
+	for _, code := range []int{http.StatusNotFound, http.StatusForbidden} {
+		f := startFixture(t)
+		f.SetCall("a", formatOffset(0), "PT1M", 5)
+		f.pollAfter(0)
+		f.deleteEvent("a")
+		f.interceptRequests("POST /reports", code, "{}")
+		status := f.pollAfter(2 * time.Minute)
+		require.Equal(t, "connected", status.State)
+		require.Empty(t, status.Events)
+	}
 }
 
 func TestReportsUnitsMustMatchTheScale(t *testing.T) {

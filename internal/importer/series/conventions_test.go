@@ -25,6 +25,18 @@ func TestLoadFollowsTheOffsetThatItStates(t *testing.T) {
 	require.ErrorContains(t, err, `time zone "ET" is not America/Los_Angeles; correct --time-zone`)
 }
 
+func TestTitleWithTheOffsetOfAnotherSeasonIsRefused(t *testing.T) {
+	for title, zone := range map[string]string{
+		"Time zone: Eastern Time (GMT-05:00)":                    "America/New_York",
+		"Time zone: GMT Standard Time":                           "Europe/London",
+		"All times are local (UTC+1 in winter; UTC+2 in summer)": "Europe/Berlin",
+	} {
+		options := LoadOptions{Options: Options{Location: mustLoadLocation(zone)}}
+		_, err := ReadLoad(strings.NewReader(expandTimes(title+"|time,kW|@0,1|@1,2")), options)
+		require.ErrorContains(t, err, "may mean a fixed UTC offset or the local time of "+zone)
+	}
+}
+
 func TestLoadWithoutClockChangesNeedsItsClock(t *testing.T) {
 	text := []byte("time,kW")
 	for hour := range 24 {

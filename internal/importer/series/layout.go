@@ -27,26 +27,27 @@ type Options struct {
 
 // layout holds the column indexes of a table, -1 where absent.
 type layout struct {
-	time       int // A timestamp, a date, or a range "start - end".
-	end        int // The end timestamp or date, beside a start.
-	clock      int // The time of day or the hour number, beside a date.
-	endClock   int // The time of day at which the interval ends.
-	duration   int // The length of the interval.
-	quarter    int // The quarter of the hour, from 1.
-	marker     int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
-	isEnding   bool
-	isStart    bool           // The header says that the times are starts.
-	isExact    bool           // Times keep their seconds, and an end is never an interval's last minute.
-	location   *time.Location // Nil if it is unknown.
-	zone       statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
-	zoneLabels []string       // The names of a local time zone in the headings or captions.
-	notes      []string       // What was taken from the captions.
-	unitRow    table.Row
-	step       time.Duration // Zero until the timestamps of a load are parsed.
-	captions   []table.Row   // The rows above the header and below the data.
-	cellUnits  map[cellPosition]string
-	fileKind   string    // "load", "price" or "schedule", as in the names of flags.
-	dateOrder  DateOrder // The market's convention, which applies where the dates allow both orders.
+	time        int // A timestamp, a date, or a range "start - end".
+	end         int // The end timestamp or date, beside a start.
+	clock       int // The time of day or the hour number, beside a date.
+	endClock    int // The time of day at which the interval ends.
+	duration    int // The length of the interval.
+	quarter     int // The quarter of the hour, from 1.
+	marker      int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
+	isEnding    bool
+	isStart     bool           // The header says that the times are starts.
+	isExact     bool           // Times keep their seconds, and an end is never an interval's last minute.
+	location    *time.Location // Nil if it is unknown.
+	zone        statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
+	zoneCaption string         // The caption that zone is from, if any.
+	zoneLabels  []string       // The names of a local time zone in the headings or captions.
+	notes       []string       // What was taken from the captions.
+	unitRow     table.Row
+	step        time.Duration // Zero until the timestamps of a load are parsed.
+	captions    []table.Row   // The rows above the header and below the data.
+	cellUnits   map[cellPosition]string
+	fileKind    string    // "load", "price" or "schedule", as in the names of flags.
+	dateOrder   DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
 // These patterns match the normalized names of columns.

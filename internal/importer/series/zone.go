@@ -96,7 +96,7 @@ func (l *layout) findZones(data table.Table) {
 			continue
 		}
 		if zone := parseStatedZone(text); zone.hasOffset && statesOffset(text) {
-			l.zone = zone
+			l.zone, l.zoneCaption = zone, text
 			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
 		} else if zone.label != "" {
 			l.zoneLabels = append(l.zoneLabels, zone.label)
@@ -113,6 +113,9 @@ func statesOffset(caption string) bool {
 func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sample) error {
 	if columns.location == nil {
 		return nil
+	}
+	if err := columns.checkCaptionOffset(samples); err != nil {
+		return err
 	}
 	zoneColumn, isChecked := findColumn(data.Header, zoneColumnPattern), map[string]bool{"": true}
 	for index, row := range samples {
@@ -131,6 +134,29 @@ func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sampl
 	for _, label := range columns.zoneLabels {
 		if f.noteSeasonalLabel(label, columns.location, samples) {
 			break
+		}
+	}
+	return nil
+}
+
+// checkCaptionOffset refuses a caption whose offset the location has only in another season, because titles such as
+// "Eastern Time (GMT-05:00)" name a zone with daylight saving.
+func (l layout) checkCaptionOffset(samples []sample) error {
+	if l.zoneCaption == "" || l.zone.offset == 0 && strings.Contains(strings.ToUpper(l.zoneCaption), "UTC") &&
+		!strings.Contains(strings.ToLower(l.zoneCaption), "local") {
+		return nil
+	}
+	for _, row := range samples {
+		instant := row.wall.Add(-row.offset).In(l.location)
+		hasOffsetAfter := func(monthCount int) bool { return getOffset(instant.AddDate(0, monthCount, 0)) == l.zone.offset }
+		if row.offset == l.zone.offset && !hasOffsetAfter(0) && (hasOffsetAfter(4) || hasOffsetAfter(8)) {
+			return fmt.Errorf(
+				"line %d: %.60q may mean a fixed UTC offset or the local time of %s; remove it, and put a "+
+					"fixed offset into the heading of the times",
+				row.line,
+				l.zoneCaption,
+				l.location,
+			)
 		}
 	}
 	return nil
