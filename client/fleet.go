@@ -167,7 +167,7 @@ type ClusterStatus struct {
 	AppliedIndex uint64   `json:"applied_index"`
 	Members      []Member `json:"members"`
 	// WaitingReason is normally empty.
-	WaitingReason string `json:"waiting_reason,omitempty" doc:"Why the node cannot vote yet, and what ends the wait."`
+	WaitingReason string `json:"waiting_reason,omitempty" doc:"Why this node or a peer cannot vote yet, and what ends the wait."`
 }
 
 // GetFleetStatus returns the fleet summary.

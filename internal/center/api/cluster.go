@@ -29,6 +29,8 @@ type Cluster interface {
 	GetMemberships() (control, telemetry replica.Membership)
 	// WaitForTelemetryMembership makes the next GetMemberships linearizable for that log.
 	WaitForTelemetryMembership(ctx context.Context) error
+	// ListAwaitedTelemetryVoters returns replica.Progress.AwaitedVoters of that log.
+	ListAwaitedTelemetryVoters() []units.NodeID
 	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
 	ChangeMembers(ctx context.Context, target []replica.Member) error
 	TransferLeadership(ctx context.Context, target units.NodeID) error
@@ -161,12 +163,19 @@ func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (cl
 }
 
 // describeWait returns client.ClusterStatus.WaitingReason.
-func describeWait(progress replica.Progress) string {
-	if len(progress.AwaitedVoters) == 0 {
+func (s *Server) describeWait(control replica.Progress) string {
+	awaited := control.AwaitedVoters
+	if len(awaited) == 0 {
+		awaited = s.cluster.ListAwaitedTelemetryVoters()
+	}
+	if len(awaited) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("this node cannot yet prove that its disk has every saved change, and waits for voters %d. "+
-		"Start them, with an empty data directory if a disk is lost", progress.AwaitedVoters)
+	return fmt.Sprintf(
+		"a running voter cannot yet prove that its disk has every saved change, and waits for voters %d. "+
+			"Start them, with an empty data directory if a disk is lost",
+		awaited,
+	)
 }
 
 // listMembers returns the members of either log.

@@ -58,7 +58,7 @@ func (s *Server) isReady() bool {
 // serveProbe answers healthPath and readinessPath.
 func (s *Server) serveProbe(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == readinessPath && !s.isReady() {
-		reason := cmp.Or(describeWait(s.backend.Progress()), "no quorum, stalled, or not caught up on both logs")
+		reason := cmp.Or(s.describeWait(s.backend.Progress()), "no quorum, stalled, or not caught up on both logs")
 		http.Error(writer, reason, http.StatusServiceUnavailable)
 		return
 	}

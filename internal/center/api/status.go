@@ -31,6 +31,6 @@ func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterSta
 		CaughtUp:      status.CaughtUp,
 		AppliedIndex:  progress.AppliedIndex,
 		Members:       s.listMembers(progress),
-		WaitingReason: describeWait(progress),
+		WaitingReason: s.describeWait(progress),
 	}, nil
 }

@@ -203,6 +203,14 @@ func (s *supervisor) WaitForTelemetryMembership(ctx context.Context) error {
 	return group.WaitForRead(ctx)
 }
 
+// ListAwaitedTelemetryVoters implements api.Cluster.
+func (s *supervisor) ListAwaitedTelemetryVoters() []units.NodeID {
+	if group := s.readings.Group(); s.log.group != nil && group != nil {
+		return group.Progress().AwaitedVoters
+	}
+	return nil
+}
+
 // ChangeMembers implements api.Cluster.
 func (s *supervisor) ChangeMembers(ctx context.Context, target []consensus.Member) error {
 	return s.log.group.ChangeMembers(ctx, target)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -172,4 +173,22 @@ func TestDataDirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	cancel() // A node that accepts the directory stops at once, without an error.
 	err := node.Run(ctx, node.Options{Node: f.node, WallClock: clock.New(0, 0), Logger: f.logger})
 	require.ErrorContains(t, err, fmt.Sprintf("belongs to cluster %d", other.node.ClusterID))
+}
+
+func TestEveryRunningVoterNamesTheAwaitedOne(t *testing.T) {
+	for _, directory := range []string{config.ControlDirectory, config.TelemetryDirectory} {
+		t.Run(directory, func(t *testing.T) {
+			f := newFixture(t)
+			stopNodes, emptied := f.startVoters(), f.selectNode(2)
+			stopNodes[2]()
+			stopNodes[1]()
+			require.NoError(t, os.RemoveAll(filepath.Join(emptied.node.DataDirectory, directory)))
+			f.startNode(emptied.node)
+			for _, id := range []units.NodeID{1, 2} {
+				f.waitUntil(func(t *assert.CollectT) {
+					assert.Contains(t, f.selectNode(id).getClusterStatus(t).WaitingReason, "waits for voters [3]")
+				})
+			}
+		})
+	}
 }

@@ -33,8 +33,9 @@ type messageHeader struct {
 // where a release without them ignores them.
 type encodedMembership struct {
 	replica.Membership
-	HasWitness bool            `json:"has_witness,omitempty"`
-	Fences     []replica.Fence `json:"fences,omitempty"`
+	HasWitness    bool            `json:"has_witness,omitempty"`
+	Fences        []replica.Fence `json:"fences,omitempty"`
+	AwaitedVoters []units.NodeID  `json:"awaited_voters,omitempty"`
 }
 
 func encodeMessage(message replica.Message) ([]byte, error) {
@@ -49,6 +50,7 @@ func encodeMessage(message replica.Message) ([]byte, error) {
 			encoded[index].Membership = membership
 		}
 		encoded[0].HasWitness, encoded[0].Fences = message.HasWitness, message.Fences
+		encoded[0].AwaitedVoters = message.AwaitedVoters
 		memberships, err := json.Marshal(encoded)
 		return append(payload, memberships...), err
 	}
@@ -82,7 +84,8 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 		for index, element := range encoded {
 			message.Memberships = append(message.Memberships, element.Membership)
 			if index == 0 {
-				message.HasWitness, message.Fences = element.HasWitness, element.Fences
+				message.HasWitness, message.Fences = element.HasWitness, append(message.Fences, element.Fences...)
+				message.AwaitedVoters = append(message.AwaitedVoters, element.AwaitedVoters...)
 			}
 		}
 	}

@@ -39,6 +39,8 @@ type Message struct {
 	HasWitness bool
 	// Fences holds the fence terms that the responder knows of.
 	Fences []Fence
+	// AwaitedVoters, in a request, holds the voters whose responses the sender lacks.
+	AwaitedVoters []units.NodeID
 }
 
 // Position identifies a log entry.

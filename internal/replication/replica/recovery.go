@@ -64,7 +64,8 @@ func (r *Replica) retryRecovery() {
 	for _, member := range MergeMembers(r.membership.Members, []Member{{ID: r.recovery.unknownSender}}) {
 		if member.ID != r.config.ID && member.ID != 0 {
 			r.messages = append(r.messages, Message{From: r.config.ID, To: member.ID, Kind: r.recovery.requestKind,
-				Nonce: r.recovery.nonce, Term: r.recovery.fenceTerm, Memberships: []Membership{r.membership}})
+				Nonce: r.recovery.nonce, Term: r.recovery.fenceTerm, Memberships: []Membership{r.membership},
+				AwaitedVoters: r.listAwaitedVoters()})
 		}
 	}
 	r.finishRecoveryRound()
@@ -78,6 +79,9 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 	}
 	for _, fence := range message.Fences {
 		r.fences.recordFence(fence)
+	}
+	if len(message.AwaitedVoters) > 0 && !slices.Contains(message.AwaitedVoters, r.config.ID) {
+		r.peerWait = peerWait{voters: message.AwaitedVoters, expiresAt: r.now.Add(LeaderTimeout)}
 	}
 	switch {
 	case message.Kind == KindTermRequest:
@@ -156,7 +160,22 @@ func (r *Replica) countResponses(voters []Member, isUsable func(Message) bool) (
 	return count
 }
 
-// listAwaitedVoters returns the value of Progress.AwaitedVoters.
+// peerWait holds the voters for which a recovering peer has last reported to wait.
+type peerWait struct {
+	voters    []units.NodeID
+	expiresAt units.Instant
+}
+
+// listBlockingVoters returns the value of Progress.AwaitedVoters.
+func (r *Replica) listBlockingVoters() []units.NodeID {
+	ids := r.listAwaitedVoters()
+	if len(ids) == 0 && r.election.leader == 0 && r.now < r.peerWait.expiresAt {
+		return slices.Clone(r.peerWait.voters)
+	}
+	return ids
+}
+
+// listAwaitedVoters returns the voters without whose responses this replica cannot vote.
 func (r *Replica) listAwaitedVoters() (ids []units.NodeID) {
 	for _, voter := range r.membership.ListVoters() {
 		if !r.recovery.isFenced && r.isAwaited(voter) {

@@ -81,6 +81,7 @@ type Replica struct {
 	log      durableLog
 	diskLag  diskLag
 	recovery recoveryState
+	peerWait peerWait
 	fences   FenceTable
 	election electionState
 	reads    readState

@@ -46,5 +46,6 @@ type Progress struct {
 	AppliedIndex uint64
 	Members      []MemberProgress
 	// AwaitedVoters is set while the replica cannot vote, because its disk may be old and these have not responded (R2).
+	// Without a leader, it is also set while a peer waits in that way.
 	AwaitedVoters []units.NodeID
 }

@@ -69,7 +69,7 @@ func (r *Replica) GetProgress() Progress {
 	progress := Progress{
 		CommitIndex:   state.GetCommit(),
 		AppliedIndex:  r.appliedIndex,
-		AwaitedVoters: r.listAwaitedVoters(),
+		AwaitedVoters: r.listBlockingVoters(),
 	}
 	for _, member := range r.membership.Members {
 		progress.Members = append(progress.Members, MemberProgress{Member: member,

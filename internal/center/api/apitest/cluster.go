@@ -223,6 +223,8 @@ type fixedMembership struct {
 	members []replica.Member
 }
 
+func (fixedMembership) ListAwaitedTelemetryVoters() []units.NodeID { return nil }
+
 func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {
 	return replica.Membership{Members: f.members}, replica.Membership{Members: f.members}
 }
