@@ -6,4 +6,4 @@
   meter compares the readings with the count in the totals, and marks expired ones.
 - **Tests:** `TestRetentionWaitsForSettlement`, `TestTimeBeforeTheFirstReadingIsKnownOnlyWithTheStartOfABoot`.
 - **Rerun:** The reproduction `short-reading-retention-misprices-orders` passes on real processes.
-- **Cost:** Readings stay for at least 10 minutes, and nothing expires until the cluster version is 4.
+- **Cost:** Readings stay for at least 10 minutes.

@@ -7,4 +7,4 @@
   new status `estimated` with a bound. Each line names one awaited site, which the leader polls.
 - **Tests:** `TestIdleOutageOfDaysIsKnownOnceTheSiteReturns`, `TestGapWithoutReadingsBecomesFinal`.
 - **Rerun:** The reproduction `idle-site-outage-keeps-trade-incomplete` passes on real processes.
-- **Cost:** A new status and a new last CSV column. Lines that 3c86fe0 stored keep their status.
+- **Cost:** A new status and a new last CSV column.

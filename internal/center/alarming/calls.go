@@ -42,7 +42,7 @@ func describeOverdueRefill(view *round.View) string {
 func findMissedCalls(view *round.View) (subjects []subjectMessage) {
 	for index := range view.State.Calls {
 		call := &view.State.Calls[index]
-		if call.Metering.Count == 0 || view.Time.Sub(call.Metering.At.Time()) > missedCallAlarmTime {
+		if call.Metering.Count == 0 || view.Time.Sub(call.Metering.GetLoweringTime().Time()) > missedCallAlarmTime {
 			continue
 		}
 		shortfall := call.GetFinalShortfall()

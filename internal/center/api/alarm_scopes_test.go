@@ -127,3 +127,19 @@ func TestSearchFindsAnAlarmByASiteBeyondTheListedOnes(t *testing.T) {
 		require.NoError(t, cluster.AlarmRecorders[0].ArchiveAlarms(t.Context()))
 	}
 }
+
+func TestRepeatedMeteringDoesNotRenewAMissedCallFromVersion4(t *testing.T) {
+	for version, expectedCount := range map[fleet.ClusterVersion]int{3: 1, 4: 0} {
+		f := startAlarmFixture(t)
+		f.addMissedCall(version, 1)
+		countAlarmsAfter := func(energy units.WattHours) int {
+			f.cluster.AdvanceTime(2 * time.Hour)
+			update := &fleet.CallMeteringUpdate{ID: 1, CallMetering: fleet.CallMetering{Energy: energy}}
+			f.cluster.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: fleet.Change{MeterCall: update}}}})
+			return strings.Count(fmt.Sprint(f.listActive()), "standby_call_missed")
+		}
+		require.Equal(t, expectedCount, countAlarmsAfter(500))
+		require.Equal(t, expectedCount, countAlarmsAfter(600))
+		require.Equal(t, 1, countAlarmsAfter(400), "a late reading has raised the shortfall")
+	}
+}

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,17 @@ func TestLowestPowerIgnoresDemandLimitsThatAnOrderOutranks(t *testing.T) {
 	command.Plans.Add(0, commercial.SavedPlan{Demand: demand, FallbackDemand: demand})
 	f.cluster.ApplyCommand(command)
 	require.EqualValues(t, -200_000, requireValue(f.operator.GetFleetStatus(t.Context()))(t).MinPower)
+}
+
+func TestScheduleThatHasBegunStatesTheRemainingEnergy(t *testing.T) {
+	const expected = "has passed and is left out; the rest has 0.010 MWh of discharge"
+	f := startDeliveryFixture(t)
+	require.Contains(t, fmt.Sprint(f.submitSchedule("north", -50*time.Minute, 60_000).Warnings), expected)
+	for offset, hasBegun := range map[time.Duration]bool{-50 * time.Minute: true, 0: false} {
+		start := apitest.StartTime.Add(offset)
+		csv := fmt.Sprintf("start,end,power (kW)\n%s,%s,60\n",
+			start.Format(time.RFC3339), start.Add(time.Hour).Format(time.RFC3339))
+		parsed := requireValue(f.operator.ParseScheduleFile(t.Context(), client.ScheduleFile{CSV: []byte(csv)}))(t)
+		require.Equal(t, hasBegun, strings.Contains(fmt.Sprint(parsed.Notes), expected), "notes %q", parsed.Notes)
+	}
 }

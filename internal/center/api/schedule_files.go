@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/importer/series"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -18,6 +19,8 @@ import (
 const (
 	scheduleFilePath    = "/v1/schedule-files"
 	maxScheduleFileSize = 1 << 20
+	// maxSubmissionDelay is the time that a schedule which starts now may lose without a warning.
+	maxSubmissionDelay = 2 * time.Second
 )
 
 var scheduleFlagPattern = regexp.MustCompile(`--schedule-[a-z-]+`)
@@ -29,19 +32,17 @@ func renameFlags(message string) string {
 	})
 }
 
-func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFile }) (client.ParsedSchedule, error) {
+func (s *Server) parseScheduleFile(
+	_ context.Context, input *struct{ Body client.ScheduleFile },
+) (client.ParsedSchedule, error) {
 	file, err := readScheduleFile(input.Body)
 	if err != nil {
 		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid, "%s", renameFlags(err.Error()))
 	}
 	var parsed client.ParsedSchedule
-	var dischargeMWh, chargeMWh float64
 	for _, sale := range file.Sales {
-		power, hours := units.ConvertKW(sale.PowerKW), sale.End.Sub(sale.Start).Hours()
 		parsed.Intervals = append(parsed.Intervals,
-			client.ScheduleInterval{Start: sale.Start, End: sale.End, Power: power})
-		dischargeMWh += max(power.MW(), 0) * hours
-		chargeMWh += max(-power.MW(), 0) * hours
+			client.ScheduleInterval{Start: sale.Start, End: sale.End, Power: units.ConvertKW(sale.PowerKW)})
 	}
 	start, end := file.Sales[0].Start, file.Sales[len(file.Sales)-1].End
 	if end.Sub(start) > fleet.MaxScheduleLength {
@@ -53,9 +54,32 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 		)
 	}
 	parsed.Notes = append(presenter.ConvertAll(file.Notes, renameFlags), fmt.Sprintf(
-		"read %d intervals from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",
-		len(parsed.Intervals), start.Format(time.RFC3339), end.Format(time.RFC3339), dischargeMWh, chargeMWh))
+		"read %d intervals from %s to %s, with %s", len(parsed.Intervals),
+		start.Format(time.RFC3339), end.Format(time.RFC3339), describeEnergyFrom(parsed.Intervals, start)))
+	s.backend.ReadApplied(func(view *round.View) {
+		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
+	})
 	return parsed, nil
+}
+
+// describeEnergyFrom sums the parts of intervals that follow start.
+func describeEnergyFrom(intervals []client.ScheduleInterval, start time.Time) string {
+	var dischargeMWh, chargeMWh float64
+	for _, interval := range intervals {
+		hours := max(min(interval.End.Sub(interval.Start), interval.End.Sub(start)), 0).Hours()
+		dischargeMWh += max(interval.Power.MW(), 0) * hours
+		chargeMWh += max(-interval.Power.MW(), 0) * hours
+	}
+	return fmt.Sprintf("%.3f MWh of discharge and %.3f MWh of charge", dischargeMWh, chargeMWh)
+}
+
+// describePassedTime returns "" unless the first of intervals began over maxSubmissionDelay before now.
+func describePassedTime(intervals []client.ScheduleInterval, now time.Time) string {
+	if len(intervals) == 0 || now.Sub(intervals[0].Start) <= maxSubmissionDelay {
+		return ""
+	}
+	return fmt.Sprintf("the time before %s has passed and is left out; the rest has %s",
+		now.UTC().Format(time.RFC3339), describeEnergyFrom(intervals, now))
 }
 
 func readScheduleFile(body client.ScheduleFile) (file series.Schedule, err error) {

@@ -32,7 +32,7 @@ func (s *Server) registerTrading(api huma.API) {
 		s.amendSchedule)
 	registerOperation(api, http.MethodDelete, itemPath, "withdraw-schedule", "End a schedule now", s.withdrawSchedule)
 	registerOperation(api, http.MethodPost, scheduleFilePath, "parse-schedule-file",
-		"Read the intervals of a CSV file and save nothing", parseScheduleFile)
+		"Read the intervals of a CSV file and save nothing", s.parseScheduleFile)
 	registerOperation(api, http.MethodGet, "/v1/signals", "list-signals", "Present regulation signals", s.listSignals)
 	registerOperation(api, http.MethodPost, "/v1/signals", "send-signal", "Set a regulation signal", s.sendSignal)
 	registerOperation(api, http.MethodGet, capabilityPath, "get-capability", "What can be sold", s.getCapability)
@@ -62,7 +62,15 @@ func (s *Server) submitSchedule(
 	if strings.TrimSpace(input.Body.Reference) == "" {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "reference is empty, expected the trade's name")
 	}
-	return s.amendSchedule(ctx, &amendScheduleInput{ChangeHeaders: input.ChangeHeaders, Body: input.Body})
+	change, err := s.amendSchedule(ctx, &amendScheduleInput{ChangeHeaders: input.ChangeHeaders, Body: input.Body})
+	s.backend.ReadApplied(func(view *round.View) {
+		saved := view.State.Schedules.Find(fleet.ScheduleID(change.ScheduleID))
+		if err == nil && saved != nil && len(saved.Intervals) > 0 {
+			passed := describePassedTime(input.Body.Intervals, saved.Intervals[0].Start.Time())
+			change.Warnings = presenter.AppendText(change.Warnings, passed)
+		}
+	})
+	return change, err
 }
 
 func (s *Server) amendSchedule(ctx context.Context, input *amendScheduleInput) (client.Change, error) {

@@ -1,6 +1,7 @@
 package settling
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -26,7 +27,11 @@ func TestRetentionHoldFollowsSettlement(t *testing.T) {
 	const hour = 3_600_000
 	state := fleet.NewState()
 	require.Equal(t, telemetry.HoldAll(), GetRetentionHold(state))
-	state.Calendar.Time = 9 * hour
+	state.ClusterVersion, state.Calendar.Time = 3, 9*hour
+	require.Equal(t, telemetry.TimeRange{FromUnixMilli: 9*hour - 600_000, ToUnixMilli: math.MaxInt64},
+		GetRetentionHold(state).Unsettled, "retention continues during an upgrade")
+	state.ClusterVersion = 4
+	require.Equal(t, telemetry.HoldAll(), GetRetentionHold(state))
 	state.Settlement = fleet.SettlementProgress{
 		StoredUntil: 8 * hour,
 		Awaited:     fleet.RunPeriod{Start: hour, End: 2 * hour},

@@ -4,6 +4,7 @@ package settling
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"zephra.example/zephra/internal/center/controllog"
@@ -16,6 +17,8 @@ import (
 const (
 	// JobInterval is the period of Recorder.RecordSettlement.
 	JobInterval = 10 * time.Second
+	// assumedDelay exceeds the usual time from the end of an interval until it is stored.
+	assumedDelay = 3 * JobInterval
 	// recordingTimeout bounds one call of RecordSettlement, so that a long backlog does not delay new intervals.
 	recordingTimeout = 4 * time.Minute
 )
@@ -79,10 +82,18 @@ func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
 		return telemetry.TimeRange{FromUnixMilli: int64(start) - margin, ToUnixMilli: int64(end) + margin}
 	}
 	progress := state.Settlement
+	if !state.HasVersion4() && state.Calendar.Time != 0 {
+		// No leader reports its progress. The intervals that have ended are taken to be stored after assumedDelay.
+		storedAt := state.Calendar.Time.Add(-assumedDelay)
+		progress.StoredUntil = settlement.Period{Start: storedAt}.Align().Start
+	}
 	if progress.StoredUntil == 0 {
 		return telemetry.HoldAll()
 	}
 	hold := telemetry.RetentionHold{Unsettled: widen(progress.StoredUntil, state.Calendar.Time)}
+	if !state.HasVersion4() {
+		hold.Unsettled.ToUnixMilli = math.MaxInt64 // A voter that starts may have yet to replay the newer entries.
+	}
 	if progress.Awaited != (fleet.RunPeriod{}) {
 		hold.Awaited = widen(progress.Awaited.Start, progress.Awaited.End)
 	}

@@ -2,11 +2,14 @@ package web_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 )
 
 func TestStandbyCallIsPlacedAndEnded(t *testing.T) {
@@ -27,4 +30,22 @@ func TestStandbyCallIsPlacedAndEnded(t *testing.T) {
 	call, err := f.operator.GetStandbyCall(t.Context(), 1)
 	require.NoError(t, err)
 	require.Equal(t, client.CallEndedEarly, call.State)
+}
+
+func TestRefillBannerNamesThePartThatIsDueOrOverdue(t *testing.T) {
+	f, now := startFixture(t), fleet.UnixMilli(apitest.StartTime.UnixMilli())
+	setFirstDeadline := func(deadline fleet.UnixMilli) {
+		f.cluster.UpdateView(func(view *round.View) {
+			view.State.Ledger.Policy.Commitment, view.State.Ledger.ActiveCommitment = 261_000, 0
+			view.State.Refill = fleet.Refill{
+				Commitment: 261_000, OverridesAt: now, Deadline: now.Add(12 * time.Hour),
+				Earlier: []fleet.RefillPart{{Commitment: 111_000, OverridesAt: deadline, Deadline: deadline}},
+			}
+		})
+	}
+	setFirstDeadline(now.Add(10 * time.Minute))
+	f.signIn(apitest.GatewayID, "/calls", f.cluster.Profile.Token)
+	f.WaitForText("261 kWh of the commitment must be refilled 111 kWh is due by 2027-07-14 16:10:00")
+	setFirstDeadline(now.Add(-time.Minute))
+	f.WaitForText("111 kWh is overdue since 2027-07-14 15:59:00")
 }

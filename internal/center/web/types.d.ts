@@ -107,7 +107,7 @@ interface StandbyCall {
   suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
 }
 
-interface Refill { missing_wh: number; overrides_orders_at?: string; deadline?: string }
+interface Refill { missing_wh: number; due_wh?: number; overrides_orders_at?: string; deadline?: string }
 
 interface StandbyReserve {
   min_commitment_wh: number; max_commitment_wh: number; max_called_wh: number;

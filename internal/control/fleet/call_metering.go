@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -16,7 +17,12 @@ type CallMetering struct {
 	// At is the time of the newest of Count meterings. Both are zero before the first.
 	At    UnixMilli `json:"-"`
 	Count int       `json:"-"`
+	// LowestSince is GetLoweringTime if that precedes At. It is zero before cluster version 4.
+	LowestSince UnixMilli `json:"-"`
 }
+
+// GetLoweringTime returns the time of the newest metering that lowered Energy, or else of the first.
+func (m *CallMetering) GetLoweringTime() UnixMilli { return cmp.Or(m.LowestSince, m.At) }
 
 // CallMeteringUpdate is the leader's own change. It needs cluster version 3, and has no saved result or audit record.
 type CallMeteringUpdate struct {
@@ -26,9 +32,12 @@ type CallMeteringUpdate struct {
 
 func (t *transaction) applyCallMetering(update *CallMeteringUpdate) {
 	if call := t.Calls.Find(update.ID); call != nil && !call.IsOpen() {
-		count := call.Metering.Count + 1
+		previous := call.Metering
 		call.Metering = update.CallMetering
-		call.Metering.At, call.Metering.Count = t.command.Time, count
+		call.Metering.At, call.Metering.Count = t.command.Time, previous.Count+1
+		if t.HasVersion4() && previous.Count > 0 && update.Energy >= previous.Energy {
+			call.Metering.LowestSince = previous.GetLoweringTime()
+		}
 	}
 }
 

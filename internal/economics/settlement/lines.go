@@ -59,6 +59,8 @@ type Metering struct {
 	HasGap bool `json:",omitempty"`
 	// Awaited is the first gap that a site may yet fill, or nil.
 	Awaited *AwaitedReadings `json:",omitempty"`
+	// IsFinal is set if sites are missing, and none of them is awaited. Earlier releases set neither it nor Awaited.
+	IsFinal bool `json:",omitempty"`
 	// RegionPower is each region's rated power, by which the request of a fleet trade without energy is priced.
 	RegionPower []units.Watts `json:",omitempty"`
 }

@@ -185,3 +185,27 @@ func TestEnergyStaysInTheRegionThatASiteHadAtTheTime(t *testing.T) {
 	f.recordIntervals()
 	require.Equal(t, []string{"a north 3600 complete", "b north 720 complete", "b south 2880 complete"}, listSiteRows())
 }
+
+func TestIncompleteLinesOfAnEarlierReleaseAreMeteredAgain(t *testing.T) {
+	for _, age := range []time.Duration{0, 2 * polledAge} {
+		f, month := newFixture(t), GetMonthPeriod(tradeStart.Time())
+		f.silentCount = 1
+		f.recordIntervals()
+		lines, err := f.service.ListLines(t.Context(), f.inputs, month)
+		require.NoError(t, err)
+		for index := range lines {
+			lines[index].Awaited = nil
+		}
+		require.NoError(t, f.service.saveLines(t.Context(), lines))
+		f.service, f.inputs.Horizon = NewService(f.fakeStore, f.fakeStore), f.inputs.Horizon.Add(age)
+		f.inputs.Sites[0].IsInactive = true
+		f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+			value.IsAfterReadings = !value.IsKnown
+		}
+		f.recordIntervals()
+		if age > polledAge {
+			require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, month))
+		}
+		f.requireResult(client.SettlementComplete, 3_600)
+	}
+}

@@ -102,10 +102,13 @@ func listAwaited(lines []Line) (list []AwaitedReadings) {
 type changeDetector struct {
 	fingerprints fingerprints
 	readMeter    telemetry.MeterReader
+	// reclassifyFrom is the time from which the incomplete lines of earlier releases are outdated.
+	reclassifyFrom fleet.UnixMilli
 }
 
 func (s *Service) newChangeDetector(ctx context.Context, period Period, horizon fleet.UnixMilli,
 ) (detector changeDetector, err error) {
+	detector.reclassifyFrom = horizon.Add(-polledAge)
 	detector.fingerprints, err = s.readFingerprints(ctx, period, horizon)
 	if err == nil {
 		detector.readMeter, err = s.meters.OpenMeterReader(ctx)
@@ -129,7 +132,9 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines []Line) bool {
 	return slices.ContainsFunc(lines, func(line Line) bool {
 		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap
-		return line.Version == 0 || isInexact && line.Fingerprint != d.fingerprints[start]
+		isUnclassified := line.MissingSiteCount > 0 && line.Awaited == nil && !line.IsFinal
+		return line.Version == 0 || isInexact && line.Fingerprint != d.fingerprints[start] ||
+			isUnclassified && start >= d.reclassifyFrom
 	}) || d.hasArrived(inputs, listAwaited(lines))
 }
 
@@ -146,7 +151,9 @@ func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line,
 		}
 	}
 	for index := range updated {
-		updated[index].Version, updated[index].Fingerprint = formatVersion, fingerprint
+		line := &updated[index]
+		line.Version, line.Fingerprint = formatVersion, fingerprint
+		line.IsFinal = line.MissingSiteCount > 0 && line.Awaited == nil
 	}
 	return updated, nil
 }
@@ -234,6 +241,7 @@ func findTradedIntervals(trades []Trade, period Period) map[fleet.UnixMilli]bool
 func (s *Service) RecordPeriod(ctx context.Context, inputs *Inputs, period Period) error {
 	detector, err := s.newChangeDetector(ctx, period, inputs.Horizon)
 	if err == nil {
+		detector.reclassifyFrom = period.Start
 		_, err = s.recordOutdated(ctx, inputs, period, detector)
 	}
 	return err

@@ -81,17 +81,19 @@ function createDetailCell(call, source) {
     ...warnings.filter(Boolean).map((warning) => createHtml("p", { class: "note warning" }, warning)));
 }
 
-/** @param {Refill} refill @returns {Child} */
-function createRefillBanner({ missing_wh: missing, deadline, overrides_orders_at: overridesAt }) {
-  return createBanner("warning", `${formatEnergy(missing)} of the commitment must be refilled`,
-    deadline && overridesAt
-      ? `The deadline is ${formatDateTime(deadline)}. Orders yield to charging from ${formatDateTime(overridesAt)}.`
-      : "The refill starts when the call ends.");
+/** @param {Refill} refill @param {string} now The fleet's calendar time. @returns {Child} */
+function createRefillBanner({ missing_wh: missing, due_wh: due = 0, deadline, overrides_orders_at: overridesAt }, now) {
+  const title = `${formatEnergy(missing)} of the commitment must be refilled`;
+  if (!deadline || !overridesAt) return createBanner("warning", title, "The refill starts when the call ends.");
+  const isOverdue = due > 0 && Date.parse(now) > Date.parse(deadline);
+  return createBanner(isOverdue ? "critical" : "warning", title,
+    `${formatEnergy(due)} ${isOverdue ? "is overdue since" : "is due by"} ${formatDateTime(deadline)}. `
+      + `Orders yield to charging from ${formatDateTime(overridesAt)}.`);
 }
 
 /** @param {PageContext} context @returns {Page} */
 export function createCallsPage({ fleet, signal }) {
-  /** @type {Resource<{calls: StandbyCall[], refill?: Refill}>} */
+  /** @type {Resource<{time: string, calls: StandbyCall[], refill?: Refill}>} */
   const list = new Resource(() => "/v1/standby-calls", { intervalMs: 1_000, signal });
   const form = createQuantityForm("call-form", (fields) => proposeCall(fields, fleet),
     createQuantityInput("Power (MW)", { name: "power_mw", placeholder: "150 or 500kW", required: true }),
@@ -113,7 +115,7 @@ export function createCallsPage({ fleet, signal }) {
         isPermitted("update-settings")
           && createButton("Change", () => proposeCallInSplit(!fleet.value.settings.standby_call_in_split)));
       updateChildren(progress, createErrorBanner("the standby calls", list.error),
-        list.value?.refill && createRefillBanner(list.value.refill),
+        list.value?.refill && createRefillBanner(list.value.refill, list.value.time),
         createCard("Calls", undefined, createTable(list.selectRows(({ calls }) => calls), "No standby calls", [
           ["Call", (call) => `#${call.id}`],
           ["State", (call) => createBadge(isOpen(call) ? getCurrentState(call.state, list) : call.state)],
