@@ -5,6 +5,8 @@
   0.5 s.
 - **Fix:** The outbox drops nothing from cluster version 4. A successful request outside the log waits up to 2 s for its
   record.
-- **Tests:** `TestAuditOutboxDropsNothingFromVersion4`, `TestLargeChangeWaitsForTheAuditLog`.
+- **Tests:** `TestAuditOutboxDropsNothingFromVersion4`, `TestLargeChangeWaitsForTheAuditLog`,
+  `TestRequestOutsideTheLogIsAuditedBeforeItsAnswer`. `TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest` is
+  expected to fail.
 - **Cost:** A crash can still lose the newest records of requests that were refused before the log. Waiting for those
   would let an unauthorized client hold connections and writes.

@@ -7,4 +7,6 @@
 - **Not fixed:** A gap that spans no whole interval moves up to 10 minutes of energy to the next. The energy between the
   last reading before a meter reset and the first after it is in no register, so it cannot be counted.
 - **Tests:** `TestEnergyOfAGapIsSpreadOverIt`, `TestUsageSeparatesGapsAndIslands`.
+  `TestKnownIssueShortGapPutsItsEnergyInOneInterval` and `TestKnownIssueEnergyAcrossAMeterResetIsNotCounted` are
+  expected to fail.
 - **Cost:** A second series for each site with a gap, from cluster version 4.

@@ -9,4 +9,4 @@
   `TestExpiredReadingsDoNotChangeStoredLines`.
 - **Rerun:** The reproduction `backlog-after-retention-never-settled` passes on real processes.
 - **Cost:** With a short retention, an absent site can raise disk use to that of the default. A backlog after both 7
-  days and the retention leaves its rows `incomplete`.
+  days and the retention leaves its rows `incomplete`, which `TestKnownIssueBacklogAfterTheRetentionIsNotSettled` shows.

@@ -44,3 +44,16 @@ func TestKnownIssueBacklogAfterTheRetentionIsNotSettled(t *testing.T) {
 		require.EqualValues(t, 7_200, row.Metered, "energy of both sites")
 	})
 }
+
+func TestKnownIssueRowsBySiteAreEstimatesAfterTheRetention(t *testing.T) {
+	f := newFixture(t)
+	f.recordIntervals()
+	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.IsKnown, value.IsFinal, value.IsExpired = false, false, true
+	}
+	f.requireResult(client.SettlementComplete, 7_200)
+	row := f.buildReport(client.BySite).Sites[0]
+	expectedfailure.Run(t, "status of the site", func(t require.TestingT) {
+		require.Equal(t, client.SettlementComplete, row.Status, "status of the site")
+	})
+}
