@@ -6,4 +6,6 @@
   `overlapping`. The ledger also bounded the held energy and the active base by the saved floors, and not by the envelope's.
 - **Fix.** The change waits for the end of such a deferral, and both bounds use the envelope's floors.
 - **Tests.** `TestStackedAccountingWaitsForTheEndOfADeferral`, `TestDeferredClientReserveStaysPending`.
+- **Second step.** The first fix lowered the active base when a maker's minimum fell under a deferral (seed 113015 at
+  6cdd47c1). The deferred reserve now rises to it. `TestDeferralKeepsTheReserveThatAMakerMinimumHasCovered`.
 - **Cost.** None beyond that wait.

@@ -54,3 +54,12 @@ func TestDeferredClientReserveStaysPending(t *testing.T) {
 	l.assertError(l.SetShare(0, 100, l.advanceVersion()), nil)
 	l.requireEnvelopesCoverLedger()
 }
+
+func TestDeferralKeepsTheReserveThatAMakerMinimumHasCovered(t *testing.T) {
+	l := newDeferredLedger(t, 0)
+	l.assertError(l.SetBase(0, 600, 700, l.advanceVersion()), nil)
+	l.acknowledgeHeld(0, 600)
+	l.assertError(l.SetBase(0, 50, 700, l.advanceVersion()), nil)
+	require.Equal(t, units.WattHours(600), l.Rows[0].ActiveBase)
+	l.requireEnvelopesCoverLedger()
+}

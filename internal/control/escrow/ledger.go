@@ -201,9 +201,11 @@ func (l *Ledger) SetBase(
 
 func (l *Ledger) recordFloorChange(row *Row, version lease.Version) {
 	row.FloorsVersion = version
-	floors := row.getEnvelopeFloors(l.Policy.Accounting)
-	row.Acknowledged.Held = min(row.Acknowledged.Held, floors.Total())
-	row.ActiveBase = min(row.ActiveBase, floors.Base())
+	row.ActiveBase = min(row.ActiveBase, row.GetBase())
+	if row.Deferral.IsActive { // What the site has confirmed for a maker's minimum also serves the client.
+		row.Deferral.ClientReserve = max(row.Deferral.ClientReserve, min(row.ActiveBase, row.ClientReserve))
+	}
+	row.Acknowledged.Held = min(row.Acknowledged.Held, row.getEnvelopeFloors(l.Policy.Accounting).Total())
 }
 
 // Retire removes a site from every total, subject to E3 and E7. The site keeps its floors.
