@@ -4,10 +4,10 @@
 - **Symptom:** 26.5 s at 250 kW were missing with default settings.
 - **Cause:** Without `runtime_directory` each boot started a meter epoch, and a recharge outlasts its controller by up
   to 5 minutes.
-- **Fix:** The checkpoint defaults to `$RUNTIME_DIRECTORY` or `/dev/shm`. One from a recharge is used at any age while
-  `WSetRvrtTms` still holds that recharge's long timer.
-- **Test:** `TestCheckpointNeedsNoConfiguration`, `TestOldCheckpointIsUsedWhileTheInverterHasTheTimerOfItsRecharge`.
+- **Fix:** The checkpoint defaults to `$RUNTIME_DIRECTORY` or `/dev/shm`. Using one from a recharge at any age
+  [counted energy twice](clients3-1-spare-counts-recharge-twice.md), and was undone.
+- **Test:** `TestCheckpointNeedsNoConfiguration`.
 - **Rerun:** `restart-during-recharge-loses-energy` passes.
-- **Rejected or left:** A reboot of the host, or a downtime of over 30 s in an island, still starts an epoch: nothing
+- **Rejected or left:** A reboot of the host, or a downtime of over 30 s, still starts an epoch: nothing
   then shows that no other controller has counted that energy.
 - **Cost:** One small file on tmpfs.

@@ -60,7 +60,7 @@ func newController(now Time, config Config) *controller {
 		record:    config.Record,
 	}
 	if config.PreviousReading != nil {
-		c.regulator.resumeMeter(config.PreviousReading)
+		c.regulator.resumeMeter(now.Instant, config.PreviousReading, config.Balances)
 	}
 	c.record(history.Record{Boot: &history.Boot{BootID: uint64(c.bootID)}})
 	for range startupStepCount {

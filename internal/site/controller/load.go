@@ -61,7 +61,7 @@ func (e *loadEstimator) addSample(now units.Instant, sample device.Sample, appro
 		e.newest, e.confirmed, e.hasEstimate = sample.Load, sample.Load, true
 		e.repetition.restartCheck(now, sample.Load-sample.Power, powers)
 		e.response.restartCheck(now, sample.Load-sample.Power, powers)
-		e.response.trial.change = 0
+		e.response.trial.stage = stageNone
 		return
 	}
 	grid := sample.Load - sample.Power

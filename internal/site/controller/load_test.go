@@ -2,10 +2,12 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -308,6 +310,43 @@ func TestReversedMeterUnderAnImportLimitIsLostAtEveryDelay(t *testing.T) {
 			f.observePower(5 * time.Minute)
 			powers, _ := f.observePower(10 * time.Minute)
 			assertEqual(t, fmt.Sprintf("power at a delay of %d ms and %d W", delay, load), powers, lease.PowerRange{})
+		}
+	}
+}
+
+func TestChangingLoadNeverStopsASaturatedBattery(t *testing.T) {
+	profiles := map[string]func(seconds float64) float64{}
+	for rate := 0.5; rate <= 4; rate += 0.5 {
+		profiles[fmt.Sprint("fall at ", rate)] = func(seconds float64) float64 { return -rate * seconds }
+		for period := 30.0; period <= 150; period += 20 {
+			profiles[fmt.Sprint("triangle at ", rate, " of ", period)] = func(seconds float64) float64 {
+				return rate * math.Abs(math.Mod(seconds, period)-period/2)
+			}
+		}
+	}
+	for period := 20.0; period <= 200; period += 7 {
+		for _, height := range []float64{30, 60} {
+			profiles[fmt.Sprint("square of ", height, " and ", period)] = func(seconds float64) float64 {
+				return -height * math.Round(math.Mod(seconds, period)/period)
+			}
+		}
+	}
+	for name, getChangeKW := range profiles {
+		for _, interval := range []time.Duration{0, 6 * time.Second} {
+			f := newMeterFixture(t, siteconfig.Battery{Load: 4 * units.Megawatt})
+			f.limits.Import, f.isSetpointClamped = createLimit(100), true
+			start, random := f.now, rand.New(rand.NewPCG(1, 0))
+			var reading units.Watts
+			var updateAt units.Instant
+			f.replaceGridReading(func(grid units.Watts) units.Watts {
+				if f.now >= updateAt {
+					change := units.Watts(1000 * getChangeKW(f.now.Sub(start).Seconds()))
+					reading, updateAt = grid+change+units.Watts(random.IntN(300)), f.now.Add(interval)
+				}
+				return reading
+			})
+			_, faults := f.observePower(12 * time.Minute)
+			assert.Zero(t, faults, "faults under a %s, every %v", name, interval)
 		}
 	}
 }

@@ -11,12 +11,8 @@ import (
 	"zephra.example/zephra/internal/site/device"
 )
 
-const (
-	// samplingDelay is the tolerated time from reading the clock to the device's measurement.
-	samplingDelay = 500 * time.Millisecond
-	// maxRegisterAge is the tolerated age of the energy registers in the last reading of the previous boot.
-	maxRegisterAge = 5 * time.Minute
-)
+// samplingDelay is the tolerated time from reading the clock to the device's measurement.
+const samplingDelay = 500 * time.Millisecond
 
 // measurements holds the newest plausible values of a device.
 type measurements struct {
@@ -40,7 +36,7 @@ type measurements struct {
 
 	meter               outlierFilter[device.Meter]
 	isMeterValid        bool
-	charged, discharged registerBalance
+	charged, discharged RegisterBalance
 	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
 	// cannot show whether the meter was reset after it was written (T2).
 	localEpoch uint64
@@ -65,14 +61,19 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 }
 
 // resumeMeter restores the meter filter, so that a restart has the effect of a pause.
-func (m *measurements) resumeMeter(previous *wire.Reading) {
+func (m *measurements) resumeMeter(now units.Instant, previous *wire.Reading, balances *MeterBalances) {
 	m.localEpoch = previous.MeterEpoch
 	m.meter.accepted = observation[device.Meter]{
 		device.Meter{Charged: previous.Charged, Discharged: previous.Discharged},
 		previous.SampledAt,
 	}
-	m.addEnergy(createPointRange(previous.Power), maxRegisterAge)
+	if balances != nil {
+		m.charged, m.discharged = balances.Charged, balances.Discharged
+	}
+	m.addEnergy(createPointRange(previous.Power), now.Sub(previous.SampledAt))
 }
+
+func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.charged, m.discharged} }
 
 // addEnergy notes that the battery may have run at the extremes of powers for duration.
 func (m *measurements) addEnergy(powers lease.PowerRange, duration time.Duration) {

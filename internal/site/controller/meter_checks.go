@@ -79,7 +79,7 @@ func (c *responseCheck) addReading(now units.Instant, grid units.Watts, powers l
 	if c.trial.isRunning() {
 		if c.trial.addReading(now, grid, powers) {
 			c.faultEnd = now.Add(responseFaultDuration)
-			c.restartCheck(now, c.trial.startGrid, c.trial.startPowers) // A good meter then shows the whole stop.
+			c.restartCheck(now, grid, powers) // A good meter then shows the whole stop.
 		}
 		return
 	}

@@ -11,14 +11,28 @@ import (
 const (
 	// trialInterval is the time from a passed trial to the next, in which the battery can catch up with a fast load.
 	trialInterval = 90 * time.Second
+	// maxTrialInterval bounds that time while it doubles, because the power cannot grow between the trials.
+	maxTrialInterval = 15 * time.Minute
 	// maxDispatchDelay is the time from a change of the site's range until its setpoint has followed.
 	maxDispatchDelay = 2 * lease.RenewalInterval
 )
 
+// trialStage is a step of a responseTrial.
+type trialStage int
+
+const (
+	stageNone trialStage = iota
+	// stageRise keeps the limit, but a fast rise of the load hides it.
+	stageRise
+	// A fall of the load can hide both reductions, but then adds to the response to stageReturn.
+	stageSmallReduction
+	stageLargeReduction
+	stageReturn
+)
+
 // responseTrial tests the meter while a meter limit sets the battery's power. A load that keeps changing and a meter
 // that ignores the battery then look alike: the power grows, and the reading does not return to the limit. So the trial
-// changes the power until the reading shows it: a small rise, which keeps the limit but which a fast load would hide,
-// then a small reduction, and then a larger one.
+// changes the power in stages, until the reading shows one of them.
 type responseTrial struct {
 	// duration is the time from a command until every reading reflects it.
 	duration time.Duration
@@ -29,18 +43,21 @@ type responseTrial struct {
 	isDriven, isSaturated bool
 	// provenPower is the power up to which the meter has followed the battery, or no limit has set it.
 	provenPower units.Watts
-	// nextAt is the earliest start of the next trial.
-	nextAt units.Instant
+	// nextAt is the earliest start of the next trial, and interval its distance from the previous one.
+	nextAt   units.Instant
+	interval time.Duration
 
-	// change is added to the magnitude of the power until stepEnd. It is zero unless a trial runs.
-	change  units.Watts
-	stepEnd units.Instant
-	// startGrid is the reading at the start, which may reflect any of startPowers. These all have one sign.
-	startGrid   units.Watts
+	// stage lasts until stageEnd. stagePowers are the battery's recent powers at its start.
+	stage       trialStage
+	stageEnd    units.Instant
+	stagePowers lease.PowerRange
+	// grid is the range of the readings during stage.
+	grid lease.PowerRange
+	// startPowers are the battery's recent powers at the start of the trial. They all have one sign.
 	startPowers lease.PowerRange
 }
 
-func (t *responseTrial) isRunning() bool { return t.change != 0 }
+func (t *responseTrial) isRunning() bool { return t.stage != stageNone }
 
 func getLargestPower(powers lease.PowerRange) units.Watts {
 	if powers.Max < -powers.Min {
@@ -61,28 +78,33 @@ func (t *responseTrial) recordLimits(now units.Instant, power units.Watts, allow
 	})
 	t.isSaturated = t.isDriven && allowed.Min == allowed.Max
 	if !t.isDriven {
-		t.change = 0
+		t.stage = stageNone
 	}
 }
 
-// changePower returns the power of a running trial. Only a reduction may leave allowed.
+// changePower returns the power of a running trial. It leaves allowed only toward zero.
 func (t *responseTrial) changePower(power units.Watts, allowed lease.PowerRange) units.Watts {
 	start := t.startPowers.Clamp(0)
-	switch direction := getSign(start); {
+	direction, width := getSign(start), t.startPowers.Max-t.startPowers.Min
+	switch {
 	case getSign(power) != direction:
 		return power
-	case t.change > 0:
-		return allowed.Clamp(getLargestPower(t.startPowers) + direction*t.change)
-	default:
-		return units.LimitAmount(power, start+direction*t.change)
+	case t.stage == stageRise:
+		return allowed.Clamp(getLargestPower(t.startPowers) + direction*(t.minStep+width))
+	case t.stage == stageSmallReduction:
+		return units.LimitAmount(power, start-direction*t.minStep)
+	case t.stage == stageLargeReduction:
+		return units.LimitAmount(power, start-direction*maxMissedStepRatio*t.minStep)
 	}
+	return units.LimitAmount(allowed.Clamp(start), start)
 }
 
 // startIfDue takes the grid import and the battery's recent powers, and reports whether a trial starts.
 func (t *responseTrial) startIfDue(now units.Instant, grid units.Watts, powers lease.PowerRange) bool {
 	t.provenPower = units.LimitAmount(t.provenPower, powers.Clamp(t.provenPower))
 	if !t.isDriven {
-		t.provenPower = getLargestPower(powers)
+		t.provenPower, t.interval = getLargestPower(powers), 0
+		t.nextAt = min(t.nextAt, now.Add(trialInterval))
 	}
 	least := powers.Clamp(0)
 	unproven := least - units.LimitAmount(t.provenPower, least)
@@ -92,31 +114,55 @@ func (t *responseTrial) startIfDue(now units.Instant, grid units.Watts, powers l
 	if unproven.Abs() < maxMissedStepRatio*t.minStep || now < t.nextAt {
 		return false
 	}
-	t.startGrid, t.startPowers = grid, powers
-	t.change, t.stepEnd = -t.minStep, now.Add(t.duration)
-	if width := powers.Max - powers.Min; width <= t.minStep && !t.isSaturated {
-		t.change = t.minStep + width
+	t.startPowers = powers
+	if powers.Max-powers.Min <= t.minStep && !t.isSaturated {
+		t.startStage(stageRise, now, grid, powers)
+	} else {
+		t.startStage(stageSmallReduction, now, grid, powers)
 	}
 	return true
 }
 
+func (t *responseTrial) startStage(stage trialStage, now units.Instant, grid units.Watts, powers lease.PowerRange) {
+	t.stage, t.stageEnd, t.stagePowers, t.grid = stage, now.Add(t.duration), powers, createPointRange(grid)
+}
+
+// isStageShown reports whether the reading has moved by half of the stage's change, in the right direction. It omits
+// the part that a reversed meter would show, because the power has also moved the other way.
+func (t *responseTrial) isStageShown(grid units.Watts, powers lease.PowerRange) bool {
+	afterRise, afterReduction := t.grid.Max-grid, grid-t.grid.Min
+	if t.startPowers.Max < 0 {
+		afterRise, afterReduction = afterReduction, afterRise
+	}
+	afterReduction -= max(getLargestPower(powers).Abs()-t.stagePowers.Clamp(0).Abs(), 0)
+	switch t.stage {
+	case stageRise:
+		return afterRise >= t.minStep/2
+	case stageSmallReduction:
+		return afterReduction >= t.minStep/2
+	case stageLargeReduction:
+		return afterReduction >= (maxMissedStepRatio-1)*t.minStep/2
+	default:
+		afterRise -= max(t.stagePowers.Clamp(0).Abs()-powers.Clamp(0).Abs(), 0)
+		return afterRise >= maxMissedStepRatio*t.minStep/2
+	}
+}
+
 // addReading continues a running trial, and reports whether the meter has failed it.
 func (t *responseTrial) addReading(now units.Instant, grid units.Watts, powers lease.PowerRange) (hasFailed bool) {
-	response := getSign(t.startPowers.Max) * getSign(t.change) * (t.startGrid - grid)
-	if t.change < 0 && now < t.stepEnd {
-		// A reversed meter may still show the growth of the power.
-		response -= max(getLargestPower(powers).Abs()-t.startPowers.Clamp(0).Abs(), 0)
-	}
+	t.grid = extendRange(t.grid, grid)
 	switch {
-	case response >= max(-t.change, t.minStep)/2:
-		t.change, t.provenPower, t.nextAt = 0, getLargestPower(t.startPowers), now.Add(trialInterval)
-	case now < t.stepEnd:
-	case t.change > 0:
-		t.change, t.stepEnd = -t.minStep, now.Add(t.duration)
-	case t.change == -t.minStep:
-		t.change, t.stepEnd = -maxMissedStepRatio*t.minStep, now.Add(t.duration)
+	case t.isStageShown(grid, powers):
+		t.interval = min(2*t.interval, maxTrialInterval)
+		if !t.isSaturated || t.interval == 0 {
+			t.interval = trialInterval
+		}
+		t.stage, t.provenPower, t.nextAt = stageNone, getLargestPower(t.startPowers), now.Add(t.interval)
+	case now < t.stageEnd:
+	case t.stage < stageReturn:
+		t.startStage(t.stage+1, now, grid, powers)
 	default:
-		t.change = 0
+		t.stage, t.interval = stageNone, 0
 		return true
 	}
 	return false

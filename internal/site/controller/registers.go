@@ -13,35 +13,41 @@ const (
 	returnDivisor = 4
 )
 
-// registerBalance compares one cumulative energy register with the battery's power in its direction (T2).
-type registerBalance struct {
-	// unregisteredWh is the energy since the register last changed. A device may update it only every few minutes.
-	unregisteredWh float64
-	// fall is the amount that the register has lost at the start of meter epochs, and has not regained.
-	fall units.WattHours
+// MeterBalances is what a boot knows of the energy registers beyond a reading. Its size is fixed.
+type MeterBalances struct{ Charged, Discharged RegisterBalance }
+
+// RegisterBalance compares one cumulative energy register with the battery's power in its direction (T2).
+type RegisterBalance struct {
+	// UnregisteredWh is the energy since the register last changed. A device may update it only every few minutes.
+	UnregisteredWh float64
+	// NewestWh is the energy since the previous sample, of which a new value of the register may lack any part.
+	NewestWh float64
+	// Fall is the amount that the register has lost at the start of meter epochs, and has not regained.
+	Fall units.WattHours
 }
 
-func (b *registerBalance) addPower(power units.Watts, duration time.Duration) {
-	b.unregisteredWh += float64(max(power, 0)) * duration.Hours()
+func (b *RegisterBalance) addPower(power units.Watts, duration time.Duration) {
+	b.NewestWh = float64(max(power, 0)) * duration.Hours()
+	b.UnregisteredWh += b.NewestWh
 }
 
 // getMaxRise returns the rise that the register may show beyond the energy since its previous sample.
-func (b *registerBalance) getMaxRise() units.WattHours {
-	return units.WattHours(b.unregisteredWh * powerErrorFactor)
+func (b *RegisterBalance) getMaxRise() units.WattHours {
+	return units.WattHours(b.UnregisteredWh * powerErrorFactor)
 }
 
 // addChange takes the difference of two accepted values, and reports whether it undoes a fall, and so is no energy.
-func (b *registerBalance) addChange(change units.WattHours) (isReturn bool) {
-	excess := change - units.WattHours(b.unregisteredWh)
-	isReturn = b.fall > 0 && excess > b.fall/returnDivisor
+func (b *RegisterBalance) addChange(change units.WattHours) (isReturn bool) {
+	excess := change - b.getMaxRise()
+	isReturn = b.Fall > 0 && excess > b.Fall/returnDivisor
 	switch {
 	case change == 0:
 		return false
 	case change < 0:
-		b.fall -= change
+		b.Fall -= change
 	case isReturn:
-		b.fall = max(b.fall-excess, 0)
+		b.Fall = max(b.Fall-excess, 0)
 	}
-	b.unregisteredWh = 0
+	b.UnregisteredWh = min(max(b.UnregisteredWh-float64(change), 0), b.NewestWh)
 	return isReturn
 }

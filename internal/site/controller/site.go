@@ -36,6 +36,8 @@ type Config struct {
 	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
 	// clock. Its meter epoch continues if the registers do (T2).
 	PreviousReading *wire.Reading
+	// Balances, if set, belongs to PreviousReading. The Site updates it before each call of Spool.AppendReading.
+	Balances *MeterBalances
 }
 
 // A timetable can change at any rate, but a node ends a session above 10 unsolicited messages a second and a burst of
@@ -124,6 +126,9 @@ func (s *Site) announceStatus(now units.Instant) {
 func (s *Site) reportReading() {
 	reading := s.controller.createReading()
 	reading.Flags |= s.getSpoolFlags()
+	if s.config.Balances != nil {
+		*s.config.Balances = s.controller.regulator.getBalances()
+	}
 	s.config.Spool.AppendReading(reading)
 	if s.session != nil {
 		s.sendReport(reading)

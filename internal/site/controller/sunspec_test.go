@@ -221,17 +221,55 @@ func TestRegisterThatDeviatesAndReturnsAddsNoEnergy(t *testing.T) {
 	}
 }
 
-func TestRegisterThatUpdatesOnceAMinuteLosesNoEnergy(t *testing.T) {
-	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+// delayRegister makes the discharge register a function of the true one, which it follows once in each interval.
+func (f *fixture) delayRegister(interval time.Duration, convert func(units.WattHours) units.WattHours) {
 	var register units.WattHours
 	updateAt := f.now
 	f.battery.modifySample = func(s *device.Sample) {
 		if f.now >= updateAt {
-			register, updateAt = s.Meter.Discharged, f.now.Add(time.Minute)
+			register, updateAt = convert(s.Meter.Discharged), f.now.Add(interval)
 		}
 		s.Meter.Discharged = register
 	}
+}
+
+func keepRegister(value units.WattHours) units.WattHours { return value }
+
+func TestRegisterThatUpdatesOnceAMinuteLosesNoEnergy(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.delayRegister(time.Minute, keepRegister)
 	f.renewLease(testFloor, testPower, 5*time.Minute)
 	f.renewLease(testFloor, 0, 70*time.Second)
+	assertEqual(t, "energy", f.sumDischarged(), units.WattHours(f.battery.ComputeState().DischargedWh))
+}
+
+func TestLastingFallOfASlowRegisterLosesNoLaterUpdate(t *testing.T) {
+	for _, interval := range []time.Duration{7 * time.Second, 31 * time.Second, time.Minute} {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		offset := units.MegawattHour
+		f.delayRegister(interval, func(value units.WattHours) units.WattHours { return offset + value*101/100 })
+		f.records = nil
+		f.restartSite()
+		f.renewLease(testFloor, 0, 10*time.Second)
+		offset -= 100
+		f.renewLease(testFloor, 0, interval+15*time.Second)
+		f.renewLease(testFloor, testPower, 12*time.Minute)
+		f.renewLease(testFloor, 0, interval+15*time.Second)
+		require.InDelta(t, f.battery.ComputeState().DischargedWh*1.01, float64(f.sumDischarged()), 2, interval)
+	}
+}
+
+func TestRestartKeepsWhatASlowRegisterHasYetToShow(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.delayRegister(time.Minute, keepRegister)
+	f.renewLease(testFloor, testPower, 45*time.Second)
+	f.renewLease(testFloor, 0, 5*time.Second)
+	reports, balances := listMessages[*wire.Report](f.connection), f.site.controller.regulator.getBalances()
+	f.site = New(f.getTime(), Config{
+		BootID: 1, Battery: f.driver, Spool: f.spool, Record: f.Append,
+		PreviousReading: &reports[len(reports)-1].Reading, Balances: &balances,
+	})
+	f.connectSite(testClusterID)
+	f.renewLease(testFloor, 0, 25*time.Second)
 	assertEqual(t, "energy", f.sumDischarged(), units.WattHours(f.battery.ComputeState().DischargedWh))
 }

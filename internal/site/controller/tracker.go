@@ -67,6 +67,9 @@ type powerTracker struct {
 	discharge, charge response
 	deviation         deviation
 	wasStarting       bool
+	// startDuration is the time under any nonzero command since the device began to state that it is starting.
+	startDuration time.Duration
+	sampledAt     units.Instant
 	// trialTrim is the last change of a trim, until the power responds to it.
 	trialTrim units.Watts
 	// isSettling is true from a change of the command until the power has followed it or has stalled.
@@ -156,6 +159,13 @@ func (t *powerTracker) resetDeviation() {
 
 // addSample compares the measured power with the one that the command in effect should deliver.
 func (t *powerTracker) addSample(now units.Instant, measured, expected units.Watts, isStarting bool) {
+	switch {
+	case !isStarting || measured.Abs() > t.rated/faultDivisor:
+		t.startDuration = 0
+	case expected != 0:
+		t.startDuration += min(now.Sub(t.sampledAt), lease.ReportInterval)
+	}
+	t.sampledAt = now
 	timeout := t.getStallTimeout(now, measured, expected, isStarting)
 	if t.wasStarting && !isStarting {
 		t.deviation = deviation{} // The power follows only from now on.
@@ -195,7 +205,7 @@ func (t *powerTracker) getStallTimeout(
 	switch {
 	case t.provesOppositeSign(now, measured, expected):
 		return t.stallTime
-	case isStarting && measured.Abs() <= t.rated/faultDivisor:
+	case isStarting && measured.Abs() <= t.rated/faultDivisor && t.startDuration < maxStartDuration:
 		return maxStartDuration
 	case measured == t.previousPower:
 		return t.stallTime + t.updateInterval

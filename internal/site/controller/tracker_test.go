@@ -212,3 +212,16 @@ func TestPowerFromBeforeAReversalIsNoOppositeSign(t *testing.T) {
 	f.renewLease(testFloor, -testPower/3, uncontrolledDuration+lease.RenewalInterval)
 	assertEqual(t, "true power", f.getTruePower(), -testPower/3)
 }
+
+func TestInverterThatNeverStartsIsFoundUnderChangingOrders(t *testing.T) {
+	for _, otherSetpoint := range []units.Watts{-testPower / 3, 0} {
+		f := newFixture(t, 2*testFloor)
+		f.delayStart(time.Hour, true)
+		for range 4 {
+			f.renewLease(testFloor, otherSetpoint, 40*time.Second)
+			f.renewLease(testFloor, testPower/3, 40*time.Second)
+		}
+		assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultShortfall)
+		assertEqual(t, "Held", f.getStatus().Held, 0)
+	}
+}

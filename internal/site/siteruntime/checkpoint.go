@@ -31,6 +31,14 @@ type checkpointSpool struct {
 	logger    *slog.Logger
 	file      *os.File
 	hasFailed bool
+	// balances is the site's Config.Balances.
+	balances controller.MeterBalances
+}
+
+// checkpointContent is the layout of the file.
+type checkpointContent struct {
+	Reading  wire.Reading
+	Balances controller.MeterBalances
 }
 
 // openCheckpointFile opens the site's file in sunspec.runtime_directory, or else in the host's shared directory.
@@ -46,28 +54,23 @@ func openCheckpointFile(settings siteconfig.Site) (*os.File, error) {
 	return memoryfile.OpenPrivate(filepath.Join(memoryfile.GetDefaultDirectory(), name))
 }
 
-// loadReading returns the checkpoint, or nil unless it is complete and no other controller can have counted the
-// energy since. inheritedTimeout is the timer of the inverter's last command.
-func (c *checkpointSpool) loadReading(now units.Instant, inheritedTimeout time.Duration) *wire.Reading {
+// loadReading returns the checkpoint and sets balances. It returns nil unless the reading is complete and recent.
+func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	var reading wire.Reading
-	err := binary.Read(io.NewSectionReader(c.file, 0, int64(binary.Size(reading))), binary.LittleEndian, &reading)
-	switch {
-	case err != nil || reading.SampledAt > now:
-		return nil
-	case reading.Power < 0 && inheritedTimeout > controller.CommandTimeout:
-		// The inverter still has the timer of this recharge, which another controller would have replaced.
-		// The controller accepts only the energy that is possible since SampledAt.
-		reading.SampledAt = max(reading.SampledAt, now.Add(-inheritedTimeout-maxCheckpointAge))
-	case now.Sub(reading.SampledAt) > maxCheckpointAge:
+	content := io.NewSectionReader(c.file, 0, int64(binary.Size(checkpointContent{})))
+	err := binary.Read(content, binary.LittleEndian, &reading)
+	if err != nil || reading.SampledAt > now || now.Sub(reading.SampledAt) > maxCheckpointAge {
 		return nil
 	}
+	_ = binary.Read(content, binary.LittleEndian, &c.balances) // The checkpoint of an earlier release has none.
 	return &reading
 }
 
 // AppendReading replaces the checkpoint with one system call within one page, which a signal cannot leave half done.
 func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 	if !c.hasFailed && reading.Flags&wire.FlagMeterInvalid == 0 {
-		if err := binary.Write(io.NewOffsetWriter(c.file, 0), binary.LittleEndian, &reading); err != nil {
+		content := checkpointContent{reading, c.balances}
+		if err := binary.Write(io.NewOffsetWriter(c.file, 0), binary.LittleEndian, &content); err != nil {
 			c.hasFailed = true
 			c.logger.Error(
 				"meter checkpoint failed: the next boot starts a meter epoch",

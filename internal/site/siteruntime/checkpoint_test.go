@@ -1,12 +1,14 @@
 package siteruntime
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
@@ -34,7 +36,7 @@ func TestCheckpointIsUsedOnlyIfCompleteAndRecent(t *testing.T) {
 	directory, reading := sunspectest.CreateRuntimeDirectory(t), checkpointReading
 	checkpoint := openCheckpoint(t, directory)
 	loadReading := func(age time.Duration) *wire.Reading {
-		return openCheckpoint(t, directory).loadReading(reading.SampledAt.Add(age), 3*time.Second)
+		return openCheckpoint(t, directory).loadReading(reading.SampledAt.Add(age))
 	}
 	require.Nil(t, loadReading(0))
 	checkpoint.AppendReading(reading)
@@ -47,22 +49,43 @@ func TestCheckpointIsUsedOnlyIfCompleteAndRecent(t *testing.T) {
 	require.Nil(t, loadReading(0))
 }
 
-func TestOldCheckpointIsUsedWhileTheInverterHasTheTimerOfItsRecharge(t *testing.T) {
+// A spare controller may have counted that time, and leaves the inverter in the same state.
+func TestOldCheckpointOfARechargeIsNotUsed(t *testing.T) {
 	checkpoint, reading := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t)), checkpointReading
-	now := reading.SampledAt.Add(time.Hour)
-	checkpoint.AppendReading(reading)
-	require.Nil(t, checkpoint.loadReading(now, 5*time.Minute), "the recharge is another controller's")
 	reading.Power = -250_000
 	checkpoint.AppendReading(reading)
-	require.Nil(t, checkpoint.loadReading(now, 3*time.Second), "another controller has commanded the inverter")
-	reading.SampledAt = now.Add(-5*time.Minute - maxCheckpointAge)
-	require.Equal(t, &reading, checkpoint.loadReading(now, 5*time.Minute))
+	require.Nil(t, checkpoint.loadReading(reading.SampledAt.Add(45*time.Second)))
+}
+
+// Nothing shows that no spare controller ran, so the next boot starts a meter epoch even if none did.
+func TestKnownIssueLongDowntimeMissesTheEnergyOfARecharge(t *testing.T) {
+	checkpoint, reading := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t)), checkpointReading
+	reading.Power = -250_000
+	checkpoint.AppendReading(reading)
+	expectedfailure.Run(t, "the meter epoch ends", func(t require.TestingT) {
+		require.NotNil(t, checkpoint.loadReading(reading.SampledAt.Add(time.Minute)), "the meter epoch ends")
+	})
+}
+
+func TestCheckpointKeepsTheBalancesIfItHasAny(t *testing.T) {
+	directory := sunspectest.CreateRuntimeDirectory(t)
+	previous := openCheckpoint(t, directory)
+	previous.balances.Discharged = controller.RegisterBalance{UnregisteredWh: 3000, Fall: 100}
+	previous.AppendReading(checkpointReading)
+	next := openCheckpoint(t, directory)
+	require.Equal(t, &checkpointReading, next.loadReading(checkpointReading.SampledAt))
+	require.Equal(t, previous.balances, next.balances)
+
+	require.NoError(t, previous.file.Truncate(int64(binary.Size(checkpointReading))))
+	next = openCheckpoint(t, directory)
+	require.Equal(t, &checkpointReading, next.loadReading(checkpointReading.SampledAt))
+	require.Zero(t, next.balances)
 }
 
 func TestCheckpointNeedsNoConfiguration(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", sunspectest.CreateRuntimeDirectory(t))
 	openCheckpoint(t, "").AppendReading(checkpointReading)
-	require.Equal(t, &checkpointReading, openCheckpoint(t, "").loadReading(checkpointReading.SampledAt, 0))
+	require.Equal(t, &checkpointReading, openCheckpoint(t, "").loadReading(checkpointReading.SampledAt))
 }
 
 func TestCheckpointOnADiskIsRefused(t *testing.T) {

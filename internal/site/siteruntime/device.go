@@ -52,7 +52,7 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 	if file != nil {
 		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger, file: file}
 		config.Spool = checkpoint
-		config.PreviousReading = checkpoint.loadReading(r.clock.Now(), r.inverter.GetTimeout())
+		config.PreviousReading, config.Balances = checkpoint.loadReading(r.clock.Now()), &checkpoint.balances
 	}
 	return nil
 }

@@ -98,12 +98,6 @@ func (d *Driver) Close() {
 // GetNameplate implements device.Device.
 func (d *Driver) GetNameplate() device.Nameplate { return d.nameplate }
 
-// GetTimeout returns WSetRvrtTms as last read. Before the first command it is that of the previous controller.
-func (d *Driver) GetTimeout() time.Duration {
-	seconds, _ := d.blocks[modelControls].getValue(pointReversionTimeout)
-	return time.Duration(seconds) * time.Second
-}
-
 // ReadSample implements device.Device. The models in use have no meter epoch.
 func (d *Driver) ReadSample() (device.Sample, error) {
 	ids := []uint16{modelStorage, modelMeasurement}
