@@ -7,7 +7,10 @@ of 6,250 Wh.
 
 **Fix.** `Position.HasPromisedEnergy` covers schedules and announced calls, and the bands and estimates use it.
 
-**Test.** `TestOrderLeavesTheEnergyOfAnAnnouncedCall`.
+**A regression.** A model tester found that the first version held an order at zero for calls on three later days
+(core3-8): it allowed no recharge until the last. Orders now count as running only until the end of the next call.
+
+**Test.** `TestOrderLeavesTheEnergyOfAnAnnouncedCall`, `TestOrderLeavesOnlyTheEnergyOfTheNextOfDailyCalls`.
 
 **Cost.** An order beside an announced call needs one more solve, and stops earlier. No site charges against an order
 for a call.

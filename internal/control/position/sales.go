@@ -96,11 +96,17 @@ func (p Position) GetPlanned() Position {
 }
 
 // HasPromisedEnergy reports whether a schedule or an announced call has energy that no order may take (D1).
-func (p Position) HasPromisedEnergy() bool { return slices.ContainsFunc(p.Claims, p.isPromised) }
+func (p Position) HasPromisedEnergy() bool { return p.Has(KindSchedule) || p.findNextCallEnd() != 0 }
 
-// isPromised excludes an active call, which suspends the other claims itself.
-func (p Position) isPromised(claim Claim) bool {
-	return isSchedule(claim) || claim.Kind == KindCall && claim.Start > p.Time
+// findNextCallEnd returns the end of the next announced call and of those that follow it without a gap, or 0. An active
+// call suspends the other claims itself, and a later one follows a refill, so neither depends on the present charge.
+func (p Position) findNextCallEnd() (end units.UnixMilli) {
+	for _, claim := range p.Claims {
+		if claim.Kind == KindCall && claim.Start > p.Time && (end == 0 || claim.Start <= end) {
+			end = max(end, claim.End)
+		}
+	}
+	return end
 }
 
 // GetFirm returns the position in which orders and signals take nothing that a schedule or an announced call needs,
@@ -108,9 +114,9 @@ func (p Position) isPromised(claim Claim) bool {
 // recharges in that time only if it must. An order whose direction no firm claim has keeps its power, which can only
 // help them.
 func (p Position) GetFirm() Position {
-	end, hasDirection := p.Time, map[bool]bool{}
+	end, hasDirection := max(p.Time, p.findNextCallEnd()), map[bool]bool{}
 	for _, claim := range p.Claims {
-		if p.isPromised(claim) {
+		if isSchedule(claim) {
 			end = max(end, claim.End)
 		}
 		if claim.Kind.HasPower() && claim.IsFirm() {

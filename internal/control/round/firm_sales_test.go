@@ -132,3 +132,14 @@ func TestScheduleShowsOnlyWhatACallHasSuspended(t *testing.T) {
 	}
 	require.InEpsilon(t, (power.For(time.Hour) - delivered).KWh(), displaced.KWh(), 0.02)
 }
+
+func TestOrderLeavesOnlyTheEnergyOfTheNextOfDailyCalls(t *testing.T) {
+	m := newTightModel(70 * units.KilowattHour)
+	for day := range time.Duration(3) {
+		start := fleet.UnixMilli(m.getTime().Wall.Add((day + 1) * 24 * time.Hour).UnixMilli())
+		m.placeCall(fleet.CallRequest{Power: 700 * units.Kilowatt, Duration: 30 * time.Minute, Start: start})
+	}
+	m.placeOrder(600 * units.Kilowatt)
+	m.runFor(2 * time.Second)
+	m.assertPowerFor(t, 600*units.Kilowatt, 20*time.Minute)
+}
