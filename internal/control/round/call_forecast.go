@@ -35,7 +35,8 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	supply, obstacle := v.computeCallSupply(calls), v.findReleaseRefusal()
 	shortfall := supply.getDeficit() + supply.missedEnergy
 	if obstacle == "" {
-		shortfall -= min(supply.getRelease(), supply.getDeficit(), supply.sumEnergy(supply.getUsefulRelease))
+		release := min(supply.getRelease(), supply.sumEnergy(supply.getUsefulRelease))
+		shortfall -= min(release+supply.sumAwaitedRelease(release), supply.getDeficit())
 	}
 	if shortfall < supply.power.For(minReportedShortfall) {
 		shortfall = 0
@@ -50,6 +51,20 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 		}
 	}
 	return forecasts
+}
+
+// sumAwaitedRelease returns what a first release adds to release once the sites have confirmed the raised shares that
+// their charge covers.
+func (s *callSupply) sumAwaitedRelease(release units.WattHours) (awaited units.WattHours) {
+	ledger := &s.view.State.Ledger
+	for index := range s.sites {
+		site, row := &s.sites[index], &ledger.Rows[index]
+		if !s.call.HasSpent && site.restLevel > 0 && row.Confirmed < row.Granted && !site.chargesForGrant {
+			raise := row.Delivery.ComputeReserve(row.Granted) - row.GetReserve()
+			awaited += min(site.spendable+raise, max(site.power.For(s.horizon)-site.free, 0))
+		}
+	}
+	return min(awaited, max(ledger.Policy.GetCommitment()-release, 0))
 }
 
 func (v *View) findReleaseRefusal() string {

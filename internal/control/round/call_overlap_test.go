@@ -115,10 +115,10 @@ func TestRegionWithASuspendedOrderDoesNotCharge(t *testing.T) {
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 6 * units.Megawatt}}, "")
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-3", Power: units.Megawatt}}, "")
 	f.advanceTime(3 * time.Second)
-	f.setCut(3*testRegionSize, true)
-	f.advanceTime(7 * time.Second)
 	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 3 * units.Megawatt, Duration: 2 * time.Hour}}, "")
 	f.advanceTime(3 * time.Second)
+	f.setCut(3*testRegionSize, true)
+	f.advanceTime(10 * time.Second)
 	require.True(t, f.State.Calls.GetActive().SuspendsOrders)
 	for _, site := range f.sites[3*testRegionSize:] {
 		require.Zero(t, site.status.Power)

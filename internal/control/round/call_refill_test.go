@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,26 @@ func TestContingencyTakesNoEnergyThatACallHasJustReleased(t *testing.T) {
 	m.leader.sales.earliestReservationAt = m.now.Add(3 * modelStep)
 	m.runFor(10 * modelStep)
 	require.InEpsilon(t, call.GetEnergy().KWh(), call.Released.KWh(), 0.01)
+}
+
+func TestForecastCountsTheSharesThatAnEndedCallHasJustReturned(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	request := fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration}
+	ended := m.placeCall(request).ID
+	m.runFor(5 * time.Second)
+	m.submitChange(fleet.Change{EndCall: ended})
+	isUnconfirmed := func(row escrow.Row) bool { return row.Confirmed < row.Granted }
+	for range 5 {
+		if !slices.ContainsFunc(m.State.Ledger.Rows, isUnconfirmed) {
+			m.runStep()
+		}
+	}
+	require.True(t, slices.ContainsFunc(m.State.Ledger.Rows, isUnconfirmed))
+	command := newCommand(fleet.KindDispatch, m.GetView(m.getTime()))
+	command.Requests = []fleet.Request{{Change: fleet.Change{Key: "again", PlaceCall: &request}}}
+	m.commitCommand(command)
+	call := m.State.Calls.GetActive().ID
+	require.Zero(t, m.GetView(m.getTime()).ForecastCalls()[call].Shortfall)
+	m.runFor(callTestDuration + time.Minute)
+	require.Less(t, m.State.Calls.Find(call).GetFinalShortfall(), request.Power.For(minReportedShortfall))
 }

@@ -38,6 +38,8 @@ type siteInput struct {
 	fixedFrom time.Duration
 	// power is the measured or stated power at present.
 	power, ratedPower units.Watts
+	// unprovenPower is the stated discharge of a site that has been silent since before the active calls.
+	unprovenPower units.Watts
 	// isPeak is set if the saved plan suspends the demand limit, and isRamping if the site has a ramp.
 	isResponsive, isSlow, hasLapsed, isPeak, isRamping bool
 }
@@ -47,7 +49,7 @@ type regionState struct {
 	sites     []units.SiteIndex
 	timetable powerSum
 	// width sums the widths of the Available ranges, and silentCharging the magnitudes of silent sites' charging.
-	power, ratedPower, width, silentCharging units.Watts
+	power, ratedPower, width, silentCharging, unprovenPower units.Watts
 	// step is the sum of the changes of present setpoints that the newest round saves.
 	step units.Watts
 	// cursor is the position in sites of the first candidate for the next correction.
@@ -60,6 +62,7 @@ type regionState struct {
 func (r *regionState) add(input *siteInput, sign units.Watts) {
 	r.power += sign * input.power
 	r.ratedPower += sign * input.ratedPower
+	r.unprovenPower += sign * input.unprovenPower
 	r.width += sign * (input.Available.Max - input.Available.Min)
 	if !input.isResponsive {
 		r.silentCharging += sign * max(-input.power, 0)
@@ -96,6 +99,8 @@ type sitePolicy struct {
 	hasPlans, hasCall bool
 	// chargesUnderFleetOrder is set if sites should charge for the reserve while the fleet has a target.
 	chargesUnderFleetOrder bool
+	// ignoresUnprovenPower is set if the active calls would otherwise depend on siteInput.unprovenPower.
+	ignoresUnprovenPower bool
 }
 
 // updateInputs describes the sites that have changed, and sets the power sample of command.
@@ -115,6 +120,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 		hasPlans: l.startSitePlans(), hasCall: l.State.Calls.GetActive() != nil,
 		chargesUnderFleetOrder: dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion) != nil &&
 			slices.ContainsFunc(l.allocation.charging.effects, hasEffect),
+		ignoresUnprovenPower: l.needsUnprovenPower(),
 	}
 	if policy != state.policy {
 		state.policy = policy
@@ -196,6 +202,12 @@ func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteIn
 	state := &l.dispatch
 	now, stated := state.getNow(), view.getStatedTimetable(index, -intervalGuard)
 	stated = l.discountLostReceipt(view, index, stated, -intervalGuard)
+	if view.isSilentSinceBeforeCalls(index) {
+		input.unprovenPower = max(stated.GetPower(intervalGuard), 0)
+	}
+	if input.unprovenPower > 0 && state.policy.ignoresUnprovenPower {
+		stated = lease.Timetable{}
+	}
 	input.power = stated.GetPower(intervalGuard)
 	if next := stated.GetNextChange(intervalGuard); next != lease.Never {
 		state.timers.start(index, view.Now.Add(next-intervalGuard))
