@@ -137,7 +137,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		if state.hasVersion4 && call.State == fleet.CallActive && len(missing) > 0 && missing[0].start <= state.now {
 			// One entry ends the call and starts its successor, which keeps the released energy (D5).
 			request := missing[0].buildRequest()
-			request.Replaces = call.ID
+			request.Replaces, request.FollowingEnergy = call.ID, sumFollowingEnergy(missing)
 			key := fmt.Sprintf("openadr-replace-%d-%d", call.ID, int64(state.now))
 			err := c.submitChange(ctx, fleet.Change{Key: key, PlaceCall: request})
 			if err == nil {
@@ -153,6 +153,15 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		}
 	}
 	return c.placeCalls(ctx, state, missing)
+}
+
+// sumFollowingEnergy returns the energy of the spans that follow the first one without a pause.
+func sumFollowingEnergy(spans []span) (energy units.WattHours) {
+	for index := 1; index < len(spans) && spans[index].start == spans[index-1].end; index++ {
+		request := spans[index].buildRequest()
+		energy += request.Power.For(request.Duration)
+	}
+	return energy
 }
 
 func (s span) buildRequest() *fleet.CallRequest {

@@ -99,8 +99,10 @@ func TestSavingTheSettingsAgainRepeatsNoCall(t *testing.T) {
 	}
 }
 
-func TestModifiedCallKeepsItsReleasedEnergy(t *testing.T) {
-	const released = 5 * units.KilowattHour
+const released = 5 * units.KilowattHour
+
+// startReleasedCall returns a fixture whose call of 5 kW for an hour has released a quarter of the commitment.
+func startReleasedCall(t *testing.T) *fixture {
 	f := startFixture(t)
 	f.SetCall("a", startNow, "PT1H", 5)
 	f.pollAfter(0)
@@ -110,6 +112,25 @@ func TestModifiedCallKeepsItsReleasedEnergy(t *testing.T) {
 		ledger.Policy.Commitment, ledger.ActiveCommitment = 4*released, 4*released
 		ledger.SpendCommitment(released)
 	})
+	return f
+}
+
+func TestCallsAfterAShortInterruptionKeepTheReleasedEnergy(t *testing.T) {
+	f := startReleasedCall(t)
+	f.setValue("short", setpoint, 0, "PT1M", -6, 0)
+	f.requireCallsAfter(time.Second, "scheduled 5kW 3540s", "active 6kW 59s", "ended_early 5kW 3600s")
+	f.pollAfter(time.Minute)
+	f.cluster.UpdateView(func(view *round.View) {
+		require.Equal(t, released-98, view.State.Calls.GetActive().Released)
+		require.Equal(t, 3*released, view.State.Ledger.Policy.GetCommitment())
+	})
+	_, err := f.operator.EndStandbyCall(t.Context(), 3)
+	require.NoError(t, err)
+	f.cluster.UpdateView(func(view *round.View) { require.Equal(t, released-98, view.State.Calls.Find(3).Returned) })
+}
+
+func TestModifiedCallKeepsItsReleasedEnergy(t *testing.T) {
+	f := startReleasedCall(t)
 	for extensionHours := range 2 {
 		f.SetCall("a", startNow, fmt.Sprintf("PT%dH1S", 2+extensionHours), 5)
 		f.pollAfter(time.Second)

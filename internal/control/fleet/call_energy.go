@@ -173,24 +173,36 @@ func (c *Call) getUndeliveredRelease() units.WattHours {
 // transferReleasedEnergy gives an active successor the energy that was released for the call that it replaces. The
 // successor spends only what it needs beyond that, and needs no contact check to deliver it (D5).
 func (t *transaction) transferReleasedEnergy(replaced, successor *Call) {
+	var transferred units.WattHours
 	if successor.State == CallActive {
-		successor.Released = min(replaced.getUndeliveredRelease(), successor.GetEnergy())
-		replaced.Released -= successor.Released
+		available := replaced.getUndeliveredRelease() + replaced.Carried
+		transferred = min(available, successor.GetEnergy()+successor.FollowingEnergy)
+		successor.inheritEnergy(transferred)
+		carried := min(replaced.Carried, transferred)
+		replaced.Carried, transferred = replaced.Carried-carried, transferred-carried
+		replaced.Released -= transferred
 	}
-	t.returnUnusedEnergy(replaced, successor.Released)
+	t.returnUnusedEnergy(replaced, transferred)
+}
+
+// inheritEnergy takes over released energy, and carries what the call does not need for those that follow it.
+func (c *Call) inheritEnergy(energy units.WattHours) {
+	needed := min(energy, max(c.GetEnergy()-c.Released, 0))
+	c.HasInherited, c.Released, c.Carried = true, c.Released+needed, c.Carried+energy-needed
 }
 
 // returnUnusedEnergy gives back the commitment that call has spent for the time from its End to its due end, less what
 // it has transferred to a successor. Active calls that found too little commitment get it first, and the rest undoes
 // the spending, also for earlier refills (D5).
 func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours) {
-	if !call.HasSpent && call.Replaces == 0 || !t.HasVersion4() {
+	if !call.HasSpent && !call.HasInherited || !t.HasVersion4() {
 		return
 	}
 	unused := max(call.Power.For((call.GetDueEnd()-call.End).GetOffset()-callResponseTime)-call.Excess-transferred, 0)
 	if !call.HasSpent { // It holds only what its predecessor has spent.
 		unused = min(unused, call.getUndeliveredRelease())
 	}
+	unused, call.Released, call.Carried = unused+call.Carried, call.Released+call.Carried, 0
 	active := t.Calls.ListActive()
 	for index := range active {
 		other := &active[index]

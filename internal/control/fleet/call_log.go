@@ -82,7 +82,7 @@ func (l CallLog) ListPredecessors() CallLog {
 // and what their predecessors have released and not delivered, until shares or the contingency cover that (D5).
 func (s *State) GetEnergyReservedForCalls(now UnixMilli) (energy units.WattHours) {
 	for _, call := range s.Calls.ListActive() {
-		energy += call.GetRemainingEnergy(now)
+		energy += call.GetRemainingEnergy(now) + call.Carried
 	}
 	unused, uncovered := units.WattHours(0), s.Ledger.ActiveCommitment-s.Ledger.Confirmed
 	for _, call := range s.Calls.ListPredecessors() {
@@ -122,6 +122,7 @@ func (l CallLog) advance(now UnixMilli) {
 			})
 			call.State = CallActive
 			open.endOverruns(call.Start)
+			open.passCarriedEnergy(call)
 		}
 	}
 	for index := range open {
@@ -137,6 +138,16 @@ func (l CallLog) endOverruns(start UnixMilli) {
 	for index := range l {
 		if call := &l[index]; call.GetDueEnd() <= start {
 			call.End = min(call.End, start)
+		}
+	}
+}
+
+// passCarriedEnergy gives a starting call the released energy that the calls before it have carried for it.
+func (l CallLog) passCarriedEnergy(successor *Call) {
+	for index := range l {
+		if call := &l[index]; call.Carried > 0 && call.GetDueEnd() <= successor.Start {
+			successor.inheritEnergy(call.Carried)
+			call.Carried = 0
 		}
 	}
 }

@@ -57,6 +57,8 @@ type CallRequest struct {
 	Reference string `json:",omitempty"`
 	// Replaces is an open call that ends in the same entry. It needs cluster version 4.
 	Replaces CallID `json:",omitempty"`
+	// FollowingEnergy, beside Replaces, is the energy of the calls that will follow this one without a pause.
+	FollowingEnergy units.WattHours `json:",omitempty"`
 
 	Price TradePrice `json:",omitzero"`
 }
@@ -76,6 +78,9 @@ type Call struct {
 	Released units.WattHours
 	// Excess is the called energy beyond the commitment that was left when the call spent it. No share covers it.
 	Excess units.WattHours
+	// HasInherited is set if the call took over released energy from another. Carried is the part for those that follow.
+	HasInherited bool            `json:",omitempty"`
+	Carried      units.WattHours `json:",omitempty"`
 	// Returned is the commitment that the call gave back when it ended early.
 	Returned units.WattHours
 	// Diverted is the energy that silent sites have taken from the call by charging, and that it has yet to make up.
