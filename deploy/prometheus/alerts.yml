@@ -1,4 +1,5 @@
-# Example alerts. docs/operations.md has the response to each. Every voter exports the fleet's metrics, hence max.
+# Example alerts. docs/operations.md has the response to each alarm. The fleet's metrics come from whichever voter leads,
+# hence max.
 groups:
   - name: zephra
     rules:
