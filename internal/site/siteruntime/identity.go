@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -26,12 +27,20 @@ const (
 // It reports whether the directory names a site.
 func checkOwner(directory, siteID string) (hasOwner bool, err error) {
 	content, _ := os.ReadFile(filepath.Join(directory, ownerFileName)) // A broken disk must not prevent a start.
-	owner := strings.Trim(string(content), "\x00\n")
-	if owner != "" && owner != siteID {
+	owner, _, _ := strings.Cut(string(content), "\n")
+	if string(content) != encodeOwner(owner) {
+		return false, nil
+	}
+	if owner != siteID {
 		return true, fmt.Errorf("data_directory %s holds the readings of site %q: "+
 			"run that site until it has uploaded them, or use an empty directory", directory, owner)
 	}
-	return owner != "", nil
+	return true, nil
+}
+
+// encodeOwner adds a checksum, so that a corrupt file is not taken for that of another site.
+func encodeOwner(siteID string) string {
+	return fmt.Sprintf("%s\n%08x\n", siteID, crc32.ChecksumIEEE([]byte(siteID)))
 }
 
 // writeOwner waits for the disk only if isDurable.
@@ -40,7 +49,7 @@ func writeOwner(directory, siteID string, isDurable bool) error {
 	if isDurable {
 		replace = atomicfile.Replace
 	}
-	return replace(filepath.Join(directory, ownerFileName), []byte(siteID+"\n"))
+	return replace(filepath.Join(directory, ownerFileName), []byte(encodeOwner(siteID)))
 }
 
 // readClockTag returns a hash of the origin of the monotonic clock, which a reboot or a time namespace changes.

@@ -2,6 +2,7 @@ package siteruntime
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -30,6 +31,17 @@ func TestDataDirectoryOfAnotherSiteIsRefused(t *testing.T) {
 	clinic.spool.AppendReading(wire.Reading{BootID: 1, Sequence: 1})
 	clinic.spool.completeOperations()
 	require.ErrorContains(t, createRunner("depot", directory).openSpool(false), `holds the readings of site "clinic"`)
+	require.NoError(t, createRunner("clinic", directory).openSpool(false))
+}
+
+func TestCorruptOwnerFilePreventsNoStart(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, writeOwner(directory, "clinic", false))
+	path := filepath.Join(directory, ownerFileName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	content[0] ^= 1 // The result is another valid site ID.
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	require.NoError(t, createRunner("clinic", directory).openSpool(false))
 }
 
