@@ -5,7 +5,9 @@ together with the deferral of pending floors during a call.
 
 The adoption now carries the part of the base that stays active. The first fix put the reported share before the base, which is
 wrong for a share that was granted above the charge, as a first restore does. A share now comes first only if the data shows that
-base and no other recovery lies between. `TestRecoveryKeepsAnEnforcedReserveActive` shows it.
+base and no restart or other recovery lies between. `TestRecoveryKeepsAnEnforcedReserveActive` and
+`TestRecoveryKeepsTheReserveOfARestartedSiteActive` show it.
 
-Cost: one list in the entry. A pending reserve that the data lacks, or one that is restored twice, takes the share's energy, so
+Cost: one list in the entry. A pending reserve that the data lacks, is restored twice, or is at a restarted site,
+takes the share's energy, so
 the fleet shows a deficit until it has charged.

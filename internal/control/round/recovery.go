@@ -25,11 +25,11 @@ func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command 
 	row := &l.State.Ledger.Rows[site]
 	floors := l.getEnforcedFloors(row, status)
 	command.Adoptions.Add(site, floors)
-	if status.Mode == wire.ModeHold || !l.State.HasVersion4() {
+	if !l.State.HasVersion4() {
 		return
 	}
 	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,
-	// and only if no other recovery lies between. In doubt the base comes first, so that no call can spend it.
+	// and only if no restart or other recovery lies between. In doubt the base comes first, so that no call spends it.
 	preceding := floors
 	preceding.Share = min(floors.Share, row.Granted)
 	if floors.Base() > row.GetBase() || status.Version.Epoch != l.State.Sites[site].Version.Epoch {

@@ -161,6 +161,20 @@ func TestRecoveryKeepsAnEnforcedReserveActive(t *testing.T) {
 	}
 }
 
+// The backup holds the reserve as pending, and the restarted site cannot report that its share has moved since.
+func TestRecoveryKeepsTheReserveOfARestartedSiteActive(t *testing.T) {
+	f := newTestFleet(t)
+	f.isHeldLimitedByCharge = true
+	f.assertOutcome(newReserveChange(88, "site-0"), "")
+	require.True(t, f.State.Ledger.Rows[0].HasPendingBase())
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(20 * time.Second)
+	lostBase := f.State.Ledger.Rows[0].ActiveBase
+	f.sendStatus(0, func(status *wire.Status) { status.Mode, status.Version = wire.ModeHold, lease.Version{} })
+	f.recoverFrom(snapshot)
+	require.Equal(t, lostBase, f.State.Ledger.Rows[0].ActiveBase)
+}
+
 func TestRecoveryKeepsOnlyADeferralThatTheSiteStillHas(t *testing.T) {
 	for _, reportedReserve := range []units.WattHours{100, 300} {
 		ledger := &escrow.Ledger{}
