@@ -1,12 +1,13 @@
-# A sale is ramped down although it fits beside expired shares (n-z 14, open)
+# A sale was ramped down although it fitted beside expired shares (n-z 14)
 
 **Found.** A model's check of the promises saw a running sale lose 3.5% after another region expired, while the status
-showed free energy. The alarms named it.
+showed free energy. The scenario was not kept, so the test rebuilds it from the journal.
 
-**Cause.** A discharging site keeps a minute of its power above a raised share, even if its discharge ends sooner. The
-commitment then counts as uncovered, and overrides the sale.
+**Cause.** A discharging site kept a minute of its power above a raised share, even if its discharge ended sooner. The
+commitment then counted as uncovered, and overrode the sale.
 
-**Tried.** With 2 s in place of that minute, the test passes. But the minute is the ramp that keeps a site from stopping
-at once under a longer trade, so it must depend on when the claims end. That was not built.
+**Fix.** That margin ends with the last trade.
 
-**Test.** `TestKnownIssueSaleIsRampedDownAlthoughItFitsBesideExpiredShares`.
+**Test.** `TestSaleThatFitsBesideExpiredSharesIsNotRampedDown`.
+
+**Cost.** None. A sale that would run out within the next minute is still ramped down.

@@ -2,6 +2,7 @@ package round
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -45,11 +46,13 @@ func (v *View) GetCallableReserve(site units.SiteIndex) units.WattHours {
 
 // computeDeferredShares is computePresentShares under a deferral. The share rises only to its value before the calls,
 // because any further charge is due to the pending floor.
-func (v *View) computeDeferredShares(site units.SiteIndex, row escrow.Row) (present, confirmable units.WattHours) {
+func (v *View) computeDeferredShares(
+	site units.SiteIndex, row escrow.Row, rampTime time.Duration,
+) (present, confirmable units.WattHours) {
 	floors, limit := v.State.GetFloors(site), max(v.State.Sites[site].ShareBeforeCalls, row.Granted)
 	limit = min(limit, row.GetShareLimit(v.State.Ledger.Policy.Accounting))
 	row.ClientReserve = floors.ClientReserve
-	present, confirmable = v.computePresentShares(site, &row, floors.Accounting, v.getRampTime())
+	present, confirmable = v.computePresentShares(site, &row, floors.Accounting, rampTime)
 	return min(present, limit), min(confirmable, limit)
 }
 

@@ -138,3 +138,11 @@ func TestForecastCountsTheSharesThatAnEndedCallHasJustReturned(t *testing.T) {
 	m.runFor(callTestDuration + time.Minute)
 	require.Less(t, m.State.Calls.Find(call).GetFinalShortfall(), request.Power.For(minReportedShortfall))
 }
+
+func TestGapInCallIDsCountsNoOldReleaseAgain(t *testing.T) {
+	var unused unusedRelease
+	calls, at := fleet.CallLog{{ID: 1, State: fleet.CallEndedEarly, Released: 1000}}, fleet.UnixMilli(3_600_000)
+	unused.update(calls, 1, at)
+	unused.update(append(calls, fleet.Call{ID: 5, State: fleet.CallActive}), 2, at)
+	require.Zero(t, unused.energy)
+}

@@ -110,7 +110,7 @@ func (s *callSupply) selectHorizon() {
 }
 
 func (v *View) describeCallSource(index units.SiteIndex) callSource {
-	site := v.describeShare(index, false)
+	site := v.describeShare(index, false, lease.ReportInterval)
 	record, power := &v.Records[index], v.State.Sites[index].RatedPower
 	if limit := v.State.Economics.GetTerms(index).Export; limit.IsSet {
 		power = min(power, max(limit.Power+record.Status.Load, 0))

@@ -43,9 +43,9 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
 		return 0
 	}
-	yieldsToRaises := v.canYieldToRaises()
+	yieldsToRaises, rampTime := v.canYieldToRaises(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
-		site := v.describeShare(index, yieldsToRaises)
+		site := v.describeShare(index, yieldsToRaises, rampTime)
 		deficit -= site.GetCoverage()
 	}
 	return max(deficit, 0)

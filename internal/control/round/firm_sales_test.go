@@ -143,3 +143,48 @@ func TestOrderLeavesOnlyTheEnergyOfTheNextOfDailyCalls(t *testing.T) {
 	m.runFor(2 * time.Second)
 	m.assertPowerFor(t, 600*units.Kilowatt, 20*time.Minute)
 }
+
+// The sites have less than overrideRampTime of their power above the raised shares, but the sale ends sooner.
+func TestSaleThatFitsBesideExpiredSharesIsNotRampedDown(t *testing.T) {
+	m := newTightModel(100 * units.KilowattHour)
+	const duration = 55 * time.Second
+	start, power := m.getTime().Wall.Add(2*time.Second), 300*units.Kilowatt
+	sale := newBlockSale("a", start, duration, power)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runUntil(start, func() {})
+	require.Len(t, m.State.Schedules.Open, 1)
+	var silentShares units.WattHours
+	for _, row := range m.State.Ledger.Rows[3:] {
+		silentShares += row.Granted
+	}
+	for index := range m.sites[:3] {
+		site := &m.sites[index]
+		site.chargeWh = float64(site.status.RestLevel + (silentShares+power.For(duration)*5/4)/3)
+	}
+	m.setRegionCut(1, true)
+	sold := m.runUntil(start.Add(duration-2*time.Second), func() {})
+	require.InEpsilon(t, power.For(duration-2*time.Second).KWh(), sold.KWh(), 0.01, "sold energy")
+}
+
+func TestEndedRaiseAndSuspensionsLeaveNoStateBeforeVersion4(t *testing.T) {
+	f := newTestFleet(t)
+	now := f.getTime().Wall
+	f.assertOutcome(newRaiseChange(50, now.Add(480*time.Hour), time.Hour), "")
+	f.assertOutcome(newRaiseChange(50, now, time.Hour), "")
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Megawatt, Duration: time.Hour}}, "")
+	f.advanceTime(3 * time.Second)
+	for version, isChanged := range map[fleet.ClusterVersion]bool{3: false, 4: true} {
+		state := f.State.Clone()
+		call := state.Calls.GetActive()
+		state.ClusterVersion, call.SuspensionChanges = version, nil
+		state.Apply(f.index+1, f.term, &fleet.Command{
+			Kind: fleet.KindOperator, Time: state.Calendar.Time,
+			Requests: []fleet.Request{{Change: fleet.Change{Key: "end", EndRaise: 2}}},
+			Call:     fleet.CallRound{ID: call.ID, SuspendsOrders: !call.SuspendsOrders},
+		})
+		require.Equal(t, isChanged, state.GetExcessReserve(0) > 0, "excess reserve at version %d", version)
+		require.Equal(t, isChanged, len(call.SuspensionChanges) > 0, "suspensions at version %d", version)
+		require.Equal(t, isChanged, !state.GetCallClaim(call).DisplacesWholeScope, "claim at version %d", version)
+	}
+}

@@ -33,28 +33,3 @@ func TestKnownIssueRaisedCommitmentStaysPendingUnderAContinuousOrder(t *testing.
 		require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment, "active commitment")
 	})
 }
-
-// A discharging site keeps overrideRampTime of its power above a raised share, although this sale ends sooner.
-func TestKnownIssueSaleIsRampedDownAlthoughItFitsBesideExpiredShares(t *testing.T) {
-	m := newTightModel(100 * units.KilowattHour)
-	const duration = 55 * time.Second
-	start, power := m.getTime().Wall.Add(2*time.Second), 300*units.Kilowatt
-	sale := newBlockSale("a", start, duration, power)
-	sale.SetSchedule.Region = "region-0"
-	m.submitChange(sale)
-	m.runUntil(start, func() {})
-	require.Len(t, m.State.Schedules.Open, 1)
-	var silentShares units.WattHours
-	for _, row := range m.State.Ledger.Rows[3:] {
-		silentShares += row.Granted
-	}
-	for index := range m.sites[:3] {
-		site := &m.sites[index]
-		site.chargeWh = float64(site.status.RestLevel + (silentShares+power.For(duration)*5/4)/3)
-	}
-	m.setRegionCut(1, true)
-	sold := m.runUntil(start.Add(duration-2*time.Second), func() {})
-	expectedfailure.Run(t, "sold energy", func(t require.TestingT) {
-		require.InEpsilon(t, power.For(duration-2*time.Second).KWh(), sold.KWh(), 0.01, "sold energy")
-	})
-}

@@ -1,10 +1,13 @@
 package round
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -40,9 +43,9 @@ func (c *outageClock) awaitsSites(now units.Instant) bool {
 // describeShares returns the allocator's input, in the buffer of the last call but one. Dispatch reads the other.
 func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	sites, awaitsSites := l.tasks.shareBuffer[:0], l.outages.awaitsSites(view.Now)
-	yieldsToRaises := view.canYieldToRaises()
+	yieldsToRaises, rampTime := view.canYieldToRaises(), view.getRampTime()
 	for index := range units.SiteIndex(len(view.Records)) {
-		site := view.describeShare(index, yieldsToRaises)
+		site := view.describeShare(index, yieldsToRaises, rampTime)
 		site.Cost = l.getReserveCost(int(index), site.Weight)
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
@@ -82,7 +85,8 @@ func (v *View) canYieldToRaises() bool {
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
 // With yieldsToRaises, its share makes room for a temporary raise before the floor gets there.
-func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocator.Site {
+// rampTime is the result of getRampTime.
+func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool, rampTime time.Duration) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
@@ -92,9 +96,9 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
 	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
-	present, confirmable := v.computePresentShares(index, &row, accounting, v.getRampTime())
+	present, confirmable := v.computePresentShares(index, &row, accounting, rampTime)
 	if row.Deferral.IsActive {
-		present, confirmable = v.computeDeferredShares(index, row)
+		present, confirmable = v.computeDeferredShares(index, row, rampTime)
 	}
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
@@ -119,12 +123,22 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 }
 
 // getRampTime returns the time of its power that a discharging site keeps above a raised share. Nothing is ramped down
-// during a standby call, so a site then keeps only what it may have discharged since its status.
+// during a standby call, so a site then keeps only what it may have discharged since its status. Trades
+// that all end sooner need no more than their remaining time.
 func (v *View) getRampTime() time.Duration {
 	if v.State.Calls.GetActive() != nil {
 		return lease.ReportInterval
 	}
-	return overrideRampTime
+	claims, remaining := v.State.GetPosition(fleet.UnixMilli(v.Time.UnixMilli())), time.Duration(0)
+	for _, claim := range claims.Claims {
+		if claim.Kind == position.KindSignal { // Its next value is unknown.
+			return overrideRampTime
+		}
+		if claim.Kind.HasPower() && claim.Start < claims.Time.Add(overrideRampTime) {
+			remaining = max(remaining, (claim.End - claims.Time).GetOffset())
+		}
+	}
+	return min(cmp.Or(remaining, overrideRampTime), overrideRampTime)
 }
 
 // computePresentShares returns the stored energy that a site can hold as a share without charging: present leaves

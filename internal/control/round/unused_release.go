@@ -18,14 +18,15 @@ type unusedRelease struct {
 	expiresAt   units.Instant
 }
 
-func (u *unusedRelease) update(calls fleet.CallLog, now units.Instant) {
+func (u *unusedRelease) update(calls fleet.CallLog, now units.Instant, at fleet.UnixMilli) {
 	if now >= u.expiresAt {
 		u.energy = 0
 	}
 	closed, closedCount := calls[:len(calls)-len(calls.ListOpen())], calls.CountClosed()
 	if u.isCounted {
 		for _, call := range closed[max(len(closed)-(closedCount-u.closedCount), 0):] {
-			if call.State == fleet.CallEndedEarly {
+			// The count also rises by the IDs of the calls that a recovery has lost.
+			if call.State == fleet.CallEndedEarly && at < call.End.Add(fleet.UnusedReleaseTimeout) {
 				u.energy += max(call.Released-max(call.Run.GetEnergy(), 0), 0)
 				u.expiresAt = now.Add(fleet.UnusedReleaseTimeout)
 			}
@@ -39,7 +40,7 @@ func (l *leader) planIncreases(
 	view *View, sites []allocator.Site, requirement allocator.Requirement, isRebalancing bool,
 ) []allocator.Change {
 	unused := &l.allocation.unused
-	unused.update(l.State.Calls, view.Now)
+	unused.update(l.State.Calls, view.Now, fleet.UnixMilli(view.Time.UnixMilli()))
 	if unused.energy == 0 {
 		return allocator.PlanIncreases(sites, requirement, isRebalancing)
 	}
