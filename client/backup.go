@@ -10,12 +10,31 @@ import (
 	"time"
 )
 
-// backupReadTimeout is the longest wait for the next bytes of a backup.
-const backupReadTimeout = time.Minute
+const (
+	// backupReadTimeout is the longest wait for the next bytes of a backup.
+	backupReadTimeout = time.Minute
+	// backupRetryDelay is the pause after every endpoint has refused a backup.
+	backupRetryDelay = 250 * time.Millisecond
+)
 
 // WriteBackup streams a backup of everything saved before the call. Only ctx limits its total duration.
-// After an error, discard what was written.
+// It waits up to Config.Timeout for a voter to catch up. After an error, discard what was written.
 func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
+	for deadline := time.Now().Add(c.timeout); ; {
+		isRetryable, err := c.requestBackup(ctx, destination)
+		if !isRetryable || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		case <-time.After(backupRetryDelay):
+		}
+	}
+}
+
+// requestBackup tries each endpoint once. isRetryable means that nothing was written, and one answered CodeNoQuorum.
+func (c *Client) requestBackup(ctx context.Context, destination io.Writer) (isRetryable bool, _ error) {
 	var failures []error
 	for _, endpoint := range c.endpoints {
 		response, err := c.sendHTTPRequest(
@@ -26,15 +45,17 @@ func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
 		)
 		if err == nil && response.StatusCode == http.StatusOK {
 			_, err = io.Copy(destination, response.Body)
-			return errors.Join(err, response.Body.Close())
+			return false, errors.Join(err, response.Body.Close())
 		}
 		if err == nil {
 			body, readErr := io.ReadAll(response.Body)
-			err = errors.Join(ParseError(response.StatusCode, body), readErr, response.Body.Close())
+			failure := ParseError(response.StatusCode, body)
+			isRetryable = isRetryable || failure.Code == CodeNoQuorum
+			err = errors.Join(failure, readErr, response.Body.Close())
 		}
 		failures = append(failures, fmt.Errorf("endpoint %s: %w", endpoint, err))
 	}
-	return errors.Join(failures...)
+	return isRetryable, errors.Join(failures...)
 }
 
 // newBackupTransport returns a transport for HTTP/1.1, which sends a large body at over twice the rate of HTTP/2.
