@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -25,6 +26,20 @@ func (f fixture) suspendSlowPolling() {
 		window.setTimeout = (handler, delayMs) => (delayMs < 10_000 ? startTimer(handler, delayMs) : 0);
 		document.dispatchEvent(new Event("visibilitychange"));
 	}`)
+}
+
+// suspendRequests delays each new request whose path starts with pathPrefix until resumeRequests is called. A page
+// otherwise shows a pending request for too short a time for WaitForText to observe it.
+func (f fixture) suspendRequests(pathPrefix string) (resumeRequests func()) {
+	f.runScript(fmt.Sprintf(`{
+		const sendRequest = fetch;
+		const resumption = new Promise((resolve) => { window.resumeRequests = resolve; });
+		window.fetch = async (path, options) => {
+			if (path.startsWith(%q)) await resumption;
+			return sendRequest(path, options);
+		};
+	}`, pathPrefix))
+	return func() { f.runScript("window.resumeRequests()") }
 }
 
 func TestPageThatCannotBeRenderedShowsNoOldReading(t *testing.T) {

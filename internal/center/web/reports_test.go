@@ -117,9 +117,11 @@ func TestStandbyReportSeparatesADeficitFromOtherIntervals(t *testing.T) {
 	f.cluster.SetLeader(0)
 	f.ClickText("Download CSV")
 	f.WaitForText("Cannot read the report")
+	resumeRequests := f.suspendRequests("/v1/standby-report?")
 	f.FillField("day", "2027-07-13")
 	f.WaitForText(`lower reserve\. Loading…`)
 	f.cluster.SetLeader(1)
+	resumeRequests()
 	f.WaitForText("Download CSV Newest first .* This period is before the first record")
 }
 
