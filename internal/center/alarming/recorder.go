@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,9 @@ type Recorder struct {
 	pending, recovering []pendingTransition
 	// peakDeficit is the highest argument of ObserveDeficit that SaveTransitions has yet to save.
 	peakDeficit atomic.Int64
+	// settlementFailure is the message for the newest argument of ObserveSettlement. It is nil until this node has
+	// settled as the leader.
+	settlementFailure atomic.Pointer[string]
 }
 
 // pendingTransition is a difference from the saved alarms that the leader of term has seen without interruption.
@@ -61,20 +65,42 @@ func (r *Recorder) ObserveDeficit(deficit units.WattHours) {
 	}
 }
 
+// ObserveSettlement takes the result of each of the leader's attempts to store the settlement.
+// It may run concurrently with the other methods.
+func (r *Recorder) ObserveSettlement(err error) {
+	var message string
+	if err != nil {
+		message = "trades are not settled: " + strings.ReplaceAll(err.Error(), "\n", "; ")
+	}
+	r.settlementFailure.Store(&message)
+}
+
+// describeSettlementFailure continues the alarm of an earlier leader until this one has a result.
+func (r *Recorder) describeSettlementFailure(view *round.View) string {
+	if message := r.settlementFailure.Load(); message != nil {
+		return *message
+	}
+	if open := view.State.Alarms.FindOpen(settlementFailingName); open != nil {
+		return open.GetNewestRevision().Message
+	}
+	return ""
+}
+
 // SaveTransitions evaluates every rule, and saves the transitions that have lasted for their delay.
 func (r *Recorder) SaveTransitions(ctx context.Context) error {
 	status, _ := r.backend.WatchStatus()
 	if !status.IsLeader {
 		r.peakDeficit.Store(0)
+		r.settlementFailure.Store(nil)
 		return nil
 	}
 	members, peakDeficit := r.backend.Progress().Members, r.peakDeficit.Load()
 	isPeakDeferred := false
 	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
+		findCondition(conditions, settlementFailingName).Message = r.describeSettlementFailure(view)
 		if deficit := units.WattHours(peakDeficit); deficit > view.State.Ledger.GetDeficit() {
-			isDeficit := func(condition alarmlog.AlarmCondition) bool { return condition.Name == reserveDeficitName }
-			conditions[slices.IndexFunc(conditions, isDeficit)].Message = describeDeficit(deficit)
+			findCondition(conditions, reserveDeficitName).Message = describeDeficit(deficit)
 			open := view.State.Alarms.FindOpen(reserveDeficitName)
 			isPeakDeferred = open != nil && !isRevisionDue(view, open)
 		}
@@ -90,6 +116,11 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 		r.peakDeficit.CompareAndSwap(peakDeficit, 0)
 	}
 	return err
+}
+
+// findCondition takes the name of one of alarmRules.
+func findCondition(conditions []alarmlog.AlarmCondition, name string) *alarmlog.AlarmCondition {
+	return &conditions[slices.IndexFunc(alarmRules, func(rule alarmRule) bool { return rule.name == name })]
 }
 
 func isRevisionDue(view *round.View, open *alarmlog.Alarm) bool {

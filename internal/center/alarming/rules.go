@@ -19,10 +19,12 @@ import (
 const (
 	maxAlarmSiteCount  = 20
 	reserveDeficitName = "reserve_deficit"
+	// settlementFailingName is the rule whose condition comes from Recorder.ObserveSettlement.
+	settlementFailingName = "settlement_failing"
 )
 
 // alarmRule is a kind of alarm. It has either describeFleet, or findSubjects, or findCondition, or affectsSite and
-// siteCondition.
+// siteCondition, unless the Recorder supplies its condition.
 type alarmRule struct {
 	name, severity string
 	// delay is the time for which the leader must see the condition before the alarm is active.
@@ -106,6 +108,7 @@ var alarmRules = []alarmRule{
 	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
 	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
+	{name: settlementFailingName, severity: "critical", delay: time.Minute},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
 		siteCondition: "the lease has expired"},
 	{name: "raise_late", severity: "warning", findSubjects: findLateRaises},

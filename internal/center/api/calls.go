@@ -120,7 +120,7 @@ func convertCall(call *fleet.Call) client.StandbyCall {
 		Released:       call.Released,
 		Delivered:      call.GetDeliveredEnergy(),
 		IsMetered:      call.IsMetered(),
-		Uncertainty:    call.Metering.Uncertainty,
+		Uncertainty:    call.GetUncertainty(),
 		UnobservedMS:   call.GetUnobservedTime().Milliseconds(),
 		SuspendsOrders: call.IsOpen() && call.SuspendsOrders,
 	}

@@ -28,14 +28,14 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.EditSite != nil:
-		return bindCheck(checkSiteEdit, change.EditSite)
+		return bindCheck(checkSiteEdit, change)
 	case change.SetSignal != nil:
 		return bindCheck(checkSignalPower, change.SetSignal)
 	case change.StartRaise != nil:
 		return bindCheck(checkRaiseDeadline, change.StartRaise)
 	case change.SetSchedule != nil:
 		return bindCheck(checkRemovedSales, change.SetSchedule)
-	case change.RetireSite != "" || change.SetSettings != nil || change.Economics != nil:
+	case change.RetireSite != "" || change.SetSettings != nil || change.Economics != nil || change.AcceptClockStep != nil:
 		return bindCheck(checkDuringUpgrade, change)
 	default:
 		return nil
@@ -43,7 +43,7 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 }
 
 func checkDuringUpgrade(view *round.View, change *fleet.Change) ([]string, error) {
-	if refusal := view.State.CheckDuringUpgrade(change); refusal != nil {
+	if refusal := view.State.CheckDuringUpgrade(change, fleet.UnixMilli(view.Time.UnixMilli())); refusal != nil {
 		return nil, newFinalRefusal(client.Code(refusal.Code), "%s", refusal.Reason)
 	}
 	return nil, nil
@@ -90,8 +90,9 @@ func listRaiseWarnings(state *fleet.State, isJoined func(*fleet.Raise) bool) (wa
 	return warnings
 }
 
-func checkSiteEdit(view *round.View, edit *fleet.SiteEdit) ([]string, error) {
-	return listEditWarnings(view, edit), checkRegionSpelling(view.State, edit.Region)
+func checkSiteEdit(view *round.View, change *fleet.Change) ([]string, error) {
+	_, err := checkDuringUpgrade(view, change)
+	return listEditWarnings(view, change.EditSite), cmp.Or(checkRegionSpelling(view.State, change.EditSite.Region), err)
 }
 
 func checkRaiseDeadline(view *round.View, request *fleet.RaiseRequest) ([]string, error) {

@@ -113,6 +113,8 @@ func convertSettlementError(err error) error {
 		return newFinalRefusal(client.CodeInvalid, "%v; choose a shorter period", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		return newRefusal(client.CodeTimeout, "the settlement took more than %s; repeat the request", requestTimeout)
+	case errors.Is(err, settlement.ErrNeedsUpgrade):
+		return newRefusal(client.CodeConflict, "%v", err)
 	case errors.Is(err, settlement.ErrUnreadable):
 		return newRefusal(client.CodeInternal, "%v", err)
 	default:

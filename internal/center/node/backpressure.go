@@ -45,7 +45,7 @@ func (q *changeQueue) checkBacklogs(change *fleet.Change, byteCount int) error {
 	if isUnaudited || q.plane.GetLeaderTerm() == 0 || state.Results.FindForActor(change.Actor, change.Key) != nil {
 		return nil
 	}
-	if err := state.CheckHistorySpace(change); err != nil {
+	if err := state.CheckHistorySpace(change, len(q.waiters)); err != nil {
 		return backlogError{err}
 	}
 	factor := 1
@@ -53,8 +53,10 @@ func (q *changeQueue) checkBacklogs(change *fleet.Change, byteCount int) error {
 		factor = urgentChangeFactor
 	}
 	changes, unauditedBytes := state.Audit.ListAfter(q.auditedSequence.Load())
+	// During an upgrade, the state drops the oldest audit records beyond a size that small changes can reach too.
+	hasSizeLimit := byteCount > smallChangeBytes || state.IsUpgrading()
 	if len(changes) >= factor*maxUnauditedCount ||
-		byteCount > smallChangeBytes && unauditedBytes+q.waitingByteCount >= factor*maxUnauditedBytes {
+		hasSizeLimit && unauditedBytes+q.waitingByteCount >= factor*maxUnauditedBytes {
 		return errAuditBacklog
 	}
 	return nil

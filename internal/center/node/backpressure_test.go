@@ -49,3 +49,12 @@ func TestFullHistoryRefusesOrdersButNotCalls(t *testing.T) {
 	_, err = queue.queueChange(fleet.Change{Key: "call", PlaceCall: &fleet.CallRequest{}})
 	require.NoError(t, err)
 }
+
+func TestSmallChangeWaitsForTheAuditLogDuringAnUpgrade(t *testing.T) {
+	queue := newLeadingQueue()
+	state := queue.plane.State
+	state.ClusterVersion = 3
+	state.Audit.AddChange(&fleet.Change{Actor: strings.Repeat("x", maxUnauditedBytes)}, &fleet.Result{}, nil)
+	require.ErrorIs(t, queue.checkBacklogs(&fleet.Change{PlaceOrder: &fleet.OrderRequest{}}, 100), errAuditBacklog)
+	require.NoError(t, queue.checkBacklogs(&fleet.Change{PlaceCall: &fleet.CallRequest{}}, 100))
+}

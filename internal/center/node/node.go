@@ -268,7 +268,8 @@ func (n *node) createOperatorAPI() {
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
 		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
-		alarms, trades := n.host.standby.alarms, settling.NewRecorder(n.backend, settlements)
+		alarms := n.host.standby.alarms
+		trades := settling.NewRecorder(n.backend, settlements, alarms.ObserveSettlement)
 		n.jobs = append(n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},

@@ -17,31 +17,32 @@ import (
 const (
 	// JobInterval is the period of Recorder.RecordSettlement.
 	JobInterval = 10 * time.Second
-	// assumedDelay exceeds the usual time from the end of an interval until it is stored.
-	assumedDelay = 3 * JobInterval
 	// recordingTimeout bounds one call of RecordSettlement, so that a long backlog does not delay new intervals.
 	recordingTimeout = 4 * time.Minute
 )
 
 // Recorder is the job that stores settlements.
 type Recorder struct {
-	backend    controllog.Backend
-	settlement *settlement.Service
+	backend       controllog.Backend
+	settlement    *settlement.Service
+	observeResult func(error)
 }
 
-// NewRecorder returns a recorder that stores through service.
-func NewRecorder(backend controllog.Backend, service *settlement.Service) *Recorder {
-	return &Recorder{backend: backend, settlement: service}
+// NewRecorder returns a recorder that stores through service. While this node leads, observeResult gets each result of
+// RecordSettlement.
+func NewRecorder(backend controllog.Backend, service *settlement.Service, observeResult func(error)) *Recorder {
+	return &Recorder{backend: backend, settlement: service, observeResult: observeResult}
 }
 
 // RecordSettlement stores the settlement of the intervals that have ended. It does nothing unless this node leads.
-func (r *Recorder) RecordSettlement(ctx context.Context) error {
+func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
 	if !controllog.IsLeader(r.backend) {
 		return nil
 	}
+	defer func() { r.observeResult(err) }()
 	recordingContext, cancel := context.WithTimeout(ctx, recordingTimeout)
 	defer cancel()
-	err := r.backend.WaitForRead(recordingContext)
+	err = r.backend.WaitForRead(recordingContext)
 	if err != nil {
 		return err
 	}
@@ -81,12 +82,7 @@ func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
 		margin := telemetry.TotalInterval.Milliseconds()
 		return telemetry.TimeRange{FromUnixMilli: int64(start) - margin, ToUnixMilli: int64(end) + margin}
 	}
-	progress := state.Settlement
-	if !state.HasVersion4() && state.Calendar.Time != 0 {
-		// No leader reports its progress. The intervals that have ended are taken to be stored after assumedDelay.
-		storedAt := state.Calendar.Time.Add(-assumedDelay)
-		progress.StoredUntil = settlement.Period{Start: storedAt}.Align().Start
-	}
+	progress := state.GetSettlementProgress()
 	if progress.StoredUntil == 0 {
 		return telemetry.HoldAll()
 	}

@@ -153,6 +153,8 @@ func (l Log) ClassifyCondition(condition AlarmCondition) Transition {
 		return Unchanged
 	case condition.Message == "":
 		return Cleared
+	case open != nil && open.isSameWithoutSubjects(condition):
+		return Narrowed
 	case open == nil || !open.PresentScope.Contains(condition.Scope):
 		return Raised
 	case !condition.Scope.Contains(open.PresentScope):
@@ -160,6 +162,14 @@ func (l Log) ClassifyCondition(condition AlarmCondition) Transition {
 	default:
 		return Unchanged
 	}
+}
+
+// isSameWithoutSubjects reports whether the alarm was raised before cluster version 4, and condition only names its
+// subjects. Several subjects under a new message may include one that no acknowledgement covers.
+func (a *Alarm) isSameWithoutSubjects(condition AlarmCondition) bool {
+	subjectCount := len(condition.Scope.Subjects)
+	return len(a.PresentScope.Subjects) == 0 &&
+		(subjectCount == 1 || subjectCount > 1 && condition.Message == a.Message)
 }
 
 // Observation is a condition that has differed from the log since the time Since.

@@ -64,18 +64,22 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 	case (steps.Held - expected).Abs() > contact.MaxClockStep:
 		return newRefusal(RefusedConflict, "the held step is %v, not %v", steps.Held.Round(time.Second), expected)
 	}
-	// Trades in a closed month would appear in no report.
-	month := t.command.Time.Add(steps.Held).Time().Format("2006-01")
-	for _, closed := range t.ClosedMonths {
-		if closed.Month == month && t.HasVersion4() {
-			return newRefusal(RefusedConflict,
-				"the step leads into the closed month %s; accept it once the clocks have passed that month", month)
-		}
+	if refusal := t.checkStepTarget(t.command.Time.Add(steps.Held)); refusal != nil && t.HasVersion4() {
+		return refusal
 	}
 	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
 	if steps.Held < 0 && t.HasVersion4() {
 		t.Calendar.StepsBack -= steps.Held
 		t.Calendar.RepeatedUntil = max(t.Calendar.RepeatedUntil, t.command.Time.Add(maxStepDelay))
+	}
+	return nil
+}
+
+// checkStepTarget refuses a step to a time in a closed month, whose further trades would appear in no report.
+func (s *State) checkStepTarget(target UnixMilli) *Refusal {
+	if month := target.Time().Format("2006-01"); s.ClosedMonths.Find(month) != nil {
+		return newRefusal(RefusedConflict,
+			"the step leads into the closed month %s; accept it once the clocks have passed that month", month)
 	}
 	return nil
 }

@@ -62,6 +62,15 @@ func (c *Call) GetUnobservedTime() time.Duration {
 	return max((end-c.Start).GetOffset()-c.Run.Observed, 0)
 }
 
+// GetUncertainty returns the energy by which missing readings may change GetDeliveredEnergy of a closed call. Before
+// the first metering, that is the call's energy in the unobserved time.
+func (c *Call) GetUncertainty() units.WattHours {
+	if !c.IsOpen() && c.Metering.Count == 0 {
+		return c.Power.For(c.GetUnobservedTime())
+	}
+	return c.Metering.Uncertainty
+}
+
 // GetFinalShortfall returns the energy that a closed call did not deliver, of that which was due by its end.
 // Sites deliver without a leader, so only the meters can show a shortfall in the unobserved time.
 func (c *Call) GetFinalShortfall() units.WattHours {

@@ -7,8 +7,14 @@ import (
 	"time"
 )
 
-// maxHistoryFactor is the multiple of its usual size at which a history of trades takes no further one.
-const maxHistoryFactor = 6
+const (
+	// maxHistoryFactor is the multiple of its usual size at which a history of trades takes no further one.
+	maxHistoryFactor = 6
+	// settlementInterval is the length of the intervals that settlement stores.
+	settlementInterval = UnixMilli(5 * time.Minute / time.Millisecond)
+	// assumedSettlementDelay exceeds the usual time from the end of such an interval until it is stored.
+	assumedSettlementDelay = 30 * time.Second
+)
 
 // SettlementProgress says what settlement has stored. It is zero before cluster version 4.
 type SettlementProgress struct {
@@ -24,6 +30,16 @@ type SettlementUpdate struct {
 	SettlementProgress
 	// AcceptedSteps is that of the calendar time in which the progress was measured.
 	AcceptedSteps time.Duration
+}
+
+// GetSettlementProgress returns Settlement. Before cluster version 4, no leader reports its progress, so the intervals
+// that have ended are taken to be stored after assumedSettlementDelay.
+func (s *State) GetSettlementProgress() SettlementProgress {
+	if s.HasVersion4() || s.Calendar.Time == 0 {
+		return s.Settlement
+	}
+	storedAt := s.Calendar.Time.Add(-assumedSettlementDelay)
+	return SettlementProgress{StoredUntil: storedAt - storedAt%settlementInterval}
 }
 
 // deferEvictions leaves the removal of trades to applySettlementUpdate, and that of audit records to the audit log.
@@ -42,15 +58,9 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 	if update.StoredUntil != 0 && update.AcceptedSteps == t.Calendar.Steps.Accepted {
 		t.Settlement, storedUntil = update.SettlementProgress, update.StoredUntil
 	}
-	isStored := func(runs ...RunPeriod) bool {
-		return !slices.ContainsFunc(
-			runs,
-			func(run RunPeriod) bool { return run.Start < run.End && run.End > storedUntil },
-		)
-	}
 	orders, schedules := &t.Orders.Closed, &t.Schedules.Closed
 	*orders = deleteOldest(*orders, len(*orders)-maxClosedOrderCount, func(order Order) bool {
-		return isStored(order.ListRuns()...)
+		return !hasRunAfter(order.ListRuns(), storedUntil)
 	})
 	*schedules = deleteOldest(*schedules, t.Schedules.countSurplus(), func(schedule Schedule) bool {
 		return schedule.GetEnd() <= storedUntil
@@ -77,8 +87,12 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 		}
 	}
 	t.Calls = deleteOldest(t.Calls, surplus, func(call Call) bool {
-		return isStored(call.ListRuns()...) && !t.isNeededByOpenADR(&call, t.command.Time)
+		return !hasRunAfter(call.ListRuns(), storedUntil) && !t.isNeededByOpenADR(&call, t.command.Time)
 	})
+}
+
+func hasRunAfter(runs []RunPeriod, after UnixMilli) bool {
+	return slices.ContainsFunc(runs, func(run RunPeriod) bool { return run.Start < run.End && run.End > after })
 }
 
 // deleteOldest removes those of the first count elements that match. It does not modify list.
@@ -90,7 +104,11 @@ func deleteOldest[List ~[]Element, Element any](list List, count int, matches fu
 }
 
 // CheckHistorySpace returns an error if change adds a trade to a history that settlement must first shorten.
-func (s *State) CheckHistorySpace(change *Change) error {
+// pendingCount bounds the trades that are submitted and have yet to be applied.
+func (s *State) CheckHistorySpace(change *Change, pendingCount int) error {
+	if s.IsUpgrading() {
+		return s.checkImmediateEviction(change, pendingCount+1)
+	}
 	checkCount := func(name string, count, usualCount int) error {
 		if count < maxHistoryFactor*usualCount {
 			return nil
@@ -114,4 +132,40 @@ func (s *State) CheckHistorySpace(change *Change) error {
 	default:
 		return nil
 	}
+}
+
+// checkImmediateEviction is CheckHistorySpace before cluster version 4, when a full history drops its oldest trade for
+// each of addedCount new ones, and for each open one that closes.
+func (s *State) checkImmediateEviction(change *Change, addedCount int) error {
+	storedUntil := s.GetSettlementProgress().StoredUntil
+	var name string
+	var dropsUnstored bool
+	switch {
+	case storedUntil == 0: // Cluster version 2 saves no time.
+	case change.PlaceOrder != nil:
+		evicted := listEvicted(s.Orders.Closed, len(s.Orders.Open)+addedCount, maxClosedOrderCount)
+		name, dropsUnstored = "orders", slices.ContainsFunc(evicted, func(order Order) bool {
+			return hasRunAfter(order.ListRuns(), storedUntil)
+		})
+	case change.PlaceCall != nil:
+		evicted := listEvicted(s.Calls, 1, maxCallCount)
+		name, dropsUnstored = "standby calls", len(evicted) > 0 && hasRunAfter(evicted[0].ListRuns(), storedUntil)
+	case change.SetSchedule != nil && change.SetSchedule.ID == 0:
+		added := make([]Schedule, addedCount)
+		added[0].Intervals = change.SetSchedule.Intervals
+		book := ScheduleBook{Closed: slices.Concat(s.Schedules.Closed, s.Schedules.Open, added)}
+		evicted := s.Schedules.Closed[:min(book.countSurplus(), len(s.Schedules.Closed))]
+		name, dropsUnstored = "schedules", slices.ContainsFunc(evicted, func(schedule Schedule) bool {
+			return schedule.GetEnd() > storedUntil
+		})
+	}
+	if dropsUnstored {
+		return fmt.Errorf("the %s that wait for settlement are at their limit until every voter is upgraded", name)
+	}
+	return nil
+}
+
+// listEvicted returns the elements that leave a history of at most maxCount when addedCount are appended.
+func listEvicted[Element any](history []Element, addedCount, maxCount int) []Element {
+	return history[:min(max(len(history)+addedCount-maxCount, 0), len(history))]
 }

@@ -84,6 +84,12 @@ func TestOnlySettledTradesAreEvicted(t *testing.T) {
 				f.applyChange(test.buildChange(f))
 			}
 			require.Equal(t, test.usualCount, test.countTrades(old.State), "cluster version 3")
+			if change := test.buildChange(old); change.SetSignal == nil { // A signal takes a day to fill its history.
+				old.Calendar.Time = start
+				require.ErrorContains(t, old.CheckHistorySpace(&change, 0), "until every voter is upgraded")
+				old.Calendar.Time = old.now.Add(6 * time.Minute)
+				require.NoError(t, old.CheckHistorySpace(&change, 0), "the oldest trades are stored")
+			}
 			f.settleUntil(start)
 			require.GreaterOrEqual(t, test.countTrades(f.State), test.usualCount+49)
 			f.settleUntil(f.now)
@@ -96,13 +102,13 @@ func TestCancelledCallsEvictNoCallThatRan(t *testing.T) {
 	f := newHistoryFixture(4)
 	f.applyChange(Change{PlaceCall: &CallRequest{Power: 1, Duration: time.Millisecond}})
 	announcement := Change{PlaceCall: &CallRequest{Power: 1, Duration: time.Second, Start: f.now.Add(time.Hour)}}
-	for id := CallID(2); f.CheckHistorySpace(&announcement) == nil; id++ {
+	for id := CallID(2); f.CheckHistorySpace(&announcement, 0) == nil; id++ {
 		f.applyChange(announcement)
 		f.applyChange(Change{EndCall: id})
 	}
 	require.True(t, f.NeedsSettlementUpdate(SettlementProgress{}))
 	f.settleUntil(0)
-	require.NoError(t, f.CheckHistorySpace(&announcement), "cancelled calls need no settlement")
+	require.NoError(t, f.CheckHistorySpace(&announcement, 0), "cancelled calls need no settlement")
 	f.settleUntil(f.now)
 	require.Len(t, f.Calls, maxCallCount+1)
 	require.NotNil(t, f.Calls.Find(1))

@@ -1,18 +1,26 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// CheckDuringUpgrade refuses a new change that could weaken the reserve because a voter still runs an earlier release,
-// whose rules every replica must then apply (R4). It changes nothing.
-func (s *State) CheckDuringUpgrade(change *Change) *Refusal {
-	if s.ClusterVersion == 0 || s.HasVersion4() || s.FindResult(change) != nil {
+// CheckDuringUpgrade refuses a new change that could weaken the reserve or falsify settlement because a voter still
+// runs an earlier release, whose rules every replica must then apply (R4). It changes nothing.
+func (s *State) CheckDuringUpgrade(change *Change, now UnixMilli) *Refusal {
+	if !s.IsUpgrading() || s.FindResult(change) != nil {
 		return nil
 	}
-	if subject := s.describeUncheckedLowering(change); subject != "" {
+	if change.AcceptClockStep != nil {
+		return s.checkStepTarget(now.Add(*change.AcceptClockStep))
+	}
+	if subject := cmp.Or(
+		s.describeUncheckedLowering(change),
+		s.describeUnrecordedEdit(change.EditSite),
+	); subject != "" {
 		return newRefusal(RefusedConflict, "%s is refused until every voter is upgraded", subject)
 	}
 	return nil
@@ -39,4 +47,23 @@ func (s *State) describeUncheckedLowering(change *Change) string {
 		}
 	}
 	return ""
+}
+
+// describeUnrecordedEdit returns "" unless edit, which may be nil, replaces a value that settlement needs for the
+// site's past, and that only cluster version 4 keeps.
+func (s *State) describeUnrecordedEdit(edit *SiteEdit) string {
+	if edit == nil {
+		return ""
+	}
+	site, exists := s.FindSite(edit.Site)
+	switch previous := s.readRegistration(edit.Site); {
+	case !exists || s.Ledger.Rows[site].State == escrow.NeverLeased:
+		return ""
+	case cmp.Or(edit.Region, previous.Region) != previous.Region:
+		return "a new region for a site"
+	case cmp.Or(edit.RatedPower, previous.RatedPower) < previous.RatedPower:
+		return "a lower rated power"
+	default:
+		return ""
+	}
 }

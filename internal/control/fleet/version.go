@@ -23,6 +23,9 @@ func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
 // HasVersion4 is HasVersion3 for cluster version 4.
 func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
 
+// IsUpgrading reports whether a voter may still run an earlier release. A new cluster starts at SupportedVersion.
+func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.HasVersion4() }
+
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
 	if command.IsFormat1 {

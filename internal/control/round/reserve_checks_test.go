@@ -54,7 +54,7 @@ func TestLoweringIsRefusedWhileItsCheckAwaitsAnUpgrade(t *testing.T) {
 	} {
 		for version := fleet.MinWritableVersion; version <= fleet.SupportedVersion; version++ {
 			f.State.ClusterVersion = version
-			require.Equal(t, version < test.firstVersion, f.State.CheckDuringUpgrade(&test.change) != nil,
+			require.Equal(t, version < test.firstVersion, f.State.CheckDuringUpgrade(&test.change, 0) != nil,
 				"%+v at version %d", test.change, version)
 		}
 	}

@@ -3,6 +3,7 @@ package settlement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,9 @@ const (
 
 // ErrTooLarge means that a period has more than maxLineCount lines.
 var ErrTooLarge = fmt.Errorf("the period has more than %d pairs of a trade and a 5-minute interval", maxLineCount)
+
+// ErrNeedsUpgrade means that a record is not stored, because a voter of an earlier release could not read it.
+var ErrNeedsUpgrade = errors.New("it can be stored once every voter is upgraded")
 
 // storedKinds gives each Kind its number in a record's key. Only append to it.
 var storedKinds = []Kind{KindOrder, KindSchedule, KindCall, KindSignal}
@@ -160,12 +164,22 @@ func (s *Service) loadLines(ctx context.Context, inputs *Inputs, period Period) 
 	return lines, nil
 }
 
-func (s *Service) saveLines(ctx context.Context, lines []Line) error {
+// saveLines stores the other lines even if it returns ErrNeedsUpgrade for one.
+func (s *Service) saveLines(ctx context.Context, inputs *Inputs, lines []Line) error {
 	var heads, continuations []recordstore.Item
+	var upgradeErr error
 	for index := range lines {
 		items, err := encodeLine(lines[index])
 		if err != nil {
 			return err
+		}
+		if len(items) > 1 && inputs.IsUpgrading {
+			upgradeErr = fmt.Errorf(
+				"%s exceeds one record: %w",
+				inputs.formatName(&lines[index].Trade),
+				ErrNeedsUpgrade,
+			)
+			continue
 		}
 		heads, continuations = append(heads, items[0]), append(continuations, items[1:]...)
 	}
@@ -173,5 +187,5 @@ func (s *Service) saveLines(ctx context.Context, lines []Line) error {
 	if err := s.records.SaveRecords(ctx, recordstore.Settlement, continuations); err != nil {
 		return err
 	}
-	return s.records.SaveRecords(ctx, recordstore.Settlement, heads)
+	return cmp.Or(s.records.SaveRecords(ctx, recordstore.Settlement, heads), upgradeErr)
 }

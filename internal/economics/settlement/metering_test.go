@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -43,6 +44,18 @@ func TestLinesBeyondOneRecordAreStored(t *testing.T) {
 	f.inputs.Trades = append(f.inputs.Trades, signal)
 	expected, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
 	require.NoError(t, err)
+
+	f.inputs.IsUpgrading = true
+	_, err = f.service.RecordIntervals(t.Context(), f.inputs.Horizon, f.copyInputs)
+	require.ErrorIs(t, err, ErrNeedsUpgrade)
+	require.Len(t, f.records[recordstore.Settlement], 1_500, "the orders are stored")
+	for _, item := range f.records[recordstore.Settlement] {
+		var line Line // An earlier release decodes each record like this.
+		require.NoError(t, json.Unmarshal(item.Value, &line))
+		require.True(t, line.Version == formatVersion && len(line.Spans) > 0, string(item.Value))
+	}
+
+	f.inputs.IsUpgrading = false
 	f.recordIntervals()
 	f.inputs.Trades = nil
 	stored, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
@@ -147,6 +160,12 @@ func TestMonthWithMoreLinesThanOneReportCloses(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, expected, 5)
 
+	f.inputs.IsUpgrading = true
+	_, err = f.service.PrepareMonth(t.Context(), f.inputs, month, false)
+	require.ErrorIs(t, err, ErrNeedsUpgrade)
+	require.Empty(t, f.records[recordstore.MonthRecord])
+
+	f.inputs.IsUpgrading = false
 	prepared, err := f.service.PrepareMonth(t.Context(), f.inputs, month, false)
 	require.NoError(t, err)
 	require.Empty(t, prepared.Gap)
@@ -196,7 +215,7 @@ func TestIncompleteLinesOfAnEarlierReleaseAreMeteredAgain(t *testing.T) {
 		for index := range lines {
 			lines[index].Awaited = nil
 		}
-		require.NoError(t, f.service.saveLines(t.Context(), lines))
+		require.NoError(t, f.service.saveLines(t.Context(), f.inputs, lines))
 		f.service, f.inputs.Horizon = NewService(f.fakeStore, f.fakeStore), f.inputs.Horizon.Add(age)
 		f.inputs.Sites[0].IsInactive = true
 		f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
@@ -207,5 +226,13 @@ func TestIncompleteLinesOfAnEarlierReleaseAreMeteredAgain(t *testing.T) {
 			require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, month))
 		}
 		f.requireResult(client.SettlementComplete, 3_600)
+	}
+}
+
+func TestInputsStateAnUnfinishedUpgrade(t *testing.T) {
+	for version, expected := range map[fleet.ClusterVersion]bool{0: false, 3: true, 4: false} {
+		state := fleet.NewState()
+		state.ClusterVersion = version
+		require.Equal(t, expected, CopyInputs(state, tradeStart).IsUpgrading, "version %d", version)
 	}
 }

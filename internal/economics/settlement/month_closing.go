@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -112,6 +113,9 @@ func (s *Service) collectLines(ctx context.Context, inputs *Inputs, period Perio
 	err := s.RecordPeriod(ctx, inputs, period)
 	if err == nil {
 		lines, err = s.listOpenLines(ctx, inputs, period)
+	}
+	if errors.Is(err, ErrTooLarge) && inputs.IsUpgrading {
+		return fmt.Errorf("the month has more than %d lines: %w", s.maxLineCount, ErrNeedsUpgrade)
 	}
 	middle := truncateTime((period.Start+period.End)/2, intervalLength)
 	if errors.Is(err, ErrTooLarge) && middle > period.Start {

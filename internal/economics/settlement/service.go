@@ -260,7 +260,7 @@ func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Per
 		}
 		intervals[start], err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
 		if err == nil {
-			err = s.saveLines(ctx, intervals[start])
+			err = s.saveLines(ctx, inputs, intervals[start])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("settle the interval at %s: %w", start.FormatRFC3339(), err)

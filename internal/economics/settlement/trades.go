@@ -98,6 +98,8 @@ type Inputs struct {
 	Regions      []string
 	Economics    commercial.Inputs
 	ClosedMonths commercial.ClosedMonths
+	// IsUpgrading is set while a voter may be unable to read the continuations of a line or the pages of a month (R4).
+	IsUpgrading bool
 }
 
 // GetHorizon returns Inputs.Horizon for the given time.
@@ -107,7 +109,7 @@ func GetHorizon(now fleet.UnixMilli) fleet.UnixMilli { return now.Add(-telemetry
 func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	inputs := &Inputs{
 		Horizon: GetHorizon(now), Sites: make([]Site, len(state.Sites)), Regions: slices.Clone(state.Regions),
-		Economics: state.Economics, ClosedMonths: state.ClosedMonths,
+		Economics: state.Economics, ClosedMonths: state.ClosedMonths, IsUpgrading: state.IsUpgrading(),
 		Trades: make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
 	}
 	for index := range inputs.Sites {

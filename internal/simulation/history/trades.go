@@ -28,6 +28,8 @@ type SettledTrade struct {
 	Requested units.WattHours `json:"requested_wh,omitempty"`
 	Metered   units.WattHours `json:"metered_wh,omitempty"`
 	Displaced units.WattHours `json:"displaced_wh,omitempty"`
+	// Uncertainty is the center's bound on the error of Metered. It is positive for an estimate.
+	Uncertainty units.WattHours `json:"uncertainty_wh,omitempty"`
 	// IsIncomplete is true if the center lacks readings for the trade.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 }

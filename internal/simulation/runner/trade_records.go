@@ -59,7 +59,7 @@ func recordSettlement(ctx context.Context, operator *load.Operator, run *history
 	for _, row := range report.Rows {
 		settlement.Trades = append(settlement.Trades, history.SettledTrade{
 			Name: row.Trade, Requested: row.Requested, Metered: row.Metered, Displaced: row.Displaced,
-			IsIncomplete: row.Status == client.SettlementIncomplete || row.Status == client.SettlementEstimated,
+			Uncertainty: row.Uncertainty, IsIncomplete: row.Status == client.SettlementIncomplete,
 		})
 	}
 	operator.Recorder.Append(history.Record{Time: clock.Now(), Settlement: settlement})

@@ -50,24 +50,29 @@ func (a *analysis) findUncheckedReason() string {
 	return ""
 }
 
-// checkSettlement requires that the trades together are settled at the energy that the batteries metered under them.
+// checkSettlement requires that the trades together are settled at the energy that the batteries metered under them,
+// within the uncertainty that the settlement states.
 func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 	if a.settlement == nil || !slices.ContainsFunc(a.requests, request.isTrade) {
 		return
 	}
 	report := &SettlementReport{Unchecked: a.findUncheckedReason()}
-	var settledWh float64
+	var settledWh, uncertaintyWh float64
 	for _, trade := range a.settlement.Trades {
-		settledWh += float64(trade.Metered)
-		if trade.IsIncomplete && report.Unchecked == "" {
-			report.Unchecked = trade.Name + " lacks readings"
-			if a.countCheck(Settlement, !slices.ContainsFunc(a.sites, (*site).mayLackReadings)) {
-				a.addViolation(Settlement, a.run.SettledAt, "%s is incomplete, although no site stopped", trade.Name)
-			}
+		settledWh, uncertaintyWh = settledWh+float64(trade.Metered), uncertaintyWh+float64(trade.Uncertainty)
+		if report.Unchecked != "" || !trade.IsIncomplete && trade.Uncertainty == 0 {
+			continue
+		}
+		status := "estimated"
+		if trade.IsIncomplete {
+			status, report.Unchecked = "incomplete", trade.Name+" lacks readings"
+		}
+		if a.countCheck(Settlement, !slices.ContainsFunc(a.sites, (*site).mayLackReadings)) {
+			a.addViolation(Settlement, a.run.SettledAt, "%s is %s, although no site stopped", trade.Name, status)
 		}
 	}
 	batteryWh, toleranceWh := a.measureTradedEnergy(fleet)
-	toleranceWh += a.boundIslandError()
+	toleranceWh += a.boundIslandError() + uncertaintyWh
 	report.SettledMWh, report.BatteryMWh = convertToMWh(settledWh), convertToMWh(batteryWh)
 	report.ToleranceMWh, a.report.Settlement = convertToMWh(toleranceWh), report
 	if report.Unchecked == "" && a.countCheck(Settlement, math.Abs(settledWh-batteryWh) > toleranceWh) {
@@ -152,10 +157,10 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	if a.report.Settlement == nil {
 		return 0
 	}
-	var settledWh float64
+	var settledWh, uncertaintyWh float64
 	for _, trade := range a.settlement.Trades {
 		if trade.Name == fmt.Sprint("schedule-", sold.ID) {
-			settledWh = float64(trade.Metered)
+			settledWh, uncertaintyWh = float64(trade.Metered), float64(trade.Uncertainty)
 		}
 	}
 	if a.report.Settlement.Unchecked != "" || sale.DisplacedWh > 0 || sale.End > a.settlement.MeteredUntil {
@@ -165,7 +170,8 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	metered.OnsetError += interpolationError
 	window := interval{min(sold.Start, sale.End), sale.End}
 	errorWh := metered.BoundSettlementError(sale.Region, window.export(), window.end.Sub(window.start))
-	if err := sale.CheckSettlement(settledWh, errorWh+a.boundIslandError()); a.countCheck(Settlement, err != nil) {
+	errorWh += a.boundIslandError() + uncertaintyWh
+	if err := sale.CheckSettlement(settledWh, errorWh); a.countCheck(Settlement, err != nil) {
 		a.addViolation(Settlement, sale.End, "%v", err)
 	}
 	return settledWh

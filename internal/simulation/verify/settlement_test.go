@@ -46,7 +46,20 @@ func listTrades(scheduleEnergy, signalEnergy units.WattHours) []history.SettledT
 func TestSettlement(t *testing.T) {
 	incomplete := listTrades(30*kWh, 10*kWh)
 	incomplete[0].IsIncomplete = true
+	estimate := func(energy, uncertainty units.WattHours, hasStop bool) func(*scriptedFleet, *scriptedSite) {
+		script := saleScript{trades: listTrades(energy, 10*kWh)}
+		script.trades[0].Uncertainty = uncertainty
+		return func(f *scriptedFleet, s *scriptedSite) {
+			script.run(f, s)
+			if hasStop {
+				f.startFault(history.Fault{Action: history.PauseSites}, s)()
+			}
+		}
+	}
 	runCases(t, []historyCase{
+		{"estimate within its bound", "", estimate(36*kWh, 6*kWh, true)},
+		{"estimate beyond its bound", "settlement: the trades are", estimate(36*kWh, 2*kWh, true)},
+		{"estimate without a fault", "settlement: is estimated", estimate(30*kWh, kWh, false)},
 		{"exact", "", saleScript{trades: listTrades(30*kWh, 10*kWh)}.run},
 		{"energy counted twice", "settlement: the trades are", saleScript{trades: listTrades(30*kWh, 13*kWh)}.run},
 		{"trade left out", "settlement: the trades are", saleScript{trades: listTrades(30*kWh, 10*kWh)[:1]}.run},

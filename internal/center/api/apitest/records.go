@@ -18,6 +18,8 @@ type memoryRecords struct {
 	mutex   sync.Mutex
 	records map[recordstore.Kind][]recordstore.Item
 	changes []auditlog.DecidedChange[fleet.Result]
+	// settlementErr, if set, is the result of saving a settlement record.
+	settlementErr error
 }
 
 func (m *memoryRecords) addChanges(changes []auditlog.DecidedChange[fleet.Result]) {
@@ -29,6 +31,9 @@ func (m *memoryRecords) addChanges(changes []auditlog.DecidedChange[fleet.Result
 func (m *memoryRecords) SaveRecords(_ context.Context, kind recordstore.Kind, records []recordstore.Item) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if kind == recordstore.Settlement && m.settlementErr != nil {
+		return m.settlementErr
+	}
 	if m.records == nil {
 		m.records = map[recordstore.Kind][]recordstore.Item{}
 	}
