@@ -2,11 +2,13 @@ package openadr_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -172,4 +174,29 @@ func TestCallThatVersion3CancelledBlocksNoModification(t *testing.T) {
 	})
 	f.SetCall("a", formatOffset(day), "PT1H", 7)
 	f.requireCallsAfter(time.Second, "scheduled 7kW 3600s", "cancelled 6kW 3600s", "cancelled 5kW 3600s")
+}
+
+func TestCarriedEnergyReturnsWithoutAFollowingCall(t *testing.T) {
+	for name, loseFollower := range map[string]func(*fixture){
+		"cancelled": func(f *fixture) {
+			f.deleteEvent("a")
+			f.pollAfter(time.Second)
+		},
+		"never placed": func(f *fixture) {
+			_, err := f.operator.PlaceStandbyCall(f.t.Context(), client.StandbyCallRequest{Power: 1, DurationMS: 3_600_000})
+			require.NoError(f.t, err)
+			f.cluster.UpdateView(func(view *round.View) {
+				view.State.Calls = slices.DeleteFunc(view.State.Calls, func(call fleet.Call) bool { return call.ID == 3 })
+			})
+			f.advanceTime(2 * time.Minute)
+		},
+	} {
+		f := startReleasedCall(t)
+		f.setValue("short", setpoint, 0, "PT1M", -6, 0)
+		f.pollAfter(time.Second)
+		loseFollower(f)
+		f.cluster.UpdateView(func(view *round.View) {
+			require.Equal(t, 4*released-98, view.State.Ledger.Policy.GetCommitment(), name)
+		})
+	}
 }

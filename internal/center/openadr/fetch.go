@@ -46,7 +46,7 @@ func (c *connection) fetchEvents(
 			c.mergeEvent(progress, received)
 		}
 	}
-	if len(isListed) > 0 && c.token.Valid() {
+	if slices.ContainsFunc(progress.Events, c.lacksUnits) && len(isListed) > 0 && c.token.Valid() {
 		earlierUnits := progress.ProgramUnits
 		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress))
 		c.markCorrectedEvents(progress, earlierUnits)

@@ -135,3 +135,31 @@ func TestPricesApplyOnceTheProgramsUnitsAreCorrected(t *testing.T) {
 	f.interceptRequests("GET /programs/standby", http.StatusOK, fmt.Sprintf(program, "KWH"))
 	f.requirePricesAfter(time.Second, map[time.Duration]float64{time.Hour: 9000})
 }
+
+func TestMissingPageBeyondTheEndEndsTheList(t *testing.T) {
+	f := startFixture(t)
+	f.SetCall("a", startNow, "PT1H", 5)
+	f.SetCall("b", formatOffset(day), "PT1H", 6)
+	f.pollAfter(0)
+	f.UpdateState(func(state *openadrtest.State) {
+		state.Intercept = func(request *http.Request) (int, any) {
+			if request.URL.Query().Get("skip") == "1" {
+				return http.StatusNotFound, struct{}{}
+			}
+			return 0, nil
+		}
+	})
+	f.deleteEvent("a")
+	f.requireCallsAfter(time.Second, "scheduled 6kW 3600s", "ended_early 5kW 3600s")
+}
+
+func TestProgramIsNotNeededIfEventsStateTheirUnits(t *testing.T) {
+	f := startFixture(t)
+	f.interceptRequests("GET /programs/standby", http.StatusInternalServerError, "{}")
+	f.SetEvent("a", `"intervalPeriod":{"start":"0001-01-01T00:00:00Z","duration":"PT1H"},
+		"payloadDescriptors":[{"payloadType":"DISPATCH_SETPOINT","units":"KW"}],
+		"intervals":[{"id":0,"payloads":[{"type":"DISPATCH_SETPOINT","values":[-4]}]}]`)
+	require.Equal(t, "connected", f.pollAfter(0).State)
+	f.setValue("unstated", setpoint, day, "PT1H", -5, 1)
+	require.Equal(t, "failing", f.pollAfter(time.Second).State)
+}

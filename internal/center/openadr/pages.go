@@ -39,6 +39,8 @@ func (c *connection) visitObjects(ctx context.Context, path string, query url.Va
 		switch {
 		case errors.Is(err, errObjectTooLarge) && (sizeErr == nil || len(isVisited) > visitedCount):
 			objectCount, sizeErr = objectCount+1, err // The later objects may hold a call.
+		case skipCount > 0 && errors.Is(err, statusError(http.StatusNotFound)):
+			return sizeErr // Some servers have no empty page.
 		case err != nil:
 			return err
 		case len(isVisited) > visitedCount:

@@ -2,6 +2,7 @@ package openadr
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -52,6 +53,27 @@ func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrsta
 		}
 	}
 	return nil
+}
+
+// lacksUnits reports whether the event has a mapped payload or report for which only the program could state units.
+func (c *connection) lacksUnits(saved openadrstate.Event) bool {
+	var event struct {
+		Intervals                             []interval
+		PayloadDescriptors, ReportDescriptors []openadrstate.PayloadUnits
+	}
+	_ = json.Unmarshal([]byte(saved.JSON), &event) // parseEvent reports the error.
+	isUnstated := func(current payload) bool {
+		isMapped := scalesByAction[findMapping(c.settings.Mappings, current.Type).Action] != nil
+		return isMapped && findUnits(event.PayloadDescriptors, current.Type) == ""
+	}
+	return slices.ContainsFunc(
+		event.Intervals,
+		func(part interval) bool { return slices.ContainsFunc(part.Payloads, isUnstated) },
+	) ||
+		slices.ContainsFunc(
+			event.ReportDescriptors,
+			func(report openadrstate.PayloadUnits) bool { return report.Units == "" },
+		)
 }
 
 func findUnits(descriptors []openadrstate.PayloadUnits, payloadType string) string {

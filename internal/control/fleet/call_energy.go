@@ -212,6 +212,28 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 		other.Released, call.Released = other.Released+released, call.Released-released
 	}
 	call.Returned = unused
+	t.returnCommitment(unused)
+}
+
+// returnCarriedEnergy gives back the commitment for what calls carry beyond the needs of the calls that follow them.
+func (t *transaction) returnCarriedEnergy(isAffected func(*Call) bool) {
+	for index := range t.Calls {
+		call := &t.Calls[index]
+		if call.Carried == 0 || !isAffected(call) {
+			continue
+		}
+		surplus, end := call.Carried, call.GetDueEnd()
+		for _, other := range t.Calls.ListOpen() { // Scheduled calls are in the order of their starts.
+			if other.State == CallScheduled && other.Start == end {
+				surplus, end = max(surplus-other.GetEnergy(), 0), other.GetDueEnd()
+			}
+		}
+		call.Carried -= surplus
+		t.returnCommitment(surplus)
+	}
+}
+
+func (t *transaction) returnCommitment(unused units.WattHours) {
 	if unused > 0 && slices.ContainsFunc(t.Ledger.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }) {
 		t.Refill.DefersUntil = t.command.Time.Add(UnusedReleaseTimeout)
 	}

@@ -66,6 +66,8 @@ func TestLoadWithMinusOneAsOnlyExportNeedsAnOption(t *testing.T) {
 func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 	for _, text := range []string{
 		"utc,Prix (centimes/kWh)|@0,12.5|@1,25",
+		"utc,Preis (ct. €/kWh)|@0,12.5|@1,25",
+		"utc,Price cts USD/kWh|@0,12.5|@1,25",
 		"utc,Price GBp/kWh|@0,12.5|@1,25",
 		"utc,Price per kWh (p)|@0,12.5|@1,25",
 		"utc,Price USc per kWh|@0,12.5|@1,25",

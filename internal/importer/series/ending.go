@@ -10,8 +10,6 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
-const monthPrefixes = `(jan|feb|mar(ch|\b)|apr|may|jun|jul|aug|sep|oct|nov|dec)`
-
 var (
 	// endingPattern matches a normalized name without its brackets and time zone.
 	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
@@ -19,12 +17,12 @@ var (
 	endingWordPattern   = regexp.MustCompile(`\b(end|ends|ending|ende|until|till|stop|bis|fin)\b`)
 	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
 	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
-	// endDatePattern matches a title such as "Period ending 31 March".
-	endDatePattern = regexp.MustCompile(
-		`\bend(s|ing)?:? +(on +)?(\pL+,? +)?(\d{4}|\d+[/.]\d|\d+[a-z]{0,2}[ -]*` + monthPrefixes + `|` + monthPrefixes + `)`,
-	)
-	endingCaptionPattern = regexp.MustCompile(`\b((hours?|intervals?|periods?)[- ]end(s|ing)?|` +
-		`ends? of (the |each |its |an? )?([\w-]+ ){0,2}(hour|interval|period)s?)\b`)
+	// endingCaptionPattern has a group for the text after the statement.
+	endingCaptionPattern = regexp.MustCompile(`\b(?:(?:hours?|intervals?|periods?)[- ]end(?:s|ing)?|` +
+		`(?:time|timestamp|hour|reading|value)s?\b.*\bends? of (?:[\w-]+ ){0,3}(?:hour|interval|period)s?)\b(.*)`)
+	// datePartPattern tells a title such as "Period ending 31 March", which names one end and no convention.
+	datePartPattern     = regexp.MustCompile(`\d|\b(jan|feb|mar(ch|\b)|apr|may|jun|jul|aug|sep|oct|nov|dec)`)
+	lengthPattern       = regexp.MustCompile(`\d+[- ]?(min|hour)|\b1[- ]+(to )?24\b`)
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
 )
 
@@ -44,8 +42,8 @@ func (l *layout) applyEndingCaption(data table.Table) {
 		return
 	}
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
-		if words := splitWords(strings.Join(row.Cells, " ")); endingCaptionPattern.MatchString(words) &&
-			!endDatePattern.MatchString(words) {
+		match := endingCaptionPattern.FindStringSubmatch(splitWords(strings.Join(row.Cells, " ")))
+		if match != nil && !datePartPattern.MatchString(lengthPattern.ReplaceAllString(removeZone(match[1]), "")) {
 			l.isEnding = true
 			l.notes = append(
 				l.notes,

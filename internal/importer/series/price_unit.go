@@ -37,10 +37,13 @@ var (
 	currencySignPattern = regexp.MustCompile(`[$€£]|\b(usd|eur|gbp|aud)\b`)
 )
 
+// currencyCentsPattern matches a unit such as ct €/kWh in its original case, in which CT is a zone.
+var currencyCentsPattern = regexp.MustCompile(`\b[cC]ts?\.? ?([$€£]|(?i:usd|eur|gbp|aud))`)
+
 // statesCents reports whether the unit of a price is a hundredth of a currency. An abbreviation counts only per kWh.
 func statesCents(text string) bool {
 	words := splitWords(strings.ReplaceAll(text, "GBp", "GBX"))
-	return centsPattern.MatchString(words) ||
+	return centsPattern.MatchString(words) || currencyCentsPattern.MatchString(text) ||
 		findWattUnit(words).factor <= 1 && centsSymbolPattern.MatchString(words) &&
 			!wholeNumeratorPattern.MatchString(words)
 }

@@ -17,40 +17,39 @@ func readChicagoSchedule(text, unit string) (Schedule, error) {
 
 func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
 	for text, expected := range map[string]string{
-		"start,Action,MW|@ 17:00,Buy,0.2|@ 18:00,Sell,0.3":                     `"Action", gives a direction`,
-		"start,Trade Type,MW|@ 17:00,Charge,0.2|@ 18:00,Discharge,0.3":         `"Trade Type", gives a direction`,
-		"start,x,MW|@ 17:00,B,0.2|@ 18:00,S,0.3":                               `"x", gives a direction`,
-		"start,Geschäft,MW|@ 17:00,Kauf,0.2|@ 18:00,Kauf,0.3":                  `"Geschäft", gives a direction`,
-		"start,Mode,MW|@ 17:00,fill,0.2|@ 18:00,drain,0.3":                     `"Mode", gives a direction`,
-		"start,factor,MW|@ 17:00,-1,0.2|@ 18:00,1,0.3":                         `"factor", gives a direction`,
-		"start,Charge (MW)|@ 17:00,0.2|@ 18:00,0.3":                            `"Charge \(MW\)" may hold a charge`,
-		"start,MW (+ = charge)|@ 17:00,0.2|@ 18:00,-0.3":                       `may hold a charge`,
-		"Positive values are purchases|start,MW|@ 17:00,0.2|@ 18:00,0.3":       `line 1: .* a positive value is a charge`,
-		"start,Sold (MWh),Awarded (MWh)|@ 17:00,0.2,0.1|@ 18:00,0.3,0.1":       `2 columns .*--schedule-column`,
-		"start,Power (MW),Energy (MWh)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":        `"Power \(MW\)" and "Energy \(MWh\)" state different`,
-		"start,Volume,Plant (MW)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":              `2 columns .*--schedule-column`,
-		"start,Awarded capacity (kW),Offered kW|@ 17:00,3,5|@ 18:00,4,5":       `2 columns .*--schedule-column`,
-		"start,Cleared kW (15 min),Bid kW|@ 17:00,3,5|@ 18:00,4,5":             `2 columns .*--schedule-column`,
-		"start,Sold kW at market price,Site load (kW)|@ 17:00,3,5|@ 18:00,4,5": `2 columns .*--schedule-column`,
-		"start,Capacity (kW),Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":           `2 columns .*--schedule-column`,
-		"start,Price (MWh)|@ 17:00,30|@ 18:00,40":                              `0 columns .*--schedule-column`,
-		"start,Charge (+) Discharge (-) kW|@ 17:00,3|@ 18:00,-4":               `may hold a charge`,
-		"start,kW (+charge -discharge)|@ 17:00,3|@ 18:00,-4":                   `may hold a charge`,
-		"start,is_buy,kW|@ 17:00,true,3|@ 18:00,false,4":                       `"is_buy", gives a direction`,
-		"start,Kauf/Verkauf,kW|@ 17:00,K,3|@ 18:00,V,4":                        `"Kauf/Verkauf", gives a direction`,
-		"start (Etc/GMT+5),kW|@ 17:00,1|@ 18:00,1":                             `time zone "Etc/GMT\+5"`,
-		"Date,Time,AM/PM,kW|@,5:00,PM,1|@,6:00,PM,1":                           `"PM" in column 3, "AM/PM"`,
-		"start,Duration (min),kW|@ 17:00,1:30,2":                               `"1:30" is not a duration`,
-		"Delivery Date,Hour Ending,kW|@,17:00,1|@,18:00,1|@,00:00,1":           `line 4: 00:00 may be on the day after`,
-		"Times in Eastern time|start,kW|@ 17:00,1|@ 18:00,1":                   `time zone "Eastern" is not America/Chicago`,
-		"Delivery Date,Start,kW|@,22:00,1|@,23:00,1|@,00:00,1":                 `line 4: 00:00 may be on the day after`,
-		"start (Europe/London),kW|@ 17:00,1|@ 18:00,1":                         `time zone "Europe/London"`,
+		"start,Action,MW|@ 17:00,Buy,0.2|@ 18:00,Sell,0.3":                      `"Action", gives a direction`,
+		"start,Trade Type,MW|@ 17:00,Charge,0.2|@ 18:00,Discharge,0.3":          `"Trade Type", gives a direction`,
+		"start,x,MW|@ 17:00,B,0.2|@ 18:00,S,0.3":                                `"x", gives a direction`,
+		"start,Geschäft,MW|@ 17:00,Kauf,0.2|@ 18:00,Kauf,0.3":                   `"Geschäft", gives a direction`,
+		"start,Mode,MW|@ 17:00,fill,0.2|@ 18:00,drain,0.3":                      `"Mode", gives a direction`,
+		"start,factor,MW|@ 17:00,-1,0.2|@ 18:00,1,0.3":                          `"factor", gives a direction`,
+		"start,Charge (MW)|@ 17:00,0.2|@ 18:00,0.3":                             `"Charge \(MW\)" may hold a charge`,
+		"start,MW (+ = charge)|@ 17:00,0.2|@ 18:00,-0.3":                        `may hold a charge`,
+		"Positive values are purchases|start,MW|@ 17:00,0.2|@ 18:00,0.3":        `line 1: .* a positive value is a charge`,
+		"start,Sold (MWh),Awarded (MWh)|@ 17:00,0.2,0.1|@ 18:00,0.3,0.1":        `2 columns .*--schedule-column`,
+		"start,Power (MW),Energy (MWh)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":         `"Power \(MW\)" and "Energy \(MWh\)" state different`,
+		"start,Volume,Plant (MW)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":               `2 columns .*--schedule-column`,
+		"start,Awarded capacity (kW),Offered kW|@ 17:00,3,5|@ 18:00,4,5":        `2 columns .*--schedule-column`,
+		"start,Cleared kW (15 min),Bid kW|@ 17:00,3,5|@ 18:00,4,5":              `2 columns .*--schedule-column`,
+		"start,Sold kW at market price,Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":  `2 columns .*--schedule-column`,
+		"start,Capacity (kW),Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":            `2 columns .*--schedule-column`,
+		"start,Price (MWh)|@ 17:00,30|@ 18:00,40":                               `0 columns .*--schedule-column`,
+		"start,Charge (+) Discharge (-) kW|@ 17:00,3|@ 18:00,-4":                `may hold a charge`,
+		"start,kW (+charge -discharge)|@ 17:00,3|@ 18:00,-4":                    `may hold a charge`,
+		"start,is_buy,kW|@ 17:00,true,3|@ 18:00,false,4":                        `"is_buy", gives a direction`,
+		"start,Kauf/Verkauf,kW|@ 17:00,K,3|@ 18:00,V,4":                         `"Kauf/Verkauf", gives a direction`,
+		"start (Etc/GMT+5),kW|@ 17:00,1|@ 18:00,1":                              `time zone "Etc/GMT\+5"`,
+		"start,Committed capacity (kW),Site power (kW)|@ 17:00,3,5|@ 18:00,4,5": `2 columns .*--schedule-column`,
+		"Date,Time,AM/PM,kW|@,5:00,PM,1|@,6:00,PM,1":                            `"PM" in column 3, "AM/PM"`,
+		"start,Duration (min),kW|@ 17:00,1:30,2":                                `"1:30" is not a duration`,
+		"Delivery Date,Hour Ending,kW|@,17:00,1|@,18:00,1|@,00:00,1":            `line 4: 00:00 may be on the day after`,
+		"Times in Eastern time|start,kW|@ 17:00,1|@ 18:00,1":                    `time zone "Eastern" is not America/Chicago`,
+		"Delivery Date,Start,kW|@,22:00,1|@,23:00,1|@,00:00,1":                  `line 4: 00:00 may be on the day after`,
+		"start (Europe/London),kW|@ 17:00,1|@ 18:00,1":                          `time zone "Europe/London"`,
 	} {
 		_, err := readChicagoSchedule(text, "")
 		require.Regexp(t, expected, err, text)
 	}
-	require.True(t, meansPositiveCharge("charge > 0 / discharge < 0"))
-	require.False(t, meansPositiveCharge("charge < 0 / discharge > 0"))
 }
 
 func TestEquivalentSchedulesSellTheSame(t *testing.T) {
@@ -65,6 +64,11 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 		"Period ending 31 July|time,kW|@ 22:00,300|@ 23:00,-400":                                  "",
 		"Times are local; not UTC|start,kW|@ 22:00,300|@ 23:00,-400":                              "",
 		"Real-time schedule for day +2|start,kW|@ 22:00,300|@ 23:00,-400":                         "",
+		"start,Discharge (kW),SOC %,SOC (kWh)|@ 22:00,300,50,9|@ 23:00,-400,40,8":                 "",
+		"start,Volume (kW),Cumulative volume (kWh)|@ 22:00,300,300|@ 23:00,-400,-100":             "",
+		"Period end date: 2027-07-31|time,kW|@ 22:00,300|@ 23:00,-400":                            "",
+		"Target SoC at end of period: 50%|time,kW|@ 22:00,300|@ 23:00,-400":                       "",
+		"Interval ending (UTC-05:00)|time,kW|@ 23:00,300|2027-07-16 00:00,-400":                   "",
 		"start,MW,MWh|@ 22:00,0.3,0.3|@ 23:00,-0.4,-0.4":                                          "",
 		"start,kW,State of charge (%),Trader|@ 22:00,300,80,Kim|@ 23:00,-400,60,Jo":               "",
 		"start,kW (+ = discharge; - = charge)|@ 22:00,300|@ 23:00,-400":                           "",
@@ -86,5 +90,22 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 			)
 		}
 		require.Equal(t, []string{"2027-07-15 22:00:00 1h0m0s 300", "2027-07-15 23:00:00 1h0m0s -400"}, actual, text)
+	}
+}
+
+func TestSignConventionsAreRead(t *testing.T) {
+	for _, text := range []string{
+		"charge > 0 / discharge < 0", "Net import kW (negative = export)", "Charge kW (negative = discharge)",
+		"Buy/Sell kW (- = sell)", "Charge/discharge (positive = charge)", "Charge/discharge (+/-) kW",
+		"Import/Export kW (import positive)", "Purchased kW", "Charge/discharge kW; positive when filling",
+	} {
+		require.True(t, meansPositiveCharge(text), text)
+	}
+	for _, text := range []string{
+		"charge < 0 / discharge > 0", "kW (+discharge/-charge)", "Net position kW (+sell/-buy)", "Discharge/charge (+/-) kW",
+		"Discharge/charge (positive = discharge)", "Charge/discharge kW (positive = discharge)", "Charge/discharge kW",
+		"Import/Export kW (export positive)", "Sales - July (UTC+01:00)", "Discharge kW (negative = charge)",
+	} {
+		require.False(t, meansPositiveCharge(text), text)
 	}
 }

@@ -2,10 +2,10 @@ package series
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -20,11 +20,18 @@ var (
 	salePattern = regexp.MustCompile(`\b(sell|sells|selling|sold|sales?|discharg\w+|exports?|exported|generat\w+|` +
 		`inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
 	// sidePattern matches a whole cell that means a purchase in some markets.
-	sidePattern     = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
-	positivePattern = regexp.MustCompile(`\+(\D|$)|>=? ?0|\b(positive|pos)\b`)
+	sidePattern = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
+	// positivePattern and negativePattern have groups for the characters around a sign.
+	positivePattern = regexp.MustCompile(`\+(\D|$)|>=? ?0|\b(?:positive|pos)\b`)
 	negativePattern = regexp.MustCompile(
-		`[(=:] ?[-−–](\D|$)|(^|[,;/]) *[-−–] | [-−–](\pL|\)| ?=)|<=? ?0|\b(negative|neg)\b`,
+		`(^|[(=:,;/]) ?[-−–](\D|$)| [-−–](\pL|\)| ?=)|<=? ?0|\b(?:negative|neg)\b`)
+	// statementPattern matches a sign and its direction in the result of markConventions.
+	statementPattern = regexp.MustCompile(
+		`[⊕⊖][ =:]*(?:(?:values?|numbers?|power|is|are|means?|for|indicates?|an?) )*[PS]|` +
+			`[PS][ (=:]*(?:is |are )?[⊕⊖]`,
 	)
+	// leadingSignPattern matches the start of a statement whose sign comes first.
+	leadingSignPattern   = regexp.MustCompile(`\(([⊕⊖][^)]*[PS])`)
 	flagPattern          = regexp.MustCompile(`^(\pL|0|-?1|true|false|yes|no|ja|nein|oui|non)$`)
 	directionNamePattern = regexp.MustCompile(
 		`\b(action|(trade|deal) type|mode|flow|operation|sign|transaction type|direction|richtung|sens)\b|^type$`)
@@ -58,37 +65,37 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 	return nil
 }
 
-// meansPositiveCharge reports whether a heading or a title names only a purchase, or the opposite sign convention.
-func meansPositiveCharge(text string) bool {
+// markConventions replaces each purchase by P, each sale by S, and each sign by ⊕ or ⊖.
+func markConventions(text string) string {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
-	directions, signs := listSigns(
-		words,
-		salePattern,
-		purchasePattern,
-	), listSigns(
-		words,
-		positivePattern,
-		negativePattern,
-	)
-	if len(directions) == len(signs) {
-		return !slices.Equal(directions, signs) // Each direction has its own sign, before or after it.
-	}
-	hasPurchase, hasSale := slices.Contains(directions, -1), slices.Contains(directions, 1)
-	return hasPurchase && (slices.Contains(signs, 1) || !hasSale && len(signs) == 0)
+	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1"), "${1}⊖$2$3")
+	return salePattern.ReplaceAllString(purchasePattern.ReplaceAllString(words, "P"), "S")
 }
 
-// listSigns returns 1 for each match of positive and -1 for each match of negative, in their order in words.
-func listSigns(words string, positive, negative *regexp.Regexp) (signs []int) {
-	signsByOffset := map[int]int{}
-	for sign, pattern := range map[int]*regexp.Regexp{1: positive, -1: negative} {
-		for _, match := range pattern.FindAllStringIndex(words, -1) {
-			signsByOffset[match[0]] = sign
+// meansPositiveCharge reports whether a heading or a title names only a purchase, or may state the opposite sign.
+func meansPositiveCharge(text string) bool {
+	marked := leadingSignPattern.ReplaceAllString(markConventions(text), ";$1")
+	directions, signs := keepRunes(marked, "PS"), keepRunes(marked, "⊕⊖")
+	hasPurchase := strings.Contains(directions, "P")
+	if signs == "" {
+		return hasPurchase && !strings.Contains(directions, "S")
+	}
+	// Each direction has its own sign, as in "Discharge/charge (+/-)", or else each sign has an adjacent direction.
+	statements := statementPattern.FindAllString(marked, -1)
+	if utf8.RuneCountInString(signs) != len(directions) {
+		if len(statements) != utf8.RuneCountInString(signs) {
+			return hasPurchase
 		}
+		directions = keepRunes(strings.Join(statements, ""), "PS")
 	}
-	for _, offset := range slices.Sorted(maps.Keys(signsByOffset)) {
-		signs = append(signs, signsByOffset[offset])
-	}
-	return signs
+	return strings.NewReplacer("S", "⊕", "P", "⊖").Replace(directions) != signs
+}
+
+func keepRunes(text, runes string) string {
+	return strings.Join(
+		strings.FieldsFunc(text, func(current rune) bool { return !strings.ContainsRune(runes, current) }),
+		"",
+	)
 }
 
 // hasDirections reports whether a cell of column names a purchase, or its name suggests a direction and its cells vary.

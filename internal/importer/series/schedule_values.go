@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -22,11 +23,15 @@ var (
 	)
 	limitPattern = regexp.MustCompile(
 		`(^|[^\d -]|\D[ -])\bmin\b|\b(max|maximum|minimum|limit|cap|capacity|rated|rating|available|` +
-			`availability|headroom|soc|soe|state of (charge|energy)|stored|baseline|forecast|cumulative)\b`,
+			`availability|headroom|baseline|forecast)\b`,
 	)
+	levelPattern      = regexp.MustCompile(`\b(soc|soe|state of (charge|energy)|stored|cumulative)\b`)
+	buildingPattern   = regexp.MustCompile(`\b(site|building|load|demand|meter|grid|pv|solar)\b`)
 	saleNamePattern   = regexp.MustCompile(`\b(` + saleNames + `)\b`)
-	amountNamePattern = regexp.MustCompile(`\b(` + saleNames + `|amount|power|energy|value|net|menge|leistung)\b`)
-	bareUnitPattern   = regexp.MustCompile(`^\W*[km]?wh?\W*$`)
+	amountNamePattern = regexp.MustCompile(
+		`\b(` + saleNames + `|amount|battery|delivery|power|energy|value|net|menge|leistung)\b`,
+	)
+	bareUnitPattern = regexp.MustCompile(`^\W*[km]?wh?\W*$`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -41,14 +46,20 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 	getQuantity := func(column int) quantity { return parseLoadUnit(columns.getHeading(data, column)).quantity }
 	isAmount := func(column int) bool { return getQuantity(column) != 0 || matches(amountNamePattern)(column) }
 	numeric := slices.DeleteFunc(columns.findNumericColumns(data), func(column int) bool {
-		return getQuantity(column) == unrelated || getQuantity(column) == 0 && matches(moneyPattern)(column)
+		isRatio := strings.Contains(columns.getHeading(data, column), "%")
+		return getQuantity(column) == unrelated || matches(levelPattern)(column) ||
+			getQuantity(column) == 0 && (isRatio || matches(moneyPattern)(column))
 	})
 	isOtherAmount := func(column int) bool {
 		return (matches(limitPattern)(column) || matches(moneyPattern)(column)) && !matches(saleNamePattern)(column)
 	}
 	// A price or a limit yields only to a column whose name says that it is the sale, or states nothing but a unit.
 	candidates := slices.DeleteFunc(slices.Clone(numeric), isOtherAmount)
-	isSale := func(column int) bool { return matches(amountNamePattern)(column) || matches(bareUnitPattern)(column) }
+	isSale := func(column int) bool {
+		isNamed := matches(amountNamePattern)(column) || matches(salePattern)(column) ||
+			matches(bareUnitPattern)(column)
+		return isNamed && !matches(buildingPattern)(column)
+	}
 	switch {
 	case len(candidates) == len(numeric) || slices.ContainsFunc(candidates, isSale):
 		candidates = prefer(candidates, isAmount)

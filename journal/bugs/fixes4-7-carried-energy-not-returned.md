@@ -1,0 +1,12 @@
+# Carried energy never returned to the commitment
+
+A model tester of the fixes found that an order sold 893 kWh that a short event had carried for a call that was then
+cancelled.
+
+**Cause.** The fix of clients3-12 returned carried energy only when its carrier ended early.
+
+**Fix.** It also returns when a following call is cancelled, and when the carrier completes without one.
+
+**Test.** `TestCarriedEnergyReturnsWithoutAFollowingCall` failed without the fix.
+
+**Cost.** If the utility modifies the following call during a split, that call must release its energy anew.
