@@ -97,9 +97,11 @@ func (s *solution) sumMissedPromises() (energy float64) {
 	}
 	for _, found := range s.shortfalls {
 		current := &s.slots[found.slot]
-		hitsCall := found.target.Region == dispatch.FleetRegion && slices.ContainsFunc(current.claims, isAnnounced)
-		if hitsCall || len(s.listSales(&found)) > 0 {
+		if len(s.listSales(&found)) > 0 {
 			energy += float64(found.missing.Abs()) * current.hours
+		} else if found.target.Region == dispatch.FleetRegion && slices.ContainsFunc(current.claims, isAnnounced) {
+			// Orders and signals beside the call are the first to lack power.
+			energy += float64(max(found.missing-max(found.target.Optional, 0), 0)) * current.hours
 		}
 	}
 	return energy

@@ -45,6 +45,9 @@ type slot struct {
 	callStart fleet.UnixMilli
 	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
 	needsRefill bool
+	// followsRefill is needsRefill in a slot without a target of the fleet. No target then makes up for the refill of
+	// another region, so that must be complete at the start.
+	followsRefill bool
 	// isRefillDue is true for a slot without a call in which an outstanding refill would override the targets (D1).
 	isRefillDue bool
 }
@@ -144,6 +147,9 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
 		current.needsRefill = followsCall && !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
+		isSoldDischarge := func(claim position.Claim) bool { return claim.IsSale() && claim.Power > 0 }
+		current.followsRefill = current.needsRefill && slices.ContainsFunc(current.claims, isSoldDischarge) &&
+			dispatch.FindTarget(current.targets, dispatch.FleetRegion) == nil
 		current.isRefillDue = !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(refillPeriods, func(period fleet.RunPeriod) bool {
 				return period.Start <= current.start && current.start < period.End

@@ -95,6 +95,12 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		for index, sum := range f.listLimits(current, variant) {
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
+		for _, added := range f.listRefillShortfalls(slots, slotIndex, reaches) {
+			result.shortfalls = append(result.shortfalls, added)
+			if shouldStop != nil && shouldStop(added) {
+				return result
+			}
+		}
 		groups = f.collectBids(groups, current, bounds, reaches)
 		var regionalPower, regionalMissing float64
 		var untargeted powerRange
@@ -150,6 +156,27 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		}
 	}
 	return result
+}
+
+// listRefillShortfalls returns what the discharge targets of a slot lose to the refill that other regions have yet to
+// complete, given the reaches at its start. The commitment takes the free charge of every site (D1).
+func (f *Fleet) listRefillShortfalls(slots []slot, slotIndex int, reaches []reach) (shortfalls []shortfall) {
+	current := &slots[slotIndex]
+	if !current.followsRefill {
+		return nil
+	}
+	for _, target := range current.targets {
+		var missingEnergy float64
+		for index := range f.cohorts {
+			if site := &f.cohorts[index]; site.Region != target.Region {
+				missingEnergy += clamp(-reaches[index].high, 0, float64(site.Share))
+			}
+		}
+		if missing := min(missingEnergy/current.hours, float64(target.Power)); missing > getTolerance(target.Power) {
+			shortfalls = append(shortfalls, shortfall{slotIndex, target, units.Watts(missing), current.start})
+		}
+	}
+	return shortfalls
 }
 
 // resumeSolution returns a solution that is complete up to its last checkpoint. It takes over the leading slots that
@@ -260,6 +287,9 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 		step := &steps[index]
 		step.required = reach{clamp(required.low, step.minEnergy, math.MaxFloat64), max(required.high, step.minEnergy)}
 		required = site.computeRequiredBefore(step, s.slots[index].hours, 1)
+		if s.slots[index].followsRefill && site.Share > 0 { // A requirement binds only above the floor.
+			required.low = max(required.low, min(step.minEnergy+1, required.high))
+		}
 	}
 	return steps
 }

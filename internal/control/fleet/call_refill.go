@@ -98,6 +98,11 @@ func (t *transaction) startRefill(energy units.WattHours, refillTime time.Durati
 
 // updateRefill returns the commitment as a pending raise once no call is active, and notes when it is reached (D5).
 func (t *transaction) updateRefill() {
+	for index := 0; t.Ledger.Policy.IsCalled && index < len(t.Calls); index++ {
+		if call := &t.Calls[index]; call.Carried > 0 && !call.IsOpen() { // No call has followed it.
+			t.returnUnusedEnergy(call, 0)
+		}
+	}
 	switch refill := &t.Refill; {
 	case t.Calls.GetActive() != nil:
 	case t.Ledger.Policy.IsCalled:

@@ -146,3 +146,18 @@ func TestGapInCallIDsCountsNoOldReleaseAgain(t *testing.T) {
 	unused.update(append(calls, fleet.Call{ID: 5, State: fleet.CallActive}), 2, at)
 	require.Zero(t, unused.energy)
 }
+
+func TestCarriedEnergyReturnsIfNoCallFollows(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 300, Duration: 3 * callTestDuration})
+	replaced := m.placeCall(fleet.CallRequest{Power: callTestPower * 8 / 10, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	m.placeCall(fleet.CallRequest{
+		Power:           callTestPower / 4,
+		Duration:        20 * time.Second,
+		Replaces:        replaced.ID,
+		FollowingEnergy: replaced.GetEnergy(),
+	})
+	m.runFor(10 * time.Minute)
+	require.InEpsilon(t, callTestCommitment.KWh()*0.98, m.State.Ledger.ActiveCommitment.KWh(), 0.02)
+}

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -187,4 +188,57 @@ func TestEndedRaiseAndSuspensionsLeaveNoStateBeforeVersion4(t *testing.T) {
 		require.Equal(t, isChanged, len(call.SuspensionChanges) > 0, "suspensions at version %d", version)
 		require.Equal(t, isChanged, !state.GetCallClaim(call).DisplacesWholeScope, "claim at version %d", version)
 	}
+}
+
+func TestEstimateBlamesNoAnnouncedCallForALackOfPower(t *testing.T) {
+	m := newTightModel(200 * units.KilowattHour)
+	rated, start := m.sumPower((*modelSite).getRatedPower), m.getTime().Wall.Add(15*time.Second)
+	m.placeCall(
+		fleet.CallRequest{Power: rated / 2, Duration: 10 * time.Second, Start: fleet.UnixMilli(start.UnixMilli())},
+	)
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: rated * 9 / 10, Duration: 40 * time.Second}})
+	m.runStep()
+	estimate, _ := m.readCapability().EstimateOrder(1)
+	require.False(t, estimate.YieldsToSales)
+	require.Equal(t, 40*time.Second, estimate.Duration)
+}
+
+// runRegionalSaleAfterCall sells in region 0 from 5 minutes after an announced call of callPower, and then calls
+// placeOrder. It returns the delivered fraction of that sale.
+func runRegionalSaleAfterCall(t *testing.T, callPower units.Watts, placeOrder func(*energyModel)) float64 {
+	t.Helper()
+	m := newTightModel(5 * units.KilowattHour)
+	callStart, power := m.getTime().Wall.Add(time.Hour), 300*units.Kilowatt
+	m.placeCall(fleet.CallRequest{
+		Power: callPower, Duration: 20 * time.Minute, Start: fleet.UnixMilli(callStart.UnixMilli()),
+	})
+	start := callStart.Add(25 * time.Minute)
+	sale := newBlockSale("a", start, 5*time.Minute, power)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runStep()
+	require.Len(t, m.State.Schedules.Open, 1)
+	placeOrder(m)
+	m.runUntil(start, func() {})
+	var soldWh float64
+	m.runUntil(start.Add(5*time.Minute), func() {
+		for _, site := range m.sites[:3] {
+			soldWh += float64(site.status.Power) * modelStep.Hours()
+		}
+	})
+	return soldWh / float64(power.For(5*time.Minute))
+}
+
+func TestRegionalSaleAfterACallIsDeliveredBesideTheRefill(t *testing.T) {
+	require.InDelta(t, 1, runRegionalSaleAfterCall(t, 1150*units.Kilowatt, func(*energyModel) {}), 0.02)
+}
+
+// The order keeps its region from the refill, which then takes the sold charge of the other.
+func TestKnownIssueOrderElsewhereTakesTheRefillThatARegionalSaleNeeds(t *testing.T) {
+	fraction := runRegionalSaleAfterCall(t, 900*units.Kilowatt, func(m *energyModel) {
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: 300 * units.Kilowatt}})
+	})
+	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
+	})
 }

@@ -26,7 +26,8 @@ func (u *unusedRelease) update(calls fleet.CallLog, now units.Instant, at fleet.
 	if u.isCounted {
 		for _, call := range closed[max(len(closed)-(closedCount-u.closedCount), 0):] {
 			// The count also rises by the IDs of the calls that a recovery has lost.
-			if call.State == fleet.CallEndedEarly && at < call.End.Add(fleet.UnusedReleaseTimeout) {
+			if (call.State == fleet.CallEndedEarly || call.Returned > 0) &&
+				at < call.End.Add(fleet.UnusedReleaseTimeout) {
 				u.energy += max(call.Released-max(call.Run.GetEnergy(), 0), 0)
 				u.expiresAt = now.Add(fleet.UnusedReleaseTimeout)
 			}
