@@ -55,8 +55,13 @@ func (s span) formatReference() string {
 
 // matchesCall reports whether the open call delivers the rest of the span.
 func (s span) matchesCall(call *fleet.Call, now fleet.UnixMilli) bool {
-	isOnTime := call.Start == s.start || s.start <= now && call.State == fleet.CallActive
+	isOnTime := call.Start == s.start || s.start <= now && hasStarted(call, now)
 	return isOnTime && call.Actor == actor && call.Reference == s.formatReference()
+}
+
+// hasStarted reports whether an open call is active, or will be with the next entry.
+func hasStarted(call *fleet.Call, now fleet.UnixMilli) bool {
+	return call.State == fleet.CallActive || call.Start <= now
 }
 
 // findEndedCall returns the call of the span's event that an operator ended, and that overlaps the span, or nil.
@@ -134,7 +139,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	}
 	missing = slices.DeleteFunc(missing, state.isFinished)
 	for _, call := range outdated {
-		if state.hasVersion4 && call.State == fleet.CallActive && len(missing) > 0 && missing[0].start <= state.now {
+		if state.hasVersion4 && hasStarted(&call, state.now) && len(missing) > 0 && missing[0].start <= state.now {
 			// One entry ends the call and starts its successor, which keeps the released energy (D5).
 			request := missing[0].buildRequest()
 			request.Replaces, request.FollowingEnergy = call.ID, sumFollowingEnergy(missing)

@@ -200,3 +200,13 @@ func TestCarriedEnergyReturnsWithoutAFollowingCall(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedCallStaysBeforeAnEntryActivatesIt(t *testing.T) {
+	f := startFixture(t)
+	f.SetCall("a", startNow, "PT1H", 5)
+	f.setValue("short", setpoint, 0, "PT1M", -6, 0)
+	f.pollAfter(0)
+	f.cluster.AdvanceTime(time.Minute)
+	require.NoError(t, f.poller.ReconcileCalls(t.Context()))
+	f.requireCallsAfter(time.Second, "active 5kW 3540s", "completed 6kW 60s")
+}

@@ -68,6 +68,7 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 		"utc,Prix (centimes/kWh)|@0,12.5|@1,25",
 		"utc,Preis (ct. €/kWh)|@0,12.5|@1,25",
 		"utc,Price cts USD/kWh|@0,12.5|@1,25",
+		"utc,Zone (C) price CHF/kWh|@0,0.125|@1,0.25",
 		"utc,Price GBp/kWh|@0,12.5|@1,25",
 		"utc,Price per kWh (p)|@0,12.5|@1,25",
 		"utc,Price USc per kWh|@0,12.5|@1,25",
@@ -85,6 +86,7 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 		"utc,Pris (\xf8re/kWh)|@0,12.5|@1,25":                  "is not UTF-8",
 		"utc,Price per kWh,Currency|@0,12.5,cents|@1,25,cents": `"cents" may state a fraction`,
 		"All prices in cents|utc,Price per kWh|@0,12.5|@1,25":  `"All prices in cents" may state a fraction`,
+		"utc,Pris (ore/MWh)|@0,12.5|@1,25":                     "may state a fraction",
 		"utc,Price (stotinki/kWh)|@0,12.5|@1,25":               "may state a fraction",
 	} {
 		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})

@@ -24,10 +24,10 @@ var (
 	centsSymbolPattern = regexp.MustCompile(
 		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|gr) ?(/|per\b|kwh)|[(\[][cp][)\]]`)
 	// wholeNumeratorPattern matches a unit such as $/kWh, beside which CT is a zone and not cents.
-	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud) ?(/|per\b)`)
+	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud|cad|nzd|chf|sek|nok|dkk|pln) ?(/|per\b)`)
 	millsPattern          = regexp.MustCompile(`\bmills?\b`)
 	subunitPattern        = regexp.MustCompile(
-		centsWords + `|\b(in|unit:?) mills\b|\b(ct|cts|eurct|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
+		centsWords + `|\b(in|unit:?) mills\b|\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
 	)
 	// numeratorPattern has a group for the word before the slash of a price per kWh or Wh.
 	numeratorPattern = regexp.MustCompile(`(\pL+)\.? ?/ ?k?wh`)
