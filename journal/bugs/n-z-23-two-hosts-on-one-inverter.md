@@ -1,12 +1,16 @@
-# Two hosts on one inverter count its energy twice (open)
+# Two hosts on one inverter counted its energy twice
 
-- **Found by:** a model developer, by reasoning. A test with two controllers confirms it.
-- **Symptom:** Both controllers report the inverter's registers under their own meter epochs, so the totals hold its
-  energy twice.
-- **Cause:** The locks that exclude a second controller cover one host. Controllers that write equal setpoints cause no
-  `conflict`.
-- **Fix:** None. No required point can hold a client's name.
-- **Test:** `TestKnownIssueTwoHostsOnOneInverterCountItsEnergyTwice`.
-- **Rejected or left:** By reasoning only: dropping the energy under `conflict` loses that of a site whose inverter was
-  reset, and misses equal setpoints. The center could compare serial numbers, but `SN` is optional, and no message
-  carries it. An epoch from the serial number [books false energy after a reset](../sunspec-driver.md).
+- **Found by:** a model developer, by reasoning. Two real controllers confirm it.
+- **Symptom:** Both controllers reported the inverter's registers under their own meter epochs, and both confirmed a
+  share of the same charge.
+- **Cause:** The locks that exclude a second controller cover one host. The second one's timer test raised `conflict`,
+  but both then wrote equal points, so it ended after 30 s.
+- **Fix:** During a conflict the timer of the zero setpoint differs from the inverter's present one (3, 4 or 5 s). Each
+  controller thus keeps seeing the other, and neither offers power. After a minute both raise `shared_inverter` and
+  confirm no share. Outside a conflict the writes are unchanged.
+- **Test:** `TestTwoHostsOnOneInverterStopItUntilOneEnds`.
+- **Rejected or left:** Serial numbers at the center were not built: they can be empty or equal, so they could only
+  warn, and they miss two hosts with one site ID. Energy that needs no setpoint still counts twice while the alarm is
+  active: `TestKnownIssueTwoHostsOnOneInverterCountTheEnergyOfABlackoutTwice`. So do the timer tests and the seconds
+  until the first conflict.
+- **Cost:** A fault bit. A battery with two controllers stops, and does not recharge, until one ends.

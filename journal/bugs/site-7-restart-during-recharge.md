@@ -9,5 +9,7 @@
 - **Test:** `TestCheckpointNeedsNoConfiguration`.
 - **Rerun:** `restart-during-recharge-loses-energy` passes.
 - **Rejected or left:** A reboot of the host, or a downtime of over 30 s, still starts an epoch: nothing
-  then shows that no other controller has counted that energy.
+  then shows that no other controller has counted that energy. A signature in the timer would not either, because a
+  spare without contact counts a running recharge without a write (reasoned only). The center could subtract other
+  epochs' ranges from the downtime's, which needs a new telemetry format and is untried.
 - **Cost:** One small file on tmpfs.

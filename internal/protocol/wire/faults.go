@@ -23,12 +23,14 @@ const (
 	// FaultMeterUnresponsive accompanies FaultMeterLost.
 	FaultMeterUnresponsive
 	FaultPowerUnknown
+	// FaultSharedInverter accompanies FaultConflict.
+	FaultSharedInverter
 )
 
 const (
 	// FaultsWithoutReserve make a battery's energy undeliverable, so it confirms no share (E8).
 	FaultsWithoutReserve = FaultTripped | FaultStopped | FaultDisconnected | FaultReplaced | FaultTimerFailed |
-		FaultOppositeSign | FaultUncontrolled
+		FaultOppositeSign | FaultUncontrolled | FaultSharedInverter
 	// FaultsWithoutPower make a site command zero power and offer none.
 	FaultsWithoutPower = FaultsWithoutReserve | FaultUnreachable | FaultTimerUntested | FaultConflict
 )
@@ -54,6 +56,7 @@ var faultDescriptions = []FaultDescription{
 	{"solar_lost", "the solar inverter gives no valid reading"},
 	{"meter_unresponsive", "the meter does not follow the battery: it is stuck, slow, reversed or not the grid's"},
 	{"power_unknown", "the inverter reports no value for its power"},
+	{"shared_inverter", "a second controller or another client keeps commanding the inverter"},
 }
 
 // ListDescriptions describes each member of f. It omits members that only a newer release defines.

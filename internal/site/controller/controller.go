@@ -60,7 +60,9 @@ func newController(now Time, config Config) *controller {
 		record:    config.Record,
 	}
 	if config.PreviousReading != nil {
-		c.regulator.resumeMeter(now.Instant, config.PreviousReading, config.Balances)
+		c.regulator.resumeMeter(config.PreviousReading, config.Balances, false)
+	} else if config.ExpiredReading != nil {
+		c.regulator.resumeMeter(config.ExpiredReading, config.Balances, true)
 	}
 	c.record(history.Record{Boot: &history.Boot{BootID: uint64(c.bootID)}})
 	for range startupStepCount {

@@ -31,23 +31,3 @@ func TestKnownIssueStuckMeterPassesALimitUntilItIsFound(t *testing.T) {
 	f.observePower(2 * testMeterDelay)
 	assertEqual(t, "true power", f.getTruePower(), 0)
 }
-
-// The locks that exclude a second controller cover one host, and an inverter has no point that names its client.
-func TestKnownIssueTwoHostsOnOneInverterCountItsEnergyTwice(t *testing.T) {
-	first, _ := newSunSpecFixture(t, 2*testFloor, -2)
-	second := &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100}
-	second.battery, second.driver = first.battery, first.driver
-	second.restartSite()
-	for range 60 {
-		for _, host := range []*fixture{first, second} {
-			host.grantEnvelope(host.createEnvelope(testFloor, testPower))
-		}
-		first.advanceTime(time.Second)
-		second.advanceTime(time.Second)
-	}
-	counted, metered := first.sumDischarged()+second.sumDischarged(), first.battery.ComputeState().DischargedWh
-	require.Positive(t, metered)
-	expectedfailure.Run(t, "the energy is counted twice", func(t require.TestingT) {
-		require.LessOrEqual(t, float64(counted), metered, "the energy is counted twice")
-	})
-}

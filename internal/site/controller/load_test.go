@@ -314,6 +314,30 @@ func TestReversedMeterUnderAnImportLimitIsLostAtEveryDelay(t *testing.T) {
 	}
 }
 
+func TestMeterTrialUnderSolarNeverDischargesTheBattery(t *testing.T) {
+	for _, isLeased := range []bool{true, false} {
+		f := newMeterFixture(t, siteconfig.Battery{Load: 10 * units.Kilowatt})
+		f.limits.Export = createLimit(0)
+		f.observePower(2 * lease.RenewalInterval)
+		start, trialCount := f.now, 0
+		f.replaceGridReading(func(grid units.Watts) units.Watts {
+			return grid - units.Watts(4000*min(f.now.Sub(start).Seconds(), 100)) + units.Watts(f.now/1e9%7*30)
+		})
+		for range 600 {
+			if isLeased {
+				f.grantMeterLimits(0, f.limits)
+			}
+			f.advanceTime(time.Second)
+			require.LessOrEqual(t, f.getTruePower(), units.Watts(0), "isLeased %t", isLeased)
+			require.Zero(t, f.getStatus().Faults, "isLeased %t", isLeased)
+			if f.site.controller.regulator.loadEstimator.response.trial.isRunning() {
+				trialCount++
+			}
+		}
+		require.Positive(t, trialCount, "isLeased %t", isLeased)
+	}
+}
+
 func TestChangingLoadNeverStopsASaturatedBattery(t *testing.T) {
 	profiles := map[string]func(seconds float64) float64{}
 	for rate := 0.5; rate <= 4; rate += 0.5 {
@@ -321,6 +345,16 @@ func TestChangingLoadNeverStopsASaturatedBattery(t *testing.T) {
 		for period := 30.0; period <= 150; period += 20 {
 			profiles[fmt.Sprint("triangle at ", rate, " of ", period)] = func(seconds float64) float64 {
 				return rate * math.Abs(math.Mod(seconds, period)-period/2)
+			}
+		}
+	}
+	for rate := 6.0; rate <= 12; rate += 2 {
+		for period := 30.0; period <= 90; period += 10 {
+			for phase := 0.0; phase < period; phase += period / 4 {
+				name := fmt.Sprint("triangle at ", rate, " of ", period, " from ", phase)
+				profiles[name] = func(seconds float64) float64 {
+					return rate * math.Abs(math.Mod(seconds+phase, period)-period/2)
+				}
 			}
 		}
 	}

@@ -37,6 +37,10 @@ type measurements struct {
 	meter               outlierFilter[device.Meter]
 	isMeterValid        bool
 	charged, discharged RegisterBalance
+	// previousReading is the reading that resumeMeter received, or nil.
+	previousReading *wire.Reading
+	// hasRegisterHistory is false until the first valid registers, unless the meter epoch of a previous boot continues.
+	hasRegisterHistory bool
 	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
 	// cannot show whether the meter was reset after it was written (T2).
 	localEpoch uint64
@@ -53,16 +57,20 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 	}
 	m.meter.isReachable = func(earlier, later device.Meter, elapsed time.Duration) bool {
 		charged, discharged := later.Charged-earlier.Charged, later.Discharged-earlier.Discharged
-		excess := max(charged-m.charged.getMaxRise(), discharged-m.discharged.getMaxRise())
+		excess := max(charged-m.charged.getMaxUpdate(nameplate), discharged-m.discharged.getMaxUpdate(nameplate))
 		return later.Epoch != earlier.Epoch ||
 			min(charged, discharged) >= 0 && excess <= m.computeMaxChange(elapsed, nameplate.MeterError)
 	}
 	return m
 }
 
-// resumeMeter restores the meter filter, so that a restart has the effect of a pause.
-func (m *measurements) resumeMeter(now units.Instant, previous *wire.Reading, balances *MeterBalances) {
-	m.localEpoch = previous.MeterEpoch
+// resumeMeter restores the meter filter, so that a restart has the effect of a pause. With isExpired the boot keeps
+// its own meter epoch, because another controller may have counted the energy since previous.
+func (m *measurements) resumeMeter(previous *wire.Reading, balances *MeterBalances, isExpired bool) {
+	m.previousReading = previous
+	if !isExpired {
+		m.localEpoch, m.hasRegisterHistory = previous.MeterEpoch, true
+	}
 	m.meter.accepted = observation[device.Meter]{
 		device.Meter{Charged: previous.Charged, Discharged: previous.Discharged},
 		previous.SampledAt,
@@ -70,7 +78,16 @@ func (m *measurements) resumeMeter(now units.Instant, previous *wire.Reading, ba
 	if balances != nil {
 		m.charged, m.discharged = balances.Charged, balances.Discharged
 	}
-	m.addEnergy(createPointRange(previous.Power), now.Sub(previous.SampledAt))
+}
+
+// addDowntimeEnergy takes the first sample of a boot. A recharge can start after previousReading and outlast its boot.
+func (m *measurements) addDowntimeEnergy(now units.Instant, sample device.Sample) {
+	previous := m.previousReading
+	powers := extendRange(createPointRange(previous.Power), sample.Power)
+	if sample.HasCharge && sample.Charge > previous.Charge+m.nameplate.MeasurementError {
+		powers.Min = -m.nameplate.RatedPower
+	}
+	m.addEnergy(powers, min(now.Sub(previous.SampledAt), maxRechargeTimeout))
 }
 
 func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.charged, m.discharged} }
@@ -95,6 +112,8 @@ func (m *measurements) addSample(now Time, sample device.Sample, commandedPower 
 	if m.sampledAt.Instant != 0 {
 		powers := extendRange(extendRange(createPointRange(m.power), sample.Power), commandedPower)
 		m.addEnergy(powers, now.Instant.Sub(m.sampledAt.Instant))
+	} else if m.previousReading != nil {
+		m.addDowntimeEnergy(now.Instant, sample)
 	}
 	m.sampledAt, m.deviceFaults = now, sample.Faults
 	if m.hasPower() {
@@ -125,6 +144,9 @@ func (m *measurements) addRegisters(measuredAt units.Instant, meter device.Meter
 	}
 	hasChargedReturned := m.charged.addChange(meter.Charged - previous.Charged)
 	hasDischargedReturned := m.discharged.addChange(meter.Discharged - previous.Discharged)
+	if !m.hasRegisterHistory {
+		m.hasRegisterHistory, m.charged.IsIncomplete, m.discharged.IsIncomplete = true, true, true
+	}
 	if result == verdictStep || hasChargedReturned || hasDischargedReturned {
 		m.epochCounter++
 		m.localEpoch = m.epochCounter

@@ -15,6 +15,8 @@ const (
 	maxTrialInterval = 15 * time.Minute
 	// maxDispatchDelay is the time from a change of the site's range until its setpoint has followed.
 	maxDispatchDelay = 2 * lease.RenewalInterval
+	// maxRepeatCount bounds the repetitions of the last two stages while the load changes enough to hide them.
+	maxRepeatCount = 2
 )
 
 // trialStage is a step of a responseTrial.
@@ -51,8 +53,9 @@ type responseTrial struct {
 	stage       trialStage
 	stageEnd    units.Instant
 	stagePowers lease.PowerRange
-	// grid is the range of the readings during stage.
-	grid lease.PowerRange
+	// grid is the range of the readings during stage, and trialGrid during the whole trial.
+	grid, trialGrid lease.PowerRange
+	repeatCount     int
 	// startPowers are the battery's recent powers at the start of the trial. They all have one sign.
 	startPowers lease.PowerRange
 }
@@ -114,7 +117,7 @@ func (t *responseTrial) startIfDue(now units.Instant, grid units.Watts, powers l
 	if unproven.Abs() < maxMissedStepRatio*t.minStep || now < t.nextAt {
 		return false
 	}
-	t.startPowers = powers
+	t.startPowers, t.trialGrid, t.repeatCount = powers, createPointRange(grid), 0
 	if powers.Max-powers.Min <= t.minStep && !t.isSaturated {
 		t.startStage(stageRise, now, grid, powers)
 	} else {
@@ -148,9 +151,15 @@ func (t *responseTrial) isStageShown(grid units.Watts, powers lease.PowerRange) 
 	}
 }
 
+// hasLoadChanged reports whether the readings have moved further than the battery can move those of a reversed meter.
+func (t *responseTrial) hasLoadChanged() bool {
+	maxPowerChange := t.startPowers.Max - t.startPowers.Min + (maxMissedStepRatio+1)*t.minStep
+	return t.trialGrid.Max-t.trialGrid.Min > maxPowerChange
+}
+
 // addReading continues a running trial, and reports whether the meter has failed it.
 func (t *responseTrial) addReading(now units.Instant, grid units.Watts, powers lease.PowerRange) (hasFailed bool) {
-	t.grid = extendRange(t.grid, grid)
+	t.grid, t.trialGrid = extendRange(t.grid, grid), extendRange(t.trialGrid, grid)
 	switch {
 	case t.isStageShown(grid, powers):
 		t.interval = min(2*t.interval, maxTrialInterval)
@@ -161,6 +170,9 @@ func (t *responseTrial) addReading(now units.Instant, grid units.Watts, powers l
 	case now < t.stageEnd:
 	case t.stage < stageReturn:
 		t.startStage(t.stage+1, now, grid, powers)
+	case t.repeatCount < maxRepeatCount && t.hasLoadChanged():
+		t.repeatCount++
+		t.startStage(stageLargeReduction, now, grid, powers)
 	default:
 		t.stage, t.interval = stageNone, 0
 		return true

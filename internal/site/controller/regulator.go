@@ -147,7 +147,7 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 	command := device.Command{IssuedAt: now, IsBackup: r.island.isActive()}
 	if target.hasFloor {
 		// The device compares this with its own measurement, and in an island it is the only protection (S4).
-		command.MinimumReserve = target.floor + r.guardBand
+		command.MinimumReserve, command.AllowsHigherReserve = target.floor+r.guardBand, target.floor == 0
 	}
 	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
 	power, isForced := r.selectPower(now, target)

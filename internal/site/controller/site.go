@@ -36,7 +36,9 @@ type Config struct {
 	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
 	// clock. Its meter epoch continues if the registers do (T2).
 	PreviousReading *wire.Reading
-	// Balances, if set, belongs to PreviousReading. The Site updates it before each call of Spool.AppendReading.
+	// ExpiredReading replaces PreviousReading if another controller may have run since. Its meter epoch ends.
+	ExpiredReading *wire.Reading
+	// Balances, if set, belongs to that reading. The Site updates it before each call of Spool.AppendReading.
 	Balances *MeterBalances
 }
 

@@ -98,6 +98,8 @@ type Command struct {
 	// MinimumReserve is a second line of protection, for devices that can enforce a floor themselves.
 	// It is zero while the controller knows no floor, and the device then keeps its previous value.
 	MinimumReserve units.WattHours
+	// AllowsHigherReserve is set if the floor is zero. No energy is then promised, so a device may keep more.
+	AllowsHigherReserve bool
 }
 
 // GetEnd returns the instant, on the controller's clock, at which the power reverts to zero.

@@ -33,6 +33,8 @@ type checkpointSpool struct {
 	hasFailed bool
 	// balances is the site's Config.Balances.
 	balances controller.MeterBalances
+	// expiredReading is the site's Config.ExpiredReading.
+	expiredReading *wire.Reading
 }
 
 // checkpointContent is the layout of the file.
@@ -55,14 +57,19 @@ func openCheckpointFile(settings siteconfig.Site) (*os.File, error) {
 }
 
 // loadReading returns the checkpoint and sets balances. It returns nil unless the reading is complete and recent.
+// A reading older than maxCheckpointAge becomes expiredReading.
 func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	var reading wire.Reading
 	content := io.NewSectionReader(c.file, 0, int64(binary.Size(checkpointContent{})))
 	err := binary.Read(content, binary.LittleEndian, &reading)
-	if err != nil || reading.SampledAt > now || now.Sub(reading.SampledAt) > maxCheckpointAge {
+	if err != nil || reading.SampledAt > now {
 		return nil
 	}
 	_ = binary.Read(content, binary.LittleEndian, &c.balances) // The checkpoint of an earlier release has none.
+	if now.Sub(reading.SampledAt) > maxCheckpointAge {
+		c.expiredReading = &reading
+		return nil
+	}
 	return &reading
 }
 

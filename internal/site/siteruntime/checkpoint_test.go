@@ -82,6 +82,17 @@ func TestCheckpointKeepsTheBalancesIfItHasAny(t *testing.T) {
 	require.Zero(t, next.balances)
 }
 
+func TestExpiredCheckpointKeepsItsReadingAndBalances(t *testing.T) {
+	directory := sunspectest.CreateRuntimeDirectory(t)
+	previous := openCheckpoint(t, directory)
+	previous.balances.Discharged = controller.RegisterBalance{UnregisteredWh: 3000, Fall: 100, IsIncomplete: true}
+	previous.AppendReading(checkpointReading)
+	next := openCheckpoint(t, directory)
+	require.Nil(t, next.loadReading(checkpointReading.SampledAt.Add(time.Hour)))
+	require.Equal(t, &checkpointReading, next.expiredReading)
+	require.Equal(t, previous.balances, next.balances)
+}
+
 func TestCheckpointNeedsNoConfiguration(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", sunspectest.CreateRuntimeDirectory(t))
 	openCheckpoint(t, "").AppendReading(checkpointReading)

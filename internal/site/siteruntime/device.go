@@ -53,6 +53,7 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger, file: file}
 		config.Spool = checkpoint
 		config.PreviousReading, config.Balances = checkpoint.loadReading(r.clock.Now()), &checkpoint.balances
+		config.ExpiredReading = checkpoint.expiredReading
 	}
 	return nil
 }

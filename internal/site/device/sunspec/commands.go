@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
 )
 
@@ -18,6 +19,10 @@ const (
 	idleTimeout = 3 * time.Second
 	// conflictDuration lets a metrics scrape observe the alarm of a single event.
 	conflictDuration = 30 * time.Second
+	// maxIdleTimeout is the last of the timers, one second apart, that a zero setpoint cycles through in a conflict.
+	maxIdleTimeout = 5 * time.Second
+	// maxConflictSpan is the time from the first to the newest event of one conflict that shows a permanent client.
+	maxConflictSpan = time.Minute
 )
 
 // listControlPoints returns the points that a command sets. The first is pointSetpoint.
@@ -47,10 +52,21 @@ func (d *Driver) applySetpoint(command device.Command) error {
 	case d.timerTest.fault != 0:
 		return d.continueTimerTest()
 	case command.Power == 0:
-		return d.writeControls(0, idleTimeout)
+		return d.writeControls(0, d.selectIdleTimeout())
 	}
 	// The device may start its timer as late as requestTimeout from now.
 	return d.writePower(command.Power, func() time.Duration { return command.GetEnd().Sub(d.now()) - requestTimeout })
+}
+
+// selectIdleTimeout returns the timer of a zero setpoint. During a conflict it differs from the inverter's present one.
+// Two controllers would otherwise write equal points, end the conflict, and both report the inverter's energy (P6).
+func (d *Driver) selectIdleTimeout() time.Duration {
+	seconds, _ := d.blocks[modelControls].getValue(pointReversionTimeout)
+	present := time.Duration(seconds) * time.Second
+	if d.now() >= d.conflictEnd || present < idleTimeout || present >= maxIdleTimeout {
+		return idleTimeout
+	}
+	return present + time.Second
 }
 
 // writePower writes a nonzero setpoint only to a device that has retained a timer, and zero after a failure (S2).
@@ -128,8 +144,19 @@ func (d *Driver) detectConflict(actual, written block, points ...point) {
 	}
 	if cause := actual.comparePoints(written, points...); cause != nil {
 		if d.now() >= d.conflictEnd {
+			d.conflictStart = d.now()
 			d.logger.Warn("inverter was reset or has another client", "error", cause)
 		}
 		d.conflictEnd = d.now().Add(conflictDuration)
 	}
+}
+
+func (d *Driver) getConflictFaults(now units.Instant) wire.Faults {
+	switch {
+	case now >= d.conflictEnd:
+		return 0
+	case d.conflictEnd.Sub(d.conflictStart) > maxConflictSpan+conflictDuration:
+		return wire.FaultConflict | wire.FaultSharedInverter
+	}
+	return wire.FaultConflict
 }

@@ -36,8 +36,10 @@ type Driver struct {
 	blocks modelBlocks
 	// controls and reserve are the blocks of the last verified writes, or nil.
 	controls, reserve block
-	// conflictEnd is the end of wire.FaultConflict.
-	conflictEnd units.Instant
+	// clampedReserve is modelBattery after a write that left a higher SoCRsvMin than requested, or nil.
+	clampedReserve block
+	// conflictStart and conflictEnd bound the newest wire.FaultConflict.
+	conflictStart, conflictEnd units.Instant
 	// discoveryAt is the time of the next search for an absent modelBattery.
 	discoveryAt units.Instant
 	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.
@@ -112,10 +114,7 @@ func (d *Driver) ReadSample() (device.Sample, error) {
 	d.condition = decodeCondition(d.blocks)
 	d.observeTimerTest(sample)
 	sample.IsIslanded, sample.IsStarting = d.condition.isIslanded, d.condition.isStarting
-	sample.Faults |= d.condition.faults | d.timerTest.fault
-	if sample.MeasuredAt < d.conflictEnd {
-		sample.Faults |= wire.FaultConflict
-	}
+	sample.Faults |= d.condition.faults | d.timerTest.fault | d.getConflictFaults(sample.MeasuredAt)
 	d.readMeters(&sample)
 	return sample, nil
 }

@@ -38,16 +38,41 @@ func (d *Driver) applyReserve(command device.Command) error {
 	expected := slices.Clone(actual)
 	percent := min(100*float64(command.MinimumReserve)/d.computeReserveBase(command.IsBackup), 100)
 	err := expected.setValue(pointMinimumReserve, percent, math.Ceil)
-	if err == nil && !slices.Equal(actual, expected) {
-		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
-	}
 	if err != nil {
 		return err
+	}
+	if command.AllowsHigherReserve && actual[pointMinimumReserve.offset] > expected[pointMinimumReserve.offset] {
+		return d.lowerReserve(expected)
+	}
+	d.clampedReserve = nil
+	if !slices.Equal(actual, expected) {
+		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
+		if err != nil {
+			return err
+		}
 	}
 	if err := actual.comparePoints(expected, pointMinimumReserve); err != nil {
 		return fmt.Errorf("read back: %w", err)
 	}
 	d.reserve = actual
+	return nil
+}
+
+// lowerReserve writes expected once, and accepts a device that clamps or refuses it because of a minimum of its own.
+func (d *Driver) lowerReserve(expected block) error {
+	actual := d.blocks[modelBattery]
+	if d.clampedReserve != nil && actual.comparePoints(d.clampedReserve, pointMinimumReserve) == nil {
+		return nil
+	}
+	retained, err := d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
+	switch {
+	case d.connection.isClosed:
+		return err
+	case err != nil:
+		d.clampedReserve = slices.Clone(actual)
+	case retained.comparePoints(expected, pointMinimumReserve) != nil:
+		d.clampedReserve = retained
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package sunspec_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,34 @@ func TestRefusedSetpointDoesNotBlockTheMinimumReserve(t *testing.T) {
 	command.IsBackup, command.MinimumReserve = true, 30_000
 	require.ErrorIs(t, f.driver.WriteCommand(command), modbus.ErrIllegalFunction)
 	require.EqualValues(t, 500, f.readMinimumReserve())
+}
+
+func TestDeviceThatKeepsAHigherMinimumReserveRunsOnlyWithoutAFloor(t *testing.T) {
+	const deviceMinimum = 500
+	for _, isRefused := range []bool{false, true} {
+		f := newFixture(t, 0)
+		command := f.createCommand(testPower)
+		require.NoError(t, f.driver.WriteCommand(command))
+		var writeCount atomic.Int64
+		f.SetInterceptor(func(r *request) ([]uint16, error) {
+			if r.IsWrite && r.Addr == sunspectest.AddressSoCRsvMin && r.Args[0] < deviceMinimum {
+				writeCount.Add(1)
+				if isRefused {
+					return nil, modbus.ErrIllegalDataValue
+				}
+				r.Args[0] = deviceMinimum
+			}
+			return f.ForwardRequest(r)
+		})
+		command.MinimumReserve, command.AllowsHigherReserve = 7000, true
+		for range 3 {
+			require.NoError(t, f.driver.WriteCommand(command))
+		}
+		require.EqualValues(t, 1, writeCount.Load(), "writes to a point that may be in flash memory")
+		require.Zero(t, f.runSteps(0).Faults)
+		command.IssuedAt, command.AllowsHigherReserve = f.getNow(), false
+		require.Error(t, f.driver.WriteCommand(command), "the device cannot deliver a share below its own minimum")
+	}
 }
 
 // The battery has 600 kWh, of which 480 kWh remain usable, and 713.SoC is 75%. The reserve is 240 kWh.

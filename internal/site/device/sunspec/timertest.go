@@ -59,7 +59,7 @@ func (d *Driver) continueTimerTest() error {
 		return nil // A write would restart the timer.
 	case d.condition.preventsSetpoints(), d.now() < test.retestAt, test.fault == wire.FaultOppositeSign,
 		!test.wasAtRest:
-		return d.writeControls(0, idleTimeout)
+		return d.writeControls(0, d.selectIdleTimeout())
 	}
 	if err := d.writePower(test.power, func() time.Duration { return testTimeout }); err != nil {
 		return err

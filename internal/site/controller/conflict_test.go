@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// startSecondHost returns a running site, and a second controller of its inverter that starts delay later.
+func startSecondHost(t *testing.T, setpoint units.Watts, delay time.Duration) (first, second *fixture) {
+	first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
+	runHosts(setpoint, delay, first)
+	address := loopbacktest.ReserveAddress(t)
+	stop, err := sunspec.StartServer(address, inverter)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stop()) })
+	driver, err := sunspec.Open(siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)},
+		func() units.Instant { return first.now }, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(driver.Close)
+	second = &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100, driver: driver}
+	second.battery = first.battery
+	second.restartSite()
+	return first, second
+}
+
+// runHosts gives all hosts equal envelopes, once in each second of the shared virtual time.
+func runHosts(setpoint units.Watts, duration time.Duration, hosts ...*fixture) {
+	const step = 50 * time.Millisecond
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		for _, host := range hosts {
+			host.advanceTime(step)
+			if elapsed%time.Second == 0 {
+				host.grantEnvelope(host.createEnvelope(testFloor, setpoint))
+			}
+		}
+	}
+}
+
+func TestTwoHostsOnOneInverterStopItUntilOneEnds(t *testing.T) {
+	for _, setpoint := range []units.Watts{0, testPower} {
+		for delay := 4 * time.Second; delay < 6*time.Second; delay += 350 * time.Millisecond {
+			first, second := startSecondHost(t, setpoint, delay)
+			runHosts(setpoint, 10*time.Second, first, second)
+			energy := first.battery.ComputeState().DischargedWh
+			runHosts(setpoint, 70*time.Second, first, second)
+			runHosts(testPower, time.Minute, first, second)
+			require.InDelta(t, energy, first.battery.ComputeState().DischargedWh, 0, "energy that both hosts report")
+			for _, host := range []*fixture{first, second} {
+				assertEqual(t, "Faults", host.getStatus().Faults, wire.FaultConflict|wire.FaultSharedInverter)
+				assertEqual(t, "Held", host.getStatus().Held, 0)
+			}
+			runHosts(testPower, 40*time.Second, first)
+			assertEqual(t, "Faults", first.getStatus().Faults, 0)
+			assertEqual(t, "Held", first.getStatus().Held, testFloor)
+			assertEqual(t, "true power", first.getTruePower(), testPower)
+		}
+	}
+}
+
+// In a blackout the inverter supplies its building without a setpoint, so a conflict does not stop that energy.
+func TestKnownIssueTwoHostsOnOneInverterCountTheEnergyOfABlackoutTwice(t *testing.T) {
+	first, second := startSecondHost(t, 0, 4*time.Second)
+	runHosts(0, 10*time.Second, first, second)
+	start := first.now
+	var metered units.WattHours
+	first.battery.modifySample = func(s *device.Sample) {
+		metered = units.WattHours(float64(islandLoad) * first.now.Sub(start).Hours())
+		s.IsIslanded, s.Power, s.Meter.Discharged = true, islandLoad, s.Meter.Discharged+metered
+	}
+	runHosts(0, time.Minute, first, second)
+	counted := first.sumDischarged() + second.sumDischarged()
+	require.Positive(t, metered)
+	expectedfailure.Run(t, "the energy is counted twice", func(t require.TestingT) {
+		require.LessOrEqual(t, counted, metered, "the energy is counted twice")
+	})
+}
