@@ -30,10 +30,10 @@ func (g *Group) BuildMonths(start, end time.Time) (months []planner.Calendar) {
 
 // ComputeCarryovers returns the carryovers of the month that follows months. The imported peaks count in both.
 func (m *MonthSettler) ComputeCarryovers(
-	site *Site, past planner.PastLoad, months []planner.Calendar, readUsage telemetry.UsageReader,
+	site *Site, past planner.PastLoad, months []planner.Calendar, now time.Time, readUsage telemetry.UsageReader,
 ) (result Carryovers, _ error) {
 	for _, calendar := range months {
-		month, err := m.SettleMonth(site, calendar, readUsage)
+		month, err := m.SettleMonth(site, calendar, now, readUsage)
 		if err != nil {
 			return result, err
 		}

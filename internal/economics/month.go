@@ -18,7 +18,8 @@ type MonthSettler struct {
 	powersKW  []float64
 }
 
-// MeteredMonth covers a site's month from its first to its last reading. Without readings it is the zero value.
+// MeteredMonth covers a site's month from its first to its last reading, and the gaps around them that have energy.
+// Without readings it is the zero value.
 type MeteredMonth struct {
 	Intervals        []telemetry.IntervalUsage
 	LoadKW, BilledKW series.Series
@@ -29,7 +30,8 @@ type MeteredMonth struct {
 }
 
 // SettleMonth takes the calendar of a whole month. The result is valid until the next call.
-func (m *MonthSettler) SettleMonth(site *Site, calendar planner.Calendar, readUsage telemetry.UsageReader,
+func (m *MonthSettler) SettleMonth(
+	site *Site, calendar planner.Calendar, now time.Time, readUsage telemetry.UsageReader,
 ) (month MeteredMonth, err error) {
 	start := calendar.Intervals[0].Start
 	end := start.Add(time.Duration(len(calendar.Intervals)) * calendar.Step)
@@ -42,26 +44,34 @@ func (m *MonthSettler) SettleMonth(site *Site, calendar planner.Calendar, readUs
 	}
 	hasPrice := func(interval planner.Interval) bool { return interval.HasPrice }
 	isTraded := calendar.Tariff == nil || slices.ContainsFunc(calendar.Intervals, hasPrice)
-	calendar = calendar.Slice(findSlot(start, m.intervals[0]), findSlot(start, m.intervals[len(m.intervals)-1])+1)
+	gaps, err := listGaps(site.Index, m.intervals, newTimeRange(start, end), now, readUsage)
+	if err != nil {
+		return month, fmt.Errorf("read the usage of site %q around the month: %w", site.ID, err)
+	}
+	firstSlot, lastSlot := findSlot(start, m.intervals[0]), findSlot(start, m.intervals[len(m.intervals)-1])
+	for _, gap := range gaps {
+		firstSlot = min(firstSlot, max(findSlot(start, gap.before), 0))
+		lastSlot = max(lastSlot, min(findSlot(start, gap.after), len(calendar.Intervals)-1))
+	}
+	calendar = calendar.Slice(firstSlot, lastSlot+1)
 	start, slotCount := calendar.Intervals[0].Start, len(calendar.Intervals)
 	m.powersKW = append(m.powersKW[:0], make([]float64, 2*slotCount)...)
 	loadKW, batteryKW := m.powersKW[:slotCount], m.powersKW[slotCount:]
-	gapStart := 0
+	for _, gap := range gaps {
+		gap.spreadEnergy(batteryKW, start)
+	}
 	for _, usage := range m.intervals {
 		month.Energy.Charged += usage.Charged
 		month.Energy.Discharged += usage.Discharged
 		slot := findSlot(start, usage)
-		if gapStart < slot { // Billed in one interval, the energy of a gap would set a false demand peak.
-			usage.Discharged -= usage.Gap.GetNet()
-			for index := gapStart; index < slot; index++ {
-				batteryKW[index] = convertToKW(usage.Gap.GetNet()) / float64(slot-gapStart)
-			}
+		if len(gaps) > 0 && gaps[0].after.StartUnixMilli == usage.StartUnixMilli {
+			usage.Discharged, gaps = usage.Discharged-usage.Gap.GetNet(), gaps[1:]
 		}
 		// The grid neither supplies nor pays for an island.
 		usage.Discharged -= usage.Island
-		loadKW[slot], batteryKW[slot] = site.convertUsage(usage)
-		loadKW[slot] = max(loadKW[slot]-convertToKW(usage.Island), min(loadKW[slot], 0))
-		gapStart = slot + 1
+		meanLoadKW, meanBatteryKW := site.convertUsage(usage)
+		loadKW[slot] = max(meanLoadKW-convertToKW(usage.Island), min(meanLoadKW, 0))
+		batteryKW[slot] += meanBatteryKW
 	}
 	for slot, powerKW := range batteryKW {
 		if isTraded && !calendar.Intervals[slot].HasPrice && (powerKW > 0 || powerKW < 0 && calendar.Tariff == nil) {

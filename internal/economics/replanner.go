@@ -124,7 +124,7 @@ func (g *Group) hasRatchet() bool { return g.Tariff != nil && g.Tariff.GetLookba
 func (m *siteMemory) readEarlierPeaks(
 	site *Site, inputs *Inputs, months []planner.Calendar, readUsage telemetry.UsageReader,
 ) error {
-	earlier, err := new(MonthSettler).ComputeCarryovers(site, inputs.GetPastLoad(site), months, readUsage)
+	earlier, err := new(MonthSettler).ComputeCarryovers(site, inputs.GetPastLoad(site), months, inputs.Time, readUsage)
 	if err == nil {
 		m.earlierPeaksKW = earlier.WithBattery.PeaksKW
 	}

@@ -1,6 +1,9 @@
 package telemetry
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // ReadingExtent describes which of a site's readings are saved. Retention does not change it.
 type ReadingExtent struct {
@@ -10,12 +13,12 @@ type ReadingExtent struct {
 	HasStart bool
 	// NewestUnixMilli is the time of the newest live reading, or 0.
 	NewestUnixMilli int64
-	// Backlog covers the intervals of the readings that are missing just before the newest ones. It may be empty.
-	Backlog TimeRange
+	// Backlogs covers the intervals of each range of readings that is missing before a saved one of the same boot.
+	Backlogs []TimeRange
 }
 
 func (s *SiteState) getExtent() ReadingExtent {
-	extent := ReadingExtent{TimeRange: TimeRange{math.MaxInt64, math.MinInt64}}
+	extent := ReadingExtent{TimeRange: TimeRange{math.MaxInt64, math.MinInt64}, Backlogs: s.runs.listBacklogs()}
 	extent.NewestUnixMilli = s.Newest.CorrectedUnixMilli
 	for index := range s.runs {
 		r, start := &s.runs[index], int64(math.MaxInt64)
@@ -28,9 +31,6 @@ func (s *SiteState) getExtent() ReadingExtent {
 			extent.HasStart = r.first == 1 || start == extent.FromUnixMilli && extent.HasStart
 			extent.FromUnixMilli = start
 		}
-		if r.head.isValid && r.first != 1 && r.contains(s.Newest.BootID, s.Newest.Sequence) {
-			extent.Backlog = s.runs.findPrecedingGap(r)
-		}
 	}
 	if len(s.countedUntil) > 0 { // The first readings are in an evicted run.
 		extent.FromUnixMilli, extent.HasStart = 0, false
@@ -38,13 +38,32 @@ func (s *SiteState) getExtent() ReadingExtent {
 	return extent
 }
 
-// findPrecedingGap returns the intervals from the end of the previous run to the start of later.
-func (l runList) findPrecedingGap(later *run) TimeRange {
-	gap := TimeRange{0, getIntervalRange(later.head.interval).ToUnixMilli}
-	for index := range l {
-		if r := &l[index]; r != later && r.tail.isValid && r.tail.interval <= later.head.interval {
-			gap.FromUnixMilli = max(gap.FromUnixMilli, getIntervalRange(r.tail.interval).FromUnixMilli)
+// listBacklogs returns, for each run that lacks the start of its boot, the intervals since the end of the previous run.
+func (l runList) listBacklogs() (backlogs []TimeRange) {
+	lacksStart := func(r run) bool { return r.head.isValid && r.first != 1 }
+	if !slices.ContainsFunc(l, lacksStart) {
+		return nil
+	}
+	var ends []int64
+	for _, r := range l {
+		if r.tail.isValid {
+			ends = append(ends, r.tail.interval)
 		}
 	}
-	return gap
+	slices.Sort(ends)
+	for _, r := range l {
+		if !lacksStart(r) {
+			continue
+		}
+		earlierCount, _ := slices.BinarySearch(ends, r.head.interval+1)
+		if r.tail.interval == r.head.interval { // The last of those ends is the run's own.
+			earlierCount--
+		}
+		backlog := TimeRange{0, getIntervalRange(r.head.interval).ToUnixMilli}
+		if earlierCount > 0 {
+			backlog.FromUnixMilli = getIntervalRange(ends[earlierCount-1]).FromUnixMilli
+		}
+		backlogs = append(backlogs, backlog)
+	}
+	return backlogs
 }

@@ -2,7 +2,6 @@ package telemetry
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,22 +43,6 @@ func TestKnownIssueDipAtTheEdgeOfAGapStaysInTheTotals(t *testing.T) {
 	s.applyReadings(0, Live, site.takeReadings(10, 0)...)
 	expectedfailure.Run(t, "energy of an idle battery", func(t require.TestingT) {
 		require.Zero(t, s.getSiteSummary(0).Lifetime, "energy of an idle battery")
-	})
-}
-
-// The site discharges 100 Wh a second, and takes no reading from 60 s to 540 s.
-func TestKnownIssueShortGapPutsItsEnergyInOneInterval(t *testing.T) {
-	s, site := openMemoryStore(t), newScriptedSite()
-	s.applyEntry(encodeAdjustmentStart(1))
-	s.applyReadings(0, Live, site.takeReadings(30, 360_000)...)
-	site.advanceTime(480 * time.Second)
-	site.Discharged += 48_000
-	s.applyReadings(0, Live, site.takeReadings(29, 360_000)...)
-	usage, err := s.listUsage(0, allTime, nil)
-	require.NoError(t, err)
-	expectedfailure.Run(t, "energy of the second interval", func(t require.TestingT) {
-		energy := usage[1].Discharged - usage[1].Gap.Discharged
-		require.LessOrEqual(t, int(energy), 30_000, "energy of the second interval")
 	})
 }
 

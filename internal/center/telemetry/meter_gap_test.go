@@ -142,15 +142,35 @@ func TestReadingsOfEvictedRunsAddNoEnergyAgain(t *testing.T) {
 }
 
 func TestExtentShowsAnOutstandingBacklog(t *testing.T) {
-	s, readings := openMemoryStore(t), newScriptedSite().takeReadings(460, 0)
-	s.applyReadings(0, Live, slices.Concat(readings[:200], readings[455:])...)
-	require.Equal(
-		t,
-		TimeRange{startUnixMilli + 300_000, startUnixMilli + 1_200_000},
-		s.getUsageVersion(0).Extent.Backlog,
-	)
+	s, readings := openMemoryStore(t), newScriptedSite().takeReadings(760, 0)
+	s.applyReadings(0, Live, slices.Concat(readings[:200], readings[455:460])...)
+	older := TimeRange{startUnixMilli + 300_000, startUnixMilli + 1_200_000}
+	require.Equal(t, []TimeRange{older}, s.getUsageVersion(0).Extent.Backlogs)
+	s.applyReadings(0, Live, readings[755:]...)
+	newer := TimeRange{startUnixMilli + 900_000, startUnixMilli + 1_800_000}
+	require.Equal(t, []TimeRange{older, newer}, s.getUsageVersion(0).Extent.Backlogs)
 	s.applyReadings(0, Backlog, readings[200:455]...)
-	require.Zero(t, s.getUsageVersion(0).Extent.Backlog)
+	s.applyReadings(0, Backlog, readings[460:755]...)
+	require.Empty(t, s.getUsageVersion(0).Extent.Backlogs)
+}
+
+// The site discharges 100 Wh a second, and takes no reading from 60 s to 540 s.
+func TestPauseBetweenAdjacentIntervalsIsAGap(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyEntry(encodeAdjustmentStart(1))
+	before := site.takeReadings(30, 360_000)
+	site.advanceTime(480 * time.Second)
+	site.Discharged += 48_000
+	after := site.takeReadings(100, 360_000)
+	s.applyReadings(0, Live, slices.Concat(before, after)...)
+	s.applyReadings(1, Live, slices.Concat(before, after[3:])...)
+	s.applyReadings(1, Backlog, after[:3]...)
+	for site := range units.SiteIndex(2) {
+		usage, err := s.listUsage(site, allTime, nil)
+		require.NoError(t, err)
+		require.LessOrEqual(t, int(usage[1].Discharged-usage[1].Gap.Discharged), 30_000)
+		require.Equal(t, []Energy{{}, {Discharged: 48_200}, {}}, []Energy{usage[0].Gap, usage[1].Gap, usage[2].Gap})
+	}
 }
 
 // The site discharges across the end of a day. Only its later day is written again.

@@ -6,11 +6,15 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // maxRunCount bounds a site's runList. Above it SiteState evicts the least recently extended run.
 const maxRunCount = 1024
+
+// registerResolution exceeds the rounding error of a difference of registers.
+const registerResolution units.WattHours = 2
 
 // meterPoint is the meter state in one reading. The zero value stands for no valid reading.
 type meterPoint struct {
@@ -48,9 +52,9 @@ type energyRecorder func(interval int64, change Energy)
 // recordGap too. It returns false, and changes nothing, if the reading is a duplicate.
 func (l *runList) insertReading(reading *Reading, record, recordGap energyRecorder) bool {
 	runs := *l
-	added := newRun(reading)
+	added, maxStep := newRun(reading), reading.Power.Abs().For(MaxMeterGap)+registerResolution
 	if len(runs) > 0 && runs.canAppend(&added) {
-		runs[len(runs)-1] = joinRuns(runs[len(runs)-1], added, record, recordGap)
+		runs[len(runs)-1] = joinRuns(runs[len(runs)-1], added, maxStep, record, recordGap)
 		return true
 	}
 	if slices.ContainsFunc(runs, func(r run) bool { return r.contains(added.bootID, added.first) }) {
@@ -67,9 +71,9 @@ func (l *runList) insertReading(reading *Reading, record, recordGap energyRecord
 	runs = slices.DeleteFunc(runs, func(existing run) bool {
 		switch {
 		case existing.precedes(&added):
-			added = joinRuns(existing, added, record, recordGap)
+			added = joinRuns(existing, added, maxStep, record, recordGap)
 		case added.precedes(&existing):
-			added = joinRuns(added, existing, record, recordGap)
+			added = joinRuns(added, existing, maxStep, record, recordGap)
 		default:
 			return false
 		}
@@ -191,11 +195,13 @@ func (r *run) isExtendedBy(added *run) bool {
 
 // joinRuns concatenates two adjacent runs and records the energy between them. A decrease that the site
 // did not mark is recorded as negative energy, so that the register's return adds nothing to the total.
-func joinRuns(earlier, later run, record, recordGap energyRecorder) run {
+// maxStep is the energy beyond which the site is taken to have paused between the two readings.
+func joinRuns(earlier, later run, maxStep units.WattHours, record, recordGap energyRecorder) run {
 	if earlier.tail.isValid && later.head.isValid && earlier.tail.epoch == later.head.epoch {
 		energy := later.head.registers.subtract(earlier.tail.registers)
 		record(later.head.interval, energy)
-		if later.head.interval > earlier.tail.interval+1 {
+		distance := later.head.interval - earlier.tail.interval
+		if distance > 1 || distance == 1 && energy.Charged+energy.Discharged > maxStep {
 			recordGap(later.head.interval, energy)
 		}
 	}

@@ -125,8 +125,8 @@ func (v *UsageVersion) RecordChange(interval int64) {
 // monthEnd must be the start of a calendar month in some time zone.
 func (v UsageVersion) IsUnchangedSince(earlier UsageVersion, monthEnd time.Time) bool {
 	hadEnded := earlier.latestInterval*TotalInterval.Milliseconds() >= monthEnd.UnixMilli()
-	return v == earlier ||
-		hadEnded && v.Generation == earlier.Generation && v.lateChangeCount == earlier.lateChangeCount
+	return v.Generation == earlier.Generation &&
+		(v.changeCount == earlier.changeCount || hadEnded && v.lateChangeCount == earlier.lateChangeCount)
 }
 
 // GetUsageVersion returns the version of site as of the entries that this voter has applied.

@@ -2,6 +2,7 @@ package earnings
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
@@ -20,6 +21,8 @@ type readingExtent struct {
 	count int64
 	// firstAt is the latest possible time of the first reading.
 	firstAt fleet.UnixMilli
+	// firstInterval is the start of the first interval, or 0.
+	firstInterval int64
 	// checkedAt is the newest time at which no other reading was stored.
 	checkedAt fleet.UnixMilli
 }
@@ -30,6 +33,7 @@ func measureExtent(intervals []telemetry.IntervalUsage, now time.Time) readingEx
 		extent.count += usage.Load.Count
 	}
 	if len(intervals) > 0 {
+		extent.firstInterval = intervals[0].StartUnixMilli
 		end := min(intervals[0].StartUnixMilli+telemetry.TotalInterval.Milliseconds(), now.UnixMilli())
 		extent.firstAt = fleet.UnixMilli(end - intervals[0].Load.Count*lease.ReportInterval.Milliseconds())
 	}
@@ -92,12 +96,19 @@ func (r Report) DescribeGap() string {
 // lacksReadings ignores the time before a site's first reading ever, and after the last of an inactive one.
 func (e *Earnings) lacksReadings(completeness Completeness) bool {
 	saved, monthStart, monthEnd := e.saved, int64(e.monthStart), int64(e.monthEnd)
-	hasBacklog := saved.Backlog.FromUnixMilli < monthEnd && saved.Backlog.ToUnixMilli > monthStart
+	hasBacklog := slices.ContainsFunc(saved.Backlogs, func(backlog telemetry.TimeRange) bool {
+		return backlog.FromUnixMilli < monthEnd && backlog.ToUnixMilli > monthStart
+	})
 	if !e.isInactive && (saved.ToUnixMilli <= monthEnd || hasBacklog) {
 		return true
 	}
 	start, end := e.monthEnd.Add(-completeness.Period), e.monthEnd
-	if (saved.HasStart || e.isInactive) && saved.FromUnixMilli >= monthStart {
+	switch {
+	case saved.FromUnixMilli < monthStart: // The fleet's first stored interval is later if totals have expired.
+		start = e.monthStart
+	case saved.FromUnixMilli < monthEnd && (e.extent.firstInterval == 0 || e.extent.firstInterval > saved.FromUnixMilli):
+		return true // The total of the site's first interval has expired.
+	case saved.HasStart || e.isInactive:
 		start = max(start, fleet.UnixMilli(min(saved.FromUnixMilli, monthEnd)), e.extent.firstAt)
 	}
 	if e.isInactive {

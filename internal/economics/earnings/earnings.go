@@ -121,7 +121,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 				earlier, isCached := cached[site.Index]
 				if !isCached {
 					past := inputs.GetPastLoad(site)
-					earlier, err = memory.ComputeCarryovers(site, past, getEarlierMonths(), readUsage)
+					earlier, err = memory.ComputeCarryovers(site, past, getEarlierMonths(), inputs.Time, readUsage)
 					if err != nil {
 						return err
 					}
@@ -132,7 +132,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					return err
 				}
 				monthStart := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
-				metered, err := memory.SettleMonth(site, calendar, readUsage)
+				metered, err := memory.SettleMonth(site, calendar, inputs.Time, readUsage)
 				if err != nil {
 					return err
 				}

@@ -23,6 +23,8 @@ type siteFixture struct {
 	usage   []telemetry.IntervalUsage
 	version telemetry.UsageVersion
 	report  Report
+	// fleetStart is the start of the fleet's first stored interval.
+	fleetStart time.Time
 }
 
 func buildPriceBook(perMWh float64) (book commercial.PriceBook) {
@@ -40,7 +42,7 @@ func newSiteFixture(t *testing.T) *siteFixture {
 	inputs.Time, inputs.Regions = august.Add(24*time.Hour), []string{"north", "south"}
 	inputs.Saved.Terms[0].Tariff, inputs.Saved.Terms[0].TimeZone = "", "UTC"
 	inputs.Saved.Prices = []commercial.PriceBook{buildPriceBook(100), buildPriceBook(500)}
-	return &siteFixture{t: t, inputs: inputs}
+	return &siteFixture{t: t, inputs: inputs, fleetStart: july.AddDate(0, -1, 0)}
 }
 
 // addUsage adds complete intervals from start up to end, which each discharge energy, and returns the last.
@@ -55,18 +57,20 @@ func (f *siteFixture) addUsage(start, end time.Time, energy units.WattHours) *te
 	return &f.usage[len(f.usage)-1]
 }
 
+func (f *siteFixture) readUsage(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+) ([]telemetry.IntervalUsage, error) {
+	return slices.DeleteFunc(slices.Clone(f.usage), func(usage telemetry.IntervalUsage) bool {
+		return usage.StartUnixMilli < period.FromUnixMilli || usage.StartUnixMilli >= period.ToUnixMilli
+	}), nil
+}
+
 func (f *siteFixture) updateReport() Earnings {
-	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
-	) ([]telemetry.IntervalUsage, error) {
-		return slices.DeleteFunc(slices.Clone(f.usage), func(usage telemetry.IntervalUsage) bool {
-			return usage.StartUnixMilli < period.FromUnixMilli || usage.StartUnixMilli >= period.ToUnixMilli
-		}), nil
-	}
 	var err error
 	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return f.version }
-	f.report, err = UpdateReport(f.report, f.inputs, july, false, getVersion, readUsage)
+	f.report, err = UpdateReport(f.report, f.inputs, july, false, getVersion, f.readUsage)
 	require.NoError(f.t, err)
-	f.report.SetFleetUsage([]telemetry.IntervalUsage{{IntervalTotal: telemetry.IntervalTotal{StartUnixMilli: 1}}})
+	first := telemetry.IntervalTotal{StartUnixMilli: f.fleetStart.UnixMilli()}
+	f.report.SetFleetUsage([]telemetry.IntervalUsage{{IntervalTotal: first}})
 	return f.report.Sites[0]
 }
 
@@ -91,6 +95,49 @@ func TestEnergyOfAGapIsSpreadOverIt(t *testing.T) {
 	f.addUsage(july, july.Add(5*time.Minute), 0)
 	f.addUsage(july.Add(55*time.Minute), july.Add(time.Hour), 101_000).Gap.Discharged = 100_000
 	require.EqualValues(t, 101_000, f.updateReport().Sold)
+}
+
+// The site takes no reading for an hour, in which it discharges 120 kWh.
+func TestGapAcrossTheStartOfAMonthIsDividedByTime(t *testing.T) {
+	for gapStart, expected := range map[time.Time]units.WattHours{
+		july.Add(-45 * time.Minute):   30_000,
+		july.Add(-time.Hour):          0,
+		august.Add(-45 * time.Minute): 90_000,
+		august.Add(-time.Hour):        120_000,
+		august:                        0,
+	} {
+		f := newSiteFixture(t)
+		f.addUsage(gapStart.Add(-10*time.Minute), gapStart, 0)
+		f.addUsage(gapStart.Add(time.Hour), gapStart.Add(65*time.Minute), 120_000).Gap.Discharged = 120_000
+		require.Equal(t, expected, f.updateReport().Sold, "gap from %v", gapStart)
+	}
+}
+
+// No month has earnings without readings, so a gap that may cover one belongs to the month in which it ends.
+func TestGapOfAMonthIsSpreadOverItsLastMonth(t *testing.T) {
+	for gapEnd, expected := range map[time.Time]units.WattHours{july.Add(time.Hour): 120_000, august.Add(time.Hour): 0} {
+		f := newSiteFixture(t)
+		f.addUsage(gapEnd.AddDate(0, 0, -30), gapEnd.AddDate(0, 0, -29), 0)
+		f.addUsage(gapEnd, gapEnd.Add(5*time.Minute), 120_000).Gap.Discharged = 120_000
+		require.Equal(t, expected, f.updateReport().Sold, "gap until %v", gapEnd)
+	}
+}
+
+// The site charges 120 kW, and takes no reading from 60 s to 540 s.
+func TestShortGapSetsNoDemandPeak(t *testing.T) {
+	f := newSiteFixture(t)
+	f.inputs = economicstest.NewInputs(1)
+	f.addUsage(july, july.Add(10*time.Minute), 0)
+	f.usage[0].Charged, f.usage[1].Charged, f.usage[1].Gap.Charged = 2_000, 18_000, 16_000
+	f.usage[0].Load.Count, f.usage[1].Load.Count = 30, 30
+	var actualKW []float64
+	require.NoError(t, f.inputs.ProcessGroups(func(sites *economics.Group) func([]int) error {
+		calendar := sites.BuildCalendar(july, august, telemetry.TotalInterval)
+		month, err := new(economics.MonthSettler).SettleMonth(&f.inputs.Sites[0], calendar, august, f.readUsage)
+		actualKW = month.BilledKW.Values
+		return func([]int) error { return err }
+	}))
+	require.InDeltaSlice(t, []float64{120, 120}, actualKW, 1e-9)
 }
 
 func TestMonthStartsWhereTheClosedMonthEnded(t *testing.T) {
@@ -126,8 +173,22 @@ func TestGapsThatKeepAMonthFromClosing(t *testing.T) {
 		"an outstanding backlog": {func(f *siteFixture) {
 			f.addUsage(july, august.Add(-time.Hour), 1)
 			f.addUsage(august, august.Add(day), 1)
-			f.version.Extent.Backlog.FromUnixMilli = august.Add(-time.Hour).UnixMilli()
-			f.version.Extent.Backlog.ToUnixMilli = august.UnixMilli()
+			f.version.Extent.Backlogs = []telemetry.TimeRange{
+				{FromUnixMilli: august.Add(-time.Hour).UnixMilli(), ToUnixMilli: august.UnixMilli()},
+				{FromUnixMilli: august.Add(time.Hour).UnixMilli(), ToUnixMilli: august.Add(2 * time.Hour).UnixMilli()},
+			}
+		}, "lack readings"},
+		"expired totals": {func(f *siteFixture) {
+			f.addUsage(august.Add(-5*time.Minute), august.Add(day), 1)
+			f.usage = f.usage[1:]
+		}, "lack readings"},
+		"expired totals of the first day": {func(f *siteFixture) {
+			f.addUsage(july.Add(9*day), august.Add(day), 1)
+			f.usage = f.usage[288:]
+		}, "lack readings"},
+		"expired totals of the earlier month too": {func(f *siteFixture) {
+			f.addUsage(july.Add(-day), august.Add(day), 1)
+			f.usage, f.fleetStart = f.usage[2*288:], july.Add(day)
 		}, "lack readings"},
 		"a missing price": {func(f *siteFixture) {
 			f.addUsage(july, august.Add(day), 1)

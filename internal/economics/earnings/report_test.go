@@ -36,6 +36,9 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 			func(
 				site units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
 			) ([]telemetry.IntervalUsage, error) {
+				if period.ToUnixMilli-period.FromUnixMilli < 28*24*time.Hour.Milliseconds() {
+					return nil, nil // The search for the end of a gap after the month finds no reading.
+				}
 				readCount.Add(1)
 				// Each site has a shorter history than the one whose memory it reuses, and a gap.
 				period.FromUnixMilli += int64(site) * 300_000
