@@ -23,7 +23,7 @@ const (
 	// recoveryDelay is the time for which a recovery must last, so that a failover or a flapping condition neither
 	// splits an alarm nor drops its acknowledgement.
 	recoveryDelay = 10 * time.Second
-	// minRevisionInterval is the shortest time between two saved messages of an alarm.
+	// minRevisionInterval is the time from an alarm's newest saved message until the later ones are saved together.
 	minRevisionInterval = 5 * time.Second
 )
 
@@ -35,6 +35,8 @@ type Recorder struct {
 	// pending and recovering are indexed like alarmRules. recovering is for the part of an open alarm that has
 	// recovered while the alarm's replacement waits for its delay.
 	pending, recovering []pendingTransition
+	// revisionQueues is indexed like alarmRules.
+	revisionQueues []revisionQueue
 	// peakDeficit is the highest argument of ObserveDeficit that SaveTransitions has yet to save.
 	peakDeficit atomic.Int64
 	// settlementFailure is the message for the newest argument of ObserveSettlement. It is nil until this node has
@@ -52,7 +54,7 @@ type pendingTransition struct {
 // NewRecorder returns a recorder that archives to store.
 func NewRecorder(backend controllog.Backend, store recordstore.Writer) *Recorder {
 	return &Recorder{
-		backend: backend, store: store,
+		backend: backend, store: store, revisionQueues: make([]revisionQueue, len(alarmRules)),
 		pending: make([]pendingTransition, len(alarmRules)), recovering: make([]pendingTransition, len(alarmRules)),
 	}
 }
@@ -106,7 +108,7 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 		}
 		return alarmlog.Update{
 			Observations: r.selectObservations(view, status.Term, conditions),
-			Revisions:    selectRevisions(view, conditions),
+			Revisions:    r.selectRevisions(view, status.Term, conditions),
 		}
 	})
 	if len(update.Observations)+len(update.Revisions) > 0 {
@@ -127,22 +129,40 @@ func isRevisionDue(view *round.View, open *alarmlog.Alarm) bool {
 	return view.Time.Sub(open.GetNewestRevision().Time.Time()).Abs() >= minRevisionInterval
 }
 
-// selectRevisions returns the conditions whose open alarm has an outdated message.
-func selectRevisions(view *round.View, conditions []alarmlog.AlarmCondition) (revisions []alarmlog.Observation) {
-	if !view.State.HasVersion3() {
-		return nil
-	}
+// revisionQueue holds the messages that the leader of term has seen for one open alarm, and has yet to save.
+type revisionQueue struct {
+	alarm     alarmlog.ID
+	term      uint64
+	revisions []alarmlog.Observation
+}
+
+// selectRevisions queues each new message of an open alarm, and returns the queues that are due.
+func (r *Recorder) selectRevisions(
+	view *round.View, term uint64, conditions []alarmlog.AlarmCondition,
+) (due []alarmlog.Observation) {
 	alarms, now := view.State.Alarms, fleet.UnixMilli(view.Time.UnixMilli())
-	for _, condition := range conditions {
-		if condition.Message == "" || alarms.ClassifyCondition(condition) == alarmlog.Raised {
+	for index, condition := range conditions {
+		open, queue := alarms.FindOpen(condition.Name), &r.revisionQueues[index]
+		if open == nil || !view.State.HasVersion3() {
 			continue
 		}
-		open := alarms.FindOpen(condition.Name)
-		if open.GetNewestRevision().Message != condition.Message && isRevisionDue(view, open) {
-			revisions = append(revisions, alarmlog.Observation{AlarmCondition: condition, Since: now})
+		if queue.alarm != open.ID || queue.term != term {
+			*queue = revisionQueue{alarm: open.ID, term: term}
+		}
+		newest := open.GetNewestRevision().Message
+		if count := len(queue.revisions); count > 0 {
+			newest = queue.revisions[count-1].Message
+		}
+		isReplaced := alarms.ClassifyCondition(condition) == alarmlog.Raised
+		if !isReplaced && condition.Message != "" && condition.Message != newest {
+			condition.Scope = alarmlog.Scope{} // A revision keeps only the message.
+			queue.revisions = append(queue.revisions, alarmlog.Observation{AlarmCondition: condition, Since: now})
+		}
+		if isReplaced || isRevisionDue(view, open) {
+			due, queue.revisions = append(due, queue.revisions...), nil
 		}
 	}
-	return revisions
+	return due
 }
 
 func (r *Recorder) selectObservations(

@@ -13,7 +13,6 @@ import (
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -32,7 +31,7 @@ func (f alarmFixture) addMissedCall(version fleet.ClusterVersion, id fleet.CallI
 	})
 }
 
-func TestKnownIssueBriefMessageIsMissingFromTheAlarmHistory(t *testing.T) {
+func TestBriefMessageIsInTheAlarmHistory(t *testing.T) {
 	f := startAlarmFixture(t)
 	f.addMissedCall(fleet.SupportedVersion, 1)
 	for _, energy := range []units.WattHours{500, 100, 500} {
@@ -40,9 +39,10 @@ func TestKnownIssueBriefMessageIsMissingFromTheAlarmHistory(t *testing.T) {
 		f.runSeconds(2)
 	}
 	alarm := f.searchHistory("standby_call_missed")[0]
-	expectedfailure.Run(t, "message of the peak", func(t require.TestingT) {
-		require.Contains(t, fmt.Sprint(alarm.Revisions), "0.900 kWh short", "message of the peak")
-	})
+	require.Len(t, alarm.Revisions, 2)
+	require.Contains(t, alarm.Revisions[0].Message, "0.900 kWh short")
+	require.Equal(t, alarm.Start.Add(2*time.Second), alarm.Revisions[0].Time)
+	require.Equal(t, alarm.Message, alarm.Revisions[1].Message)
 }
 
 func TestSecondMissedCallRaisesANewAlarmFromVersion4(t *testing.T) {
