@@ -41,7 +41,7 @@ func Collect(ctx context.Context, operator *load.Operator, target *deployment.De
 	recordFailure(operator.Recorder, "convergence", reader.recordSites(ctx, waitContext, sites))
 	operator.ReadFleet(ctx, clock.Now(), true)
 	run.SettledAt = clock.Now()
-	if hasSchedules(plan) {
+	if hasSchedules(plan) || stopsSites(plan) {
 		recordFailure(operator.Recorder, "settlement", recordSettlement(ctx, operator, run))
 	}
 }

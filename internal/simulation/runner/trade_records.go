@@ -27,6 +27,13 @@ func hasSchedules(plan *scenario.Setup) bool {
 	)
 }
 
+// stopsSites reports whether the plan makes gaps in the readings, across which settlement estimates.
+func stopsSites(plan *scenario.Setup) bool {
+	return slices.ContainsFunc(plan.Events, func(event scenario.Event) bool {
+		return event.Action == scenario.KillSites || event.Action == scenario.PauseSites
+	})
+}
+
 // recordAlarms records the alarms on schedules, until ctx ends.
 func recordAlarms(ctx context.Context, operator *load.Operator) {
 	var previous *history.Alarms
