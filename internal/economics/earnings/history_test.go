@@ -180,11 +180,11 @@ func TestGapsThatKeepAMonthFromClosing(t *testing.T) {
 		}, "lack readings"},
 		"expired totals": {func(f *siteFixture) {
 			f.addUsage(august.Add(-5*time.Minute), august.Add(day), 1)
-			f.usage = f.usage[1:]
+			f.usage, f.fleetStart = f.usage[1:], august
 		}, "lack readings"},
 		"expired totals of the first day": {func(f *siteFixture) {
 			f.addUsage(july.Add(9*day), august.Add(day), 1)
-			f.usage = f.usage[288:]
+			f.usage, f.fleetStart = f.usage[288:], july.Add(10*day)
 		}, "lack readings"},
 		"expired totals of the earlier month too": {func(f *siteFixture) {
 			f.addUsage(july.Add(-day), august.Add(day), 1)
