@@ -22,7 +22,10 @@ now show 15.28 MW throughout a pause of 15 s.
 already did after an isolated step. `TestFaultSweep` with 100 instants, at two random orders a second: 5% of stalls and
 9% of cuts cost over 3 s. The journal's earlier figures are 83% and 2%. Three tests that cut inside that round trip keep
 their seeds, delays and limits in `TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError`, and run as ordinary
-tests with the cut after it.
+tests with a later cut. The election case no longer has a second order in transit at the cut. A review found that 9 of
+their 22 original cases now fail. Of 30 seeds, a cut fails 3 at 100 ms after the order and 1 at 140 ms, and after an
+election 1 at 160 ms and none at 200 ms. So the first three delays of `TestCutBetweenFrequentOrdersCausesNoLastingError`
+pass only for most seeds.
 
 **Open.** A stall within a round trip of an isolated step returns the fleet to the previous order:
 `TestKnownIssueStallWithinARoundTripOfAnIsolatedStepLosesIt`. Making those steps final too was measured earlier, and

@@ -17,7 +17,6 @@ import (
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -213,18 +212,6 @@ func TestRecoveredNodesHaveNoPublicSiteAddressOfTheTemplate(t *testing.T) {
 	for _, node := range restored.Nodes {
 		require.Empty(t, node.PublicSiteAddress)
 	}
-}
-
-func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
-	options, _ := initCluster(t)
-	restoreVersion1(t, options) // A revocation of school after this backup leaves no trace in the command's inputs.
-	state := readControlState(t, options, 4)
-	index, exists := state.FindSite("school")
-	require.True(t, exists)
-	key := state.GetAccess(index).Key
-	expectedfailure.Run(t, "the key may have been revoked", func(t require.TestingT) {
-		require.False(t, key.AdmitsKey(key.KeyHash), "the key may have been revoked")
-	})
 }
 
 func TestBackupWritesNothingIfTheTelemetryCannotBeExported(t *testing.T) {

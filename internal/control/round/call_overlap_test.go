@@ -24,6 +24,24 @@ func TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly(t *testing.T) {
 	require.InEpsilon(t, request.Power.For(duration).KWh(), m.meterFor(t, duration).KWh(), 0.01, "discharged energy")
 }
 
+// Cluster version 3 returns nothing to the commitment, so only the reservation protects the released energy.
+func TestEndedCallsReleaseStaysReservedInClusterVersion3(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
+	first := m.placeCall(request).ID
+	m.runFor(5 * time.Second)
+	m.placeCall(request)
+	m.runFor(5 * time.Second)
+	now := fleet.UnixMilli(m.getTime().Wall.UnixMilli())
+	m.State.ClusterVersion = 3
+	m.commitCommand(
+		&fleet.Command{Time: now, Requests: []fleet.Request{{Change: fleet.Change{Key: "end", EndCall: first}}}},
+	)
+	require.Equal(t, fleet.CallEndedEarly, m.State.Calls.Find(first).State)
+	expected := request.Power.For(2*request.Duration - 15*time.Second) // The calls have run for 10 s and 5 s.
+	require.InEpsilon(t, expected.KWh(), m.State.GetEnergyReservedForCalls(now).KWh(), 0.01, "reserved energy")
+}
+
 // The running call has lowered the requirement, which therefore needs only a part of the ended call's energy.
 func TestOrderGetsAnEndedCallsEnergyBeyondTheContingency(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyLargestRegion)

@@ -2,6 +2,7 @@ package enrollment_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -109,6 +110,40 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	earlierGateway.Members = restored.Nodes[0].Members
 	c.runNode(voterCount, earlierGateway)
 	c.waitForLogLines(fmt.Sprintf("node %d was removed from the cluster", earlierGateway.ID), 1)
+}
+
+func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t).startFleet()
+	c.addSite("revoked")
+	revoked, backupPath := c.enrollNewKey("revoked"), filepath.Join(t.TempDir(), "backup.zip")
+	c.requireCommand("cluster backup " + backupPath)
+	c.requireCommand("sites revoke-certificate revoked")
+	c.stopAllNodes()
+	_, err := backup.Restore(backupPath, backup.Options{
+		ClusterSpec:      config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]},
+		ClusterDirectory: c.directory,
+	})
+	require.NoError(t, err)
+	c.idOffset = nodeCount
+	for index := range nodeCount {
+		c.startNode(index)
+	}
+	c.waitForSuccess(func() error { return c.newClient(config.GetProfileFile(c.directory), 0).Connect(t.Context()) })
+	isAdmitted := false
+	c.waitForSuccess(func() error {
+		connection := c.dialNode(revoked, 0, wire.NewHello("revoked"))
+		message, err := connection.reader.ReadFrame(connection.stream)
+		_, isAdmitted = message.(*wire.Welcome)
+		refusal, isRefusal := message.(*wire.Refusal)
+		if isAdmitted || isRefusal && strings.Contains(refusal.Reason, "revoked or replaced") {
+			return nil
+		}
+		return errors.Join(err, fmt.Errorf("the first message is %+v, expected Welcome or a revocation", message))
+	})
+	expectedfailure.Run(t, "the revoked key is admitted", func(t require.TestingT) {
+		require.False(t, isAdmitted, "the revoked key is admitted")
+	})
 }
 
 func TestKnownIssueOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
