@@ -11,3 +11,7 @@ refused nearly every such change, because a met contingency has no surplus. E3 n
 **Test.** `TestRetirementKeepsAMetContingencyFromVersion4`. Both scripts pass.
 
 **Cost.** A site with a share must nearly always be taken out of service before it is retired.
+
+**A scenario broke.** `partial-losses` retired sites that a met contingency needed, and was refused. The action
+`retire_sites` now takes each site out of service first, as an operator must. The test's assertions are unchanged, but
+it no longer retires a site that is following an order.

@@ -156,7 +156,12 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 				Site:         s.plan.Sites[index].ID,
 				IsRetirement: event.Action == scenario.RetireSites,
 			}
-			s.operator.DecommissionSite(ctx, event.scheduledAt, decommission)
+			scheduledAt := event.scheduledAt
+			if decommission.IsRetirement {
+				s.drainSite(ctx, scheduledAt, decommission.Site)
+				scheduledAt = clock.Now()
+			}
+			s.operator.DecommissionSite(ctx, scheduledAt, decommission)
 			return nil
 		})
 	case scenario.Rebalance:
@@ -191,6 +196,22 @@ func (s *scheduler) setService(ctx context.Context, event *firing, scheduledAt u
 		service := history.ServiceChange{Site: s.plan.Sites[index].ID, IsInService: isInService}
 		s.operator.SetService(ctx, scheduledAt, service)
 		return nil
+	})
+}
+
+// drainSite takes a site out of service, because a retirement is refused while a met contingency needs its share (E3).
+// It waits for at most drainTimeout. The history then shows the outcome of the retirement.
+func (s *scheduler) drainSite(ctx context.Context, scheduledAt units.Instant, id string) {
+	const drainTimeout = 30 * time.Second
+	s.operator.SetService(ctx, scheduledAt, history.ServiceChange{Site: id})
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	_ = waitUntil(ctx, func() error {
+		site, err := s.operator.Client.GetSite(ctx, id)
+		if err == nil && site.Service == client.ServiceDraining {
+			return fmt.Errorf("site %s is draining", id)
+		}
+		return err
 	})
 }
 
