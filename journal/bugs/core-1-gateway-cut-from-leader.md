@@ -9,3 +9,5 @@
 - **Test.** `TestGatewayServesOnlyWhileItReachesTheLeader`, `TestGatewayNoticesCutFromOneVoterInEitherDirection`. In the
   reproduction, no site falls back.
 - **Cost.** The gateway's sites move, and its API answers `no_quorum` until the link or the leader changes.
+- **Second step.** The simulation's gateway did not have this rule, so its seeds still showed the bug (`hour` seed 3 at
+  36435d9c). Both now call `View.GetServingStatus`. `TestSitesLeaveAGatewayThatIsCutFromTheLeader` fails without that.

@@ -20,6 +20,15 @@ type View struct {
 	Settings
 }
 
+// GetServingStatus returns the gateway's own status. Site statuses and requests go directly to the leader, so a gateway
+// that cannot reach it does not serve, even if another voter feeds it.
+func (v *View) GetServingStatus(unreachableVoters []units.NodeID) replica.Status {
+	if slices.Contains(unreachableVoters, v.Status.Leader) {
+		return replica.Status{Term: v.Status.Term}
+	}
+	return v.Status
+}
+
 // Gateway is the environment of a Subscriber.
 type Gateway interface {
 	// SendRequest owns payload. Neither it nor RequestFlush, which asks for a call of Subscriber.Flush soon, blocks.

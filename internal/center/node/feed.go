@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,17 +99,13 @@ func (f *feedFollower) setUnreachableVoters(voters []units.NodeID) {
 	f.updateStatus(func() { f.unreachableVoters = voters })
 }
 
-// updateStatus runs change under the mutex. Site statuses and requests go directly to the leader, so a gateway that
-// cannot reach it does not serve, even if another voter feeds it.
+// updateStatus runs change under the mutex.
 func (f *feedFollower) updateStatus(change func()) {
 	f.updateMutex.Lock()
 	defer f.updateMutex.Unlock()
 	f.mutex.Lock()
 	change()
-	status := f.view.Status
-	if slices.Contains(f.unreachableVoters, status.Leader) {
-		status = consensus.Status{Term: status.Term}
-	}
+	status := f.view.GetServingStatus(f.unreachableVoters)
 	isStatusChanged := status != f.status
 	if isStatusChanged {
 		close(f.statusChanged)

@@ -32,8 +32,10 @@ type gatewayRole struct {
 	node       *node
 	flushTimer timer
 	// sender is the voter whose update is being handled, and source the one that sent the newest view.
-	sender, source *node
-	index          uint64
+	sender, source    *node
+	index             uint64
+	view              feed.View
+	unreachableVoters []units.NodeID
 }
 
 // addGateways starts gateways. It must precede the first site.
@@ -68,10 +70,15 @@ func (g *gatewayRole) HandleView(view feed.View) {
 		g.source = g.sender
 	}
 	s.checkGatewayIndex(g, view.Version.Index)
-	if view.Status != n.status {
-		s.writeTrace("node %d has status %+v", n.id, view.Status)
-		n.status = view.Status
-		n.control.Sessions.SetServing(view.Status.CaughtUp)
+	g.view = view
+	g.updateStatus()
+}
+
+func (g *gatewayRole) updateStatus() {
+	if n, status := g.node, g.view.GetServingStatus(g.unreachableVoters); status != n.status {
+		n.sim.writeTrace("node %d has status %+v", n.id, status)
+		n.status = status
+		n.control.Sessions.SetServing(status.CaughtUp)
 	}
 }
 

@@ -43,6 +43,10 @@ func (n *node) startPlacement(voters []units.NodeID) {
 		s.random = random
 		n.sendPlacementOutput(output)
 		s.random = shared
+		if n.isGateway {
+			n.gateway.unreachableVoters = output.UnreachableVoters
+			n.gateway.updateStatus()
+		}
 		s.scheduleAfter(n.process, placement.TickInterval, runTick)
 	}
 	s.scheduleAfter(n.process, placement.TickInterval, runTick)
