@@ -1,7 +1,8 @@
 # The energy of a short gap, or of one across the start of a month, was billed in one interval
 
 A model tester of the operator's tools found the month's start by reading, and the short gap was the known rest of a-m
-20. Tests reproduced both; they were not run on real processes.
+20. Tests reproduced both, and a controller that was paused across the start of a month showed the first on real
+processes.
 
 **Cause.** Earnings spread a gap only over whole empty intervals within the month. The store also marked no gap when a
 paused controller resumed in the next interval.

@@ -24,7 +24,7 @@ func (s *Server) getFingerprint(ctx context.Context) uint64 {
 	fingerprint, _ := ctx.Value(fingerprintKey{}).(uint64)
 	if fingerprint != 0 {
 		s.backend.ReadApplied(func(view *round.View) {
-			if view.State.ClusterVersion != 0 && !view.State.HasVersion4() { // A new cluster starts at this version.
+			if view.State.IsUpgrading() {
 				fingerprint = 0
 			}
 		})

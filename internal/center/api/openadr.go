@@ -59,7 +59,7 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	}
 	var isUpgrading bool
 	s.backend.ReadApplied(func(view *round.View) {
-		isUpgrading = view.State.ClusterVersion != 0 && !view.State.HasVersion4()
+		isUpgrading = view.State.IsUpgrading()
 	})
 	if isUpgrading {
 		return client.Change{}, newFinalRefusal(client.CodeConflict,
