@@ -8,3 +8,8 @@
   recharging sites would be wrong too, because dispatch makes the others offset them.
 - **Tests:** `TestKnownIssueRechargeOfAFloorCountsForATrade` and `TestKnownIssueTwoStepsBetweenReadingsShiftEnergy` are
   expected to fail.
+
+**Later review.** Two designs were examined, and neither was built. Leaving flagged readings out, as for an island, is
+wrong in the usual case: other sites offset the recharge, and the trade would be credited with their extra discharge.
+Removing only the part that was not offset needs a new flag from the sites, a second register in the meter curves and
+the rows by site, and a report for energy that then belongs to no trade.
