@@ -8,8 +8,10 @@ charge, and the sale got 1,852 of 3,573 Wh.
 **Fix.** Admission, capability and estimates count only the shares of sites in contact.
 
 **Failed attempt.** The reservation did so too at first. In `minute` seed 248 a site then charged against an order for
-shares that had not expired (E4). So an order that follows such a sale can still spend the replacing charge.
+shares that had not expired (E4). With the silent shares always counted there, a model tester's sale in a cut was
+admitted on a recharge that no site made, and got 43% (trade4-4). The reservation now counts them only while an order or
+a signal is open, so beside one such a sale can still fall short: `TestKnownIssueOrderInACutTakesTheRechargeOfASale`.
 
-**Test.** `TestSaleLeavesTheChargeThatReplacesSilentShares`.
+**Test.** `TestSaleLeavesTheChargeThatReplacesSilentShares`, `TestSitesChargeAheadForTheSilentSharesThatASaleWasAdmittedBeside`.
 
 **Cost.** In a cut that the contingency does not cover, less can be sold, even if the sites then return.

@@ -60,7 +60,7 @@ func readCapability(read func(func(*View)), countsSilentShares bool) (*capabilit
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
 			if newest := l.sales.reading; newest.revision == l.supplyRevision && view.Now.Sub(newest.readAt) < maxAge &&
-				(countsSilentShares || !newest.needsSilentShares) {
+				!newest.needsSilentShares {
 				reading = newest
 			}
 		}

@@ -242,3 +242,36 @@ func TestKnownIssueOrderElsewhereTakesTheRefillThatARegionalSaleNeeds(t *testing
 		require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
 	})
 }
+
+// runSaleInCut sells a discharge 8 s into a cut, which needs a recharge beside the silent shares, and then calls
+// placeOrder. It returns the delivered fraction. The sale is about as small as the margins that the sites keep above a
+// raised share, which cost it up to a tenth.
+func runSaleInCut(t *testing.T, placeOrder func(*energyModel)) float64 {
+	t.Helper()
+	m := newTightModel(52 * units.KilowattHour)
+	m.setRegionCut(1, true)
+	m.runFor(8 * time.Second)
+	const duration = 45 * time.Second
+	start := m.getTime().Wall.Add(22 * time.Second)
+	power := m.getBlockOffer(dispatch.FleetRegion, start, duration).Up.Power / 2
+	m.submitChange(newBlockSale("a", start, duration, power))
+	m.runStep()
+	require.Len(t, m.State.Schedules.Open, 1)
+	placeOrder(m)
+	m.runUntil(start, func() {})
+	return m.runUntil(start.Add(duration), func() {}).KWh() / power.For(duration).KWh()
+}
+
+func TestSitesChargeAheadForTheSilentSharesThatASaleWasAdmittedBeside(t *testing.T) {
+	require.InDelta(t, 1, runSaleInCut(t, func(*energyModel) {}), 0.15)
+}
+
+// No order yields to the replacement of a share before its expiry (E4).
+func TestKnownIssueOrderInACutTakesTheRechargeOfASale(t *testing.T) {
+	fraction := runSaleInCut(t, func(m *energyModel) {
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Kilowatt, Duration: 20 * time.Second}})
+	})
+	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.15, "delivered fraction")
+	})
+}

@@ -63,8 +63,13 @@ type SalesTask struct {
 // Run performs the computation. read is that of VisitSites.
 func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
-		// No order yields to the replacement of a share before its expiry (E4).
-		inputs, reading := readCapability(read, true)
+		// Sites prepare for the expiry of silent shares, as admission assumes, but no order yields to that (E4).
+		var hasOrders bool
+		read(func(view *View) {
+			claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
+			hasOrders = claims.Has(position.KindOrder, position.KindSignal)
+		})
+		inputs, reading := readCapability(read, hasOrders)
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
