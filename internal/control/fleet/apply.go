@@ -73,9 +73,6 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 		s.Schedules.setRisks(command.Risks)
 	}
 	t.updateDeliveries()
-	if t.Ledger.Policy.IsCalled {
-		t.returnCarriedEnergy(func(call *Call) bool { return !call.IsOpen() })
-	}
 	t.activateLedger()
 	t.updateRefill()
 	s.Audit.RemoveThrough(command.AuditedSequence)

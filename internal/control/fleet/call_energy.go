@@ -216,10 +216,11 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 }
 
 // returnCarriedEnergy gives back the commitment for what calls carry beyond the needs of the calls that follow them.
-func (t *transaction) returnCarriedEnergy(isAffected func(*Call) bool) {
-	for index := range t.Calls {
-		call := &t.Calls[index]
-		if call.Carried == 0 || !isAffected(call) {
+func (t *transaction) returnCarriedEnergy() {
+	active := t.Calls.ListActive()
+	for index := range active {
+		call := &active[index]
+		if call.Carried == 0 {
 			continue
 		}
 		surplus, end := call.Carried, call.GetDueEnd()

@@ -191,7 +191,7 @@ func (t *transaction) endCall(change *Change, result *Result) *Refusal {
 		return refusal
 	}
 	t.returnUnusedEnergy(t.Calls.Find(change.EndCall), 0)
-	t.returnCarriedEnergy((*Call).IsOpen)
+	t.returnCarriedEnergy()
 	result.Call = change.EndCall
 	return nil
 }

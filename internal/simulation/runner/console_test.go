@@ -77,7 +77,10 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser := webtest.StartBrowser(t)
 	consoleURL := startDemo(t, 40)
 	browser.OpenURL(consoleURL)
-	browser.WaitForText("north 12 / 12")
+	// Sites that are cut off before the order is confirmed return to no power, and then add none.
+	browser.WaitForText(
+		`Fleet power (2|1\.9\d*|2\.0\d*) MW Target 2 MW .* north 12 / 12( [\d.]+ [kM]Wh){3} -?[1-9][\d.]* [kM]W `,
+	)
 	require.NotContains(t, webtest.RunAction(browser, chromedp.Location()), "token")
 
 	browser.ClickText("Cut off north")
