@@ -43,6 +43,9 @@ type response struct {
 	// limit is the highest power that the device delivers. It applies before limitEnd.
 	limit    units.Watts
 	limitEnd units.Instant
+	// probeEnd extends a successful recovery probe until a setpoint can follow. At zero power the device may return to
+	// standby, and need its whole time to start again.
+	probeEnd units.Instant
 	// commandEnd is the end of the newest command in this direction, or zero.
 	commandEnd units.Instant
 }
@@ -67,6 +70,8 @@ type powerTracker struct {
 	discharge, charge response
 	deviation         deviation
 	wasStarting       bool
+	// hasStatedStart is true once the device has shown that it has a standby state.
+	hasStatedStart bool
 	// startDuration is the time under any nonzero command since the device began to state that it is starting.
 	startDuration time.Duration
 	sampledAt     units.Instant
@@ -125,12 +130,12 @@ func (t *powerTracker) computeCommand(now units.Instant, power units.Watts) unit
 	return power + getSign(power)*trim
 }
 
-// getRecoveryProbes returns a small power for each direction whose observed limit is zero.
+// getRecoveryProbes returns a small power for each direction whose observed limit is zero, or just was.
 func (t *powerTracker) getRecoveryProbes(now units.Instant) (probes lease.PowerRange) {
-	if t.charge.isBlocked(now) {
+	if t.charge.isBlocked(now) || now < t.charge.probeEnd {
 		probes.Min = -t.rated / limitProbeDivisor
 	}
-	if t.discharge.isBlocked(now) {
+	if t.discharge.isBlocked(now) || now < t.discharge.probeEnd {
 		probes.Max = t.rated / limitProbeDivisor
 	}
 	return probes
@@ -170,9 +175,12 @@ func (t *powerTracker) addSample(now units.Instant, measured, expected units.Wat
 	if t.wasStarting && !isStarting {
 		t.deviation = deviation{} // The power follows only from now on.
 	}
-	t.previousPower, t.wasStarting = measured, isStarting
+	t.previousPower, t.wasStarting, t.hasStatedStart = measured, isStarting, t.hasStatedStart || isStarting
 	if observed := t.getResponse(measured); observed.isBlocked(now) && measured.Abs() > t.rated/limitProbeDivisor/2 {
 		observed.limitEnd = 0
+		if t.hasStatedStart {
+			observed.probeEnd = now.Add(maxDispatchDelay)
+		}
 	}
 	if observed := t.getResponse(expected); t.isAtLimit(now, expected) {
 		observed.limitEnd = now.Add(limitDuration)

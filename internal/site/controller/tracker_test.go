@@ -160,6 +160,25 @@ func TestInverterThatNeverStartsLosesItsShare(t *testing.T) {
 	assertEqual(t, "Held", f.getStatus().Held, 0)
 }
 
+// The setpoint follows the stated range one renewal late, as the center's does.
+func TestInverterThatStartsUnderTheProbeDoesNotReturnToStandby(t *testing.T) {
+	const startDelay = 40 * time.Second
+	f := newFixture(t, 2*testFloor)
+	f.delayStart(startDelay, true)
+	for range 3 {
+		f.renewLease(testFloor, testPower/3, 35*time.Second)
+		f.renewLease(testFloor, 0, lease.RenewalInterval)
+	}
+	available := f.getStatus().Available
+	for range (startDelay + 20*time.Second) / lease.RenewalInterval {
+		setpoint := available.Clamp(testPower / 3)
+		available = f.getStatus().Available
+		f.renewLease(testFloor, setpoint, lease.RenewalInterval)
+	}
+	assertEqual(t, "true power", f.getTruePower(), testPower/3)
+	assertEqual(t, "Faults", f.getStatus().Faults, 0)
+}
+
 // The center gives a site that offers no power a setpoint of zero.
 func TestRecoveryFromZeroPowerIsNoticedWithoutASetpoint(t *testing.T) {
 	for _, setpoint := range []units.Watts{testPower / 3, -testPower / 3} {
