@@ -3,6 +3,9 @@
 Each file records one design decision: the problem, the options, the measurements and the mistakes. An entry describes
 the code of its time. For the present product, start with [how Zephra works](../docs/architecture.md).
 
+[bugs/](bugs) has one file for each bug that was found after 3c86fe0, or was open then: who found it, its cause, its fix
+or why it stays open, its test and its cost. A name starts with the bug's ID, or with `lead` for a suspicion.
+
 ## Reserve
 
 - [escrow-form](escrow-form.md): Why there is one ledger, and why a share outlasts its lease.
