@@ -4,9 +4,9 @@
 - **Cause:** The totals put the energy between two readings in the interval of the second. Earnings billed it there, or
   dropped it above 120% of the rated power.
 - **Fix:** The store records that part separately, and earnings spread it over the empty intervals before it.
-- **Not fixed:** A gap that spans no whole interval moves up to 10 minutes of energy to the next. The energy between the
+- **Fixed later:** [A gap that spans no whole interval](lead-gap-energy-sets-demand-peak.md).
+- **Not fixed:** The energy between the
   last reading before a meter reset and the first after it is in no register, so it cannot be counted.
 - **Tests:** `TestEnergyOfAGapIsSpreadOverIt`, `TestUsageSeparatesGapsAndIslands`.
-  `TestKnownIssueShortGapPutsItsEnergyInOneInterval` and `TestKnownIssueEnergyAcrossAMeterResetIsNotCounted` are
-  expected to fail.
+  `TestKnownIssueEnergyAcrossAMeterResetIsNotCounted` is expected to fail.
 - **Cost:** A second series for each site with a gap, from cluster version 4.

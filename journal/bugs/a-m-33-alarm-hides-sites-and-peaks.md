@@ -3,9 +3,7 @@
 - **Found:** The journal admitted both.
 - **Cause:** A scope held only 20 site IDs and a count. The leader saves one message for each 5 s.
 - **Fix:** A scope has a bit for each site. The highest deficit of the reserve is kept until it is saved.
-- **Not fixed:** For other alarms, a message that holds for under 5 s can be missing. Messages have no magnitude by
-  which to keep the worst. That was not attempted.
+- **Fixed later:** [A brief message of another alarm](a-m-33-brief-message-missing-from-history.md).
 - **Tests:** `TestOtherSiteBeyondTheListedOnesRaisesANewAlarmFromVersion4`,
-  `TestDeficitBetweenTwoEvaluationsIsInTheHistory`. `TestKnownIssueBriefMessageIsMissingFromTheAlarmHistory` is expected
-  to fail.
+  `TestDeficitBetweenTwoEvaluationsIsInTheHistory`.
 - **Cost:** One bit for each site in an alarm's log entry.
