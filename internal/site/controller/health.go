@@ -24,7 +24,7 @@ func (r *regulator) sampleDevice(now Time) {
 	} else {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
-	r.addSample(now, sample, r.command.Power)
+	r.addSample(now, sample, r.getCommandedRange())
 	sample.Power = r.power
 	approachedPower := sample.Power
 	if r.tracker.isSettling || err != nil || !r.hasPower() {
@@ -37,6 +37,24 @@ func (r *regulator) sampleDevice(now Time) {
 	} else {
 		r.tracker.resetDeviation()
 	}
+}
+
+// getCommandedRange bounds the commands that may have run since the previous sample. An unreachable device continues
+// its last command until the timeout, and its backup without one.
+func (r *regulator) getCommandedRange() lease.PowerRange {
+	powers := createPointRange(r.command.Power)
+	if r.deviceFaults&wire.FaultUnreachable == 0 {
+		return powers
+	}
+	if r.sampledAt.Instant < r.chargeEnd {
+		powers = extendRange(powers, r.chargePower)
+	}
+	if r.island.isActive() {
+		powers.Max = r.nameplate.RatedPower
+	} else if r.sampledAt.Instant < r.dischargeEnd {
+		powers = extendRange(powers, r.dischargePower)
+	}
+	return powers
 }
 
 // selectRecoveryProbe returns the command that tests a direction in which the device has delivered nothing, or zero.

@@ -90,6 +90,14 @@ func (m *measurements) addDowntimeEnergy(now units.Instant, sample device.Sample
 	m.addEnergy(powers, min(now.Sub(previous.SampledAt), maxRechargeTimeout))
 }
 
+// addBackupEnergy ends a gap in the samples. An island that began in it has discharged without a command.
+func (m *measurements) addBackupEnergy(chargeLoss units.WattHours, gap time.Duration, isIslanded bool) {
+	if rated, maxError := m.nameplate.RatedPower, m.nameplate.MeasurementError; isIslanded || chargeLoss > maxError {
+		hours := float64(max(chargeLoss+maxError, 0)) / float64(rated)
+		m.discharged.addPower(rated, min(gap, time.Duration(hours*float64(time.Hour))))
+	}
+}
+
 func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.charged, m.discharged} }
 
 // addEnergy notes that the battery may have run at the extremes of powers for duration.
@@ -107,10 +115,10 @@ func (m *measurements) computeMaxChange(elapsed time.Duration, maxError units.Wa
 	return m.computeDrain(m.nameplate.RatedPower, elapsed+samplingDelay) + 2*maxError
 }
 
-// addSample takes a sample, and the power that was commanded since the previous one.
-func (m *measurements) addSample(now Time, sample device.Sample, commandedPower units.Watts) {
+// addSample takes a sample, and the range of the commands that may have run since the previous one.
+func (m *measurements) addSample(now Time, sample device.Sample, commanded lease.PowerRange) {
 	if m.sampledAt.Instant != 0 {
-		powers := extendRange(extendRange(createPointRange(m.power), sample.Power), commandedPower)
+		powers := extendRange(extendRange(commanded, m.power), sample.Power)
 		m.addEnergy(powers, now.Instant.Sub(m.sampledAt.Instant))
 	} else if m.previousReading != nil {
 		m.addDowntimeEnergy(now.Instant, sample)
@@ -126,7 +134,11 @@ func (m *measurements) addSample(now Time, sample device.Sample, commandedPower 
 	// A stall of the process after it read now would make a true change look faster than rated power allows.
 	measuredAt := cmp.Or(sample.MeasuredAt, now.Instant)
 	isInRange := sample.HasCharge && sample.Charge >= 0 && sample.Charge <= m.nameplate.Capacity
+	chargeLoss := m.getCharge() - sample.Charge
 	isValid := isInRange && m.charge.addValue(measuredAt, sample.Charge) != verdictInvalid
+	if isValid && !m.isChargeValid() && !m.isMeterValid {
+		m.addBackupEnergy(chargeLoss, now.Instant.Sub(m.chargeInvalidSince), sample.IsIslanded)
+	}
 	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
 	m.isMeterValid = false

@@ -23,7 +23,7 @@ type MeterBalances struct{ Charged, Discharged RegisterBalance }
 type RegisterBalance struct {
 	// UnregisteredWh is the energy since the register last changed. A device may update it only every few minutes.
 	UnregisteredWh float64
-	// NewestWh is the energy since the previous sample, of which a new value of the register may lack any part.
+	// NewestWh is the energy since the register's last valid sample, of which a new value may lack any part.
 	NewestWh float64
 	// Fall is the amount that the register has lost at the start of meter epochs, and has not regained.
 	Fall units.WattHours
@@ -32,8 +32,9 @@ type RegisterBalance struct {
 }
 
 func (b *RegisterBalance) addPower(power units.Watts, duration time.Duration) {
-	b.NewestWh = float64(max(power, 0)) * duration.Hours()
-	b.UnregisteredWh += b.NewestWh
+	energy := float64(max(power, 0)) * duration.Hours()
+	b.NewestWh += energy
+	b.UnregisteredWh += energy
 }
 
 // getMaxRise returns the rise that the register may show beyond the energy since its previous sample.
@@ -52,7 +53,8 @@ func (b *RegisterBalance) getMaxUpdate(nameplate device.Nameplate) units.WattHou
 
 // addChange takes the difference of two accepted values, and reports whether it undoes a fall, and so is no energy.
 func (b *RegisterBalance) addChange(change units.WattHours) (isReturn bool) {
-	excess := change - b.getMaxRise()
+	excess, newestWh := change-b.getMaxRise(), b.NewestWh
+	b.NewestWh = 0
 	isReturn = b.Fall > 0 && excess > b.Fall/returnDivisor
 	switch {
 	case change == 0:
@@ -63,6 +65,6 @@ func (b *RegisterBalance) addChange(change units.WattHours) (isReturn bool) {
 		b.Fall = max(b.Fall-excess, 0)
 	}
 	b.IsIncomplete = false
-	b.UnregisteredWh = min(max(b.UnregisteredWh-float64(change), 0), b.NewestWh)
+	b.UnregisteredWh = min(max(b.UnregisteredWh-float64(change), 0), newestWh)
 	return isReturn
 }

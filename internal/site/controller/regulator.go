@@ -92,6 +92,9 @@ type regulator struct {
 	// dischargePower and dischargeEnd bound all commands that may still be in effect.
 	dischargePower units.Watts
 	dischargeEnd   units.Instant
+	// chargePower, which is negative or zero, and chargeEnd are the same bounds for charging.
+	chargePower units.Watts
+	chargeEnd   units.Instant
 
 	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
 	restLevel units.WattHours
@@ -129,6 +132,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	if r.hasInheritedRecharge {
 		// The battery has charged throughout the downtime, so no self-discharge is left to replace.
 		r.holdLevel, r.holdMarginAt = max(r.holdLevel, r.getCharge()), math.MaxInt64
+		r.chargePower, r.chargeEnd = r.power, now.Instant.Add(maxRechargeTimeout)
 	}
 	target.floor = r.island.releaseFloors(now.Instant, target)
 	r.restLevel = r.updateRestLevel(target)
@@ -345,6 +349,10 @@ func (r *regulator) writeCommand(command device.Command, expectedPower units.Wat
 		r.command, r.expectedPower, r.available = device.Command{}, 0, lease.PowerRange{}
 	} else {
 		r.command, r.expectedPower, r.dischargePower, r.dischargeEnd = command, expectedPower, 0, 0
+		r.chargePower, r.chargeEnd = 0, 0
+	}
+	if command.Power < 0 {
+		r.chargePower, r.chargeEnd = min(r.chargePower, command.Power), max(r.chargeEnd, command.GetEnd())
 	}
 	r.addDischargeBound(command)
 	if err == nil && isChange {

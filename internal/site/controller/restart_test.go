@@ -54,7 +54,7 @@ func countMissedAfterRestart(t *testing.T, kind checkpointKind, laterPower units
 	f.renewLease(testFloor, 0, 30*time.Second)
 	discharged := units.WattHours(f.battery.ComputeState().DischargedWh)
 	require.Greater(t, discharged, units.WattHours(4000))
-	counted := f.sumRegisterRanges(func(reading *history.Reading) units.WattHours { return reading.Discharged })
+	counted := f.sumRegisterRanges(getDischarged)
 	return discharged - counted
 }
 
@@ -144,7 +144,7 @@ func TestKillBeforeTheFirstReadingOfARechargeKeepsTheUpdateOfASlowRegister(t *te
 		f.renewLease(0, 0, 10*time.Second)
 		charged := f.battery.ComputeState().ChargedWh
 		require.Greater(t, charged, 1000.0)
-		counted := f.sumRegisterRanges(func(reading *history.Reading) units.WattHours { return reading.Charged })
+		counted := f.sumRegisterRanges(getCharged)
 		require.InDelta(t, charged, float64(counted), 2, "deficit of %d Wh", deficit)
 	}
 }

@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/site/device"
+)
+
+// interruptibleDevice fails every call while isOffline.
+type interruptibleDevice struct {
+	device.Device
+	isOffline, isIslanded bool
+	// failsAfterWrite starts an outage between the next write and its answer.
+	failsAfterWrite bool
+}
+
+func (d *interruptibleDevice) ReadSample() (device.Sample, error) {
+	if d.isOffline {
+		return device.Sample{Faults: wire.FaultUnreachable}, errInjected
+	}
+	sample, err := d.Device.ReadSample()
+	sample.IsIslanded = d.isIslanded
+	return sample, err
+}
+
+func (d *interruptibleDevice) WriteCommand(command device.Command) error {
+	if d.isOffline {
+		return errInjected
+	}
+	err := d.Device.WriteCommand(command)
+	if d.failsAfterWrite {
+		d.isOffline, d.failsAfterWrite = true, false
+		return errInjected
+	}
+	return err
+}
+
+// outageFixture is a SunSpec site whose link can fail, and whose registers are updated once in each interval.
+type outageFixture struct {
+	*fixture
+	link *interruptibleDevice
+	// offset is added to both registers, and backupEnergy is a discharge without a command.
+	offset, backupEnergy units.WattHours
+}
+
+func newOutageFixture(t *testing.T, interval time.Duration) *outageFixture {
+	base, _ := newSunSpecFixture(t, testFloor, -2)
+	f := &outageFixture{fixture: base, link: &interruptibleDevice{Device: base.driver}, offset: units.MegawattHour}
+	var registers device.Meter
+	updateAt := f.now
+	f.battery.modifySample = func(s *device.Sample) {
+		if f.now >= updateAt {
+			registers.Charged = s.Meter.Charged + f.offset
+			registers.Discharged = s.Meter.Discharged + f.offset + f.backupEnergy
+			updateAt = f.now.Add(interval)
+		}
+		s.Meter, s.Charge = registers, s.Charge-f.backupEnergy
+	}
+	f.driver, f.records = f.link, nil
+	f.restartSite()
+	// Both registers change once, which ends the allowance of a boot.
+	f.renewLease(0, testPower, 10*time.Second)
+	f.renewLease(0, -testPower, 10*time.Second)
+	f.renewLease(0, 0, 45*time.Second)
+	return f
+}
+
+func (f *outageFixture) runOutage(floor units.WattHours, duration time.Duration) {
+	f.link.isOffline = true
+	for end := f.now.Add(duration); f.now < end; {
+		f.renewLease(floor, 0, 5*time.Second)
+		_, err := f.battery.ReadSample() // The registers are updated during an outage too.
+		assertEqual(f.t, "error", err, nil)
+	}
+	f.link.isOffline = false
+}
+
+func getCharged(reading *history.Reading) units.WattHours { return reading.Charged }
+
+func getDischarged(reading *history.Reading) units.WattHours { return reading.Discharged }
+
+func TestRechargeDuringAnOutageOfTheInverterLinkIsCounted(t *testing.T) {
+	for name, test := range map[string]struct {
+		interval, outage time.Duration
+		fall             units.WattHours
+		failsAfterWrite  bool
+	}{
+		"between two updates":      {interval: time.Minute, outage: 30 * time.Second},
+		"across an update":         {interval: time.Minute, outage: 90 * time.Second},
+		"longer than the recharge": {interval: time.Minute, outage: 320 * time.Second},
+		"unanswered command":       {interval: time.Minute, outage: 30 * time.Second, failsAfterWrite: true},
+		"after a lasting fall":     {outage: time.Minute, fall: 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOutageFixture(t, test.interval)
+			f.offset -= test.fall
+			f.renewLease(0, 0, time.Minute)
+			missed := f.battery.ComputeState().ChargedWh - float64(f.sumRegisterRanges(getCharged))
+			f.link.failsAfterWrite = test.failsAfterWrite
+			f.renewLease(2*testFloor, 0, 10*time.Second)
+			f.runOutage(2*testFloor, test.outage)
+			f.renewLease(0, 0, 70*time.Second)
+			charged := f.battery.ComputeState().ChargedWh
+			require.Greater(t, charged, 4000.0)
+			require.InDelta(t, charged-missed, float64(f.sumRegisterRanges(getCharged)), 1)
+		})
+	}
+}
+
+func TestBlackoutDuringAnOutageOfTheInverterLinkIsCounted(t *testing.T) {
+	for _, isIslanded := range []bool{false, true} {
+		f := newOutageFixture(t, time.Minute)
+		before := f.sumRegisterRanges(getDischarged)
+		f.runOutage(0, 45*time.Second)
+		f.backupEnergy, f.link.isIslanded = 3500, isIslanded
+		f.renewLease(0, 0, 30*time.Second)
+		require.Equal(t, f.backupEnergy, f.sumRegisterRanges(getDischarged)-before, "isIslanded %t", isIslanded)
+	}
+}
+
+func TestRegisterDipAfterAnOutageOfTheInverterLinkAddsNoEnergy(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.renewLease(0, testPower, 10*time.Second)
+	f.runOutage(0, time.Minute)
+	f.offset -= 1000
+	f.renewLease(0, 0, 10*time.Second)
+	before := f.sumRegisterRanges(getDischarged)
+	f.offset += 1000
+	f.renewLease(0, 0, 10*time.Second)
+	require.Equal(t, before, f.sumRegisterRanges(getDischarged))
+}
