@@ -7,7 +7,7 @@
   but both then wrote equal points, so it ended after 30 s.
 - **Fix:** During a conflict the timer of the zero setpoint differs from the inverter's present one (3, 4 or 5 s). Each
   controller thus keeps seeing the other, and neither offers power. After a minute both raise `shared_inverter` and
-  confirm no share. Outside a conflict the writes are unchanged.
+  confirm no share. The timer now [cycles outside a conflict too](clients6-3-second-controller-undetected.md).
 - **Test:** `TestTwoHostsOnOneInverterStopItUntilOneEnds`.
 - **Rejected or left:** Serial numbers at the center were not built: they can be empty or equal, so they could only
   warn, and they miss two hosts with one site ID. Energy that needs no setpoint still counts twice while the alarm is

@@ -85,3 +85,19 @@ func TestKnownIssueTwoHostsOnOneInverterCountTheEnergyOfABlackoutTwice(t *testin
 		require.LessOrEqual(t, counted, metered, "the energy is counted twice")
 	})
 }
+
+func TestHostThatMissesTheTimerTestOfASecondHostDetectsIt(t *testing.T) {
+	for pause := 10 * time.Second; pause < 16*time.Second; pause += time.Second {
+		first, second := startSecondHost(t, 0, 4*time.Second)
+		for end := first.now.Add(pause); first.now < end; {
+			first.now = first.now.Add(settlingInterval) // This is also the inverter's clock.
+			second.advanceTime(settlingInterval)
+		}
+		assertEqual(t, "Faults after the timer test", second.getStatus().Faults, 0)
+		runHosts(0, 70*time.Second, first, second)
+		for _, host := range []*fixture{first, second} {
+			assertEqual(t, "Faults", host.getStatus().Faults, wire.FaultConflict|wire.FaultSharedInverter)
+			assertEqual(t, "Held", host.getStatus().Held, 0)
+		}
+	}
+}

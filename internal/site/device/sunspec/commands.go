@@ -15,17 +15,17 @@ import (
 const (
 	// minTimeout is the shortest reversion timer, plus the allowances for the write and for the reads before it.
 	minTimeout = time.Second + 2*requestTimeout
-	// idleTimeout is the reversion timer of a zero setpoint. A timer of zero would disable reversion.
+	// idleTimeout is the shortest timer of a zero setpoint. A timer of zero would disable reversion.
 	idleTimeout = 3 * time.Second
 	// conflictDuration lets a metrics scrape observe the alarm of a single event.
 	conflictDuration = 30 * time.Second
-	// maxIdleTimeout is the last of the timers, one second apart, that a zero setpoint cycles through in a conflict.
+	// maxIdleTimeout is the last of the timers, one second apart, that a zero setpoint cycles through.
 	maxIdleTimeout = 5 * time.Second
 	// maxConflictSpan is the time from the first to the newest event of one conflict that shows a permanent client.
 	maxConflictSpan = time.Minute
 )
 
-// listControlPoints returns the points that a command sets. The first is pointSetpoint.
+// listControlPoints returns the points that a command sets.
 func listControlPoints() []point {
 	return []point{
 		pointSetpoint,
@@ -41,10 +41,11 @@ func (d *Driver) applySetpoint(command device.Command) error {
 	if err := d.connection.readBlocks(d.blocks, modelControls); err != nil {
 		return err
 	}
-	points := listControlPoints()
-	if setpoint, _ := d.blocks[modelControls].getValue(pointSetpoint); setpoint == 0 {
-		points = points[1:] // Reversion is no conflict.
-	}
+	setpoint, _ := d.blocks[modelControls].getValue(pointSetpoint)
+	// Reversion is no conflict. It clears WSet, and on some devices WSetEna.
+	points := slices.DeleteFunc(listControlPoints(), func(p point) bool {
+		return p == pointSetpoint && setpoint == 0 || p == pointEnable && d.now() >= d.reversionAt
+	})
 	d.detectConflict(d.blocks[modelControls], d.controls, points...)
 	switch {
 	case d.timerTest.fault != 0 && command.Power != 0:
@@ -58,12 +59,12 @@ func (d *Driver) applySetpoint(command device.Command) error {
 	return d.writePower(command.Power, func() time.Duration { return command.GetEnd().Sub(d.now()) - requestTimeout })
 }
 
-// selectIdleTimeout returns the timer of a zero setpoint. During a conflict it differs from the inverter's present one.
-// Two controllers would otherwise write equal points, end the conflict, and both report the inverter's energy (P6).
+// selectIdleTimeout returns the timer of a zero setpoint, which always differs from the inverter's present one.
+// Two controllers would otherwise write equal points, detect no conflict, and both report the inverter's energy (P6).
 func (d *Driver) selectIdleTimeout() time.Duration {
 	seconds, _ := d.blocks[modelControls].getValue(pointReversionTimeout)
 	present := time.Duration(seconds) * time.Second
-	if d.now() >= d.conflictEnd || present < idleTimeout || present >= maxIdleTimeout {
+	if present < idleTimeout || present >= maxIdleTimeout {
 		return idleTimeout
 	}
 	return present + time.Second
@@ -108,7 +109,7 @@ func listControlWrites(current block, power units.Watts, timeout time.Duration) 
 // writeControls sets the power and its timer. Control stays enabled after reversion, because the inverter's own mode
 // might discharge.
 func (d *Driver) writeControls(power units.Watts, timeout time.Duration) error {
-	d.controls = nil
+	d.controls, d.reversionAt = nil, d.now().Add(timeout)
 	current := d.blocks[modelControls]
 	expected := slices.Clone(current)
 	clear(expected[pointEnable.offset:pointReversionTimeout.offset])

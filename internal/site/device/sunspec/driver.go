@@ -36,8 +36,12 @@ type Driver struct {
 	blocks modelBlocks
 	// controls and reserve are the blocks of the last verified writes, or nil.
 	controls, reserve block
-	// clampedReserve is modelBattery after a write that left a higher SoCRsvMin than requested, or nil.
+	// clampedReserve is modelBattery with the device's own minimum in SoCRsvMin, or nil.
 	clampedReserve block
+	// reserveLowerBound is one above the newest register value of SoCRsvMin that was not retained, or zero.
+	reserveLowerBound uint16
+	// reversionAt is the earliest time at which the timer of controls expires.
+	reversionAt units.Instant
 	// conflictStart and conflictEnd bound the newest wire.FaultConflict.
 	conflictStart, conflictEnd units.Instant
 	// discoveryAt is the time of the next search for an absent modelBattery.

@@ -204,3 +204,16 @@ func TestTimerTestToleratesOldValuesOfThePower(t *testing.T) {
 	f.SetInterceptor(f.ForwardRequest)
 	require.Zero(t, f.runSteps(0).Faults)
 }
+
+func TestDisabledControlIsAConflictOnlyBeforeTheTimerExpires(t *testing.T) {
+	for delay, expected := range map[time.Duration]wire.Faults{2 * time.Second: wire.FaultConflict, 3 * time.Second: 0} {
+		f := newFixture(t, 0)
+		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+		f.elapsed.Add(int64(delay))
+		_, err := f.ForwardRequest(
+			&request{UnitId: 1, Addr: sunspectest.AddressWSetEna, Quantity: 1, IsWrite: true, Args: []uint16{0}},
+		)
+		require.NoError(t, err)
+		require.Equal(t, expected, f.runSteps(time.Second).Faults, delay)
+	}
+}

@@ -42,9 +42,9 @@ func (d *Driver) applyReserve(command device.Command) error {
 		return err
 	}
 	if command.AllowsHigherReserve && actual[pointMinimumReserve.offset] > expected[pointMinimumReserve.offset] {
-		return d.lowerReserve(expected)
+		return d.lowerReserve(expected, command.IsBackup)
 	}
-	d.clampedReserve = nil
+	d.clampedReserve, d.reserveLowerBound = nil, 0
 	if !slices.Equal(actual, expected) {
 		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
 		if err != nil {
@@ -58,20 +58,27 @@ func (d *Driver) applyReserve(command device.Command) error {
 	return nil
 }
 
-// lowerReserve writes expected once, and accepts a device that clamps or refuses it because of a minimum of its own.
-func (d *Driver) lowerReserve(expected block) error {
-	actual := d.blocks[modelBattery]
+// lowerReserve makes one write toward target, for a device that may have a higher minimum of its own. After a value
+// that was not retained, the next calls search by bisection. A search that ends with an exception starts again, because
+// the cause may be transient and a refused write stores nothing. Only an island, which loses backup, gets that error.
+func (d *Driver) lowerReserve(target block, isIslanded bool) error {
+	actual, offset := d.blocks[modelBattery], pointMinimumReserve.offset
 	if d.clampedReserve != nil && actual.comparePoints(d.clampedReserve, pointMinimumReserve) == nil {
 		return nil
 	}
-	retained, err := d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
-	switch {
-	case d.connection.isClosed:
+	if target[offset] < d.reserveLowerBound && d.reserveLowerBound < actual[offset] {
+		target[offset] = d.reserveLowerBound + (actual[offset]-d.reserveLowerBound)/2
+	}
+	retained, err := d.connection.writePoints(target, pointRange{pointMinimumReserve, pointMinimumReserve})
+	if d.connection.isClosed || err == nil && retained[offset] <= target[offset] {
 		return err
-	case err != nil:
-		d.clampedReserve = slices.Clone(actual)
-	case retained.comparePoints(expected, pointMinimumReserve) != nil:
+	}
+	d.reserveLowerBound = target[offset] + 1
+	if err == nil && (retained[offset] < actual[offset] || retained[offset] == d.reserveLowerBound) {
 		d.clampedReserve = retained
+	}
+	if isIslanded {
+		return err
 	}
 	return nil
 }

@@ -103,3 +103,48 @@ func TestModel802ThatIsListedLateGetsTheFloor(t *testing.T) {
 		require.Equal(t, wire.FaultTripped, f.runSteps(0).Faults, name)
 	}
 }
+
+func TestMinimumReserveFallsToTheLowestValueThatTheDeviceAccepts(t *testing.T) {
+	const target = 117
+	for name, test := range map[string]struct {
+		// refusal is nil for a device that acknowledges a write and ignores it.
+		refusal       error
+		failureCount  int64
+		deviceMinimum uint16
+	}{
+		"one failure":                {modbus.ErrServerDeviceFailure, 1, 0},
+		"failures for a minute":      {modbus.ErrServerDeviceFailure, 30, 0},
+		"one ignored write":          {nil, 1, 0},
+		"refusal below 5%":           {modbus.ErrIllegalDataValue, 0, 500},
+		"ignored writes below 5%":    {nil, 0, 500},
+		"failures and a minimum too": {modbus.ErrIllegalDataValue, 20, 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 0)
+			command := f.createCommand(0)
+			require.NoError(t, f.driver.WriteCommand(command))
+			var requestCount, storedCount atomic.Int64
+			f.SetInterceptor(func(r *request) ([]uint16, error) {
+				if r.IsWrite && r.Addr == sunspectest.AddressSoCRsvMin {
+					if requestCount.Add(1) <= test.failureCount || r.Args[0] < test.deviceMinimum {
+						return nil, test.refusal
+					}
+					storedCount.Add(1)
+				}
+				return f.ForwardRequest(r)
+			})
+			command.IsBackup, command.MinimumReserve, command.AllowsHigherReserve = true, 7000, true
+			islandErr := f.driver.WriteCommand(command)
+			command.IsBackup = false
+			for range 60 {
+				require.NoError(t, f.driver.WriteCommand(command))
+			}
+			require.Equal(t, max(target, test.deviceMinimum), f.readMinimumReserve())
+			require.ErrorIs(t, islandErr, test.refusal)
+			require.LessOrEqual(t, storedCount.Load(), int64(16), "writes to a point that may be in flash memory")
+			if test.refusal == nil {
+				require.LessOrEqual(t, requestCount.Load(), int64(2*16), "acknowledged writes of two searches")
+			}
+		})
+	}
+}
