@@ -7,10 +7,15 @@ import (
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Carryovers holds the ratchet peaks and the net metering credit with which each of a site's two bills starts.
-type Carryovers struct{ WithoutBattery, WithBattery tariff.Carryover }
+type Carryovers struct {
+	WithoutBattery, WithBattery tariff.Carryover
+	// DependsUntil is the latest MeteredMonth.DependsUntil of the earlier months.
+	DependsUntil units.UnixMilli
+}
 
 // GetCarryoverStart returns the start of the first month that can affect the bill of the month from monthStart.
 func (g *Group) GetCarryoverStart(monthStart time.Time) time.Time {
@@ -41,6 +46,7 @@ func (m *MonthSettler) ComputeCarryovers(
 			month.LoadKW = series.Series{Start: calendar.Intervals[0].Start, Step: calendar.Step, Values: []float64{0}}
 			month.BilledKW = month.LoadKW
 		}
+		result.DependsUntil = max(result.DependsUntil, month.DependsUntil)
 		importedPeak := past.MonthPeaks[calendar.Intervals[0].Start.Format(planner.MonthLayout)]
 		carryForward := func(earlier tariff.Carryover, gridKW series.Series) tariff.Carryover {
 			usage := calendar.Tariff.MeasureMonths(gridKW)[0]

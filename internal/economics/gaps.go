@@ -19,6 +19,9 @@ const (
 // usageGap is the time without readings between two successive intervals that have some. after.Gap is its energy.
 type usageGap struct{ before, after telemetry.IntervalUsage }
 
+// getEnd returns the end of the interval g.after, in Unix milliseconds.
+func (g usageGap) getEnd() int64 { return g.after.StartUnixMilli + intervalMilli }
+
 func countMissingReadings(usage telemetry.IntervalUsage) int64 {
 	return max(readingsPerInterval-usage.Load.Count, 0)
 }
@@ -30,9 +33,11 @@ func (g usageGap) countEarlierReadings() int64 {
 }
 
 // spreadEnergy adds the gap's energy to the intervals of batteryKW, which begin at start, in proportion to their missing
-// readings. Billed in one interval, it would set a false demand peak.
-func (g usageGap) spreadEnergy(batteryKW []float64, start time.Time) {
-	kwPerReading := convertToKW(g.after.Gap.GetNet()) / float64(g.countEarlierReadings()+countMissingReadings(g.after))
+// readings. Billed in one interval, it would set a false demand peak. Readings after now are not missing.
+func (g usageGap) spreadEnergy(batteryKW []float64, start, now time.Time) {
+	futureCount := max(g.getEnd()-now.UnixMilli(), 0) * readingsPerInterval / intervalMilli
+	lastCount := max(countMissingReadings(g.after)-futureCount, 0)
+	kwPerReading := convertToKW(g.after.Gap.GetNet()) / float64(g.countEarlierReadings()+lastCount)
 	firstSlot, lastSlot := findSlot(start, g.before), findSlot(start, g.after)
 	for slot := max(firstSlot, 0); slot <= min(lastSlot, len(batteryKW)-1); slot++ {
 		missingCount := readingsPerInterval
@@ -40,18 +45,18 @@ func (g usageGap) spreadEnergy(batteryKW []float64, start time.Time) {
 		case firstSlot:
 			missingCount = countMissingReadings(g.before)
 		case lastSlot:
-			missingCount = countMissingReadings(g.after)
+			missingCount = lastCount
 		}
 		batteryKW[slot] += kwPerReading * float64(missingCount)
 	}
 }
 
 // listGaps returns, in ascending order, the gaps with energy that reach into month and begin before their last interval.
-// intervals are those of the month, and must not be empty.
+// intervals are those of the month, and must not be empty. No usage from dependsUntil on can change the gaps.
 func listGaps(
 	site units.SiteIndex, intervals []telemetry.IntervalUsage, month telemetry.TimeRange, now time.Time,
 	readUsage telemetry.UsageReader,
-) (gaps []usageGap, err error) {
+) (gaps []usageGap, dependsUntil int64, _ error) {
 	addGap := func(before, after *telemetry.IntervalUsage) {
 		if before != nil && after != nil && after.Gap.GetNet() != 0 {
 			if gap := (usageGap{*before, *after}); gap.countEarlierReadings() > 0 {
@@ -64,7 +69,7 @@ func listGaps(
 		limit := month.FromUnixMilli - telemetry.DefaultTotalRetention.Milliseconds()
 		before, err := findNeighbor(site, month.FromUnixMilli, limit, readUsage)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if before != nil && first.StartUnixMilli-before.StartUnixMilli > maxDividedGapMilli {
 			before.StartUnixMilli, before.Load.Count = month.FromUnixMilli-intervalMilli, readingsPerInterval
@@ -74,14 +79,17 @@ func listGaps(
 	for index := 1; index < len(intervals); index++ {
 		addGap(&intervals[index-1], &intervals[index])
 	}
-	limit := min(last.StartUnixMilli+maxDividedGapMilli+1, now.UnixMilli())
+	limit := last.StartUnixMilli + maxDividedGapMilli + 1
 	endsInGap := last.StartUnixMilli+intervalMilli < month.ToUnixMilli || countMissingReadings(*last) > 0
-	if endsInGap && limit > month.ToUnixMilli {
-		var after *telemetry.IntervalUsage
-		after, err = findNeighbor(site, month.ToUnixMilli, limit, readUsage)
-		addGap(last, after)
+	if !endsInGap || limit <= month.ToUnixMilli {
+		return gaps, month.ToUnixMilli, nil
 	}
-	return gaps, err
+	after, err := findNeighbor(site, month.ToUnixMilli, min(limit, max(now.UnixMilli(), month.ToUnixMilli)), readUsage)
+	if after != nil {
+		limit = after.StartUnixMilli + intervalMilli
+	}
+	addGap(last, after)
+	return gaps, limit, err
 }
 
 // findNeighbor returns the interval with readings that is nearest to from, on the side of limit and within it, or nil.

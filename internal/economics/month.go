@@ -27,6 +27,11 @@ type MeteredMonth struct {
 	Energy           telemetry.Energy
 	// UnpricedAt is the start of the first interval whose energy the market would settle, but that has no price.
 	UnpricedAt time.Time
+	// DependsUntil is the end of the usage that can change the result. It is after the month if that ends in a gap.
+	// GapEnd is the end of the last interval of the last gap with energy, or zero.
+	DependsUntil, GapEnd units.UnixMilli
+	// GapEnergy is the net energy of that gap.
+	GapEnergy units.WattHours
 }
 
 // SettleMonth takes the calendar of a whole month. The result is valid until the next call.
@@ -44,7 +49,7 @@ func (m *MonthSettler) SettleMonth(
 	}
 	hasPrice := func(interval planner.Interval) bool { return interval.HasPrice }
 	isTraded := calendar.Tariff == nil || slices.ContainsFunc(calendar.Intervals, hasPrice)
-	gaps, err := listGaps(site.Index, m.intervals, newTimeRange(start, end), now, readUsage)
+	gaps, dependsUntil, err := listGaps(site.Index, m.intervals, newTimeRange(start, end), now, readUsage)
 	if err != nil {
 		return month, fmt.Errorf("read the usage of site %q around the month: %w", site.ID, err)
 	}
@@ -58,7 +63,8 @@ func (m *MonthSettler) SettleMonth(
 	m.powersKW = append(m.powersKW[:0], make([]float64, 2*slotCount)...)
 	loadKW, batteryKW := m.powersKW[:slotCount], m.powersKW[slotCount:]
 	for _, gap := range gaps {
-		gap.spreadEnergy(batteryKW, start)
+		gap.spreadEnergy(batteryKW, start, now)
+		month.GapEnd, month.GapEnergy = units.UnixMilli(gap.getEnd()), gap.after.Gap.GetNet()
 	}
 	for _, usage := range m.intervals {
 		month.Energy.Charged += usage.Charged
@@ -79,7 +85,7 @@ func (m *MonthSettler) SettleMonth(
 			break
 		}
 	}
-	month.Intervals = m.intervals
+	month.Intervals, month.DependsUntil = m.intervals, units.UnixMilli(dependsUntil)
 	settlement := m.settler.Settle(calendar, loadKW, batteryKW)
 	month.Revenue, month.SoldKWh = settlement.Revenue, settlement.SoldKWh
 	month.LoadKW = series.Series{Start: start, Step: calendar.Step, Values: loadKW}

@@ -116,15 +116,20 @@ func (v *UsageVersion) RecordChange(interval int64) {
 	v.changeCount++
 	if interval >= v.latestInterval {
 		v.latestInterval = interval
-	} else if computeMonth(interval, -maxZoneOffset) != computeMonth(v.latestInterval, maxZoneOffset) {
+	} else if v.isLateChange(interval) {
 		v.lateChangeCount++
 	}
 }
 
-// IsUnchangedSince reports whether the usage before monthEnd is certainly the same as at the version earlier.
-// monthEnd must be the start of a calendar month in some time zone.
-func (v UsageVersion) IsUnchangedSince(earlier UsageVersion, monthEnd time.Time) bool {
-	hadEnded := earlier.latestInterval*TotalInterval.Milliseconds() >= monthEnd.UnixMilli()
+// isLateChange reports whether lateChangeCount counts a change to interval, at this version and all later ones.
+func (v UsageVersion) isLateChange(interval int64) bool {
+	return interval < v.latestInterval &&
+		computeMonth(interval, -maxZoneOffset) != computeMonth(v.latestInterval, maxZoneOffset)
+}
+
+// IsUnchangedSince reports whether the usage before end is certainly the same as at the version earlier.
+func (v UsageVersion) IsUnchangedSince(earlier UsageVersion, end time.Time) bool {
+	hadEnded := earlier.isLateChange(computePeriod(end.UnixMilli()-1, TotalInterval))
 	return v.Generation == earlier.Generation &&
 		(v.changeCount == earlier.changeCount || hadEnded && v.lateChangeCount == earlier.lateChangeCount)
 }

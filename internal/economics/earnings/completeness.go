@@ -96,10 +96,19 @@ func (r Report) DescribeGap() string {
 // lacksReadings ignores the time before a site's first reading ever, and after the last of an inactive one.
 func (e *Earnings) lacksReadings(completeness Completeness) bool {
 	saved, monthStart, monthEnd := e.saved, int64(e.monthStart), int64(e.monthEnd)
+	// All intervals of a gap determine the month's share of it. Telemetry also marks a drop of power between two
+	// successive readings as a gap, so one with no more energy than they can hold is not awaited.
+	requiredEnd := monthEnd
+	if max(e.gapEnergy, -e.gapEnergy) > e.attributes.highestPower.For(telemetry.MaxMeterGap) {
+		if e.extent.checkedAt < e.gapEnd {
+			return true
+		}
+		requiredEnd = max(monthEnd, int64(e.gapEnd))
+	}
 	hasBacklog := slices.ContainsFunc(saved.Backlogs, func(backlog telemetry.TimeRange) bool {
-		return backlog.FromUnixMilli < monthEnd && backlog.ToUnixMilli > monthStart
+		return backlog.FromUnixMilli < requiredEnd && backlog.ToUnixMilli > monthStart
 	})
-	if !e.isInactive && (saved.ToUnixMilli <= monthEnd || hasBacklog) {
+	if !e.isInactive && (saved.ToUnixMilli <= requiredEnd || hasBacklog) {
 		return true
 	}
 	start, end := e.monthEnd.Add(-completeness.Period), e.monthEnd

@@ -34,6 +34,9 @@ type Earnings struct {
 	attributes                     siteAttributes
 	usageVersion                   telemetry.UsageVersion
 	monthStart, usageEnd, monthEnd fleet.UnixMilli
+	// dependsUntil, gapEnd and gapEnergy are those of economics.MeteredMonth.
+	dependsUntil, gapEnd fleet.UnixMilli
+	gapEnergy            units.WattHours
 	// carryoverStart is the start of the first month whose usage can affect the bills.
 	carryoverStart fleet.UnixMilli
 	carryovers     economics.Carryovers
@@ -147,6 +150,9 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					monthEnd:       monthStart.Add(time.Duration(len(calendar.Intervals)) * calendar.Step),
 					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()),
 					carryovers:     earlier,
+					dependsUntil:   metered.DependsUntil,
+					gapEnd:         metered.GapEnd,
+					gapEnergy:      metered.GapEnergy,
 					extent:         measureExtent(metered.Intervals, inputs.Time),
 				}
 				if len(metered.LoadKW.Values) > 0 {

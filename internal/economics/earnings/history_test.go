@@ -113,6 +113,44 @@ func TestGapAcrossTheStartOfAMonthIsDividedByTime(t *testing.T) {
 	}
 }
 
+// The site takes no reading from 50 s before to 10 s after the end of July, and discharges 6 kWh in that time.
+func TestShareOfAGapFollowsTheReadingsOfTheNextMonth(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july, august, 0).Load.Count = 125
+	after := f.addUsage(august, august.Add(5*time.Minute), 6_000)
+	after.Gap.Discharged = 6_000
+	getSoldAt := func(elapsed time.Duration, readingCount int64) units.WattHours {
+		if readingCount != after.Load.Count {
+			f.version.RecordChange(august.UnixMilli() / telemetry.TotalInterval.Milliseconds())
+		}
+		f.inputs.Time, after.Load.Count = august.Add(elapsed), readingCount
+		return f.updateReport().Sold
+	}
+	require.EqualValues(t, 5_000, getSoldAt(30*time.Second, 10), "future readings are not missing")
+	require.Contains(t, f.report.DescribeGap(), "lack readings")
+	require.EqualValues(t, 909, getSoldAt(6*time.Minute, 10), "the interval has ended without a further reading")
+	require.EqualValues(t, 5_000, getSoldAt(7*time.Minute, 145))
+	require.Contains(t, f.report.DescribeGap(), "lack readings")
+	f.addUsage(august.Add(5*time.Minute), august.Add(10*time.Minute), 0)
+	f.updateReport()
+	require.Empty(t, f.report.DescribeGap())
+}
+
+// The gap starts an hour before the end of July. A backlog then shortens its part in August from 3 days to 2.
+func TestBacklogOfTheNextMonthChangesTheShareOfAGap(t *testing.T) {
+	f := newSiteFixture(t)
+	f.inputs.Time = august.AddDate(0, 0, 5)
+	f.addUsage(july, august.Add(-time.Hour), 0)
+	f.version.RecordChange(f.inputs.Time.UnixMilli() / telemetry.TotalInterval.Milliseconds())
+	for _, dayCount := range []int{3, 2} {
+		gapEnd := august.AddDate(0, 0, dayCount)
+		f.addUsage(gapEnd, gapEnd.Add(5*time.Minute), 100_000).Gap.Discharged = 100_000
+		f.version.RecordChange(gapEnd.UnixMilli() / telemetry.TotalInterval.Milliseconds())
+		require.InDelta(t, 100_000/(24*dayCount+1), int(f.updateReport().Sold), 1)
+		f.usage = f.usage[:len(f.usage)-1]
+	}
+}
+
 // No month has earnings without readings, so a gap that may cover one belongs to the month in which it ends.
 func TestGapOfAMonthIsSpreadOverItsLastMonth(t *testing.T) {
 	for gapEnd, expected := range map[time.Time]units.WattHours{july.Add(time.Hour): 120_000, august.Add(time.Hour): 0} {

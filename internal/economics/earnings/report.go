@@ -48,7 +48,9 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 			previous.Sites[0].attributes == getAttributes(inputs, &site) &&
 			hasSameRates(&previous.Sites[0], site.Region) {
 			earlier := &previous.Sites[0]
-			isUnchanged := version.IsUnchangedSince(earlier.usageVersion, earlier.monthEnd.Time())
+			// While the last interval of a gap runs, its share depends on the time.
+			isUnchanged := earlier.gapEnd <= earlier.extent.checkedAt &&
+				version.IsUnchangedSince(earlier.usageVersion, max(earlier.monthEnd, earlier.dependsUntil).Time())
 			if isUnchanged || acceptsStale && inputs.Time.Before(earlier.monthEnd.Time()) {
 				report.Sites[position], report.IsStale = *earlier, report.IsStale || !isUnchanged
 				if isUnchanged {
@@ -57,7 +59,8 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 				report.Sites[position].isInactive, report.Sites[position].saved = site.IsInactive, version.Extent
 				continue
 			}
-			if version.IsUnchangedSince(earlier.usageVersion, earlier.monthStart.Time()) {
+			carryoverEnd := max(earlier.monthStart, earlier.carryovers.DependsUntil)
+			if version.IsUnchangedSince(earlier.usageVersion, carryoverEnd.Time()) {
 				cached[site.Index] = earlier.carryovers
 			}
 		}
