@@ -13,6 +13,9 @@ const OperationAcceptClockStep Operation = "accept_clock_step"
 // maxStepDelay is the time for which a node that has yet to apply an accepted step may still date readings without it.
 const maxStepDelay = time.Minute
 
+// The offsets of all time zones from UTC lie between these.
+const minZoneOffset, maxZoneOffset = -12 * time.Hour, 14 * time.Hour
+
 // ClockSteps describes the leader's calendar time when it planned an entry (R6). Its values are whole milliseconds.
 type ClockSteps struct {
 	// Accepted is the sum of the accepted steps that the entry's time includes.
@@ -75,11 +78,15 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 	return nil
 }
 
-// checkStepTarget refuses a step to a time in a closed month, whose further trades would appear in no report.
+// checkStepTarget refuses a step to a time in a closed month, whose further trades and earnings would appear in no
+// report. The month had ended in the time zone of every site when it was closed.
 func (s *State) checkStepTarget(target UnixMilli) *Refusal {
-	if month := target.Time().Format("2006-01"); s.ClosedMonths.Find(month) != nil {
-		return newRefusal(RefusedConflict,
-			"the step leads into the closed month %s; accept it once the clocks have passed that month", month)
+	for _, offset := range [...]time.Duration{0, minZoneOffset, maxZoneOffset} {
+		closed := s.ClosedMonths.Find(target.Add(offset).Time().Format("2006-01"))
+		if closed != nil && (offset == 0 || target < closed.ClosedAt) {
+			return newRefusal(RefusedConflict, "the step leads into the closed month %s; "+
+				"accept it once the clocks have passed that month in every time zone, or its closing", closed.Month)
+		}
 	}
 	return nil
 }

@@ -152,6 +152,25 @@ func TestStepIntoAClosedMonthIsRefusedFromVersion4(t *testing.T) {
 	}
 }
 
+// The month ends at time 0 in UTC, and up to 12 hours later at a site.
+func TestStepIntoAClosedLocalMonthIsRefused(t *testing.T) {
+	for _, test := range []struct {
+		closedAt, target time.Duration
+		isRefused        bool
+	}{
+		{7 * time.Hour, 6 * time.Hour, true},
+		{7 * time.Hour, 7 * time.Hour, false},
+		{48 * time.Hour, 11 * time.Hour, true},
+		{48 * time.Hour, 12 * time.Hour, false},
+		{time.Hour, -(31*24 + 14) * time.Hour, true},
+		{time.Hour, -(31*24 + 15) * time.Hour, false},
+	} {
+		state, closure := NewState(), commercial.MonthClosure{Month: "1969-12"}
+		require.NoError(t, state.ClosedMonths.Add(closure, "", UnixMilli(0).Add(test.closedAt)))
+		require.Equal(t, test.isRefused, state.checkStepTarget(UnixMilli(0).Add(test.target)) != nil, "%+v", test)
+	}
+}
+
 func TestEditRemembersAFormerRegionFromVersion4(t *testing.T) {
 	for version, expected := range map[ClusterVersion][]FormerRegion{3: nil, 4: {{Region: 0, Until: 1_000_020}}} {
 		f := newHistoryFixture(version)
