@@ -13,5 +13,5 @@ leader of 3c86fe0 shows an `estimated` row as `complete`, because it ignores the
 **Test.** `TestLinesBeyondOneRecordAreStored`, `TestMonthWithMoreLinesThanOneReportCloses`,
 `TestInputsStateAnUnfinishedUpgrade`.
 
-**Cost.** Such a line waits for the end of the upgrade. The state keeps a signal for a day, so a longer upgrade loses
-it, as 3c86fe0 does.
+**Cost.** Such a line waited for the end of the upgrade, and could be lost. It is
+[now packed](ops6-7-upgrade-drops-unstored-signal.md).

@@ -49,8 +49,9 @@ func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
 	var horizon fleet.UnixMilli
 	var update fleet.SettlementUpdate
 	r.backend.ReadApplied(func(view *round.View) {
-		horizon, err = settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli())), CheckRecordSupport(view)
+		horizon, err = getRecordingHorizon(view), CheckRecordSupport(view)
 		update.AcceptedSteps = view.State.Calendar.Steps.Accepted
+		r.settlement.ObserveStepCount(view.State.Calendar.StepCount)
 	})
 	if err != nil {
 		return err
@@ -58,6 +59,13 @@ func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
 	progress, err := r.settlement.RecordIntervals(recordingContext, horizon, r.readInputs)
 	update.StoredUntil, update.Awaited = progress.StoredUntil, fleet.RunPeriod(progress.Awaited)
 	return errors.Join(err, r.saveProgress(ctx, &update))
+}
+
+// getRecordingHorizon leaves out a step forward that no entry includes yet. Until one does, the running trades still
+// cover the skipped time.
+func getRecordingHorizon(view *round.View) fleet.UnixMilli {
+	pendingStep := max(view.State.Calendar.AcceptedSteps-view.State.Calendar.Steps.Accepted, 0)
+	return settlement.GetHorizon(fleet.UnixMilli(view.Time.Add(-pendingStep).UnixMilli()))
 }
 
 // saveProgress lets the control state drop old trades, and retention delete old readings.

@@ -35,6 +35,8 @@ type Calendar struct {
 	// timestamp after RepeatedUntil.
 	StepsBack     time.Duration `json:",omitempty"`
 	RepeatedUntil UnixMilli     `json:",omitempty"`
+	// StepCount is the number of accepted steps that Time includes, from cluster version 4 on.
+	StepCount int `json:",omitempty"`
 	// Term is that of the entry of Time. It is zero before cluster version 4.
 	Term uint64
 }
@@ -111,9 +113,13 @@ func (t *transaction) advanceCalendar() {
 	}
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
+	t.Orders.shiftActive(steppedAt, step, t.HasVersion4())
 	if step < 0 {
-		t.Orders.shiftActive(steppedAt, step)
 		t.Schedules.markDelivered(steppedAt)
+	}
+	if t.HasVersion4() {
+		t.splitSignals(steppedAt, step)
+		t.Calendar.StepCount++
 	}
 }
 
@@ -126,14 +132,24 @@ func (s SavedStatement) shiftChanges(step time.Duration) *SavedStatement {
 	return &s
 }
 
-// shiftActive moves the active orders by step, so that none runs for longer than its duration.
-func (b *OrderBook) shiftActive(steppedAt UnixMilli, step time.Duration) {
+// shiftActive starts a new run of each active order. A step back moves the order, so that it runs for no longer than
+// its duration.
+func (b *OrderBook) shiftActive(steppedAt UnixMilli, step time.Duration, hasVersion4 bool) {
 	for index := range b.Open {
-		if order := &b.Open[index]; order.State == OrderActive {
-			order.EarlierRuns = cutLastRun(order.ListRuns(), steppedAt)
-			order.Start, order.SavedAt = order.Start.Add(step), order.SavedAt.Add(step)
-			order.Run.SampledUntil = max(order.Run.SampledUntil.Add(step), 0)
+		order := &b.Open[index]
+		if order.State != OrderActive || step > 0 && !hasVersion4 {
+			continue
 		}
+		order.EarlierRuns = cutLastRun(order.ListRuns(), steppedAt)
+		if hasVersion4 {
+			order.StepCount++
+		}
+		if step > 0 {
+			order.SkippedTime += step
+			continue
+		}
+		order.Start, order.SavedAt = order.Start.Add(step), order.SavedAt.Add(step)
+		order.Run.SampledUntil = max(order.Run.SampledUntil.Add(step), 0)
 	}
 }
 

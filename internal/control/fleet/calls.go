@@ -96,6 +96,8 @@ type Call struct {
 	Run OrderRun
 	// EarlierRuns has a period for each accepted clock step.
 	EarlierRuns EarlierRuns
+	// StepCount counts those steps from cluster version 4 on.
+	StepCount int
 	// Metering is the newest result of settlement for a closed call.
 	Metering CallMetering
 }

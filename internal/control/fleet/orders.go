@@ -68,8 +68,11 @@ type Order struct {
 	// SavedAt is the time of the entry that saved the order. It and Run are zero for an entry in format 1.
 	SavedAt UnixMilli
 	Run     OrderRun
-	// EarlierRuns has a period for each accepted clock step back.
+	// EarlierRuns has a period for each accepted clock step back and, from cluster version 4, forward.
 	EarlierRuns EarlierRuns
+	// StepCount counts those steps from cluster version 4 on. SkippedTime is the sum of the steps forward.
+	StepCount   int
+	SkippedTime time.Duration
 	// ReplacedAt is the start of the order that replaced this one. Sites switch then, even if no leader saves an entry
 	// until ClosedAt. It is zero before cluster version 4.
 	ReplacedAt UnixMilli

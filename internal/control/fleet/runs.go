@@ -32,7 +32,8 @@ func cutLastRun(runs []RunPeriod, steppedAt UnixMilli) EarlierRuns {
 
 // ListRuns returns the periods in which the order ran or will run. Without an end, the last one is unbounded.
 func (o *Order) ListRuns() []RunPeriod {
-	return o.EarlierRuns.listRuns(RunPeriod{o.GetRunStart(), o.limitToEnd(cmp.Or(o.ClosedAt, math.MaxInt64))})
+	start := o.GetRunStart().Add(o.SkippedTime)
+	return o.EarlierRuns.listRuns(RunPeriod{start, o.limitToEnd(cmp.Or(o.ClosedAt, math.MaxInt64))})
 }
 
 // ListRuns returns the periods in which the call ran or will run.
@@ -62,6 +63,9 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 	for index := range active {
 		call := &active[index]
 		call.EarlierRuns = cutLastRun(call.ListRuns(), steppedAt)
+		if s.HasVersion4() {
+			call.StepCount++
+		}
 		shift(&call.Start, &call.End, &call.Run.SampledUntil)
 	}
 	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)

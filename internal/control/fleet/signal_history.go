@@ -24,6 +24,8 @@ type SignalSpan struct {
 	Scope            int
 	Start, End       UnixMilli
 	WattMilliseconds int64
+	// StepCount is that of the Calendar by which the span is dated.
+	StepCount int
 }
 
 // GetMeanPower returns the mean of the signal from Start to End.
@@ -31,19 +33,22 @@ func (s SignalSpan) GetMeanPower() units.Watts {
 	return units.Watts(s.WattMilliseconds / int64(s.End-s.Start))
 }
 
-// SignalHistory holds the newest spans of replaced signal values. Those of one scope ascend and do not overlap.
+// SignalHistory holds the newest spans of replaced signal values.
+// Those of one Scope and StepCount ascend and do not overlap.
 type SignalHistory []SignalSpan
 
 // addValue records the time from start until now for which the value of signal has applied. No span continues past
 // an element of boundaries, which ascend.
-func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundaries []UnixMilli) {
+func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundaries []UnixMilli, stepCount int) {
 	spans, end := *h, min(signal.GetExpiry(), now)
 	last := len(spans) - 1
 	for last >= 0 && spans[last].Scope != signal.Scope {
 		last--
 	}
-	if last >= 0 {
-		start = max(start, spans[last].End) // Calendar time can step back.
+	if last >= 0 && spans[last].StepCount == stepCount {
+		start = max(start, spans[last].End) // Calendar time follows a small step back without acceptance.
+	} else {
+		last = -1
 	}
 	for start < end {
 		spanStart := start - start%signalSpanLength
@@ -56,7 +61,7 @@ func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundarie
 			spanEnd = min(spanEnd, boundaries[next])
 		}
 		if last < 0 || spans[last].Start < spanStart {
-			spans, last = append(spans, SignalSpan{Scope: signal.Scope, Start: start}), len(spans)
+			spans, last = append(spans, SignalSpan{Scope: signal.Scope, Start: start, StepCount: stepCount}), len(spans)
 		}
 		spans[last].End = spanEnd
 		spans[last].WattMilliseconds += int64(signal.Power) * int64(spanEnd-start)
@@ -87,11 +92,24 @@ func (s *State) CopySignalHistory(now UnixMilli) SignalHistory {
 // recordSignals adds the time until now to the history, before the value of replaced changes.
 func (t *transaction) recordSignals(replaced *Signal, now UnixMilli) {
 	if !t.HasVersion3() {
-		t.SignalHistory.addValue(replaced, replaced.SavedAt, now, nil)
+		t.SignalHistory.addValue(replaced, replaced.SavedAt, now, nil, 0)
 		t.SignalHistory = t.evictSignalSpans(t.SignalHistory)
 		return
 	}
 	t.SignalHistory, t.SignalsRecordedUntil = t.appendSignalValues(t.SignalHistory, now), now
+}
+
+// splitSignals adds the time before an accepted step to the history, which then continues after the step.
+// A step back moves the expired values with it, so that the repeated time does not record them again.
+func (s *State) splitSignals(steppedAt UnixMilli, step time.Duration) {
+	now := steppedAt.Add(step)
+	s.SignalHistory = s.appendSignalValues(s.SignalHistory, steppedAt)
+	s.SignalsRecordedUntil = now
+	for index := range s.Signals {
+		if signal := &s.Signals[index]; step < 0 && signal.IsExpired && signal.GetExpiry() > now {
+			signal.StartedAt, signal.SavedAt = signal.StartedAt.Add(step), signal.SavedAt.Add(step)
+		}
+	}
 }
 
 // appendSignalValues adds the values of all signals to history. Their spans end wherever another trade changes, so a
@@ -107,7 +125,7 @@ func (s *State) appendSignalValues(history SignalHistory, now UnixMilli) SignalH
 		if s.HasVersion3() && !history.isFillingFast(now) {
 			boundaries = s.listTradeBoundaries(period)
 		}
-		history.addValue(signal, period.Start, now, boundaries)
+		history.addValue(signal, period.Start, now, boundaries, s.Calendar.StepCount)
 		history = s.evictSignalSpans(history)
 	}
 	return history

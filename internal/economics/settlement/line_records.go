@@ -8,14 +8,21 @@ import (
 	"zephra.example/zephra/internal/center/recordstore"
 )
 
-// continuationLength is the number of spans, and of periods, that fit in one record.
-const continuationLength = 400
+const (
+	// continuationLength is the number of spans, and of periods, that fit in one record.
+	continuationLength = 400
+	// maxContinuationCount is that of a line with a span for each millisecond.
+	maxContinuationCount = int(intervalLength) / continuationLength
+)
 
-// lineHead is the record with part number 0. A line that exceeds one record has its Spans and Applied in the
-// following ContinuationCount parts.
+// lineHead is the record with part number 0. A line that exceeds one record has its Spans and Applied in
+// ContinuationCount further parts.
 type lineHead struct {
 	Line
 	ContinuationCount int `json:",omitempty"`
+	// PackedSpans and PackedApplied replace the continuations during an upgrade.
+	PackedSpans   []byte `json:",omitempty"`
+	PackedApplied []byte `json:",omitempty"`
 }
 
 // lineContinuation depends only on the trades of its interval, so metering a line again does not change it.
@@ -24,13 +31,20 @@ type lineContinuation struct {
 	Applied []Period
 }
 
+// getPartNumber returns the part of the continuation with the given number from 1. A further pass changes the spans,
+// so it must not overwrite the parts that the stored head refers to.
+func (l *Line) getPartNumber(number int) uint32 { return uint32(l.Pass*maxContinuationCount + number) }
+
 // encodeLine returns the head of line, and then its continuations.
-func encodeLine(line Line) ([]recordstore.Item, error) {
-	buildKey := func(part int) recordstore.Key {
+func encodeLine(line Line, isUpgrading bool) ([]recordstore.Item, error) {
+	buildKey := func(part uint32) recordstore.Key {
 		kind := uint64(slices.Index(storedKinds, line.Kind))
-		return recordstore.NewKey(int64(line.getIntervalStart()), kind, line.ID, uint32(part))
+		return recordstore.NewKey(int64(line.getIntervalStart()), kind, line.ID, part)
 	}
 	value, err := json.Marshal(line)
+	if isUpgrading && len(value) > recordstore.MaxValueSize {
+		value, err = json.Marshal(packLine(line))
+	}
 	items := []recordstore.Item{{Key: buildKey(0), Value: value}}
 	if err != nil || len(value) <= recordstore.MaxValueSize {
 		return items, err
@@ -42,7 +56,7 @@ func encodeLine(line Line) ([]recordstore.Item, error) {
 		}
 		spans, applied = spans[len(part.Spans):], applied[len(part.Applied):]
 		value, _ := json.Marshal(part) // Encoding integers cannot fail.
-		items = append(items, recordstore.Item{Key: buildKey(len(items)), Value: value})
+		items = append(items, recordstore.Item{Key: buildKey(line.getPartNumber(len(items))), Value: value})
 	}
 	head := lineHead{Line: line, ContinuationCount: len(items) - 1}
 	head.Spans, head.Applied = nil, nil
@@ -70,8 +84,13 @@ func (d *lineDecoder) decodeRecord(item recordstore.Item) (*Line, error) {
 	if err := json.Unmarshal(item.Value, &head); err != nil {
 		return nil, err
 	}
+	if head.PackedSpans != nil {
+		if err := head.unpackLine(); err != nil {
+			return nil, err
+		}
+	}
 	for number := 1; number <= head.ContinuationCount; number++ {
-		part, exists := d.continuations[item.Key.WithPart(uint32(number))]
+		part, exists := d.continuations[item.Key.WithPart(head.getPartNumber(number))]
 		if !exists {
 			return nil, fmt.Errorf("a line lacks continuation %d of %d", number, head.ContinuationCount)
 		}

@@ -98,16 +98,18 @@ func (p Period) Align() Period {
 type intervalLines map[fleet.UnixMilli][]Line
 
 // addTrades adds a line that is not metered for each trade and interval of period that has none.
+// After a clock step back, it adds the later passes of a trade to its line.
 func (l intervalLines) addTrades(trades []Trade, period Period) {
 	type lineKey struct {
 		start fleet.UnixMilli
 		kind  Kind
 		id    uint64
 	}
-	isStored := map[lineKey]bool{}
+	indexes, storedPasses := map[lineKey]int{}, map[lineKey]int{}
 	for start, lines := range l {
 		for index := range lines {
-			isStored[lineKey{start, lines[index].Kind, lines[index].ID}] = true
+			key := lineKey{start, lines[index].Kind, lines[index].ID}
+			indexes[key], storedPasses[key] = index, lines[index].Pass
 		}
 	}
 	for index := range trades {
@@ -117,7 +119,8 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 			continue
 		}
 		for start := extent.Align().Start; start < extent.End; start += intervalLength {
-			if isStored[lineKey{start, trade.Kind, trade.ID}] {
+			key := lineKey{start, trade.Kind, trade.ID}
+			if pass, isStored := storedPasses[key]; isStored && trade.Pass <= pass {
 				continue
 			}
 			interval, line := extent.intersect(Period{start, start + intervalLength}), Line{Trade: *trade}
@@ -126,11 +129,37 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 				line.Spans[index].Period = span.intersect(interval)
 				line.Requested += span.getRequested(line.Spans[index].Period)
 			}
-			if len(line.Spans) > 0 {
-				l[start] = append(l[start], line)
+			switch lineIndex, exists := indexes[key]; {
+			case len(line.Spans) == 0:
+			case exists:
+				l[start][lineIndex] = sumPasses(l[start][lineIndex], line)
+			default:
+				indexes[key], l[start] = len(l[start]), append(l[start], line)
 			}
 		}
 	}
+}
+
+// sumPasses returns a line that is not metered. The powers of a repeated time add up, as its metered energies do.
+// An overrun, which requests nothing, yields to a span that is none.
+func sumPasses(earlier, later Line) Line {
+	sum := Line{Trade: later.Trade, Requested: earlier.Requested + later.Requested}
+	sum.Spans = nil
+	_, segments := listSegments([]Line{earlier, later})
+	for _, segment := range segments {
+		spans := slices.Concat(earlier.selectSpans(segment), later.selectSpans(segment))
+		if len(spans) == 0 {
+			continue
+		}
+		total := Span{Period: segment, IsOverrun: spans[0].IsOverrun && spans[len(spans)-1].IsOverrun}
+		for _, span := range spans {
+			if span.IsOverrun == total.IsOverrun {
+				total.Power += span.Power
+			}
+		}
+		sum.Spans = append(sum.Spans, total)
+	}
+	return sum
 }
 
 func (s Span) getRequested(period Period) units.WattHours {
@@ -169,7 +198,7 @@ func (s *Service) saveLines(ctx context.Context, inputs *Inputs, lines []Line) e
 	var heads, continuations []recordstore.Item
 	var upgradeErr error
 	for index := range lines {
-		items, err := encodeLine(lines[index])
+		items, err := encodeLine(lines[index], inputs.IsUpgrading)
 		if err != nil {
 			return err
 		}

@@ -45,10 +45,18 @@ func TestLinesBeyondOneRecordAreStored(t *testing.T) {
 	expected, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
 	require.NoError(t, err)
 
+	requireStored := func() {
+		clear(f.records)
+		require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, interval.Period))
+		inputs := *f.inputs
+		inputs.Trades = nil
+		stored, err := f.service.ListLines(t.Context(), &inputs, interval.Period)
+		require.NoError(t, err)
+		require.Len(t, stored, 1_502)
+		require.Equal(t, sortLines(expected), sortLines(stored))
+	}
 	f.inputs.IsUpgrading = true
-	_, err = f.service.RecordIntervals(t.Context(), f.inputs.Horizon, f.copyInputs)
-	require.ErrorIs(t, err, ErrNeedsUpgrade)
-	require.Len(t, f.records[recordstore.Settlement], 1_500, "the orders are stored")
+	requireStored()
 	for _, item := range f.records[recordstore.Settlement] {
 		var line Line // An earlier release decodes each record like this.
 		require.NoError(t, json.Unmarshal(item.Value, &line))
@@ -56,12 +64,7 @@ func TestLinesBeyondOneRecordAreStored(t *testing.T) {
 	}
 
 	f.inputs.IsUpgrading = false
-	f.recordIntervals()
-	f.inputs.Trades = nil
-	stored, err := f.service.ListLines(t.Context(), f.inputs, interval.Period)
-	require.NoError(t, err)
-	require.Len(t, stored, 1_502)
-	require.Equal(t, sortLines(expected), sortLines(stored))
+	requireStored()
 }
 
 func TestFailedIntervalDoesNotBlockOlderOnes(t *testing.T) {
@@ -234,5 +237,29 @@ func TestInputsStateAnUnfinishedUpgrade(t *testing.T) {
 		state := fleet.NewState()
 		state.ClusterVersion = version
 		require.Equal(t, expected, CopyInputs(state, tradeStart).IsUpgrading, "version %d", version)
+	}
+}
+
+// Before cluster version 4, an interval has at most 10,000 orders, and a signal at most 4,400 spans in it.
+func TestLargestLinesOfAnUpgradeFitInOneRecord(t *testing.T) {
+	signal := Line{Version: formatVersion, Trade: Trade{Kind: KindSignal}}
+	for index := range fleet.UnixMilli(4_400) {
+		period := Period{tradeStart + 68*index, tradeStart + 68*index + 67}
+		signal.Spans = append(signal.Spans, Span{period, -50_000_000 + units.Watts(index), index == 1})
+		if index%2 == 0 {
+			signal.Applied = append(signal.Applied, period)
+		}
+	}
+	schedule := Line{Version: formatVersion, Trade: Trade{Kind: KindSchedule, Spans: signal.Spans[:1]}}
+	for index := range fleet.UnixMilli(10_000) {
+		schedule.Applied = append(schedule.Applied, Period{tradeStart + 30*index, tradeStart + 30*index + 15})
+	}
+	for _, line := range []Line{signal, schedule} {
+		items, err := encodeLine(line, true)
+		require.NoError(t, err)
+		require.Len(t, items, 1)
+		decoded, err := new(lineDecoder).decodeRecord(items[0])
+		require.NoError(t, err)
+		require.Equal(t, line, *decoded)
 	}
 }

@@ -43,7 +43,9 @@ type Service struct {
 	meters  Meters
 	records Records
 	// recorded describes each interval, by its start, as of the last time that RecordIntervals stored it.
-	recorded          map[fleet.UnixMilli]recordedInterval
+	recorded map[fleet.UnixMilli]recordedInterval
+	// stepCount is the value of ObserveStepCount for which recorded is valid.
+	stepCount         int
 	newestMonthRecord atomic.Pointer[MonthRecord]
 	// timeZones caches MonthRecord.TimeZones by digest.
 	timeZones sync.Map
@@ -166,6 +168,15 @@ type Progress struct {
 	Awaited Period
 }
 
+// ObserveStepCount takes fleet.Calendar.StepCount before each RecordIntervals, in the same goroutine. After a step,
+// that examines every interval again, because a stored one may have got another pass.
+func (s *Service) ObserveStepCount(stepCount int) {
+	if stepCount != s.stepCount {
+		s.stepCount = stepCount
+		clear(s.recorded)
+	}
+}
+
 // RecordIntervals meters and stores the intervals that have ended by horizon and are new or have received a backlog,
 // newest first. An interval that fails does not stop the others, and the Progress is valid after any error.
 // It calls copyInputs at most once. Only the leader calls it, from one goroutine.
@@ -195,6 +206,9 @@ func (s *Service) RecordIntervals(
 		if inputs == nil {
 			if inputs, err = copyInputs(ctx); err != nil {
 				return Progress{}, err
+			}
+			if inputs.Horizon < end { // Calendar time has stepped back since horizon was read.
+				return Progress{}, nil
 			}
 			hasTrade = findTradedIntervals(inputs.Trades, period)
 		}

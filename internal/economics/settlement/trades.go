@@ -3,7 +3,6 @@
 package settlement
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -64,6 +63,9 @@ type Trade struct {
 	Price     fleet.TradePrice `json:",omitzero"`
 	// Spans ascend and do not overlap.
 	Spans []Span
+	// Pass rises with each clock step that is accepted during the trade, from cluster version 4 on.
+	// A Line has the highest of its spans, and so holds every span of its interval up to that pass.
+	Pass int `json:",omitempty"`
 }
 
 func (t *Trade) isSameTrade(other *Trade) bool { return t.Kind == other.Kind && t.ID == other.ID }
@@ -91,7 +93,7 @@ type Site struct {
 type Inputs struct {
 	// Horizon is the time up to which sites in contact have saved their readings.
 	Horizon fleet.UnixMilli
-	// Trades holds those that have a span.
+	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
 	// Sites is indexed like the ledger.
 	Sites        []Site
@@ -128,68 +130,68 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	addTrades(inputs, convertSchedule, state.Schedules.Closed, state.Schedules.Open)
 	addTrades(inputs, convertCall, state.Calls)
 	inputs.Trades = append(inputs.Trades, convertSignals(state.CopySignalHistory(now))...)
+	inputs.Trades = slices.DeleteFunc(inputs.Trades, func(trade Trade) bool { return len(trade.Spans) == 0 })
 	return inputs
 }
 
-func addTrades[Source any](inputs *Inputs, convert func(*Source) Trade, lists ...[]Source) {
+func addTrades[Source any](inputs *Inputs, convert func(*Source) []Trade, lists ...[]Source) {
 	for _, list := range lists {
 		for index := range list {
-			trade := convert(&list[index])
-			trade.Spans = slices.DeleteFunc(trade.Spans, Span.isEmpty)
-			if len(trade.Spans) > 0 {
+			for _, trade := range convert(&list[index]) {
+				trade.Spans = slices.DeleteFunc(trade.Spans, Span.isEmpty)
 				inputs.Trades = append(inputs.Trades, trade)
 			}
 		}
 	}
 }
 
-func convertOrder(order *fleet.Order) Trade {
-	var spans []Span
-	for _, run := range order.ListRuns() {
-		spans = append(spans, Span{Period: Period(run), Power: order.Power})
-	}
-	return Trade{KindOrder, uint64(order.ID), order.Scope, "", order.Price, removeOverlaps(spans)}
+// getPass returns the Trade.Pass of the run at index. Only the last stepCount steps between the runs count.
+func getPass(index int, earlier fleet.EarlierRuns, stepCount int) int {
+	return max(index-len(earlier)+stepCount, 0)
 }
 
-func convertSchedule(schedule *fleet.Schedule) Trade {
+func convertOrder(order *fleet.Order) (trades []Trade) {
+	for index, run := range order.ListRuns() {
+		spans := []Span{{Period: Period(run), Power: order.Power}}
+		pass := getPass(index, order.EarlierRuns, order.StepCount)
+		trades = append(trades, Trade{KindOrder, uint64(order.ID), order.Scope, "", order.Price, spans, pass})
+	}
+	return trades
+}
+
+func convertSchedule(schedule *fleet.Schedule) []Trade {
 	spans := make([]Span, len(schedule.Intervals))
 	for index, interval := range schedule.Intervals {
 		spans[index] = Span{Period: Period{interval.Start, interval.End}, Power: interval.Power}
 	}
-	return Trade{KindSchedule, uint64(schedule.ID), schedule.Scope, schedule.Reference, schedule.Price, spans}
+	return []Trade{{KindSchedule, uint64(schedule.ID), schedule.Scope, schedule.Reference, schedule.Price, spans, 0}}
 }
 
-func convertCall(call *fleet.Call) Trade {
-	var spans []Span
+func convertCall(call *fleet.Call) (trades []Trade) {
 	dueTime := call.Duration
-	for _, run := range call.ListRuns() {
+	for index, run := range call.ListRuns() {
 		dueAt := min(run.Start.Add(dueTime), run.End)
 		dueTime -= max(dueAt-run.Start, 0).GetOffset()
-		spans = append(spans, Span{Period: Period{run.Start, dueAt}, Power: call.Power},
-			Span{Period: Period{dueAt, run.End}, Power: call.Power, IsOverrun: true})
+		spans := []Span{
+			{Period: Period{run.Start, dueAt}, Power: call.Power},
+			{Period: Period{dueAt, run.End}, Power: call.Power, IsOverrun: true},
+		}
+		pass := getPass(index, call.EarlierRuns, call.StepCount)
+		trades = append(trades,
+			Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, spans, pass})
 	}
-	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, removeOverlaps(spans)}
-}
-
-// removeOverlaps sorts spans, and shortens them so that each time is settled once.
-// Runs overlap after a clock step back.
-func removeOverlaps(spans []Span) []Span {
-	spans = slices.DeleteFunc(spans, Span.isEmpty)
-	slices.SortStableFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
-	var settledUntil fleet.UnixMilli
-	for index := range spans {
-		spans[index].Start = max(spans[index].Start, settledUntil)
-		settledUntil = max(settledUntil, spans[index].End)
-	}
-	return spans
+	return trades
 }
 
 func convertSignals(history fleet.SignalHistory) (trades []Trade) {
 	for _, saved := range history {
-		index := slices.IndexFunc(trades, func(trade Trade) bool { return trade.Scope == saved.Scope })
+		index := slices.IndexFunc(trades, func(trade Trade) bool {
+			return trade.Scope == saved.Scope && trade.Pass == saved.StepCount
+		})
 		if index < 0 {
 			index = len(trades)
-			trades = append(trades, Trade{Kind: KindSignal, ID: uint64(saved.Scope + 1), Scope: saved.Scope})
+			trades = append(trades,
+				Trade{Kind: KindSignal, ID: uint64(saved.Scope + 1), Scope: saved.Scope, Pass: saved.StepCount})
 		}
 		span := Span{Period: Period{saved.Start, saved.End}, Power: saved.GetMeanPower()}
 		trades[index].Spans = append(trades[index].Spans, span)
@@ -214,10 +216,11 @@ func (i *Inputs) formatName(trade *Trade) string {
 
 // FindExtent returns the time from the start to the end of the named trade, if the control state still holds it.
 func (i *Inputs) FindExtent(name string) (Period, bool) {
+	extent := Period{math.MaxInt64, math.MinInt64}
 	for index := range i.Trades {
 		if trade := &i.Trades[index]; i.formatName(trade) == name {
-			return trade.getExtent(), true
+			extent = Period{min(extent.Start, trade.getExtent().Start), max(extent.End, trade.getExtent().End)}
 		}
 	}
-	return Period{}, false
+	return extent, !extent.isEmpty()
 }
