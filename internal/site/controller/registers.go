@@ -21,10 +21,12 @@ type MeterBalances struct{ Charged, Discharged RegisterBalance }
 
 // RegisterBalance compares one cumulative energy register with the battery's power in its direction (T2).
 type RegisterBalance struct {
-	// UnregisteredWh is the energy since the register last changed. A device may update it only every few minutes.
+	// UnregisteredWh is the energy that the register has yet to show. A device may update it only every few minutes.
 	UnregisteredWh float64
-	// NewestWh is the energy since the register's last valid sample, of which a new value may lack any part.
+	// NewestWh is the energy since the register's last valid sample.
 	NewestWh float64
+	// SinceChangeWh is the energy since the register last changed, of which a new value may lack any part.
+	SinceChangeWh float64
 	// Fall is the amount that the register has lost at the start of meter epochs, and has not regained.
 	Fall units.WattHours
 	// IsIncomplete is true until the register first changes after a period that UnregisteredWh may not cover.
@@ -34,6 +36,7 @@ type RegisterBalance struct {
 func (b *RegisterBalance) addPower(power units.Watts, duration time.Duration) {
 	energy := float64(max(power, 0)) * duration.Hours()
 	b.NewestWh += energy
+	b.SinceChangeWh += energy
 	b.UnregisteredWh += energy
 }
 
@@ -53,7 +56,7 @@ func (b *RegisterBalance) getMaxUpdate(nameplate device.Nameplate) units.WattHou
 
 // addChange takes the difference of two accepted values, and reports whether it undoes a fall, and so is no energy.
 func (b *RegisterBalance) addChange(change units.WattHours) (isReturn bool) {
-	excess, newestWh := change-b.getMaxRise(), b.NewestWh
+	excess := change - b.getMaxRise()
 	b.NewestWh = 0
 	isReturn = b.Fall > 0 && excess > b.Fall/returnDivisor
 	switch {
@@ -65,6 +68,7 @@ func (b *RegisterBalance) addChange(change units.WattHours) (isReturn bool) {
 		b.Fall = max(b.Fall-excess, 0)
 	}
 	b.IsIncomplete = false
-	b.UnregisteredWh = min(max(b.UnregisteredWh-float64(change), 0), newestWh)
+	b.UnregisteredWh = min(max(b.UnregisteredWh-float64(change), 0), b.SinceChangeWh)
+	b.SinceChangeWh = 0
 	return isReturn
 }

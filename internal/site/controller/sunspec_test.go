@@ -273,3 +273,21 @@ func TestRestartKeepsWhatASlowRegisterHasYetToShow(t *testing.T) {
 	f.renewLease(testFloor, 0, 25*time.Second)
 	assertEqual(t, "energy", f.sumDischarged(), units.WattHours(f.battery.ComputeState().DischargedWh))
 }
+
+func TestSlowRegisterThatIsPublishedLateLosesNoEnergy(t *testing.T) {
+	for duration := 10 * time.Second; duration <= 2*time.Minute; duration += 10 * time.Second {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		var latched, published units.WattHours
+		stepCount := 0
+		f.delayRegister(20*time.Second, func(value units.WattHours) units.WattHours {
+			if stepCount%3 == 0 {
+				published = latched
+			}
+			latched, stepCount = value, stepCount+1
+			return published
+		})
+		f.renewLease(testFloor, testPower, duration)
+		f.renewLease(testFloor, 0, 2*time.Minute)
+		require.InDelta(t, f.battery.ComputeState().DischargedWh, float64(f.sumDischarged()), 1, duration)
+	}
+}

@@ -65,7 +65,9 @@ func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	if err != nil || reading.SampledAt > now {
 		return nil
 	}
-	_ = binary.Read(content, binary.LittleEndian, &c.balances) // The checkpoint of an earlier release has none.
+	if binary.Read(content, binary.LittleEndian, &c.balances) != nil { // An earlier release saved none.
+		c.balances.Charged.IsIncomplete, c.balances.Discharged.IsIncomplete = true, true
+	}
 	if now.Sub(reading.SampledAt) > maxCheckpointAge {
 		c.expiredReading = &reading
 		return nil

@@ -79,7 +79,8 @@ func TestCheckpointKeepsTheBalancesIfItHasAny(t *testing.T) {
 	require.NoError(t, previous.file.Truncate(int64(binary.Size(checkpointReading))))
 	next = openCheckpoint(t, directory)
 	require.Equal(t, &checkpointReading, next.loadReading(checkpointReading.SampledAt))
-	require.Zero(t, next.balances)
+	unknown := controller.RegisterBalance{IsIncomplete: true}
+	require.Equal(t, controller.MeterBalances{Charged: unknown, Discharged: unknown}, next.balances)
 }
 
 func TestExpiredCheckpointKeepsItsReadingAndBalances(t *testing.T) {
