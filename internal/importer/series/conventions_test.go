@@ -74,6 +74,8 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 		"utc,Price USc per kWh|@0,12.5|@1,25",
 		"utc,Price CT ($/MWh)|@0,125|@1,250",
 		"utc,Price CT ($/kWh)|@0,0.125|@1,0.25",
+		"utc,lmp ct $/MWh|@0,125|@1,250",
+		"utc,Price (ppkWh)|@0,12.5|@1,25",
 		"utc,Mid-C per MWh|@0,125|@1,250",
 		"utc,Price (mills/kWh)|@0,125|@1,250",
 	} {

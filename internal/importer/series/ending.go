@@ -10,6 +10,13 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
+const (
+	intervalNames = `(?:hour|interval|period)s?`
+	endOf         = `ends?[- ]of[- ](?:[\w-]+ ){0,3}`
+	timeSubjects  = `(?:time|time ?stamp|hour|reading|value|price|data)s?`
+	dateParts     = `\d|\b(jan|feb|mar(ch|\b)|apr|may|jun|jul|aug|sep|oct|nov|dec)`
+)
+
 var (
 	// endingPattern matches a normalized name without its brackets and time zone.
 	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
@@ -17,11 +24,20 @@ var (
 	endingWordPattern   = regexp.MustCompile(`\b(end|ends|ending|ende|until|till|stop|bis|fin)\b`)
 	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
 	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
-	// endingCaptionPattern has a group for the text after the statement.
-	endingCaptionPattern = regexp.MustCompile(`\b(?:(?:hours?|intervals?|periods?)[- ]end(?:s|ing)?|` +
-		`(?:time|timestamp|hour|reading|value)s?\b.*\bends? of (?:[\w-]+ ){0,3}(?:hour|interval|period)s?)\b(.*)`)
-	// datePartPattern tells a title such as "Period ending 31 March", which names one end and no convention.
-	datePartPattern     = regexp.MustCompile(`\d|\b(jan|feb|mar(ch|\b)|apr|may|jun|jul|aug|sep|oct|nov|dec)`)
+	// endMentionPattern has a group for the text after the mention.
+	endMentionPattern = regexp.MustCompile(
+		`\b(?:` + intervalNames + `[- ]end(?:s|ing)?|` + endOf + `(?:hour|interval)s?|` +
+			timeSubjects + `\b.*\b` + endOf + `periods?)\b(.*)`,
+	)
+	endingTermPattern = regexp.MustCompile(`\b(hour|interval)s?[- ]ending\b`)
+	// endingStatementPattern matches a clause that has no other subject than the times.
+	endingStatementPattern = regexp.MustCompile(`(^|[;:,.(-]) *((all|the|each) )?(` + timeSubjects + ` )?` +
+		`((is|are|marks?|shows?|denotes?|indicates?|represents?|refers?|stamped|given|shown|at|as|to|the) )*` +
+		`(` + intervalNames + `[- ]end|` + endOf + intervalNames + `)`)
+	contradictionPattern = regexp.MustCompile(`\b(not|start\w*|begin\w*)\b`)
+	// periodDatePattern tells a title such as "Period ending 31 March", which names one end and no convention.
+	periodDatePattern   = regexp.MustCompile(`\bperiod[- ]end(s|ing)?\W+((date|time|on|\w+day)\W+)*(` + dateParts + `)`)
+	datePartPattern     = regexp.MustCompile(dateParts)
 	lengthPattern       = regexp.MustCompile(`\d+[- ]?(min|hour)|\b1[- ]+(to )?24\b`)
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
 )
@@ -34,24 +50,36 @@ func isEndingName(name string) bool {
 		!startingWordPattern.MatchString(words)
 }
 
-// applyEndingCaption takes the timestamps for ends if a caption says so, and the rows state no other time.
-func (l *layout) applyEndingCaption(data table.Table) {
+// applyEndingCaption takes the timestamps for ends if a caption says so, and the rows state no other time. It refuses
+// a caption that mentions an end with an unknown meaning.
+func (l *layout) applyEndingCaption(data table.Table) error {
 	_, end := cutRange(data.Rows[0].GetCell(l.time))
 	_, endClock := cutRange(data.Rows[0].GetCell(l.clock))
 	if l.isEnding || l.isStart || l.end >= 0 || l.endClock >= 0 || end+endClock != "" {
-		return
+		return nil
 	}
+	var ambiguity error
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
-		match := endingCaptionPattern.FindStringSubmatch(splitWords(strings.Join(row.Cells, " ")))
-		if match != nil && !datePartPattern.MatchString(lengthPattern.ReplaceAllString(removeZone(match[1]), "")) {
+		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		words := lengthPattern.ReplaceAllString(removeZone(splitWords(text)), "length")
+		mention := endMentionPattern.FindStringSubmatch(periodDatePattern.ReplaceAllString(words, ""))
+		if mention == nil {
+			continue
+		}
+		isStated := endingTermPattern.MatchString(words) ||
+			endingStatementPattern.MatchString(words) && !datePartPattern.MatchString(mention[1])
+		if isStated && !contradictionPattern.MatchString(words) {
 			l.isEnding = true
 			l.notes = append(
 				l.notes,
 				fmt.Sprintf("the timestamps were read as interval ends, as line %d says", row.Line),
 			)
-			return
+			return nil
 		}
+		ambiguity = fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; name their column `+
+			`"Start" or "End", or remove that line`, row.Line, text)
 	}
+	return ambiguity
 }
 
 // checkMeridiemColumn refuses a column that holds the AM or PM of a time.

@@ -166,8 +166,8 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 		return row.Line >= firstLine && row.Line <= lastLine
 	})
 	columns.findZones(*data)
-	columns.applyEndingCaption(*data)
-	return columns, nil
+	err = columns.applyEndingCaption(*data)
+	return columns, err
 }
 
 // splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide

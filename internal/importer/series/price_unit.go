@@ -22,7 +22,7 @@ var (
 	centsPattern = regexp.MustCompile(centsWords)
 	// centsSymbolPattern takes a single letter only as the numerator or in brackets, because "Zone C" names no currency.
 	centsSymbolPattern = regexp.MustCompile(
-		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|gr) ?(/|per\b|kwh)|[(\[][cp][)\]]`)
+		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|[cp]p|gr) ?(/|per\b|kwh)|[(\[][cp][)\]]`)
 	// wholeNumeratorPattern matches a unit such as $/kWh, beside which CT is a zone and not cents.
 	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud|cad|nzd|chf|sek|nok|dkk|pln) ?(/|per\b)`)
 	millsPattern          = regexp.MustCompile(`\bmills?\b`)
@@ -43,9 +43,9 @@ var currencyCentsPattern = regexp.MustCompile(`\b[cC]ts?\.? ?([$€£]|(?i:usd|e
 // statesCents reports whether the unit of a price is a hundredth of a currency. An abbreviation counts only per kWh.
 func statesCents(text string) bool {
 	words := splitWords(strings.ReplaceAll(text, "GBp", "GBX"))
-	return centsPattern.MatchString(words) || currencyCentsPattern.MatchString(text) ||
-		findWattUnit(words).factor <= 1 && centsSymbolPattern.MatchString(words) &&
-			!wholeNumeratorPattern.MatchString(words)
+	isAbbreviated := currencyCentsPattern.MatchString(text) ||
+		centsSymbolPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
+	return centsPattern.MatchString(words) || isAbbreviated && findWattUnit(words).factor <= 1
 }
 
 func parsePriceUnit(text string) unit {

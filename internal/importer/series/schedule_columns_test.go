@@ -33,6 +33,11 @@ func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
 		"start,Cleared kW (15 min),Bid kW|@ 17:00,3,5|@ 18:00,4,5":              `2 columns .*--schedule-column`,
 		"start,Sold kW at market price,Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":  `2 columns .*--schedule-column`,
 		"start,Capacity (kW),Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":            `2 columns .*--schedule-column`,
+		"start,Contracted capacity kW,Battery size kW|@ 17:00,3,5|@ 18:00,4,5":  `2 columns .*--schedule-column`,
+		"start,Forecast kW,Battery losses kW|@ 17:00,3,5|@ 18:00,4,5":           `2 columns .*--schedule-column`,
+		"start,Net kW (SoC adjusted),Site load kW|@ 17:00,3,5|@ 18:00,4,5":      `2 columns .*--schedule-column`,
+		"start,Sold kWh (SoC adjusted),Load kWh|@ 17:00,3,5|@ 18:00,4,5":        `2 columns .*--schedule-column`,
+		"start,Sell kW,Buy|@ 17:00,3,0.5|@ 18:00,0,5":                           `2 columns .*--schedule-column`,
 		"start,Price (MWh)|@ 17:00,30|@ 18:00,40":                               `0 columns .*--schedule-column`,
 		"start,Charge (+) Discharge (-) kW|@ 17:00,3|@ 18:00,-4":                `may hold a charge`,
 		"start,kW (+charge -discharge)|@ 17:00,3|@ 18:00,-4":                    `may hold a charge`,
@@ -69,6 +74,8 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 		"Period end date: 2027-07-31|time,kW|@ 22:00,300|@ 23:00,-400":                            "",
 		"Target SoC at end of period: 50%|time,kW|@ 22:00,300|@ 23:00,-400":                       "",
 		"Interval ending (UTC-05:00)|time,kW|@ 23:00,300|2027-07-16 00:00,-400":                   "",
+		"start,Forecast kW,Battery level kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
+		"start,Battery (kW),Limit kW|@ 22:00,300,900|@ 23:00,-400,900":                            "",
 		"start,MW,MWh|@ 22:00,0.3,0.3|@ 23:00,-0.4,-0.4":                                          "",
 		"start,kW,State of charge (%),Trader|@ 22:00,300,80,Kim|@ 23:00,-400,60,Jo":               "",
 		"start,kW (+ = discharge; - = charge)|@ 22:00,300|@ 23:00,-400":                           "",
@@ -98,6 +105,10 @@ func TestSignConventionsAreRead(t *testing.T) {
 		"charge > 0 / discharge < 0", "Net import kW (negative = export)", "Charge kW (negative = discharge)",
 		"Buy/Sell kW (- = sell)", "Charge/discharge (positive = charge)", "Charge/discharge (+/-) kW",
 		"Import/Export kW (import positive)", "Purchased kW", "Charge/discharge kW; positive when filling",
+		"Net charge MW (charge-discharge)", "MW (charge - discharge)", "MW (buy minus sell)",
+		"MW (plus = charge, minus = discharge)", "MW (positiv = Laden, negativ = Entladen)", "MW (positive = load)",
+		"Sales MW (positive = load)", "MW (load positive)", "MW (+ = from grid)", "MW (negative = to grid)",
+		"Negative values mean output",
 	} {
 		require.True(t, meansPositiveCharge(text), text)
 	}
@@ -105,7 +116,39 @@ func TestSignConventionsAreRead(t *testing.T) {
 		"charge < 0 / discharge > 0", "kW (+discharge/-charge)", "Net position kW (+sell/-buy)", "Discharge/charge (+/-) kW",
 		"Discharge/charge (positive = discharge)", "Charge/discharge kW (positive = discharge)", "Charge/discharge kW",
 		"Import/Export kW (export positive)", "Sales - July (UTC+01:00)", "Discharge kW (negative = charge)",
+		"MW (sell minus buy)", "MW (plus = discharge, minus = charge)", "MW (positiv = Entladen, negativ = Laden)",
+		"MW (+ = to grid)", "MW (+ = export to grid, - = import from grid)", "MW (+/-)", "Solar + storage",
+		"Schedule from the grid operator", "Charge-discharge schedule", "Values may be negative", "Positive = energy sold", "Net charge/discharge kW",
 	} {
 		require.False(t, meansPositiveCharge(text), text)
+	}
+}
+
+func TestTitleThatMentionsAnEndIsUnderstoodOrRefused(t *testing.T) {
+	const rows = "|time,kW|@ 17:00,1|@ 18:00,2"
+	for title, expectedHour := range map[string]int{
+		"Hour ending schedule for 2027-07-15":              16,
+		"Hour ending kW for unit BESS1":                    16,
+		"Times are hour ending; values may be negative":    16,
+		"Hour ending (01:00 = 00:00-01:00)":                16,
+		"End of interval timestamps":                       16,
+		"Note: data is stamped at the end of the interval": 16,
+		"Times are period ending":                          16,
+		"Billing period ends on July 31":                   17,
+		"Period ending Saturday 31 July":                   17,
+	} {
+		schedule, err := readChicagoSchedule(title+rows, "")
+		require.NoError(t, err, title)
+		require.Equal(t, expectedHour, schedule.Sales[0].Start.UTC().Hour()-5, title)
+	}
+	for _, title := range []string{
+		"Times are hour beginning (not hour ending)", "Bidding period ends at noon", "Trading hours end at 17:00",
+		"Values are firm until the end of the delivery period", "SoC values are at the end of each interval",
+		"Period ending at midnight on 31 July",
+	} {
+		_, err := readChicagoSchedule(title+rows, "")
+		require.ErrorContains(t, err, "may mean that the times are ends", title)
+		_, err = readChicagoSchedule(title+strings.Replace(rows, "time", "start", 1), "")
+		require.NoError(t, err, title)
 	}
 }

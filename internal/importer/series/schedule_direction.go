@@ -15,28 +15,35 @@ const directionAdvice = "give a charge as a negative power"
 // These patterns match the result of splitWords.
 var (
 	purchasePattern = regexp.MustCompile(`\b(buy|buys|buying|bought|purchas(e|es|ed|ing)|charg(e|es|ed|ing)|` +
-		`imports?|imported|consum\w+|withdraw\w*|absorb\w*|offtake|kauf\w*|einkauf|bezug|laden|ladung|achats?|` +
+		`from (the )?grid|imports?|imported|consum\w+|withdraw\w*|absorb\w*|offtake|kauf\w*|einkauf|bezug|laden|ladung|achats?|` +
 		`soutirage|compras?|acquisto|(in)?koop)\b`)
 	salePattern = regexp.MustCompile(`\b(sell|sells|selling|sold|sales?|discharg\w+|exports?|exported|generat\w+|` +
-		`inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
+		`(in)?to (the )?grid|inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
 	// sidePattern matches a whole cell that means a purchase in some markets.
 	sidePattern = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
 	// positivePattern and negativePattern have groups for the characters around a sign.
-	positivePattern = regexp.MustCompile(`\+(\D|$)|>=? ?0|\b(?:positive|pos)\b`)
+	positivePattern = regexp.MustCompile(`\+(\D|$)|>=? ?0|\b(?:positi(?:v[eoa]?|e?f)|pos)\b|\bplus( ?[=:])`)
 	negativePattern = regexp.MustCompile(
-		`(^|[(=:,;/]) ?[-−–](\D|$)| [-−–](\pL|\)| ?=)|<=? ?0|\b(?:negative|neg)\b`)
+		`(^|[(=:,;/]) ?[-−–](\D|$)| [-−–](\pL|\)| ?=)|<=? ?0|\b(?:n[eé]gati(?:v[eoa]?|e?f)|neg)\b|\bminus( ?[=:])`)
 	// statementPattern matches a sign and its direction in the result of markConventions.
 	statementPattern = regexp.MustCompile(
 		`[⊕⊖][ =:]*(?:(?:values?|numbers?|power|is|are|means?|for|indicates?|an?) )*[PS]|` +
 			`[PS][ (=:]*(?:is |are )?[⊕⊖]`,
 	)
+	// unknownStatementPattern matches a sign whose stated meaning is neither a purchase nor a sale.
+	unknownStatementPattern = regexp.MustCompile(`[⊕⊖] ?((values?|numbers?|power) )?(=|means?|indicates?|when|if)` +
+		`[^PS,;)⊕⊖]*([,;)⊕⊖]|$)|\b(load|demand)[ =]*(is )?⊕ ?([,;)]|$)`)
+	// netPurchasePattern matches purchases less sales.
+	netPurchasePattern = regexp.MustCompile(`P ([-−–]|minus|less|net of) S|\bnet P([^/]|$)`)
 	// leadingSignPattern matches the start of a statement whose sign comes first.
 	leadingSignPattern   = regexp.MustCompile(`\(([⊕⊖][^)]*[PS])`)
 	flagPattern          = regexp.MustCompile(`^(\pL|0|-?1|true|false|yes|no|ja|nein|oui|non)$`)
 	directionNamePattern = regexp.MustCompile(
 		`\b(action|(trade|deal) type|mode|flow|operation|sign|transaction type|direction|richtung|sens)\b|^type$`)
 	// otherMeaningPattern matches phrases in which a word of purchasePattern names no direction.
-	otherMeaningPattern = regexp.MustCompile(`state of charge|purchase (agreement|order)|demand charges?|no charge`)
+	otherMeaningPattern = regexp.MustCompile(
+		`state of charge|purchase (agreement|order)|demand charges?|no charge|grid operator`,
+	)
 )
 
 // checkDirection refuses a file that may state a purchase or a charge in another way than by a negative value.
@@ -68,7 +75,7 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 // markConventions replaces each purchase by P, each sale by S, and each sign by ⊕ or ⊖.
 func markConventions(text string) string {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
-	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1"), "${1}⊖$2$3")
+	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1$2"), "${1}⊖$2$3$4")
 	return salePattern.ReplaceAllString(purchasePattern.ReplaceAllString(words, "P"), "S")
 }
 
@@ -78,7 +85,10 @@ func meansPositiveCharge(text string) bool {
 	directions, signs := keepRunes(marked, "PS"), keepRunes(marked, "⊕⊖")
 	hasPurchase := strings.Contains(directions, "P")
 	if signs == "" {
-		return hasPurchase && !strings.Contains(directions, "S")
+		return hasPurchase && !strings.Contains(directions, "S") || netPurchasePattern.MatchString(marked)
+	}
+	if unknownStatementPattern.MatchString(marked) {
+		return true
 	}
 	// Each direction has its own sign, as in "Discharge/charge (+/-)", or else each sign has an adjacent direction.
 	statements := statementPattern.FindAllString(marked, -1)

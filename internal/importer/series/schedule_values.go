@@ -23,15 +23,18 @@ var (
 	)
 	limitPattern = regexp.MustCompile(
 		`(^|[^\d -]|\D[ -])\bmin\b|\b(max|maximum|minimum|limit|cap|capacity|rated|rating|available|` +
-			`availability|headroom|baseline|forecast)\b`,
+			`availability|size|nameplate|installed|headroom|baseline|forecast)\b`,
 	)
-	levelPattern      = regexp.MustCompile(`\b(soc|soe|state of (charge|energy)|stored|cumulative)\b`)
+	levelPattern = regexp.MustCompile(
+		`\b(soc|soe|state of (charge|energy)|stored|(battery|charge|energy) level)\b`,
+	)
+	cumulativePattern = regexp.MustCompile(`\bcumulative\b`)
 	buildingPattern   = regexp.MustCompile(`\b(site|building|load|demand|meter|grid|pv|solar)\b`)
 	saleNamePattern   = regexp.MustCompile(`\b(` + saleNames + `)\b`)
 	amountNamePattern = regexp.MustCompile(
-		`\b(` + saleNames + `|amount|battery|delivery|power|energy|value|net|menge|leistung)\b`,
+		`\b(` + saleNames + `|amount|delivery|power|energy|value|net|menge|leistung)\b`,
 	)
-	bareUnitPattern = regexp.MustCompile(`^\W*[km]?wh?\W*$`)
+	bareUnitPattern = regexp.MustCompile(`^(battery)?\W*[km]?wh?\W*$`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -44,10 +47,14 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 		return func(column int) bool { return pattern.MatchString(splitWords(columns.getHeading(data, column))) }
 	}
 	getQuantity := func(column int) quantity { return parseLoadUnit(columns.getHeading(data, column)).quantity }
-	isAmount := func(column int) bool { return getQuantity(column) != 0 || matches(amountNamePattern)(column) }
+	isAmount := func(column int) bool {
+		isPurchase := markConventions(columns.getHeading(data, column)) == "P"
+		return getQuantity(column) != 0 || matches(amountNamePattern)(column) || isPurchase
+	}
 	numeric := slices.DeleteFunc(columns.findNumericColumns(data), func(column int) bool {
 		isRatio := strings.Contains(columns.getHeading(data, column), "%")
-		return getQuantity(column) == unrelated || matches(levelPattern)(column) ||
+		isLevel := matches(levelPattern)(column) && getQuantity(column) != power && !matches(saleNamePattern)(column)
+		return getQuantity(column) == unrelated || isLevel || matches(cumulativePattern)(column) ||
 			getQuantity(column) == 0 && (isRatio || matches(moneyPattern)(column))
 	})
 	isOtherAmount := func(column int) bool {
