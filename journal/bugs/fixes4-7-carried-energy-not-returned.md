@@ -9,4 +9,4 @@ cancelled.
 
 **Test.** `TestCarriedEnergyReturnsWithoutAFollowingCall` failed without the fix.
 
-**Cost.** If the utility modifies the following call during a split, that call must release its energy anew.
+**Cost.** A modification of the following call lost its energy, until [that was fixed](clients6-9-second-modification.md).

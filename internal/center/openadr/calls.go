@@ -126,6 +126,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	}
 	missing := state.listCallSpans(state.parseEvents())
 	missing = missing[:min(len(missing), maxPlacedCallCount)]
+	followingEnergy := sumFollowingEnergy(slices.DeleteFunc(slices.Clone(missing), state.isFinished))
 	var outdated fleet.CallLog
 	for _, call := range state.calls.ListOpen() {
 		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
@@ -138,15 +139,30 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		}
 	}
 	missing = slices.DeleteFunc(missing, state.isFinished)
-	for _, call := range outdated {
-		if state.hasVersion4 && hasStarted(&call, state.now) && len(missing) > 0 && missing[0].start <= state.now {
-			// One entry ends the call and starts its successor, which keeps the released energy (D5).
-			request := missing[0].buildRequest()
-			request.Replaces, request.FollowingEnergy = call.ID, sumFollowingEnergy(missing)
+	// Active calls are last in outdated. They go first, because a cancellation returns the energy that they carry.
+	for len(outdated) > 0 {
+		call := outdated[len(outdated)-1]
+		if !hasStarted(&call, state.now) {
+			call = outdated[0]
+		}
+		outdated = slices.DeleteFunc(outdated, func(other fleet.Call) bool { return other.ID == call.ID })
+		index := slices.IndexFunc(missing, func(current span) bool {
+			return (current.start <= state.now) == hasStarted(&call, state.now)
+		})
+		if state.hasVersion4 && index >= 0 {
+			// One entry ends the call and places its successor, which keeps the released energy (D5).
+			request := missing[index].buildRequest()
+			request.Replaces = call.ID
+			if hasStarted(&call, state.now) {
+				request.FollowingEnergy = followingEnergy
+			}
 			key := fmt.Sprintf("openadr-replace-%d-%d", call.ID, int64(state.now))
 			err := c.submitChange(ctx, fleet.Change{Key: key, PlaceCall: request})
 			if err == nil {
-				missing = missing[1:]
+				missing = slices.Delete(missing, index, index+1)
+				outdated = slices.DeleteFunc(outdated, func(other fleet.Call) bool {
+					return other.Reference == request.Reference
+				})
 				continue
 			}
 			if _, isRefused := errors.AsType[refusalError](err); !isRefused {

@@ -210,3 +210,28 @@ func TestResumedCallStaysBeforeAnEntryActivatesIt(t *testing.T) {
 	require.NoError(t, f.poller.ReconcileCalls(t.Context()))
 	f.requireCallsAfter(time.Second, "active 5kW 3540s", "completed 6kW 60s")
 }
+
+func TestCarriedEnergySurvivesAFurtherModification(t *testing.T) {
+	for name, modifyEvent := range map[string]func(*fixture){
+		"deleted interruption":  func(f *fixture) { f.deleteEvent("short") },
+		"extended interruption": func(f *fixture) { f.setValue("short", setpoint, 0, "PT65S", -6, 0) },
+		"lowered interruption":  func(f *fixture) { f.setValue("short", setpoint, 0, "PT1M", -4, 0) },
+		"lowered follower":      func(f *fixture) { f.SetCall("a", startNow, "PT1H", 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startReleasedCall(t)
+			f.setValue("short", setpoint, 0, "PT1M", -6, 0)
+			f.pollAfter(time.Second)
+			modifyEvent(f)
+			f.pollAfter(time.Second)
+			f.pollAfter(70 * time.Second)
+			f.cluster.UpdateView(func(view *round.View) {
+				const maxInterruptionEnergy = 110 // 6 kW for 65 s
+				require.Len(t, view.State.Calls.ListOpen(), 1)
+				call := view.State.Calls.GetActive()
+				require.GreaterOrEqual(t, call.Released, min(released-maxInterruptionEnergy, call.GetEnergy()))
+				require.LessOrEqual(t, call.Released+call.Carried, released)
+			})
+		})
+	}
+}

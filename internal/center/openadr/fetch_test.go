@@ -163,3 +163,12 @@ func TestProgramIsNotNeededIfEventsStateTheirUnits(t *testing.T) {
 	f.setValue("unstated", setpoint, day, "PT1H", -5, 1)
 	require.Equal(t, "failing", f.pollAfter(time.Second).State)
 }
+
+func TestTransientErrorOfANeededProgramFailsThePoll(t *testing.T) {
+	for _, status := range []int{http.StatusRequestTimeout, http.StatusTooManyRequests} {
+		f := startFixture(t)
+		f.interceptRequests("GET /programs/standby", status, "{}")
+		f.setValue("unstated", setpoint, day, "PT1H", -5, 1)
+		require.Equal(t, "failing", f.pollAfter(0).State, status)
+	}
+}

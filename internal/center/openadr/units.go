@@ -39,7 +39,9 @@ func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrsta
 	// The list of events has just validated the token, so status 403 is no reason to renew it.
 	if err := c.sendOnce(ctx, http.MethodGet, path, nil, decodeInto(&program)); err != nil {
 		status, isAnswered := errors.AsType[statusError](err)
-		if isAnswered && (status < http.StatusInternalServerError || status == http.StatusNotImplemented) {
+		isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+		if isAnswered && !isTransient &&
+			(status < http.StatusInternalServerError || status == http.StatusNotImplemented) {
 			return nil
 		}
 		return err

@@ -55,7 +55,8 @@ type CallRequest struct {
 	RefillTime time.Duration `json:",omitempty"`
 	// Reference is the utility's name for the call. No two open calls have the same.
 	Reference string `json:",omitempty"`
-	// Replaces is an open call that ends in the same entry. It needs cluster version 4.
+	// Replaces is an open call that ends in the same entry, as does the actor's scheduled call with the same Reference.
+	// It needs cluster version 4.
 	Replaces CallID `json:",omitempty"`
 	// FollowingEnergy, beside Replaces, is the energy of the calls that will follow this one without a pause.
 	FollowingEnergy units.WattHours `json:",omitempty"`
@@ -140,7 +141,7 @@ func (c *Call) GetRemainingEnergy(now UnixMilli) units.WattHours {
 func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	id := max(t.Calls.getLastID(), t.LastLostCallID) + 1
 	call := Call{CallRequest: *change.PlaceCall, ID: id, Actor: change.Actor, State: CallScheduled}
-	if refusal := t.checkOpenCalls(call.Reference); refusal != nil {
+	if refusal := t.checkOpenCalls(&call); refusal != nil {
 		return refusal
 	}
 	now := t.command.Time
@@ -155,6 +156,7 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 		if refusal := t.closeCall(call.Replaces, change.Actor); refusal != nil {
 			return refusal
 		}
+		t.closeCalls(change.Actor, call.supersedesCall)
 	}
 	call.Start, call.End = max(call.Start, now), end.Add(callResponseTime)
 	call.Duration, call.RefillTime = (end - call.Start).GetOffset(), cmp.Or(call.RefillTime, DefaultRefillTime)
@@ -169,15 +171,21 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	return nil
 }
 
-// checkOpenCalls returns the reason why no call with the given reference can join the open ones, or nil.
+// supersedesCall reports whether the open call other ends when c is placed.
+func (c *Call) supersedesCall(other *Call) bool {
+	isRepeated := other.State == CallScheduled && other.Actor == c.Actor && other.Reference == c.Reference
+	return c.Replaces != 0 && (other.ID == c.Replaces || isRepeated && c.Reference != "")
+}
+
+// checkOpenCalls returns the reason why the call placed cannot join the open ones, or nil.
 // Calls add up, so a repeated call would otherwise be delivered twice.
-func (t *transaction) checkOpenCalls(reference string) *Refusal {
-	open := t.Calls.ListOpen()
+func (t *transaction) checkOpenCalls(placed *Call) *Refusal {
+	open, reference := t.Calls.ListOpen(), placed.Reference
 	for _, call := range open {
 		if !t.HasVersion3() {
 			return newRefusal(RefusedConflict, "standby call %d is %s; end it first", call.ID, call.State)
 		}
-		if reference != "" && reference == call.Reference {
+		if reference != "" && reference == call.Reference && !placed.supersedesCall(&call) {
 			return newRefusal(RefusedConflict, "standby call %d is %s under the same reference %q",
 				call.ID, call.State, reference)
 		}
@@ -206,9 +214,16 @@ func (t *transaction) closeCall(id CallID, actor string) *Refusal {
 	case !call.IsOpen():
 		return newRefusal(RefusedConflict, "standby call %d is already %s", id, call.State)
 	}
-	t.Calls.endCalls(t.command.Time, func(call *Call) bool { return call.ID == id })
-	if t.HasVersion4() {
-		t.Calls.Find(id).EndedBy = actor
-	}
+	t.closeCalls(actor, func(call *Call) bool { return call.ID == id })
 	return nil
+}
+
+func (t *transaction) closeCalls(actor string, matches func(*Call) bool) {
+	open := t.Calls.ListOpen()
+	for index := range open {
+		if t.HasVersion4() && matches(&open[index]) {
+			open[index].EndedBy = actor
+		}
+	}
+	t.Calls.endCalls(t.command.Time, matches)
 }
