@@ -29,11 +29,12 @@ var (
 		`\b(?:` + intervalNames + `[- ]end(?:s|ing)?|` + endOf + `(?:hour|interval)s?|` +
 			timeSubjects + `\b.*\b` + endOf + `periods?)\b(.*)`,
 	)
-	endingTermPattern = regexp.MustCompile(`\b(hour|interval)s?[- ]ending\b`)
+	// endingTermPattern excludes a term such as "hour ending 18", which names one interval.
+	endingTermPattern = regexp.MustCompile(`\b(hour|interval)s?[- ]ending\b[ :]*([^ :\d]|$)`)
 	// endingStatementPattern matches a clause that has no other subject than the times.
-	endingStatementPattern = regexp.MustCompile(`(^|[;:,.(-]) *((all|the|each) )?(` + timeSubjects + ` )?` +
+	endingStatementPattern = regexp.MustCompile(`(^|(^|[;:,.(-]) *((all|the|each) )?` + timeSubjects + ` )` +
 		`((is|are|marks?|shows?|denotes?|indicates?|represents?|refers?|stamped|given|shown|at|as|to|the) )*` +
-		`(` + intervalNames + `[- ]end|` + endOf + intervalNames + `)`)
+		`(` + intervalNames + `[- ]end|` + endOf + intervalNames + `)|[;,(-] *period[- ]ending`)
 	contradictionPattern = regexp.MustCompile(`\b(not|start\w*|begin\w*)\b`)
 	// periodDatePattern tells a title such as "Period ending 31 March", which names one end and no convention.
 	periodDatePattern   = regexp.MustCompile(`\bperiod[- ]end(s|ing)?\W+((date|time|on|\w+day)\W+)*(` + dateParts + `)`)
@@ -61,14 +62,17 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 	var ambiguity error
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
 		text := strings.TrimSpace(strings.Join(row.Cells, " "))
-		words := lengthPattern.ReplaceAllString(removeZone(splitWords(text)), "length")
+		words := removeZone(splitWords(text))
+		if match := endMentionPattern.FindStringSubmatch(words); match != nil {
+			words = strings.TrimSuffix(words, match[1]) + lengthPattern.ReplaceAllString(match[1], "length")
+		}
 		mention := endMentionPattern.FindStringSubmatch(periodDatePattern.ReplaceAllString(words, ""))
 		if mention == nil {
 			continue
 		}
 		isStated := endingTermPattern.MatchString(words) ||
 			endingStatementPattern.MatchString(words) && !datePartPattern.MatchString(mention[1])
-		if isStated && !contradictionPattern.MatchString(words) {
+		if isStated && !contradictionPattern.MatchString(words) && !levelPattern.MatchString(words) {
 			l.isEnding = true
 			l.notes = append(
 				l.notes,

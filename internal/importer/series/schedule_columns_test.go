@@ -38,6 +38,8 @@ func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
 		"start,Net kW (SoC adjusted),Site load kW|@ 17:00,3,5|@ 18:00,4,5":      `2 columns .*--schedule-column`,
 		"start,Sold kWh (SoC adjusted),Load kWh|@ 17:00,3,5|@ 18:00,4,5":        `2 columns .*--schedule-column`,
 		"start,Sell kW,Buy|@ 17:00,3,0.5|@ 18:00,0,5":                           `2 columns .*--schedule-column`,
+		"start,Trade size kW,Battery kWh|@ 17:00,3,5|@ 18:00,4,5":               `state different sales`,
+		"start,Forecast kW,Battery kWh|@ 17:00,3,5|@ 18:00,4,5":                 `state different sales`,
 		"start,Price (MWh)|@ 17:00,30|@ 18:00,40":                               `0 columns .*--schedule-column`,
 		"start,Charge (+) Discharge (-) kW|@ 17:00,3|@ 18:00,-4":                `may hold a charge`,
 		"start,kW (+charge -discharge)|@ 17:00,3|@ 18:00,-4":                    `may hold a charge`,
@@ -76,6 +78,9 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 		"Interval ending (UTC-05:00)|time,kW|@ 23:00,300|2027-07-16 00:00,-400":                   "",
 		"start,Forecast kW,Battery level kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
 		"start,Battery (kW),Limit kW|@ 22:00,300,900|@ 23:00,-400,900":                            "",
+		"start,Forecast kW,Scheduled SoC kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
+		"start,kW,SoC after dispatch kWh|@ 22:00,300,9|@ 23:00,-400,8":                            "",
+		"start,Trade size kW,Trade ID|@ 22:00,300,9|@ 23:00,-400,8":                               "",
 		"start,MW,MWh|@ 22:00,0.3,0.3|@ 23:00,-0.4,-0.4":                                          "",
 		"start,kW,State of charge (%),Trader|@ 22:00,300,80,Kim|@ 23:00,-400,60,Jo":               "",
 		"start,kW (+ = discharge; - = charge)|@ 22:00,300|@ 23:00,-400":                           "",
@@ -108,7 +113,7 @@ func TestSignConventionsAreRead(t *testing.T) {
 		"Net charge MW (charge-discharge)", "MW (charge - discharge)", "MW (buy minus sell)",
 		"MW (plus = charge, minus = discharge)", "MW (positiv = Laden, negativ = Entladen)", "MW (positive = load)",
 		"Sales MW (positive = load)", "MW (load positive)", "MW (+ = from grid)", "MW (negative = to grid)",
-		"Negative values mean output",
+		"Negative values mean output", "Charge MW (connected to grid)",
 	} {
 		require.True(t, meansPositiveCharge(text), text)
 	}
@@ -118,7 +123,7 @@ func TestSignConventionsAreRead(t *testing.T) {
 		"Import/Export kW (export positive)", "Sales - July (UTC+01:00)", "Discharge kW (negative = charge)",
 		"MW (sell minus buy)", "MW (plus = discharge, minus = charge)", "MW (positiv = Entladen, negativ = Laden)",
 		"MW (+ = to grid)", "MW (+ = export to grid, - = import from grid)", "MW (+/-)", "Solar + storage",
-		"Schedule from the grid operator", "Charge-discharge schedule", "Values may be negative", "Positive = energy sold", "Net charge/discharge kW",
+		"Instructions from the grid", "Charge-discharge schedule", "Values may be negative", "Positive = energy sold", "Net charge/discharge kW",
 	} {
 		require.False(t, meansPositiveCharge(text), text)
 	}
@@ -131,6 +136,9 @@ func TestTitleThatMentionsAnEndIsUnderstoodOrRefused(t *testing.T) {
 		"Hour ending kW for unit BESS1":                    16,
 		"Times are hour ending; values may be negative":    16,
 		"Hour ending (01:00 = 00:00-01:00)":                16,
+		"Schedule 2027-07-15 Hour Ending":                  16,
+		"Node 51288,Hour Ending":                           16,
+		"Sales (period ending; 60 minutes)":                16,
 		"End of interval timestamps":                       16,
 		"Note: data is stamped at the end of the interval": 16,
 		"Times are period ending":                          16,
@@ -144,7 +152,9 @@ func TestTitleThatMentionsAnEndIsUnderstoodOrRefused(t *testing.T) {
 	for _, title := range []string{
 		"Times are hour beginning (not hour ending)", "Bidding period ends at noon", "Trading hours end at 17:00",
 		"Values are firm until the end of the delivery period", "SoC values are at the end of each interval",
-		"Period ending at midnight on 31 July",
+		"Period ending at midnight on 31 July", "Last updated: interval ending 2027-01-09 08:35",
+		"Peak expected in hour ending 18", "Gate closure: end of previous hour", "SoC (end of interval) and dispatch",
+		"End-of-interval state of charge omitted",
 	} {
 		_, err := readChicagoSchedule(title+rows, "")
 		require.ErrorContains(t, err, "may mean that the times are ends", title)

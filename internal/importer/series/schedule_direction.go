@@ -15,10 +15,10 @@ const directionAdvice = "give a charge as a negative power"
 // These patterns match the result of splitWords.
 var (
 	purchasePattern = regexp.MustCompile(`\b(buy|buys|buying|bought|purchas(e|es|ed|ing)|charg(e|es|ed|ing)|` +
-		`from (the )?grid|imports?|imported|consum\w+|withdraw\w*|absorb\w*|offtake|kauf\w*|einkauf|bezug|laden|ladung|achats?|` +
+		`imports?|imported|consum\w+|withdraw\w*|absorb\w*|offtake|kauf\w*|einkauf|bezug|laden|ladung|achats?|` +
 		`soutirage|compras?|acquisto|(in)?koop)\b`)
 	salePattern = regexp.MustCompile(`\b(sell|sells|selling|sold|sales?|discharg\w+|exports?|exported|generat\w+|` +
-		`(in)?to (the )?grid|inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
+		`inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
 	// sidePattern matches a whole cell that means a purchase in some markets.
 	sidePattern = regexp.MustCompile(`^(bid|long|short|down|dec|in|load|demand|chg|pump|neg|negative)$`)
 	// positivePattern and negativePattern have groups for the characters around a sign.
@@ -33,6 +33,9 @@ var (
 	// unknownStatementPattern matches a sign whose stated meaning is neither a purchase nor a sale.
 	unknownStatementPattern = regexp.MustCompile(`[⊕⊖] ?((values?|numbers?|power) )?(=|means?|indicates?|when|if)` +
 		`[^PS,;)⊕⊖]*([,;)⊕⊖]|$)|\b(load|demand)[ =]*(is )?⊕ ?([,;)]|$)`)
+	// fromGridPattern and toGridPattern have a group for the sign, without which their words state no direction.
+	fromGridPattern = regexp.MustCompile(`([⊕⊖][ =:]*)from (?:the )?grid`)
+	toGridPattern   = regexp.MustCompile(`([⊕⊖][ =:]*)(?:in)?to (?:the )?grid`)
 	// netPurchasePattern matches purchases less sales.
 	netPurchasePattern = regexp.MustCompile(`P ([-−–]|minus|less|net of) S|\bnet P([^/]|$)`)
 	// leadingSignPattern matches the start of a statement whose sign comes first.
@@ -42,7 +45,7 @@ var (
 		`\b(action|(trade|deal) type|mode|flow|operation|sign|transaction type|direction|richtung|sens)\b|^type$`)
 	// otherMeaningPattern matches phrases in which a word of purchasePattern names no direction.
 	otherMeaningPattern = regexp.MustCompile(
-		`state of charge|purchase (agreement|order)|demand charges?|no charge|grid operator`,
+		`state of charge|purchase (agreement|order)|demand charges?|no charge`,
 	)
 )
 
@@ -76,6 +79,7 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 func markConventions(text string) string {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
 	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1$2"), "${1}⊖$2$3$4")
+	words = toGridPattern.ReplaceAllString(fromGridPattern.ReplaceAllString(words, "${1}P"), "${1}S")
 	return salePattern.ReplaceAllString(purchasePattern.ReplaceAllString(words, "P"), "S")
 }
 

@@ -23,7 +23,7 @@ var (
 	)
 	limitPattern = regexp.MustCompile(
 		`(^|[^\d -]|\D[ -])\bmin\b|\b(max|maximum|minimum|limit|cap|capacity|rated|rating|available|` +
-			`availability|size|nameplate|installed|headroom|baseline|forecast)\b`,
+			`availability|headroom|baseline|forecast)\b`,
 	)
 	levelPattern = regexp.MustCompile(
 		`\b(soc|soe|state of (charge|energy)|stored|(battery|charge|energy) level)\b`,
@@ -34,7 +34,7 @@ var (
 	amountNamePattern = regexp.MustCompile(
 		`\b(` + saleNames + `|amount|delivery|power|energy|value|net|menge|leistung)\b`,
 	)
-	bareUnitPattern = regexp.MustCompile(`^(battery)?\W*[km]?wh?\W*$`)
+	bareUnitPattern = regexp.MustCompile(`^(battery\W*[km]?w|\W*[km]?wh?)\W*$`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -53,7 +53,11 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 	}
 	numeric := slices.DeleteFunc(columns.findNumericColumns(data), func(column int) bool {
 		isRatio := strings.Contains(columns.getHeading(data, column), "%")
-		isLevel := matches(levelPattern)(column) && getQuantity(column) != power && !matches(saleNamePattern)(column)
+		name := splitWords(columns.getHeading(data, column))
+		if saleNamePattern.MatchString(name) { // Brackets only qualify a sale, as in "Sold kWh (SoC adjusted)".
+			name = bracketsPattern.ReplaceAllString(name, "")
+		}
+		isLevel := levelPattern.MatchString(name) && getQuantity(column) != power
 		return getQuantity(column) == unrelated || isLevel || matches(cumulativePattern)(column) ||
 			getQuantity(column) == 0 && (isRatio || matches(moneyPattern)(column))
 	})
