@@ -51,14 +51,20 @@ type siteAttributes struct {
 
 func getAttributes(inputs *economics.Inputs, site *economics.Site) siteAttributes {
 	zone := inputs.Saved.GetTerms(site.Index).TimeZone
-	getZone := func(closedZones map[string]string) string {
+	startZone := zone
+	if len(inputs.StartZones) > 0 {
+		// A site that the closed month lacks was added after that month's end in UTC, but possibly before its local end.
+		startZone = "UTC"
+	}
+	getZone := func(closedZones map[string]string, defaultZone string) string {
 		if closedZone, exists := closedZones[site.ID]; exists {
 			return closedZone
 		}
-		return zone
+		return defaultZone
 	}
 	return siteAttributes{
-		site.Region, max(site.RatedPower, site.FormerPower), getZone(inputs.StartZones), getZone(inputs.EndZones),
+		site.Region, max(site.RatedPower, site.FormerPower),
+		getZone(inputs.StartZones, startZone), getZone(inputs.EndZones, zone),
 	}
 }
 

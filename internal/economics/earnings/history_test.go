@@ -240,3 +240,10 @@ func TestGapsThatKeepAMonthFromClosing(t *testing.T) {
 		require.Equal(t, test.expectedGap == "", f.report.DescribeGap() == "", name)
 	}
 }
+
+func TestMonthOfASiteThatTheClosedMonthLacksStartsInUTC(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july.Add(time.Hour), july.Add(6*time.Hour), 1_000)
+	f.inputs.Saved.Terms[0].TimeZone, f.inputs.StartZones = "America/Phoenix", map[string]string{"other": "UTC"}
+	require.EqualValues(t, 60_000, f.updateReport().Sold)
+}
