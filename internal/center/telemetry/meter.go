@@ -31,7 +31,7 @@ type MeterValue struct {
 	IsFinal bool
 	// IsExpired is set if Net is an estimate because retention has deleted readings.
 	IsExpired bool
-	// IsAfterReadings is set if the site has no valid reading at or after the time.
+	// IsAfterReadings is set if the site has no valid reading at or after the time, in its newest pass.
 	IsAfterReadings bool
 	// HasIsland is set if energy is left out within the TotalInterval of this time.
 	HasIsland bool
@@ -155,6 +155,7 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 	islandEnergy, hasGap := curve.inspectInterval(interval)
 	q.netAtEnd -= islandEnergy
 	hasEarlierPoint := curve.countPoints(TimeRange{math.MinInt64, interval.ToUnixMilli}) > 0
+	awaitedPasses := curve.listAwaitedPasses(interval, q.runs)
 	for _, at := range times {
 		value := curve.computeValue(at, interval.ToUnixMilli, q.runs)
 		value.Net += q.netAtEnd
@@ -167,6 +168,9 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 				curve.countPoints(TimeRange{math.MinInt64, at}) == 0
 			value.IsAfterReadings = interval.ToUnixMilli >= q.extent.ToUnixMilli &&
 				curve.countPoints(TimeRange{at, math.MaxInt64}) == 0
+		}
+		if slices.ContainsFunc(awaitedPasses, func(awaited TimeRange) bool { return awaited.contains(at) }) {
+			value.IsKnown, value.IsFinal, value.IsAfterReadings = false, false, true
 		}
 		value.IsExpired = isExpired && !value.IsKnown
 		value.IsFinal = value.IsKnown || value.IsFinal && !isExpired

@@ -188,6 +188,32 @@ func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue
 	return value
 }
 
+// listAwaitedPasses returns the times near interval that have readings from before a step back, and for which the site
+// may yet send those from after it. Each range follows the end of a run.
+func (c *meterCurve) listAwaitedPasses(interval TimeRange, runs runList) (awaited []TimeRange) {
+	for index := len(runs) - 1; index >= 0; index-- {
+		r := &runs[index]
+		tailRange := getIntervalRange(r.tail.interval)
+		if r.tail.isValid && tailRange.FromUnixMilli <= interval.FromUnixMilli {
+			tailTime, highestTime := tailRange.ToUnixMilli-1, int64(math.MinInt64)
+			for pointIndex := range c.points {
+				if point := &c.points[pointIndex]; point.bootID == r.bootID && point.sequence == r.last {
+					tailTime = point.time
+				} else if point.bootID == r.bootID && point.sequence < r.last {
+					highestTime = max(highestTime, point.time)
+				}
+			}
+			if highestTime > tailTime {
+				awaited = append(awaited, TimeRange{tailTime + 1, highestTime + 1})
+			}
+		}
+		if r.first == 1 { // As in isFinalGap, no earlier run grows any more.
+			break
+		}
+	}
+	return awaited
+}
+
 // isFinalGap reports whether the site has no valid reading between two saved ones. A site sends the first reading of a
 // boot in a backlog, and backlogs go oldest first, so nothing of an earlier boot follows that reading.
 func (l runList) isFinalGap(before, after *curvePoint) bool {

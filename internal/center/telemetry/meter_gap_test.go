@@ -219,3 +219,32 @@ func TestAdjustmentsStartAtTheSameEntryOnEveryVoter(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, usage[0].Gap)
 }
+
+// Calendar time steps back from 700 s to 250 s, and the site is cut off 10 s later.
+func TestRepeatedTimeAwaitsTheBacklogOfItsSecondPass(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyReadings(0, Live, site.takeReadings(350, 0)...)
+	site.advanceTime(-450 * time.Second)
+	readings := site.takeReadings(300, 360_000)
+	for index, part := range [][]Reading{readings[:5], readings[290:], readings[5:290]} {
+		s.applyReadings(0, Backlog, part...)
+		require.True(t, s.readValue(255*time.Second).IsKnown)
+		for _, offset := range []time.Duration{280 * time.Second, 500 * time.Second} {
+			value, isComplete := s.readValue(offset), index == 2
+			require.Equal(t, isComplete, value.IsKnown, "at %v after part %d", offset, index)
+			require.Equal(t, isComplete, value.IsFinal, "at %v after part %d", offset, index)
+		}
+	}
+}
+
+func TestRebootEndsTheWaitForASecondPass(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyReadings(0, Live, site.takeReadings(100, 0)...)
+	site.advanceTime(-150 * time.Second)
+	s.applyReadings(0, Live, site.takeReadings(5, 0)...)
+	require.False(t, s.readValue(100*time.Second).IsFinal)
+	site.advanceTime(time.Hour)
+	site.BootID, site.Sequence = 2, 0
+	s.applyReadings(0, Live, site.takeReadings(5, 0)...)
+	require.True(t, s.readValue(100*time.Second).IsFinal)
+}
