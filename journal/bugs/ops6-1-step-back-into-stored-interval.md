@@ -10,4 +10,5 @@
 - **Rejected:** Comparing a line's spans with the state's, which may have dropped a signal's first pass.
 - **Tests:** `TestOrderIsSettledInBothPassesOfAStoredInterval`, `TestNoIntervalIsStoredWithInputsFromBeforeItsEnd`,
   `TestCallIsSettledInBothPassesOfAStoredInterval`, `TestFailedSaveOfAPassLeavesTheStoredLineWhole`.
-- **Cost:** Counters in the state, and a field in such a line. Steps from before cluster version 4 are not counted.
+- **Cost:** Counters in the state, and a field in such a line. Steps from before cluster version 4 were not counted
+  [until later](fixes7b-4-step-back-during-upgrade.md).

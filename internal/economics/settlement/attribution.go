@@ -171,7 +171,8 @@ func selectClaims(lines []*Line, segment Period) (calls []claim, scopes map[int]
 	}
 	active, scopes := convertClaims(claims), map[int][]claim{}
 	for index, c := range claims {
-		if position.FindDisplacer(active, &active[index]) != nil {
+		// A displacer that an earlier metering lacked ran after a clock step back, when c had been delivered.
+		if position.FindDisplacer(active, &active[index]) != nil && !segment.overlapsAny(c.previouslyApplied) {
 			c.Displaced += c.span.getRequested(segment)
 			continue
 		}

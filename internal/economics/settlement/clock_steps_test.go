@@ -23,9 +23,13 @@ type stepFixture struct {
 }
 
 func newStepFixture(t *testing.T, startOffset time.Duration) *stepFixture {
+	return newStepFixtureAtVersion(t, startOffset, 4)
+}
+
+func newStepFixtureAtVersion(t *testing.T, startOffset time.Duration, version fleet.ClusterVersion) *stepFixture {
 	start := tradeStart.Add(startOffset)
 	f := &stepFixture{newFixture(t), fleet.NewState(), start, nil}
-	f.state.Apply(1, 1, &fleet.Command{ClusterVersion: 4, Time: start})
+	f.state.Apply(1, 1, &fleet.Command{ClusterVersion: version, Time: start})
 	f.editValue = func(_ units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
 		value.Net = 0
 		for _, second := range f.tradedSeconds {
@@ -162,4 +166,33 @@ func TestFailedSaveOfAPassLeavesTheStoredLineWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 4_000, lines[0].Requested)
 	require.EqualValues(t, 72_000, lines[0].Spans[0].Power)
+}
+
+func TestOrderIsSettledInBothPassesDuringAnUpgrade(t *testing.T) {
+	f := newStepFixtureAtVersion(t, 288*time.Second, 3)
+	f.applyChanges(0, fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 7_200, Duration: 80 * time.Second}})
+	f.runSeconds(30)
+	f.stepClocks(-65 * time.Second)
+	f.runSeconds(10)
+	f.requireStored("order-1", 160, 160)
+}
+
+func TestLineOfAnEarlierReleaseGetsNoRunAgain(t *testing.T) {
+	f := newFixture(t)
+	f.recordIntervals()
+	f.inputs.Trades[0].RunNumber = 2
+	require.EqualValues(t, 8_000, f.listRows()["order-1"].Requested)
+}
+
+func TestOrderInRepeatedTimeDisplacesNoStoredSchedule(t *testing.T) {
+	f := newFixture(t)
+	order := f.inputs.Trades[0]
+	order.Spans[0].Power = 0
+	spans := []Span{{Period: order.getExtent(), Power: 7_200}}
+	f.inputs.Trades = []Trade{{Kind: KindSchedule, ID: 1, Scope: fleetScope, Spans: spans}}
+	f.recordIntervals()
+	f.inputs.Trades = append(f.inputs.Trades, order)
+	f.service.ObserveStepCount(1)
+	f.recordIntervals()
+	require.EqualValues(t, 7_200, f.listRows()["schedule-1"].Metered)
 }

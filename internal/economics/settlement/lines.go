@@ -44,6 +44,8 @@ type Line struct {
 	Fingerprint uint64
 	// Amounts are stored only in the month record of a closed month.
 	Amounts Amounts `json:",omitzero"`
+	// previouslyApplied is Applied from before clearMetering.
+	previouslyApplied []Period
 }
 
 // Metering is the part of a Line that depends on readings.
@@ -105,11 +107,12 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 		kind  Kind
 		id    uint64
 	}
-	indexes, storedPasses := map[lineKey]int{}, map[lineKey]int{}
+	type storedRun struct{ pass, number int }
+	indexes, storedRuns := map[lineKey]int{}, map[lineKey]storedRun{}
 	for start, lines := range l {
 		for index := range lines {
 			key := lineKey{start, lines[index].Kind, lines[index].ID}
-			indexes[key], storedPasses[key] = index, lines[index].Pass
+			indexes[key], storedRuns[key] = index, storedRun{lines[index].Pass, lines[index].RunNumber}
 		}
 	}
 	for index := range trades {
@@ -120,7 +123,8 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 		}
 		for start := extent.Align().Start; start < extent.End; start += intervalLength {
 			key := lineKey{start, trade.Kind, trade.ID}
-			if pass, isStored := storedPasses[key]; isStored && trade.Pass <= pass {
+			stored, isStored := storedRuns[key]
+			if isStored && trade.Pass <= stored.pass && (stored.number == 0 || trade.RunNumber <= stored.number) {
 				continue
 			}
 			interval, line := extent.intersect(Period{start, start + intervalLength}), Line{Trade: *trade}

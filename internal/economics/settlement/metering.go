@@ -100,6 +100,7 @@ func sortLines(lines []Line) []Line {
 func clearMetering(lines []Line, regionCount int) []Line {
 	lines = sortLines(lines)
 	for index := range lines {
+		lines[index].previouslyApplied = lines[index].Applied
 		lines[index].Metering = Metering{RegionEnergy: make([]units.WattHours, regionCount)}
 	}
 	return lines
@@ -271,7 +272,7 @@ func (m *intervalMeter) attributeEnergy() {
 	}
 	for index := range m.lines {
 		line := &m.lines[index]
-		line.IslandedGroups, line.HasGap = m.islandedGroups, m.hasGap
+		line.IslandedGroups, line.HasGap, line.previouslyApplied = m.islandedGroups, m.hasGap, nil
 		hasEnergy := slices.ContainsFunc(line.RegionEnergy, func(energy units.WattHours) bool { return energy != 0 })
 		if line.Scope == dispatch.FleetRegion && !hasEnergy {
 			line.RegionPower = regionPower

@@ -169,8 +169,10 @@ func (s *Service) subtractOverlaps(
 	return nil
 }
 
-func (l *Line) appliesIn(period Period) bool {
-	return slices.ContainsFunc(l.Applied, func(applied Period) bool { return !applied.intersect(period).isEmpty() })
+func (l *Line) appliesIn(period Period) bool { return period.overlapsAny(l.Applied) }
+
+func (p Period) overlapsAny(periods []Period) bool {
+	return slices.ContainsFunc(periods, func(other Period) bool { return !other.intersect(p).isEmpty() })
 }
 
 func (l *Line) overlaps(other Line) bool {

@@ -66,6 +66,9 @@ type Trade struct {
 	// Pass rises with each clock step that is accepted during the trade, from cluster version 4 on.
 	// A Line has the highest of its spans, and so holds every span of its interval up to that pass.
 	Pass int `json:",omitempty"`
+	// RunNumber counts the runs of an order or a call from 1, also across steps before cluster version 4.
+	// A Line has the highest of its spans, or zero if an earlier release stored it.
+	RunNumber int `json:",omitempty"`
 }
 
 func (t *Trade) isSameTrade(other *Trade) bool { return t.Kind == other.Kind && t.ID == other.ID }
@@ -154,7 +157,8 @@ func convertOrder(order *fleet.Order) (trades []Trade) {
 	for index, run := range order.ListRuns() {
 		spans := []Span{{Period: Period(run), Power: order.Power}}
 		pass := getPass(index, order.EarlierRuns, order.StepCount)
-		trades = append(trades, Trade{KindOrder, uint64(order.ID), order.Scope, "", order.Price, spans, pass})
+		trades = append(trades,
+			Trade{KindOrder, uint64(order.ID), order.Scope, "", order.Price, spans, pass, index + 1})
 	}
 	return trades
 }
@@ -164,7 +168,7 @@ func convertSchedule(schedule *fleet.Schedule) []Trade {
 	for index, interval := range schedule.Intervals {
 		spans[index] = Span{Period: Period{interval.Start, interval.End}, Power: interval.Power}
 	}
-	return []Trade{{KindSchedule, uint64(schedule.ID), schedule.Scope, schedule.Reference, schedule.Price, spans, 0}}
+	return []Trade{{KindSchedule, uint64(schedule.ID), schedule.Scope, schedule.Reference, schedule.Price, spans, 0, 0}}
 }
 
 func convertCall(call *fleet.Call) (trades []Trade) {
@@ -178,7 +182,7 @@ func convertCall(call *fleet.Call) (trades []Trade) {
 		}
 		pass := getPass(index, call.EarlierRuns, call.StepCount)
 		trades = append(trades,
-			Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, spans, pass})
+			Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, spans, pass, index + 1})
 	}
 	return trades
 }
