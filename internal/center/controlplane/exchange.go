@@ -41,7 +41,7 @@ func (n *Node) FlushRecords() {
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 	}
-	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
+	n.timeConverter.Store(n.Contacts.GetTimeConverter(at))
 	hasJustLostMajority, isMajorityStopped := n.Contacts.HasJustLostMajority(at.Now), n.Contacts.IsMajorityStopped()
 	n.Unlock()
 	n.Sessions.UpdateIsolation(hasJustLostMajority)

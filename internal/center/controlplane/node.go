@@ -72,10 +72,10 @@ type Node struct {
 	probeToken atomic.Uint64
 	// invalidInputLog limits the log records about invalid batches.
 	invalidInputLog rate.Sometimes
-	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
-	fleetTimeOffset atomic.Int64
-	lastHashPeriod  fleet.UnixMilli
-	hasher          statehash.Hasher[*fleet.State]
+	// timeConverter holds the contact.TimeConverter of the newest FlushRecords.
+	timeConverter  atomic.Value
+	lastHashPeriod fleet.UnixMilli
+	hasher         statehash.Hasher[*fleet.State]
 }
 
 // New returns a node with the state of a new cluster.

@@ -108,5 +108,6 @@ func (n *Node) DetectTimeouts(readThrough units.Instant) {
 
 // ConvertToFleetTime implements session.Handler.
 func (n *Node) ConvertToFleetTime(instant units.Instant) time.Time {
-	return time.Unix(0, int64(instant)+n.fleetTimeOffset.Load())
+	converter, _ := n.timeConverter.Load().(contact.TimeConverter)
+	return converter.ConvertInstant(instant)
 }

@@ -120,6 +120,8 @@ func codeHeader(c *codec.Codec, header *Header) {
 	codec.Int(c, 7, &header.Calendar.AcceptedSteps)
 	codec.Int(c, 8, &header.Calendar.HeldStep)
 	codec.Int(c, 9, &header.SiteCount)
+	codec.Int(c, 10, &header.Calendar.SkippedTime)
+	codeTime(c, 11, &header.Calendar.SkippedUntil)
 }
 
 func codeTime(c *codec.Codec, tag codec.Tag, value *time.Time) {

@@ -95,8 +95,7 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		s.answerReadings(readings, priority, errClockUncertain)
 		return
 	}
-	config := &s.table.config
-	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
+	config, status := &s.table.config, &s.record.Status
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
 		age, isEstimated := computeAge(&reading, status)
@@ -105,7 +104,7 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		}
 		corrected[index] = telemetry.Reading{
 			Reading:            reading,
-			CorrectedUnixMilli: statusTime.Add(-max(age, 0)).UnixMilli(),
+			CorrectedUnixMilli: config.Handler.ConvertToFleetTime(s.record.SampledAt.Add(-max(age, 0))).UnixMilli(),
 		}
 	}
 	config.Ingest.Submit(

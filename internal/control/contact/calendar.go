@@ -19,6 +19,29 @@ type SavedCalendar struct {
 	NewestTime time.Time
 	// AcceptedSteps is the sum of all accepted steps, and HeldStep the step that was held at the newest entry.
 	AcceptedSteps, HeldStep time.Duration
+	// SkippedTime is the newest accepted step if it led forward, and SkippedUntil is its target.
+	SkippedTime  time.Duration
+	SkippedUntil time.Time
+}
+
+// TimeConverter converts instants of the monotonic clock to calendar time.
+type TimeConverter struct {
+	offset time.Duration
+	saved  SavedCalendar
+}
+
+// GetTimeConverter returns a converter that agrees with GetFleetTime.
+func (e *Exchange) GetTimeConverter(at Time) TimeConverter {
+	return TimeConverter{time.Duration(e.GetFleetTime(at).UnixNano() - int64(at.Now)), e.calendar.saved}
+}
+
+// ConvertInstant dates an instant from before the newest step forward without that step, as the trades of its time are.
+func (c TimeConverter) ConvertInstant(instant units.Instant) time.Time {
+	converted := time.Unix(0, int64(instant.Add(c.offset)))
+	if converted.Before(c.saved.SkippedUntil) {
+		return converted.Add(-c.saved.SkippedTime)
+	}
+	return converted
 }
 
 // calendar is a node's calendar time. The leader steers its own toward the voters' wall clocks, and the other nodes

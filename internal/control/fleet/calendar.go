@@ -37,6 +37,10 @@ type Calendar struct {
 	RepeatedUntil UnixMilli     `json:",omitempty"`
 	// StepCount is the number of accepted steps that Time includes, from cluster version 4 on.
 	StepCount int `json:",omitempty"`
+	// SkippedTime is the newest accepted step if it led forward, and SkippedUntil is its target.
+	// Both are zero before cluster version 4.
+	SkippedTime  time.Duration `json:",omitempty"`
+	SkippedUntil UnixMilli     `json:",omitempty"`
 	// Term is that of the entry of Time. It is zero before cluster version 4.
 	Term uint64
 }
@@ -57,6 +61,9 @@ func (c *Calendar) GetSaved() contact.SavedCalendar {
 	if c.Time != 0 {
 		saved.NewestTime = c.Time.Add(-c.Steps.Accepted).Time()
 	}
+	if c.SkippedTime != 0 {
+		saved.SkippedTime, saved.SkippedUntil = c.SkippedTime, c.SkippedUntil.Time()
+	}
 	return saved
 }
 
@@ -73,6 +80,10 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 		return refusal
 	}
 	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
+	t.Calendar.SkippedTime, t.Calendar.SkippedUntil = 0, 0
+	if steps.Held > 0 && t.HasVersion4() {
+		t.Calendar.SkippedTime, t.Calendar.SkippedUntil = steps.Held, t.command.Time.Add(steps.Held)
+	}
 	if steps.Held < 0 && t.HasVersion4() {
 		t.Calendar.StepsBack -= steps.Held
 		t.Calendar.RepeatedUntil = max(t.Calendar.RepeatedUntil, t.command.Time.Add(maxStepDelay))
