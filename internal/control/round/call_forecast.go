@@ -1,6 +1,8 @@
 package round
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -43,10 +45,20 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	}
 	spendable := supply.sumEnergy(func(site *callSource) units.WattHours { return site.spendable })
 	forecasts := map[fleet.CallID]CallForecast{}
+	getUndelivered := func(call *fleet.Call) units.WattHours {
+		return call.GetEnergy() - units.LimitAmount(call.Run.GetEnergy(), call.GetEnergy())
+	}
+	// A call lacks at most its undelivered energy, and the longer calls lack the rest of its part.
+	calls = slices.SortedFunc(slices.Values(calls), func(a, b fleet.Call) int {
+		return cmp.Compare(getUndelivered(&a).KWh()/a.GetPower().KW(), getUndelivered(&b).KWh()/b.GetPower().KW())
+	})
+	power := supply.power
 	for _, call := range calls {
-		part := units.WattHours(float64(shortfall) * (float64(call.GetPower()) / float64(supply.power)))
+		part := units.WattHours(float64(shortfall) * (float64(call.GetPower()) / float64(power)))
+		part = min(part, getUndelivered(&call))
+		shortfall, power = shortfall-part, power-call.GetPower()
 		forecasts[call.ID] = CallForecast{
-			Shortfall: min(part, call.GetEnergy()), Obstacle: obstacle,
+			Shortfall: part, Obstacle: obstacle,
 			Spendable: call.Released + min(v.State.GetCallBacking(&call, supply.now), spendable),
 		}
 	}

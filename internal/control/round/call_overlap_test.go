@@ -142,3 +142,14 @@ func TestRegionWithASuspendedOrderDoesNotCharge(t *testing.T) {
 		require.Zero(t, site.status.Power)
 	}
 }
+
+func TestShortfallOfACallExcludesWhatItHasDelivered(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	short := m.placeCall(fleet.CallRequest{Power: callTestPower / 4, Duration: 2 * time.Minute}).ID
+	long := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: 4 * callTestDuration}).ID
+	m.runFor(time.Minute)
+	forecasts, call := m.GetView(m.getTime()).ForecastCalls(), m.State.Calls.Find(short)
+	require.LessOrEqual(t, forecasts[short].Shortfall, call.GetEnergy()-call.Run.GetEnergy())
+	total := forecasts[short].Shortfall + forecasts[long].Shortfall
+	require.InEpsilon(t, (callTestCommitment + call.GetEnergy()).KWh(), total.KWh(), 0.01, "total shortfall")
+}
