@@ -95,7 +95,7 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		for index, sum := range f.listLimits(current, variant) {
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
-		for _, added := range f.listRefillShortfalls(slots, slotIndex, reaches) {
+		for _, added := range f.listRefillShortfalls(slots, slotIndex, reaches, variant) {
 			result.shortfalls = append(result.shortfalls, added)
 			if shouldStop != nil && shouldStop(added) {
 				return result
@@ -158,19 +158,29 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 	return result
 }
 
-// listRefillShortfalls returns what the discharge targets of a slot lose to the refill that other regions have yet to
+// listRefillShortfalls returns what the discharge targets of a slot lose to the refill that other sites have yet to
 // complete, given the reaches at its start. The commitment takes the free charge of every site (D1).
-func (f *Fleet) listRefillShortfalls(slots []slot, slotIndex int, reaches []reach) (shortfalls []shortfall) {
+func (f *Fleet) listRefillShortfalls(
+	slots []slot, slotIndex int, reaches []reach, variant assumptions,
+) (shortfalls []shortfall) {
 	current := &slots[slotIndex]
-	if !current.followsRefill {
+	isFleetSale := func(claim position.Claim) bool { return claim.IsSale() && claim.Scope == dispatch.FleetRegion }
+	targets := current.targets
+	if current.needsRefill && slices.ContainsFunc(current.claims, isFleetSale) {
+		targets = targets[len(targets)-1:]
+	} else if !current.followsRefill {
 		return nil
 	}
-	for _, target := range current.targets {
-		var missingEnergy float64
+	for _, target := range targets {
+		var missingEnergy, freeEnergy float64
 		for index := range f.cohorts {
 			if site := &f.cohorts[index]; site.Region != target.Region {
 				missingEnergy += clamp(-reaches[index].high, 0, float64(site.Share))
+				freeEnergy += max(reaches[index].high, 0) * site.Efficiency
 			}
+		}
+		if target.Region == dispatch.FleetRegion { // The refill takes the unsold charge first.
+			missingEnergy -= max(freeEnergy-float64(target.Power)*variant.targetFactor*current.hours, 0)
 		}
 		if missing := min(missingEnergy/current.hours, float64(target.Power)); missing > getTolerance(target.Power) {
 			shortfalls = append(shortfalls, shortfall{slotIndex, target, units.Watts(missing), current.start})

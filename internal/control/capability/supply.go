@@ -101,25 +101,54 @@ func NewSupply(sites []Site, reserve Reserve) *Supply {
 }
 
 // placePending raises the floors of sites by the pending commitment, which outranks every sale (D1). Like the
-// allocator, it takes the charge that is present first.
+// allocator, it takes the charge that is present first, and then all that the sites charge until it is complete.
 func placePending(sites []Site, pending float64) {
-	for _, getHeadroom := range []func(*Site) float64{
-		func(site *Site) float64 { return clamp(site.getEnergy(), 0, float64(site.ShareHeadroom)) },
-		func(site *Site) float64 { return float64(site.ShareHeadroom) },
-	} {
-		if pending <= 0 {
-			return
-		}
-		var headroomSum float64
-		for index := range sites {
-			headroomSum += getHeadroom(&sites[index]) * sites[index].Efficiency
-		}
+	if pending <= 0 {
+		return
+	}
+	getPresent := func(site *Site) float64 { return clamp(site.getEnergy(), 0, float64(site.ShareHeadroom)) }
+	var presentSum float64
+	for index := range sites {
+		presentSum += getPresent(&sites[index]) * sites[index].Efficiency
+	}
+	for index := range sites {
+		site := &sites[index]
+		site.addPendingShare(units.WattHours(getPresent(site) * pending / max(presentSum, pending)))
+	}
+	hours := computeChargingHours(sites, pending-presentSum)
+	for index := 0; hours > 0 && index < len(sites); index++ {
+		site := &sites[index]
+		site.addPendingShare(min(units.WattHours(site.getChargingRate()*hours), site.ShareHeadroom))
+	}
+}
+
+// computeChargingHours returns the time in which the shares of sites gain energy, after losses, or all are full.
+func computeChargingHours(sites []Site, energy float64) (hours float64) {
+	for energy >= 1 {
+		missing, rateSum := energy, 0.0
 		for index := range sites {
 			site := &sites[index]
-			site.addPendingShare(units.WattHours(getHeadroom(site) * pending / max(headroomSum, pending)))
+			rate, headroom := site.getChargingRate(), float64(site.ShareHeadroom)
+			missing -= min(rate*hours, headroom) * site.Efficiency
+			if rate*hours < headroom {
+				rateSum += rate * site.Efficiency
+			}
 		}
-		pending -= headroomSum
+		if missing < 1 || rateSum == 0 {
+			break
+		}
+		hours += missing / rateSum
 	}
+	return hours
+}
+
+// getChargingRate returns the positive power at which the site can store energy beside its present load.
+func (s *Site) getChargingRate() float64 {
+	power := -s.Power.Min
+	if s.Import.IsSet {
+		power = min(power, s.Import.Power-s.Load)
+	}
+	return max(float64(power)*s.Efficiency, 1)
 }
 
 func (s *Site) computeKey() cohortKey {

@@ -28,6 +28,7 @@ type modelSite struct {
 	isCut      bool
 	// isRefilling makes the site recharge at a quarter of its power, as after an island.
 	isRefilling bool
+	importLimit lease.MeterLimit
 }
 
 // energyModel runs the leader's logic on batteries with finite charge, fast enough to simulate hours.
@@ -129,6 +130,9 @@ func (s *modelSite) updateStatus(now units.Instant) {
 	status.Available = lease.PowerRange{
 		Min: -getLimit(s.Capacity - status.Charge),
 		Max: getLimit(status.Charge - status.RestLevel),
+	}
+	if s.importLimit.IsSet {
+		status.Available.Min = max(status.Available.Min, -s.importLimit.Power)
 	}
 	if status.Charge < status.RestLevel-guardBand {
 		status.Available.Max = status.Available.Min
