@@ -108,11 +108,19 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 	guard := max(v.predictRestLevel(index)-present, 0)
 	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
 	site := capability.Site{
-		Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index), Floor: floor + guard,
-		Share: max(row.Granted-accounting.GetOverlap(row.GetBase()), 0), Efficiency: terms.Efficiency,
+		Index:         index,
+		Region:        row.Region,
+		Charge:        v.estimateCharge(index),
+		Capacity:      v.GetCapacity(index),
+		Floor:         floor + guard,
+		Share:         max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
+		Efficiency:    terms.Efficiency,
 		ShareHeadroom: max(row.Delivery.AddLoss(row.GetReserveLimit(accounting))-row.Granted, 0),
 		Power:         lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
-		Import:        terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
+		Import:        terms.Import,
+		Export:        terms.Export,
+		Load:          status.Load,
+		Outlook:       v.GetOutlook(index),
 	}
 	if row.Service != escrow.InService {
 		if status.Charge >= present-site.Share {
@@ -135,6 +143,13 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		})
 	}
 	return append(sites, site)
+}
+
+// estimateCharge returns the charge of a site that has kept its reported power since its status. A discharge ends at
+// the rest level.
+func (v *View) estimateCharge(index units.SiteIndex) units.WattHours {
+	status, age := &v.Records[index].Status, v.Now.Sub(v.Records[index].SampledAt)
+	return max(status.Charge-status.Power.For(age), min(status.Charge, status.RestLevel))
 }
 
 // predictRestLevel returns the charge at which a site stops discharging once it has its saved floors.

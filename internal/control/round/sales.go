@@ -73,6 +73,10 @@ func (t *SalesTask) Run(read func(func(*View))) {
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
+		if !hasOrders && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
+			inputs, _ = readCapability(read, true) // No share is replaced from sold energy before its expiry.
+			t.reservation.Risks = inputs.ListRisks()
+		}
 		return
 	}
 	t.request.Admission = new(AdmitSchedule(read, t.request.Change.SetSchedule))
