@@ -45,8 +45,8 @@ type slot struct {
 	callStart fleet.UnixMilli
 	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
 	needsRefill bool
-	// followsRefill is needsRefill in a slot without a target of the fleet. No target then makes up for the refill of
-	// another region, so that must be complete at the start.
+	// followsRefill is needsRefill for a sale of the fleet, or for a regional one without a target of the fleet. The
+	// sites must have charged for the whole refill by its start.
 	followsRefill bool
 	// isRefillDue is true for a slot without a call in which an outstanding refill would override the targets (D1).
 	isRefillDue bool
@@ -147,9 +147,11 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
 		current.needsRefill = followsCall && !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
-		isSoldDischarge := func(claim position.Claim) bool { return claim.IsSale() && claim.Power > 0 }
-		current.followsRefill = current.needsRefill && slices.ContainsFunc(current.claims, isSoldDischarge) &&
-			dispatch.FindTarget(current.targets, dispatch.FleetRegion) == nil
+		hasFleetTarget := dispatch.FindTarget(current.targets, dispatch.FleetRegion) != nil
+		isAffectedSale := func(claim position.Claim) bool {
+			return claim.IsSale() && (claim.Scope == dispatch.FleetRegion || claim.Power > 0 && !hasFleetTarget)
+		}
+		current.followsRefill = current.needsRefill && slices.ContainsFunc(current.claims, isAffectedSale)
 		current.isRefillDue = !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(refillPeriods, func(period fleet.RunPeriod) bool {
 				return period.Start <= current.start && current.start < period.End

@@ -62,6 +62,8 @@ type solution struct {
 	// levels is indexed like slots, and then like slot.targets.
 	levels     [][]level
 	shortfalls []shortfall
+	// refillFractions holds, by slot, the part of each site's unsold reach that covers the refill of other sites.
+	refillFractions []float64
 	// checkpoints ascend by slot.
 	checkpoints []checkpoint
 }
@@ -95,7 +97,9 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		for index, sum := range f.listLimits(current, variant) {
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
-		for _, added := range f.listRefillShortfalls(slots, slotIndex, reaches, variant) {
+		refillFraction, refillShortfalls := f.divideRefill(slots, slotIndex, reaches, variant)
+		result.refillFractions = append(result.refillFractions, refillFraction)
+		for _, added := range refillShortfalls {
 			result.shortfalls = append(result.shortfalls, added)
 			if shouldStop != nil && shouldStop(added) {
 				return result
@@ -158,18 +162,19 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 	return result
 }
 
-// listRefillShortfalls returns what the discharge targets of a slot lose to the refill that other sites have yet to
-// complete, given the reaches at its start. The commitment takes the free charge of every site (D1).
-func (f *Fleet) listRefillShortfalls(
+// divideRefill covers the refill that some sites have yet to complete at the start of a slot, given their reaches. The
+// commitment takes the free charge of every site (D1). It returns the slot's element of solution.refillFractions, and
+// what the discharge targets lose.
+func (f *Fleet) divideRefill(
 	slots []slot, slotIndex int, reaches []reach, variant assumptions,
-) (shortfalls []shortfall) {
+) (fraction float64, shortfalls []shortfall) {
 	current := &slots[slotIndex]
-	isFleetSale := func(claim position.Claim) bool { return claim.IsSale() && claim.Scope == dispatch.FleetRegion }
+	if !current.followsRefill {
+		return 0, nil
+	}
 	targets := current.targets
-	if current.needsRefill && slices.ContainsFunc(current.claims, isFleetSale) {
-		targets = targets[len(targets)-1:]
-	} else if !current.followsRefill {
-		return nil
+	if last := len(targets) - 1; targets[last].Region == dispatch.FleetRegion {
+		targets = targets[last:]
 	}
 	for _, target := range targets {
 		var missingEnergy, freeEnergy float64
@@ -180,13 +185,14 @@ func (f *Fleet) listRefillShortfalls(
 			}
 		}
 		if target.Region == dispatch.FleetRegion { // The refill takes the unsold charge first.
-			missingEnergy -= max(freeEnergy-float64(target.Power)*variant.targetFactor*current.hours, 0)
+			unsoldEnergy := max(freeEnergy-float64(target.Power)*variant.targetFactor*current.hours, 0)
+			fraction, missingEnergy = min(missingEnergy/max(unsoldEnergy, 1), 1), missingEnergy-unsoldEnergy
 		}
 		if missing := min(missingEnergy/current.hours, float64(target.Power)); missing > getTolerance(target.Power) {
 			shortfalls = append(shortfalls, shortfall{slotIndex, target, units.Watts(missing), current.start})
 		}
 	}
-	return shortfalls
+	return fraction, shortfalls
 }
 
 // resumeSolution returns a solution that is complete up to its last checkpoint. It takes over the leading slots that
@@ -212,6 +218,7 @@ func (f *Fleet) resumeSolution(slots []slot, variant assumptions) *solution {
 	result.checkpoints = slices.DeleteFunc(slices.Clone(previous.checkpoints), isOutdated)
 	resumed := result.checkpoints[len(result.checkpoints)-1]
 	result.shortfalls = slices.Clone(previous.shortfalls[:resumed.shortfallCount])
+	result.refillFractions = slices.Clone(previous.refillFractions[:resumed.slot])
 	copy(result.levels, previous.levels[:resumed.slot])
 	return result
 }
@@ -299,6 +306,10 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 		required = site.computeRequiredBefore(step, s.slots[index].hours, 1)
 		if s.slots[index].followsRefill && site.Share > 0 { // A requirement binds only above the floor.
 			required.low = max(required.low, min(step.minEnergy+1, required.high))
+		}
+		if fraction := s.refillFractions[index]; fraction > 0 {
+			low := max(required.low, 0)
+			required.low = low + fraction*max(min(step.before.high, required.high)-low, 0)
 		}
 	}
 	return steps

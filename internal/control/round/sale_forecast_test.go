@@ -38,3 +38,29 @@ func TestSilentSharesPutNoSaleAtRiskBeforeTheyExpire(t *testing.T) {
 	m.runFor(2 * time.Minute)
 	require.Len(t, m.State.Schedules.Risks, 1, "after the expiry")
 }
+
+func TestSitesChargeBeforeAnAnnouncedCallForTheRefillOfOthers(t *testing.T) {
+	const callDuration, saleDuration = 20 * time.Minute, 5 * time.Minute
+	for _, test := range []struct{ callDelay, saleDelay time.Duration }{
+		{10 * time.Minute, 10 * time.Minute},
+		{20 * time.Minute, time.Minute},
+		{2 * time.Hour, time.Minute},
+	} {
+		t.Run(test.callDelay.String(), func(t *testing.T) {
+			m := newTightModel(0)
+			m.limitImport("region-1", 20*units.Kilowatt)
+			callStart := fleet.UnixMilli(m.getTime().Wall.Add(test.callDelay).UnixMilli())
+			m.placeCall(fleet.CallRequest{Power: 600 * units.Kilowatt, Duration: callDuration, Start: callStart})
+			start := callStart.Add(callDuration + test.saleDelay).Time()
+			power := min(m.getBlockOffer(dispatch.FleetRegion, start, saleDuration).Up.Power*9/10, 200*units.Kilowatt)
+			require.Positive(t, power)
+			m.submitChange(newBlockSale("a", start, saleDuration, power))
+			m.runUntil(callStart.Time(), func() {})
+			called := m.runUntil(callStart.Add(callDuration).Time(), func() {})
+			require.InEpsilon(t, 200, called.KWh(), 0.005, "called energy")
+			m.runUntil(start, func() {})
+			sold := m.runUntil(start.Add(saleDuration), func() {})
+			require.InEpsilon(t, power.For(saleDuration).KWh(), sold.KWh(), 0.01, "sold energy")
+		})
+	}
+}
