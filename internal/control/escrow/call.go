@@ -10,6 +10,21 @@ func (p Policy) GetCommitment() units.WattHours {
 	return p.Commitment
 }
 
+// GetUncalledCommitment returns the active commitment, with the pending part that ended standby calls have returned.
+func (l *Ledger) GetUncalledCommitment() units.WattHours {
+	if l.Policy.IsCalled {
+		return l.Policy.GetCommitment()
+	}
+	return l.ActiveCommitment
+}
+
+// SetCallDeficit sets CallDeficit, if a standby call spends the commitment.
+func (l *Ledger) SetCallDeficit(deficit units.WattHours) {
+	if l.Policy.IsCalled {
+		l.CallDeficit = deficit
+	}
+}
+
 // SpendCommitment lowers the active commitment by the energy of a standby call, until RestoreCommitment.
 func (l *Ledger) SpendCommitment(energy units.WattHours) {
 	l.ActiveCommitment = max(l.ActiveCommitment-energy, 0)
@@ -17,7 +32,7 @@ func (l *Ledger) SpendCommitment(energy units.WattHours) {
 }
 
 // RestoreCommitment makes the spent part of the commitment a pending raise (E7).
-func (l *Ledger) RestoreCommitment() { l.Policy.IsCalled, l.Policy.Uncalled = false, 0 }
+func (l *Ledger) RestoreCommitment() { l.Policy.IsCalled, l.Policy.Uncalled, l.CallDeficit = false, 0, 0 }
 
 // ReturnCommitment makes energy, which a standby call has spent and will not deliver, a pending raise (E7).
 func (l *Ledger) ReturnCommitment(energy units.WattHours) { l.Policy.Uncalled += energy }

@@ -26,6 +26,9 @@ type Ledger struct {
 	Policy Policy
 	// ActiveCommitment follows Confirmed up to Policy.Commitment (E7).
 	ActiveCommitment units.WattHours
+	// CallDeficit is what Confirmed lacked of the commitment when a standby call spent it, less what the shares have
+	// gained since. A call releases its energy in spite of it (D5). It is zero unless Policy.IsCalled.
+	CallDeficit units.WattHours
 	// ActiveAccounting is the mode in which shares are counted. It differs from Policy.Accounting
 	// while sites charge toward the floors of a new mode.
 	ActiveAccounting lease.Accounting
@@ -148,6 +151,7 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 	row := &l.Rows[site]
 	isRaise := share > row.Granted
 	isDecrease := row.Delivery.ComputeReserve(share) < row.GetReserve()
+	decrease := getCountedDecrease(row, share) - l.CallDeficit
 	switch limit := row.GetShareLimit(l.Policy.Accounting); {
 	case row.State != Leased:
 		return fmt.Errorf("%w: site %d has no lease", ErrSiteState, site)
@@ -160,11 +164,11 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 	case isDecrease && row.Delivery.ComputeReserve(share) >= row.Delivery.ComputeReserve(limit):
 		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity
 		// allows (E6).
-		if err := l.checkCommitment(row, share); err != nil {
+		if err := l.checkDecrease(decrease); err != nil {
 			return err
 		}
 	case isDecrease:
-		if err := errors.Join(l.checkCommitment(row, share), l.checkContingency(row, share)); err != nil {
+		if err := errors.Join(l.checkDecrease(decrease), l.checkContingency(row, share)); err != nil {
 			return err
 		}
 	}

@@ -75,6 +75,10 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.updateDeliveries()
 	t.activateLedger()
 	t.updateRefill()
+	t.reduceCallDeficit()
+	if s.UnusedRelease > 0 && s.Ledger.GetRequirementShortfall() == 0 {
+		s.UnusedRelease = 0
+	}
 	s.Audit.RemoveThrough(command.AuditedSequence)
 	return t.effect
 }
@@ -155,14 +159,17 @@ func (t *transaction) applyAllocation() {
 	// During a call only that call releases shares, even if another lowering was planned before it began (D5).
 	precedesCall := command.Call.ID == 0 && t.Calls.GetActive() != nil
 	for _, share := range command.Shares {
-		if precedesCall && share.Value < t.Ledger.Rows[share.Site].Granted {
+		granted := t.Ledger.Rows[share.Site].Granted
+		if precedesCall && share.Value < granted {
 			continue
 		}
-		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted &&
-			(command.EvidenceTerm != t.term || t.AwaitsCommitment)
+		lacksEvidence := share.Value < granted && (command.EvidenceTerm != t.term || t.AwaitsCommitment)
 		if lacksEvidence || t.Ledger.SetShare(share.Site, share.Value, t.Version) != nil {
 			continue
 		}
+		delivery := t.GetDelivery(share.Site)
+		increase := delivery.SubtractLoss(share.Value) - delivery.SubtractLoss(granted)
+		t.UnusedRelease -= units.LimitAmount(increase, t.UnusedRelease)
 		t.issueEnvelope(share.Site)
 		if site := &t.Sites[share.Site]; isCurrentRebalance && site.AwaitsMove {
 			site.AwaitsMove = false

@@ -62,6 +62,18 @@ func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
 	return min(call.getUnreleasedEnergy(now), s.GetUnspentCommitment())
 }
 
+// ComputeDeficitAfterReleases returns what the confirmed reserve will lack of the uncalled commitment, once the active
+// calls have released what they have spent.
+func (s *State) ComputeDeficitAfterReleases(now UnixMilli) units.WattHours {
+	deficit := s.Ledger.GetUncalledCommitment() - s.Ledger.Confirmed
+	for _, call := range s.Calls.ListActive() {
+		if call.HasSpent {
+			deficit += s.GetCallBacking(&call, now)
+		}
+	}
+	return max(deficit, 0)
+}
+
 // recordCallPower divides the command's power among the active calls, and extends each that would end short.
 func (t *transaction) recordCallPower() {
 	active, now := t.Calls.ListActive(), t.command.Time
@@ -159,10 +171,26 @@ func (t *transaction) spendCommitment(call *Call) {
 	t.startRefill(energy, call.RefillTime)
 	unconfirmed := t.Ledger.Policy.Uncalled - t.Ledger.ActiveCommitment // An earlier call has returned it.
 	t.Ledger.SpendCommitment(energy)
+	call.HasSpent = true
 	if t.HasVersion4() {
 		t.Ledger.ReturnCommitment(max(unconfirmed-call.Excess, 0))
+		t.Ledger.SetCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
 	}
-	call.HasSpent = true
+}
+
+// reduceCallDeficit keeps the calls from releasing shares that have since covered the deficit which they found (P2).
+func (t *transaction) reduceCallDeficit() {
+	if deficit := t.Ledger.CallDeficit; deficit > 0 {
+		t.Ledger.SetCallDeficit(min(deficit, t.ComputeDeficitAfterReleases(t.command.Time)))
+	}
+}
+
+// SumNeededRelease returns the released energy that the active calls, and those that follow them, have yet to deliver.
+func (l CallLog) SumNeededRelease(now UnixMilli) (energy units.WattHours) {
+	for _, call := range l.ListActive() {
+		energy += min(call.getUndeliveredRelease(), call.GetRemainingEnergy(now)) + call.Carried
+	}
+	return energy
 }
 
 // getUndeliveredRelease returns the energy that was released for the call, and that it has not delivered.
@@ -212,6 +240,7 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 		other.Released, call.Released = other.Released+released, call.Released-released
 	}
 	call.Returned = unused
+	t.UnusedRelease += call.getUndeliveredRelease()
 	t.returnCommitment(unused)
 }
 
@@ -230,6 +259,7 @@ func (t *transaction) returnCarriedEnergy() {
 			}
 		}
 		call.Carried -= surplus
+		t.UnusedRelease += surplus
 		t.returnCommitment(surplus)
 	}
 }

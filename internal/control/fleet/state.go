@@ -123,6 +123,10 @@ type State struct {
 	SignalHistory        SignalHistory
 	SignalsRecordedUntil UnixMilli
 
+	// UnusedRelease is the energy that standby calls have released and left when they ended early, less the raises of
+	// shares since. It is zero once the requirement is met, and before cluster version 4.
+	UnusedRelease units.WattHours
+
 	CallCheckpoint CallCheckpoint
 	Settlement     SettlementProgress
 

@@ -33,7 +33,6 @@ type allocationState struct {
 	sites     []allocator.Site
 	charging  chargingState
 	call      callState
-	unused    unusedRelease
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).

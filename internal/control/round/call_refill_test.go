@@ -139,14 +139,6 @@ func TestForecastCountsTheSharesThatAnEndedCallHasJustReturned(t *testing.T) {
 	require.Less(t, m.State.Calls.Find(call).GetFinalShortfall(), request.Power.For(minReportedShortfall))
 }
 
-func TestGapInCallIDsCountsNoOldReleaseAgain(t *testing.T) {
-	var unused unusedRelease
-	calls, at := fleet.CallLog{{ID: 1, State: fleet.CallEndedEarly, Released: 1000}}, fleet.UnixMilli(3_600_000)
-	unused.update(calls, 1, at)
-	unused.update(append(calls, fleet.Call{ID: 5, State: fleet.CallActive}), 2, at)
-	require.Zero(t, unused.energy)
-}
-
 func TestCarriedEnergyReturnsIfNoCallFollows(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyNone)
 	m.placeCall(fleet.CallRequest{Power: callTestPower / 300, Duration: 3 * callTestDuration})
@@ -160,4 +152,25 @@ func TestCarriedEnergyReturnsIfNoCallFollows(t *testing.T) {
 	})
 	m.runFor(10 * time.Minute)
 	require.InEpsilon(t, callTestCommitment.KWh()*0.98, m.State.Ledger.ActiveCommitment.KWh(), 0.02)
+}
+
+func TestUnusedReleaseRestoresTheContingencyAfterAFault(t *testing.T) {
+	for _, cutDuration := range []time.Duration{0, 15 * time.Second, 2 * time.Minute} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		enforced := m.State.Ledger.Enforced
+		call := *m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 8 * callTestDuration})
+		m.runFor(8 * time.Second)
+		m.setRegionCut(0, cutDuration > 0)
+		m.runFor(6 * time.Second)
+		command := newCommand(fleet.KindDispatch, m.GetView(m.getTime()))
+		command.Requests = []fleet.Request{{Change: fleet.Change{Key: "end", EndCall: call.ID}}}
+		m.commitCommand(command)
+		if cutDuration == 0 {
+			m.StartLeading(1, 2, m.now)
+		}
+		m.runFor(cutDuration)
+		m.setRegionCut(0, false)
+		m.runFor(10 * time.Minute)
+		require.Greater(t, m.State.Ledger.Enforced, enforced*98/100, "enforced reserve after a cut of %v", cutDuration)
+	}
 }

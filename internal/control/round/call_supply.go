@@ -150,6 +150,8 @@ func (s *callSupply) getUsefulRelease(site *callSource) units.WattHours {
 
 func (s *callSource) getReleasable() units.WattHours { return s.releasable }
 
+func (s *callSource) getFree() units.WattHours { return s.free }
+
 func (s *callSupply) sumEnergy(getEnergy func(*callSource) units.WattHours) (sum units.WattHours) {
 	for index := range s.sites {
 		sum += getEnergy(&s.sites[index])
@@ -202,17 +204,15 @@ func (s *callSupply) computeSelfDischarge(backing units.WattHours) (loss units.W
 	return min(loss, backing)
 }
 
-// getLedgerHeadroom returns the share that can be lowered without falling below the uncalled commitment (E3).
+// getLedgerHeadroom returns the share that can be lowered without causing a deficit of the uncalled commitment, or
+// increasing the one that the calls have found (E3).
 func (s *callSupply) getLedgerHeadroom() units.WattHours {
 	state := s.view.State
-	uncalled := state.Ledger.ActiveCommitment
-	if state.Ledger.Policy.IsCalled {
-		uncalled = state.Ledger.Policy.GetCommitment()
+	surplus := state.Ledger.Confirmed - state.Ledger.GetUncalledCommitment()
+	if s.call.HasSpent {
+		return surplus + state.Ledger.CallDeficit
 	}
-	if !s.call.HasSpent {
-		uncalled -= state.GetCallBacking(s.call, s.now)
-	}
-	return state.Ledger.Confirmed - uncalled
+	return surplus + state.ComputeDeficitAfterReleases(s.now) + state.GetCallBacking(s.call, s.now)
 }
 
 // getRelease returns the energy to release now: first the called energy, and later what replaces a part of it.
@@ -271,7 +271,7 @@ func (s *callSupply) canServeOrders(margin time.Duration) bool {
 			tradedPower += max(claim.Power, 0)
 		}
 	}
-	free := s.sumEnergy(func(site *callSource) units.WattHours { return site.free })
+	free := s.sumEnergy((*callSource).getFree)
 	earmarked := s.view.State.GetEnergyReservedForCalls(s.now)
 	return s.getDeficit() == 0 && free >= earmarked+min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
 }

@@ -1,0 +1,80 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// newDeficitModel is newCallModel after the batteries of region 0 have failed.
+func newDeficitModel(t *testing.T) *energyModel {
+	t.Helper()
+	m := newCallModel(t, escrow.ContingencyNone)
+	for index := range 5 {
+		site := &m.sites[index]
+		site.chargeWh, site.RatedPower = float64(site.ClientReserve), 0
+	}
+	m.runFor(3 * time.Second)
+	require.Greater(t, m.State.Ledger.GetDeficit(), callTestCommitment/8)
+	return m
+}
+
+// assertDischarge runs for duration, and requires the mean power of the batteries to be within 2% of expected.
+func (m *energyModel) assertDischarge(t *testing.T, duration time.Duration, expected units.Watts) {
+	t.Helper()
+	var sum units.Watts
+	for range duration / modelStep {
+		sum += m.sumPower((*modelSite).getPower)
+		m.runStep()
+	}
+	require.InEpsilon(t, expected.KW(), sum.KW()/float64(duration/modelStep), 0.02, "mean power")
+}
+
+func TestCallsInADeficitAreDeliveredAndLeaveItUnchanged(t *testing.T) {
+	m := newDeficitModel(t)
+	ledger, request := &m.State.Ledger, fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration}
+	deficit := ledger.GetDeficit()
+	first := m.placeCall(request).ID
+	require.Zero(t, m.GetView(m.getTime()).ForecastCalls()[first].Shortfall)
+	m.assertDischarge(t, request.Duration/2, request.Power)
+	m.StartLeading(1, 2, m.now)
+	m.placeCall(request)
+	m.assertDischarge(t, request.Duration-10*time.Second, request.Power*3/2)
+	require.LessOrEqual(t, ledger.GetDeficit(), deficit)
+	require.InEpsilon(t, deficit.KWh(), ledger.GetDeficit().KWh(), 0.02, "deficit")
+	m.runFor(time.Hour)
+	require.Zero(t, ledger.GetDeficit())
+}
+
+func TestCallInASplitIsDeliveredBesideExpiredShares(t *testing.T) {
+	for _, silence := range []time.Duration{10 * time.Second, 45 * time.Second} {
+		m := newCallModel(t, escrow.ContingencyNone)
+		m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+		m.runFor(3 * time.Second)
+		m.setRegionCut(0, true)
+		m.runFor(silence)
+		call := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration})
+		require.InEpsilon(t, call.GetEnergy().KWh(), m.meterFor(t, call.Duration).KWh(), 0.02, "silence of %v", silence)
+	}
+}
+
+// The silent region holds a part of what the ended call returns to the commitment.
+func TestCallKeepsItsReleaseWhenAnotherEndsInASplit(t *testing.T) {
+	for _, contingency := range []escrow.ContingencyKind{escrow.ContingencyLargestRegion, escrow.ContingencyNone} {
+		m := newCallModel(t, contingency)
+		ended := m.placeCall(fleet.CallRequest{Power: callTestPower / 4, Duration: 3 * callTestDuration}).ID
+		request := fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration}
+		m.placeCall(request)
+		m.runFor(8 * time.Second)
+		m.setRegionCut(0, true)
+		m.runFor(6 * time.Second)
+		m.submitChange(fleet.Change{EndCall: ended})
+		m.runFor(30 * time.Second)
+		m.assertDischarge(t, request.Duration-time.Minute, request.Power)
+	}
+}

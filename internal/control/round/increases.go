@@ -1,0 +1,76 @@
+package round
+
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// planIncreases is allocator.PlanIncreases with the rules for the energy that standby calls have released. What an ended
+// call has left outranks the claims of orders, because a contingency that was met is never given up for one (E3).
+// What an active call still needs stays with it (D5).
+func (l *leader) planIncreases(
+	view *View, sites []allocator.Site, requirement allocator.Requirement, isRebalancing bool,
+) []allocator.Change {
+	var increases []allocator.Change
+	if unused := l.State.UnusedRelease; unused > 0 {
+		increases = allocator.PlanIncreases(l.removeOrderClaims(view, sites), requirement, isRebalancing)
+		increases = limitIncreases(sites, increases, unused)
+	} else {
+		increases = allocator.PlanIncreases(sites, requirement, isRebalancing)
+	}
+	needed := l.State.Calls.SumNeededRelease(fleet.UnixMilli(view.Time.UnixMilli()))
+	if needed == 0 || len(increases) == 0 {
+		return increases
+	}
+	free := view.computeCallSupply(l.State.Calls.ListActive()).sumEnergy((*callSource).getFree)
+	return limitIncreases(sites, increases, max(free-needed, l.computeLossDuringCalls(sites)))
+}
+
+// removeOrderClaims returns a copy of sites in which orders and signals claim no charge, not even the buffer or the
+// energy of a ramp.
+func (l *leader) removeOrderClaims(view *View, sites []allocator.Site) []allocator.Site {
+	unordered, yieldsToRaises := slices.Clone(sites), view.canYieldToRaises()
+	for index := range unordered {
+		site := &unordered[index]
+		unramped := view.describeShare(units.SiteIndex(index), yieldsToRaises, lease.ReportInterval)
+		site.Claimed, site.Present, site.Buffer = site.Sold, unramped.Present+unramped.Buffer, 0
+		if index < len(l.sitePlans.bySite) {
+			site.Claimed += l.sitePlans.bySite[index].PeakEnergy
+		}
+	}
+	return unordered
+}
+
+// computeLossDuringCalls returns the deficit that has arisen since the calls spent the commitment, and that no grant
+// covers. Only that outranks a call (D1). An expired site still enforces its share (E4).
+func (l *leader) computeLossDuringCalls(sites []allocator.Site) units.WattHours {
+	ledger := &l.State.Ledger
+	loss := min(ledger.ActiveCommitment, ledger.GetUncalledCommitment()-ledger.CallDeficit) - ledger.Enforced
+	for index := range sites {
+		if site := &sites[index]; ledger.Rows[index].Counted {
+			loss -= max(min(site.Granted, site.GetCoverage())-site.Confirmed, 0)
+		}
+	}
+	return max(loss, 0)
+}
+
+// limitIncreases reduces increases in proportion, so that they raise the floors of sites by at most limit in total.
+func limitIncreases(sites []allocator.Site, increases []allocator.Change, limit units.WattHours) []allocator.Change {
+	amounts := make([]units.WattHours, len(increases))
+	for index, increase := range increases {
+		site := &sites[increase.Site]
+		amounts[index] = max(increase.Share-max(site.Granted, site.Overlap), 0)
+		increases[index].Share -= amounts[index]
+	}
+	units.ReduceProportionally(amounts, limit)
+	for index, amount := range amounts {
+		increases[index].Share += amount
+	}
+	return slices.DeleteFunc(increases, func(increase allocator.Change) bool {
+		return increase.Share == sites[increase.Site].Granted
+	})
+}
