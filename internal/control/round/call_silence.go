@@ -5,11 +5,18 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// isSilentSinceBeforeCalls reports whether a call is active, and the site's newest status precedes all active calls.
+// isSilentSinceBeforeCalls reports whether the site's newest status precedes the start of any active call.
 func (v *View) isSilentSinceBeforeCalls(site units.SiteIndex) bool {
-	active, record := v.State.Calls.ListActive(), &v.Records[site]
-	return len(active) > 0 && !v.isRecordOutdated(site) && !record.IsReachable(v.Now) &&
-		v.Now.Sub(record.ReceivedAt) > v.Time.Sub(active[0].Start.Time())
+	call, record, saved := v.State.Calls.GetActive(), &v.Records[site], &v.State.Sites[site]
+	if call == nil || record.IsReachable(v.Now) {
+		return false
+	}
+	startedAt := v.Now.Add(call.Start.Time().Sub(v.Time))
+	if !v.isRecordOutdated(site) {
+		return record.ReceivedAt < startedAt
+	}
+	// A leader that was elected during the call also lacks the statuses of the sites that are about to reconnect.
+	return saved.AnchorTime < call.Start && (saved.Statement != nil || v.leader.allocation.electedAt < startedAt)
 }
 
 // needsUnprovenPower reports whether the active calls would be short if the sites that have been silent since before

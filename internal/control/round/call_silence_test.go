@@ -1,0 +1,48 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierPower units.Watts
+		silence      time.Duration
+		losesRecords bool
+	}{
+		"beside an earlier call":        {earlierPower: units.Kilowatt, silence: 5 * time.Second},
+		"with only a saved statement":   {silence: 5 * time.Second, losesRecords: true},
+		"without a record or statement": {silence: 500 * time.Millisecond, losesRecords: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			placeCall := func(power units.Watts) {
+				f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: time.Minute}}, "")
+			}
+			f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 4 * units.Megawatt}}, "")
+			if test.earlierPower > 0 {
+				placeCall(test.earlierPower)
+			}
+			f.advanceTime(12 * time.Second)
+			f.setCut(testRegionSize, true)
+			f.advanceTime(test.silence)
+			if test.losesRecords {
+				clear(f.Contacts.Records[:testRegionSize])
+				f.outbox = testOutbox{}
+				f.electLeader()
+				f.advanceTime(time.Second)
+			}
+			f.assertOutcome(fleet.Change{CancelOrder: 1}, "")
+			placeCall(units.Megawatt)
+			f.advanceTime(3 * time.Second)
+			for index := range testRegionSize { // Their controllers are frozen.
+				f.sites[index].status.Power = 0
+			}
+			f.assertPower(len(f.sites), units.Megawatt+test.earlierPower)
+		})
+	}
+}
