@@ -15,5 +15,4 @@ unused release to the shares ahead of orders.
 `TestOrderGetsAnEndedCallsEnergyIfTheContingencyCoversIt` expected an order to get the contingency's energy. Its
 successor expects the order to get exactly the rest.
 
-**Cost.** One field of a call, from cluster version 4. A leader change in those 10 s leaves the contingency to the
-ordinary rules.
+**Cost.** One field of a call, from cluster version 4. The fix of core6-2 has removed the limit of 10 s.
