@@ -27,9 +27,6 @@ func (l CallLog) getLastID() (id CallID) {
 	return id
 }
 
-// CountClosed returns the number of calls that have ever closed.
-func (l CallLog) CountClosed() int { return int(l.getLastID()) - len(l.ListOpen()) }
-
 // selectSuffix returns the longest suffix of elements that match. It shares memory with list.
 func selectSuffix[Element any](list []Element, matches func(*Element) bool) []Element {
 	first := len(list)

@@ -78,3 +78,17 @@ func TestCallKeepsItsReleaseWhenAnotherEndsInASplit(t *testing.T) {
 		m.assertDischarge(t, request.Duration-time.Minute, request.Power)
 	}
 }
+
+func TestChargeThatNoCallNeedsEndsTheDeficit(t *testing.T) {
+	m := newDeficitModel(t)
+	ledger, request := &m.State.Ledger, fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration}
+	m.placeCall(request)
+	m.runFor(10 * time.Second)
+	require.Positive(t, ledger.CallDeficit)
+	for index := 5; index < len(m.sites); index++ {
+		m.sites[index].chargeWh += float64(ledger.GetDeficit()) / 10
+	}
+	m.runFor(10 * time.Second)
+	require.Zero(t, ledger.GetDeficit())
+	require.Zero(t, ledger.CallDeficit)
+}
