@@ -18,12 +18,16 @@ func (l *Ledger) GetUncalledCommitment() units.WattHours {
 	return l.ActiveCommitment
 }
 
-// SetCallDeficit sets CallDeficit, if a standby call spends the commitment.
-func (l *Ledger) SetCallDeficit(deficit units.WattHours) {
-	if l.Policy.IsCalled {
-		l.CallDeficit = deficit
+// LimitCallDeficit reduces CallDeficit to limit, or to zero once the active commitment is met (P2).
+func (l *Ledger) LimitCallDeficit(limit units.WattHours) {
+	l.CallDeficit = min(l.CallDeficit, limit)
+	if l.GetPossibleDeficit() == 0 {
+		l.CallDeficit = 0
 	}
 }
+
+// PermitCallDeficit sets CallDeficit in the entry that spends the commitment, before its shares are lowered.
+func (l *Ledger) PermitCallDeficit(deficit units.WattHours) { l.CallDeficit = deficit }
 
 // SpendCommitment lowers the active commitment by the energy of a standby call, until RestoreCommitment.
 func (l *Ledger) SpendCommitment(energy units.WattHours) {

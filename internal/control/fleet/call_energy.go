@@ -174,14 +174,14 @@ func (t *transaction) spendCommitment(call *Call) {
 	call.HasSpent = true
 	if t.HasVersion4() {
 		t.Ledger.ReturnCommitment(max(unconfirmed-call.Excess, 0))
-		t.Ledger.SetCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
+		t.Ledger.PermitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
 	}
 }
 
 // reduceCallDeficit keeps the calls from releasing shares that have since covered the deficit which they found (P2).
 func (t *transaction) reduceCallDeficit() {
-	if deficit := t.Ledger.CallDeficit; deficit > 0 {
-		t.Ledger.SetCallDeficit(min(deficit, t.ComputeDeficitAfterReleases(t.command.Time)))
+	if t.Ledger.CallDeficit > 0 {
+		t.Ledger.LimitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
 	}
 }
 

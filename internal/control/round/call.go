@@ -88,7 +88,7 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 	state, allowsSplit := &l.allocation, l.State.Standby.AllowsCallInSplit
 	isSplit := view.FindSplit() != ""
 	// The setting lets a call spend shares in a split, and a grant that the site does not hold is none to spend (P4).
-	supply.withdrawsGrants = supply.call.HasSpent && !isSplit
+	supply.withdrawsGrants = (supply.call.HasSpent || l.State.Ledger.GetDeficit() > 0) && !isSplit
 	switch age := state.check.getProbeAge(view.Now); {
 	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && isSplit:
 		state.check = contactCheck{}

@@ -92,3 +92,27 @@ func TestChargeThatNoCallNeedsEndsTheDeficit(t *testing.T) {
 	require.Zero(t, ledger.GetDeficit())
 	require.Zero(t, ledger.CallDeficit)
 }
+
+// As after a restore in mid-call, every site charges for its grant, and the call exceeds the deficit.
+func TestCallIsDeliveredBySitesThatChargeForTheirGrants(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	for index := range m.sites {
+		m.sites[index].chargeWh -= float64(m.State.Ledger.Rows[index].Granted) / 5
+	}
+	m.runFor(2 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 3, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	m.assertDischarge(t, call.Duration*95/100, call.Power) // The rest is in the guard bands, which the sites lacked.
+}
+
+func TestLateReleaseCausesNoNewDeficit(t *testing.T) {
+	m := newDeficitModel(t)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration})
+	command := newCommand(fleet.KindAllocation, m.GetView(m.getTime()))
+	command.Call, command.EvidenceTerm = fleet.CallRound{ID: call.ID, Spends: true}, 1
+	m.commitCommand(command)
+	require.Zero(t, call.Released)
+	m.runFor(time.Minute)
+	require.Positive(t, call.Released)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}

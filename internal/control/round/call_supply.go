@@ -238,6 +238,12 @@ func (s *callSupply) needsRelease() bool {
 
 // releaseShares returns the lowered shares, and counts their energy as free. Sites that can deliver it come first.
 func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) {
+	// The lowered commitment may end a deficit, which a later release could not restore. So the first awaits no grant.
+	for index := range s.sites {
+		if site := &s.sites[index]; site.chargesForGrant && s.withdrawsGrants && !s.call.HasSpent {
+			site.releasable = min(site.spendable, site.power.For(s.longestTime))
+		}
+	}
 	energy, amounts := s.getRelease(), make([]units.WattHours, len(s.sites))
 	for _, getHeadroom := range []func(*callSource) units.WattHours{
 		s.getUsefulRelease, (*callSource).getReleasable,
