@@ -36,7 +36,9 @@ func (l *Ledger) SpendCommitment(energy units.WattHours) {
 }
 
 // RestoreCommitment makes the spent part of the commitment a pending raise (E7).
-func (l *Ledger) RestoreCommitment() { l.Policy.IsCalled, l.Policy.Uncalled, l.CallDeficit = false, 0, 0 }
+func (l *Ledger) RestoreCommitment() {
+	l.Policy.IsCalled, l.Policy.Uncalled, l.CallDeficit = false, 0, 0
+}
 
 // ReturnCommitment makes energy, which a standby call has spent and will not deliver, a pending raise (E7).
 func (l *Ledger) ReturnCommitment(energy units.WattHours) { l.Policy.Uncalled += energy }

@@ -103,7 +103,12 @@ func (t *transaction) recordCallPower() {
 		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
 		correction := OrderRun{WattSeconds: int64(float64(t.command.CallCorrection) * part)}
 		call.Run.WattSeconds += correction.WattSeconds
-		call.updateCatchUp(diverted.For(call.Run.Observed-observed)-max(correction.GetEnergy(), 0), now)
+		divertedEnergy := diverted.For(call.Run.Observed - observed)
+		// A sample's own energy may round to 0 Wh, and the catch-up would never end.
+		if diverted < 0 && t.HasVersion4() {
+			divertedEnergy = diverted.For(call.Run.Observed) - diverted.For(observed)
+		}
+		call.updateCatchUp(divertedEnergy-max(correction.GetEnergy(), 0), now)
 		if t.command.CallCorrection > 0 {
 			// An extension may have been for the energy that the registers have now shown.
 			call.End = min(call.End, max(call.GetDueEnd().Add(callResponseTime), call.getNeededEnd(now), now))

@@ -417,3 +417,16 @@ func TestIslandLearnsInASplitThatItsLossIsSaved(t *testing.T) {
 		require.Equal(t, flags != 0, f.State.Ledger.Rows[site].Confirmed == 0)
 	}
 }
+
+// The call's catch-up makes up less than 1 Wh per sample.
+func TestCatchUpOfASmallCallEnds(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 50 * units.Kilowatt, Duration: time.Hour}}, "")
+	f.advanceTime(3 * time.Second)
+	call := f.State.Calls.GetActive()
+	call.Diverted = 5
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, units.Kilowatt, call.CatchUpPower)
+	f.advanceTime(time.Minute)
+	require.Zero(t, call.CatchUpPower)
+}
