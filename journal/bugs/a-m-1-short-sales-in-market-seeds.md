@@ -11,3 +11,6 @@ which is 1.3 to 2.8% of its half minute. The earlier journal ascribes that to th
 24514 (1.2%) and 24575 (6%) were not traced, nor was the sale of n-z 15, whose scenario was not kept.
 
 **Test.** `TestKnownIssueSmallSaleBesideLargeOnesFallsShort`.
+
+Seed 24575 passes since the later fixes of calls and offers, perhaps only because it drifted.
+`TestKnownIssueMarketSeedsMissASaleOrATarget` shows the other one, and the missed target of 24724.

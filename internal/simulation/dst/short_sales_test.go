@@ -23,3 +23,12 @@ func TestKnownIssueSmallSaleBesideLargeOnesFallsShort(t *testing.T) {
 	}
 	expectedfailure.Run(t, expectedMessage, func(t require.TestingT) { require.NoError(t, errors.Join(shortSales...)) })
 }
+
+// The causes of these failures are unknown.
+func TestKnownIssueMarketSeedsMissASaleOrATarget(t *testing.T) {
+	t.Parallel()
+	for seed, expectedMessage := range map[uint64]string{24514: "sale:", 24724: "tracking:"} {
+		_, err := Run(Market, seed, nil)
+		expectedfailure.Run(t, expectedMessage, func(t require.TestingT) { require.NoError(t, err, "seed %d", seed) })
+	}
+}

@@ -293,15 +293,23 @@ func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
 		measure                      func(*testing.T, uint64, time.Duration) time.Duration
 		seedCount                    uint64
 		firstDelay, delayStep, limit time.Duration
+		affectedSeeds                []uint64
 	}{
-		"cut":       {measureCutUnderFrequentOrders, 8, 0, 20 * time.Millisecond, 2 * time.Second},
-		"isolation": {measureIsolationUnderFrequentOrders, 4, 0, 0, 3 * time.Second},
-		"election":  {measureCutAfterElection, 10, 30 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second},
+		"cut":       {measureCutUnderFrequentOrders, 8, 0, 20 * time.Millisecond, 2 * time.Second, []uint64{0, 1, 2}},
+		"isolation": {measureIsolationUnderFrequentOrders, 4, 0, 0, 3 * time.Second, []uint64{2}},
+		"election": {
+			measureCutAfterElection, 10, 30 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second,
+			[]uint64{0, 1, 3, 4, 5},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var maxMiss time.Duration
 			for seed := range test.seedCount {
-				maxMiss = max(maxMiss, test.measure(t, seed, test.firstDelay+time.Duration(seed)*test.delayStep))
+				miss := test.measure(t, seed, test.firstDelay+time.Duration(seed)*test.delayStep)
+				if !slices.Contains(test.affectedSeeds, seed) {
+					require.Less(t, miss, test.limit, "seed %d", seed)
+				}
+				maxMiss = max(maxMiss, miss)
 			}
 			expectedfailure.Run(t, "time off target", func(t require.TestingT) {
 				require.Less(t, maxMiss, test.limit, "time off target")
