@@ -9,4 +9,4 @@ call with the successor's reference. Replacing first was not enough, because tho
 
 **Test.** `TestCarriedEnergySurvivesAFurtherModification` failed without the fix.
 
-**Cost.** The surplus of a lowered call returns to the commitment at its end, not at once.
+**Cost.** It caused [a regression](fixes7a-7-surplus-stays-released.md).

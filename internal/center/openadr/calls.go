@@ -152,10 +152,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		if state.hasVersion4 && index >= 0 {
 			// One entry ends the call and places its successor, which keeps the released energy (D5).
 			request := missing[index].buildRequest()
-			request.Replaces = call.ID
-			if hasStarted(&call, state.now) {
-				request.FollowingEnergy = followingEnergy
-			}
+			request.Replaces, request.FollowingEnergy = call.ID, followingEnergy
 			key := fmt.Sprintf("openadr-replace-%d-%d", call.ID, int64(state.now))
 			err := c.submitChange(ctx, fleet.Change{Key: key, PlaceCall: request})
 			if err == nil {

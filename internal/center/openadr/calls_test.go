@@ -235,3 +235,14 @@ func TestCarriedEnergySurvivesAFurtherModification(t *testing.T) {
 		})
 	}
 }
+
+func TestLoweredFollowerReturnsItsCarriedSurplus(t *testing.T) {
+	f := startReleasedCall(t)
+	f.setValue("short", setpoint, 0, "PT1M", -6, 0)
+	f.pollAfter(time.Second)
+	f.SetCall("a", startNow, "PT1H", 1)
+	f.pollAfter(time.Second)
+	f.cluster.UpdateView(func(view *round.View) {
+		require.InDelta(t, (4*released).KWh()-1.08, view.State.Ledger.Policy.GetCommitment().KWh(), 0.01)
+	})
+}

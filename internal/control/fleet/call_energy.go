@@ -214,6 +214,8 @@ func (t *transaction) transferReleasedEnergy(replaced, successor *Call) {
 		carried := min(replaced.Carried, transferred)
 		replaced.Carried, transferred = replaced.Carried-carried, transferred-carried
 		replaced.Released -= transferred
+	} else {
+		t.limitCarriedEnergy(successor.FollowingEnergy)
 	}
 	t.returnUnusedEnergy(replaced, transferred)
 }
@@ -249,6 +251,16 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 	t.returnCommitment(unused)
 }
 
+// limitCarriedEnergy gives back the commitment for what an active call carries beyond limit.
+func (t *transaction) limitCarriedEnergy(limit units.WattHours) {
+	active := t.Calls.ListActive()
+	for index := range active {
+		if surplus := active[index].Carried - limit; surplus > 0 {
+			t.returnSurplus(&active[index], surplus)
+		}
+	}
+}
+
 // returnCarriedEnergy gives back the commitment for what calls carry beyond the needs of the calls that follow them.
 func (t *transaction) returnCarriedEnergy() {
 	active := t.Calls.ListActive()
@@ -263,10 +275,14 @@ func (t *transaction) returnCarriedEnergy() {
 				surplus, end = max(surplus-other.GetEnergy(), 0), other.GetDueEnd()
 			}
 		}
-		call.Carried -= surplus
-		t.UnusedRelease += surplus
-		t.returnCommitment(surplus)
+		t.returnSurplus(call, surplus)
 	}
+}
+
+func (t *transaction) returnSurplus(carrier *Call, surplus units.WattHours) {
+	carrier.Carried -= surplus
+	t.UnusedRelease += surplus
+	t.returnCommitment(surplus)
 }
 
 func (t *transaction) returnCommitment(unused units.WattHours) {

@@ -58,7 +58,7 @@ type CallRequest struct {
 	// Replaces is an open call that ends in the same entry, as does the actor's scheduled call with the same Reference.
 	// It needs cluster version 4.
 	Replaces CallID `json:",omitempty"`
-	// FollowingEnergy, beside Replaces, is the energy of the calls that will follow this one without a pause.
+	// FollowingEnergy, beside Replaces, is the energy of the calls that will follow the active one without a pause.
 	FollowingEnergy units.WattHours `json:",omitempty"`
 
 	Price TradePrice `json:",omitzero"`

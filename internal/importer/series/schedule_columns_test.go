@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func readChicagoSchedule(text, unit string) (Schedule, error) {
@@ -160,5 +162,13 @@ func TestTitleThatMentionsAnEndIsUnderstoodOrRefused(t *testing.T) {
 		require.ErrorContains(t, err, "may mean that the times are ends", title)
 		_, err = readChicagoSchedule(title+strings.Replace(rows, "time", "start", 1), "")
 		require.NoError(t, err, title)
+	}
+}
+
+func TestKnownIssueConventionInUnknownWordsIsIgnored(t *testing.T) {
+	for _, header := range []string{"time,kW (buy-sell)", "Times are period ending - 15 July|time,kW"} {
+		schedule, err := readChicagoSchedule(header+"|@ 17:00,1|@ 18:00,2", "")
+		isIgnored := err == nil && schedule.Sales[0].PowerKW > 0 && schedule.Sales[0].Start.UTC().Hour() == 22
+		expectedfailure.Run(t, header, func(t require.TestingT) { require.False(t, isIgnored, header) })
 	}
 }

@@ -100,7 +100,9 @@ func listControlWrites(current block, power units.Watts, timeout time.Duration) 
 		return []pointRange{{pointEnable, pointReversionTimeout}}
 	}
 	ranges := []pointRange{{pointEnable, pointReversionSetpoint}, {pointReversionEnable, pointReversionTimeout}}
-	if seconds, _ := current.getValue(pointReversionTimeout); power != 0 && timeout.Seconds() < seconds {
+	setpoint, _ := current.getValue(pointSetpoint)
+	isStop := power == 0 && setpoint != 0
+	if seconds, _ := current.getValue(pointReversionTimeout); !isStop && timeout.Seconds() < seconds {
 		slices.Reverse(ranges)
 	}
 	return ranges

@@ -8,6 +8,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
@@ -216,4 +217,17 @@ func TestDisabledControlIsAConflictOnlyBeforeTheTimerExpires(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, f.runSteps(time.Second).Faults, delay)
 	}
+}
+
+// A timer that rounds down looks like another client that clears WSetEna in the timer's last second.
+func TestKnownIssueEarlyReversionCountsAsAConflict(t *testing.T) {
+	f := newFixture(t, 0)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	f.elapsed.Add(int64(2500 * time.Millisecond))
+	_, err := f.ForwardRequest(
+		&request{UnitId: 1, Addr: sunspectest.AddressWSetEna, Quantity: 1, IsWrite: true, Args: []uint16{0}},
+	)
+	require.NoError(t, err)
+	faults := f.runSteps(time.Second).Faults
+	expectedfailure.Run(t, "false fault", func(t require.TestingT) { require.Zero(t, faults, "false fault") })
 }
