@@ -108,7 +108,10 @@ func TestTransferLeadership(t *testing.T) {
 	progress := followers[1].group.Progress().Members[followers[1].id-1]
 	require.Equal(t, c.members[followers[1].id-1], progress.Member)
 	require.True(t, progress.IsActive)
-	require.GreaterOrEqual(t, progress.MatchIndex, uint64(5))
+	// The two followers can commit an entry before the leader's own write has finished.
+	c.waitUntil("the new leader has saved index 5", func() bool {
+		return followers[1].group.Progress().Members[followers[1].id-1].MatchIndex >= 5
+	})
 }
 
 func TestApplyErrorStopsGroup(t *testing.T) {
