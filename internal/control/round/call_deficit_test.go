@@ -116,3 +116,17 @@ func TestLateReleaseCausesNoNewDeficit(t *testing.T) {
 	require.Positive(t, call.Released)
 	require.Zero(t, m.State.Ledger.GetDeficit())
 }
+
+func TestLostShareIsReplacedDuringACallBesideAnExpiredSite(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(0, true)
+	m.runFor(45 * time.Second)
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 3, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	site := &m.sites[len(m.sites)-1]
+	site.chargeWh, site.RatedPower = float64(site.ClientReserve), 0
+	m.runFor(5 * time.Second)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}

@@ -49,7 +49,8 @@ func (l *leader) removeOrderClaims(view *View, sites []allocator.Site) []allocat
 // covers. Only that outranks a call (D1). An expired site still enforces its share (E4).
 func (l *leader) computeLossDuringCalls(sites []allocator.Site) units.WattHours {
 	ledger := &l.State.Ledger
-	loss := min(ledger.ActiveCommitment, ledger.GetUncalledCommitment()-ledger.CallDeficit) - ledger.Enforced
+	confirmedLoss := ledger.GetUncalledCommitment() - ledger.CallDeficit - ledger.Confirmed
+	loss := min(ledger.ActiveCommitment-ledger.Enforced, confirmedLoss)
 	for index := range sites {
 		if site := &sites[index]; ledger.Rows[index].Counted {
 			loss -= max(min(site.Granted, site.GetCoverage())-site.Confirmed, 0)
