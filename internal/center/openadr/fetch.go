@@ -210,6 +210,7 @@ func markDeleted(saved *openadrstate.Event) { saved.IsDeleted, saved.IsApplied =
 func (c *connection) mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
 	now := received.ReceivedAt
 	var earlier parsedEvent
+	received.AwaitsProgram = true
 	if index := findLatestVersion(progress.Events, received.ID); index >= 0 {
 		saved := &progress.Events[index]
 		if saved.JSON == received.JSON && !saved.IsDeleted {
@@ -219,7 +220,7 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 			received.ReceivedAt = saved.ReceivedAt
 		}
 		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
-		received.MissedUntil = saved.MissedUntil
+		received.MissedUntil, received.AwaitsProgram = saved.MissedUntil, saved.AwaitsProgram || saved.IsDeleted
 		earlier, _ = parseEvent(*saved, c.settings.Mappings, progress.ProgramUnits...)
 		markDeleted(saved)
 	}
@@ -232,5 +233,7 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 			received.MissedUntil = max(received.MissedUntil, part.end)
 		}
 	}
+	received.AwaitsProgram = received.AwaitsProgram &&
+		hasUnknownUnits(received, c.settings.Mappings, progress.ProgramUnits)
 	progress.Events = append(progress.Events, received)
 }

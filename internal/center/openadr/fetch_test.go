@@ -172,3 +172,40 @@ func TestTransientErrorOfANeededProgramFailsThePoll(t *testing.T) {
 		require.Equal(t, "failing", f.pollAfter(0).State, status)
 	}
 }
+
+func TestNewEventWithoutUnitsWaitsForTheProgram(t *testing.T) {
+	const program = `{"id":"standby","payloadDescriptors":[{"payloadType":"DISPATCH_SETPOINT","units":%q}]}`
+	for _, test := range []struct {
+		status        int
+		units         string
+		expectedCalls []string
+	}{
+		{http.StatusOK, "W", nil},
+		{http.StatusOK, "KW", []string{"active 5kW 3540s"}},
+		{http.StatusNotFound, "", []string{"active 5kW 3540s"}},
+	} {
+		f := startFixture(t)
+		f.interceptRequests("GET /programs/standby", http.StatusServiceUnavailable, "{}")
+		f.setValue("prices", "PRICE", 0, "PT1H", 1, 1)
+		for _, value := range []float64{-4, -5} {
+			f.setValue("a", setpoint, 0, "PT1H", value, 1)
+			f.requireCallsAfter(20 * time.Second)
+		}
+		require.Contains(t, f.pollAfter(0).Events[0].Problem, "the program has not been read")
+		f.interceptRequests("GET /programs/standby", test.status, fmt.Sprintf(program, test.units))
+		f.requireCallsAfter(20*time.Second, test.expectedCalls...)
+		f.requirePricesAfter(0, map[time.Duration]float64{0: 1000})
+	}
+}
+
+func TestNewEventRunsWithTheLastAnswerForTheProgram(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusNotFound} {
+		f := startFixture(t)
+		f.interceptRequests("GET /programs/standby", status, `{"id":"standby"}`)
+		f.setValue("prices", "PRICE", 0, "PT1H", 1, 1)
+		f.pollAfter(0)
+		f.interceptRequests("GET /programs/standby", http.StatusServiceUnavailable, "{}")
+		f.SetCall("a", startNow, "PT1H", 5)
+		f.requireCallsAfter(time.Second, "active 5kW 3600s")
+	}
+}

@@ -93,6 +93,9 @@ type savedEvent struct {
 func (s *snapshot) parseEvents() (events []*savedEvent) {
 	for _, saved := range s.Progress.Events {
 		parsed, err := parseEvent(saved, s.Settings.Mappings, s.Progress.ProgramUnits...)
+		if saved.AwaitsProgram && hasUnknownUnits(saved, s.Settings.Mappings, s.Progress.ProgramUnits) {
+			parsed.segments, err = nil, cmp.Or(err, errUnknownUnits)
+		}
 		events = append(events, &savedEvent{Event: saved, parsedEvent: parsed, parseErr: err})
 	}
 	return events

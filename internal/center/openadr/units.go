@@ -19,6 +19,8 @@ import (
 // maxUnitsLength bounds the saved text of the program's units.
 const maxUnitsLength = 40
 
+var errUnknownUnits = errors.New("it states no units, and the program has not been read")
+
 var (
 	wattsByUnit     = map[string]float64{"W": 1, "KW": 1e3, "MW": 1e6}
 	wattHoursByUnit = map[string]float64{"WH": 1, "KWH": 1e3, "MWH": 1e6}
@@ -40,18 +42,22 @@ func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrsta
 	if err := c.sendOnce(ctx, http.MethodGet, path, nil, decodeInto(&program)); err != nil {
 		status, isAnswered := errors.AsType[statusError](err)
 		isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
-		if isAnswered && !isTransient &&
-			(status < http.StatusInternalServerError || status == http.StatusNotImplemented) {
-			return nil
+		if !isAnswered || isTransient ||
+			status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
+			return err
 		}
-		return err
+		program.PayloadDescriptors = progress.ProgramUnits
 	}
 	progress.ProgramUnits = nil
 	for _, mapping := range c.settings.Mappings {
-		if stated := findUnits(program.PayloadDescriptors, mapping.PayloadType); stated != "" {
-			progress.ProgramUnits = append(progress.ProgramUnits, openadrstate.PayloadUnits{
-				PayloadType: mapping.PayloadType, Units: fmt.Sprintf("%.*s", maxUnitsLength, stated),
-			})
+		stated := findUnits(program.PayloadDescriptors, mapping.PayloadType)
+		progress.ProgramUnits = append(progress.ProgramUnits, openadrstate.PayloadUnits{
+			PayloadType: mapping.PayloadType, Units: fmt.Sprintf("%.*s", maxUnitsLength, stated),
+		})
+	}
+	for index := range progress.Events {
+		if saved := &progress.Events[index]; saved.AwaitsProgram && !saved.IsDeleted {
+			saved.AwaitsProgram, saved.IsApplied = false, false
 		}
 	}
 	return nil
@@ -59,23 +65,30 @@ func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrsta
 
 // lacksUnits reports whether the event has a mapped payload or report for which only the program could state units.
 func (c *connection) lacksUnits(saved openadrstate.Event) bool {
-	var event struct {
-		Intervals                             []interval
-		PayloadDescriptors, ReportDescriptors []openadrstate.PayloadUnits
-	}
+	var event struct{ ReportDescriptors []openadrstate.PayloadUnits }
 	_ = json.Unmarshal([]byte(saved.JSON), &event) // parseEvent reports the error.
-	isUnstated := func(current payload) bool {
-		isMapped := scalesByAction[findMapping(c.settings.Mappings, current.Type).Action] != nil
-		return isMapped && findUnits(event.PayloadDescriptors, current.Type) == ""
-	}
-	return slices.ContainsFunc(
-		event.Intervals,
-		func(part interval) bool { return slices.ContainsFunc(part.Payloads, isUnstated) },
-	) ||
+	return hasUnknownUnits(saved, c.settings.Mappings, nil) ||
 		slices.ContainsFunc(
 			event.ReportDescriptors,
 			func(report openadrstate.PayloadUnits) bool { return report.Units == "" },
 		)
+}
+
+// hasUnknownUnits reports whether a mapped payload has neither units in the event nor an entry in programUnits.
+func hasUnknownUnits(
+	saved openadrstate.Event, mappings []openadrstate.Mapping, programUnits []openadrstate.PayloadUnits,
+) bool {
+	var event parsedEvent
+	_ = json.Unmarshal([]byte(saved.JSON), &event) // parseEvent reports the error.
+	isUnknown := func(current payload) bool {
+		hasType := func(entry openadrstate.PayloadUnits) bool { return entry.PayloadType == current.Type }
+		return scalesByAction[findMapping(mappings, current.Type).Action] != nil &&
+			findUnits(event.PayloadDescriptors, current.Type) == "" && !slices.ContainsFunc(programUnits, hasType)
+	}
+	return slices.ContainsFunc(
+		event.Intervals,
+		func(part interval) bool { return slices.ContainsFunc(part.Payloads, isUnknown) },
+	)
 }
 
 func findUnits(descriptors []openadrstate.PayloadUnits, payloadType string) string {

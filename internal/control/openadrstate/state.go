@@ -43,6 +43,8 @@ type Event struct {
 	ReportSentAt units.UnixMilli `json:",omitempty"`
 	// MissedUntil is the end of the newest interval that asked for a call and was over when it was received.
 	MissedUntil units.UnixMilli `json:",omitempty"`
+	// AwaitsProgram is set from the receipt of an event with unknown units until the server answers for the program.
+	AwaitsProgram bool `json:",omitempty"`
 }
 
 // PayloadUnits are the units that a descriptor states for a payload type.
@@ -56,7 +58,8 @@ type Progress struct {
 	Failure   string
 	Events    []Event
 
-	// The remaining fields need cluster version 4. ProgramUnits apply where an event states no units.
+	// The remaining fields need cluster version 4. ProgramUnits apply where an event states no units. They have an
+	// entry, possibly with empty Units, for each payload type that was mapped when the server answered for the program.
 	ProgramUnits []PayloadUnits `json:",omitempty"`
 	// PricedMappings, unless nil, are the earlier mappings from which the saved prices were derived.
 	PricedMappings []Mapping `json:",omitempty"`
@@ -67,7 +70,7 @@ func (p Progress) ConvertToVersion3() Progress {
 	p.Events, p.ProgramUnits, p.PricedMappings = slices.Clone(p.Events), nil, nil
 	for index := range p.Events {
 		event := &p.Events[index]
-		event.AwaitsReport, event.ReportSentAt, event.MissedUntil = false, 0, 0
+		event.AwaitsReport, event.ReportSentAt, event.MissedUntil, event.AwaitsProgram = false, 0, 0, false
 	}
 	return p
 }
