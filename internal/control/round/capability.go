@@ -146,10 +146,11 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 }
 
 // estimateCharge returns the charge of a site that has kept its reported power since its status. A discharge ends at
-// the rest level.
+// the rest level, and a charge at the capacity.
 func (v *View) estimateCharge(index units.SiteIndex) units.WattHours {
 	status, age := &v.Records[index].Status, v.Now.Sub(v.Records[index].SampledAt)
-	return max(status.Charge-status.Power.For(age), min(status.Charge, status.RestLevel))
+	charge := max(status.Charge-status.Power.For(age), min(status.Charge, status.RestLevel))
+	return min(charge, max(status.Charge, v.GetCapacity(index)))
 }
 
 // predictRestLevel returns the charge at which a site stops discharging once it has its saved floors.

@@ -23,6 +23,15 @@ func TestOfferExcludesEnergyDischargedSinceTheStatus(t *testing.T) {
 	require.InEpsilon(t, expected.KW(), m.getBlockOffer(dispatch.FleetRegion, start, time.Minute).Up.Power.KW(), 0.01)
 }
 
+func TestEstimatedChargeEndsAtTheCapacity(t *testing.T) {
+	m := newTightModel(0)
+	view := m.GetView(m.getTime())
+	status := &view.Records[0].Status
+	status.Charge, status.Power = view.GetCapacity(0)-1, -view.getRatedPower(0)
+	view.Now = view.Now.Add(lease.ReportInterval)
+	require.Equal(t, view.GetCapacity(0), view.estimateCharge(0))
+}
+
 func TestSilentSharesPutNoSaleAtRiskBeforeTheyExpire(t *testing.T) {
 	m := newTightModel(20 * units.KilowattHour)
 	const duration = 10 * time.Minute
