@@ -21,7 +21,10 @@ var (
 	// endingPattern matches a normalized name without its brackets and time zone.
 	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
 		`^(he|settlementdate|(time|date|valid|period|delivery)?(to|until|stop)(time|date|utc|local)?|bis|fin)$`)
-	endingWordPattern   = regexp.MustCompile(`\b(end|ends|ending|ende|until|till|stop|bis|fin)\b`)
+	endingWordPattern = regexp.MustCompile(
+		`\b(end|ends|ending|(intervall|perioden|stunden|liefer)?ende|until|till|stop|bis|fin)\b|` +
+			`^(date|time|stamp|hour|interval|period|\W)+\b(he|eo[ip]|ended|finish)\b`,
+	)
 	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
 	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
 	// endMentionPattern has a group for the text after the mention.
@@ -35,9 +38,20 @@ var (
 	endingStatementPattern = regexp.MustCompile(`(^|(^|[;:,.(-]) *((all|the|each) )?` + timeSubjects + ` )` +
 		`((is|are|marks?|shows?|denotes?|indicates?|represents?|refers?|stamped|given|shown|at|as|to|the) )*` +
 		`(` + intervalNames + `[- ]end|` + endOf + intervalNames + `)|[;,(-] *period[- ]ending`)
+	// unknownEndingPattern matches a clause that may say in other words that the times are ends.
+	unknownEndingPattern = regexp.MustCompile(
+		`\b(times|time ?stamps?|time( is| marks| refers| denotes| ?=)|zeitstempel|uhrzeit|horodat\w+)([^\w;][^;]*)?` +
+			`(\b(ends?|ending|ended|close|closes|finish|finishes|fin|he|eo[ip])|(\b|intervall|perioden)ende)\b|` +
+			`\b(preceding|previous|prior) (((half|quarter)[- ])?hour\b|interval\b|(5|10|15|30|60)[- ]?min)|` +
+			`\b(right|end)[- ](labell?ed|stamped)|\(he\)|\bhe ?0?1 ?(-|to) ?(he ?)?24\b`)
+	// calendarEndPattern matches the end of a span that is longer than an interval.
+	calendarEndPattern = regexp.MustCompile(`\b(day|week|month|year|(for|for the|billing) period)[- ]end\w*|` +
+		`\bend of (the )?(day|week|month|year|contract|report|file)\b`)
 	contradictionPattern = regexp.MustCompile(`\b(not|start\w*|begin\w*)\b`)
 	// periodDatePattern tells a title such as "Period ending 31 March", which names one end and no convention.
-	periodDatePattern   = regexp.MustCompile(`\bperiod[- ]end(s|ing)?\W+((date|time|on|\w+day)\W+)*(` + dateParts + `)`)
+	periodDatePattern = regexp.MustCompile(
+		`\bperiod[- ]end(s|ing)?[^\w);]+((date|time|on|\w+day)\W+)*(` + dateParts + `)`,
+	)
 	datePartPattern     = regexp.MustCompile(dateParts)
 	lengthPattern       = regexp.MustCompile(`\d+[- ]?(min|hour)|\b1[- ]+(to )?24\b`)
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
@@ -67,11 +81,11 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 			words = strings.TrimSuffix(words, match[1]) + lengthPattern.ReplaceAllString(match[1], "length")
 		}
 		mention := endMentionPattern.FindStringSubmatch(periodDatePattern.ReplaceAllString(words, ""))
-		if mention == nil {
+		if mention == nil && !unknownEndingPattern.MatchString(calendarEndPattern.ReplaceAllString(words, "")) {
 			continue
 		}
-		isStated := endingTermPattern.MatchString(words) ||
-			endingStatementPattern.MatchString(words) && !datePartPattern.MatchString(mention[1])
+		isStated := mention != nil && (endingTermPattern.MatchString(words) ||
+			endingStatementPattern.MatchString(words) && !datePartPattern.MatchString(mention[1]))
 		if isStated && !contradictionPattern.MatchString(words) && !levelPattern.MatchString(words) {
 			l.isEnding = true
 			l.notes = append(

@@ -55,7 +55,10 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	for index, value := range values {
 		samples[index].value = value
 	}
-	if err := parseDurations(data, columns, samples); err != nil {
+	if err := cmp.Or(
+		checkStatuses(data, valueColumns[0], samples),
+		parseDurations(data, columns, samples),
+	); err != nil {
 		return Schedule{}, err
 	}
 	sales, err := file.resolveSales(samples, cmp.Or(options.Location, time.UTC), columns.isEnding)

@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func readChicagoSchedule(text, unit string) (Schedule, error) {
@@ -54,6 +53,8 @@ func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
 		"Delivery Date,Hour Ending,kW|@,17:00,1|@,18:00,1|@,00:00,1":            `line 4: 00:00 may be on the day after`,
 		"Times in Eastern time|start,kW|@ 17:00,1|@ 18:00,1":                    `time zone "Eastern" is not America/Chicago`,
 		"Delivery Date,Start,kW|@,22:00,1|@,23:00,1|@,00:00,1":                  `line 4: 00:00 may be on the day after`,
+		"Times in CET; gate closure 12:00|start,kW|@ 17:00,1|@ 18:00,1":         `time zone "CET"`,
+		"start,Offset,kW|@ 17:00,+02:00,1|@ 18:00,+02:00,1":                     `"Offset", may be a UTC offset`,
 		"start (Europe/London),kW|@ 17:00,1|@ 18:00,1":                          `time zone "Europe/London"`,
 	} {
 		_, err := readChicagoSchedule(text, "")
@@ -83,6 +84,10 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 		"start,Forecast kW,Scheduled SoC kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
 		"start,kW,SoC after dispatch kWh|@ 22:00,300,9|@ 23:00,-400,8":                            "",
 		"start,Trade size kW,Trade ID|@ 22:00,300,9|@ 23:00,-400,8":                               "",
+		"Time (HE),kW|@ 23:00,300|2027-07-16 00:00,-400":                                          "",
+		"Intervallende,kW|@ 23:00,300|2027-07-16 00:00,-400":                                      "",
+		"start,Offset,kW|@ 22:00,-05:00,300|@ 23:00,-05:00,-400":                                  "",
+		"Times in UTC (sent 9:00)|start,kW|2027-07-16 03:00,300|2027-07-16 04:00,-400":            "",
 		"start,MW,MWh|@ 22:00,0.3,0.3|@ 23:00,-0.4,-0.4":                                          "",
 		"start,kW,State of charge (%),Trader|@ 22:00,300,80,Kim|@ 23:00,-400,60,Jo":               "",
 		"start,kW (+ = discharge; - = charge)|@ 22:00,300|@ 23:00,-400":                           "",
@@ -115,7 +120,7 @@ func TestSignConventionsAreRead(t *testing.T) {
 		"Net charge MW (charge-discharge)", "MW (charge - discharge)", "MW (buy minus sell)",
 		"MW (plus = charge, minus = discharge)", "MW (positiv = Laden, negativ = Entladen)", "MW (positive = load)",
 		"Sales MW (positive = load)", "MW (load positive)", "MW (+ = from grid)", "MW (negative = to grid)",
-		"Negative values mean output", "Charge MW (connected to grid)",
+		"Negative values mean output", "Charge MW (connected to grid)", "kW (>0 filling)",
 	} {
 		require.True(t, meansPositiveCharge(text), text)
 	}
@@ -165,10 +170,95 @@ func TestTitleThatMentionsAnEndIsUnderstoodOrRefused(t *testing.T) {
 	}
 }
 
-func TestKnownIssueConventionInUnknownWordsIsIgnored(t *testing.T) {
-	for _, header := range []string{"time,kW (buy-sell)", "Times are period ending - 15 July|time,kW"} {
-		schedule, err := readChicagoSchedule(header+"|@ 17:00,1|@ 18:00,2", "")
-		isIgnored := err == nil && schedule.Sales[0].PowerKW > 0 && schedule.Sales[0].Start.UTC().Hour() == 22
-		expectedfailure.Run(t, header, func(t require.TestingT) { require.False(t, isIgnored, header) })
+func TestUnknownDirectionIsRefusedByName(t *testing.T) {
+	for format, texts := range map[string][]string{
+		"time,%s": {
+			"kW (buy-sell)", "kW (import-export)", "Buy-Sell kW", "kW (+ into battery)", "kW into the battery",
+			"kW (positive: filling)", "kW (inflow positive)", "Inflow (+) kW", "In/Out kW (+/-)", "kW (+ve filling)",
+			"kW (load convention)", "kW (sign reversed)", "kW from grid", "Reg down kW", "aFRR NEG kW", "Load (kW)",
+			"kW in", "kW (in-out)", "Input power kW",
+		},
+		"%s|time,kW": {
+			"Positive values fill the battery", "Inflows are shown as positive", "Signs are inverted",
+			"Passive sign convention", "Position = buy-sell", "+: filling", "Negative values drain the battery",
+		},
+	} {
+		for _, text := range texts {
+			_, err := readChicagoSchedule(fmt.Sprintf(format, text)+"|@ 17:00,1|@ 18:00,2", "")
+			assert.ErrorContains(t, err, text, text)
+		}
+	}
+}
+
+func TestUnknownIntervalConventionIsRefusedByName(t *testing.T) {
+	for _, title := range []string{
+		"Times are period ending - 15 July", "Schedule (period ending) 15 July", "Timestamps mark the end",
+		"Times are end times", "Time = end of slot", "Values cover the preceding hour", "Times in HE",
+		"Each reading is for the previous 15 minutes", "Zeitstempel = Intervallende", "Right-labelled intervals",
+		"Timestamps show when each block closes", "Horodatage en fin de pas",
+	} {
+		text := title + "|time,kW|@ 17:00,1|@ 18:00,2"
+		_, err := readChicagoSchedule(text, "")
+		assert.ErrorContains(t, err, title, title)
+		_, err = ReadLoad(strings.NewReader(expandSchedule(text)), LoadOptions{})
+		assert.ErrorContains(t, err, title, title)
+	}
+}
+
+func TestHarmlessTitlesAndHeadingsChangeNoSale(t *testing.T) {
+	for format, texts := range map[string][]string{
+		"time,%s": {
+			"Scheduled power (+/-) kW", "kW (DA+ID)", "Solar + storage kW", "Load reduction kW", "Base load kW",
+			"Power in kW", "aFRR positive kW", "kW (sell-buy)", "kW (positive = delivery)", "kW (+ output)",
+			"Up/down kW", "Volume kW (positive or negative)", "kW (+ve = export)", "kW (+)", "kW to/from grid",
+			"Charge-discharge power (kW)", "kW (+ = output; - = input)",
+		},
+		"%s|time,kW": {
+			"Negative price hours", "--- End of report ---", "Comment: -", "A+ Energy", "Negative values are allowed",
+			"Real-time sales for the week ending Friday", "Data for period ending 31 July", "Month-end data",
+			"Data for the previous 24 hours", "Start time and end time as agreed", "Charge-discharge schedule",
+			"Delivery times for the week ending 18 July", "Times are local; billing period ending 31 July",
+			"Download time: 12:00; UTC", "Times in CT; gate closure 12:00 UTC", "Prices may be negative on Sunday",
+			"Times are local until the end of the month", "Positive values represent power sold; zero is idle",
+		},
+	} {
+		for _, text := range texts {
+			schedule, err := readChicagoSchedule(fmt.Sprintf(format, text)+"|@ 17:00,1|@ 18:00,2", "")
+			if assert.NoError(t, err, text) {
+				assert.Equal(t, "17 1", fmt.Sprint(schedule.Sales[0].Start.Hour(), schedule.Sales[0].PowerKW), text)
+			}
+		}
+	}
+}
+
+func TestRowThatMayNotBeSoldIsRefused(t *testing.T) {
+	const format = "start,kW,%s|@ 17:00,1,%s|@ 18:00,2,%s|@ 19:00,,Rejected"
+	for cells, isRefused := range map[[3]string]bool{
+		{"Status", "Accepted", "Rejected"}:         true,
+		{"Status", "CANCELLED", "CANCELLED"}:       true,
+		{"Order status", "Filled", "Open"}:         true,
+		{"Result", "Not awarded", "Not awarded"}:   true,
+		{"Status", "A", "R"}:                       true,
+		{"Note", "", "Cancelled by the trader"}:    true,
+		{"Bemerkung", "", "storniert"}:             true,
+		{"Accepted", "Y", "N"}:                     true,
+		{"is_cancelled", "false", "true"}:          true,
+		{"Status", "Confirmed", "Final"}:           false,
+		{"Status", "Submitted", "Submitted"}:       false,
+		{"Curtailment", "Inactive", "Inactive"}:    false,
+		{"Status", "Inactive", "Inactive"}:         true,
+		{"Status", "OK", ""}:                       false,
+		{"State", "Idle", "Discharging"}:           false,
+		{"Cancelled", "No", ""}:                    false,
+		{"Accepted", "Yes", "Yes"}:                 false,
+		{"Invoice status", "Paid", "Due"}:          false,
+		{"Note", "", "Replaces a cancelled trade"}: false,
+	} {
+		_, err := readChicagoSchedule(fmt.Sprintf(format, cells[0], cells[1], cells[2]), "")
+		if isRefused {
+			assert.ErrorContains(t, err, fmt.Sprintf("%q, may mean that the row is not sold", cells[0]), cells)
+		} else {
+			assert.NoError(t, err, cells)
+		}
 	}
 }

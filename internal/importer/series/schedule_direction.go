@@ -16,7 +16,7 @@ const directionAdvice = "give a charge as a negative power"
 var (
 	purchasePattern = regexp.MustCompile(`\b(buy|buys|buying|bought|purchas(e|es|ed|ing)|charg(e|es|ed|ing)|` +
 		`imports?|imported|consum\w+|withdraw\w*|absorb\w*|offtake|kauf\w*|einkauf|bezug|laden|ladung|achats?|` +
-		`soutirage|compras?|acquisto|(in)?koop)\b`)
+		`soutirage|compras?|acquisto|(in)?koop|into (the )?(batter(y|ies)|storage))\b`)
 	salePattern = regexp.MustCompile(`\b(sell|sells|selling|sold|sales?|discharg\w+|exports?|exported|generat\w+|` +
 		`inject\w*|verkauf\w*|einspeis\w+|entlad\w+|ventes?|ventas?|vendita|verkoop)\b`)
 	// sidePattern matches a whole cell that means a purchase in some markets.
@@ -34,10 +34,28 @@ var (
 	unknownStatementPattern = regexp.MustCompile(`[⊕⊖] ?((values?|numbers?|power) )?(=|means?|indicates?|when|if)` +
 		`[^PS,;)⊕⊖]*([,;)⊕⊖]|$)|\b(load|demand)[ =]*(is )?⊕ ?([,;)]|$)`)
 	// fromGridPattern and toGridPattern have a group for the sign, without which their words state no direction.
-	fromGridPattern = regexp.MustCompile(`([⊕⊖][ =:]*)from (?:the )?grid`)
-	toGridPattern   = regexp.MustCompile(`([⊕⊖][ =:]*)(?:in)?to (?:the )?grid`)
+	fromGridPattern = regexp.MustCompile(`([⊕⊖][ =:]*)(?:from (?:the )?grid|input\b)`)
+	toGridPattern   = regexp.MustCompile(`([⊕⊖][ =:]*)(?:(?:in)?to (?:the )?grid|(?:output|delivery)( ?[,;)/]|$))`)
 	// netPurchasePattern matches purchases less sales.
-	netPurchasePattern = regexp.MustCompile(`P ([-−–]|minus|less|net of) S|\bnet P([^/]|$)`)
+	netPurchasePattern = regexp.MustCompile(`P ([-−–]|minus|less|net of) S|\bnet P([^/]|$)|` +
+		`(P ?[-−–] ?S|\bin ?[-−–] ?out)( ?[^ \pL]| [km]?wh?\b|$)`)
+	// oppositeSignPattern matches the name of a convention in which a positive value is a charge.
+	oppositeSignPattern = regexp.MustCompile(`\b(load|consumer|passive|motor) (sign )?convention|\bnegated\b|` +
+		`\bsigns?\W+(is |are )?(revers|invert|flipp)ed|\b(opposite|reversed?|inverted|flipped) sign|\(inverted\)`)
+	// intakeNamePattern matches words that name a purchase only in the heading of the values.
+	intakeNamePattern = regexp.MustCompile(`(^|[^/])\b(from (the )?grid|down(ward)?)\b([^/]|$)|` +
+		`^(\W|\b(net|power|energy|battery|[km]?wh?)\b)*(load|demand|input|inflow|intake|draw|pump(ing)?|dec|in\W*$)` +
+		`(\W|\b(power|energy|in|[km]?wh?)\b)*$`)
+	// explicitSignPattern tells a sign from the punctuation of "Solar + storage" or "Comment: -".
+	explicitSignPattern = regexp.MustCompile(
+		`\b(positi[vf]|n[eé]gati[vf]|(pos|neg)\b)|[-+]ve\b|\([-+−–][)/]|(^|[(;,] ?)\+ ?[:\pL]|[<>]=? ?0`)
+	// bothSignsPattern matches two signs that only say that values are signed, unless wordPairPattern matches too.
+	bothSignsPattern = regexp.MustCompile(`[⊕⊖]( ?/ ?| or | and )?[-⊕⊖]`)
+	wordPairPattern  = regexp.MustCompile(`\b(in|out)\w* ?/ ?(in|out)`)
+	// neutralClausePattern matches a clause that gives its sign no meaning for the power.
+	neutralClausePattern = regexp.MustCompile(`\bpric(es?|ing)\b|^(\PL|\b(all|values?|numbers?|power|[km]?wh?|` +
+		`may|can|be|is|are|signed|allowed|permitted|possible|only)\b)*$`)
+	clauseSeparatorPattern = regexp.MustCompile(`[,;|]|\. `)
 	// leadingSignPattern matches the start of a statement whose sign comes first.
 	leadingSignPattern   = regexp.MustCompile(`\(([⊕⊖][^)]*[PS])`)
 	flagPattern          = regexp.MustCompile(`^(\pL|0|-?1|true|false|yes|no|ja|nein|oui|non)$`)
@@ -45,14 +63,16 @@ var (
 		`\b(action|(trade|deal) type|mode|flow|operation|sign|transaction type|direction|richtung|sens)\b|^type$`)
 	// otherMeaningPattern matches phrases in which a word of purchasePattern names no direction.
 	otherMeaningPattern = regexp.MustCompile(
-		`state of charge|purchase (agreement|order)|demand charges?|no charge`,
+		`state of charge|purchase (agreement|order)|demand charges?|no charge|` +
+			`positive (reserve|balancing|[am]frr)|[am]frr pos(itive?)?\b`,
 	)
 )
 
 // checkDirection refuses a file that may state a purchase or a charge in another way than by a negative value.
 func checkDirection(data table.Table, columns layout, valueColumn int) error {
 	heading := columns.getHeading(data, valueColumn)
-	if meansPositiveCharge(heading) {
+	isIntake := intakeNamePattern.MatchString(splitWords(heading)) && keepRunes(markConventions(heading), "S⊕⊖") == ""
+	if isIntake || meansPositiveCharge(heading) {
 		return fmt.Errorf(
 			"column %.60q may hold a charge as a positive value; rename it, and %s",
 			heading,
@@ -79,12 +99,15 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 func markConventions(text string) string {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
 	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1$2"), "${1}⊖$2$3$4")
-	words = toGridPattern.ReplaceAllString(fromGridPattern.ReplaceAllString(words, "${1}P"), "${1}S")
+	words = toGridPattern.ReplaceAllString(fromGridPattern.ReplaceAllString(words, "${1}P"), "${1}S$2")
 	return salePattern.ReplaceAllString(purchasePattern.ReplaceAllString(words, "P"), "S")
 }
 
 // meansPositiveCharge reports whether a heading or a title names only a purchase, or may state the opposite sign.
 func meansPositiveCharge(text string) bool {
+	if oppositeSignPattern.MatchString(splitWords(text)) {
+		return true
+	}
 	marked := leadingSignPattern.ReplaceAllString(markConventions(text), ";$1")
 	directions, signs := keepRunes(marked, "PS"), keepRunes(marked, "⊕⊖")
 	hasPurchase := strings.Contains(directions, "P")
@@ -98,11 +121,23 @@ func meansPositiveCharge(text string) bool {
 	statements := statementPattern.FindAllString(marked, -1)
 	if utf8.RuneCountInString(signs) != len(directions) {
 		if len(statements) != utf8.RuneCountInString(signs) {
-			return hasPurchase
+			return hasPurchase || explicitSignPattern.MatchString(splitWords(text)) && hasUnexplainedSign(marked)
 		}
 		directions = keepRunes(strings.Join(statements, ""), "PS")
 	}
 	return strings.NewReplacer("S", "⊕", "P", "⊖").Replace(directions) != signs
+}
+
+// hasUnexplainedSign reports whether a clause of marked, a result of markConventions, has a sign beside unknown words.
+func hasUnexplainedSign(marked string) bool {
+	if !wordPairPattern.MatchString(marked) {
+		marked = bothSignsPattern.ReplaceAllString(marked, "")
+	}
+	return slices.ContainsFunc(clauseSeparatorPattern.Split(marked, -1), func(clause string) bool {
+		signs := keepRunes(clause, "⊕⊖")
+		isPositiveSale := signs == "⊕" && strings.Contains(clause, "S")
+		return signs != "" && !isPositiveSale && !neutralClausePattern.MatchString(clause)
+	})
 }
 
 func keepRunes(text, runes string) string {

@@ -33,11 +33,13 @@ var (
 	windowsZonePattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[^)]*\) \pL{3}`)
 	zoneCaptionPattern = regexp.MustCompile(`(?i)\b(time ?zone|tz|times?|timestamps?|hours?)\b`)
 	// isolatedZonePattern matches a caption that ends in a zone, such as "Schedule (UTC)".
-	isolatedZonePattern  = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
-	offsetCaptionPattern = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
-	negatedOffsetPattern = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
-	clockInTextPattern   = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
-	zoneLabelAliases     = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
+	isolatedZonePattern   = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
+	offsetCaptionPattern  = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
+	negatedOffsetPattern  = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
+	clockInTextPattern    = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
+	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
+	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
+	zoneLabelAliases      = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
 )
 
 func parseStatedZone(text string) statedZone {
@@ -89,10 +91,8 @@ func (l *layout) findZones(data table.Table) {
 		return
 	}
 	for _, row := range l.captions {
-		text := strings.TrimSpace(strings.Join(row.Cells, " "))
-		// The zone of a time in the caption, such as that of the download, says nothing about the rows.
-		if clockInTextPattern.MatchString(text) ||
-			!zoneCaptionPattern.MatchString(text) && !isolatedZonePattern.MatchString(text) {
+		text := selectZoneClause(strings.TrimSpace(strings.Join(row.Cells, " ")))
+		if !zoneCaptionPattern.MatchString(text) && !isolatedZonePattern.MatchString(text) {
 			continue
 		}
 		if zone := parseStatedZone(text); zone.hasOffset && statesOffset(text) {
@@ -102,6 +102,32 @@ func (l *layout) findZones(data table.Table) {
 			l.zoneLabels = append(l.zoneLabels, zone.label)
 		}
 	}
+}
+
+// selectZoneClause returns the part of caption that may state the zone of the rows. The zone of a time of day, such as
+// that of the download, says nothing about them.
+func selectZoneClause(caption string) string {
+	if !clockInTextPattern.MatchString(caption) {
+		return caption
+	}
+	for _, clause := range clauseSeparatorPattern.Split(bracketedClockPattern.ReplaceAllString(caption, ""), -1) {
+		if rowTimesPattern.MatchString(clause) && !clockInTextPattern.MatchString(clause) {
+			return strings.TrimSpace(clause)
+		}
+	}
+	return ""
+}
+
+// checkOffsetColumn refuses a column named "Offset" whose first cell may be another UTC offset than that of location.
+func checkOffsetColumn(data table.Table, location *time.Location, first sample) error {
+	column := findColumn(data.Header, `^offset(h|hours)?$`)
+	cell := data.Rows[0].GetCell(column)
+	stated := parseStatedZone(cell)
+	if first.hasOffset || !stated.hasOffset || getOffset(first.wall.Add(-stated.offset).In(location)) == stated.offset {
+		return nil
+	}
+	return fmt.Errorf(`line %d: %.60q in column %d, %q, may be a UTC offset; name it "UTC offset", or remove it`,
+		first.line, cell, column+1, data.Header.GetCell(column))
 }
 
 // statesOffset tells a caption with an offset from "Times are local, not UTC" and "Schedule for day +2".
@@ -114,7 +140,8 @@ func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sampl
 	if columns.location == nil {
 		return nil
 	}
-	if err := columns.checkCaptionOffset(samples); err != nil {
+	err := cmp.Or(columns.checkCaptionOffset(samples), checkOffsetColumn(data, columns.location, samples[0]))
+	if err != nil {
 		return err
 	}
 	zoneColumn, isChecked := findColumn(data.Header, zoneColumnPattern), map[string]bool{"": true}
