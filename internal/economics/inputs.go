@@ -71,6 +71,8 @@ type Inputs struct {
 	Sites        []Site
 	FleetSize    int
 	ClosedMonths commercial.ClosedMonths
+	// DiscardedUntil is fleet.State.TelemetryDiscardedUntil.
+	DiscardedUntil units.UnixMilli
 	// StartZones and EndZones hold, by site ID, the time zones in which the adjacent months were closed, if they were.
 	StartZones, EndZones map[string]string
 	// Reservation is nil unless this node leads and energy is sold ahead.
@@ -88,6 +90,8 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 		Regions:      slices.Clone(state.Regions),
 		FleetSize:    len(state.Sites),
 		ClosedMonths: state.ClosedMonths,
+
+		DiscardedUntil: state.TelemetryDiscardedUntil,
 	}
 	if inputs.Saved.Revision == (lease.Version{}) {
 		return inputs

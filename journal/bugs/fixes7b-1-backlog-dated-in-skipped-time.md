@@ -8,4 +8,4 @@
 - **Rejected:** A span without a request in the skipped time would displace schedules after a step back into that time.
 - **Test:** `TestInstantBeforeAStepForwardIsDatedWithoutIt`.
 - **Cost:** Two fields in the state and in the gateway feed.
-- **Open:** By reading, a backlog from before a step back, or from before two steps, is still shifted.
+- **Fixed later:** [A backlog from before a step back, or two steps](lead-backlog-across-clock-steps.md).

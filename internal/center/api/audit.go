@@ -62,7 +62,7 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 		return
 	}
 	record := client.AuditRecord{
-		Time:      time.Now(),
+		Time:      s.getCalendarTime(),
 		Actor:     cmp.Or(actor, anonymousActor),
 		Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
 		SiteID:    findPathSite(request),

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,17 +19,19 @@ import (
 type countingStore struct {
 	RecordStore
 	savedCount int
+	newest     []recordstore.Item
 }
 
 func (c *countingStore) SaveRecords(_ context.Context, _ recordstore.Kind, records []recordstore.Item) error {
 	c.savedCount += len(records)
+	c.newest = records
 	return nil
 }
 
 // countRecordsAtAnswer returns the number of audit records that a crash just after the answer would leave.
 func countRecordsAtAnswer(t *testing.T, failure *client.Error) int {
 	store := &countingStore{}
-	server := &Server{auditQueue: &audit.Queue{}, records: store}
+	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, backupPath, nil)
 	server.auditRequest(request, "dispatcher", nil, failure)
 	return store.savedCount
@@ -36,6 +39,19 @@ func countRecordsAtAnswer(t *testing.T, failure *client.Error) int {
 
 func TestRequestOutsideTheLogIsAuditedBeforeItsAnswer(t *testing.T) {
 	require.Equal(t, 1, countRecordsAtAnswer(t, nil))
+}
+
+func TestRequestOutsideTheLogIsAuditedInCalendarTime(t *testing.T) {
+	store, calendarTime := &countingStore{}, time.Date(2020, 7, 14, 10, 0, 0, 0, time.UTC)
+	server := &Server{auditQueue: &audit.Queue{}, records: store}
+	server.getCalendarTime = func() time.Time { return calendarTime }
+	server.auditRequest(
+		httptest.NewRequestWithContext(t.Context(), http.MethodPost, backupPath, nil),
+		"alice",
+		nil,
+		nil,
+	)
+	require.Contains(t, string(store.newest[0].Value), calendarTime.Format(time.RFC3339))
 }
 
 func TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest(t *testing.T) {

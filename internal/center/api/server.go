@@ -74,6 +74,8 @@ type Config struct {
 	// Dial opens a TCP connection to another node.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
+	// GetCalendarTime dates audit records. It must not block, because refused requests call it too.
+	GetCalendarTime func() time.Time
 }
 
 // Server is one node's operator API.
@@ -96,6 +98,8 @@ type Server struct {
 	auditQueue *audit.Queue
 	metrics    serverMetrics
 
+	getCalendarTime func() time.Time
+
 	cluster Cluster
 	members atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
@@ -109,7 +113,7 @@ type Server struct {
 func New(settings Config) *Server {
 	s := &Server{
 		backend: settings.Backend, telemetry: settings.Telemetry, node: settings.Node, cluster: settings.Cluster,
-		records: settings.Records, auditQueue: settings.AuditQueue,
+		records: settings.Records, auditQueue: settings.AuditQueue, getCalendarTime: settings.GetCalendarTime,
 		sampler: settings.Sampler, reports: settings.Reports, settlement: settings.Settlement,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}

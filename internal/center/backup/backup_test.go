@@ -100,7 +100,11 @@ func TestSurvivorWithoutTelemetryIsRecoveredOnlyIfThatIsDiscarded(t *testing.T) 
 	options.DiscardsTelemetry = false
 	_, err = ForceRecovery(config.GetNodeFile(options.ClusterDirectory, 7), options)
 	require.NoError(t, err, "the new voter's telemetry must be readable")
-	require.Equal(t, 3, readControlState(t, options, 10).CountAdmittedSites())
+	state := readControlState(t, options, 10)
+	require.Equal(t, 3, state.CountAdmittedSites())
+	const firstEntryTime fleet.UnixMilli = 1_900_000_000_000
+	state.Apply(state.Version.Index+1, 1, &fleet.Command{Kind: fleet.KindDispatch, Time: firstEntryTime})
+	require.Equal(t, firstEntryTime, state.TelemetryDiscardedUntil)
 }
 
 // version1Path is a backup in format version 1, with the enrolled sites clinic, school and depot and the tokens alice

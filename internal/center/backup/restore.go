@@ -115,7 +115,11 @@ func ForceRecovery(path string, options Options) (Restored, error) {
 			if err != nil {
 				return 0, err
 			}
-			return consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
+			index, err := consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
+			if options.DiscardsTelemetry {
+				control.state.MarkTelemetryDiscarded()
+			}
+			return index, err
 		},
 		stageTelemetry: func(string) (*telemetry.StagedStore, error) {
 			if telemetryErr != nil {

@@ -111,3 +111,12 @@ func (n *Node) ConvertToFleetTime(instant units.Instant) time.Time {
 	converter, _ := n.timeConverter.Load().(contact.TimeConverter)
 	return converter.ConvertInstant(instant)
 }
+
+// GetCalendarTime takes no lock. Before the first FlushRecords, it returns the wall clock.
+func (n *Node) GetCalendarTime() time.Time {
+	at := n.host.ReadClocks()
+	if n.timeConverter.Load() == nil {
+		return at.Wall
+	}
+	return n.ConvertToFleetTime(at.Now)
+}

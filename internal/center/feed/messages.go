@@ -120,8 +120,12 @@ func codeHeader(c *codec.Codec, header *Header) {
 	codec.Int(c, 7, &header.Calendar.AcceptedSteps)
 	codec.Int(c, 8, &header.Calendar.HeldStep)
 	codec.Int(c, 9, &header.SiteCount)
-	codec.Int(c, 10, &header.Calendar.SkippedTime)
-	codeTime(c, 11, &header.Calendar.SkippedUntil)
+	codec.List(c, 12, &header.Calendar.RecentSteps, contact.MaxRecentStepCount, codeAcceptedStep)
+}
+
+func codeAcceptedStep(c *codec.Codec, step *contact.AcceptedStep) {
+	codec.Int(c, 1, &step.Time)
+	codec.Int(c, 2, &step.Size)
 }
 
 func codeTime(c *codec.Codec, tag codec.Tag, value *time.Time) {

@@ -259,7 +259,8 @@ func (n *node) createOperatorAPI() {
 	n.operatorAPI = api.New(api.Config{
 		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
 		Sampler: sampler, Reports: reports, Settlement: settlements, AuditQueue: auditQueue, Logger: n.Logger,
-		ServerTLS: n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
+		GetCalendarTime: n.backend.plane.GetCalendarTime,
+		ServerTLS:       n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},

@@ -31,6 +31,8 @@ type MeterValue struct {
 	IsFinal bool
 	// IsExpired is set if Net is an estimate because retention has deleted readings.
 	IsExpired bool
+	// IsBeforeReadings is set if the site has no valid reading before the time.
+	IsBeforeReadings bool
 	// IsAfterReadings is set if the site has no valid reading at or after the time, in its newest pass.
 	IsAfterReadings bool
 	// HasIsland is set if energy is left out within the TotalInterval of this time.
@@ -164,8 +166,9 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 				units.WattHours(TotalInterval.Milliseconds())
 		}
 		if value.epoch == nil && !isExpired {
-			value.IsKnown = q.extent.HasStart && interval.FromUnixMilli <= q.extent.FromUnixMilli &&
+			value.IsBeforeReadings = interval.FromUnixMilli <= q.extent.FromUnixMilli &&
 				curve.countPoints(TimeRange{math.MinInt64, at}) == 0
+			value.IsKnown = q.extent.HasStart && value.IsBeforeReadings
 			value.IsAfterReadings = interval.ToUnixMilli >= q.extent.ToUnixMilli &&
 				curve.countPoints(TimeRange{at, math.MaxInt64}) == 0
 		}

@@ -88,6 +88,9 @@ const maxRevisionCount = 20
 type Revision struct {
 	Time    units.UnixMilli
 	Message string
+	// DroppedDuration is the time for which dropped revisions held between this one and the next.
+	// It is zero before cluster version 4.
+	DroppedDuration units.UnixMilli `json:",omitempty"`
 }
 
 // GetNewestRevision returns the last of Revisions, or else the first message.
@@ -99,17 +102,22 @@ func (a *Alarm) GetNewestRevision() Revision {
 }
 
 // addRevision stays within maxRevisionCount by dropping the revision that held for the shortest time.
-func (a *Alarm) addRevision(revision Revision) {
+func (a *Alarm) addRevision(revision Revision, hasVersion4 bool) {
 	a.Revisions = append(slices.Clone(a.Revisions), revision)
 	if len(a.Revisions) <= maxRevisionCount {
 		return
 	}
-	getDuration := func(index int) units.UnixMilli { return a.Revisions[index+1].Time - a.Revisions[index].Time }
+	getDuration := func(index int) units.UnixMilli {
+		return a.Revisions[index+1].Time - a.Revisions[index].Time - a.Revisions[index].DroppedDuration
+	}
 	shortest := 0
 	for index := range maxRevisionCount {
 		if getDuration(index) < getDuration(shortest) {
 			shortest = index
 		}
+	}
+	if shortest > 0 && hasVersion4 {
+		a.Revisions[shortest-1].DroppedDuration += a.Revisions[shortest+1].Time - a.Revisions[shortest].Time
 	}
 	a.Revisions = slices.Delete(a.Revisions, shortest, shortest+1)
 }
@@ -188,13 +196,13 @@ type Update struct {
 }
 
 // ApplyUpdate removes the archived alarms, and saves the revisions and the observations.
-func (l *Log) ApplyUpdate(update *Update) {
+func (l *Log) ApplyUpdate(update *Update, hasVersion4 bool) {
 	l.Alarms = slices.DeleteFunc(slices.Clone(l.Alarms), func(alarm Alarm) bool {
 		return slices.Contains(update.Archived, alarm.ID)
 	})
 	for _, revised := range update.Revisions {
 		if open := l.FindOpen(revised.Name); open != nil && open.GetNewestRevision().Message != revised.Message {
-			open.addRevision(Revision{Time: revised.Since, Message: revised.Message})
+			open.addRevision(Revision{Time: revised.Since, Message: revised.Message}, hasVersion4)
 		}
 	}
 	for _, observed := range update.Observations {

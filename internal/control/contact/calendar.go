@@ -19,9 +19,16 @@ type SavedCalendar struct {
 	NewestTime time.Time
 	// AcceptedSteps is the sum of all accepted steps, and HeldStep the step that was held at the newest entry.
 	AcceptedSteps, HeldStep time.Duration
-	// SkippedTime is the newest accepted step if it led forward, and SkippedUntil is its target.
-	SkippedTime  time.Duration
-	SkippedUntil time.Time
+	RecentSteps             []AcceptedStep
+}
+
+// MaxRecentStepCount bounds SavedCalendar.RecentSteps.
+const MaxRecentStepCount = 32
+
+// AcceptedStep is a step of calendar time by Size. Time includes no accepted step, so it never repeats.
+type AcceptedStep struct {
+	Time units.UnixMilli
+	Size time.Duration
 }
 
 // TimeConverter converts instants of the monotonic clock to calendar time.
@@ -35,11 +42,14 @@ func (e *Exchange) GetTimeConverter(at Time) TimeConverter {
 	return TimeConverter{time.Duration(e.GetFleetTime(at).UnixNano() - int64(at.Now)), e.calendar.saved}
 }
 
-// ConvertInstant dates an instant from before the newest step forward without that step, as the trades of its time are.
+// ConvertInstant dates an instant without the steps that were accepted after it, as the trades of its time are.
 func (c TimeConverter) ConvertInstant(instant units.Instant) time.Time {
 	converted := time.Unix(0, int64(instant.Add(c.offset)))
-	if converted.Before(c.saved.SkippedUntil) {
-		return converted.Add(-c.saved.SkippedTime)
+	withoutSteps := converted.Add(-c.saved.AcceptedSteps)
+	for _, step := range c.saved.RecentSteps {
+		if withoutSteps.Before(step.Time.Time()) {
+			converted = converted.Add(-step.Size)
+		}
 	}
 	return converted
 }

@@ -37,10 +37,9 @@ type Calendar struct {
 	RepeatedUntil UnixMilli     `json:",omitempty"`
 	// StepCount is the number of accepted steps that Time includes, from cluster version 4 on.
 	StepCount int `json:",omitempty"`
-	// SkippedTime is the newest accepted step if it led forward, and SkippedUntil is its target.
-	// Both are zero before cluster version 4.
-	SkippedTime  time.Duration `json:",omitempty"`
-	SkippedUntil UnixMilli     `json:",omitempty"`
+	// RecentSteps holds the newest contact.MaxRecentStepCount accepted steps, from cluster version 4 on.
+	// It is never modified in place.
+	RecentSteps []contact.AcceptedStep `json:",omitempty"`
 	// Term is that of the entry of Time. It is zero before cluster version 4.
 	Term uint64
 }
@@ -57,12 +56,10 @@ func (c *Calendar) BoundRepeatedTime(timestamp UnixMilli) time.Duration {
 func (c *Calendar) GetSaved() contact.SavedCalendar {
 	saved := contact.SavedCalendar{
 		AcceptedSteps: c.AcceptedSteps, HeldStep: c.Steps.Held - (c.AcceptedSteps - c.Steps.Accepted),
+		RecentSteps: c.RecentSteps,
 	}
 	if c.Time != 0 {
 		saved.NewestTime = c.Time.Add(-c.Steps.Accepted).Time()
-	}
-	if c.SkippedTime != 0 {
-		saved.SkippedTime, saved.SkippedUntil = c.SkippedTime, c.SkippedUntil.Time()
 	}
 	return saved
 }
@@ -79,10 +76,13 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 	if refusal := t.checkStepTarget(t.command.Time.Add(steps.Held)); refusal != nil && t.HasVersion4() {
 		return refusal
 	}
-	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
-	t.Calendar.SkippedTime, t.Calendar.SkippedUntil = 0, 0
-	if steps.Held > 0 && t.HasVersion4() {
-		t.Calendar.SkippedTime, t.Calendar.SkippedUntil = steps.Held, t.command.Time.Add(steps.Held)
+	// size is 0 if an earlier request has accepted the same step.
+	size := steps.Accepted + steps.Held - t.Calendar.AcceptedSteps
+	t.Calendar.AcceptedSteps += size
+	if size != 0 && t.HasVersion4() {
+		step := contact.AcceptedStep{Time: t.command.Time.Add(-steps.Accepted), Size: size}
+		recent := append(slices.Clip(t.Calendar.RecentSteps), step)
+		t.Calendar.RecentSteps = recent[max(len(recent)-contact.MaxRecentStepCount, 0):]
 	}
 	if steps.Held < 0 && t.HasVersion4() {
 		t.Calendar.StepsBack -= steps.Held

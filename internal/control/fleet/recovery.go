@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"math"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -21,6 +22,9 @@ func (s *State) StartEpoch(epoch uint64) {
 	}
 }
 
+// MarkTelemetryDiscarded records that the stored readings up to the first entry of the next recovery epoch are lost.
+func (s *State) MarkTelemetryDiscarded() { s.TelemetryDiscardedUntil = math.MaxInt64 }
+
 // cancelRecoveredTrades ends the orders, schedules and signals at the first entry of a recovery epoch, because a lost
 // entry may have ended them. Standby calls stay open, because they are owed to the utility.
 func (t *transaction) cancelRecoveredTrades() {
@@ -28,7 +32,7 @@ func (t *transaction) cancelRecoveredTrades() {
 		return
 	}
 	now := t.command.Time
-	t.AwaitsTradeCancellation = false
+	t.AwaitsTradeCancellation, t.TelemetryDiscardedUntil = false, min(t.TelemetryDiscardedUntil, now)
 	t.SignalHistory = t.CopySignalHistory(now) // Settlement needs the last value of each signal too.
 	t.advanceTargets(t.command)
 	t.Orders.closeOrders(t.command, OrderCancelled, func(*Order) bool { return true })

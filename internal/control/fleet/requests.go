@@ -42,7 +42,7 @@ func (t *transaction) applyRequest(request *Request) {
 	case change.UpdateOpenADR != nil:
 		t.applyOpenADRProgress(change)
 	case change.UpdateAlarms != nil:
-		t.Alarms.ApplyUpdate(change.UpdateAlarms)
+		t.Alarms.ApplyUpdate(change.UpdateAlarms, t.HasVersion4())
 	case change.MeterCall != nil:
 		t.applyCallMetering(change.MeterCall)
 	case change.UpdateSettlement != nil:

@@ -108,6 +108,8 @@ type State struct {
 	AwaitsTradeCancellation bool
 	// LastLostCallID is the highest ID of a standby call that only the telemetry of a recovery has held.
 	LastLostCallID CallID
+	// TelemetryDiscardedUntil is the time up to which a recovery has discarded the stored readings, or 0.
+	TelemetryDiscardedUntil UnixMilli
 
 	Credentials credential.Sites
 	Tokens      credential.Tokens

@@ -71,6 +71,9 @@ func (r Report) ListCompleteness() []Completeness {
 	for index := range r.Sites {
 		site := &r.Sites[index]
 		start, end := max(firstAt, site.monthStart), min(site.extent.checkedAt, site.monthEnd)
+		if site.monthStart < r.discardedUntil { // The fleet began before its first stored reading.
+			start = site.monthStart
+		}
 		period := max(end.Time().Sub(start.Time()), 0)
 		metered := time.Duration(site.extent.count) * lease.ReportInterval
 		list[index] = Completeness{Period: period, Metered: min(metered, period)}
@@ -83,7 +86,7 @@ func (r Report) DescribeGap() string {
 	for index, completeness := range r.ListCompleteness() {
 		site := &r.Sites[index]
 		switch {
-		case site.lacksReadings(completeness):
+		case site.lacksReadings(completeness), site.monthStart < r.discardedUntil && !completeness.IsComplete():
 			return fmt.Sprintf("the earnings of site %q lack readings", site.SiteID)
 		case !site.unpricedAt.IsZero():
 			return fmt.Sprintf("the earnings of site %q lack a price at %s",

@@ -247,3 +247,16 @@ func TestMonthOfASiteThatTheClosedMonthLacksStartsInUTC(t *testing.T) {
 	f.inputs.Saved.Terms[0].TimeZone, f.inputs.StartZones = "America/Phoenix", map[string]string{"other": "UTC"}
 	require.EqualValues(t, 60_000, f.updateReport().Sold)
 }
+
+// The fleet's stored readings begin with a boot on the last day of July.
+func TestMonthWithDiscardedReadingsIsIncomplete(t *testing.T) {
+	f := newSiteFixture(t)
+	f.fleetStart = august.Add(-24 * time.Hour)
+	f.addUsage(f.fleetStart, august.Add(time.Hour), 0)
+	for _, discardedUntil := range []int64{0, f.fleetStart.UnixMilli()} {
+		f.inputs.DiscardedUntil = units.UnixMilli(discardedUntil)
+		f.updateReport()
+		require.Equal(t, discardedUntil == 0, f.report.ListCompleteness()[0].IsComplete())
+		require.Equal(t, discardedUntil == 0, f.report.DescribeGap() == "")
+	}
+}

@@ -24,6 +24,8 @@ type Report struct {
 	saved commercial.Inputs
 	// fleetStart, unless zero, is a time by which the fleet had readings.
 	fleetStart fleet.UnixMilli
+	// discardedUntil is that of economics.Inputs.
+	discardedUntil fleet.UnixMilli
 }
 
 // UpdateReport settles month for inputs.Sites, and copies from previous each site whose inputs are unchanged.
@@ -32,6 +34,7 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 	getVersion func(units.SiteIndex) telemetry.UsageVersion, readUsage telemetry.UsageReader,
 ) (Report, error) {
 	report := Report{Sites: make([]Earnings, len(inputs.Sites)), month: month, saved: inputs.Saved}
+	report.discardedUntil = inputs.DiscardedUntil
 	if !previous.month.Equal(month) {
 		previous = Report{}
 	}

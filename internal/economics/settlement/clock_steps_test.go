@@ -67,7 +67,7 @@ func (f *stepFixture) runSeconds(count int, changes ...fleet.Change) {
 		f.now += 1000
 	}
 	copied := CopyInputs(f.state, f.now)
-	f.inputs.Trades, f.inputs.Horizon = copied.Trades, copied.Horizon
+	f.inputs.Trades, f.inputs.Horizon, f.inputs.RepeatedUntil = copied.Trades, copied.Horizon, copied.RepeatedUntil
 	f.service.ObserveStepCount(f.state.Calendar.StepCount)
 	f.recordIntervals()
 }
@@ -195,4 +195,20 @@ func TestOrderInRepeatedTimeDisplacesNoStoredSchedule(t *testing.T) {
 	f.service.ObserveStepCount(1)
 	f.recordIntervals()
 	require.EqualValues(t, 7_200, f.listRows()["schedule-1"].Metered)
+}
+
+// The sites are cut off before the step, so no reading shows that the second pass of the order is missing.
+func TestBacklogOfRepeatedTimeUpdatesAnExactLine(t *testing.T) {
+	f := newStepFixture(t, time.Minute)
+	f.applyChanges(0, fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 7_200, Duration: 30 * time.Second}})
+	f.runSeconds(10)
+	f.stepClocks(-40 * time.Second)
+	f.runSeconds(30)
+	all := f.tradedSeconds
+	f.tradedSeconds = all[:10]
+	f.runSeconds(600)
+	require.EqualValues(t, 20, f.listRows()["order-1"].Metered)
+	f.tradedSeconds, f.backlogCount = all, 20
+	f.runSeconds(10)
+	require.EqualValues(t, 60, f.listRows()["order-1"].Metered)
 }

@@ -45,6 +45,7 @@ func (s *Service) readMeters(ctx context.Context, sites []placement, scope int, 
 				if err != nil {
 					return fmt.Errorf("read the meter of site %q: %w", site.ID, err)
 				}
+				site.markDiscarded(times, values)
 				mutex.Lock()
 				visit(index, values)
 				mutex.Unlock()
@@ -53,6 +54,16 @@ func (s *Service) readMeters(ctx context.Context, sites []placement, scope int, 
 		})
 	}
 	return tasks.Wait()
+}
+
+// markDiscarded marks as unknown each of values, at times, that precedes the site's readings only because earlier ones
+// were discarded.
+func (s Site) markDiscarded(times []int64, values []telemetry.MeterValue) {
+	for index := 0; index < len(times) && times[index] < int64(s.DiscardedUntil); index++ {
+		if value := &values[index]; value.IsBeforeReadings {
+			value.IsKnown, value.IsAfterReadings = false, false
+		}
+	}
 }
 
 // dataQuality says how well the readings of a site determine its energy in a period.

@@ -133,7 +133,9 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 // isOutdated reports whether metering the lines of the interval at start could change them.
 func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines []Line) bool {
 	return slices.ContainsFunc(lines, func(line Line) bool {
-		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap
+		// In repeated time, the readings of one pass hide that a site has yet to send those of another.
+		mayLackPass := line.Pass > 0 && start < inputs.RepeatedUntil
+		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap || mayLackPass
 		isUnclassified := line.MissingSiteCount > 0 && line.Awaited == nil && !line.IsFinal
 		return line.Version == 0 || isInexact && line.Fingerprint != d.fingerprints[start] ||
 			isUnclassified && start >= d.reclassifyFrom

@@ -23,6 +23,8 @@ var tradeStart = fleet.UnixMilli(time.Date(2027, 7, 14, 10, 0, 0, 0, time.UTC).U
 type fakeStore struct {
 	// silentCount is the number of sites without readings.
 	silentCount int
+	// backlogCount is added to the reading count of each interval.
+	backlogCount int
 	// editValue, if set, changes each value that the meters return.
 	editValue func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue)
 	// island is the whole intervals in which the first site supplies its building.
@@ -63,7 +65,7 @@ func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]tele
 	intervals := make([]telemetry.IntervalUsage, 12)
 	for index := range intervals {
 		intervals[index].StartUnixMilli = int64(tradeStart + fleet.UnixMilli(index)*intervalLength)
-		intervals[index].Load.Count = int64(150 * (2 - f.silentCount))
+		intervals[index].Load.Count = int64(150*(2-f.silentCount) + f.backlogCount)
 	}
 	return intervals, nil
 }

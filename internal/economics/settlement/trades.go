@@ -90,12 +90,16 @@ type Site struct {
 	// IsInactive is set for a site that is retired, or has never had a lease.
 	IsInactive    bool
 	FormerRegions []fleet.FormerRegion
+	// DiscardedUntil is the time up to which a recovery may have discarded readings of the site, or 0.
+	DiscardedUntil fleet.UnixMilli
 }
 
 // Inputs is a copy of the control state that settlement needs.
 type Inputs struct {
 	// Horizon is the time up to which sites in contact have saved their readings.
 	Horizon fleet.UnixMilli
+	// RepeatedUntil is that of fleet.Calendar.
+	RepeatedUntil fleet.UnixMilli
 	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
 	// Sites is indexed like the ledger.
@@ -115,7 +119,8 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	inputs := &Inputs{
 		Horizon: GetHorizon(now), Sites: make([]Site, len(state.Sites)), Regions: slices.Clone(state.Regions),
 		Economics: state.Economics, ClosedMonths: state.ClosedMonths, IsUpgrading: state.IsUpgrading(),
-		Trades: make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
+		Trades:        make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
+		RepeatedUntil: state.Calendar.RepeatedUntil,
 	}
 	for index := range inputs.Sites {
 		row := &state.Ledger.Rows[index]
@@ -123,6 +128,9 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 			ID: state.Sites[index].ID, Region: row.Region, RatedPower: state.Sites[index].RatedPower,
 			IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
 			FormerRegions: state.Sites[index].FormerRegions,
+		}
+		if row.State != escrow.NeverLeased {
+			inputs.Sites[index].DiscardedUntil = state.TelemetryDiscardedUntil
 		}
 	}
 	for _, closed := range state.ClosedMonths {

@@ -110,7 +110,7 @@ func StartCluster(t testing.TB) *Cluster {
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial:    c.dialNode,
 			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}, settlements),
-			Settlement: settlements, AuditQueue: auditQueue, Logger: logger,
+			Settlement: settlements, AuditQueue: auditQueue, Logger: logger, GetCalendarTime: time.Now,
 		})
 		c.samplers = append(c.samplers, sampler)
 		c.AlarmRecorders = append(c.AlarmRecorders, alarming.NewRecorder(replica, &c.records))

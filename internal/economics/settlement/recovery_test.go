@@ -1,0 +1,36 @@
+package settlement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// The first site has no reading until after the order: it has booted since, or is retired.
+func TestTradeWithDiscardedReadingsIsIncomplete(t *testing.T) {
+	for _, isRetired := range []bool{false, true} {
+		for discardedUntil, expected := range map[fleet.UnixMilli]client.SettlementStatus{
+			tradeStart: client.SettlementComplete, tradeStart.Add(90 * time.Minute): client.SettlementIncomplete,
+		} {
+			f := newFixture(t)
+			f.inputs.Sites[0].IsInactive = isRetired
+			f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+				if site == 0 {
+					*value = telemetry.MeterValue{
+						IsKnown: !isRetired, IsFinal: !isRetired, IsBeforeReadings: true, IsAfterReadings: isRetired,
+					}
+				}
+			}
+			f.inputs.Sites[0].DiscardedUntil = discardedUntil
+			require.Zero(t, f.recordIntervals().Awaited)
+			f.requireResult(expected, 3_600)
+			require.Equal(t, expected, f.buildReport(client.BySite).Sites[0].Status)
+		}
+	}
+}
