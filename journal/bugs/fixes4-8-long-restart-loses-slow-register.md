@@ -9,7 +9,6 @@
 - **Test:** `TestLongRestartKeepsTheNextUpdateOfASlowRegister`,
   `TestExpiredCheckpointDoesNotCountTheEnergyOfTheDowntime`.
 - **Rerun:** `long-restart-loses-slow-register` passes.
-- **Rejected or left:** That allowance for every first change would count a spike at an idle site. So after a reboot of
-  the host, a site that stays idle misses one update:
-  `TestKnownIssueHostRebootMissesTheUpdateOfASlowRegisterAtAnIdleSite`. A copy of the balances on disk is untried.
+- **Rejected or left:** That allowance for every first change would count a spike at an idle site. A reboot of
+  the host was [fixed later](fixes4-8-host-reboot-loses-slow-register.md).
 - **Cost:** Two bytes in the checkpoint. A spike within the allowance, as that first update, counts as energy.

@@ -82,8 +82,8 @@ func TestLongRestartKeepsTheNextUpdateOfASlowRegister(t *testing.T) {
 	require.Zero(t, countMissedAfterRestart(t, checkpointMissing, testPower))
 }
 
-// Without a checkpoint and without power since the boot, the update has the same samples as a spike of the register.
-func TestKnownIssueHostRebootMissesTheUpdateOfASlowRegisterAtAnIdleSite(t *testing.T) {
+// Without any checkpoint and without power since the boot, the update has the same samples as a spike of the register.
+func TestKnownIssueNewHostMissesTheUpdateOfASlowRegisterAtAnIdleSite(t *testing.T) {
 	missed := countMissedAfterRestart(t, checkpointMissing, 0)
 	expectedfailure.Run(t, "the update is not counted", func(t require.TestingT) {
 		require.Zero(t, missed, "the update is not counted")

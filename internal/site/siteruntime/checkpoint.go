@@ -35,6 +35,8 @@ type checkpointSpool struct {
 	balances controller.MeterBalances
 	// expiredReading is the site's Config.ExpiredReading.
 	expiredReading *wire.Reading
+	// diskCopy may be nil.
+	diskCopy *checkpointCopy
 }
 
 // checkpointContent is the layout of the file.
@@ -63,6 +65,9 @@ func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	content := io.NewSectionReader(c.file, 0, int64(binary.Size(checkpointContent{})))
 	err := binary.Read(content, binary.LittleEndian, &reading)
 	if err != nil || reading.SampledAt > now {
+		if c.diskCopy != nil {
+			c.expiredReading, c.balances = c.diskCopy.loadContent(now)
+		}
 		return nil
 	}
 	if binary.Read(content, binary.LittleEndian, &c.balances) != nil { // An earlier release saved none.
@@ -79,6 +84,9 @@ func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 	if !c.hasFailed && reading.Flags&wire.FlagMeterInvalid == 0 {
 		content := checkpointContent{reading, c.balances}
+		if c.diskCopy != nil {
+			c.diskCopy.saveIfLagging(content)
+		}
 		if err := binary.Write(io.NewOffsetWriter(c.file, 0), binary.LittleEndian, &content); err != nil {
 			c.hasFailed = true
 			c.logger.Error(

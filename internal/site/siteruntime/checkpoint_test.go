@@ -2,6 +2,7 @@ package siteruntime
 
 import (
 	"encoding/binary"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -92,6 +93,29 @@ func TestExpiredCheckpointKeepsItsReadingAndBalances(t *testing.T) {
 	require.Nil(t, next.loadReading(checkpointReading.SampledAt.Add(time.Hour)))
 	require.Equal(t, &checkpointReading, next.expiredReading)
 	require.Equal(t, previous.balances, next.balances)
+}
+
+func TestHostRebootKeepsTheBalanceOfALaggingRegister(t *testing.T) {
+	path, writeCount := filepath.Join(t.TempDir(), checkpointCopyName), 0
+	rebootHost := func() *checkpointSpool {
+		checkpoint := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t))
+		checkpoint.diskCopy = &checkpointCopy{path: path, meterError: 350, enqueueWrite: func(write func() error) {
+			writeCount++
+			require.NoError(t, write())
+		}}
+		require.Nil(t, checkpoint.loadReading(units.Instant(time.Minute)), "the meter epoch must end")
+		return checkpoint
+	}
+	previous := rebootHost()
+	require.Nil(t, previous.expiredReading)
+	for _, energyWh := range []float64{300, 400, 500} {
+		previous.balances.Discharged = controller.RegisterBalance{UnregisteredWh: energyWh, SinceChangeWh: energyWh}
+		previous.AppendReading(checkpointReading)
+	}
+	require.Equal(t, 1, writeCount)
+	next := rebootHost()
+	require.Equal(t, &wire.Reading{SampledAt: units.Instant(time.Minute), Discharged: 1000}, next.expiredReading)
+	require.InDelta(t, 400, next.balances.Discharged.UnregisteredWh, 0)
 }
 
 func TestCheckpointNeedsNoConfiguration(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -51,6 +52,14 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 	config.Battery, config.DefersSteps = r.inverter, true
 	if file != nil {
 		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger, file: file}
+		checkpoint.diskCopy = &checkpointCopy{
+			path: filepath.Join(
+				r.settings.DataDirectory,
+				checkpointCopyName,
+			),
+			meterError:   r.inverter.GetNameplate().MeterError,
+			enqueueWrite: r.spool.enqueueWrite,
+		}
 		config.Spool = checkpoint
 		config.PreviousReading, config.Balances = checkpoint.loadReading(r.clock.Now()), &checkpoint.balances
 		config.ExpiredReading = checkpoint.expiredReading

@@ -76,6 +76,11 @@ func (a *asyncSpool) addOperation(operation func()) error {
 	return nil
 }
 
+// enqueueWrite runs write after the earlier operations, and logs any failure.
+func (a *asyncSpool) enqueueWrite(write func() error) {
+	a.logFailure(a.addOperation(func() { a.logFailure(write()) }))
+}
+
 func (a *asyncSpool) AppendReading(reading wire.Reading) {
 	if err := a.addOperation(func() { a.handleAppendResult(a.spool.AppendReading(reading)) }); err != nil {
 		a.handleAppendResult(err)
@@ -97,7 +102,7 @@ func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
 
 // completeOperations returns once all earlier calls have taken effect. No other call may overlap it.
 func (a *asyncSpool) completeOperations() {
-	a.logFailure(a.addOperation(func() { a.logFailure(a.spool.Close()) }))
+	a.enqueueWrite(a.spool.Close)
 	a.queue.waitUntilIdle()
 }
 
