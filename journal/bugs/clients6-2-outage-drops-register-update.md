@@ -11,7 +11,5 @@
 - **Rerun:** `modbus-outage-drops-register-update` counts 8,801 of 8,801 Wh.
 - **Rejected or left:** Assuming the last power for the whole outage would count a later dip's return as energy
   (`TestRegisterDipAfterAnOutageOfTheInverterLinkAddsNoEnergy`). A blackout that starts and ends within an outage, and
-  takes less than the measurement error of the charge, is still unexplained:
-  `TestKnownIssueShortBlackoutWithinAnOutageMissesTheUpdateOfASlowRegister`. An allowance for it after every outage would
-  count spikes and returns at idle sites (reasoned only).
+  takes less than the measurement error of the charge, was [fixed later](clients6-2-short-blackout-in-outage.md).
 - **Cost:** A spike within what those commands could have delivered counts as energy.

@@ -10,7 +10,6 @@
   confirm no share. The timer now [cycles outside a conflict too](clients6-3-second-controller-undetected.md).
 - **Test:** `TestTwoHostsOnOneInverterStopItUntilOneEnds`.
 - **Rejected or left:** Serial numbers at the center were not built: they can be empty or equal, so they could only
-  warn, and they miss two hosts with one site ID. Energy that needs no setpoint still counts twice while the alarm is
-  active: `TestKnownIssueTwoHostsOnOneInverterCountTheEnergyOfABlackoutTwice`. So do the timer tests and the seconds
-  until the first conflict.
+  warn, and they miss two hosts with one site ID. Energy that needs no setpoint was
+  [fixed later](n-z-23-blackout-counted-twice.md).
 - **Cost:** A fault bit. A battery with two controllers stops, and does not recharge, until one ends.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -47,6 +46,13 @@ func runHosts(setpoint units.Watts, duration time.Duration, hosts ...*fixture) {
 	}
 }
 
+func pauseFirstHost(first, second *fixture, pause time.Duration) {
+	for end := first.now.Add(pause); first.now < end; {
+		first.now = first.now.Add(settlingInterval) // This is also the inverter's clock.
+		second.advanceTime(settlingInterval)
+	}
+}
+
 func TestTwoHostsOnOneInverterStopItUntilOneEnds(t *testing.T) {
 	for _, setpoint := range []units.Watts{0, testPower} {
 		for delay := 4 * time.Second; delay < 6*time.Second; delay += 350 * time.Millisecond {
@@ -69,30 +75,45 @@ func TestTwoHostsOnOneInverterStopItUntilOneEnds(t *testing.T) {
 }
 
 // In a blackout the inverter supplies its building without a setpoint, so a conflict does not stop that energy.
-func TestKnownIssueTwoHostsOnOneInverterCountTheEnergyOfABlackoutTwice(t *testing.T) {
-	first, second := startSecondHost(t, 0, 4*time.Second)
-	runHosts(0, 10*time.Second, first, second)
-	start := first.now
-	var metered units.WattHours
-	first.battery.modifySample = func(s *device.Sample) {
-		metered = units.WattHours(float64(islandLoad) * first.now.Sub(start).Hours())
-		s.IsIslanded, s.Power, s.Meter.Discharged = true, islandLoad, s.Meter.Discharged+metered
+func TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce(t *testing.T) {
+	for delay := time.Duration(0); delay < 6*time.Second; delay += 800 * time.Millisecond {
+		first, second := startSecondHost(t, 0, delay)
+		runHosts(0, 10*time.Second, first, second)
+		start := first.now
+		var metered units.WattHours
+		first.battery.modifySample = func(s *device.Sample) {
+			metered = units.WattHours(float64(islandLoad) * first.now.Sub(start).Hours())
+			s.IsIslanded, s.Power, s.Meter.Discharged = true, islandLoad, s.Meter.Discharged+metered
+		}
+		runHosts(0, time.Minute, first, second)
+		counted := first.sumDischarged() + second.sumDischarged()
+		require.Positive(t, metered)
+		assertInRange(t, "energy of both hosts", counted, metered-islandLoad.For(3*time.Second), metered)
+
+		if first.getStatus().Flags&wire.FlagMeterInvalid != 0 {
+			runHosts(0, time.Minute, first)
+		} else {
+			pauseFirstHost(first, second, time.Minute)
+		}
+		counted = first.sumDischarged() + second.sumDischarged()
+		assertInRange(t, "energy after a takeover", counted, metered-islandLoad.For(40*time.Second), metered)
 	}
-	runHosts(0, time.Minute, first, second)
-	counted := first.sumDischarged() + second.sumDischarged()
-	require.Positive(t, metered)
-	expectedfailure.Run(t, "the energy is counted twice", func(t require.TestingT) {
-		require.LessOrEqual(t, counted, metered, "the energy is counted twice")
-	})
+}
+
+func TestOlderOfTwoHostsReportsTheEnergy(t *testing.T) {
+	for pause := time.Duration(0); pause < 8*time.Second; pause += time.Second {
+		first, second := startSecondHost(t, 0, time.Minute+pause/4)
+		pauseFirstHost(first, second, pause)
+		runHosts(0, 20*time.Second, first, second)
+		require.Zero(t, first.getStatus().Flags&wire.FlagMeterInvalid, pause)
+		require.NotZero(t, second.getStatus().Flags&wire.FlagMeterInvalid, pause)
+	}
 }
 
 func TestHostThatMissesTheTimerTestOfASecondHostDetectsIt(t *testing.T) {
 	for pause := 10 * time.Second; pause < 16*time.Second; pause += time.Second {
 		first, second := startSecondHost(t, 0, 4*time.Second)
-		for end := first.now.Add(pause); first.now < end; {
-			first.now = first.now.Add(settlingInterval) // This is also the inverter's clock.
-			second.advanceTime(settlingInterval)
-		}
+		pauseFirstHost(first, second, pause)
 		assertEqual(t, "Faults after the timer test", second.getStatus().Faults, 0)
 		runHosts(0, 70*time.Second, first, second)
 		for _, host := range []*fixture{first, second} {

@@ -92,10 +92,12 @@ func (m *measurements) addDowntimeEnergy(now units.Instant, sample device.Sample
 
 // addBackupEnergy ends a gap in the samples. An island that began in it has discharged without a command.
 func (m *measurements) addBackupEnergy(chargeLoss units.WattHours, gap time.Duration, isIslanded bool) {
-	if rated, maxError := m.nameplate.RatedPower, m.nameplate.MeasurementError; isIslanded || chargeLoss > maxError {
-		hours := float64(max(chargeLoss+maxError, 0)) / float64(rated)
-		m.discharged.addPower(rated, min(gap, time.Duration(hours*float64(time.Hour))))
+	rated, maxError := m.nameplate.RatedPower, m.nameplate.MeasurementError
+	if !isIslanded {
+		maxError = min(maxError, chargeLoss) // Noise of the charge must not explain a large spike of the register.
 	}
+	hours := float64(max(chargeLoss+maxError, 0)) / float64(rated)
+	m.discharged.addPower(rated, min(gap, time.Duration(hours*float64(time.Hour))))
 }
 
 func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.charged, m.discharged} }
@@ -142,7 +144,9 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
 	m.isMeterValid = false
-	if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
+	if sample.IsMeterReportedElsewhere {
+		m.meter.accepted.time = 0 // The next valid registers start a meter epoch.
+	} else if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
 		m.addRegisters(measuredAt, sample.Meter)
 	}
 }

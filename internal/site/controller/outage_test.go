@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/simulation/history"
@@ -137,15 +136,12 @@ func TestRegisterDipAfterAnOutageOfTheInverterLinkAddsNoEnergy(t *testing.T) {
 	require.Equal(t, before, f.sumRegisterRanges(getDischarged))
 }
 
-// The charge falls by less than its measurement error, so the update has the same samples as a spike of the register.
-func TestKnownIssueShortBlackoutWithinAnOutageMissesTheUpdateOfASlowRegister(t *testing.T) {
+func TestShortBlackoutWithinAnOutageKeepsTheUpdateOfASlowRegister(t *testing.T) {
 	f := newOutageFixture(t, time.Minute)
 	before := f.sumRegisterRanges(getDischarged)
 	f.site.controller.regulator.nameplate.MeasurementError += testCapacity / 100 // The default soc_error_percent.
 	f.runOutage(0, 45*time.Second)
 	f.backupEnergy = 3500
 	f.renewLease(0, 0, 30*time.Second)
-	expectedfailure.Run(t, "the update is not counted", func(t require.TestingT) {
-		require.Equal(t, f.backupEnergy, f.sumRegisterRanges(getDischarged)-before, "the update is not counted")
-	})
+	require.Equal(t, f.backupEnergy, f.sumRegisterRanges(getDischarged)-before)
 }

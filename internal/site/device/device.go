@@ -72,6 +72,8 @@ type Sample struct {
 	// Solar is the measured solar production, which may date from the last command. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts
+	// IsMeterReportedElsewhere is true while another controller of the same device reports Meter.
+	IsMeterReportedElsewhere bool
 	// HasMeter is false if the device reports Meter as unavailable.
 	HasMeter bool
 	Meter    Meter

@@ -44,8 +44,9 @@ func (d *Driver) applySetpoint(command device.Command) error {
 	setpoint, _ := d.blocks[modelControls].getValue(pointSetpoint)
 	// Reversion is no conflict. It clears WSet, and on some devices WSetEna.
 	points := slices.DeleteFunc(listControlPoints(), func(p point) bool {
-		return p == pointSetpoint && setpoint == 0 || p == pointEnable && d.now() >= d.reversionAt
+		return p == pointSetpoint && setpoint == 0 || p == pointEnable && d.mayHaveReverted()
 	})
+	d.updateMeterRole()
 	d.detectConflict(d.blocks[modelControls], d.controls, points...)
 	switch {
 	case d.timerTest.fault != 0 && command.Power != 0:
@@ -62,12 +63,30 @@ func (d *Driver) applySetpoint(command device.Command) error {
 // selectIdleTimeout returns the timer of a zero setpoint, which always differs from the inverter's present one.
 // Two controllers would otherwise write equal points, detect no conflict, and both report the inverter's energy (P6).
 func (d *Driver) selectIdleTimeout() time.Duration {
-	seconds, _ := d.blocks[modelControls].getValue(pointReversionTimeout)
-	present := time.Duration(seconds) * time.Second
+	present := getReversionTimeout(d.blocks[modelControls])
+	if d.isSecondary() {
+		return advanceIdleTimeout(present-secondaryTimeoutOffset) + secondaryTimeoutOffset
+	}
+	return advanceIdleTimeout(present)
+}
+
+func advanceIdleTimeout(present time.Duration) time.Duration {
 	if present < idleTimeout || present >= maxIdleTimeout {
 		return idleTimeout
 	}
 	return present + time.Second
+}
+
+func getReversionTimeout(controls block) time.Duration {
+	seconds, _ := controls.getValue(pointReversionTimeout)
+	return time.Duration(seconds) * time.Second
+}
+
+// mayHaveReverted reports whether the timer of the last write may have expired. One that rounds down expires within
+// its last second, and then shows no remaining time.
+func (d *Driver) mayHaveReverted() bool {
+	remaining, _ := d.blocks[modelControls].getValue(pointReversionRemaining)
+	return d.now() >= d.reversionAt || d.now().Add(time.Second) > d.reversionAt && remaining == 0
 }
 
 // writePower writes a nonzero setpoint only to a device that has retained a timer, and zero after a failure (S2).

@@ -27,6 +27,7 @@ type Driver struct {
 	cancel    context.CancelFunc
 	settings  siteconfig.SunSpec
 	now       func() units.Instant
+	openedAt  units.Instant
 	ratings   ratings
 	nameplate device.Nameplate
 	// isReplaced is true if the newest reconnection found another device.
@@ -40,10 +41,12 @@ type Driver struct {
 	clampedReserve block
 	// reserveLowerBound is one above the newest register value of SoCRsvMin that was not retained, or zero.
 	reserveLowerBound uint16
-	// reversionAt is the earliest time at which the timer of controls expires.
+	// reversionAt is the earliest time at which an exact timer of controls expires.
 	reversionAt units.Instant
 	// conflictStart and conflictEnd bound the newest wire.FaultConflict.
 	conflictStart, conflictEnd units.Instant
+	// secondaryUntil is the time from which the driver reports the energy registers again.
+	secondaryUntil units.Instant
 	// discoveryAt is the time of the next search for an absent modelBattery.
 	discoveryAt units.Instant
 	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.
@@ -56,7 +59,7 @@ type Driver struct {
 // Open connects to an inverter and reads its nameplate. now is the clock of device.Command.IssuedAt.
 func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Logger) (*Driver, error) {
 	settings = settings.WithDefaults()
-	d := &Driver{settings: settings, now: now}
+	d := &Driver{settings: settings, now: now, openedAt: now()}
 	opened, err := openConnection(settings.GetEndpoint(), func(c *connection) (err error) {
 		d.blocks, d.ratings, err = c.readRatings()
 		return err
@@ -119,6 +122,7 @@ func (d *Driver) ReadSample() (device.Sample, error) {
 	d.observeTimerTest(sample)
 	sample.IsIslanded, sample.IsStarting = d.condition.isIslanded, d.condition.isStarting
 	sample.Faults |= d.condition.faults | d.timerTest.fault | d.getConflictFaults(sample.MeasuredAt)
+	sample.IsMeterReportedElsewhere = d.isSecondary()
 	d.readMeters(&sample)
 	return sample, nil
 }

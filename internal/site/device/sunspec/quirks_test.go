@@ -8,7 +8,6 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
@@ -219,8 +218,7 @@ func TestDisabledControlIsAConflictOnlyBeforeTheTimerExpires(t *testing.T) {
 	}
 }
 
-// A timer that rounds down looks like another client that clears WSetEna in the timer's last second.
-func TestKnownIssueEarlyReversionCountsAsAConflict(t *testing.T) {
+func TestEarlyReversionIsNoConflict(t *testing.T) {
 	f := newFixture(t, 0)
 	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
 	f.elapsed.Add(int64(2500 * time.Millisecond))
@@ -228,6 +226,15 @@ func TestKnownIssueEarlyReversionCountsAsAConflict(t *testing.T) {
 		&request{UnitId: 1, Addr: sunspectest.AddressWSetEna, Quantity: 1, IsWrite: true, Args: []uint16{0}},
 	)
 	require.NoError(t, err)
-	faults := f.runSteps(time.Second).Faults
-	expectedfailure.Run(t, "false fault", func(t require.TestingT) { require.Zero(t, faults, "false fault") })
+	require.Zero(t, f.runSteps(time.Second).Faults)
+}
+
+func TestDisabledControlIsAConflictWhileTheCountdownRuns(t *testing.T) {
+	f := newFixture(t, 0)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	f.elapsed.Add(int64(2500 * time.Millisecond))
+	f.overrideRegister(sunspectest.AddressWSetEna, 0)
+	require.Error(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	f.SetInterceptor(f.ForwardRequest)
+	require.Equal(t, wire.FaultConflict, f.runSteps(0).Faults)
 }

@@ -1,0 +1,16 @@
+# Two controllers on one inverter counted a blackout's energy twice
+
+- **Found by:** a model developer, by reasoning. Real processes confirmed it.
+- **Symptom:** 6,724 Wh were stored for 3,390 Wh.
+- **Cause:** A conflict stops setpoints, but backup needs none, and both controllers reported the registers.
+- **Fix:** They elect one through the timer of their zero setpoints. The controller that reads the other's next timer
+  becomes secondary, says so with timers of 6 to 8 s, and flags its registers as invalid. It starts a meter epoch 30 s
+  after the other's last write.
+- **Test:** `TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce` was the expected failure.
+- **Failed attempt:** At first the newcomer could win, which moved a running site's energy to the misconfigured one. A
+  controller now waits in proportion to its uptime (`TestOlderOfTwoHostsReportsTheEnergy`).
+- **Rejected or left:** Flagging the registers in every conflict would lose the energy beside a client that is no
+  controller. The seconds until the election still count twice, and so does a blackout in which the second controller
+  starts at an inverter that refuses writes (reasoned only).
+- **Cost:** If the reporting controller stops during a blackout, 30 s of its energy are missed, or the rest of it if the
+  inverter refuses writes.
