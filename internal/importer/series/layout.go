@@ -39,7 +39,7 @@ type layout struct {
 	isExact     bool           // Times keep their seconds, and an end is never an interval's last minute.
 	location    *time.Location // Nil if it is unknown.
 	zone        statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
-	zoneCaption string         // The caption that zone is from, if any.
+	zoneCaption string         // The caption, or the name of a zone, that states a fixed offset.
 	zoneLabels  []string       // The names of a local time zone in the headings or captions.
 	notes       []string       // What was taken from the captions.
 	unitRow     table.Row

@@ -145,7 +145,7 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 
 // parseMarkerOffset reads the cell of a column with time zones. Other markers have no offset.
 func parseMarkerOffset(marker string) (time.Duration, bool) {
-	if offset, isKnown := parseOffset(marker); isKnown || len(marker) < len("-5") {
+	if offset, isKnown := parseOffset(marker); isKnown || len(marker) < len("-5") || mayBeMinutes(marker) {
 		return offset, isKnown
 	}
 	zone := parseStatedZone(marker)

@@ -19,6 +19,8 @@ type statedZone struct {
 	label string
 }
 
+const ambiguousLabels = `eastern|central|mountain|pacific|west|gst|hst`
+
 var (
 	// offsetPattern has a group for the sign, the hours and the minutes, in each of its two forms.
 	offsetPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:([-+−–]) ?(\d\d?)(?:[:.]?(\d\d))?)?|` +
@@ -39,14 +41,49 @@ var (
 	clockInTextPattern    = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
 	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
-	zoneLabelAliases      = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
+	// otherWordPattern matches words that only look like the abbreviation of a zone.
+	otherWordPattern = regexp.MustCompile(`\b([Ww]es?t|EAST|DST|TEST|LAST|FIRST|COST|POST|HOST|LIST|FCST|PAST|BEST)\b`)
+	// ambiguousLabelPattern matches labels that are also names or taxes. labelContextPattern shows that one is a zone.
+	ambiguousLabelPattern = regexp.MustCompile(`(?i)\b(` + ambiguousLabels + `)\b([^/]|$)`)
+	labelContextPattern   = regexp.MustCompile(
+		`(?i)(zone|\b(tz|times?|timestamps?|hours?|ending|beginning))\W+((are|is|in|shown|given|local|us)\W+)*(` +
+			ambiguousLabels + `) *($|[^\w ])|` +
+			`\b(` + ambiguousLabels + `) ((standard|daylight|prevailing|summer|european)\b|time( ?zone|$|[^-\w ]| [^o]))`)
+	// seasonalOffsetsPattern has a group for each offset of a zone such as UTC+1/+2.
+	seasonalOffsetsPattern = regexp.MustCompile(
+		`(?i)(?:utc|gmt) ?([-+−–] ?\d[\d:]*)? ?(?:/|or) ?(?:utc|gmt)? ?([-+−–] ?\d[\d:]*)`)
+	utcAliasReplacer    = strings.NewReplacer("UTC/GMT", "UTC", "GMT/UTC", "UTC")
+	hourFractionPattern = regexp.MustCompile(`[.,](0|50?|75)\b`)
+	minutesByFraction   = map[string]string{"0": ":00", "5": ":30", "50": ":30", "75": ":45"}
+	// namedClockPattern matches the result of splitWords for a zone's name, once timeQualifierPattern is removed.
+	namedClockPattern = regexp.MustCompile(
+		`\pL time\b|\b(local|eastern|central|mountain|pacific|america|europe|australia)\b`,
+	)
+	timeQualifierPattern = regexp.MustCompile(`.*\b(standard|fixed|winter|universal|mean)\b.*|` +
+		`\b(start|end|begin|stop|from|to|date|and|interval|period|delivery|settlement|market|nem|meter|read|reading) time`)
+	// minuteOffsetPattern matches a UTC offset that may be in minutes, such as -240, or -300 for -3:00.
+	minuteOffsetPattern = regexp.MustCompile(`^[-+]?(60|[1-9]\d\d)$`)
+	// hoursByAbbreviation has the zones for which the time zone database has only a number.
+	hoursByAbbreviation = map[string]time.Duration{
+		"SGT": 8, "MYT": 8, "ICT": 7, "GST": 4, "AST": 3, "TRT": 3, "BRST": -2, "BRT": -3, "ART": -3, "UYT": -3,
+		"CLST": -3, "CLT": -4, "COT": -5, "PET": -5,
+	}
+	zoneLabelAliases = map[string]string{"MEZ": "CET", "MESZ": "CEST"}
 )
 
 func parseStatedZone(text string) statedZone {
 	if !strings.Contains(text, "/") {
 		text = strings.ReplaceAll(text, "_", " ")
 	}
-	label := strings.Trim(zoneLabelPattern.FindString(text), "()[]")
+	text = hourFractionPattern.ReplaceAllStringFunc(
+		text,
+		func(match string) string { return minutesByFraction[match[1:]] },
+	)
+	text = utcAliasReplacer.Replace(text)
+	if offsets := seasonalOffsetsPattern.FindString(text); offsets != "" {
+		return statedZone{label: offsets}
+	}
+	label := strings.Trim(zoneLabelPattern.FindString(otherWordPattern.ReplaceAllString(text, "")), "()[]")
 	match := offsetPattern.FindStringSubmatch(text)
 	if match == nil {
 		return statedZone{label: label}
@@ -86,6 +123,12 @@ func (l *layout) findZones(data table.Table) {
 			l.zoneLabels = append(l.zoneLabels, label)
 		}
 	}
+	for _, text := range []string{l.getHeading(data, l.time), l.getHeading(data, l.clock), data.Rows[0].GetCell(l.marker)} {
+		isNamed := namedClockPattern.MatchString(timeQualifierPattern.ReplaceAllString(splitWords(text), ""))
+		if isNamed && parseStatedZone(text).hasOffset {
+			l.zoneCaption = text
+		}
+	}
 	isLocal := strings.Contains(splitWords(l.getHeading(data, l.time)+" "+l.getHeading(data, l.clock)), "local")
 	if l.zone.hasOffset || len(l.zoneLabels) > 0 || l.marker >= 0 || isLocal {
 		return
@@ -98,10 +141,30 @@ func (l *layout) findZones(data table.Table) {
 		if zone := parseStatedZone(text); zone.hasOffset && statesOffset(text) {
 			l.zone, l.zoneCaption = zone, text
 			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
-		} else if zone.label != "" {
-			l.zoneLabels = append(l.zoneLabels, zone.label)
+		} else if label := findCaptionLabel(text); label != "" {
+			l.zoneLabels = append(l.zoneLabels, label)
 		}
 	}
+}
+
+// findCaptionLabel returns the zone that caption names, unless that is a name such as "Central Maine Power".
+func findCaptionLabel(caption string) string {
+	if !labelContextPattern.MatchString(caption) && !strings.Contains(caption, "US/") {
+		caption = ambiguousLabelPattern.ReplaceAllString(caption, "name$2")
+	}
+	return parseStatedZone(caption).label
+}
+
+// mayBeMinutes reports whether the cell of a zone column may be a UTC offset in minutes.
+func mayBeMinutes(cell string) bool {
+	return minuteOffsetPattern.MatchString(cell) && parseInteger(cell)%15 == 0
+}
+
+// hasOffsetInAnySeason reports whether location has offset at some time in the year from date.
+func hasOffsetInAnySeason(location *time.Location, date time.Time, offset time.Duration) bool {
+	return slices.ContainsFunc([]int{0, 4, 8}, func(monthCount int) bool {
+		return getOffset(date.AddDate(0, monthCount, 0).In(location)) == offset
+	})
 }
 
 // selectZoneClause returns the part of caption that may state the zone of the rows. The zone of a time of day, such as
@@ -169,16 +232,16 @@ func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sampl
 // checkCaptionOffset refuses a caption whose offset the location has only in another season, because titles such as
 // "Eastern Time (GMT-05:00)" name a zone with daylight saving.
 func (l layout) checkCaptionOffset(samples []sample) error {
-	if l.zoneCaption == "" || l.zone.offset == 0 && strings.Contains(strings.ToUpper(l.zoneCaption), "UTC") &&
+	offset := parseStatedZone(l.zoneCaption).offset
+	if l.zoneCaption == "" || offset == 0 && strings.Contains(strings.ToUpper(l.zoneCaption), "UTC") &&
 		!strings.Contains(strings.ToLower(l.zoneCaption), "local") {
 		return nil
 	}
 	for _, row := range samples {
 		instant := row.wall.Add(-row.offset).In(l.location)
-		hasOffsetAfter := func(monthCount int) bool { return getOffset(instant.AddDate(0, monthCount, 0)) == l.zone.offset }
-		if row.offset == l.zone.offset && !hasOffsetAfter(0) && (hasOffsetAfter(4) || hasOffsetAfter(8)) {
+		if row.offset == offset && getOffset(instant) != offset && hasOffsetInAnySeason(l.location, instant, offset) {
 			return fmt.Errorf(
-				"line %d: %.60q may mean a fixed UTC offset or the local time of %s; remove it, and put a "+
+				"line %d: %.60q may mean a fixed UTC offset or the local time of %s; remove it, and put only a "+
 					"fixed offset into the heading of the times",
 				row.line,
 				l.zoneCaption,
@@ -212,21 +275,29 @@ func (f *File) noteSeasonalLabel(label string, location *time.Location, samples 
 // isZoneLabel reports whether text names location, or a zone with the same clock in some season.
 func isZoneLabel(text string, location *time.Location, date time.Time) bool {
 	label := cmp.Or(parseStatedZone(text).label, text)
+	hasOffset := func(stated string) bool { return hasOffsetInAnySeason(location, date, parseStatedZone(stated).offset) }
+	switch offsets := seasonalOffsetsPattern.FindStringSubmatch(label); {
+	case offsets != nil:
+		return hasOffset("UTC"+offsets[1]) && hasOffset("UTC"+offsets[2])
+	case windowsZonePattern.MatchString(label):
+		return hasOffset(label[:strings.Index(label, ")")])
+	case mayBeMinutes(label):
+		number := parseInteger(label)
+		return hasOffset(fmt.Sprintf("%+05d", number)) ||
+			hasOffsetInAnySeason(location, date, time.Duration(number)*time.Minute)
+	}
 	upper := strings.ToUpper(label)
 	upper = cmp.Or(zoneLabelAliases[upper], upper)
 	other, otherErr := time.LoadLocation(label)
 	isSameClock := otherErr == nil && strings.Contains(label, "/")
 	for _, monthCount := range []int{0, 4, 8} {
 		instant := date.AddDate(0, monthCount, 0)
-		name, seconds := instant.In(location).Zone()
+		name, _ := instant.In(location).Zone()
 		isSameClock = isSameClock && getOffset(instant.In(other)) == getOffset(instant.In(location))
-		if windowsZonePattern.MatchString(label) {
-			stated := parseStatedZone(label[:strings.Index(label, ")")])
-			if stated.offset == time.Duration(seconds)*time.Second {
-				return true
-			}
-		}
 		hours, isKnown := offsetHours[upper]
+		if !isKnown {
+			hours, isKnown = hoursByAbbreviation[upper]
+		}
 		if isNumeric := strings.ContainsAny(
 			name,
 			"+-",

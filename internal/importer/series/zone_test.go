@@ -1,0 +1,64 @@
+package series
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// readLoadStart returns the local time of the first row, or else the error.
+func readLoadStart(text, zone string) string {
+	options := LoadOptions{Options: Options{Location: mustLoadLocation(zone)}}
+	if !strings.Contains(text, "@") {
+		text += ",kW|@0,1|@1,2"
+	}
+	file, err := ReadLoad(strings.NewReader(expandTimes(text)), options)
+	if err != nil {
+		return err.Error()
+	}
+	return file.Start.In(options.Location).Format("15:04")
+}
+
+func TestFileThatNamesNoOtherZoneKeepsItsLocalTimes(t *testing.T) {
+	for zone, texts := range map[string][]string{
+		"America/New_York": {
+			"Start (UTC-5/-4)", "Central Maine Power time-of-use interval data|Time", "Building A (WEST)|Time",
+			"Green Mountain Power usage by hour|Time", "Meter 12 (EAST)|Time", "Local time (DST)",
+			"West Campus load by hour|Time", "Pacific time-of-use plan|Time", "Prices (GST)|Time", "Time (Eastern)",
+			"Time,UTC offset,kW|@0,-240,1|@1,-240,2", "Time,UTC offset,kW|@0,-400,1|@1,-400,2",
+			"Eastern Time (GMT-04:00)", "Load by hour at Grand Central|Time",
+		},
+		"America/Chicago":   {"Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
+		"America/Sao_Paulo": {"Time (BRT)", "Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
+		"Asia/Dubai":        {"Time (GST)"},
+		"Asia/Kathmandu":    {"Start (UTC+5.75)", "Start (UTC+5.45)"},
+		"Asia/Kolkata":      {"Start (UTC+5.5)", "Start (UTC+5.30)"},
+		"Asia/Singapore":    {"Time (SGT)"},
+		"Australia/Sydney":  {"Start (UTC+11/UTC+10)"},
+		"Europe/London":     {"Start (GMT/GMT+1)"},
+	} {
+		for _, text := range texts {
+			assert.Equal(t, "00:00", readLoadStart(text, zone), text)
+		}
+	}
+}
+
+func TestOtherZoneOrSeasonIsAppliedOrRefused(t *testing.T) {
+	const cell = "Eastern Time (GMT-05:00)"
+	for expected, texts := range map[string][]string{
+		"may mean a fixed UTC offset": {
+			cell, "Start New York time (GMT-5)", "Time,Time zone,kW|@0," + cell + ",1|@1," + cell + ",2",
+		},
+		"is not America/New_York": {
+			"Start (UTC+1/+2)", "Start (UTC-4/-3)", "Time (SGT)", "Time (WEST)", "All times are Pacific|Time", "Time (Central)",
+			"Times in Mountain Standard Time|Time", "Pacific Time (US & Canada)|Time", "Time zone: Pacific|Time",
+			"Time,UTC offset,kW|@0,-480,1|@1,-480,2", "time_pacific", "Times in Central European Time|Time",
+		},
+		"01:00": {"Start time (GMT-5)", "Trading date (UTC/GMT-5)", "Time EST (UTC-5)", "Local standard time (UTC-5)"},
+	} {
+		for _, text := range texts {
+			assert.Contains(t, readLoadStart(text, "America/New_York"), expected, text)
+		}
+	}
+}
