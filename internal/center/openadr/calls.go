@@ -48,9 +48,11 @@ func (s *snapshot) getCallLogVersion() callLogVersion {
 func formatEndKey(call *fleet.Call) string { return fmt.Sprint("openadr-end-", call.ID) }
 
 // formatReference omits the span's start, which moves when an event of a higher priority has ended.
+// No clock step changes a reference.
 func (s span) formatReference() string {
 	part := s.selected
-	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", part.source.ID, part.intervalID, part.start, s.end, part.value)
+	start, end := part.start.Add(-part.source.ReceiptShift), s.end.Add(-part.source.ReceiptShift)
+	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", part.source.ID, part.intervalID, start, end, part.value)
 }
 
 // matchesCall reports whether the open call delivers the rest of the span.
@@ -69,8 +71,8 @@ func (s *snapshot) findEndedCall(current span) *fleet.Call {
 	for index := range s.endedCalls {
 		call := &s.endedCalls[index]
 		// The client may itself have ended a call of cluster version 3, so that blocks only its exact repetition.
-		isCertain := call.EndedBy != "" || call.Reference == current.formatReference()
-		if isCertain && call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
+		if call.Reference == current.formatReference() ||
+			call.EndedBy != "" && call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
 			return call
 		}
 	}
@@ -117,6 +119,23 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 	})
 }
 
+// continuesAfterStep reports whether a call that a clock step has moved off its interval keeps its duration. It does
+// if the events would still ask for it without that step, and none of spans asks for another call now.
+func (s *snapshot) continuesAfterStep(call *fleet.Call, events []*savedEvent, spans []span) bool {
+	if call.Actor != actor || len(call.EarlierRuns) == 0 {
+		return false
+	}
+	unstepped := *s
+	unstepped.now -= call.Start - call.EarlierRuns[0].Start
+	isOwn := func(current span) bool {
+		return current.start <= unstepped.now && current.formatReference() == call.Reference
+	}
+	isOther := func(current span) bool {
+		return current.start <= s.now && current.formatReference() != call.Reference && !s.isFinished(current)
+	}
+	return slices.ContainsFunc(unstepped.listCallSpans(events), isOwn) && !slices.ContainsFunc(spans, isOther)
+}
+
 // ReconcileCalls makes the open standby calls match the saved events, so that no sale is accepted over an announced
 // one. It needs no contact with the server, and never ends an operator's call.
 func (c *Client) ReconcileCalls(ctx context.Context) error {
@@ -124,14 +143,19 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	if state == nil {
 		return nil
 	}
-	missing := state.listCallSpans(state.parseEvents())
-	missing = missing[:min(len(missing), maxPlacedCallCount)]
+	events := state.parseEvents()
+	spans := state.listCallSpans(events)
+	missing := slices.Clone(spans[:min(len(spans), maxPlacedCallCount)])
 	followingEnergy := sumFollowingEnergy(slices.DeleteFunc(slices.Clone(missing), state.isFinished))
 	var outdated fleet.CallLog
 	for _, call := range state.calls.ListOpen() {
-		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
+		continues := state.continuesAfterStep(&call, events, spans)
 		// A call runs past its duration to complete its energy.
-		isCompleting := call.GetDueEnd() <= state.now
+		isCompleting := continues || call.GetDueEnd() <= state.now
+		index := slices.IndexFunc(missing, func(current span) bool {
+			return current.matchesCall(&call, state.now) ||
+				isCompleting && call.Actor == actor && call.Reference == current.formatReference()
+		})
 		if index >= 0 {
 			missing = slices.Delete(missing, index, index+1)
 		} else if call.Actor == actor && !isCompleting {

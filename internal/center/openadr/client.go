@@ -71,8 +71,10 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		if view.State.OpenADR.Progress.Revision == 0 {
 			return
 		}
+		// Calls and events move only with the entry that follows an accepted step.
+		pendingStep := view.State.Calendar.AcceptedSteps - view.State.Calendar.Steps.Accepted
 		state = &snapshot{
-			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
+			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.Add(-pendingStep).UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
 			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(),
 			hasVersion4: view.State.HasVersion4(), isRecovered: view.State.Version.Epoch > lease.FirstEpoch,

@@ -217,7 +217,7 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 			return
 		}
 		if decodeHeader([]byte(saved.JSON)) == decodeHeader([]byte(received.JSON)) {
-			received.ReceivedAt = saved.ReceivedAt
+			received.ReceivedAt, received.ReceiptShift = saved.ReceivedAt, saved.ReceiptShift
 		}
 		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
 		received.MissedUntil, received.AwaitsProgram = saved.MissedUntil, saved.AwaitsProgram || saved.IsDeleted
@@ -225,6 +225,7 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 		markDeleted(saved)
 	}
 	parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
+	received.StartsOnReceipt = parsed.startsOnReceipt
 	for _, part := range parsed.listEndedSegments(client.OpenADRStandbyCall, now) {
 		wasAnnounced := slices.ContainsFunc(earlier.segments[client.OpenADRStandbyCall], func(other segment) bool {
 			return other.requestsPower() && other.start < part.end && part.start < other.end

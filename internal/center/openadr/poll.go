@@ -57,6 +57,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 			continue
 		}
 		saved := current.Event
+		saved.StartsOnReceipt = current.startsOnReceipt // Cluster version 3 did not save it.
 		saved.IsApplied, saved.Problem = true, current.describeProblem(state, callProblems[saved.ID])
 		isPending, err := c.reportEvent(ctx, state, current, &saved)
 		if errors.Is(err, errSuperseded) {

@@ -89,7 +89,7 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 	var intervals []interval
 	for _, call := range s.calls {
 		// The event has no interval left, so ReconcileCalls cancels a call that has yet to start.
-		isWithdrawn := call.State == fleet.CallCancelled || s.now.Add(maxCancellationTime) < call.Start
+		isWithdrawn := call.State == fleet.CallCancelled || call.IsOpen() && s.now.Add(maxCancellationTime) < call.Start
 		if !call.BelongsToEvent(event.ID) || isWithdrawn || call.End <= call.Start {
 			continue
 		}

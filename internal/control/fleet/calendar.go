@@ -130,6 +130,7 @@ func (t *transaction) advanceCalendar() {
 	}
 	if t.HasVersion4() {
 		t.splitSignals(steppedAt, step)
+		t.shiftEvents(step)
 		t.Calendar.StepCount++
 	}
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"zephra.example/zephra/internal/control/openadrstate"
 )
@@ -36,6 +37,20 @@ func (s *State) isNeededByOpenADR(call *Call, now UnixMilli) bool {
 	awaitsReport := func(event openadrstate.Event) bool { return event.AwaitsReport && call.BelongsToEvent(event.ID) }
 	return isEndedByOperator && now < call.GetDueEnd() ||
 		call.State != CallCancelled && slices.ContainsFunc(s.OpenADR.Progress.Events, awaitsReport)
+}
+
+// shiftEvents moves the events that start on receipt, and their scheduled calls, with a step of calendar time. Their
+// intervals are elapsed times (R6).
+func (s *State) shiftEvents(step time.Duration) {
+	s.OpenADR.ShiftReceipts(step)
+	for index := range s.Calls {
+		call := &s.Calls[index]
+		isShifted := func(event openadrstate.Event) bool { return event.StartsOnReceipt && call.BelongsToEvent(event.ID) }
+		if call.State == CallScheduled && slices.ContainsFunc(s.OpenADR.Progress.Events, isShifted) {
+			call.Start, call.End = call.Start.Add(step), call.End.Add(step)
+		}
+	}
+	s.Calls.ListOpen().sortCalls()
 }
 
 // applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.

@@ -3,6 +3,7 @@ package openadrstate
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -45,6 +46,9 @@ type Event struct {
 	MissedUntil units.UnixMilli `json:",omitempty"`
 	// AwaitsProgram is set from the receipt of an event with unknown units until the server answers for the program.
 	AwaitsProgram bool `json:",omitempty"`
+	// StartsOnReceipt makes ReceivedAt follow the accepted clock steps, and ReceiptShift is their sum.
+	StartsOnReceipt bool          `json:",omitempty"`
+	ReceiptShift    time.Duration `json:",omitempty"`
 }
 
 // PayloadUnits are the units that a descriptor states for a payload type.
@@ -71,6 +75,7 @@ func (p Progress) ConvertToVersion3() Progress {
 	for index := range p.Events {
 		event := &p.Events[index]
 		event.AwaitsReport, event.ReportSentAt, event.MissedUntil, event.AwaitsProgram = false, 0, 0, false
+		event.StartsOnReceipt = false
 	}
 	return p
 }
@@ -104,14 +109,28 @@ func (s *State) SetSettings(settings *Settings) {
 	for index, event := range progress.Events {
 		if hasNewProgram {
 			progress.Events[index] = Event{
-				ID: event.ID, JSON: event.JSON, ReceivedAt: event.ReceivedAt,
-				IsDeleted: true, IsApplied: true, IsReported: true,
+				ID: event.ID, JSON: event.JSON, ReceivedAt: event.ReceivedAt, StartsOnReceipt: event.StartsOnReceipt,
+				ReceiptShift: event.ReceiptShift,
+				IsDeleted:    true, IsApplied: true, IsReported: true,
 			}
 		} else if hasNewMappings && !event.IsDeleted {
 			progress.Events[index].IsApplied = false
 		}
 	}
 	*s = State{Settings: *settings, Progress: progress}
+}
+
+// ShiftReceipts moves the events that start on receipt with a step of calendar time, and supersedes a running poll.
+func (s *State) ShiftReceipts(step time.Duration) {
+	if s.Progress.Revision == 0 {
+		return
+	}
+	s.Progress.Revision, s.Progress.Events = s.Progress.Revision+1, slices.Clone(s.Progress.Events)
+	for index := range s.Progress.Events {
+		if event := &s.Progress.Events[index]; event.StartsOnReceipt {
+			event.ReceivedAt, event.ReceiptShift = event.ReceivedAt.Add(step), event.ReceiptShift+step
+		}
+	}
 }
 
 // SetVersion3Settings is SetSettings as cluster versions 2 and 3 applied it.
