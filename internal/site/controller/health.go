@@ -98,6 +98,9 @@ func (r *regulator) limitDeadline(deadline units.Instant) units.Instant {
 	if r.command.Power != 0 {
 		deadline = min(deadline, r.command.GetEnd())
 	}
+	if r.isExtendable { // Once the command has ended, no other starts within the deadband.
+		deadline = min(deadline, r.command.IssuedAt.Add(min(r.command.Timeout/2, settlingInterval)))
+	}
 	isTesting := r.getFaults()&wire.FaultsWithoutPower == wire.FaultTimerUntested && !r.island.isActive()
 	if r.tracker.isSettling || isTesting {
 		deadline = min(deadline, r.sampledAt.Instant.Add(settlingInterval))

@@ -85,6 +85,8 @@ type regulator struct {
 	command device.Command
 	// expectedPower is command.Power without the tracker's trim.
 	expectedPower units.Watts
+	// isExtendable is true if only the higher power of the previous command has limited the timeout of command.
+	isExtendable bool
 	// refusedSince is the start of the present run of failed writes, or zero.
 	refusedSince units.Instant
 	// hasInheritedRecharge is true while the regulator lets the previous boot's command run to its timeout (E7).
@@ -141,8 +143,11 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	}
 	command, expectedPower := r.planCommand(now.Instant, target)
 	r.updateHeld(command, target)
+	r.isExtendable = false
 	if !r.hasInheritedRecharge && (mustRewrite || !r.isCommandReusable(command) || expectedPower != r.expectedPower) {
 		r.writeCommand(command, expectedPower)
+		r.isExtendable = r.command.Power > 0 && command.Timeout <
+			min(r.computeTimeout(now.Instant, command.Power, false), target.getMaxTimeout(now.Instant, false))
 	}
 }
 

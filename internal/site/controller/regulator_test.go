@@ -253,3 +253,14 @@ func TestDowntimesWithoutContactDoNotAddUp(t *testing.T) {
 		}
 	}
 }
+
+// The first command at a lower power ends with its predecessor, and no command restarts within the deadband.
+func TestLoweredDischargeContinuesToTheRestLevel(t *testing.T) {
+	const restLevel = testFloor + 2*testGuardBand
+	f := newFixture(t, restLevel+testPower.For(7*time.Second))
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.advanceTime(6100 * time.Millisecond)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower*3/4))
+	f.advanceTime(10 * time.Second)
+	assertInRange(t, "final charge", f.getTrueCharge(), restLevel-2, restLevel+2)
+}
