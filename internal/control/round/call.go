@@ -29,6 +29,8 @@ type callState struct {
 	nextSplitAt units.Instant
 	// sustainedPowers holds, by site, the power at which its free energy lasts until the end of the call.
 	sustainedPowers []units.Watts
+	// releasedPowers holds, by site, the discharge that it can start after the newest round's release, or zero.
+	releasedPowers []units.Watts
 	// suspendedRegions lists the regions whose own discharge the calls have suspended.
 	suspendedRegions []int
 }
@@ -69,6 +71,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		command.Call = round
 	}
 	state.call.sustainedPowers, state.call.suspendedRegions = supply.listSustainedPowers(), nil
+	state.call.releasedPowers = supply.listReleasedPowers()
 	for _, claim := range l.State.ListActiveClaims(supply.now) {
 		if round.SuspendsOrders && claim.Power >= 0 && claim.Scope != dispatch.FleetRegion {
 			state.call.suspendedRegions = append(state.call.suspendedRegions, claim.Scope)
@@ -115,12 +118,28 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 	return false
 }
 
-// distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out
-// early.
-func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
-	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
-		site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(powers[index])}
+// addReleasedPower extends the available range of a site at its floor by a release that is in flight. Otherwise the
+// first sites to acknowledge theirs would get all of a call's power, and run empty early.
+func (l *leader) addReleasedPower(view *View, index units.SiteIndex, available lease.PowerRange) lease.PowerRange {
+	status, row, powers := &view.Records[index].Status, &l.State.Ledger.Rows[index], l.allocation.call.releasedPowers
+	if int(index) >= len(powers) || !status.Version.Before(row.FloorsVersion) || isHeldAtZero(status) {
+		return available
 	}
+	free := max(status.Charge-status.RestLevel-row.Capacity/restMarginDivisor, 0)
+	if hasOtherLimit := available.Max < free.Over(commandHorizon); !hasOtherLimit {
+		available.Max = max(available.Max, powers[index])
+	}
+	return available
+}
+
+// distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out
+// early. Until a leader's first allocation round, each site can keep its setpoint.
+func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
+	power := max(site.Sustained.Max, l.State.Sites[index].GetSetpoint(l.dispatch.intervals[0].Start), 0)
+	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
+		power = powers[index]
+	}
+	site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(power)}
 }
 
 // suspendCharging keeps a region whose discharge is suspended from charging instead, for example to offset a silent

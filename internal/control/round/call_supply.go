@@ -289,3 +289,13 @@ func (s *callSupply) listSustainedPowers() []units.Watts {
 	}
 	return powers
 }
+
+func (s *callSupply) listReleasedPowers() []units.Watts {
+	powers := make([]units.Watts, len(s.sites))
+	for index := range s.sites {
+		if site := &s.sites[index]; site.released > 0 {
+			powers[index] = min(site.power, site.free.Over(commandHorizon))
+		}
+	}
+	return powers
+}

@@ -240,7 +240,7 @@ func (s *dispatchState) alignStatedTime(at time.Duration) time.Duration {
 // describeSite fills the input of a responsive site.
 func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInput) {
 	state, record, site := &l.dispatch, &view.Records[index], &input.Site
-	*site = describeResponsiveSite(view, index, view.predictAvailable(index))
+	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, view.predictAvailable(index)))
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	input.hasLapsed = view.hasLapsed(index)
 	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
