@@ -423,3 +423,15 @@ func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Insta
 	}
 	return energyWh
 }
+
+// FindSuspensionEnd returns the time up to which a call of the given power, whose duration ends at the start of window,
+// still has the fleet to itself: the fleet has not stopped, has no power left for a trade, and no other call is open.
+func (f *Fleet) FindSuspensionEnd(power units.Watts, window Interval) units.Instant {
+	for part, actual := range f.Scopes[fleetIndex].IteratePower(Interval{window.Start - 1, window.End}) {
+		if actual <= 0 || float64(actual) > (1+targetTolerance)*float64(power) ||
+			len(f.listOpenCalls(part.Start)) != 1 || len(f.listOpenCalls(part.End)) != 1 {
+			return max(part.Start, window.Start)
+		}
+	}
+	return window.End
+}

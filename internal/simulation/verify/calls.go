@@ -53,8 +53,9 @@ func (c call) getSureRun() interval {
 
 // measureEnergy returns the part of the fleet's discharge that served the call.
 func (c call) measureEnergy(fleet *tracking.Fleet) (energyWh float64) {
-	nominalRun := interval{c.ScheduledAt, c.SentAt.Add(c.Call.Duration)}
-	return fleet.MeasureCallEnergy(c.Call.Power, nominalRun.export(), c.getPossibleRun().end)
+	run := interval{c.ScheduledAt, c.SentAt.Add(c.Call.Duration)}
+	run.end = fleet.FindSuspensionEnd(c.Call.Power, interval{run.end, run.end.Add(callResponseTime)}.export())
+	return fleet.MeasureCallEnergy(c.Call.Power, run.export(), c.getPossibleRun().end)
 }
 
 // mayHaveCall reports whether a standby call may be active in window.

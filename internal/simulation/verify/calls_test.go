@@ -149,3 +149,29 @@ func TestLoweredCommitmentTakesNothingFromARunningCall(t *testing.T) {
 	}).Violations
 	require.Contains(t, fmt.Sprint(violations), "got only")
 }
+
+// The call's power starts 0.2 s late, under an order that lasts beyond the call and has no energy.
+func TestCallRunsOnBesideASuspendedOrder(t *testing.T) {
+	const power = 2160 * units.Kilowatt
+	for name, test := range map[string]struct {
+		lastPower, laterPower units.Watts
+		isShort               bool
+	}{
+		"the call runs on":              {power, power, false},
+		"the call stops":                {power, 0, true},
+		"the order resumes":             {power, 2 * power, true},
+		"the order ran beside the call": {2 * power, power, true},
+	} {
+		call := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+			f.placeOrder(history.Order{Power: 10 * power})
+			f.holdPower(15, 0, 0)
+			f.sendRequest(history.Saved, history.Request{Call: &history.Call{Power: power, Duration: 10 * time.Second}})
+			f.holdPower(15.3, 0, 0)
+			f.holdPower(24, 0, power)
+			f.holdPower(25.1, 0, test.lastPower)
+			f.holdPower(25.5, 0, test.laterPower)
+			f.holdPower(35, 0, 0)
+		}).Calls[0]
+		require.Equal(t, test.isShort, call.MeteredMWh < call.CalledMWh, "%s: %+v", name, call)
+	}
+}
