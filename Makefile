@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build test test-packages test-long-profiles seeds demo lint lint-console lint-peers
+.PHONY: mutations install release lint-deploy bench timings build test test-long-profiles seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -32,23 +32,23 @@ release:
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
+# This only ends a package whose tests hang. It asserts no speed.
+TEST_TIMEOUT := 85m
+
 # These tests mostly wait, and check the product's deadlines in real time. They run after the others, which
 # use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores, but a restart of
 # all its nodes needs both. On a small machine, no other package therefore builds or runs beside these tests.
 CORE_COUNT := $(shell nproc)
 REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 3)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
-test-packages:
-	@go test -vet=off -timeout 30m -skip TestLongProfiles \
-	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
-	go test -vet=off $(REAL_TIME_FLAGS) -timeout 30m $(REAL_TIME_PACKAGES)
-
-# A simulated day takes minutes on a single core, so from 16 cores it runs beside the other tests.
-test-long-profiles:
-	go test -vet=off -timeout 30m -run TestLongProfiles ./internal/simulation/dst
-
 test:
-	@$(MAKE) --no-print-directory -j $(shell expr 1 + $(CORE_COUNT) / 16) test-packages test-long-profiles
+	@go test -vet=off -timeout $(TEST_TIMEOUT) -skip TestLongProfiles \
+	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
+	go test -vet=off $(REAL_TIME_FLAGS) -timeout $(TEST_TIMEOUT) $(REAL_TIME_PACKAGES)
+
+# The simulated day is one thread, and takes from a quarter of an hour on a fast core to an hour on a shared one.
+test-long-profiles:
+	go test -vet=off -timeout $(TEST_TIMEOUT) -run TestLongProfiles ./internal/simulation/dst
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute

@@ -146,7 +146,7 @@ func TestMarketSeeds(t *testing.T) {
 
 func TestLongProfiles(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about 2 minutes of CPU time")
+		t.Skip("takes about 15 minutes of CPU time")
 	}
 	for profile, count := range map[Profile]uint64{Hour: 4, Day: 1} {
 		t.Run(profile.Name, func(t *testing.T) {
