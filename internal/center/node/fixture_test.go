@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -37,6 +38,8 @@ type fixture struct {
 	transport     *http.Transport
 	token         string
 	logger        *slog.Logger
+	// allowsRemoval makes startNode accept node.ErrRemoved as the result of node.Run.
+	allowsRemoval bool
 	// clusterDirectory was formed from spec.
 	clusterDirectory string
 	spec             config.ClusterSpec
@@ -102,7 +105,9 @@ func (f *fixture) startNode(settings *config.Node) (stopNode func()) {
 	}()
 	stopNode = sync.OnceFunc(func() {
 		cancel()
-		assert.NoError(f.t, <-result)
+		if err := <-result; !f.allowsRemoval || !errors.Is(err, node.ErrRemoved) {
+			assert.NoError(f.t, err, "node %d", settings.ID)
+		}
 	})
 	f.t.Cleanup(stopNode)
 	return stopNode

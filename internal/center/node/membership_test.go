@@ -119,7 +119,9 @@ func TestReplacementIsCancelledDuringTelemetryCopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.startVoters()
-	f.replaceVoter(3).startWithBlockedCopy()
+	added := f.replaceVoter(3)
+	added.allowsRemoval = true // Node 4 can learn of its removal before the cleanup stops it.
+	added.startWithBlockedCopy()
 	time.Sleep(2 * time.Second) // If the control log did not wait for the copy, voter 3 would leave meanwhile.
 	f.waitUntil(func(t *assert.CollectT) { f.sendRequest(t, request{Operation: "DELETE /v1/cluster/members/4"}) })
 	f.waitForVoters(1, 2, 3)
