@@ -174,3 +174,25 @@ func TestUnusedReleaseRestoresTheContingencyAfterAFault(t *testing.T) {
 		require.Greater(t, m.State.Ledger.Enforced, enforced*98/100, "enforced reserve after a cut of %v", cutDuration)
 	}
 }
+
+func TestGapInCallIDsCountsNoOldReleaseAgain(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	request := fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration}
+	ended := m.placeCall(request).ID
+	m.runFor(10 * time.Second)
+	m.submitChange(fleet.Change{EndCall: ended})
+	m.runFor(time.Hour)
+	require.Positive(t, m.State.Calls.Find(ended).Returned)
+	// A met requirement would reset UnusedRelease in the same entry.
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(callTestCommitment * 5 / 4)})
+	m.runFor(time.Minute)
+	unusedRelease := m.State.UnusedRelease
+
+	m.State.ReserveIdentifiers(fleet.UsedIdentifiers{LastCallID: ended + 3})
+	m.StartLeading(1, 2, m.now)
+	request.Start = fleet.UnixMilli(m.GetView(m.getTime()).Time.UnixMilli()).Add(time.Hour)
+	m.placeCall(request)
+	require.NotNil(t, m.State.Calls.Find(ended+4))
+	require.Positive(t, m.State.Ledger.GetRequirementShortfall())
+	require.LessOrEqual(t, m.State.UnusedRelease, unusedRelease)
+}

@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -267,6 +268,18 @@ func TestIsolatedMinorityBetweenFrequentOrdersCausesNoLastingError(t *testing.T)
 // measureCutAfterElection is measureCutUnderFrequentOrders for an order of a new leader.
 func measureCutAfterElection(t *testing.T, seed uint64, delay time.Duration) time.Duration {
 	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+		r.stopVoters([]*voter{r.findLeader().voter}, false)
+		r.runFor(2 * time.Second)
+		r.reverseOrder()
+		r.scheduleCut(delay, sweepDelay/2, true, true)
+	})
+	return maxMiss
+}
+
+// measureCutBetweenOrdersAfterElection is measureCutAfterElection without the periodic order of the next interval.
+func measureCutBetweenOrdersAfterElection(t *testing.T, seed uint64, delay time.Duration) time.Duration {
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
 		const interval = 450 * time.Millisecond
 		r.startOrders(func() time.Duration { return interval })
 		r.stopVoters([]*voter{r.findLeader().voter}, false)
@@ -282,7 +295,7 @@ func measureCutAfterElection(t *testing.T, seed uint64, delay time.Duration) tim
 func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(10) {
 		delay := time.Duration(25+seed) * 10 * time.Millisecond
-		require.Less(t, measureCutAfterElection(t, seed, delay), 2*time.Second, "seed %d", seed)
+		require.Less(t, measureCutBetweenOrdersAfterElection(t, seed, delay), 2*time.Second, "seed %d", seed)
 	}
 }
 
@@ -303,17 +316,17 @@ func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var maxMiss time.Duration
 			for seed := range test.seedCount {
 				miss := test.measure(t, seed, test.firstDelay+time.Duration(seed)*test.delayStep)
 				if !slices.Contains(test.affectedSeeds, seed) {
 					require.Less(t, miss, test.limit, "seed %d", seed)
+					continue
 				}
-				maxMiss = max(maxMiss, miss)
+				require.Less(t, miss, lease.Duration+test.limit, "seed %d: the error must end with the lease", seed)
+				expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+					require.Less(t, miss, test.limit, "seed %d: time off target", seed)
+				})
 			}
-			expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-				require.Less(t, maxMiss, test.limit, "time off target")
-			})
 		})
 	}
 }

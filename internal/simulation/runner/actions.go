@@ -157,7 +157,7 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 				IsRetirement: event.Action == scenario.RetireSites,
 			}
 			scheduledAt := event.scheduledAt
-			if decommission.IsRetirement {
+			if decommission.IsRetirement && s.plan.CommitmentMWh > 0 {
 				s.drainSite(ctx, scheduledAt, decommission.Site)
 				scheduledAt = clock.Now()
 			}

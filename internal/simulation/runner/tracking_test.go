@@ -43,6 +43,12 @@ var trackingExpectations = map[string]func(*testing.T, *verify.Report){
 		assert.Zero(t, report.Tracking.InfeasibleS)
 		assertExcusedOnlyAs(t, report, tracking.HiddenStop)
 	},
+	"retirement-under-order": func(t *testing.T, report *verify.Report) {
+		assert.Zero(t, report.Requests.Refused)
+		assert.Zero(t, report.Requests.Unknown)
+		assert.Zero(t, report.Tracking.InfeasibleS)
+		assert.Empty(t, report.Tracking.Excused)
+	},
 	"standby-call": func(t *testing.T, report *verify.Report) {
 		call := report.Calls[0]
 		assert.Positive(t, call.ResponseMS)
