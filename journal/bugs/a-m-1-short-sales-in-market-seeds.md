@@ -13,4 +13,4 @@ which is 1.3 to 2.8% of its half minute. The earlier journal ascribes that to th
 **Test.** `TestKnownIssueSmallSaleBesideLargeOnesFallsShort`.
 
 Seed 24575 passes since the later fixes of calls and offers, perhaps only because it drifted.
-`TestKnownIssueMarketSeedsMissASaleOrATarget` shows the other one, and the missed target of 24724.
+`TestKnownIssueMarketSeedsMissASaleOrATarget` shows the other one. Seed 24724, which missed a target, has drifted and passes; that is no fix.

@@ -27,7 +27,7 @@ func TestKnownIssueSmallSaleBesideLargeOnesFallsShort(t *testing.T) {
 // The causes of these failures are unknown.
 func TestKnownIssueMarketSeedsMissASaleOrATarget(t *testing.T) {
 	t.Parallel()
-	for seed, expectedMessage := range map[uint64]string{24514: "sale:", 24724: "tracking:"} {
+	for seed, expectedMessage := range map[uint64]string{24514: "sale:"} {
 		_, err := Run(Market, seed, nil)
 		expectedfailure.Run(t, expectedMessage, func(t require.TestingT) { require.NoError(t, err, "seed %d", seed) })
 	}
