@@ -9,5 +9,4 @@ reserve of 420 kWh.
 
 **Test.** `TestRestartKeepsARaiseWithinTheInstalledCapacity`.
 
-**Open.** `reserve set` with a percentage still uses the registered capacity for a site that has been offline since such
-a restart: `TestKnownIssuePercentageOfAnOfflineSiteUsesTheRegisteredCapacity`. A fix must save the installed capacity.
+**Fixed later.** [The percentage of an offline site](tools-2-percentage-of-offline-site.md).

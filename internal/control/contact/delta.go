@@ -247,4 +247,6 @@ func (c *recordCoder) codeRareFields(record, base *StatusRecord) {
 	codeValue(r, &record.Closure, base.Closure)
 	codeValue(r, &record.Site, base.Site)
 	codeValue(r, &record.driftMargin, base.driftMargin)
+	codeValue(r, &status.InheritedFloors.Raise.RegularReserve, previous.InheritedFloors.Raise.RegularReserve)
+	codeValue(r, &status.InheritedFloors.Raise.Until, previous.InheritedFloors.Raise.Until)
 }

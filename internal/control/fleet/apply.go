@@ -124,7 +124,12 @@ func (t *transaction) applyLeases() {
 		}
 		t.Sites[renewal.Site].Anchor, t.Sites[renewal.Site].Statement = renewal.Value, nil
 		t.Sites[renewal.Site].IsIslandLossSaved = false
+		t.endRecoveredRaise(renewal.Site)
+		t.updateEnvelopeRaise(renewal.Site)
 		t.setEnvelopeVersion(renewal.Site)
+	}
+	for _, capacity := range t.command.InstalledCapacities {
+		t.Sites[capacity.Site].InstalledCapacity = capacity.Value
 	}
 	for _, anchorTime := range t.command.AnchorTimes {
 		t.Sites[anchorTime.Site].setAnchorTime(anchorTime.Value)

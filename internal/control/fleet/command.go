@@ -66,6 +66,8 @@ type Command struct {
 	Adoptions SiteValues[lease.Floors]
 	// HeldBases are the parts of the bases in Adoptions that count as active.
 	HeldBases SiteValues[units.WattHours]
+	// InstalledCapacities are the new values of Site.InstalledCapacity. They need cluster version 4.
+	InstalledCapacities SiteValues[units.WattHours]
 
 	// Shares are saved in order. A lowering needs EvidenceTerm to equal the entry's term (E5).
 	Shares       SiteValues[units.WattHours]

@@ -165,6 +165,7 @@ func (t *transaction) addTemporaryReserve(site units.SiteIndex, energy units.Wat
 	if err == nil {
 		t.Sites[site].TemporaryReserve += energy
 		t.Sites[site].HoldsEndedRaise = t.Sites[site].HoldsEndedRaise && energy < 0 && t.GetExcessReserve(site) > 0
+		t.updateEnvelopeRaise(site)
 		t.issueEnvelope(site)
 	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -52,21 +53,63 @@ func (t *transaction) applyAdoptions() {
 	}
 }
 
-// adoptFloors adopts the floors that a site enforces at its first renewal in a recovery epoch. A site reports only
-// the sum of its regular and temporary reserves. A sum that no saved raise explains may be a lost regular reserve, so
-// it is adopted as that. Only a base above both heldBase and the saved active one is pending.
+// adoptFloors adopts the floors that a site enforces at its first renewal in a recovery epoch. A client reserve
+// that no saved raise explains is adopted as the regular one, until the end of any raise that the site reports with it.
+// Only a base above both heldBase and the saved active one is pending.
 func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, heldBase units.WattHours) {
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
-	saved, regular := *row, t.GetRegularReserve(index)
+	saved, regular, savedRaise := *row, t.GetRegularReserve(index), t.describeRaises(index)
 	t.Ledger.AdoptFloors(index, enforced, t.Version)
 	if !t.HasVersion4() || saved.AwaitsFloors == row.AwaitsFloors {
 		return
 	}
 	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
+	raise := enforced.Raise
+	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
+	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
 	if reported := enforced.ClientReserve; reported != saved.ClientReserve && reported != site.RaiseTarget {
 		regular = max(regular, reported)
 	}
-	site.TemporaryReserve = row.ClientReserve - regular
+	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}
+	if raise.Until != 0 && raise.RegularReserve < regular {
+		site.RecoveredRaise = raise
+	}
+}
+
+// describeRaises returns the client reserve that remains after all raises of a site, and the end of the last one.
+// Until is zero if the site holds no raised reserve.
+func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
+	site := &s.Sites[index]
+	result := cmp.Or(site.RecoveredRaise, lease.TemporaryRaise{RegularReserve: s.GetRegularReserve(index)})
+	if site.TemporaryReserve > 0 {
+		result.Until = max(result.Until, 1) // Without an active raise, the end has passed.
+	}
+	if result.Until != 0 {
+		for raise := range s.Raises.ListActive(index) {
+			result.Until = max(result.Until, raise.Until)
+		}
+	}
+	return result
+}
+
+// updateEnvelopeRaise may run only in an entry that gives the site's envelope a new version.
+func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
+	raise := t.describeRaises(index)
+	if raise.Until == 0 || !t.HasVersion4() {
+		raise = lease.TemporaryRaise{}
+	}
+	t.Sites[index].EnvelopeRaise = raise
+}
+
+// endRecoveredRaise makes the reserve of Site.RecoveredRaise temporary once it is due. The leader then releases it like
+// that of any ended raise (E5).
+func (t *transaction) endRecoveredRaise(index units.SiteIndex) {
+	site := &t.Sites[index]
+	if raise := site.RecoveredRaise; raise.Until != 0 && raise.Until <= t.command.Time {
+		site.TemporaryReserve = max(t.Ledger.Rows[index].ClientReserve-raise.RegularReserve, 0)
+		site.RecoveredRaise = lease.TemporaryRaise{}
+		t.Raises.EndedCount++
+	}
 }
 
 // RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet. It returns the IDs that the

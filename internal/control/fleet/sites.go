@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -200,6 +201,10 @@ func (t *transaction) setReserve(
 	}
 	*missing += loss - max(previousCapacity-t.Ledger.ShareCapacity, 0)
 	t.Sites[index].TemporaryReserve = floors.temporaryReserve
+	if update.ClientReserve != nil {
+		t.Sites[index].RecoveredRaise = lease.TemporaryRaise{}
+	}
+	t.updateEnvelopeRaise(index)
 	if floors.isLowering && t.keepsHistory() {
 		result.LoweredCount++
 	}

@@ -50,6 +50,12 @@ type Site struct {
 	ShareBeforeCalls units.WattHours
 	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.
 	IsIslandLossSaved bool
+	// InstalledCapacity is that of the newest renewal if it was below the registered one, and otherwise zero.
+	// It and the next two fields are zero before cluster version 4.
+	InstalledCapacity units.WattHours
+	// EnvelopeRaise belongs to the newest envelope. RecoveredRaise is a raise that only the site has reported after a
+	// recovery. Its reserve counts as regular until it ends.
+	EnvelopeRaise, RecoveredRaise lease.TemporaryRaise
 }
 
 // HasChangedSince reports whether the envelope may have changed at version or later. A renewal is no change, and a
@@ -168,9 +174,11 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 	site := &s.Sites[index]
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
 	timetable := lease.NewTimetable(site.Setpoint, site.Changes, site.AnchorTime.GetOffset())
+	floors := s.GetFloors(index)
+	floors.Raise = site.EnvelopeRaise
 	return lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
-		Floors: s.GetFloors(index), Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
+		Floors: floors, Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
 		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
 		IsIslandLossSaved: site.IsIslandLossSaved,
 	}, s.Ledger.Rows[index].State == escrow.Leased

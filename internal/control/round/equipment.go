@@ -13,7 +13,18 @@ import (
 // GetCapacity returns the smaller of a site's registered and installed capacities.
 func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
 	registered := v.State.Ledger.Rows[site].Capacity
-	return min(registered, cmp.Or(v.Records[site].Status.Capacity, registered))
+	return min(registered, cmp.Or(v.Records[site].Status.Capacity, v.State.Sites[site].InstalledCapacity, registered))
+}
+
+// saveInstalledCapacity adds a changed capacity to command, because a restart of all voters loses the site's status.
+func (v *View) saveInstalledCapacity(site units.SiteIndex, command *fleet.Command) {
+	capacity := v.Records[site].Status.Capacity
+	if capacity >= v.State.Ledger.Rows[site].Capacity {
+		capacity = 0
+	}
+	if capacity != v.State.Sites[site].InstalledCapacity && v.State.HasVersion4() {
+		command.InstalledCapacities.Add(site, capacity)
+	}
 }
 
 // getRatedPower returns the smaller of a site's registered and installed powers.

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -64,14 +63,18 @@ func TestRestartKeepsARaiseWithinTheInstalledCapacity(t *testing.T) {
 	f.assertReservePercents(50, 75)
 }
 
-// The installed capacity is only in the statuses, which a restart of all voters loses.
-func TestKnownIssuePercentageOfAnOfflineSiteUsesTheRegisteredCapacity(t *testing.T) {
+// A restart of all voters loses the statuses. Clients resolve a percentage with the result of GetCapacity.
+func TestInstalledCapacityOfAnOfflineSiteSurvivesARestart(t *testing.T) {
 	f := newSmallBatteryFleet(t)
+	f.advanceTime(6 * time.Second)
 	f.setCut(1, true)
 	f.restartCenter()
 	f.advanceTime(5 * time.Second)
-	f.assertOutcome(newReserveChange(75, "site-0"), "")
-	expectedfailure.Run(t, "client reserve", func(t require.TestingT) {
-		require.Equal(t, testCapacity/2, f.State.Ledger.Rows[0].ClientReserve, "client reserve")
-	})
+	require.Equal(t, testCapacity*2/3, f.GetView(f.getTime()).GetCapacity(0))
+	f.assertOutcome(newReserveChange(75, "site-0"), fleet.RefusedCapacity)
+
+	f.sites[0].status.Capacity = testCapacity
+	f.setCut(1, false)
+	f.advanceTime(10 * time.Second)
+	require.Zero(t, f.State.Sites[0].InstalledCapacity)
 }

@@ -100,6 +100,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 			// The saved setpoint does not show a recharge, and a restart of the center loses the status.
 			view.addStatement(site, command)
 		}
+		view.saveInstalledCapacity(site, command)
 		if row.AwaitsFloors {
 			l.addAdoption(site, status, command)
 		}

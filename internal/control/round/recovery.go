@@ -24,10 +24,12 @@ func (l *leader) planTradeCancellation(view *View) Proposal {
 func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command *fleet.Command) {
 	row := &l.State.Ledger.Rows[site]
 	floors := l.getEnforcedFloors(row, status)
-	command.Adoptions.Add(site, floors)
 	if !l.State.HasVersion4() {
+		floors.Raise = lease.TemporaryRaise{} // An older voter could not decode it.
+		command.Adoptions.Add(site, floors)
 		return
 	}
+	command.Adoptions.Add(site, floors)
 	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,
 	// and only if no restart or other recovery lies between. In doubt the base comes first, so that no call spends it.
 	preceding := floors

@@ -9,7 +9,6 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -73,7 +72,8 @@ func (f *testFleet) recoverFrom(snapshot []byte) {
 	restored, err := fleet.ReadSnapshot(bytes.NewReader(snapshot))
 	require.NoError(f.t, err)
 	for site := range units.SiteIndex(len(f.sites)) {
-		f.sendStatus(site, func(status *wire.Status) { status.InheritedFloors = f.State.GetFloors(site) })
+		envelope, _ := f.State.GetEnvelope(0, site)
+		f.sendStatus(site, func(status *wire.Status) { status.InheritedFloors = envelope.Floors })
 	}
 	restored.StartEpoch(f.State.Version.Epoch + 1)
 	f.Restore(restored, f.now)
@@ -113,18 +113,36 @@ func TestRaiseThatReachedItsTargetAfterTheBackupEnds(t *testing.T) {
 	f.assertReservePercents(20)
 }
 
-func TestKnownIssueRaiseThatTheBackupLacksEnds(t *testing.T) {
+// The backup also lacks the regular reserve of site-1. That of site-2 is set after the recovery.
+func TestRaiseThatTheBackupLacksEnds(t *testing.T) {
+	for recoveryCount := 1; recoveryCount <= 2; recoveryCount++ {
+		f := newTestFleet(t)
+		snapshot := f.State.EncodeSnapshot()
+		f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+		f.advanceTime(5 * time.Second)
+		f.assertOutcome(newReserveChange(40, "site-1"), "")
+		for range recoveryCount {
+			f.recoverFrom(snapshot)
+		}
+		f.assertOutcome(newReserveChange(70, "site-2"), "")
+		f.confirmCommitment()
+		f.assertReservePercents(70, 70, 70)
+		f.advanceTime(time.Minute)
+		f.assertReservePercents(20, 40, 70)
+	}
+}
+
+// The site reports the target of the saved raise, below which it has a regular reserve that the backup lacks.
+func TestRecoveryKeepsARegularReserveThatWasSetDuringARaise(t *testing.T) {
 	f := newTestFleet(t)
-	snapshot := f.State.EncodeSnapshot()
 	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
 	f.advanceTime(5 * time.Second)
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newReserveChange(40, "site-1"), "")
 	f.recoverFrom(snapshot)
 	f.confirmCommitment()
-	f.assertReservePercents(70)
 	f.advanceTime(time.Minute)
-	expectedfailure.Run(t, "client reserve after the raise", func(t require.TestingT) {
-		require.Equal(t, testCapacity/5, f.State.Ledger.Rows[0].ClientReserve, "client reserve after the raise")
-	})
+	f.assertReservePercents(20, 40)
 }
 
 func TestRecoveryKeepsABasePending(t *testing.T) {

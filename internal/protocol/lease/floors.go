@@ -35,6 +35,14 @@ type Floors struct {
 	ClientReserve units.WattHours
 	Share         units.WattHours
 	Accounting    Accounting
+	// Raise bounds nothing. A site only reports it back, for a recovery whose data lacks that raise.
+	Raise TemporaryRaise
+}
+
+// TemporaryRaise states that a client reserve is to return to RegularReserve from Until on. It is zero without a raise.
+type TemporaryRaise struct {
+	RegularReserve units.WattHours
+	Until          units.UnixMilli
 }
 
 // Base returns the floor that the site would have without a share.

@@ -36,6 +36,8 @@ func CodeFloors(c *codec.Codec, floors *lease.Floors) {
 	codec.Int(c, 2, &floors.ClientReserve)
 	codec.Int(c, 3, &floors.Share)
 	codec.Uint(c, 4, &floors.Accounting)
+	codec.Int(c, 5, &floors.Raise.RegularReserve)
+	codec.Int(c, 6, &floors.Raise.Until)
 }
 
 // CodeEnvelope is the layout of an envelope.
