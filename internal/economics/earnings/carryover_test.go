@@ -97,3 +97,12 @@ func TestRatchetIsCachedUntilAnEarlierMonthChanges(t *testing.T) {
 	site.inputs.Saved.Tariffs = tariffs
 	site.requireBills(t, report, month, 7200, 6240)
 }
+
+// May was closed in UTC, so June has 7 more hours in Phoenix, and 9 fewer in Tokyo. March is its oldest ratchet month.
+func TestNewTimeZoneAfterAClosingKeepsTheAgeOfAPeak(t *testing.T) {
+	for zone, hourCount := range map[string]float64{"America/Phoenix": 727, "Asia/Tokyo": 711} {
+		site := newRatchetSite()
+		site.inputs.Saved.Terms[0].TimeZone, site.inputs.StartZones = zone, map[string]string{"0": "UTC"}
+		site.requireBills(t, Report{}, peakHour.AddDate(0, 3, 0), 2500*hourCount/720, 1900*hourCount/720)
+	}
+}

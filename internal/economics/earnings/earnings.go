@@ -3,6 +3,7 @@ package earnings
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -127,18 +128,18 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 			var memory economics.MonthSettler
 			for _, position := range positions {
 				site := &inputs.Sites[position]
-				earlier, isCached := cached[site.Index]
-				if !isCached {
-					past := inputs.GetPastLoad(site)
-					earlier, err = memory.ComputeCarryovers(site, past, getEarlierMonths(), inputs.Time, readUsage)
-					if err != nil {
-						return err
-					}
-				}
 				attributes := getAttributes(inputs, site)
 				calendar, err := calendars.getCalendar(attributes)
 				if err != nil {
 					return err
+				}
+				earlier, isCached := cached[site.Index]
+				if !isCached {
+					past, months := inputs.GetPastLoad(site), truncateMonths(getEarlierMonths(), calendar)
+					earlier, err = memory.ComputeCarryovers(site, past, months, inputs.Time, readUsage)
+					if err != nil {
+						return err
+					}
 				}
 				monthStart := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
 				metered, err := memory.SettleMonth(site, calendar, inputs.Time, readUsage)
@@ -162,7 +163,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					extent:         measureExtent(metered.Intervals, inputs.Time),
 				}
 				if len(metered.LoadKW.Values) > 0 {
-					results[position].setAmounts(sites.Tariff, metered)
+					results[position].setAmounts(sites.Tariff, start, metered)
 				}
 			}
 			return nil
@@ -171,13 +172,27 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 	return results, err
 }
 
-// setAmounts takes a month with readings. rate is nil for a site without a tariff.
-func (e *Earnings) setAmounts(rate *tariff.Tariff, month economics.MeteredMonth) {
+// truncateMonths returns earlier without the intervals with which next starts. It does not modify earlier.
+func truncateMonths(earlier []planner.Calendar, next planner.Calendar) []planner.Calendar {
+	if len(earlier) == 0 {
+		return earlier
+	}
+	last := earlier[len(earlier)-1]
+	count := int(next.Intervals[0].Start.Sub(last.Intervals[0].Start) / last.Step)
+	if count >= len(last.Intervals) {
+		return earlier
+	}
+	return append(slices.Clip(earlier[:len(earlier)-1]), last.Slice(0, count))
+}
+
+// setAmounts takes a month with readings, and its local start. rate is nil for a site without a tariff.
+func (e *Earnings) setAmounts(rate *tariff.Tariff, start time.Time, month economics.MeteredMonth) {
 	e.Energy, e.Revenue, e.unpricedAt = month.Energy, month.Revenue, month.UnpricedAt
 	e.Sold = units.WattHours(math.Round(month.SoldKWh * float64(units.KilowattHour)))
 	e.HasReadings, e.usageEnd = true, fleet.UnixMilli(month.LoadKW.End().UnixMilli())
 	if rate != nil {
-		e.BillWithoutBattery = rate.ComputeAccruedCost(e.carryovers.WithoutBattery, month.LoadKW)
-		e.BillWithBattery = rate.ComputeAccruedCost(e.carryovers.WithBattery, month.BilledKW)
+		load, billed := rate.MeasureBillingMonth(start, month.LoadKW), rate.MeasureBillingMonth(start, month.BilledKW)
+		e.BillWithoutBattery = rate.ComputeAccruedCost(e.carryovers.WithoutBattery, load)
+		e.BillWithBattery = rate.ComputeAccruedCost(e.carryovers.WithBattery, billed)
 	}
 }

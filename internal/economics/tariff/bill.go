@@ -144,13 +144,17 @@ func (u Usage) getMonthFraction() float64 {
 	return float64(u.End.Sub(u.Start)) / float64(start.AddDate(0, 1, 0).Sub(start))
 }
 
-// ComputeAccruedCost returns the monthly bills of gridKW, with demand charges prorated in a partial month too.
-func (t *Tariff) ComputeAccruedCost(earlier Carryover, gridKW series.Series) (cost float64) {
-	for _, usage := range t.MeasureMonths(gridKW) {
-		cost += t.computeCharges(earlier, usage, usage.getMonthFraction()).Total
-		earlier = t.CarryForward(earlier, usage)
-	}
-	return cost
+// MeasureBillingMonth returns all of gridKW as usage of the month that begins at monthStart. Beside a month that was
+// closed in another time zone, gridKW includes hours of that calendar month.
+func (t *Tariff) MeasureBillingMonth(monthStart time.Time, gridKW series.Series) Usage {
+	usage := t.measureMonth(gridKW)
+	usage.Start, usage.End = monthStart, monthStart.Add(usage.End.Sub(usage.Start))
+	return usage
+}
+
+// ComputeAccruedCost returns the bill of one month, with demand charges prorated in a partial month too.
+func (t *Tariff) ComputeAccruedCost(earlier Carryover, usage Usage) float64 {
+	return t.computeCharges(earlier, usage, usage.getMonthFraction()).Total
 }
 
 // ComputeCharges returns the bill of a new account for one month.
