@@ -39,7 +39,7 @@ type MeterValue struct {
 	HasIsland bool
 	// HasGap is set if a MeterGap overlaps the TotalInterval of this time.
 	HasGap bool
-	// Gap is zero unless the time lies in one.
+	// Gap is zero unless the time lies in one, or slow registers lag at that time.
 	Gap MeterGap
 	// epoch is nil outside the site's readings. isAtReset is set between the last reading of an epoch and the next.
 	epoch     *uint64
@@ -49,7 +49,7 @@ type MeterValue struct {
 // MeterGap is a period of more than MaxMeterGap between two readings with different registers.
 type MeterGap struct {
 	StartUnixMilli int64
-	// Energy is the sum of the charge and the discharge in the gap, which bounds the error of an estimate.
+	// Energy bounds the error of an estimate. In a gap it is the sum of the charge and the discharge.
 	Energy units.WattHours
 }
 
@@ -202,6 +202,12 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 		}
 	}
 	curve.buildPasses()
+	if err == nil && slices.ContainsFunc(curve.passes, meterPass.mayHaveLag) {
+		margin = lagSearchMargin.Milliseconds()
+		window = TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
+		err = q.store.loadPoints(curve, q.site, window, q.buffered)
+		curve.buildPasses()
+	}
 	return isExpired, err
 }
 

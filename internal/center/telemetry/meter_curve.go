@@ -24,6 +24,8 @@ type curvePoint struct {
 	power             units.Watts
 	net, islandEnergy units.WattHours
 	isIslanded        bool
+	// lag is the estimated energy that slow registers have yet to show. net includes it.
+	lag Energy
 }
 
 // meterPass holds successive points whose times ascend.
@@ -103,7 +105,11 @@ func (c *meterCurve) buildPasses() {
 			// As in the totals, the energy between the readings around a step belongs to the later one.
 			previous := c.points[first-1]
 			previous.time, previous.islandEnergy = pass[0].time-lease.ReportInterval.Milliseconds(), 0
+			previous.lag = Energy{}
 			pass = append(meterPass{previous}, pass...)
+		}
+		if pass.hasSlowRegister() {
+			pass.estimateLags()
 		}
 		pass.sumEnergies()
 		c.passes = append(c.passes, pass)
@@ -115,9 +121,10 @@ func (p meterPass) sumEnergies() {
 		point, previous := &p[index], &p[index-1]
 		point.net = previous.net
 		if point.epoch != previous.epoch {
+			point.net -= previous.lag.GetNet() // The totals never get that energy.
 			continue
 		}
-		energy := point.registers.subtract(previous.registers).GetNet()
+		energy := point.registers.subtract(previous.registers).GetNet() + point.lag.subtract(previous.lag).GetNet()
 		if point.isIslanded || previous.isIslanded { // The grid is taken to fail or return halfway between them.
 			gap := min(time.Duration(point.time-previous.time)*time.Millisecond, MaxMeterGap)
 			point.islandEnergy = energy - (previous.power + point.power).For(gap/2)
@@ -159,7 +166,8 @@ func isGap(before, after *curvePoint) bool {
 // before end. A time that calendar time passed twice has the energy of both passes.
 func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue) {
 	for _, pass := range c.passes {
-		value.Net -= pass[max(pass.findPoint(end)-1, 0)].net
+		last := &pass[max(pass.findPoint(end)-1, 0)]
+		value.Net -= last.net - last.lag.GetNet()
 		index := pass.findPoint(at)
 		if index == 0 || index == len(pass) {
 			value.Net += pass[max(index-1, 0)].net
@@ -182,6 +190,9 @@ func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue
 				value.IsKnown, value.IsFinal = false, value.IsFinal && runs.isFinalGap(before, after)
 				value.Gap = MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + charged + discharged}
 			}
+		}
+		if lagError := pass.boundLagError(index); lagError > 0 {
+			value.IsKnown, value.Gap = false, MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + lagError}
 		}
 		value.Net += before.net + energy
 	}

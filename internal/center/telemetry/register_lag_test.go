@@ -1,0 +1,64 @@
+package telemetry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// openSlowRegisterStore has 20 minutes of readings. The battery reports power from 221 s to 251 s and from 541 s to
+// 661 s, and its register counts meteredPerSecond then, which it shows once in each updateSeconds.
+func openSlowRegisterStore(t *testing.T, power units.Watts, meteredPerSecond, updateSeconds int64) *testStore {
+	s := openMemoryStore(t)
+	for second := int64(0); second < 1200; second += 2 {
+		reading, updatedAt := Reading{CorrectedUnixMilli: startUnixMilli + 1000*second}, second-second%updateSeconds
+		reading.Sequence = uint64(second/2 + 1)
+		for _, run := range [][2]int64{{221, 251}, {541, 661}} {
+			reading.Discharged += units.WattHours((min(max(updatedAt, run[0]), run[1]) - run[0]) * meteredPerSecond)
+			if run[0] <= second && second < run[1] {
+				reading.Power = power
+			}
+		}
+		if power < 0 {
+			reading.Charged, reading.Discharged = reading.Discharged, 0
+		}
+		s.applyReadings(0, Live, reading)
+	}
+	return s
+}
+
+func TestSlowRegisterIsSettledAtTheTimeOfItsPower(t *testing.T) {
+	for _, updateSeconds := range []int64{2, 10, 60, 180, 360, 840} {
+		for _, sign := range []int64{-1, 1} {
+			s := openSlowRegisterStore(t, units.Watts(sign*360_000), 100, updateSeconds)
+			for period, expected := range map[[2]int64]int64{
+				{221, 251}: 3_000, {260, 300}: 0, {300, 400}: 0, {541, 600}: 5_900, {600, 661}: 6_100,
+				{541, 661}: 12_000, {670, 899}: 0, {10, 1100}: 15_000,
+			} {
+				values, err := s.readMeter(0, []int64{startUnixMilli + 1000*period[0], startUnixMilli + 1000*period[1]})
+				require.NoError(t, err)
+				start, end := values[0], values[1]
+				require.EqualValues(
+					t,
+					sign*expected,
+					end.Net-start.Net,
+					"%v s, updated every %d s",
+					period,
+					updateSeconds,
+				)
+				require.True(t, start.IsFinal && end.IsFinal)
+				require.Equal(t, start.Gap.Energy+end.Gap.Energy == 0, end.IsCompleteSince(start))
+			}
+			_, isComplete := s.readEnergy(startUnixMilli+221_000, startUnixMilli+251_000)
+			require.Equal(t, updateSeconds == 2, isComplete)
+		}
+	}
+}
+
+func TestReportedPowerAddsNothingToTheUpdateOfASlowRegister(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 50, 360)
+	energy, _ := s.readEnergy(startUnixMilli+200_000, startUnixMilli+280_000)
+	require.EqualValues(t, 1_500, energy)
+}
