@@ -148,7 +148,9 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 	regular := update.ClientReserve.resolveEnergy(row.Capacity, previousRegular)
 	floors.makerMinimum = update.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
 	floors.clientReserve = row.ClientReserve
-	if update.ClientReserve != nil {
+	if regular > previousRegular && s.HasVersion4() { // It leaves the release of an ended raise to the leader (E5).
+		floors.clientReserve = max(regular, row.ClientReserve)
+	} else if update.ClientReserve != nil {
 		floors.clientReserve = max(regular, min(row.ClientReserve, s.Sites[index].RaiseTarget))
 	}
 	floors.temporaryReserve = floors.clientReserve - regular

@@ -149,3 +149,16 @@ func TestOfferLeavesOutTheRechargeOfASiteOutOfService(t *testing.T) {
 	recharging := m.getBlockOffer(dispatch.FleetRegion, m.getTime().Wall, time.Minute).Up.Power
 	require.InEpsilon(t, m.sites[0].RatedPower.MW(), (atRest - recharging).MW(), 0.05)
 }
+
+func TestRegularReserveRisesInASplitUnderAnEndedRaise(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(50, f.getTime().Wall, 20*time.Second), "")
+	f.advanceTime(19 * time.Second)
+	f.setCut(5, true)
+	f.advanceTime(time.Minute)
+	f.assertOutcome(newReserveChange(30, "site-5"), "")
+	f.assertReservePercents(50, 50, 50, 50, 50, 50)
+	f.setCut(5, false)
+	f.advanceTime(10 * time.Second)
+	f.assertReservePercents(20, 20, 20, 20, 20, 30)
+}

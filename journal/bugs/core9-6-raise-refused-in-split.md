@@ -1,0 +1,8 @@
+# In a split, a raise of the regular reserve was refused as a lowering
+
+- **Found by:** a model tester.
+- **Symptom:** After a temporary raise to 300 kWh had ended in a split, a change from 100 to 150 kWh got 409 `split`.
+- **Cause:** The same change also dropped the ended raise.
+- **Fix:** From cluster version 4, a raise of the regular reserve leaves that to the leader's ordinary release.
+- **Test:** `TestRegularReserveRisesInASplitUnderAnEndedRaise`.
+- **Cost:** None.
