@@ -76,6 +76,13 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 		"utc,Price CT ($/kWh)|@0,0.125|@1,0.25",
 		"utc,lmp ct $/MWh|@0,125|@1,250",
 		"utc,Price (ppkWh)|@0,12.5|@1,25",
+		"utc,Mills substation $/kWh|@0,0.125|@1,0.25",
+		"utc,Paper mill price per kWh|@0,0.125|@1,0.25",
+		"utc,Zone (C) price per kWh|@0,0.125|@1,0.25",
+		"utc,Price per kWh in zone (C)|@0,0.125|@1,0.25",
+		"utc,Price (C$/kWh)|@0,0.125|@1,0.25",
+		"utc,Price per kWh (mills)|@0,125|@1,250",
+		"utc,Price (c) per kWh|@0,12.5|@1,25",
 		"utc,Mid-C per MWh|@0,125|@1,250",
 		"utc,Price (mills/kWh)|@0,125|@1,250",
 	} {

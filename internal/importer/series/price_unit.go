@@ -22,12 +22,16 @@ var (
 	centsPattern = regexp.MustCompile(centsWords)
 	// centsSymbolPattern takes a single letter only as the numerator or in brackets, because "Zone C" names no currency.
 	centsSymbolPattern = regexp.MustCompile(
-		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|[cp]p|gr) ?(/|per\b|kwh)|[(\[][cp][)\]]`)
+		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|[cp]p|gr) ?(/|per\b|kwh)|[(\[][cp][)\]] ?($|[^ \pL]|per\b)`,
+	)
 	// wholeNumeratorPattern matches a unit such as $/kWh, beside which CT is a zone and not cents.
 	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud|cad|nzd|chf|sek|nok|dkk|pln) ?(/|per\b)`)
-	millsPattern          = regexp.MustCompile(`\bmills?\b`)
-	subunitPattern        = regexp.MustCompile(
-		centsWords + `|\b(in|unit:?) mills\b|\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
+	// millsPattern matches thousandths of a currency, and not a name such as "Mills substation".
+	millsPattern = regexp.MustCompile(`\bmills? ?/ ?k?wh|\bmills (per )?k?wh|(\bin|\bunit|wh|[(\[])\W*mills($|[)\]])`)
+	// letteredNamePattern matches a letter that names a location.
+	letteredNamePattern = regexp.MustCompile(`\b(zone|hub|node|area|region|building|plan|block) [(\[]?[cp]([)\] ]|$)`)
+	subunitPattern      = regexp.MustCompile(
+		centsWords + `|\b(in|unit:?|price) mills\b|\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
 	)
 	// numeratorPattern has a group for the word before the slash of a price per kWh or Wh.
 	numeratorPattern = regexp.MustCompile(`(\pL+)\.? ?/ ?k?wh`)
@@ -42,7 +46,8 @@ var currencyCentsPattern = regexp.MustCompile(`\b[cC]ts?\.? ?([$€£]|(?i:usd|e
 
 // statesCents reports whether the unit of a price is a hundredth of a currency. An abbreviation counts only per kWh.
 func statesCents(text string) bool {
-	words := splitWords(strings.ReplaceAll(text, "GBp", "GBX"))
+	words := splitWords(strings.NewReplacer("GBp", "GBX", "C$", "CAD").Replace(text))
+	words = letteredNamePattern.ReplaceAllString(words, "")
 	isAbbreviated := currencyCentsPattern.MatchString(text) ||
 		centsSymbolPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
 	return centsPattern.MatchString(words) || isAbbreviated && findWattUnit(words).factor <= 1

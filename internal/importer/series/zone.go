@@ -35,10 +35,15 @@ var (
 	windowsZonePattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[^)]*\) \pL{3}`)
 	zoneCaptionPattern = regexp.MustCompile(`(?i)\b(time ?zone|tz|times?|timestamps?|hours?)\b`)
 	// isolatedZonePattern matches a caption that ends in a zone, such as "Schedule (UTC)".
-	isolatedZonePattern   = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
-	offsetCaptionPattern  = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
-	negatedOffsetPattern  = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
-	clockInTextPattern    = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
+	isolatedZonePattern  = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
+	offsetCaptionPattern = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
+	negatedOffsetPattern = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
+	clockInTextPattern   = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
+	// creationTimePattern matches the date at which a file was written, and its zone.
+	creationTimePattern = regexp.MustCompile(
+		`(?i)\b(export|download|creat|generat|updat|print|run|extract)\w* (time(stamp)?|date)\W*\d[-\d/. ]*\(?(utc|gmt|[a-z]{1,3}t)\b`,
+	)
+	localTimesPattern     = regexp.MustCompile(`(?i)(^|\b(are|is|in) |: )local\b`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
 	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
 	// otherWordPattern matches words that only look like the abbreviation of a zone.
@@ -170,11 +175,14 @@ func hasOffsetInAnySeason(location *time.Location, date time.Time, offset time.D
 // selectZoneClause returns the part of caption that may state the zone of the rows. The zone of a time of day, such as
 // that of the download, says nothing about them.
 func selectZoneClause(caption string) string {
-	if !clockInTextPattern.MatchString(caption) {
+	hasOwnTime := func(text string) bool {
+		return clockInTextPattern.MatchString(text) || creationTimePattern.MatchString(text)
+	}
+	if !hasOwnTime(caption) {
 		return caption
 	}
 	for _, clause := range clauseSeparatorPattern.Split(bracketedClockPattern.ReplaceAllString(caption, ""), -1) {
-		if rowTimesPattern.MatchString(clause) && !clockInTextPattern.MatchString(clause) {
+		if rowTimesPattern.MatchString(clause) && !hasOwnTime(clause) {
 			return strings.TrimSpace(clause)
 		}
 	}
@@ -195,7 +203,8 @@ func checkOffsetColumn(data table.Table, location *time.Location, first sample) 
 
 // statesOffset tells a caption with an offset from "Times are local, not UTC" and "Schedule for day +2".
 func statesOffset(caption string) bool {
-	return offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
+	isLocal := localTimesPattern.MatchString(offsetPattern.Split(caption, 2)[0]) && parseStatedZone(caption).offset == 0
+	return !isLocal && offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
 }
 
 // checkZoneLabels refuses local timestamps for which the file names another zone than the location in use.

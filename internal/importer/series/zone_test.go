@@ -27,7 +27,8 @@ func TestFileThatNamesNoOtherZoneKeepsItsLocalTimes(t *testing.T) {
 			"Green Mountain Power usage by hour|Time", "Meter 12 (EAST)|Time", "Local time (DST)",
 			"West Campus load by hour|Time", "Pacific time-of-use plan|Time", "Prices (GST)|Time", "Time (Eastern)",
 			"Time,UTC offset,kW|@0,-240,1|@1,-240,2", "Time,UTC offset,kW|@0,-400,1|@1,-400,2",
-			"Eastern Time (GMT-04:00)", "Load by hour at Grand Central|Time",
+			"Eastern Time (GMT-04:00)", "Load by hour at Grand Central|Time", "Export time: 2026-08-01 UTC|Time",
+			"All times are local (UTC offset varies)|Time",
 		},
 		"America/Chicago":   {"Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
 		"America/Sao_Paulo": {"Time (BRT)", "Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
@@ -55,6 +56,7 @@ func TestOtherZoneOrSeasonIsAppliedOrRefused(t *testing.T) {
 			"Times in Mountain Standard Time|Time", "Pacific Time (US & Canada)|Time", "Time zone: Pacific|Time",
 			"Time,UTC offset,kW|@0,-480,1|@1,-480,2", "time_pacific", "Times in Central European Time|Time",
 		},
+		"20:00": {"Times in UTC; not local|Time", "Exported 2026-08-01; times in UTC|Time", "Export for 2026-08-01 (UTC)|Time"},
 		"01:00": {"Start time (GMT-5)", "Trading date (UTC/GMT-5)", "Time EST (UTC-5)", "Local standard time (UTC-5)"},
 	} {
 		for _, text := range texts {
