@@ -85,7 +85,10 @@ func listCallNotes(call *client.StandbyCall) (notes []string) {
 		fmt.Sprintf("delivered until %s; readings: %s", formatValue(call.DeliveredAt), formatValue(call.Coverage)))
 	addNote(call.Obstacle != "", "no share can be released, because "+call.Obstacle)
 	addNote(call.SuspendsOrders, "orders are suspended")
-	addNote(call.Uncertainty > 0, "readings are missing, so the energy is uncertain by "+formatValue(call.Uncertainty))
+	addNote(
+		call.Uncertainty > 0,
+		"readings are missing or registers lag, so the energy is uncertain by "+formatValue(call.Uncertainty),
+	)
 	addNote(call.UnobservedMS > 0 && !call.IsMetered,
 		fmt.Sprintf("the power of %s was not observed", convertMilliseconds(call.UnobservedMS)))
 	return notes

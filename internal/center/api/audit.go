@@ -31,26 +31,36 @@ type RecordStore interface {
 	IsCaughtUp() bool
 }
 
-// auditedKey is the context key of a flag that markAudited sets.
+// auditedKey is the context key of an *auditedRequest.
 type auditedKey struct{}
+
+// auditedRequest holds the arguments of routeWithAudit, and a flag that markAudited sets.
+type auditedRequest struct {
+	request   *http.Request
+	actor     string
+	body      []byte
+	isAudited bool
+}
 
 // markAudited notes that the control log or the leader records the request's outcome, so this node must not.
 func markAudited(ctx context.Context) {
-	if isAudited, ok := ctx.Value(auditedKey{}).(*bool); ok {
-		*isAudited = true
+	if audited, ok := ctx.Value(auditedKey{}).(*auditedRequest); ok {
+		audited.isAudited = true
 	}
 }
 
 // routeWithAudit calls routeToLeader, and records a change's outcome unless something else does.
 func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte) ([]byte, *client.Error) {
-	isAudited := strings.HasSuffix(request.URL.Path, "/site-imports/dry-run") || request.URL.Path == scheduleFilePath
+	audited := &auditedRequest{request: request, actor: actor, body: body}
+	audited.isAudited = strings.HasSuffix(request.URL.Path, "/site-imports/dry-run") ||
+		request.URL.Path == scheduleFilePath
 	response, failure := s.routeToLeader(
-		request.WithContext(context.WithValue(request.Context(), auditedKey{}, &isAudited)),
+		request.WithContext(context.WithValue(request.Context(), auditedKey{}, audited)),
 		body,
 	)
 	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
 	isRepeatedEnrollment := actor == enrollmentActor && failure == nil
-	if !isAudited && !isRetriedBySender && !isRepeatedEnrollment {
+	if !audited.isAudited && !isRetriedBySender && !isRepeatedEnrollment {
 		s.auditRequest(request, actor, body, failure)
 	}
 	return response, failure
@@ -61,14 +71,7 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	if request.Method == http.MethodGet {
 		return
 	}
-	record := client.AuditRecord{
-		Time:      s.getCalendarTime(),
-		Actor:     cmp.Or(actor, anonymousActor),
-		Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
-		SiteID:    findPathSite(request),
-		Outcome:   client.OutcomeSaved,
-		Key:       fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
-	}
+	record := s.newAuditRecord(request, actor)
 	if request.URL.Path == backupPath && failure == nil {
 		record.Detail = "download started"
 	}
@@ -83,6 +86,50 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 		defer cancel()
 		_ = s.auditQueue.SaveRecords(ctx, s.records)
 	}
+}
+
+func (s *Server) newAuditRecord(request *http.Request, actor string) client.AuditRecord {
+	return client.AuditRecord{
+		Time:      s.getCalendarTime(),
+		Actor:     cmp.Or(actor, anonymousActor),
+		Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
+		SiteID:    findPathSite(request),
+		Outcome:   client.OutcomeSaved,
+		Key:       fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+	}
+}
+
+// membershipAudit is the audit record of this node's newest change of membership.
+type membershipAudit struct {
+	audit.Request
+	// identity is the same for all repetitions of the request, which has no idempotency key.
+	identity [3]string
+}
+
+// auditMembershipChange runs change under membershipMutex. A membership entry bypasses the audit outbox, so the record
+// is saved before it with an unknown outcome, which the success of change, or of a repetition, replaces.
+func (s *Server) auditMembershipChange(ctx context.Context, change func() error) error {
+	audited, _ := ctx.Value(auditedKey{}).(*auditedRequest)
+	saveRecords := func(request audit.Request, outcome client.Outcome) error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditSaveTimeout)
+		defer cancel()
+		return s.records.SaveRecords(ctx, recordstore.Audit, request.EncodeRecords(outcome))
+	}
+	record := s.newAuditRecord(audited.request, audited.actor)
+	if identity := [3]string{
+		record.Actor,
+		record.Operation,
+		string(audited.body),
+	}; identity != s.membershipAudit.identity {
+		request := audit.NewRequest(record, audited.body)
+		if saveRecords(request, client.OutcomeUnknown) != nil {
+			return change() // The change may repair the telemetry log. routeWithAudit queues its record.
+		}
+		s.membershipAudit = membershipAudit{request, identity}
+	}
+	err := change()
+	audited.isAudited = err != nil || saveRecords(s.membershipAudit.Request, client.OutcomeSaved) == nil
+	return err
 }
 
 // findPathSite returns the ID of the site that the request's path names, or "".

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -59,4 +60,26 @@ func TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest(t *testing.T) {
 	expectedfailure.Run(t, "count of saved records", func(t require.TestingT) {
 		require.Equal(t, 1, savedCount, "count of saved records")
 	})
+}
+
+// The first attempt is interrupted, and two repetitions succeed.
+func TestMembershipChangeIsAuditedOnceBeforeItsProposal(t *testing.T) {
+	store := &countingStore{}
+	server := &Server{records: store, getCalendarTime: time.Now}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, clusterPath+"/members/3", nil)
+	keys := map[recordstore.Key]bool{}
+	for _, changeErr := range []error{context.Canceled, nil, nil} {
+		audited := &auditedRequest{request: request, actor: "alice"}
+		err := server.auditMembershipChange(context.WithValue(t.Context(), auditedKey{}, audited), func() error {
+			require.Len(t, store.newest, 1, "records before the proposal")
+			return changeErr
+		})
+		require.Equal(t, changeErr, err)
+		require.True(t, audited.isAudited)
+		var record client.AuditRecord
+		require.NoError(t, json.Unmarshal(store.newest[0].Value, &record))
+		require.Equal(t, changeErr == nil, record.Outcome == client.OutcomeSaved)
+		keys[store.newest[0].Key] = true
+	}
+	require.Len(t, keys, 1)
 }

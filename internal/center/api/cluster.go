@@ -140,7 +140,7 @@ func (s *Server) changeMembers(
 	if err != nil {
 		return client.ClusterStatus{}, err
 	}
-	if err := s.cluster.ChangeMembers(ctx, target); err != nil {
+	if err := s.auditMembershipChange(ctx, func() error { return s.cluster.ChangeMembers(ctx, target) }); err != nil {
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
 	return s.getClusterStatus(ctx, nil)

@@ -104,6 +104,7 @@ type Server struct {
 	members atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
 	membershipMutex sync.Mutex
+	membershipAudit membershipAudit
 
 	// operationsByPattern is keyed by the patterns of the field operations.
 	operationsByPattern map[string]huma.Operation

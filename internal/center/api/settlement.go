@@ -112,7 +112,8 @@ func convertSettlementError(err error) error {
 	case errors.Is(err, settlement.ErrTooLarge), errors.Is(err, settlement.ErrTooFragmented):
 		return newFinalRefusal(client.CodeInvalid, "%v; choose a shorter period", err)
 	case errors.Is(err, context.DeadlineExceeded):
-		return newRefusal(client.CodeTimeout, "the settlement took more than %s; repeat the request", requestTimeout)
+		return newRefusal(client.CodeTimeout, "the settlement took more than %s; repeat the request, "+
+			"or end its period before the running 5-minute interval, which is metered for each request", requestTimeout)
 	case errors.Is(err, settlement.ErrNeedsUpgrade):
 		return newRefusal(client.CodeConflict, "%v", err)
 	case errors.Is(err, settlement.ErrUnreadable):

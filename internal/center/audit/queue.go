@@ -53,11 +53,28 @@ func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 		record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
 		return false
 	}
-	source, sequence := rand.Uint64(), rand.Uint64()
-	for index, part := range describeRequest(record, body) {
-		q.records[identity] = append(q.records[identity], encodeRecord(part, source, sequence, uint32(index)))
-	}
+	q.records[identity] = NewRequest(record, body).EncodeRecords(record.Outcome)
 	return true
+}
+
+// Request is an audited request whose records have the same keys under any outcome, so that one can replace another.
+type Request struct {
+	parts            []client.AuditRecord
+	source, sequence uint64
+}
+
+// NewRequest returns record with the sites and values of the request's body, under a random key.
+func NewRequest(record client.AuditRecord, body []byte) Request {
+	return Request{describeRequest(record, body), rand.Uint64(), rand.Uint64()}
+}
+
+// EncodeRecords returns the records of the request with outcome.
+func (r Request) EncodeRecords(outcome client.Outcome) (items []recordstore.Item) {
+	for index, part := range r.parts {
+		part.Outcome = outcome
+		items = append(items, encodeRecord(part, r.source, r.sequence, uint32(index)))
+	}
+	return items
 }
 
 // SaveRecords writes the queued records to store, and removes them if that succeeds.

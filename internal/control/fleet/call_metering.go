@@ -72,15 +72,14 @@ func (c *Call) GetUncertainty() units.WattHours {
 }
 
 // GetFinalShortfall returns the energy that a closed call did not deliver, of that which was due by its end.
-// Sites deliver without a leader, so only the meters can show a shortfall in the unobserved time.
+// Sites deliver without a leader, so only the meters can show a shortfall in the unobserved time, beyond their
+// uncertainty.
 func (c *Call) GetFinalShortfall() units.WattHours {
 	dueTime := (c.End - c.Start).GetOffset()
 	if c.State != CallCompleted {
 		dueTime -= callResponseTime
 	}
 	due := min(c.Power.For(dueTime), c.GetEnergy())
-	if c.Metering.Count == 0 {
-		due -= c.Power.For(c.GetUnobservedTime())
-	}
+	due -= min(c.Power.For(c.GetUnobservedTime()), c.GetUncertainty())
 	return max(due-c.GetDeliveredEnergy(), 0)
 }

@@ -67,13 +67,25 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	raise := enforced.Raise
 	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
 	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
-	if reported := enforced.ClientReserve; reported != saved.ClientReserve && reported != site.RaiseTarget {
+	reported := enforced.ClientReserve
+	if reported != saved.ClientReserve && reported != site.RaiseTarget && !t.hasReportedRaise(index, enforced) {
 		regular = max(regular, reported)
 	}
 	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}
 	if raise.Until != 0 && raise.RegularReserve < regular {
 		site.RecoveredRaise = raise
 	}
+}
+
+// hasReportedRaise reports whether an active raise has the end that enforced states, and at least its client reserve.
+func (s *State) hasReportedRaise(index units.SiteIndex, enforced lease.Floors) bool {
+	for raise := range s.Raises.ListActive(index) {
+		if raise.Until == enforced.Raise.Until &&
+			raise.GetTarget(s.Ledger.Rows[index].Capacity) >= enforced.ClientReserve {
+			return true
+		}
+	}
+	return false
 }
 
 // describeRaises returns the client reserve that remains after all raises of a site, and the end of the last one.

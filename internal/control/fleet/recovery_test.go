@@ -36,3 +36,16 @@ func TestReservedIdentifiersAreNotAssigned(t *testing.T) {
 	require.EqualValues(t, 6, s.applyChange(1, newSchedule("a", ScheduleInterval{0, 60_000, 5})).Schedule)
 	require.EqualValues(t, 7, s.applyChange(1, Change{PlaceCall: &CallRequest{Power: 1, Duration: time.Hour}}).Call)
 }
+
+// A restore has lost the call's samples, and the readings that would locate its energy.
+func TestUnobservedCallIsShortOnlyBeyondItsUncertainty(t *testing.T) {
+	var call Call
+	call.State, call.Power, call.Duration, call.End = CallCompleted, 900_000, 20*time.Second, 20_000
+	for uncertainty, expected := range map[units.WattHours]units.WattHours{0: 3_100, 1_000: 2_100, 5_200: 0} {
+		call.Metering = CallMetering{Energy: 1_900, Uncertainty: uncertainty, Count: 1}
+		require.Equal(t, expected, call.GetFinalShortfall(), "uncertainty of %d Wh", uncertainty)
+		observed := call
+		observed.Run.Observed = call.Duration
+		require.EqualValues(t, 3_100, observed.GetFinalShortfall())
+	}
+}

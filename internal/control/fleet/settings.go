@@ -23,8 +23,10 @@ func (t *transaction) resolveSettings(
 	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent ||
 		split.RegionPercent > t.Split.RegionPercent
 	isLowering = isLowering || t.Standby.isLoweredBy(t.resolveContract(update))
-	// After a recovery, any commitment may be below the lost one.
-	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil
+	// After a recovery, any commitment may be below the lost one. Calls wait for it, and only they lower a share in a
+	// split, so a contract that allows them there also allows the saved commitment to be confirmed.
+	needsEvidence := t.AwaitsCommitment && (!t.Standby.AllowsCallInSplit || !t.HasVersion4())
+	return policy, split, isLowering || needsEvidence && update.Commitment != nil
 }
 
 // resolveContract returns the standby contract after update.

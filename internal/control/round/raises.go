@@ -99,6 +99,9 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 	if !record.IsKnown() { // The target depends on the installed capacity, which only a status gives.
 		return false
 	}
+	if row.AwaitsFloors { // The adoption compares the reported reserve with the saved one.
+		return false
+	}
 	row.Capacity = view.GetCapacity(site)
 	// Under overlapping accounting a share is the whole floor, so this is the highest floor that needs no charging.
 	_, maxFloor := view.computePresentShares(site, &row, lease.Overlapping, overrideRampTime)

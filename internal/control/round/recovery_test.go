@@ -274,3 +274,51 @@ func TestRecoveryCancelsOrdersAtCalendarTimeAndKeepsCalls(t *testing.T) {
 	}
 	require.InEpsilon(t, 100, power.KW(), 0.05)
 }
+
+func TestRaiseMovesNoFloorBeforeItsAdoption(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Hour), "")
+	view := f.GetView(f.getTime())
+	f.State.Ledger.Rows[0].AwaitsFloors = true
+	require.False(t, f.leader.planSiteRaise(view, 0, &fleet.Command{}))
+	require.True(t, f.leader.planSiteRaise(view, 1, &fleet.Command{}))
+}
+
+// The small battery's target is neither the saved reserve nor that of its registered capacity.
+func TestRecoveredStepOfASavedRaiseEndsWithIt(t *testing.T) {
+	f := newSmallBatteryFleet(t)
+	raise := f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Hour), "").Raise
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.assertReservePercents(50, 75)
+	f.assertOutcome(fleet.Change{EndRaise: raise}, "")
+	f.confirmCommitment()
+	f.assertReservePercents(20, 20)
+}
+
+func TestSavedRaiseThatEndedBeforeTheRecoveryIsReleased(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 6*time.Second), "")
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(5 * time.Second)
+	f.now = f.now.Add(2 * time.Second)
+	f.recoverFrom(snapshot)
+	f.assertReservePercents(70)
+	f.confirmCommitment()
+	f.assertReservePercents(20)
+}
+
+func TestContractWithCallsInASplitAllowsConfirmingTheCommitmentThere(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{AllowsCallInSplit: new(true)}}, "")
+	f.recoverFrom(f.State.EncodeSnapshot())
+	f.setCut(testRegionSize, true)
+	f.advanceTime(5 * time.Second)
+	lowering := fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment - 1)}}
+	f.assertOutcome(lowering, fleet.RefusedSplit)
+	granted := f.sumGranted()
+	f.confirmCommitment()
+	require.False(t, f.State.AwaitsCommitment)
+	require.GreaterOrEqual(t, f.sumGranted(), granted)
+}

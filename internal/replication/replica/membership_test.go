@@ -168,3 +168,23 @@ func TestConstraintsDelayEachStepAndSelectSuccessor(t *testing.T) {
 	requireVoters(Constraints{Ready: []units.NodeID{4}}, 1, 2, 3, 4)
 	requireVoters(Constraints{Removable: []units.NodeID{3}}, 1, 2, 4)
 }
+
+func TestLearnerLearnsOfARemovalThatItMissed(t *testing.T) {
+	c := newSimulatedCluster(t, 1, 3)
+	c.hasConstraints = true // The learner is never ready for its promotion.
+	for _, node := range c.nodes {
+		c.startProcess(node)
+	}
+	leader, _ := c.waitForConvergence(5 * time.Second)
+	voters := slices.Clone(c.members)
+	c.requestMembers(append(slices.Clone(voters), c.startSpareNode()))
+	c.runFor(3 * time.Second)
+	learner := c.nodes[3]
+	require.True(t, learner.replica.recovery.isComplete)
+	c.isolateNodes(learner)
+	leader.replica.SetConstraints(Constraints{Removable: []units.NodeID{learner.id}})
+	c.changeMembers(voters...)
+	c.dropMessages(func(Message) bool { return false })
+	c.runFor(2 * time.Second)
+	require.True(t, learner.replica.GetMembership().IsRemoved(learner.id))
+}

@@ -55,7 +55,11 @@ func (r *Replica) startRecoveryRound(requestKind Kind) {
 // retryRecovery repeats the round in progress. Without a leader it also refreshes voteFloor, which
 // can name an uncommitted entry that no reachable log holds any longer.
 func (r *Replica) retryRecovery() {
-	if r.recovery.isComplete || r.election.leader != 0 {
+	if r.election.leader != 0 {
+		return
+	}
+	if r.recovery.isComplete {
+		r.requestMembership()
 		return
 	}
 	if r.recovery.requestKind == 0 {
@@ -69,6 +73,15 @@ func (r *Replica) retryRecovery() {
 		}
 	}
 	r.finishRecoveryRound()
+}
+
+// requestMembership lets a learner without a leader learn of its removal. A voter learns of it when it campaigns.
+func (r *Replica) requestMembership() {
+	if self := FindMember(r.membership.Members, r.config.ID); self != nil && self.IsLearner {
+		for _, voter := range r.membership.ListVoters() {
+			r.messages = append(r.messages, Message{From: r.config.ID, To: voter.ID, Kind: KindTermRequest})
+		}
+	}
 }
 
 func (r *Replica) receiveRecoveryMessage(message Message) {
