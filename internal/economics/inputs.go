@@ -220,10 +220,41 @@ func (s *Site) convertUsage(usage telemetry.IntervalUsage) (loadKW, batteryKW fl
 		count = readingsPerInterval
 	}
 	batteryKW = convertToKW(usage.GetNet())
-	if math.Abs(batteryKW) > maxOverload*max(s.RatedPower, s.FormerPower).KW() {
+	if s.isOverload(batteryKW) {
 		batteryKW = 0 // The interval holds the energy of a preceding gap, which would set a false demand peak.
 	}
 	return usage.Load.Sum.KW() / float64(count), batteryKW
+}
+
+func (s *Site) getMaxPowerKW() float64 { return maxOverload * max(s.RatedPower, s.FormerPower).KW() }
+
+func (s *Site) isOverload(batteryKW float64) bool { return math.Abs(batteryKW) > s.getMaxPowerKW() }
+
+// countPasses returns how often calendar time passed an interval, which exceeds 1 after a step back.
+func countPasses(usage telemetry.IntervalUsage) float64 {
+	return max(float64(usage.Load.Count)/float64(readingsPerInterval), 1)
+}
+
+// listUpdatedIntervals takes the power of a register's update in the interval at index. It returns the fewest successive
+// intervals that can hold that energy and end there, or else start the list. It returns nil unless they all have
+// readings, and the register changes in no other of them.
+func (s *Site) listUpdatedIntervals(
+	intervals []telemetry.IntervalUsage, index int, updateKW float64,
+) []telemetry.IntervalUsage {
+	count := math.Ceil(math.Abs(updateKW) / s.getMaxPowerKW())
+	if count > float64(len(intervals)) {
+		return nil
+	}
+	first := max(index+1-int(count), 0)
+	covered := intervals[first : first+int(count)]
+	for offset, usage := range covered {
+		hasChange := updateKW > 0 && usage.Discharged != 0 || updateKW < 0 && usage.Charged != 0
+		if hasChange && first+offset != index ||
+			usage.StartUnixMilli != covered[0].StartUnixMilli+int64(offset)*intervalMilli {
+			return nil
+		}
+	}
+	return covered
 }
 
 // findSlot returns the index of usage in a calendar of telemetry intervals from start.

@@ -66,7 +66,7 @@ func (m *MonthSettler) SettleMonth(
 		gap.spreadEnergy(batteryKW, start, now)
 		month.GapEnd, month.GapEnergy = units.UnixMilli(gap.getEnd()), gap.after.Gap.GetNet()
 	}
-	for _, usage := range m.intervals {
+	for index, usage := range m.intervals {
 		month.Energy.Charged += usage.Charged
 		month.Energy.Discharged += usage.Discharged
 		slot := findSlot(start, usage)
@@ -78,6 +78,19 @@ func (m *MonthSettler) SettleMonth(
 		meanLoadKW, meanBatteryKW := site.convertUsage(usage)
 		loadKW[slot] = max(meanLoadKW-convertToKW(usage.Island), min(meanLoadKW, 0))
 		batteryKW[slot] += meanBatteryKW
+		// convertUsage omits an overload. It counts if repeated time or a slow register explains it.
+		switch overloadKW := convertToKW(usage.GetNet()) - meanBatteryKW; {
+		case overloadKW == 0:
+		case site.isOverload(overloadKW / countPasses(usage)):
+			covered := site.listUpdatedIntervals(m.intervals, index, overloadKW)
+			for _, other := range covered {
+				batteryKW[findSlot(start, other)] += overloadKW / float64(len(covered))
+			}
+		case overloadKW < 0 && calendar.Tariff != nil: // The charge of several passes would set a false demand peak.
+			batteryKW[slot] += overloadKW / countPasses(usage)
+		default:
+			batteryKW[slot] += overloadKW
+		}
 	}
 	for slot, powerKW := range batteryKW {
 		if isTraded && !calendar.Intervals[slot].HasPrice && (powerKW > 0 || powerKW < 0 && calendar.Tariff == nil) {

@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -259,4 +260,38 @@ func TestMonthWithDiscardedReadingsIsIncomplete(t *testing.T) {
 		require.Equal(t, discardedUntil == 0, f.report.ListCompleteness()[0].IsComplete())
 		require.Equal(t, discardedUntil == 0, f.report.DescribeGap() == "")
 	}
+}
+
+// The site discharges 156 of 200 kW for half an hour, and its register is updated every 10 minutes.
+func TestUpdateOfASlowRegisterIsSold(t *testing.T) {
+	for _, firstUpdate := range []time.Duration{0, 1} {
+		f := newSiteFixture(t)
+		for index := range time.Duration(6) {
+			start := july.Add(index * telemetry.TotalInterval)
+			if usage := f.addUsage(start, start.Add(telemetry.TotalInterval), 0); index%2 == firstUpdate {
+				usage.Discharged = 26_000
+			}
+		}
+		require.EqualValues(t, 78_000, f.updateReport().Sold)
+	}
+}
+
+func TestBothPassesOfRepeatedTimeAreSold(t *testing.T) {
+	for readingCount, expected := range map[int64]units.WattHours{150: 176_000, 300: 208_000} {
+		f := newSiteFixture(t)
+		last := f.addUsage(july, july.Add(time.Hour), 16_000)
+		last.Discharged, last.Load.Count = 32_000, readingCount
+		require.Equal(t, expected, f.updateReport().Sold, "%d readings", readingCount)
+	}
+}
+
+// The site discharges 60 kW for 10 minutes, of which only the first 5 have a price above 0. One update shows all of it.
+func TestKnownIssueUpdateOfASlowRegisterEarnsThePriceOfOneInterval(t *testing.T) {
+	f := newSiteFixture(t)
+	f.inputs.Saved.Prices[0][1].PerMWh[1] = 0
+	f.addUsage(july, july.Add(2*telemetry.TotalInterval), 0).Discharged = 10_000
+	result := f.updateReport()
+	expectedfailure.Run(t, "revenue of the first interval", func(t require.TestingT) {
+		require.InDelta(t, 0.5, result.Revenue, 1e-9, "revenue of the first interval")
+	})
 }
