@@ -41,7 +41,18 @@ func (m memberships) computeAddition(added replica.Member, replaced units.NodeID
 	case replaced != 0 && replica.FindMember(m.listMembers(), replaced) == nil:
 		return nil, newFinalRefusal(client.CodeNotFound, "replaces: node %d is not a member", replaced)
 	}
-	target = append(omitMember(target, replaced), added)
+	target = omitMember(target, replaced)
+	for _, member := range target {
+		if member.Address != "" && member.Address == added.Address {
+			return nil, newFinalRefusal(
+				client.CodeConflict,
+				"node %d has the peer address %s",
+				member.ID,
+				member.Address,
+			)
+		}
+	}
+	target = append(target, added)
 	if m.getMemberState(replaced) == client.MemberJoining {
 		return target, nil // The change in progress continues with another machine.
 	}

@@ -44,3 +44,14 @@ func TestCommandsDuringReplacement(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAReplacementTakesTheAddressOfAVoter(t *testing.T) {
+	voters := replica.Membership{Members: []replica.Member{{ID: 1}, {ID: 2}, {ID: 3, Address: "third:7412"}}}
+	current, added := memberships{control: voters, telemetry: voters}, replica.Member{ID: 4, Address: "third:7412"}
+	for _, replaced := range []units.NodeID{0, 2} {
+		_, err := current.computeAddition(added, replaced)
+		require.ErrorContains(t, err, "node 3 has the peer address")
+	}
+	_, err := current.computeAddition(added, 3)
+	require.NoError(t, err)
+}

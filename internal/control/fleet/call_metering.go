@@ -80,6 +80,6 @@ func (c *Call) GetFinalShortfall() units.WattHours {
 		dueTime -= callResponseTime
 	}
 	due := min(c.Power.For(dueTime), c.GetEnergy())
-	due -= min(c.Power.For(c.GetUnobservedTime()), c.GetUncertainty())
+	due -= min(c.Power.For(c.GetUnobservedTime()), c.GetUncertainty(), max(due-c.Run.GetEnergy(), 0))
 	return max(due-c.GetDeliveredEnergy(), 0)
 }

@@ -1,0 +1,7 @@
+# `cluster add` accepted the address of a voter
+
+- **Found by:** a model tester, in one run. The new node could never start, and blocked other changes until its removal.
+- **Cause:** Only the node ID was checked.
+- **Fix:** A peer address of a voter that stays is refused.
+- **Test:** `TestOnlyAReplacementTakesTheAddressOfAVoter`.
+- **Cost:** None.
