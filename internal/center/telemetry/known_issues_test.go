@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,5 +54,18 @@ func TestKnownIssueEnergyAcrossAMeterResetIsNotCounted(t *testing.T) {
 	s.applyReadings(0, Live, site.takeReadings(10, 360_000)...)
 	expectedfailure.Run(t, "energy of 38 s", func(t require.TestingT) {
 		require.EqualValues(t, 3_800, s.getSiteSummary(0).Lifetime.Discharged, "energy of 38 s")
+	})
+}
+
+// Calendar time steps by 20 s, at 21 s, and a trade of 360 kW has a run of 11 s on each side.
+func TestKnownIssueEnergyAroundAClockStepLiesInSkippedTime(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyReadings(0, Live, site.takeReadings(10, 360_000)...)
+	site.advanceTime(20 * time.Second)
+	s.applyReadings(0, Live, site.takeReadings(10, 360_000)...)
+	before, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+21_000)
+	after, _ := s.readEnergy(startUnixMilli+41_000, startUnixMilli+52_000)
+	expectedfailure.Run(t, "energy of both runs", func(t require.TestingT) {
+		require.EqualValues(t, 2_200, before+after, "energy of both runs")
 	})
 }
