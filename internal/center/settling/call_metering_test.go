@@ -43,3 +43,17 @@ func TestRetentionHoldFollowsSettlement(t *testing.T) {
 		Awaited:      telemetry.TimeRange{FromUnixMilli: hour - 300_000, ToUnixMilli: 2*hour + 300_000},
 	}, GetRetentionHold(state))
 }
+
+// The call asks for 100 Wh a second.
+func TestEnergyAroundAClockStepIsUncertainAndNoShortfall(t *testing.T) {
+	for _, test := range []struct{ reported, metered, shortfall units.WattHours }{
+		{3_100, 2_900, 0}, {3_100, 2_000, 800}, {2_000, 2_000, 1_000},
+	} {
+		call := fleet.Call{State: fleet.CallCompleted, End: 30_000, EarlierRuns: fleet.EarlierRuns{{End: 3_000}}}
+		call.Power, call.Duration = 360_000, 30*time.Second
+		call.Run = fleet.OrderRun{WattSeconds: int64(test.reported) * 3_600, Observed: call.Duration}
+		call.Metering = fleet.CallMetering{Energy: test.metered, Count: 1}
+		require.Equal(t, []units.WattHours{test.metered, 200, test.shortfall},
+			[]units.WattHours{call.GetDeliveredEnergy(), call.GetUncertainty(), call.GetFinalShortfall()})
+	}
+}

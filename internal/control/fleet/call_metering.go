@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -68,7 +69,16 @@ func (c *Call) GetUncertainty() units.WattHours {
 	if !c.IsOpen() && c.Metering.Count == 0 {
 		return c.Power.For(c.GetUnobservedTime())
 	}
-	return c.Metering.Uncertainty
+	return max(c.Metering.Uncertainty, c.getStepUncertainty())
+}
+
+// getStepUncertainty returns the energy between the readings around the accepted clock steps, which a metering may
+// date outside the call's runs.
+func (c *Call) getStepUncertainty() units.WattHours {
+	if c.Metering.Count == 0 {
+		return 0
+	}
+	return c.Power.For(time.Duration(len(c.EarlierRuns)) * lease.ReportInterval)
 }
 
 // GetFinalShortfall returns the energy that a closed call did not deliver, of that which was due by its end.
@@ -81,5 +91,6 @@ func (c *Call) GetFinalShortfall() units.WattHours {
 	}
 	due := min(c.Power.For(dueTime), c.GetEnergy())
 	due -= min(c.Power.For(c.GetUnobservedTime()), c.GetUncertainty(), max(due-c.Run.GetEnergy(), 0))
+	due -= min(c.getStepUncertainty(), max(c.Run.GetEnergy()-c.GetDeliveredEnergy(), 0))
 	return max(due-c.GetDeliveredEnergy(), 0)
 }
