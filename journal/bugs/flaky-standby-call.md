@@ -20,6 +20,8 @@ The batteries' records showed four causes.
    duration, and credited all later power to any order that was still active. In one run the batteries gave 40.036 kWh,
    never above the call's power, and it reported 39.876. The call now keeps its documented extra second for as long as
    the fleet has neither stopped nor exceeded its power. `TestCallRunsOnBesideASuspendedOrder`.
+   A second reader showed that an order which resumes could then hide a short call. So the discharge must also miss the
+   trades' target, and end with the call. A partly served order that stops within that time still looks the same.
 
 The scenario and its assertions are unchanged.
 

@@ -426,12 +426,30 @@ func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Insta
 
 // FindSuspensionEnd returns the time up to which a call of the given power, whose duration ends at the start of window,
 // still has the fleet to itself: the fleet has not stopped, has no power left for a trade, and no other call is open.
+// A discharge that meets the trades' target, or that outlasts the call's longest overrun, is that of the trades.
 func (f *Fleet) FindSuspensionEnd(power units.Watts, window Interval) units.Instant {
+	if !f.stopsDuringCall(power, window.Start) {
+		return window.Start
+	}
 	for part, actual := range f.Scopes[fleetIndex].IteratePower(Interval{window.Start - 1, window.End}) {
-		if actual <= 0 || float64(actual) > (1+targetTolerance)*float64(power) ||
+		traded := f.getDischargeBesideCall(max(part.Start, window.Start))
+		meetsTrades := part.End > window.Start && actual >= traded-f.Scopes[fleetIndex].getTolerance(traded)
+		if meetsTrades || actual <= 0 || float64(actual) > (1+targetTolerance)*float64(power) ||
 			len(f.listOpenCalls(part.Start)) != 1 || len(f.listOpenCalls(part.End)) != 1 {
 			return max(part.Start, window.Start)
 		}
 	}
 	return window.End
+}
+
+// stopsDuringCall reports whether the fleet's discharge ends, within the tolerance of power, between start and the last
+// time at which a call may run on.
+func (f *Fleet) stopsDuringCall(power units.Watts, start units.Instant) bool {
+	fleet := f.Scopes[fleetIndex]
+	for part, actual := range fleet.IteratePower(Interval{start, Never}) {
+		if actual <= fleet.getTolerance(power) {
+			return slices.ContainsFunc(f.listOpenCalls(part.Start), func(call *Claim) bool { return call.Start.Start < start })
+		}
+	}
+	return false
 }

@@ -175,3 +175,36 @@ func TestCallRunsOnBesideASuspendedOrder(t *testing.T) {
 		require.Equal(t, test.isShort, call.MeteredMWh < call.CalledMWh, "%s: %+v", name, call)
 	}
 }
+
+// The call's power starts 0.4 s late and ends with its duration. All later discharge is that of an order.
+func TestOrderAfterACallIsNoEnergyOfTheCall(t *testing.T) {
+	const power = 2160 * units.Kilowatt
+	for name, test := range map[string]struct {
+		earlierOrder, laterOrder, laterPower units.Watts
+		endSeconds                           float64
+	}{
+		"an order starts":                   {0, power, power, 35},
+		"a short order starts":              {0, power, power, 27},
+		"a smaller order resumes":           {power * 8 / 10, 0, power * 8 / 10, 35},
+		"a larger order resumes at a limit": {10 * power, 0, power * 8 / 10, 35},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violations := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+				f.placeOrder(history.Order{Power: test.earlierOrder})
+				f.holdPower(15, 0, 0)
+				call := &history.Call{Power: power, Duration: 10 * time.Second}
+				f.sendRequest(history.Saved, history.Request{Call: call})
+				f.holdPower(15.5, 0, 0)
+				f.holdPower(24.9, 0, power)
+				if test.laterOrder != 0 {
+					f.placeOrder(history.Order{Power: test.laterOrder})
+				}
+				f.holdPower(25.1, 0, power)
+				f.holdPower(test.endSeconds, 0, test.laterPower)
+				f.placeOrder(history.Order{})
+				f.holdPower(40, 0, 0)
+			}).Violations
+			require.Contains(t, fmt.Sprint(violations), "got only")
+		})
+	}
+}
