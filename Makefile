@@ -39,7 +39,7 @@ TEST_TIMEOUT := 85m
 # use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores, but a restart of
 # all its nodes needs both. On a small machine, no other package therefore builds or runs beside these tests.
 CORE_COUNT := $(shell nproc)
-REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 3)
+REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 8)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
 test:
 	@go test -vet=off -timeout $(TEST_TIMEOUT) -skip TestLongProfiles \
