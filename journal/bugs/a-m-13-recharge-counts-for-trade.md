@@ -13,3 +13,5 @@
 wrong in the usual case: other sites offset the recharge, and the trade would be credited with their extra discharge.
 Removing only the part that was not offset needs a new flag from the sites, a second register in the meter curves and
 the rows by site, and a report for energy that then belongs to no trade.
+It would also fail the `settlement` check, which requires the trades together to be settled at all that the batteries
+metered under them.

@@ -18,3 +18,6 @@ Listed by a review (a-m 39 to 41, n-z 40 to 42), and reviewed again by a model.
 
 The first two rows exposed nothing: the same 7 of 2,000 `minute` seeds fail with and without them, and the 4 of 1,600 `market`
 seeds that fail without them also fail with them.
+
+Two of the remaining gaps have tests that are expected to fail: `TestKnownIssueSaleThatIsSettledTwoPercentOffPasses` and
+`TestKnownIssueSettlementIsUncheckedAfterAClockStep`. No check was tightened for them.

@@ -10,3 +10,6 @@ ends, now names the call. `standby_call_short` follows if it falls short.
 **Test.** `TestHigherFloorNamesTheCallThatItOutranks`.
 
 **Cost.** None. The call still loses that energy.
+
+**Open.** Keeping the energy for the call would need a client's reserve that the battery already holds to be spent or
+refused, against P1 and D1. `TestKnownIssueReserveRaisedDuringACallTakesItsEnergy` is expected to fail.

@@ -124,6 +124,7 @@ func (t *transaction) applyLeases() {
 		}
 		t.Sites[renewal.Site].Anchor, t.Sites[renewal.Site].Statement = renewal.Value, nil
 		t.Sites[renewal.Site].IsIslandLossSaved = false
+		t.resumeRebalance(renewal.Site)
 		t.endRecoveredRaise(renewal.Site)
 		t.updateEnvelopeRaise(renewal.Site)
 		t.setEnvelopeVersion(renewal.Site)
@@ -145,12 +146,24 @@ func (t *transaction) applyLeases() {
 	}
 	for _, expiry := range t.command.Expiries {
 		t.Ledger.Expire(expiry.Site, expiry.Value, t.Version)
+		t.Sites[expiry.Site].ResumesRebalance = false
+	}
+}
+
+// resumeRebalance runs the newest rebalance again if it has finished without the site.
+func (t *transaction) resumeRebalance(index units.SiteIndex) {
+	if site := &t.Sites[index]; site.ResumesRebalance && !t.Rebalance.Running {
+		site.ResumesRebalance = false
+		t.Rebalance.Running, t.Rebalance.IsResumed, t.Rebalance.HasGoals, t.Rebalance.FinishedAt = true, true, false, 0
 	}
 }
 
 func (t *transaction) applyAllocation() {
 	command, rebalance := t.command, &t.Rebalance
 	isCurrentRebalance := rebalance.Running && command.RebalanceIndex == rebalance.Version.Index
+	if rebalance.IsResumed && !rebalance.HasGoals && len(command.Goals) == 0 {
+		isCurrentRebalance = false // The command was planned for the previous goals.
+	}
 	if isCurrentRebalance && !rebalance.HasGoals {
 		rebalance.HasGoals = true
 		for index, goal := range command.Goals {
@@ -159,6 +172,10 @@ func (t *transaction) applyAllocation() {
 			if site.AwaitsMove {
 				rebalance.TotalCount++
 			}
+			site.ResumesRebalance = false
+		}
+		for _, site := range command.SilentSites {
+			t.Sites[site].ResumesRebalance = true
 		}
 	}
 	// During a call only that call releases shares, even if another lowering was planned before it began (D5).

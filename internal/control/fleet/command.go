@@ -76,6 +76,8 @@ type Command struct {
 	RebalanceIndex    uint64
 	Goals             []units.WattHours
 	FinishesRebalance bool
+	// SilentSites lists the leased sites that Goals leaves unchanged for lack of contact. It needs cluster version 4.
+	SilentSites []units.SiteIndex
 	// Call, if it names a call, makes Shares apply only while that call is active.
 	Call CallRound
 	// Deferrals lists the sites whose pending floors wait for the end of the calls. It needs Call and EvidenceTerm.

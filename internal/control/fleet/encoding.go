@@ -98,6 +98,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteStructs(coder, 50, &c.RefutedAnchors, wire.CodeAnchor)
 	codeSiteInts(coder, 51, &c.HeldBases)
 	codeSiteInts(coder, 55, &c.InstalledCapacities)
+	codec.PackedList(coder, 56, &c.SilentSites, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
 	codec.Struct(coder, 70, c, codeCompactLists)

@@ -28,6 +28,9 @@ type Site struct {
 	// AwaitsMove is set until that rebalance first changes the share.
 	Goal       units.WattHours
 	AwaitsMove bool
+	// ResumesRebalance is set if the site was silent, under a lease, when that rebalance first saved its goals.
+	// A renewal after its end has them computed again. It is false before cluster version 4.
+	ResumesRebalance bool
 	// Version, Anchor and Setpoint belong to the site's newest envelope.
 	Version  lease.Version
 	Anchor   lease.Anchor
@@ -86,6 +89,8 @@ type Rebalance struct {
 	Running bool
 	// HasGoals is false between the request and the entry that saves the goals.
 	HasGoals bool
+	// IsResumed is set once a site with ResumesRebalance has returned.
+	IsResumed bool
 	// SavedCount of the TotalCount sites whose share must move have had a share change saved.
 	SavedCount, TotalCount int
 	StartedAt, FinishedAt  UnixMilli

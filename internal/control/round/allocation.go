@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -63,6 +64,11 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		for index, goal := range command.Goals {
 			sites[index].Goal = goal
 			command.Goals[index] = view.convertToShare(units.SiteIndex(index), goal)
+			// Some site is always silent, so a rebalance would never end if its resumption listed further ones.
+			isSilent := l.State.Ledger.Rows[index].State == escrow.Leased && !view.Records[index].IsReachable(view.Now)
+			if isSilent && (!rebalance.IsResumed || l.State.Sites[index].ResumesRebalance) && l.State.HasVersion4() {
+				command.SilentSites = append(command.SilentSites, units.SiteIndex(index))
+			}
 		}
 	}
 	for _, raise := range l.planIncreases(view, sites, requirement, isRebalancing) {
@@ -88,8 +94,12 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	return command
 }
 
-// awaitsReconnects reports whether this leader is new and a counted site is silent.
+// awaitsReconnects reports whether this leader is new and a counted site is silent, or a resumed rebalance waits for
+// the end of a split.
 func (l *leader) awaitsReconnects(view *View) bool {
+	if l.State.Rebalance.IsResumed && view.FindSplit() != "" {
+		return true
+	}
 	for index := range view.Records {
 		if l.State.Ledger.Rows[index].Counted && !view.Records[index].IsReachable(view.Now) {
 			elapsed := view.Now.Sub(l.allocation.electedAt)

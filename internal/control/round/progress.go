@@ -96,7 +96,7 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 	case fleet.OperationSetService:
 		isPending = result.Refusal == nil && v.GetService(result.Sites[0]) == escrow.Draining
 	case fleet.OperationRebalance:
-		isPending = v.State.Rebalance.Running
+		isPending = v.State.Rebalance.Running && !v.State.Rebalance.IsResumed
 	default:
 		for _, site := range result.Sites {
 			progress := v.GetSiteProgress(site, result.Version)

@@ -19,3 +19,22 @@ func TestRebalanceDoesNotWaitForBatteriesToCharge(t *testing.T) {
 	require.Positive(t, f.State.Ledger.GetRequirementShortfall())
 	require.False(t, f.State.Rebalance.Running)
 }
+
+// The site returns within its lease, or after its share has been replaced, which leaves it a rounding error.
+func TestRebalanceMovesTheShareOfASiteThatWasSilentAtItsStart(t *testing.T) {
+	for remainingCut, maxShare := range map[time.Duration]int64{time.Second: 0, 15 * time.Second: 0, time.Minute: 50} {
+		f := newTestFleet(t)
+		const expensiveSite = 1
+		f.setSitePlans(time.Hour)
+		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}, "")
+		f.sites[expensiveSite].isCut = true
+		f.advanceTime(6 * time.Second)
+		f.assertOutcome(fleet.Change{Rebalance: &fleet.RebalanceStart{}}, "")
+		f.advanceTime(remainingCut)
+		f.sites[expensiveSite].isCut = false
+		f.advanceTime(time.Minute)
+		require.False(t, f.State.Rebalance.Running)
+		share := int64(f.State.Ledger.Rows[expensiveSite].Granted)
+		require.LessOrEqual(t, share, maxShare, "share after a further cut of %v", remainingCut)
+	}
+}

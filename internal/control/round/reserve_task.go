@@ -68,7 +68,7 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 	isPaused := func(kind taskKind) bool { return now < l.tasks.pausedUntil[kind] }
 	rebalance, task := &r.State.Rebalance, &ReserveTask{owner: l}
 	isAllocationDue := !isPaused(taskAllocation) &&
-		(now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals)
+		(now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals && !rebalance.IsResumed)
 	hasHadRaise := r.State.Raises.LastID != 0 || r.State.Raises.EndedCount != 0
 	switch {
 	case len(l.checks.lowerings) > 0 && !isPaused(taskLowerings):
