@@ -9,4 +9,4 @@
   estimate and count the next update twice. Totals and earnings therefore keep an update in the interval of its reading.
 - **Tests:** `TestSlowRegisterIsSettledAtTheTimeOfItsPower`, `TestReportedPowerAddsNothingToTheUpdateOfASlowRegister`.
 - **Rerun:** The tester's script and its control pass.
-- **Cost:** Settlement scans each site's loaded readings again, and decodes 35 minutes of them in place of 6 at a slow one.
+- **Cost:** Settlement scans each site's loaded readings again, and decodes up to 46 minutes of them in place of 6 at a slow one.

@@ -109,24 +109,36 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 		if err := s.sumTotals(&query.curve.totals, site, period, buffered); err != nil {
 			return err
 		}
-		remaining := query.curve.totals
-		getInterval := func(at *int64) int64 { return computePeriod(*at, TotalInterval) }
-		for interval, group := range groupByPeriod(times, getInterval) {
-			var total *intervalEnergy
-			for ; len(remaining) > 0 && remaining[0].interval <= interval; remaining = remaining[1:] {
-				query.netAtEnd += remaining[0].GetNet()
-				if remaining[0].interval == interval {
-					total = &remaining[0]
-				}
-			}
-			var err error
-			if values, err = query.appendValues(values, group, total); err != nil {
-				return err
-			}
+		var err error
+		values, err = query.readValues(values, times)
+		if err == nil && query.hasLag { // Values can be subtracted only if all include the lags.
+			values, err = query.readValues(values[:0], times)
 		}
-		return nil
+		return err
 	})
 	return values, err
+}
+
+// readValues appends the value at each of times. It needs the totals of q.curve.
+func (q *meterQuery) readValues(values []MeterValue, times []int64) ([]MeterValue, error) {
+	remaining := q.curve.totals
+	q.netAtEnd, q.searchesLags = 0, q.hasLag
+	getInterval := func(at *int64) int64 { return computePeriod(*at, TotalInterval) }
+	q.firstInterval = getIntervalRange(getInterval(&times[0]))
+	for interval, group := range groupByPeriod(times, getInterval) {
+		var total *intervalEnergy
+		for ; len(remaining) > 0 && remaining[0].interval <= interval; remaining = remaining[1:] {
+			q.netAtEnd += remaining[0].GetNet()
+			if remaining[0].interval == interval {
+				total = &remaining[0]
+			}
+		}
+		var err error
+		if values, err = q.appendValues(values, group, total); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
 }
 
 // meterQuery is one call of readMeter.
@@ -138,7 +150,10 @@ type meterQuery struct {
 	buffered []siteChanges
 	curve    *meterCurve
 	// netAtEnd is the register at the last reading of the interval that is being read.
-	netAtEnd units.WattHours
+	netAtEnd      units.WattHours
+	firstInterval TimeRange
+	// hasLag is set once an interval may have a slow register. searchesLags then loads lagSearchMargin around each.
+	hasLag, searchesLags bool
 }
 
 func getIntervalRange(interval int64) TimeRange {
@@ -189,6 +204,14 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 	curve, margin := q.curve, meterSearchMargin.Milliseconds()
 	curve.points = curve.points[:0]
 	window := TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
+	if q.searchesLags {
+		// An interval's end is read with the next, so both must search from one time.
+		start := max(interval.FromUnixMilli-TotalInterval.Milliseconds(), q.firstInterval.FromUnixMilli)
+		window = TimeRange{
+			start - lagSearchMargin.Milliseconds(),
+			interval.ToUnixMilli + lagSearchMargin.Milliseconds(),
+		}
+	}
 	err := q.store.loadPoints(curve, q.site, window, q.buffered)
 	if interval.FromUnixMilli < q.extent.ToUnixMilli && interval.ToUnixMilli > q.extent.FromUnixMilli {
 		lacksEarlier := curve.countPoints(TimeRange{math.MinInt64, times.FromUnixMilli}) == 0
@@ -202,12 +225,7 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 		}
 	}
 	curve.buildPasses()
-	if err == nil && slices.ContainsFunc(curve.passes, meterPass.mayHaveLag) {
-		margin = lagSearchMargin.Milliseconds()
-		window = TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
-		err = q.store.loadPoints(curve, q.site, window, q.buffered)
-		curve.buildPasses()
-	}
+	q.hasLag = q.hasLag || slices.ContainsFunc(curve.passes, meterPass.mayHaveLag)
 	return isExpired, err
 }
 

@@ -26,6 +26,8 @@ type curvePoint struct {
 	isIslanded        bool
 	// lag is the estimated energy that slow registers have yet to show. net includes it.
 	lag Energy
+	// batteryPower is power, but includes what an island takes.
+	batteryPower units.Watts
 }
 
 // meterPass holds successive points whose times ascend.
@@ -51,6 +53,7 @@ func (s *store) loadPoints(curve *meterCurve, site units.SiteIndex, window TimeR
 				point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
 				point.bootID, point.sequence = lease.BootID(r[columnBootID]), uint64(r[columnSequence])
 				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
+				point.batteryPower = point.power
 				if wire.Flags(r[columnFlags])&wire.FlagIslanded != 0 {
 					point.isIslanded, point.power = true, 0
 				}
@@ -121,7 +124,7 @@ func (p meterPass) sumEnergies() {
 		point, previous := &p[index], &p[index-1]
 		point.net = previous.net
 		if point.epoch != previous.epoch {
-			point.net -= previous.lag.GetNet() // The totals never get that energy.
+			point.net += point.lag.subtract(previous.lag).GetNet() // The totals lack an update between two epochs.
 			continue
 		}
 		energy := point.registers.subtract(previous.registers).GetNet() + point.lag.subtract(previous.lag).GetNet()

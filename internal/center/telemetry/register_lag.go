@@ -29,16 +29,17 @@ func (d registerDirection) selectRegister(energy *Energy) *units.WattHours {
 }
 
 func (d registerDirection) getPower(point *curvePoint) units.Watts {
-	if power := point.power * units.Watts(d); power >= minLaggingPower {
+	if power := point.batteryPower * units.Watts(d); power >= minLaggingPower {
 		return power
 	}
 	return 0
 }
 
-// countUnchanged returns the number of leading points that have one epoch and one value of the register.
+// countUnchanged returns the number of leading points that have one value of the register. A pending update
+// outlasts a reboot, which starts a new epoch.
 func (p meterPass) countUnchanged(direction registerDirection) int {
 	value, count := *direction.selectRegister(&p[0].registers), 1
-	for count < len(p) && p[count].epoch == p[0].epoch && *direction.selectRegister(&p[count].registers) == value {
+	for count < len(p) && *direction.selectRegister(&p[count].registers) == value {
 		count++
 	}
 	return count
@@ -60,23 +61,23 @@ func (p meterPass) getSampledDuration(index int) time.Duration {
 	return 0
 }
 
-// hasLastingPower reports whether the battery ran in direction for over MaxMeterGap in total.
-func (p meterPass) hasLastingPower(direction registerDirection) bool {
-	var duration time.Duration
-	for index := 1; index < len(p) && duration <= MaxMeterGap; index++ {
-		if direction.getPower(&p[index-1]) > 0 && direction.getPower(&p[index]) > 0 {
-			duration += p.getSampledDuration(index)
-		}
+// hasUnregisteredPower takes points with one value of the register. It reports whether the battery ran in direction from
+// one of them to the next, starting over MaxMeterGap before the last.
+func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
+	var energyWh float64
+	for index := 1; index < len(p) && p[len(p)-1].time-p[index-1].time > MaxMeterGap.Milliseconds(); index++ {
+		power := min(direction.getPower(&p[index-1]), direction.getPower(&p[index]))
+		energyWh += float64(power) * p.getSampledDuration(index).Hours()
 	}
-	return duration > MaxMeterGap
+	return energyWh > float64(registerResolution)
 }
 
-// hasSlowRegister reports whether a register kept its value under lasting power.
+// hasSlowRegister reports whether a register kept its value for over MaxMeterGap after the battery ran.
 func (p meterPass) hasSlowRegister() bool {
 	for _, direction := range registerDirections {
 		var count int
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {
-			if count = remaining.countUnchanged(direction); remaining[:count].hasLastingPower(direction) {
+			if count = remaining.countUnchanged(direction); remaining[:count].hasUnregisteredPower(direction) {
 				return true
 			}
 		}
@@ -84,16 +85,17 @@ func (p meterPass) hasSlowRegister() bool {
 	return false
 }
 
-// mayHaveLag reports whether a register is slow, or its first update exceeds what the power at that time explains.
+// mayHaveLag reports whether a register is slow, or its first update exceeds what the highest power of p explains.
 func (p meterPass) mayHaveLag() bool {
+	peakPower := minLaggingPower
+	for index := range p {
+		peakPower = max(peakPower, p[index].batteryPower.Abs())
+	}
 	for _, direction := range registerDirections {
 		count := p.countUnchanged(direction)
-		if update, exists := p.getUpdate(direction, count); exists && p.getSampledDuration(count) > 0 {
-			power := max(direction.getPower(&p[count-1]), direction.getPower(&p[count]), minLaggingPower)
-			if p[count].time-p[0].time > MaxMeterGap.Milliseconds() &&
-				update > power.For(MaxMeterGap)+registerResolution {
-				return true
-			}
+		update, exists := p.getUpdate(direction, count)
+		if exists && p.getSampledDuration(count) > 0 && update > peakPower.For(MaxMeterGap)+registerResolution {
+			return true
 		}
 	}
 	return p.hasSlowRegister()
@@ -127,9 +129,9 @@ func (p meterPass) boundLagError(index int) units.WattHours {
 	if lag == (Energy{}) {
 		return 0
 	}
-	peakPower := p[index].power.Abs()
+	peakPower := p[index].batteryPower.Abs()
 	for index--; index >= 0 && p[index].lag != (Energy{}); index-- {
-		peakPower = max(peakPower, p[index].power.Abs())
+		peakPower = max(peakPower, p[index].batteryPower.Abs())
 	}
 	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + 1
 }

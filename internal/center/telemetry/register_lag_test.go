@@ -6,11 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // openSlowRegisterStore has 20 minutes of readings. The battery reports power from 221 s to 251 s and from 541 s to
 // 661 s, and its register counts meteredPerSecond then, which it shows once in each updateSeconds.
-func openSlowRegisterStore(t *testing.T, power units.Watts, meteredPerSecond, updateSeconds int64) *testStore {
+func openSlowRegisterStore(t *testing.T, power units.Watts, meteredPerSecond, updateSeconds int64,
+	edits ...func(second int64, reading *Reading),
+) *testStore {
 	s := openMemoryStore(t)
 	for second := int64(0); second < 1200; second += 2 {
 		reading, updatedAt := Reading{CorrectedUnixMilli: startUnixMilli + 1000*second}, second-second%updateSeconds
@@ -23,6 +26,9 @@ func openSlowRegisterStore(t *testing.T, power units.Watts, meteredPerSecond, up
 		}
 		if power < 0 {
 			reading.Charged, reading.Discharged = reading.Discharged, 0
+		}
+		for _, edit := range edits {
+			edit(second, &reading)
 		}
 		s.applyReadings(0, Live, reading)
 	}
@@ -61,4 +67,50 @@ func TestReportedPowerAddsNothingToTheUpdateOfASlowRegister(t *testing.T) {
 	s := openSlowRegisterStore(t, 360_000, 50, 360)
 	energy, _ := s.readEnergy(startUnixMilli+200_000, startUnixMilli+280_000)
 	require.EqualValues(t, 1_500, energy)
+}
+
+// requireEnergies takes the expected energy by its period, in seconds.
+func (s *testStore) requireEnergies(expected map[[2]int64]int) {
+	s.t.Helper()
+	for period, expectedEnergy := range expected {
+		energy, _ := s.readEnergy(startUnixMilli+1000*period[0], startUnixMilli+1000*period[1])
+		require.EqualValues(s.t, expectedEnergy, energy, "%v s", period)
+	}
+}
+
+func TestUpdateAfterARebootIsSettledOnce(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 100, 360, func(second int64, reading *Reading) {
+		if second >= 320 {
+			reading.BootID, reading.MeterEpoch, reading.Sequence = 2, 2, reading.Sequence-160
+		}
+	})
+	s.requireEnergies(map[[2]int64]int{{221, 251}: 3_000, {260, 300}: 0, {350, 370}: 0})
+}
+
+// The interval from 300 s to 600 s has neither power nor an update.
+func TestPendingUpdateOutlastsAnIdleInterval(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 100, 720, func(second int64, reading *Reading) {
+		if second > 500 {
+			reading.Power, reading.Discharged = 0, min(reading.Discharged, 3_000)
+		}
+	})
+	s.requireEnergies(map[[2]int64]int{{221, 251}: 3_000, {260, 300}: 0, {300, 600}: 0, {600, 900}: 0})
+}
+
+func TestUpdateAfterABlackoutLeavesOutTheIsland(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 100, 90, func(second int64, reading *Reading) {
+		if 221 < second && second < 251 {
+			reading.Flags = wire.FlagIslanded
+		}
+	})
+	s.requireEnergies(map[[2]int64]int{{200, 260}: 0, {260, 280}: 0, {0, 300}: 0})
+}
+
+func TestShortRunBetweenTwoUpdatesIsSettled(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 100, 60, func(second int64, reading *Reading) {
+		if second > 225 {
+			reading.Power, reading.Discharged = 0, min(reading.Discharged, 400)
+		}
+	})
+	s.requireEnergies(map[[2]int64]int{{221, 225}: 400, {230, 250}: 0})
 }
