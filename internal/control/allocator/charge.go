@@ -42,6 +42,19 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 	return effects
 }
 
+// LacksChargeForFrozenShares reports whether the commitment would take sold charge if all Frozen sites expired.
+func LacksChargeForFrozenShares(sites []Site, r Requirement) bool {
+	var frozen, unsold units.WattHours
+	for index := range sites {
+		if site := &sites[index]; site.State == Active {
+			unsold += site.getUnsoldCeiling()
+		} else if site.State == Frozen {
+			frozen += site.Granted
+		}
+	}
+	return frozen > 0 && unsold < r.Commitment
+}
+
 // GetCoverage returns the most that the site can contribute to the commitment without charging.
 func (s *Site) GetCoverage() units.WattHours {
 	switch s.State {

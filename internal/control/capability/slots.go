@@ -35,6 +35,8 @@ type slot struct {
 	// keptHours holds, by region, the time at rated power that the region's own later targets need of its present
 	// charge. Its sites count without that energy when the fleet's target is divided. It is nil if there is none.
 	keptHours []float64
+	// saleHours is the longest time at rated power that any region's own targets need of its charge at start.
+	saleHours float64
 	// releasedEnergy is what the active calls have taken from the commitment by the end of the slot. followsCall is
 	// true from the start of the first call on.
 	releasedEnergy float64
@@ -43,7 +45,8 @@ type slot struct {
 	hasActiveCall bool
 	// callStart is the earliest start of the slot's calls, or else start.
 	callStart fleet.UnixMilli
-	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
+	// needsRefill is true for a discharge after a call or beside a pending commitment. Either takes the free charge of
+	// every site first.
 	needsRefill bool
 	// followsRefill is needsRefill for a sale of the fleet, or for a regional one without a target of the fleet. The
 	// sites must have charged for the whole refill by its start.
@@ -145,7 +148,7 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 			}
 		}
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
-		current.needsRefill = followsCall && !current.hasClaim(position.KindCall) &&
+		current.needsRefill = (followsCall || s.hasPending) && !current.hasClaim(position.KindCall) &&
 			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
 		hasFleetTarget := dispatch.FindTarget(current.targets, dispatch.FleetRegion) != nil
 		isAffectedSale := func(claim position.Claim) bool {
@@ -167,7 +170,7 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 	return slots
 }
 
-// setKeptHours sets keptHours in the slots in which the fleet has a target.
+// setKeptHours sets saleHours, and keptHours in the slots in which the fleet has a target.
 func (s *Supply) setKeptHours(slots []slot, regionCount int) {
 	rated, kept := make([]float64, regionCount), make([]float64, regionCount)
 	for index := range s.cohorts {
@@ -185,6 +188,7 @@ func (s *Supply) setKeptHours(slots []slot, regionCount int) {
 			} else if target := current.targets[targetIndex]; target.Region == region {
 				kept[region] = max(kept[region]+float64(target.Power)/max(rated[region], 1)*current.hours, 0)
 			}
+			current.saleHours = max(current.saleHours, kept[region])
 		}
 	}
 }

@@ -305,7 +305,13 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 		step.required = reach{clamp(required.low, step.minEnergy, math.MaxFloat64), max(required.high, step.minEnergy)}
 		required = site.computeRequiredBefore(step, s.slots[index].hours, 1)
 		if s.slots[index].followsRefill && site.Share > 0 { // A requirement binds only above the floor.
-			required.low = max(required.low, min(step.minEnergy+1, required.high))
+			low := step.minEnergy + 1
+			// Until the refill is complete it takes what the selling region charges, so all sites must charge as early.
+			if site.pending > 0 && site.getEnergy() < 0 {
+				lead := site.computeDrain(-float64(site.Power.Min)*s.targetFactor, s.slots[index].saleHours)
+				low = max(low, min(lead, step.before.high))
+			}
+			required.low = max(required.low, min(low, required.high))
 		}
 		if fraction := s.refillFractions[index]; fraction > 0 {
 			low := max(required.low, 0)

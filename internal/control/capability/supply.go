@@ -25,7 +25,9 @@ type Supply struct {
 	// Sites lists the sites that can be dispatched or that only recharge, by ascending Index.
 	Sites []Site
 
-	cohorts []cohort
+	// hasPending is set if no site holds a part of the commitment.
+	hasPending bool
+	cohorts    []cohort
 	// cohortIndexes is indexed like Sites.
 	cohortIndexes []int32
 	// limits holds the limits of the cohorts by variant and outlook slot. A block is summed when it is first needed.
@@ -68,7 +70,7 @@ type Reserve struct {
 func NewSupply(sites []Site, reserve Reserve) *Supply {
 	placePending(sites, float64(reserve.Pending))
 	placeDisplacedShares(sites)
-	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites))}
+	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites)), hasPending: reserve.Pending > 0}
 	indexByKey, shareSum := map[cohortKey]int32{}, 0.0
 	for index := range sites {
 		site, key := &sites[index], cohortKey{region: index}
@@ -221,7 +223,7 @@ func (s *Supply) listLimits(current *slot, variant assumptions) []limits {
 
 // Share returns a supply for another computation, with the same immutable sites and cohorts.
 func (s *Supply) Share() *Supply {
-	return &Supply{Sites: s.Sites, cohorts: s.cohorts, cohortIndexes: s.cohortIndexes}
+	return &Supply{Sites: s.Sites, cohorts: s.cohorts, cohortIndexes: s.cohortIndexes, hasPending: s.hasPending}
 }
 
 // findSite returns the site with the given Index and the index of its cohort, or nil if it cannot be dispatched.

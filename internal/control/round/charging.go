@@ -2,6 +2,7 @@ package round
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
@@ -55,6 +56,11 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 func (l *leader) planCharging(view *View, sites []allocator.Site, requirement allocator.Requirement) {
 	state := &l.allocation.charging
 	state.effects = allocator.ComputeChargeEffects(sites, requirement)
+	// Admission assumes that all sites charge for the silent shares at once. Their expiry takes any charge that is
+	// present, so a site that charged later would leave its part to the sold charge of the others.
+	if len(l.State.Schedules.Open) > 0 && allocator.LacksChargeForFrozenShares(sites, requirement) {
+		state.effects = slices.Repeat([]allocator.ChargeEffect{allocator.ReducesDeficit}, requirement.RegionCount)
+	}
 	deficit := requirement.Commitment
 	for index := range sites {
 		deficit -= sites[index].GetCoverage()

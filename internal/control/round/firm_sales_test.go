@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -18,13 +17,18 @@ import (
 // freeEnergy above it.
 func newTightModel(freeEnergy units.WattHours) *energyModel {
 	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.setFreeEnergy(freeEnergy)
+	return m
+}
+
+// setFreeEnergy removes the contingency, and leaves each site freeEnergy above its share.
+func (m *energyModel) setFreeEnergy(freeEnergy units.WattHours) {
 	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
 	m.runFor(10 * time.Second)
 	for index := range m.sites {
 		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel + freeEnergy)
 	}
 	m.runFor(5 * time.Second)
-	return m
 }
 
 func (m *energyModel) readCapability() *capability.Fleet {
@@ -219,28 +223,31 @@ func runRegionalSaleAfterCall(t *testing.T, callPower units.Watts, placeOrder fu
 	m.runStep()
 	require.Len(t, m.State.Schedules.Open, 1)
 	placeOrder(m)
+	return m.measureRegionalSale(start, 5*time.Minute, power)
+}
+
+// measureRegionalSale returns the delivered fraction of a sale of region 0, which has three sites.
+func (m *energyModel) measureRegionalSale(start time.Time, duration time.Duration, power units.Watts) float64 {
 	m.runUntil(start, func() {})
 	var soldWh float64
-	m.runUntil(start.Add(5*time.Minute), func() {
+	m.runUntil(start.Add(duration), func() {
 		for _, site := range m.sites[:3] {
 			soldWh += float64(site.status.Power) * modelStep.Hours()
 		}
 	})
-	return soldWh / float64(power.For(5*time.Minute))
+	return soldWh / float64(power.For(duration))
 }
 
 func TestRegionalSaleAfterACallIsDeliveredBesideTheRefill(t *testing.T) {
 	require.InDelta(t, 1, runRegionalSaleAfterCall(t, 1150*units.Kilowatt, func(*energyModel) {}), 0.02)
 }
 
-// The order keeps its region from the refill, which then takes the sold charge of the other.
-func TestKnownIssueOrderElsewhereTakesTheRefillThatARegionalSaleNeeds(t *testing.T) {
+// If the order kept its region from the refill, the refill would take the sold charge of the other.
+func TestOrderElsewhereYieldsToTheRefillThatARegionalSaleNeeds(t *testing.T) {
 	fraction := runRegionalSaleAfterCall(t, 900*units.Kilowatt, func(m *energyModel) {
 		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: 300 * units.Kilowatt}})
 	})
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
-	})
+	require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
 }
 
 // runSaleInCut sells a discharge 8 s into a cut, which needs a recharge beside the silent shares, and then calls
@@ -266,12 +273,28 @@ func TestSitesChargeAheadForTheSilentSharesThatASaleWasAdmittedBeside(t *testing
 	require.InDelta(t, 1, runSaleInCut(t, func(*energyModel) {}), 0.15)
 }
 
-// No order yields to the replacement of a share before its expiry (E4).
-func TestKnownIssueOrderInACutTakesTheRechargeOfASale(t *testing.T) {
+func TestOrderYieldsToTheRechargeOfASaleThatWasAdmittedInACut(t *testing.T) {
 	fraction := runSaleInCut(t, func(m *energyModel) {
 		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Kilowatt, Duration: 20 * time.Second}})
 	})
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.15, "delivered fraction")
-	})
+	require.InDelta(t, 1, fraction, 0.15, "delivered fraction")
+}
+
+// At the expiry the commitment takes all the charge that is present, so every region must have charged by then.
+func TestRegionalSaleInACutIsDeliveredAfterTheSilentSharesExpire(t *testing.T) {
+	for _, delay := range []time.Duration{40 * time.Second, 50 * time.Second, 70 * time.Second} {
+		m := newSeededModel(modelFleet{[]int{3, 3, 3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+		m.setFreeEnergy(16 * units.KilowattHour)
+		m.setRegionCut(3, true)
+		m.runFor(8 * time.Second)
+		const duration = 40 * time.Second
+		start := m.getTime().Wall.Add(delay)
+		power := m.getBlockOffer(0, start, duration).Up.Power * 8 / 10
+		sale := newBlockSale("a", start, duration, power)
+		sale.SetSchedule.Region = "region-0"
+		m.submitChange(sale)
+		// The model's sites have no timetables, so they start one modelStep late.
+		fraction := m.measureRegionalSale(start.Add(modelStep), duration-modelStep, power)
+		require.InDelta(t, 1, fraction, 0.01, "sale after %v", delay)
+	}
 }

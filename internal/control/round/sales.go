@@ -35,6 +35,9 @@ type salesState struct {
 	reservation *capability.Reservation
 	// isUnsold is that of the newest task for a reservation, which then has no allowances.
 	isUnsold bool
+	// replacesSilentShares is set from the acceptance of a sale that needs the silent shares replaced, until no share
+	// is silent and needed. The time to charge for them is then a part of that sale.
+	replacesSilentShares bool
 	// reading is the supply behind reservation.
 	reading supplyReading
 	// The next reservation is due at nextReservationAt or, once another request has made it outdated, at
@@ -54,6 +57,8 @@ type SalesTask struct {
 	released units.WattHours
 	// isUnsold is set if no energy was sold at startedAt.
 	isUnsold bool
+	// replacesSilentShares is that of salesState at startedAt.
+	replacesSilentShares bool
 	// request is the change to admit. Without one, the task replaces reservation.
 	request     *fleet.Request
 	reservation *capability.Reservation
@@ -63,17 +68,18 @@ type SalesTask struct {
 // Run performs the computation. read is that of VisitSites.
 func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
-		// Sites prepare for the expiry of silent shares, as admission assumes, but no order yields to that (E4).
-		var hasOrders bool
+		// Sites prepare for the expiry of silent shares, as admission assumes, but no order yields to that for a sale
+		// from before their silence (E4).
+		var countsSilentShares bool
 		read(func(view *View) {
 			claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
-			hasOrders = claims.Has(position.KindOrder, position.KindSignal)
+			countsSilentShares = !t.replacesSilentShares && claims.Has(position.KindOrder, position.KindSignal)
 		})
-		inputs, reading := readCapability(read, hasOrders)
+		inputs, reading := readCapability(read, countsSilentShares)
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
-		if !hasOrders && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
+		if !countsSilentShares && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
 			inputs, _ = readCapability(read, true) // No share is replaced from sold energy before its expiry.
 			t.reservation.Risks = inputs.ListRisks()
 		}
@@ -107,6 +113,8 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		revision:  r.State.Schedules.Revision,
 		startedAt: view.Now,
 		released:  sumReleasedEnergy(r.State),
+
+		replacesSilentShares: r.leader.sales.replacesSilentShares,
 	}
 	isReservationDue := view.Now >= state.nextReservationAt
 	switch hasClaims := r.State.HasPowerClaims(); {
@@ -138,6 +146,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l := task.leader
 	if task.request != nil {
 		l.orders = append(l.orders, *task.request)
+		l.sales.replacesSilentShares = l.sales.replacesSilentShares || task.request.Admission.Refusal == nil
 		return
 	}
 	interval := reservationIntervalPerStep * time.Duration(task.reservation.CountSteps())
@@ -145,6 +154,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 		interval = min(unsoldPauseFactor*now.Sub(task.startedAt), minReservationInterval)
 	}
 	l.sales.reservation, l.sales.reading = task.reservation, task.reading
+	l.sales.replacesSilentShares = l.sales.replacesSilentShares && task.reading.needsSilentShares
 	l.sales.earliestReservationAt = now.Add(min(max(interval, minReservationSpacing), maxReservationInterval))
 	l.sales.nextReservationAt = now.Add(min(max(interval, minReservationInterval), maxReservationInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
