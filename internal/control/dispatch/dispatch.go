@@ -60,6 +60,9 @@ type Target struct {
 	Optional units.Watts
 	// CoversRegions is set if a firm order of the fleet may spend sold energy on power that a region cannot deliver.
 	CoversRegions bool
+	// AddsToRegions is set if the fleet's Power is only OnTop plus regional targets. No other site then delivers what a
+	// region cannot, because no claim asks for that power elsewhere.
+	AddsToRegions bool
 }
 
 // FindTarget returns the element of targets for the scope region, or nil.
@@ -148,6 +151,9 @@ func solveScopes(
 				fleet.regions = append(fleet.regions, s)
 			}
 			fleet.shortfall -= s.target.Power - s.shortfall
+			if fleet.target.AddsToRegions {
+				fleet.shortfall -= units.LimitAmount(s.target.Power-s.reach.Clamp(s.target.Power), s.target.Power)
+			}
 			fleet.width += s.width
 		}
 	}

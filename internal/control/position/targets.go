@@ -91,7 +91,8 @@ func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 // come first. Schedules, signals and calls add up, and the fleet's come on top of the regions' targets (D4).
 func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 	fleet, hasFleetTarget := dispatch.Target{Region: dispatch.FleetRegion}, false
-	for _, claim := range listServed(active) {
+	served := listServed(active)
+	for _, claim := range served {
 		addClaim(&fleet, &claim)
 		if claim.Scope == dispatch.FleetRegion {
 			hasFleetTarget = true
@@ -109,6 +110,7 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 	}
 	slices.SortFunc(targets, func(x, y dispatch.Target) int { return cmp.Compare(x.Region, y.Region) })
 	if hasFleetTarget {
+		fleet.AddsToRegions = len(targets) > 0 && findClaim(served, KindOrder, dispatch.FleetRegion) == nil
 		targets = append(targets, fleet)
 	}
 	return targets

@@ -28,12 +28,12 @@ func TestComputeTargets(t *testing.T) {
 		"energy claims set no target": {[]Claim{newClaim(KindCommitment, fleet, 0)}, nil},
 		"a fleet schedule comes on top of a region's": {
 			[]Claim{newClaim(KindSchedule, fleet, 2000), newClaim(KindSchedule, north, 1000)},
-			[]dispatch.Target{{Region: north, Power: 1000}, {Region: fleet, Power: 3000, OnTop: 2000}},
+			[]dispatch.Target{{Region: north, Power: 1000}, {Region: fleet, Power: 3000, OnTop: 2000, AddsToRegions: true}},
 		},
 		"a regional signal adds to a fleet schedule": {
 			[]Claim{newClaim(KindSchedule, fleet, 2000), newClaim(KindSignal, north, 100)},
 			[]dispatch.Target{
-				{Region: north, Power: 100, Optional: 100}, {Region: fleet, Power: 2100, OnTop: 2000, Optional: 100},
+				{Region: north, Power: 100, Optional: 100}, {Region: fleet, Power: 2100, OnTop: 2000, Optional: 100, AddsToRegions: true},
 			},
 		},
 		"an order displaces the schedules of its scope, and the signal and the call add to it": {
@@ -49,7 +49,7 @@ func TestComputeTargets(t *testing.T) {
 		},
 		"a call adds to discharge and displaces charge": {
 			[]Claim{call, newClaim(KindSchedule, north, 300), newClaim(KindSchedule, south, -300)},
-			[]dispatch.Target{{Region: north, Power: 300}, {Region: fleet, Power: 1300, OnTop: 1000}},
+			[]dispatch.Target{{Region: north, Power: 300}, {Region: fleet, Power: 1300, OnTop: 1000, AddsToRegions: true}},
 		},
 		"a call displaces a signal that outweighs a sale, and not that sale": {
 			[]Claim{call, newClaim(KindSchedule, fleet, 100), newClaim(KindSignal, fleet, -110)},

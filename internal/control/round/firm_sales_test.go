@@ -298,3 +298,30 @@ func TestRegionalSaleInACutIsDeliveredAfterTheSilentSharesExpire(t *testing.T) {
 		require.InDelta(t, 1, fraction, 0.01, "sale after %v", delay)
 	}
 }
+
+func TestOnlyAFleetOrderReplacesThePowerThatARegionLacks(t *testing.T) {
+	const power = 100 * units.Kilowatt
+	for name, placeTrade := range map[string]func(*energyModel){
+		"call": func(m *energyModel) { m.placeCall(fleet.CallRequest{Power: power, Duration: time.Minute}) },
+		"sale": func(m *energyModel) {
+			m.submitChange(newBlockSale("a", m.getTime().Wall.Add(2*time.Second), time.Minute, power))
+		},
+		"order": func(m *energyModel) { m.placeOrder(power) },
+	} {
+		m := newTightModel(100 * units.KilowattHour)
+		m.updateSettings(fleet.SettingsUpdate{Commitment: new(units.WattHours(0))})
+		m.runFor(10 * time.Second)
+		for index := range m.sites[:3] {
+			m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel)
+		}
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: 3 * power}})
+		m.runFor(5 * time.Second)
+		placeTrade(m)
+		m.runFor(4 * time.Second)
+		actual := m.sumPower(func(site *modelSite) units.Watts { return site.status.Power })
+		require.InEpsilon(t, power.KW(), actual.KW(), 0.01, name)
+		for _, site := range m.sites {
+			require.GreaterOrEqual(t, site.status.Power, units.Watts(0), "%s: power of %s", name, site.ID)
+		}
+	}
+}

@@ -106,16 +106,27 @@ func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duratio
 }
 
 // splitRegions selects the sites of the marked regions at the offset at, and divides the targets of the interval at
-// position anew.
+// position anew. It also selects a region that is below its target, because only its sites show what it cannot reach.
 func (l *leader) splitRegions(view *View, position int, at time.Duration, isSelected []bool) {
 	state, interval := &l.dispatch, &l.dispatch.intervals[position]
 	l.selectSites(view, position, at, func(region int) int {
-		if isSelected[region] {
+		if isSelected[region] || state.isBelowTarget(region, interval.Targets, at) {
 			return len(state.inputs)
 		}
 		return 0
 	})
 	dispatch.Split(state.sites, interval.Targets, state.setpoints)
+}
+
+// isBelowTarget reports whether region lacks more than its tolerance at the offset at, beside a target of the fleet
+// with AddsToRegions.
+func (s *dispatchState) isBelowTarget(region int, targets []dispatch.Target, at time.Duration) bool {
+	own, total := dispatch.FindTarget(targets, region), dispatch.FindTarget(targets, dispatch.FleetRegion)
+	if own == nil || total == nil || !total.AddsToRegions {
+		return false
+	}
+	missing := units.LimitAmount(own.Power-s.regions[region].timetable.getPower(at), own.Power)
+	return missing.Abs() > units.Watts(dispatch.ComputeTolerance(own.Power, s.regions[region].ratedPower))
 }
 
 // moveSlice moves the division of each interval by one slice toward a new split. The slice is timed ahead, so that

@@ -49,12 +49,12 @@ func TestOrderYieldsToTheRefillBeforeASale(t *testing.T) {
 }
 
 // The north cannot deliver its sale of 1,000 W. The south gives the fleet's 500 W, and its later sale needs 10 Wh.
-func TestFleetMakesUpForARegionOnlyFromUnsoldEnergy(t *testing.T) {
+func TestFleetSaleIncludesNoShortfallOfARegionalSale(t *testing.T) {
 	for _, test := range []struct {
 		power         units.Watts
 		deliverableWh float64
 		isViolation   bool
-	}{{500, 10, false}, {500, 100, true}, {400, 10, true}} {
+	}{{500, 10, false}, {500, 100, false}, {1500, 100, true}, {400, 10, true}} {
 		south := &Scope{Region: "south", RatedPower: 10_000, Power: []Step{{getInstant(1), test.power}}}
 		south.Power = append(south.Power, Step{getInstant(11), 3600})
 		getSouth := func(t units.Instant) SiteState {

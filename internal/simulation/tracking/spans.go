@@ -133,10 +133,11 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 				expected = spans[last].period.target.getRange().include(0)
 			}
 			expected = expected.cover(p.target.getRange())
+			due := f.computeDuePower(scope, p.target, part.Start, false)
 			spans = appendSpans(spans, span{
 				Interval: part, period: p, power: power, lowestPower: power, overshoot: expected.getDistance(power),
-				isOff:       p.target.getRange().getDistance(power) > tolerance,
-				isImporting: p.target.getRange().Low > 0 && power < -scope.getTolerance(0),
+				isOff:       max(p.target.getRange().getDistance(power), due.getDistance(power)) > tolerance,
+				isImporting: min(p.target.getRange().Low, due.Low) > 0 && power < -scope.getTolerance(0),
 			})
 		}
 	}

@@ -85,6 +85,44 @@ func (f *Fleet) getRequested(t units.Instant) position {
 	return f.collectDemands(func(s *source) demand { return s.getRequested(t) })
 }
 
+// hasFleetOrder reports whether an order of the fleet applies, and no call displaces it. Only such an order asks other
+// sites for what a region lacks (D4).
+func (p position) hasFleetOrder() bool {
+	fleet := &p[fleetIndex]
+	return !fleet[Order].mayBeIdle && (fleet[Call].mayBeIdle || !fleet.getBesideCall(fleet[Order], idle).mayBeIdle)
+}
+
+// boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.
+// Their own checks judge that. A region within the range of its target carries an opposite claim of the fleet, unless
+// readsLimits is set and its limits or higher claims keep it from its target.
+func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits bool) (sum PowerRange) {
+	for _, region := range f.Scopes {
+		target := region.FindTarget(t)
+		if region == scope || !scope.includes(region.Region) || target.Kind != Active {
+			continue
+		}
+		power := region.getPower(t)
+		lacking := newPoint(units.LimitAmount(power-target.Power, -target.Power)).include(0)
+		bound := newPoint(power - target.getRange().clamp(power))
+		if readsLimits && lacking != (PowerRange{}) {
+			l := f.computeLimits(region, t, f.findTargetAge(region, t, t))
+			possible := l.reachable.clampRange(f.boundFirmPower(region, t, newPoint(target.Power), l.recharge))
+			bound = bound.cover(possible.add(newPoint(-target.Power)))
+		}
+		sum = sum.add(lacking.clampRange(bound))
+	}
+	return sum
+}
+
+// computeDuePower returns the powers that are right for scope at t. readsLimits is that of boundRegionalErrors.
+func (f *Fleet) computeDuePower(scope *Scope, target Target, t units.Instant, readsLimits bool) PowerRange {
+	errorBound := f.boundRegionalErrors(scope, t, readsLimits)
+	if errorBound == (PowerRange{}) || target.Kind != Active || f.getRequested(t).hasFleetOrder() {
+		return target.getRange()
+	}
+	return target.getRange().add(errorBound)
+}
+
 // listPossibleTargets returns the powers that may be right for scope at t, if the sites surely know only the requests
 // that were answered by knownUntil.
 func (f *Fleet) listPossibleTargets(scope *Scope, t, knownUntil units.Instant) demand {

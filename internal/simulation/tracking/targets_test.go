@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,4 +178,35 @@ func TestOverrunOfOneCallIsNoEnergyOfAnother(t *testing.T) {
 	start, end := getInstant(1), getInstant(14)
 	assert.InDelta(t, 8*6000.0/3600, fleet.MeasureCallEnergy(6000, Interval{start, getInstant(9)}, end), 1e-6)
 	assert.InDelta(t, 9*4000.0/3600, fleet.MeasureCallEnergy(4000, Interval{start, end}, end), 1e-6)
+}
+
+// The north can deliver 1,000 of its 4,600 W.
+func TestOnlyAFleetOrderAsksOtherRegionsForARegionalShortfall(t *testing.T) {
+	for _, c := range []struct {
+		fleetClaim  Claim
+		southPower  units.Watts
+		isViolation bool
+	}{
+		{newClaim("", Sale, 500, 1, 30), 500, false},
+		{newClaim("", Sale, 500, 1, 30), 300, true},
+		{newClaim("", Sale, 500, 1, 30), 2000, true},
+		{newClaim("", Sale, 500, 1, 30), 4100, true},
+		{newClaim("", Sale, -2000, 1, 30), -2000, false},
+		{newClaim("", Order, 5100, 1, 30), 4100, false},
+		{newClaim("", Order, 5100, 1, 30), 500, true},
+	} {
+		claims := []Claim{c.fleetClaim, newClaim("north", Order, 4600, 1, 30)}
+		fleet := newRegionalFleet(claims, 1000, c.southPower)
+		fleet.Sites[1].GetState = func(units.Instant) SiteState {
+			return SiteState{
+				Power: c.southPower, Range: PowerRange{-10_000, 10_000}, IsLeased: true,
+				DeliverableWh: 1000, FreeCapacityWh: 1000,
+			}
+		}
+		violations := fleet.Evaluate().Violations
+		hasFleetViolation := slices.ContainsFunc(violations, func(violation Violation) bool {
+			return strings.HasPrefix(violation.Detail, "the fleet")
+		})
+		assert.Equal(t, c.isViolation, hasFleetViolation, "%+v", c)
+	}
 }

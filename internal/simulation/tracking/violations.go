@@ -52,11 +52,12 @@ type Violation struct {
 
 // classifySpan decides whether the target of s, which is off target, is feasible, and finds its excuses.
 func (f *Fleet) classifySpan(scope *Scope, s *span) {
-	t, target := s.Start, s.period.target.getRange()
+	t, target := s.Start, f.computeDuePower(scope, s.period.target, s.Start, true)
 	tolerance := scope.getTolerance(s.period.target.Power)
 	l := f.computeLimits(scope, t, f.findTargetAge(scope, t, t))
 	s.hasHiddenStop = l.stopError != PowerRange{}
-	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance
+	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance ||
+		target.getDistance(s.power) <= tolerance
 	if s.isInfeasible && !s.isImporting {
 		return
 	}
@@ -82,7 +83,8 @@ func (f *Fleet) isExplainedByOtherOutcome(scope *Scope, s *span, l limits) bool 
 		return true
 	}
 	return slices.ContainsFunc(possible.powers, func(other PowerRange) bool {
-		return other != s.period.target.getRange() && f.explainPower(scope, s, other, l) != ""
+		return other != s.period.target.getRange() &&
+			f.explainPower(scope, s, other.add(f.boundRegionalErrors(scope, s.Start, true).include(0)), l) != ""
 	})
 }
 
