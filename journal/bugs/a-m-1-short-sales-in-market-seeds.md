@@ -1,16 +1,25 @@
-# Sales fall short in rare market seeds (a-m 1, 2, 25, n-z 15, open)
+# Sales fall short in rare market seeds (a-m 1, 2, 25, n-z 15)
 
-**Found.** The simulation. At 3c86fe0, 10 of 20,000 `market` seeds had a short or unnamed sale.
+**Found.** The simulation. At 3c86fe0, 10 of 20,000 `market` seeds had a short or unnamed sale. Seeds drift, so each
+cause has its own test. The seeds below are those of 64e66bf1.
 
-**Measured.** After the fixes of admission, 0 of the seeds 20,000 to 21,999 failed, and at 3fe47ef6 5 of 22,000 to
-24,999: four short sales and one missed target (24724). None lacked an alarm. Of 18 seeds that were listed earlier only
-3618 still fails, and the four listed schedules at the edge pass. Seeds drift, so that shows no fix.
+| Cause | Seeds | Fix | Test |
+| --- | --- | --- | --- |
+| A new division moved many times a sale's power in 16 slices. The sites' changes were up to 0.1 s apart in each. | 3618, 22477, 30431 | Such a move takes one step. | `TestMoveBeyondAFirmTargetTakesOneSlice` |
+| The release of a raise ended a recharge, which the other sites offset for another round trip. | 24514 | Dispatch predicts that end from the saved floors. | `TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge` |
 
-**Cause.** In 3618, 23497 and 23656, a sale of a few percent of the other trades' power loses 0.4 to 0.8 s of its own,
-which is 1.3 to 2.8% of its half minute. The earlier journal ascribes that to the steps and slices of the large trades.
-24514 (1.2%) and 24575 (6%) were not traced, nor was the sale of n-z 15, whose scenario was not kept.
+**Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
+failed, so the check is unchanged.
 
-**Test.** `TestKnownIssueSmallSaleBesideLargeOnesFallsShort`.
+**Cost.** The one step has a larger brief error than a slice.
 
-Seed 24575 passes since the later fixes of calls and offers, perhaps only because it drifted.
-`TestKnownIssueMarketSeedsMissASaleOrATarget` shows the other one. Seed 24724, which missed a target, has drifted and passes; that is no fix.
+**Open.**
+
+- A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510,
+  `TestKnownIssueMarketSeedsMissASaleOrATarget`).
+- A load behind an export limit falls by more than its margin of 10% (a-m 25). No margin covers every load, and the alarm
+  names the sale: `TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin`.
+- The sale without an alarm (a-m 2, seed 32225 at 3c86fe0) was delivered. A call ran on and displaced a region's charge,
+  which the check counted against the fleet's: `TestKnownIssueCheckCountsADisplacedRegionalChargeAgainstAFleetSale`.
+- The scenario of n-z 15 was not kept, and I could not reproduce its late alarm. With 96 to 106% of its energy left, a
+  sale was delivered or named throughout (`TestSaleWithLittleSpareChargeIsDeliveredOrNamed`). No share moves in that test.

@@ -7,3 +7,4 @@ Listed by a review (n-z 41). The default seeds are deterministic and pass, so th
   `TestKnownIssueErrorAfterSlowLinksIsCorrectedLate` is expected to fail.
 - **2512.** By its trace, the check is wrong. The only region's order makes the fleet's order infeasible. The region is 407 W
   off, within its own tolerance, but the excuse for the fleet uses the fleet's smaller one. The check was not loosened.
+  `TestKnownIssueCheckAppliesTheFleetToleranceToARegion` is expected to fail.

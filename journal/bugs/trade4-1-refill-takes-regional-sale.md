@@ -12,6 +12,6 @@ and their sites charge ahead for it.
 
 **Cost.** Such a sale is refused even if its own region could cover the others' refill.
 
-**Open.** Beside the order, the tester's sale now gets 1,730 Wh, but the energy model's still gets nothing:
-`TestKnownIssueOrderElsewhereTakesTheRefillThatARegionalSaleNeeds`. By reading, once the call is active the model places
-the refill on the present charge, so no band limits that order.
+**Beside an order** the energy model's sale still got nothing, because that rule ended with the call. It now holds while
+any commitment is pending. That alone gave 51%: the other region charged just in time, and the refill took the seller's
+charge first. So all sites start as early as the seller (`TestOrderElsewhereYieldsToTheRefillThatARegionalSaleNeeds`, 98.8%).

@@ -10,7 +10,8 @@ charge, and the sale got 1,852 of 3,573 Wh.
 **Failed attempt.** The reservation did so too at first. In `minute` seed 248 a site then charged against an order for
 shares that had not expired (E4). With the silent shares always counted there, a model tester's sale in a cut was
 admitted on a recharge that no site made, and got 43% (trade4-4). The reservation now counts them only while an order or
-a signal is open, so beside one such a sale can still fall short: `TestKnownIssueOrderInACutTakesTheRechargeOfASale`.
+a signal is open, and no sale was accepted during the silence (`TestOrderYieldsToTheRechargeOfASaleThatWasAdmittedInACut`).
+Only the leader knows that, so an election before the expiry loses it.
 
 **Test.** `TestSaleLeavesTheChargeThatReplacesSilentShares`, `TestSitesChargeAheadForTheSilentSharesThatASaleWasAdmittedBeside`.
 

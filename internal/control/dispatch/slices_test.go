@@ -40,3 +40,15 @@ func TestSlicesSumToZeroInEachScopeAndReachTheSplit(t *testing.T) {
 		}
 	}
 }
+
+// Two sites run against each other at 30 times the target, as after a recharge that one of them has offset.
+func TestMoveBeyondAFirmTargetTakesOneSlice(t *testing.T) {
+	const power = 100 * units.Kilowatt
+	rated := lease.PowerRange{Min: -40 * power, Max: 40 * power}
+	for optional, expected := range map[units.Watts]bool{0: true, power: false} {
+		sites := []Site{{Available: rated, Current: -30 * power}, {Available: rated, Current: 31 * power}}
+		targets := []Target{{Region: 0, Power: power, Optional: optional}}
+		isComplete := MoveCurrent(sites, targets, []units.Watts{power / 2, power / 2}, 16)
+		require.Equal(t, expected, isComplete, "with Optional %d", optional)
+	}
+}

@@ -311,6 +311,9 @@ func (v *View) predictAvailable(index units.SiteIndex) lease.PowerRange {
 		return lease.PowerRange{Min: v.getRechargePower(index), Max: v.getRechargePower(index)}
 	}
 	if available.Max < 0 && status.Limit == wire.LimitRecharge {
+		if restLevel := v.predictRestLevel(index); restLevel < status.RestLevel && status.Charge >= restLevel {
+			return lease.PowerRange{Min: available.Min} // The saved floors end the recharge.
+		}
 		if stated := v.GetStatedPower(index, 0); stated.Expected != status.Statement.Power.Initial {
 			return lease.PowerRange{Min: stated.Expected, Max: stated.Expected}
 		}

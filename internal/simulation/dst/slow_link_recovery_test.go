@@ -14,3 +14,9 @@ func TestKnownIssueErrorAfterSlowLinksIsCorrectedLate(t *testing.T) {
 	_, err := runScript(singleFault, 2734, nil, (*simulation).runSingleFault)
 	expectedfailure.Run(t, "off a feasible target", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+// The only region is 407 W off its order, within its tolerance. The check applies the fleet's smaller tolerance to that.
+func TestKnownIssueCheckAppliesTheFleetToleranceToARegion(t *testing.T) {
+	_, err := runScript(singleFault, 2512, nil, (*simulation).runSingleFault)
+	expectedfailure.Run(t, "off a feasible target", func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -1,0 +1,17 @@
+# Other regions exported what a region lacked, as a part of a call or a sale
+
+**Found.** A model tester placed a call of 300 kW beside an order of 700 kW for an empty region. The others discharged
+1,000 kW, and the call was settled at 8,594 of 2,500 Wh. A sale of the fleet had the same effect.
+
+**Cause.** Dispatch passed each region's shortfall to the fleet's target, although only a fleet order includes the regions.
+
+**Fix.** Without such an order, the fleet's target lacks what a region cannot reach. A region's net recharge is still offset.
+
+**Failed attempt.** A split that left out the empty region did not see its limit. Its correction then made a site charge.
+
+**The check was wrong too.** It required the excess, and now forbids it
+(`TestOnlyAFleetOrderAsksOtherRegionsForARegionalShortfall`, `TestFleetSaleIncludesNoShortfallOfARegionalSale`).
+
+**Test.** `TestOnlyAFleetOrderReplacesThePowerThatARegionLacks`. The tester's two variants and the control give 300 kW.
+
+**Cost.** The fleet's total is lower by what the region lacks. The alarm for missed targets then also names the fleet.
