@@ -15,8 +15,10 @@ failed, so the check is unchanged.
 
 **Open.**
 
-- A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510,
-  `TestKnownIssueMarketSeedsMissASaleOrATarget`).
+- A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510).
+  A site knows the time only to within its link's delay: `TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort`.
+- A call runs on for a net import at its start, which the check counts as zero (24724):
+  `TestKnownIssueCallRunsOnForARechargeAtItsStart`.
 - A load behind an export limit falls by more than its margin of 10% (a-m 25). No margin covers every load, and the alarm
   names the sale: `TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin`.
 - The sale without an alarm (a-m 2, seed 32225 at 3c86fe0) was delivered. A call ran on and displaced a region's charge,

@@ -299,6 +299,19 @@ func TestRegionalSaleInACutIsDeliveredAfterTheSilentSharesExpire(t *testing.T) {
 	}
 }
 
+func TestFleetSaleIsDeliveredBesideTheChargeOrderOfAFullRegion(t *testing.T) {
+	const power = 100 * units.Kilowatt
+	m := newTightModel(100 * units.KilowattHour)
+	for index := range m.sites[:3] {
+		m.sites[index].chargeWh = float64(m.sites[index].Capacity)
+	}
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: -3 * power}})
+	m.submitChange(newBlockSale("a", m.getTime().Wall.Add(5*time.Second), time.Minute, power))
+	m.runFor(10 * time.Second)
+	actual := m.sumPower(func(site *modelSite) units.Watts { return site.status.Power })
+	require.InEpsilon(t, power.KW(), actual.KW(), 0.01)
+}
+
 func TestOnlyAFleetOrderReplacesThePowerThatARegionLacks(t *testing.T) {
 	const power = 100 * units.Kilowatt
 	for name, placeTrade := range map[string]func(*energyModel){

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -16,36 +17,41 @@ import (
 
 const saleDuration = 30 * time.Second
 
-// runSaleScript runs script on siteCount sites of 1 MWh and 1 MW, each in its own region. configure completes each.
+// startSaleRun starts siteCount sites of 1 MWh and 1 MW, each in its own region. configure completes each.
+func startSaleRun(s *simulation, siteCount int, configure func(*siteHost, *siteconfig.Battery)) *marketRun {
+	s.regionCount = siteCount
+	var definitions []fleet.SiteDefinition
+	for range siteCount {
+		h, battery := s.drawSiteHost(), siteconfig.Battery{InitialCharge: 500 * units.KilowattHour, Efficiency: 1}
+		h.latency, h.definition = 60*time.Millisecond, fleet.SiteDefinition{
+			ID: h.definition.ID, Region: h.definition.ID, Capacity: units.MegawattHour, RatedPower: units.Megawatt,
+			Terms: &commercial.TermsUpdate{Efficiency: new(1.0)},
+		}
+		configure(h, &battery)
+		s.startSite(h, battery)
+		definitions = append(definitions, h.definition)
+	}
+	s.submitChange(fleet.Change{AddSites: definitions})
+	s.runFor(10 * time.Second)
+	return &marketRun{simulation: s}
+}
+
+// runSaleScript runs script on the result of startSaleRun.
 func runSaleScript(
 	t *testing.T, siteCount int, configure func(*siteHost, *siteconfig.Battery), script func(*marketRun),
 ) {
 	t.Helper()
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		s.regionCount = siteCount
-		var definitions []fleet.SiteDefinition
-		for range siteCount {
-			h, battery := s.drawSiteHost(), siteconfig.Battery{InitialCharge: 500 * units.KilowattHour, Efficiency: 1}
-			h.latency, h.definition = 60*time.Millisecond, fleet.SiteDefinition{
-				ID: h.definition.ID, Region: h.definition.ID, Capacity: units.MegawattHour, RatedPower: units.Megawatt,
-				Terms: &commercial.TermsUpdate{Efficiency: new(1.0)},
-			}
-			configure(h, &battery)
-			s.startSite(h, battery)
-			definitions = append(definitions, h.definition)
-		}
-		s.submitChange(fleet.Change{AddSites: definitions})
-		s.runFor(10 * time.Second)
-		script(&marketRun{simulation: s})
+		script(startSaleRun(s, siteCount, configure))
 	})
 	require.NoError(t, err)
 }
 
-// sellUpTo sells as much of power as fits, for saleDuration from delay on. region is empty for the fleet.
-func (r *marketRun) sellUpTo(region string, power units.Watts, delay time.Duration) fleet.ScheduleInterval {
+// sellUpTo sells as much of power as fits, for saleDuration from delay on.
+func (r *marketRun) sellUpTo(power units.Watts, delay time.Duration) fleet.ScheduleInterval {
 	start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(delay)
 	request := fleet.ScheduleRequest{
-		Reference: "sale", Region: region,
+		Reference: "sale",
 		Intervals: []fleet.ScheduleInterval{{Start: start, End: start.Add(saleDuration), Power: power}},
 	}
 	sale := &request.Intervals[0]
@@ -67,25 +73,67 @@ func (r *marketRun) measureSale(sale fleet.ScheduleInterval) (fraction float64, 
 	return (r.readMeters(sale.End) - startWh) / float64(sale.GetEnergy()), alarmTime
 }
 
-// The other site offsets the recharge with 10 times the power of the sale, and must stop when that does.
-func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
+// raiseFirstSite makes the first site recharge from now until the given time.
+func (r *marketRun) raiseFirstSite(until fleet.UnixMilli) {
+	r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+		Region: "site-0", Reserve: fleet.Amount{Percent: 90}, ReadyBy: until.Add(-time.Second), Until: until,
+	}})
+}
+
+// measureSaleBesideRecharge returns the delivered fraction of a sale, without margin at each end. Until a raise ends, the
+// second site offsets a recharge of 10 times the sale's power.
+func measureSaleBesideRecharge(t *testing.T, margin time.Duration) (fraction float64) {
+	t.Helper()
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
 		if h.definition.ID == "site-1" {
 			h.definition.RatedPower *= 2
 		}
 	}
 	runSaleScript(t, 2, configure, func(r *marketRun) {
-		sale := r.sellUpTo("", 100*units.Kilowatt, 10*time.Second)
-		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
-			Region:  "site-0",
-			Reserve: fleet.Amount{Percent: 90},
-			ReadyBy: sale.Start,
-			Until:   sale.Start.Add(10 * time.Second),
-		}})
-		sale.Start, sale.End = sale.Start.Add(time.Second), sale.End.Add(-time.Second) // This leaves out its own steps.
-		fraction, _ := r.measureSale(sale)
-		require.InDelta(t, 1, fraction, 0.01)
+		sale := r.sellUpTo(100*units.Kilowatt, 10*time.Second)
+		r.raiseFirstSite(sale.Start.Add(10 * time.Second))
+		sale.Start, sale.End = sale.Start.Add(margin), sale.End.Add(-margin)
+		fraction, _ = r.measureSale(sale)
 	})
+	return fraction
+}
+
+func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
+	require.InDelta(t, 1, measureSaleBesideRecharge(t, time.Second), 0.01)
+}
+
+// A site times a step only to within the delay of its link, which is 60 ms here.
+func TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort(t *testing.T) {
+	fraction := measureSaleBesideRecharge(t, 0)
+	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+	})
+}
+
+// The registers show more import at the call's start than the samples did. The center makes up for that difference.
+func TestKnownIssueCallRunsOnForARechargeAtItsStart(t *testing.T) {
+	configure := func(h *siteHost, _ *siteconfig.Battery) {
+		if h.definition.ID == "site-0" {
+			h.definition.Capacity, h.definition.RatedPower = 20*units.MegawattHour, 20*units.Megawatt
+		}
+	}
+	var violations []error
+	for delay := time.Duration(0); delay < time.Second; delay += 125 * time.Millisecond {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+			recorder, r := s.startTracking(), startSaleRun(s, 2, configure)
+			r.raiseFirstSite(r.getTime().Add(12 * time.Second))
+			r.runFor(10*time.Second + delay)
+			r.submitChange(
+				fleet.Change{PlaceCall: &fleet.CallRequest{Power: 20 * units.Kilowatt, Duration: saleDuration}},
+			)
+			r.submitChange(fleet.Change{EndRaise: 1})
+			r.runFor(2 * saleDuration)
+			recorder.checkTracking()
+		})
+		t.Logf("delay %v: %v", delay, err)
+		violations = append(violations, err)
+	}
+	expectedfailure.Run(t, "tracking:", func(t require.TestingT) { require.NoError(t, errors.Join(violations...)) })
 }
 
 func TestSaleWithLittleSpareChargeIsDeliveredOrNamed(t *testing.T) {
@@ -94,7 +142,7 @@ func TestSaleWithLittleSpareChargeIsDeliveredOrNamed(t *testing.T) {
 	}
 	for percent := units.WattHours(97); percent <= 103; percent += 2 {
 		runSaleScript(t, 1, forbidImport, func(r *marketRun) {
-			sale := r.sellUpTo("", 900*units.Kilowatt, 20*time.Second)
+			sale := r.sellUpTo(900*units.Kilowatt, 20*time.Second)
 			charge := r.findLeader().control.GetPresentView().Records[0].Status.RestLevel + sale.GetEnergy()*percent/100
 			r.sites[0].injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charge})
 			fraction, alarmTime := r.measureSale(sale)
@@ -113,7 +161,7 @@ func TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin(t *testing.T) {
 		}
 	}
 	runSaleScript(t, 1, configure, func(r *marketRun) {
-		fraction, alarmTime := r.measureSale(r.sellUpTo("", units.Megawatt, time.Minute))
+		fraction, alarmTime := r.measureSale(r.sellUpTo(units.Megawatt, time.Minute))
 		require.Equal(t, saleDuration, alarmTime)
 		expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
 			require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
