@@ -11,7 +11,7 @@ cause has its own test. The seeds below are those of 64e66bf1.
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.
 
-**Cost.** The one step has a larger brief error than a slice.
+**Cost.** The one step has a larger brief error than a slice. During a call it left a catch-up running, so slices stay there.
 
 **Open.**
 

@@ -46,7 +46,7 @@ func TestSlicesMoveOnTopBetweenScopes(t *testing.T) {
 	sites := []Site{{Region: 0, Available: rated, Current: 0}, {Region: 1, Available: rated, Current: 500}}
 	targets := []Target{{Region: 0, Power: -300}, {Region: FleetRegion, Power: 500, OnTop: 800}}
 	for sliceCount := 3; sliceCount > 0; sliceCount-- {
-		require.Equal(t, sliceCount == 1, MoveCurrent(sites, targets, []units.Watts{-300, 800}, sliceCount))
+		require.Equal(t, sliceCount == 1, MoveCurrent(sites, targets, []units.Watts{-300, 800}, sliceCount, true))
 		require.EqualValues(t, 500, sites[0].Current+sites[1].Current)
 	}
 	require.EqualValues(t, -300, sites[0].Current)

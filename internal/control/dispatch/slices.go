@@ -4,18 +4,30 @@ import "zephra.example/zephra/internal/protocol/units"
 
 // MoveCurrent moves the Current of each site under a target by one slice toward goals, and reports whether that was
 // the last slice. In each scope the changes sum to zero, and are small enough to arrive in any order. They are larger
-// only if they would otherwise need more than maxSliceCount slices, and a move that exceeds a firm target then takes
-// one. The fleet's OnTop moves between the scopes last, when no region has changes in both directions left, so that
-// each stays between its present power and its goal.
-func MoveCurrent(sites []Site, targets []Target, goals []units.Watts, maxSliceCount int) (isComplete bool) {
-	isComplete = moveWithinScopes(sites, targets, goals, maxSliceCount)
+// only if they would otherwise need more than maxSliceCount slices. With allowsSingleStep, a move that exceeds a firm
+// target then takes one. The fleet's OnTop moves between the scopes last, when no region has changes in both directions
+// left, so that each stays between its present power and its goal.
+func MoveCurrent(
+	sites []Site,
+	targets []Target,
+	goals []units.Watts,
+	maxSliceCount int,
+	allowsSingleStep bool,
+) (isComplete bool) {
+	isComplete = moveWithinScopes(sites, targets, goals, maxSliceCount, allowsSingleStep)
 	if fleet := FindTarget(targets, FleetRegion); isComplete && len(targets) > 1 && fleet != nil && fleet.OnTop != 0 {
-		return moveWithinScopes(sites, []Target{*fleet}, goals, maxSliceCount)
+		return moveWithinScopes(sites, []Target{*fleet}, goals, maxSliceCount, allowsSingleStep)
 	}
 	return isComplete
 }
 
-func moveWithinScopes(sites []Site, targets []Target, goals []units.Watts, maxSliceCount int) (isComplete bool) {
+func moveWithinScopes(
+	sites []Site,
+	targets []Target,
+	goals []units.Watts,
+	maxSliceCount int,
+	allowsSingleStep bool,
+) (isComplete bool) {
 	isComplete = true
 	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, (*Site).getCurrent, func(s *scope) {
 		raises, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
@@ -29,8 +41,8 @@ func moveWithinScopes(sites []Site, targets []Target, goals []units.Watts, maxSl
 		evenAmount := remainder / units.Watts(max(maxSliceCount, 1))
 		amount := min(remainder, max(s.getTolerance().GetStep(), evenAmount))
 		// Each slice beyond the tolerance costs a firm claim up to all of its power while the sites' changes are apart.
-		if isFirm := s.target.Power != s.target.Optional; isFirm && remainder > s.target.Power.Abs() &&
-			amount > units.Watts(s.getTolerance()) {
+		if isFirm := s.target.Power != s.target.Optional; allowsSingleStep && isFirm &&
+			remainder > s.target.Power.Abs() && amount > units.Watts(s.getTolerance()) {
 			amount = remainder
 		}
 		isComplete = isComplete && amount == remainder

@@ -26,7 +26,7 @@ func TestSlicesSumToZeroInEachScopeAndReachTheSplit(t *testing.T) {
 		for isComplete := false; !isComplete; maxSliceCount-- {
 			require.Positive(t, maxSliceCount)
 			previous := append([]Site(nil), sites...)
-			isComplete = MoveCurrent(sites, targets, goals, maxSliceCount)
+			isComplete = MoveCurrent(sites, targets, goals, maxSliceCount, true)
 			var sums, raises [2]units.Watts
 			for index, site := range sites {
 				sums[site.Region] += site.Current
@@ -48,7 +48,7 @@ func TestMoveBeyondAFirmTargetTakesOneSlice(t *testing.T) {
 	for optional, expected := range map[units.Watts]bool{0: true, power: false} {
 		sites := []Site{{Available: rated, Current: -30 * power}, {Available: rated, Current: 31 * power}}
 		targets := []Target{{Region: 0, Power: power, Optional: optional}}
-		isComplete := MoveCurrent(sites, targets, []units.Watts{power / 2, power / 2}, 16)
+		isComplete := MoveCurrent(sites, targets, []units.Watts{power / 2, power / 2}, 16, true)
 		require.Equal(t, expected, isComplete, "with Optional %d", optional)
 	}
 }

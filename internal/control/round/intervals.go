@@ -148,7 +148,10 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 			at = interval.Start.GetOffset()
 		}
 		l.splitRegions(view, position, at, isSelected)
-		isComplete = dispatch.MoveCurrent(state.sites, interval.Targets, state.setpoints, maxSliceCount) && isComplete
+		// The error of one large step would enter the power samples from which a call's energy is counted.
+		if !dispatch.MoveCurrent(state.sites, interval.Targets, state.setpoints, maxSliceCount, !state.policy.hasCall) {
+			isComplete = false
+		}
 		for member := range state.members {
 			state.setpoints[member] = state.sites[member].Current
 		}
