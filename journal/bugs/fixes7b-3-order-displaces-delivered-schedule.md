@@ -5,7 +5,7 @@
 - **Cause:** Attribution let trades of different passes displace each other.
 - **Fix:** A period in which a stored line applied is never displaced later.
 - **Test:** `TestOrderInRepeatedTimeDisplacesNoStoredSchedule`.
-- **Cost:** None.
-- **Open:** A schedule that is not stored before the step is still displaced
-  (`TestKnownIssueOrderInRepeatedTimeDisplacesAnUnstoredSchedule`). A pass counts only the steps of its own trade, so a
-  fix needs a common count in every span, in the state and in both encodings of a line. That was not built.
+- **Before the line is stored:** From cluster version 4, the state keeps the time and the newest trade IDs of the newest
+  step back. A later run of an order or a call displaces nothing before that time
+  (`TestOrderInRepeatedTimeDisplacesNoUnstoredSchedule`).
+- **Cost:** One field in the state. A second step back before the line is stored replaces the record of the first.

@@ -42,6 +42,16 @@ type Calendar struct {
 	RecentSteps []contact.AcceptedStep `json:",omitempty"`
 	// Term is that of the entry of Time. It is zero before cluster version 4.
 	Term uint64
+	// NewestStepBack is zero before cluster version 4.
+	NewestStepBack StepBack `json:",omitzero"`
+}
+
+// StepBack holds the last calendar time, and the IDs of the newest trades, before an accepted step back.
+type StepBack struct {
+	At             UnixMilli
+	LastOrderID    OrderID
+	LastScheduleID ScheduleID
+	LastCallID     CallID
 }
 
 // BoundRepeatedTime returns the most by which accepted steps back have reduced the calendar time since timestamp.
@@ -132,6 +142,9 @@ func (t *transaction) advanceCalendar() {
 		t.splitSignals(steppedAt, step)
 		t.shiftEvents(step)
 		t.Calendar.StepCount++
+		if step < 0 {
+			t.Calendar.NewestStepBack = StepBack{steppedAt, t.Orders.LastID, t.Schedules.LastID, t.Calls.getLastID()}
+		}
 	}
 }
 

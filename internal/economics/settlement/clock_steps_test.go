@@ -68,6 +68,7 @@ func (f *stepFixture) runSeconds(count int, changes ...fleet.Change) {
 	}
 	copied := CopyInputs(f.state, f.now)
 	f.inputs.Trades, f.inputs.Horizon, f.inputs.RepeatedUntil = copied.Trades, copied.Horizon, copied.RepeatedUntil
+	f.inputs.NewestStepBack = copied.NewestStepBack
 	f.service.ObserveStepCount(f.state.Calendar.StepCount)
 	f.recordIntervals()
 }
@@ -211,4 +212,30 @@ func TestBacklogOfRepeatedTimeUpdatesAnExactLine(t *testing.T) {
 	f.tradedSeconds, f.backlogCount = all, 20
 	f.runSeconds(10)
 	require.EqualValues(t, 60, f.listRows()["order-1"].Metered)
+}
+
+// A schedule sells 60 Wh. Before its interval is stored, calendar time steps back and an order runs in its time.
+func TestOrderInRepeatedTimeDisplacesNoUnstoredSchedule(t *testing.T) {
+	// The key is the second before the step at which the order starts. With 40 it starts after the step.
+	for orderSecond, expectedDisplaced := range map[int]int{40: 0, 35: 0, 20: 20} {
+		f := newStepFixture(t, time.Minute)
+		intervals := []fleet.ScheduleInterval{{Start: f.now, End: f.now.Add(30 * time.Second), Power: 7_200}}
+		f.state.Schedules.Open = []fleet.Schedule{{ID: 1, Scope: fleetScope, Intervals: intervals}}
+		f.state.Schedules.LastID = 1
+		order := fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 7_200, Duration: 30 * time.Second}}
+		f.runSeconds(orderSecond)
+		if orderSecond < 40 {
+			f.applyChanges(0, order)
+			f.runSeconds(40 - orderSecond)
+		}
+		f.stepClocks(-40 * time.Second)
+		if orderSecond == 40 {
+			f.applyChanges(0, order)
+		}
+		f.runSeconds(600)
+		rows := f.listRows()
+		require.EqualValues(t, expectedDisplaced, rows["schedule-1"].Displaced, "order at %d s", orderSecond)
+		require.EqualValues(t, 60-expectedDisplaced, rows["schedule-1"].Metered, "order at %d s", orderSecond)
+		require.EqualValues(t, 60, rows["order-1"].Metered, "order at %d s", orderSecond)
+	}
 }

@@ -58,22 +58,6 @@ func TestKnownIssueRowsBySiteAreEstimatesAfterTheRetention(t *testing.T) {
 	})
 }
 
-// A schedule delivers 60 Wh. Before its interval is stored, calendar time steps back and an order runs in its time.
-func TestKnownIssueOrderInRepeatedTimeDisplacesAnUnstoredSchedule(t *testing.T) {
-	f := newStepFixture(t, time.Minute)
-	intervals := []fleet.ScheduleInterval{{Start: f.now, End: f.now.Add(30 * time.Second), Power: 7_200}}
-	f.state.Schedules.Open = []fleet.Schedule{{ID: 1, Scope: fleetScope, Intervals: intervals}}
-	f.runSeconds(40)
-	require.EqualValues(t, 60, f.listRows()["schedule-1"].Metered)
-	f.stepClocks(-40 * time.Second)
-	f.applyChanges(0, fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 7_200, Duration: 30 * time.Second}})
-	f.runSeconds(600)
-	row := f.listRows()["schedule-1"]
-	expectedfailure.Run(t, "energy of the schedule", func(t require.TestingT) {
-		require.EqualValues(t, 60, row.Metered, "energy of the schedule")
-	})
-}
-
 func TestKnownIssueSignalInRepeatedTimeIsNotSettledDuringAnUpgrade(t *testing.T) {
 	f := newStepFixtureAtVersion(t, time.Minute, 3)
 	value := fleet.Change{SetSignal: &fleet.SignalValue{Power: 7_200, Timeout: 5 * time.Second}}

@@ -44,7 +44,7 @@ type Line struct {
 	Fingerprint uint64
 	// Amounts are stored only in the month record of a closed month.
 	Amounts Amounts `json:",omitzero"`
-	// previouslyApplied is Applied from before clearMetering.
+	// previouslyApplied is Applied from before clearMetering, and the result of Inputs.listRepeatedPeriods.
 	previouslyApplied []Period
 }
 

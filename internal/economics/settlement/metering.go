@@ -293,7 +293,12 @@ func (m *intervalMeter) attributeEnergy() {
 
 // meterLines returns a copy of the lines of one interval with a new Metering, and whether readings have expired.
 func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) (_ []Line, isExpired bool, _ error) {
-	meter := newIntervalMeter(inputs, clearMetering(lines, len(inputs.Regions)))
+	lines = clearMetering(lines, len(inputs.Regions))
+	for index := range lines {
+		line := &lines[index]
+		line.previouslyApplied = slices.Concat(line.previouslyApplied, inputs.listRepeatedPeriods(line))
+	}
+	meter := newIntervalMeter(inputs, lines)
 	if err := s.readMeters(ctx, meter.sites, dispatch.FleetRegion, [][]int64{meter.times}, meter.addSite); err != nil {
 		return nil, false, err
 	}

@@ -98,8 +98,9 @@ type Site struct {
 type Inputs struct {
 	// Horizon is the time up to which sites in contact have saved their readings.
 	Horizon fleet.UnixMilli
-	// RepeatedUntil is that of fleet.Calendar.
-	RepeatedUntil fleet.UnixMilli
+	// RepeatedUntil and NewestStepBack are those of fleet.Calendar.
+	RepeatedUntil  fleet.UnixMilli
+	NewestStepBack fleet.StepBack
 	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
 	// Sites is indexed like the ledger.
@@ -120,7 +121,7 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		Horizon: GetHorizon(now), Sites: make([]Site, len(state.Sites)), Regions: slices.Clone(state.Regions),
 		Economics: state.Economics, ClosedMonths: state.ClosedMonths, IsUpgrading: state.IsUpgrading(),
 		Trades:        make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
-		RepeatedUntil: state.Calendar.RepeatedUntil,
+		RepeatedUntil: state.Calendar.RepeatedUntil, NewestStepBack: state.Calendar.NewestStepBack,
 	}
 	for index := range inputs.Sites {
 		row := &state.Ledger.Rows[index]
@@ -154,6 +155,43 @@ func addTrades[Source any](inputs *Inputs, convert func(*Source) []Trade, lists 
 			}
 		}
 	}
+}
+
+// listRepeatedPeriods returns the periods of a schedule's line in which orders or calls ran only after the newest step
+// back. They displace nothing there, because the schedule had been delivered.
+func (i *Inputs) listRepeatedPeriods(line *Line) (periods []Period) {
+	step := i.NewestStepBack
+	if line.Kind != KindSchedule || line.ID > uint64(step.LastScheduleID) || len(line.Spans) == 0 {
+		return nil
+	}
+	lastIDs := map[Kind]uint64{KindOrder: uint64(step.LastOrderID), KindCall: uint64(step.LastCallID)}
+	delivered := line.getExtent().intersect(Period{0, step.At})
+	var earlier []Period
+	var hasStepped bool
+	for index := range i.Trades {
+		trade := &i.Trades[index]
+		hasStepped = index > 0 && trade.isSameTrade(&i.Trades[index-1]) &&
+			(hasStepped || i.Trades[index-1].getExtent().End == step.At)
+		switch overlap := trade.getExtent().intersect(delivered); {
+		case overlap.isEmpty(), trade.Kind != KindCall && (trade.Kind != KindOrder || trade.Scope != line.Scope):
+		case hasStepped || trade.ID > lastIDs[trade.Kind]:
+			periods = append(periods, overlap)
+		default:
+			earlier = append(earlier, overlap)
+		}
+	}
+	for _, removed := range earlier {
+		var rest []Period
+		for _, period := range periods {
+			rest = append(
+				rest,
+				period.intersect(Period{0, removed.Start}),
+				period.intersect(Period{removed.End, step.At}),
+			)
+		}
+		periods = slices.DeleteFunc(rest, Period.isEmpty)
+	}
+	return periods
 }
 
 // getPass returns the Trade.Pass of the run at index. Only the last stepCount steps between the runs count.
