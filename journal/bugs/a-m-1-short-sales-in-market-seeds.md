@@ -8,6 +8,11 @@ cause has its own test. The seeds below are those of 64e66bf1.
 | A new division moved many times a sale's power in 16 slices. The sites' changes were up to 0.1 s apart in each. | 3618, 22477, 30431 | Such a move takes one step. | `TestMoveBeyondAFirmTargetTakesOneSlice` |
 | The release of a raise ended a recharge, which the other sites offset for another round trip. | 24514 | Dispatch predicts that end from the saved floors. | `TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge` |
 
+**Measured.** Of 1,631 seeds at 64e66bf1, two had a short sale and five missed a target. The first 408 from 30,000 and
+from 32,000 had four missed targets before and three after, and no short sale. That is too few to show a lower rate. In
+31111, 32269 and 32296 a call began beside silent sites ([n-z 2](n-z-2-call-beside-frozen-controllers.md)), and 30360 and
+32384 have a call in an outage. In 30050 an order yields to a sale's recharge for its last 0.7 s, beyond what the check allows.
+
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.
 
