@@ -148,7 +148,8 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 	regular := update.ClientReserve.resolveEnergy(row.Capacity, previousRegular)
 	floors.makerMinimum = update.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
 	floors.clientReserve = row.ClientReserve
-	if regular > previousRegular && s.HasVersion4() { // It leaves the release of an ended raise to the leader (E5).
+	if update.ClientReserve != nil && regular >= previousRegular && s.HasVersion4() {
+		// This leaves the release of an ended raise to the leader (E5).
 		floors.clientReserve = max(regular, row.ClientReserve)
 	} else if update.ClientReserve != nil {
 		floors.clientReserve = max(regular, min(row.ClientReserve, s.Sites[index].RaiseTarget))

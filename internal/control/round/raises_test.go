@@ -156,6 +156,7 @@ func TestRegularReserveRisesInASplitUnderAnEndedRaise(t *testing.T) {
 	f.advanceTime(19 * time.Second)
 	f.setCut(5, true)
 	f.advanceTime(time.Minute)
+	f.assertOutcome(newReserveChange(20, "site-5"), "")
 	f.assertOutcome(newReserveChange(30, "site-5"), "")
 	f.assertReservePercents(50, 50, 50, 50, 50, 50)
 	f.setCut(5, false)
