@@ -143,7 +143,9 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.Power += status.Power
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
-		s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
+		if view.State.Ledger.Rows[index].Service != escrow.OutOfService {
+			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
+		}
 	}
 	s.dispatchedPower += view.GetSetpoint(index)
 	s.available.Min += status.Available.Min

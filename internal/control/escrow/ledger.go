@@ -29,6 +29,11 @@ type Ledger struct {
 	// CallDeficit is what Confirmed lacked of the commitment when a standby call spent it, less what the shares have
 	// gained since. A call releases its energy in spite of it (D5). It is zero unless Policy.IsCalled.
 	CallDeficit units.WattHours
+	// EnforcedCallDeficit is CallDeficit for Enforced and ActiveCommitment. Any further deficit has arisen since.
+	EnforcedCallDeficit units.WattHours
+	// PendingReturn is the commitment that calls have returned during EnforcedCallDeficit, and that is not yet active.
+	// It follows Enforced at that distance, so a call that ends early turns no deficit into a refill.
+	PendingReturn units.WattHours
 	// ActiveAccounting is the mode in which shares are counted. It differs from Policy.Accounting
 	// while sites charge toward the floors of a new mode.
 	ActiveAccounting lease.Accounting

@@ -144,7 +144,10 @@ func (l *Ledger) Activate() {
 
 // ActivateCommitment is Activate without the accounting mode, which can reduce the totals.
 func (l *Ledger) ActivateCommitment() {
+	returned := min(l.ActiveCommitment+l.PendingReturn, l.Policy.GetCommitment())
+	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Enforced+l.EnforcedCallDeficit, returned))
 	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Confirmed, l.Policy.GetCommitment()))
+	l.PendingReturn = max(returned-l.ActiveCommitment, 0)
 }
 
 func (l *Ledger) activateAccounting() {

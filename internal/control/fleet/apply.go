@@ -75,8 +75,8 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.updateDeliveries()
 	t.activateLedger()
 	t.updateRefill()
-	t.reduceCallDeficit()
-	if s.UnusedRelease > 0 && s.Ledger.GetRequirementShortfall() == 0 {
+	s.Ledger.LimitCallDeficit(s.sumUnreleasedEnergy(command.Time))
+	if s.UnusedRelease > 0 && !s.Ledger.Policy.IsCalled && s.Ledger.GetRequirementShortfall() == 0 {
 		s.UnusedRelease = 0
 	}
 	s.Audit.RemoveThrough(command.AuditedSequence)

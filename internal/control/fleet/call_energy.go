@@ -65,13 +65,17 @@ func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
 // ComputeDeficitAfterReleases returns what the confirmed reserve will lack of the uncalled commitment, once the active
 // calls have released what they have spent.
 func (s *State) ComputeDeficitAfterReleases(now UnixMilli) units.WattHours {
-	deficit := s.Ledger.GetUncalledCommitment() - s.Ledger.Confirmed
+	return max(s.Ledger.GetUncalledCommitment()-s.Ledger.Confirmed+s.sumUnreleasedEnergy(now), 0)
+}
+
+// sumUnreleasedEnergy returns the commitment that the active calls have spent, and for which they have released no share.
+func (s *State) sumUnreleasedEnergy(now UnixMilli) (energy units.WattHours) {
 	for _, call := range s.Calls.ListActive() {
 		if call.HasSpent {
-			deficit += s.GetCallBacking(&call, now)
+			energy += s.GetCallBacking(&call, now)
 		}
 	}
-	return max(deficit, 0)
+	return energy
 }
 
 // recordCallPower divides the command's power among the active calls, and extends each that would end short.
@@ -174,28 +178,15 @@ func (t *transaction) spendCommitment(call *Call) {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
 	t.startRefill(energy, call.RefillTime)
-	unconfirmed := t.Ledger.Policy.Uncalled - t.Ledger.ActiveCommitment // An earlier call has returned it.
+	// An earlier call has returned unconfirmed.
+	unconfirmed := max(t.Ledger.Policy.Uncalled-t.Ledger.ActiveCommitment, t.Ledger.PendingReturn)
+	enforcedDeficit := max(t.Ledger.GetDeficit(), t.Ledger.EnforcedCallDeficit)
 	t.Ledger.SpendCommitment(energy)
 	call.HasSpent = true
 	if t.HasVersion4() {
 		t.Ledger.ReturnCommitment(max(unconfirmed-call.Excess, 0))
-		t.Ledger.PermitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
+		t.Ledger.PermitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time), enforcedDeficit)
 	}
-}
-
-// reduceCallDeficit keeps the calls from releasing shares that have since covered the deficit which they found (P2).
-func (t *transaction) reduceCallDeficit() {
-	if t.Ledger.CallDeficit > 0 {
-		t.Ledger.LimitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time))
-	}
-}
-
-// SumNeededRelease returns the released energy that the active calls, and those that follow them, have yet to deliver.
-func (l CallLog) SumNeededRelease(now UnixMilli) (energy units.WattHours) {
-	for _, call := range l.ListActive() {
-		energy += min(call.getUndeliveredRelease(), call.GetRemainingEnergy(now)) + call.Carried
-	}
-	return energy
 }
 
 // getUndeliveredRelease returns the energy that was released for the call, and that it has not delivered.

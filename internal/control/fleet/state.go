@@ -137,7 +137,7 @@ type State struct {
 	SignalsRecordedUntil UnixMilli
 
 	// UnusedRelease is the energy that standby calls have released and left when they ended early, less the raises of
-	// shares since. It is zero once the requirement is met, and before cluster version 4.
+	// shares since. It is zero once the whole commitment's requirement is met, and before cluster version 4.
 	UnusedRelease units.WattHours
 
 	CallCheckpoint CallCheckpoint

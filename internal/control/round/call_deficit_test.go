@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -129,4 +131,120 @@ func TestLostShareIsReplacedDuringACallBesideAnExpiredSite(t *testing.T) {
 	site.chargeWh, site.RatedPower = float64(site.ClientReserve), 0
 	m.runFor(5 * time.Second)
 	require.Zero(t, m.State.Ledger.GetDeficit())
+}
+
+// The region's leases expire during the calls, which is no loss either.
+func TestCallInADeficitKeepsItsReleaseInASplit(t *testing.T) {
+	for _, endsOtherCall := range []bool{true, false} {
+		m := newDeficitModel(t)
+		other := *m.placeCall(fleet.CallRequest{Power: callTestPower / 24, Duration: 3 * callTestDuration})
+		expected := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 3 * time.Minute}).Power
+		m.runFor(8 * time.Second)
+		m.setRegionCut(1, true)
+		m.runFor(6 * time.Second)
+		if endsOtherCall {
+			m.submitChange(fleet.Change{EndCall: other.ID})
+		} else {
+			expected += other.Power
+		}
+		m.runFor(40 * time.Second)
+		m.assertDischarge(t, time.Minute, expected)
+	}
+}
+
+func TestCallThatEndsEarlyLeavesTheDeficitUnchanged(t *testing.T) {
+	for _, callCount := range []int{1, 3} {
+		m := newDeficitModel(t)
+		ledger, deficit := &m.State.Ledger, m.State.Ledger.GetDeficit()
+		for range callCount {
+			call := m.placeCall(fleet.CallRequest{Power: callTestPower / 3, Duration: callTestDuration}).ID
+			m.runFor(5 * time.Second)
+			m.submitChange(fleet.Change{EndCall: call})
+		}
+		for range 10 {
+			m.runStep()
+			require.LessOrEqual(t, ledger.GetDeficit(), deficit, "deficit after %d calls", callCount)
+		}
+		require.InEpsilon(t, callTestCommitment.KWh(), ledger.ActiveCommitment.KWh(), 0.02, "%d calls", callCount)
+		m.runFor(10 * time.Minute)
+		require.Zero(t, ledger.GetDeficit(), "deficit after %d calls", callCount)
+	}
+}
+
+func TestCallKeepsItsReleaseBesideASiteWithAnExportLimit(t *testing.T) {
+	for _, limit := range []units.Watts{0, units.Kilowatt} {
+		m := newCallModel(t, escrow.ContingencyNone)
+		limited := len(m.sites) - 1
+		m.sites[limited].RatedPower = limit
+		m.setExportLimit(t, limited, limit)
+		m.sites[limited].chargeWh = float64(m.sites[limited].Capacity)
+		ended := m.placeCall(fleet.CallRequest{Power: callTestPower / 5, Duration: 3 * callTestDuration}).ID
+		expected := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 3 * time.Minute}).Power
+		m.runFor(8 * time.Second)
+		m.setRegionCut(0, true)
+		m.runFor(6 * time.Second)
+		m.submitChange(fleet.Change{EndCall: ended})
+		m.runFor(40 * time.Second)
+		m.assertDischarge(t, 2*time.Minute, expected)
+	}
+}
+
+// setExportLimit first lowers the commitment by the site's share, so that the ledger accepts the limit.
+func (m *energyModel) setExportLimit(t *testing.T, index int, power units.Watts) {
+	t.Helper()
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(callTestCommitment - m.State.Ledger.Rows[index].Granted)})
+	limit := lease.MeterLimit{IsSet: true, Power: power}
+	m.submitChange(newTermsChange(commercial.TermsUpdate{Sites: []string{m.sites[index].ID}, Export: &limit}))
+	m.runFor(10 * time.Minute)
+	require.Equal(t, limit, m.State.Economics.GetTerms(units.SiteIndex(index)).Export)
+}
+
+func TestCallInASplitKeepsItsFreeChargeWhenLeasesExpire(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.submitChange(fleet.Change{CancelOrder: 1})
+	m.runFor(2 * time.Second)
+	for index := range m.sites {
+		m.sites[index].chargeWh += 3_000
+	}
+	m.setRegionCut(0, true)
+	m.runFor(8 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 5 * time.Minute})
+	m.assertDischarge(t, call.Duration, call.Power)
+}
+
+func TestTwoCallsThatEndEarlyRestoreTheContingency(t *testing.T) {
+	for _, pause := range []time.Duration{5 * time.Second, 5 * time.Minute} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		enforced := m.State.Ledger.Enforced
+		request := fleet.CallRequest{Power: callTestPower / 60, Duration: 24 * callTestDuration}
+		for _, call := range []fleet.CallID{m.placeCall(request).ID, m.placeCall(request).ID} {
+			m.runFor(5 * time.Second)
+			m.submitChange(fleet.Change{EndCall: call})
+			m.runFor(pause)
+		}
+		m.runFor(time.Minute)
+		require.Greater(t, m.State.Ledger.Enforced, enforced*98/100, "enforced reserve after a pause of %v", pause)
+	}
+}
+
+func TestCallCountsNoChargeThatASiteCannotDischarge(t *testing.T) {
+	for name, limitPower := range map[string]func(*energyModel, int){
+		"out of service": func(m *energyModel, index int) { m.State.Ledger.Rows[index].Service = escrow.OutOfService },
+		"weak inverter":  func(m *energyModel, index int) { m.sites[index].status.RatedPower = units.Kilowatt },
+		"derated inverter": func(m *energyModel, index int) {
+			m.sites[index].status.Derating = m.sites[index].RatedPower - units.Kilowatt
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newCallModel(t, escrow.ContingencyLargestRegion)
+			for index := range 3 {
+				limitPower(m, index)
+				m.sites[index].RatedPower, m.sites[index].chargeWh = units.Kilowatt, float64(m.sites[index].Capacity)
+			}
+			m.runFor(5 * time.Second)
+			call := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 2 * time.Minute})
+			m.runFor(10 * time.Second)
+			m.assertDischarge(t, 100*time.Second, call.Power)
+		})
+	}
 }

@@ -24,7 +24,7 @@ const (
 func (v *View) findCallAccess(site units.SiteIndex) (callAccess, lease.Floors) {
 	row, floors := &v.State.Ledger.Rows[site], v.State.Ledger.GetCallFloors(site)
 	switch {
-	case !row.Counted || !v.canHoldShare(site) || row.MakerMinimum > row.ActiveBase:
+	case !row.Counted || row.Service == escrow.OutOfService || !v.canHoldShare(site) || row.MakerMinimum > row.ActiveBase:
 		return accessNone, floors
 	case floors == v.State.GetFloors(site):
 		return accessDirect, floors

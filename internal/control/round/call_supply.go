@@ -91,7 +91,18 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 
 func (s *callSupply) addSource(index units.SiteIndex) {
 	s.sites[index] = s.view.describeCallSource(index)
-	s.maxPower += s.view.State.Sites[index].RatedPower
+	s.maxPower += s.view.getDischargePower(index)
+}
+
+// subtractIncreases removes the free energy that shares, which are about to be saved, put under the sites' floors.
+func (s *callSupply) subtractIncreases(shares fleet.SiteValues[units.WattHours]) {
+	for _, share := range shares {
+		floors := s.view.State.GetFloors(share.Site)
+		raised := floors
+		raised.Share = share.Value
+		increase := s.view.State.GetDelivery(share.Site).SubtractLoss(raised.Total() - floors.Total())
+		s.sites[share.Site].free -= units.LimitAmount(increase, s.sites[share.Site].free)
+	}
 }
 
 // selectHorizon sets horizon, and limits each site's releasable energy to what it can deliver before the calls end.
@@ -111,7 +122,7 @@ func (s *callSupply) selectHorizon() {
 
 func (v *View) describeCallSource(index units.SiteIndex) callSource {
 	site := v.describeShare(index, false, lease.ReportInterval)
-	record, power := &v.Records[index], v.State.Sites[index].RatedPower
+	record, power := &v.Records[index], v.getDischargePower(index)
 	if limit := v.State.Economics.GetTerms(index).Export; limit.IsSet {
 		power = min(power, max(limit.Power+record.Status.Load, 0))
 	}
@@ -124,6 +135,9 @@ func (v *View) describeCallSource(index units.SiteIndex) callSource {
 		restLevel: restLevel,
 		share:     site.Confirmed,
 		spendable: min(v.GetCallableReserve(index), site.Confirmed),
+	}
+	if power == 0 {
+		source.free = 0
 	}
 	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too
 	// much.
@@ -170,6 +184,25 @@ func (s *callSupply) getDeficitWithin(horizon time.Duration) units.WattHours {
 // sumUsableEnergy returns the free energy that the sites can deliver within horizon.
 func (s *callSupply) sumUsableEnergy(horizon time.Duration) units.WattHours {
 	return s.sumEnergy(func(site *callSource) units.WattHours { return min(site.free, site.power.For(horizon)) })
+}
+
+// computeUsableSurplus returns the least excess of sumUsableEnergy over the energy that is due, at the end of any call,
+// if every site first discharges for trades at full power for tradeTime.
+func (s *callSupply) computeUsableSurplus(tradeTime time.Duration) units.WattHours {
+	surplus := units.WattHours(math.MaxInt64)
+	for _, claim := range s.claims {
+		horizon := getClaimDuration(claim)
+		usable := s.sumEnergy(func(site *callSource) units.WattHours {
+			return units.LimitAmount(site.free-site.power.For(tradeTime), site.power.For(horizon))
+		})
+		surplus = min(surplus, usable-s.getEnergyWithin(horizon))
+	}
+	return surplus
+}
+
+// getUnusableEnergy returns the free energy that a site lacks the power to deliver before the calls end.
+func (s *callSupply) getUnusableEnergy(index units.SiteIndex) units.WattHours {
+	return max(s.sites[index].free-s.sites[index].power.For(s.longestTime), 0)
 }
 
 // getReplacement returns the part of the deficit that the commitment owes, and that a release of shares would cover.
@@ -279,7 +312,8 @@ func (s *callSupply) canServeOrders(margin time.Duration) bool {
 	}
 	free := s.sumEnergy((*callSource).getFree)
 	earmarked := s.view.State.GetEnergyReservedForCalls(s.now)
-	return s.getDeficit() == 0 && free >= earmarked+min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
+	traded := min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
+	return free >= earmarked+traded && (s.computeUsableSurplus(0) >= traded || s.computeUsableSurplus(margin) >= 0)
 }
 
 func (s *callSupply) listSustainedPowers() []units.Watts {

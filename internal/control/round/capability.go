@@ -116,7 +116,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		Share:         max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
 		Efficiency:    terms.Efficiency,
 		ShareHeadroom: max(row.Delivery.AddLoss(row.GetReserveLimit(accounting))-row.Granted, 0),
-		Power:         lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
+		Power:         lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
 		Import:        terms.Import,
 		Export:        terms.Export,
 		Load:          status.Load,

@@ -33,6 +33,11 @@ func (v *View) getRatedPower(site units.SiteIndex) units.Watts {
 	return min(registered, cmp.Or(v.Records[site].Status.RatedPower, registered))
 }
 
+// getDischargePower is getRatedPower less the inverter's present derating.
+func (v *View) getDischargePower(site units.SiteIndex) units.Watts {
+	return max(v.getRatedPower(site)-v.Records[site].Status.Derating, 0)
+}
+
 // getInstalledDelivery returns the delivery of a site's share at the power that its battery can discharge now (E8).
 func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 	delivery, status := v.State.GetDelivery(site), &v.Records[site].Status

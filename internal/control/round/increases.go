@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/allocator"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -17,17 +16,26 @@ func (l *leader) planIncreases(
 ) []allocator.Change {
 	var increases []allocator.Change
 	if unused := l.State.UnusedRelease; unused > 0 {
+		policy := l.State.Ledger.Policy
+		policy.IsCalled = false // The contingency of the whole commitment is due again after the remaining calls.
+		requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 		increases = allocator.PlanIncreases(l.removeOrderClaims(view, sites), requirement, isRebalancing)
-		increases = limitIncreases(sites, increases, unused)
+		increases = limitIncreases(sites, increases, unused, nil)
 	} else {
 		increases = allocator.PlanIncreases(sites, requirement, isRebalancing)
 	}
-	needed := l.State.Calls.SumNeededRelease(fleet.UnixMilli(view.Time.UnixMilli()))
-	if needed == 0 || len(increases) == 0 {
+	calls := l.State.Calls.ListActive()
+	if len(calls) == 0 || len(increases) == 0 {
 		return increases
 	}
-	free := view.computeCallSupply(l.State.Calls.ListActive()).sumEnergy((*callSource).getFree)
-	return limitIncreases(sites, increases, max(free-needed, l.computeLossDuringCalls(sites)))
+	supply, loss := view.computeCallSupply(calls), l.computeLossDuringCalls(sites)
+	surplus := supply.sumEnergy((*callSource).getFree) - supply.getEnergyWithin(supply.longestTime) +
+		supply.getDeficitWithin(supply.longestTime)
+	for _, call := range calls {
+		surplus -= call.Carried
+	}
+	increases = limitIncreases(sites, increases, max(supply.computeUsableSurplus(0), loss), supply.getUnusableEnergy)
+	return limitIncreases(sites, increases, max(surplus, loss), nil)
 }
 
 // removeOrderClaims returns a copy of sites in which orders and signals claim no charge, not even the buffer or the
@@ -49,8 +57,7 @@ func (l *leader) removeOrderClaims(view *View, sites []allocator.Site) []allocat
 // covers. Only that outranks a call (D1). An expired site still enforces its share (E4).
 func (l *leader) computeLossDuringCalls(sites []allocator.Site) units.WattHours {
 	ledger := &l.State.Ledger
-	confirmedLoss := ledger.GetUncalledCommitment() - ledger.CallDeficit - ledger.Confirmed
-	loss := min(ledger.ActiveCommitment-ledger.Enforced, confirmedLoss)
+	loss := ledger.GetDeficit() - ledger.EnforcedCallDeficit
 	for index := range sites {
 		if site := &sites[index]; ledger.Rows[index].Counted {
 			loss -= max(min(site.Granted, site.GetCoverage())-site.Confirmed, 0)
@@ -60,11 +67,18 @@ func (l *leader) computeLossDuringCalls(sites []allocator.Site) units.WattHours 
 }
 
 // limitIncreases reduces increases in proportion, so that they raise the floors of sites by at most limit in total.
-func limitIncreases(sites []allocator.Site, increases []allocator.Change, limit units.WattHours) []allocator.Change {
+// getExempt, unless nil, returns the raise of a site that does not count toward limit.
+func limitIncreases(
+	sites []allocator.Site, increases []allocator.Change, limit units.WattHours,
+	getExempt func(units.SiteIndex) units.WattHours,
+) []allocator.Change {
 	amounts := make([]units.WattHours, len(increases))
 	for index, increase := range increases {
 		site := &sites[increase.Site]
 		amounts[index] = max(increase.Share-max(site.Granted, site.Overlap), 0)
+		if getExempt != nil {
+			amounts[index] = max(amounts[index]-getExempt(increase.Site), 0)
+		}
 		increases[index].Share -= amounts[index]
 	}
 	units.ReduceProportionally(amounts, limit)
