@@ -194,6 +194,32 @@ func (c *Call) getUndeliveredRelease() units.WattHours {
 	return max(c.Released-max(c.Run.GetEnergy(), 0), 0)
 }
 
+// getMaxSiteRelease returns the most stored energy that a site may hold of the active calls' undelivered release.
+func (s *State) getMaxSiteRelease(site units.SiteIndex) units.WattHours {
+	row, undelivered := &s.Ledger.Rows[site], units.WattHours(0)
+	if !s.HasVersion4() || !row.Counted {
+		return 0
+	}
+	for _, call := range s.Calls.ListActive() {
+		undelivered += call.getUndeliveredRelease() + call.Carried
+	}
+	return units.LimitAmount(s.Sites[site].ShareBeforeCalls-row.Granted, row.Delivery.AddLoss(undelivered))
+}
+
+// checkReleaseDelivery refuses a site's new delivery if the other shares could not replace the released energy that it
+// takes from the active calls (D5).
+func (s *State) checkReleaseDelivery(site units.SiteIndex, delivery escrow.Delivery) *Refusal {
+	row, release := &s.Ledger.Rows[site], s.getMaxSiteRelease(site)
+	loss := row.Delivery.ComputeReserve(row.Confirmed+release) - delivery.ComputeReserve(row.Confirmed+release)
+	surplus := max(s.Ledger.Confirmed-s.Ledger.Policy.GetCommitment(), 0)
+	if release == 0 || loss <= surplus {
+		return nil
+	}
+	return newRefusal(RefusedCommitment,
+		"site %q holds up to %d Wh for the commitment and the active standby calls, and other shares can replace "+
+			"%d Wh; repeat the change after the calls", s.Sites[site].ID, loss, surplus)
+}
+
 // transferReleasedEnergy gives an active successor the energy that was released for the call that it replaces. The
 // successor spends only what it needs beyond that, and needs no contact check to deliver it (D5).
 func (t *transaction) transferReleasedEnergy(replaced, successor *Call) {

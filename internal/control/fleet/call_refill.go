@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -103,18 +104,17 @@ func (t *transaction) updateRefill() {
 			t.returnUnusedEnergy(call, 0)
 		}
 	}
+	if t.command.RefillFullPowerTime > (t.Refill.Deadline-t.Refill.FullPowerAt).GetOffset() && t.Refill.Deadline != 0 {
+		t.scheduleRefill(t.Refill.Deadline, t.command.RefillFullPowerTime)
+	}
 	switch refill := &t.Refill; {
 	case t.Calls.GetActive() != nil:
+		t.addOverlappedRefills()
 	case t.Ledger.Policy.IsCalled:
 		t.Ledger.RestoreCommitment()
 		t.endDeferrals()
 		t.activateLedger()
-		fullPowerTime := t.computeFullPowerTime()
-		refill.Deadline = t.command.Time.Add(refill.Time)
-		refill.OverridesAt = refill.Deadline.Add(-min(fullPowerTime+refillRampTime, refill.Time))
-		if t.HasVersion3() {
-			refill.FullPowerAt = refill.Deadline.Add(-fullPowerTime)
-		}
+		t.scheduleRefill(t.command.Time.Add(refill.Time), t.computeFullPowerTime())
 	case refill.DefersUntil != 0:
 		t.endDeferrals()
 	case refill.Time != 0 && t.GetCalledEnergy() == 0:
@@ -122,6 +122,42 @@ func (t *transaction) updateRefill() {
 		for index := range t.Sites {
 			t.Sites[index].ShareBeforeCalls = 0
 		}
+	}
+}
+
+// scheduleRefill sets the times of the last part, which needs full power for fullPowerTime before deadline.
+func (t *transaction) scheduleRefill(deadline UnixMilli, fullPowerTime time.Duration) {
+	refill := &t.Refill
+	refill.Deadline, refill.OverridesAt = deadline, deadline.Add(-min(fullPowerTime+refillRampTime, refill.Time))
+	if t.HasVersion3() {
+		refill.FullPowerAt = deadline.Add(-fullPowerTime)
+	}
+}
+
+// addOverlappedRefills adds a part for each closed call whose own deadline arrives while other calls are active (D5).
+func (t *transaction) addOverlappedRefills() {
+	closed := t.Calls.ListPredecessors()
+	for index := 0; t.HasVersion4() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
+		call := &closed[index]
+		deadline := call.End.Add(call.RefillTime)
+		if call.HasRefillPart || !call.HasSpent && !call.HasInherited || t.command.Time < deadline {
+			continue
+		}
+		commitment := t.Ledger.Policy.Uncalled
+		for _, part := range t.Refill.Earlier {
+			if part.Deadline <= deadline {
+				commitment = max(commitment, part.Commitment)
+			}
+		}
+		energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Returned, 0))
+		for index := range t.Refill.Earlier {
+			if part := &t.Refill.Earlier[index]; part.Deadline > deadline {
+				part.Commitment += energy
+			}
+		}
+		call.HasRefillPart = true
+		t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, deadline, deadline, deadline})
+		slices.SortStableFunc(t.Refill.Earlier, func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) })
 	}
 }
 
@@ -148,7 +184,7 @@ func EstimateOverrideDelay(chargingTime, refillTime time.Duration) time.Duration
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
 	if s.HasVersion4() {
-		return min(refillTimeFactor*s.computeRefillTime(), s.Refill.Time)
+		return min(refillTimeFactor*s.computeRefillTime(s.getRefillPower), s.Refill.Time)
 	}
 	var power units.Watts
 	for site := range units.SiteIndex(len(s.Sites)) {
@@ -160,6 +196,21 @@ func (s *State) computeFullPowerTime() time.Duration {
 	return time.Duration(hours * float64(time.Hour))
 }
 
+// ReviseFullPowerTime returns Command.RefillFullPowerTime for sites that charge at getPower. It is 0 while the refill
+// has at least half of its margin, and once it overrides orders.
+func (s *State) ReviseFullPowerTime(now UnixMilli, getPower func(units.SiteIndex) units.Watts) time.Duration {
+	if !s.HasVersion4() || now >= s.Refill.OverridesAt {
+		return 0
+	}
+	// Expired sites also prolong the charging time, but they may return long before the refill needs them.
+	planned := max((s.Refill.Deadline - s.Refill.FullPowerAt).GetOffset(), s.computeFullPowerTime())
+	chargingTime := s.computeRefillTime(getPower)
+	if min(chargingTime*(1+refillTimeFactor)/2, s.Refill.Time) <= planned {
+		return 0
+	}
+	return min(refillTimeFactor*chargingTime, s.Refill.Time)
+}
+
 func (s *State) getRefillPower(site units.SiteIndex) units.Watts {
 	if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
 		return min(s.Sites[site].RatedPower, limit.Power)
@@ -169,11 +220,11 @@ func (s *State) getRefillPower(site units.SiteIndex) units.Watts {
 
 // computeRefillTime returns the least time, up to Refill.Time, in which the counted sites charge the called energy.
 // Each site contributes only until its share reaches its limit.
-func (s *State) computeRefillTime() time.Duration {
+func (s *State) computeRefillTime(getPower func(units.SiteIndex) units.Watts) time.Duration {
 	powers, headrooms := make([]units.Watts, len(s.Sites)), make([]units.WattHours, len(s.Sites))
 	for site := range units.SiteIndex(len(s.Sites)) {
 		if row := &s.Ledger.Rows[site]; row.Counted {
-			powers[site] = s.getRefillPower(site)
+			powers[site] = getPower(site)
 			headrooms[site] = max(row.GetReserveLimit(s.Ledger.Policy.Accounting)-row.GetReserve(), 0)
 		}
 	}

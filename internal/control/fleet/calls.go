@@ -84,6 +84,8 @@ type Call struct {
 	Carried      units.WattHours `json:",omitempty"`
 	// Returned is the commitment that the call gave back when it ended early.
 	Returned units.WattHours
+	// HasRefillPart is set once the call's refill has a deadline in Refill.Earlier, because other calls outlast it.
+	HasRefillPart bool `json:",omitempty"`
 	// Diverted is the energy that silent sites have taken from the call by charging, and that it has yet to make up.
 	// It does so with CatchUpPower, which comes on top of Power.
 	Diverted     units.WattHours

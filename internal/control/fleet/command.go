@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -82,6 +84,9 @@ type Command struct {
 	Call CallRound
 	// Deferrals lists the sites whose pending floors wait for the end of the calls. It needs Call and EvidenceTerm.
 	Deferrals []units.SiteIndex
+	// RefillFullPowerTime, if it is longer, replaces the time from Refill.FullPowerAt to Refill.Deadline. It needs
+	// cluster version 4.
+	RefillFullPowerTime time.Duration
 	// RaisedReserves are client reserves on the way to Site.RaiseTarget. ReleasedReserves are the amounts by which
 	// client reserves fall after a raise has ended. They need EvidenceTerm.
 	RaisedReserves, ReleasedReserves SiteValues[units.WattHours]
@@ -114,7 +119,7 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
 		len(c.Setpoints) + len(c.Plans)
-	return itemCount == 0 && c.EvidenceTerm == 0 &&
+	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

@@ -91,6 +91,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 33, &c.Deferrals, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 35, &c.CallCorrection)
 	codeSiteStructs(coder, 36, &c.CallRegisters, codeRegister)
+	codec.Int(coder, 37, &c.RefillFullPowerTime)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codeSiteInts(coder, 45, &c.RaisedReserves)

@@ -17,7 +17,7 @@ func (s *State) isLoweredByTerms(update *commercial.TermsUpdate, site units.Site
 
 // reducesDelivery is isLoweredByTerms in any cluster version.
 func (s *State) reducesDelivery(update *commercial.TermsUpdate, site units.SiteIndex) bool {
-	current, share := s.Economics.GetTerms(site), s.Ledger.Rows[site].Granted
+	current, share := s.Economics.GetTerms(site), s.Ledger.Rows[site].Granted+s.getMaxSiteRelease(site)
 	next, power := update.Apply(current), s.Sites[site].RatedPower
 	durations := []time.Duration{s.Standby.ActiveCallDuration, s.Standby.GetCallDuration()}
 	return slices.ContainsFunc(durations, func(duration time.Duration) bool {
@@ -47,6 +47,9 @@ func (t *transaction) lowerDelivery(update *commercial.TermsUpdate, site units.S
 	delivery := t.computeDeliveryUnder(terms, t.Sites[site].RatedPower, t.Standby.ActiveCallDuration)
 	if err := t.Ledger.ValidateDelivery(site, delivery); err != nil {
 		return convertLedgerError(fmt.Errorf("%w; first drain the site or lower the commitment", err))
+	}
+	if refusal := t.checkReleaseDelivery(site, delivery); refusal != nil {
+		return refusal
 	}
 	t.Ledger.SetDelivery(site, delivery)
 	return nil

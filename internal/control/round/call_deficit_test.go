@@ -248,3 +248,22 @@ func TestCallCountsNoChargeThatASiteCannotDischarge(t *testing.T) {
 		})
 	}
 }
+
+func TestChangeThatMakesAReleaseUndeliverableIsRefused(t *testing.T) {
+	for name, change := range map[string]fleet.Change{
+		"export limit": newTermsChange(
+			commercial.TermsUpdate{Sites: []string{"site-0"}, Export: &lease.MeterLimit{IsSet: true}}),
+		"retirement": {RetireSite: "site-0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			contingency := &escrow.Contingency{Kind: escrow.ContingencyNone}
+			f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Contingency: contingency}}, "")
+			f.advanceTime(10 * time.Second)
+			request := &fleet.CallRequest{Power: testCommitment.Over(2 * time.Hour), Duration: 2 * time.Hour}
+			f.assertOutcome(fleet.Change{PlaceCall: request}, "")
+			f.advanceTime(3 * time.Second)
+			f.assertOutcome(change, fleet.RefusedCommitment)
+		})
+	}
+}

@@ -196,3 +196,37 @@ func TestGapInCallIDsCountsNoOldReleaseAgain(t *testing.T) {
 	require.Positive(t, m.State.Ledger.GetRequirementShortfall())
 	require.LessOrEqual(t, m.State.UnusedRelease, unusedRelease)
 }
+
+func TestRefillMeetsItsDeadlineUnderTheBuildingLoad(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	for _, region := range m.State.Regions {
+		m.limitImport(region, 100*units.Kilowatt)
+	}
+	for index := range m.sites {
+		m.sites[index].status.Load, m.sites[index].importLimit.Power = 90*units.Kilowatt, 10*units.Kilowatt
+	}
+	m.placeOrder(0)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: time.Minute, RefillTime: 40 * time.Minute})
+	m.runFor(10 * time.Minute)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "power before the refill overrides the order")
+	m.runFor(31 * time.Minute)
+	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment, "commitment at the deadline")
+}
+
+// newOverlappedRefillModel returns a model at the refill deadline of a call that a small, long call has overlapped.
+func newOverlappedRefillModel(t *testing.T) (m *energyModel, first, second fleet.Call) {
+	t.Helper()
+	m = newCallModel(t, escrow.ContingencyNone)
+	first = *m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: time.Minute, RefillTime: 10 * time.Minute})
+	second = *m.placeCall(fleet.CallRequest{Power: units.Kilowatt, Duration: 24 * time.Hour})
+	m.runFor(first.Duration + first.RefillTime + 10*time.Second)
+	return m, *m.State.Calls.Find(first.ID), second
+}
+
+func TestOverlappingCallDoesNotMoveARefillDeadline(t *testing.T) {
+	m, first, _ := newOverlappedRefillModel(t)
+	parts := m.State.ListRefills()
+	require.Len(t, parts, 1)
+	require.Equal(t, first.End.Add(first.RefillTime), parts[0].Deadline)
+	require.InEpsilon(t, first.GetEnergy().KWh(), m.State.GetRefillEnergy(parts[0]).KWh(), 0.01)
+}

@@ -33,3 +33,63 @@ func TestKnownIssueRaisedCommitmentStaysPendingUnderAContinuousOrder(t *testing.
 		require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment, "active commitment")
 	})
 }
+
+// The commitment returns only once no call is active, and no site charges against a call.
+func TestKnownIssueLongCallSuspendsTheRefillOfAnother(t *testing.T) {
+	m, _, second := newOverlappedRefillModel(t)
+	expectedfailure.Run(t, "called energy", func(t require.TestingT) {
+		require.LessOrEqual(t, m.State.GetCalledEnergy(), second.GetEnergy(), "called energy")
+	})
+}
+
+// The first release leaves the lowered commitment met by silent sites, and no later one may cause a deficit (P2).
+func TestKnownIssueCallInADeficitLacksItIfSitesWereSilentAtItsStart(t *testing.T) {
+	m := newDeficitModel(t)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(1, true)
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower * 2 / 3, Duration: callTestDuration})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(1, false)
+	m.setRegionCut(2, false)
+	m.runFor(callTestDuration + time.Minute)
+	expectedfailure.Run(t, "shortfall of the call", func(t require.TestingT) {
+		require.Less(t, call.GetFinalShortfall(), call.GetEnergy()/50, "shortfall of the call")
+	})
+}
+
+// The commitment outranks a call (D1), so no allocation meets both.
+func TestKnownIssueFailedBatteryIsReplacedFromTheEnergyOfACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	share := m.State.Ledger.Rows[0].GetReserve()
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	lostRelease := share - m.State.Ledger.Rows[0].GetReserve()
+	m.sites[0].chargeWh, m.sites[0].RatedPower = float64(m.sites[0].ClientReserve), 0
+	m.runFor(callTestDuration + time.Minute)
+	expectedfailure.Run(t, "shortfall of the call", func(t require.TestingT) {
+		require.LessOrEqual(t, call.GetFinalShortfall(), lostRelease, "shortfall of the call")
+	})
+}
+
+// A recovery keeps the higher of the saved and the enforced share, and lowers none until the commitment is set.
+func TestKnownIssueSitesChargeAfterARestoreDuringACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	start := fleet.UnixMilli(m.getTime().Wall.Add(10 * time.Second).UnixMilli())
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration, Start: start})
+	backup := m.State.Clone()
+	m.runFor(callTestDuration / 2)
+	for index := range units.SiteIndex(len(m.sites)) {
+		m.sites[index].status.InheritedFloors = m.State.GetFloors(index)
+	}
+	backup.StartEpoch(backup.Version.Epoch + 1)
+	m.Restore(backup, m.now)
+	m.StartLeading(1, 2, m.now)
+	m.runFor(20 * time.Second)
+	require.NotNil(t, m.State.Calls.GetActive())
+	expectedfailure.Run(t, "power during the call", func(t require.TestingT) {
+		require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "power during the call")
+	})
+}
