@@ -66,6 +66,8 @@ type Requirement struct {
 	// IsSplit is true while E5 refuses all lowerings.
 	// An increase that only prepares one would then lock energy for nothing.
 	IsSplit bool
+	// IncludesSmallHeadrooms makes increases take unclaimed charge of any size, even if it completes no bound.
+	IncludesSmallHeadrooms bool
 }
 
 // Change is a new value of Granted for one site.

@@ -167,7 +167,8 @@ func (p *placement) selectPresentBounds(grants []units.WattHours) {
 	}
 	isAny := func(*Site, units.WattHours) bool { return true }
 	isLarge := func(site *Site, headroom units.WattHours) bool {
-		return headroom >= site.getMinimumHeadroom() || site.Present-site.Claimed >= site.Limit
+		return p.requirement.IncludesSmallHeadrooms || headroom >= site.getMinimumHeadroom() ||
+			site.Present-site.Claimed >= site.Limit
 	}
 	isPreferred := func(site *Site, headroom units.WattHours) bool {
 		return isLarge(site, headroom) && !site.isLastResort()

@@ -42,8 +42,8 @@ func TestEndedCallsReleaseStaysReservedInClusterVersion3(t *testing.T) {
 	require.InEpsilon(t, expected.KWh(), m.State.GetEnergyReservedForCalls(now).KWh(), 0.01, "reserved energy")
 }
 
-// The running call has lowered the requirement, which therefore needs only a part of the ended call's energy.
-func TestOrderGetsAnEndedCallsEnergyBeyondTheContingency(t *testing.T) {
+// The running call has lowered the requirement, but the whole contingency is due again after it.
+func TestEndedCallsEnergyRestoresTheContingencyOfTheWholeCommitment(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyLargestRegion)
 	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
 	first := m.placeCall(request).ID
@@ -55,7 +55,7 @@ func TestOrderGetsAnEndedCallsEnergyBeyondTheContingency(t *testing.T) {
 	const duration = 5 * time.Minute
 	sold := m.meterFor(t, duration) - request.Power.For(duration)
 	require.Zero(t, ledger.GetContingencyShortfall())
-	require.Greater(t, sold, request.Power.For(request.Duration/4))
+	require.Less(t, sold, request.Power.For(request.Duration/50))
 	require.InEpsilon(t, request.Power.For(request.Duration).KWh(), (sold + ledger.Confirmed - confirmed).KWh(), 0.05)
 	m.runFor(request.Duration)
 	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)

@@ -230,3 +230,14 @@ func TestOverlappingCallDoesNotMoveARefillDeadline(t *testing.T) {
 	require.Equal(t, first.End.Add(first.RefillTime), parts[0].Deadline)
 	require.InEpsilon(t, first.GetEnergy().KWh(), m.State.GetRefillEnergy(parts[0]).KWh(), 0.01)
 }
+
+// Each site's part of the release is below the allocator's minimum headroom.
+func TestUnusedReleaseOfASmallCallRestoresTheContingency(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	enforced := m.State.Ledger.Enforced
+	call := *m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration})
+	m.runFor(10 * time.Second)
+	m.submitChange(fleet.Change{EndCall: call.ID})
+	m.runFor(5 * time.Minute)
+	require.Greater(t, m.State.Ledger.Enforced, enforced-call.GetEnergy()/5)
+}

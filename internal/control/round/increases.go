@@ -19,6 +19,8 @@ func (l *leader) planIncreases(
 		policy := l.State.Ledger.Policy
 		policy.IsCalled = false // The contingency of the whole commitment is due again after the remaining calls.
 		requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
+		requirement.Total -= policy.Commitment - requirement.Commitment
+		requirement.IncludesSmallHeadrooms = true
 		increases = allocator.PlanIncreases(l.removeOrderClaims(view, sites), requirement, isRebalancing)
 		increases = limitIncreases(sites, increases, unused, nil)
 	} else {
