@@ -1,7 +1,12 @@
-# In a deficit and a split, ending one call stops another (open)
+# In a deficit and a split, ending one call stopped another
 
-A model tester of the fixes found it on real processes.
+A model tester saw the second call fall to 0 of 600 kW.
 
-**Cause, by reading.** `computeLossDuringCalls` counts the returned energy as a loss.
+**Cause.** `computeLossDuringCalls` derived the loss from the confirmed reserve and the uncalled commitment. Returned energy
+and expiries change those too.
 
-**Not attempted.** It has no test yet.
+**Fix.** The loss is the enforced deficit beyond the one that the calls found (fixes8-4).
+
+**Test.** `TestCallInADeficitKeepsItsReleaseInASplit`.
+
+**Cost.** None was measured.

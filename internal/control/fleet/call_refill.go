@@ -157,7 +157,10 @@ func (t *transaction) addOverlappedRefills() {
 		}
 		call.HasRefillPart = true
 		t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, deadline, deadline, deadline})
-		slices.SortStableFunc(t.Refill.Earlier, func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) })
+		slices.SortStableFunc(
+			t.Refill.Earlier,
+			func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) },
+		)
 	}
 }
 

@@ -101,7 +101,10 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		refusal = t.checkEvidence(evidence, index)
 	}
 	if refusal == nil {
-		refusal = cmp.Or(t.checkInstalledRemoval(index), t.checkReleaseDelivery(index, escrow.Delivery{HasMaxEnergy: true}))
+		refusal = cmp.Or(
+			t.checkInstalledRemoval(index),
+			t.checkReleaseDelivery(index, escrow.Delivery{HasMaxEnergy: true}),
+		)
 	}
 	if refusal != nil {
 		return refusal
