@@ -13,6 +13,6 @@ unused release to the shares ahead of orders.
 
 **Test.** The tests in `round/call_refill_test.go`. Both scripts pass: 3,442 of 3,333 Wh, and 10,000 Wh at the deadline.
 `TestOrderGetsAnEndedCallsEnergyIfTheContingencyCoversIt` expected an order to get the contingency's energy. Its
-successor expects the order to get exactly the rest.
+successor expected the order to get exactly the rest, until the fix of fixes8-3.
 
 **Cost.** One field of a call, from cluster version 4. The fix of core6-2 has removed the limit of 10 s.
