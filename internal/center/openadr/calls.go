@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -50,9 +51,31 @@ func formatEndKey(call *fleet.Call) string { return fmt.Sprint("openadr-end-", c
 // formatReference omits the span's start, which moves when an event of a higher priority has ended.
 // No clock step changes a reference.
 func (s span) formatReference() string {
+	end := s.end.Add(-s.shift - s.selected.source.ReceiptShift)
+	return fmt.Sprintf("%s%d/%.0fW", s.formatIntervalPrefix(), end, s.selected.value)
+}
+
+// formatIntervalPrefix returns the part of the reference that no modification of the power or the duration changes.
+func (s span) formatIntervalPrefix() string {
 	part := s.selected
-	start, end := part.start.Add(-part.source.ReceiptShift), s.end.Add(-part.source.ReceiptShift)
-	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", part.source.ID, part.intervalID, start, end, part.value)
+	return fmt.Sprintf("%s/%d/%d-", part.source.ID, part.intervalID, part.start.Add(-part.source.ReceiptShift))
+}
+
+// getCallShift returns the time by which clock steps have moved a call of the event relative to its intervals.
+func (e *savedEvent) getCallShift(call *fleet.Call) time.Duration {
+	var intervalID int
+	var start, end fleet.UnixMilli
+	if _, err := fmt.Sscanf(call.Reference, e.ID+"/%d/%d-%d/", &intervalID, &start, &end); err != nil {
+		return 0
+	}
+	return (call.GetDueEnd() - end).GetOffset() - e.ReceiptShift
+}
+
+// alignWithCall returns the span in the calendar time of a call of its event.
+func (s span) alignWithCall(call *fleet.Call) span {
+	shift := s.selected.source.getCallShift(call)
+	s.start, s.end, s.shift = s.start.Add(shift-s.shift), s.end.Add(shift-s.shift), shift
+	return s
 }
 
 // matchesCall reports whether the open call delivers the rest of the span.
@@ -69,10 +92,11 @@ func hasStarted(call *fleet.Call, now fleet.UnixMilli) bool {
 // findEndedCall returns the call of the span's event that an operator ended, and that overlaps the span, or nil.
 func (s *snapshot) findEndedCall(current span) *fleet.Call {
 	for index := range s.endedCalls {
-		call := &s.endedCalls[index]
+		call, event := &s.endedCalls[index], current.selected.source
 		// The client may itself have ended a call of cluster version 3, so that blocks only its exact repetition.
 		if call.Reference == current.formatReference() ||
-			call.EndedBy != "" && call.BelongsToEvent(current.selected.source.ID) && current.overlapsCall(call) {
+			call.EndedBy != "" && call.BelongsToEvent(event.ID) &&
+				(current.alignWithCall(call).overlapsCall(call) || !event.startsOnReceipt && current.overlapsCall(call)) {
 			return call
 		}
 	}
@@ -83,11 +107,20 @@ func (s span) overlapsCall(call *fleet.Call) bool {
 	return call.Start < s.end && s.start < call.GetDueEnd()
 }
 
-// isFinished reports whether the span's call has completed, or an operator ended it.
+// isFinished reports whether the span's interval has run until the span's end, or an operator ended its call.
 func (s *snapshot) isFinished(current span) bool {
-	reference := current.formatReference()
+	reference, prefix := current.formatReference(), current.formatIntervalPrefix()
 	return s.findEndedCall(current) != nil || slices.ContainsFunc(s.calls, func(call fleet.Call) bool {
-		return call.Actor == actor && call.Reference == reference && call.State == fleet.CallCompleted
+		if call.Actor != actor || !strings.HasPrefix(call.Reference, prefix) ||
+			call.State == fleet.CallScheduled || call.State == fleet.CallCancelled {
+			return false
+		}
+		runEnd := call.End
+		if call.State == fleet.CallActive {
+			runEnd = s.now
+		}
+		return call.Reference == reference && call.State == fleet.CallCompleted ||
+			current.alignWithCall(&call).end <= runEnd
 	})
 }
 
@@ -119,21 +152,32 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 	})
 }
 
-// continuesAfterStep reports whether a call that a clock step has moved off its interval keeps its duration. It does
-// if the events would still ask for it without that step, and none of spans asks for another call now.
-func (s *snapshot) continuesAfterStep(call *fleet.Call, events []*savedEvent, spans []span) bool {
-	if call.Actor != actor || len(call.EarlierRuns) == 0 {
-		return false
+// shiftRunningSpan moves the span of a running call that a clock step has moved off its interval, so that the call or
+// its successor keeps the remaining duration. It returns spans unchanged if the interval would ask for no call without
+// that step, or another span is due.
+func (s *snapshot) shiftRunningSpan(call *fleet.Call, events []*savedEvent, spans []span) []span {
+	index := slices.IndexFunc(events, func(event *savedEvent) bool {
+		return !event.IsDeleted && call.BelongsToEvent(event.ID)
+	})
+	if index < 0 || !hasStarted(call, s.now) {
+		return spans
 	}
 	unstepped := *s
-	unstepped.now -= call.Start - call.EarlierRuns[0].Start
-	isOwn := func(current span) bool {
-		return current.start <= unstepped.now && current.formatReference() == call.Reference
+	if unstepped.now = s.now.Add(-events[index].getCallShift(call)); unstepped.now == s.now {
+		return spans
 	}
-	isOther := func(current span) bool {
-		return current.start <= s.now && current.formatReference() != call.Reference && !s.isFinished(current)
+	due := unstepped.listCallSpans(events)
+	if len(due) == 0 || due[0].start > unstepped.now ||
+		!strings.HasPrefix(call.Reference, due[0].formatIntervalPrefix()) {
+		return spans
 	}
-	return slices.ContainsFunc(unstepped.listCallSpans(events), isOwn) && !slices.ContainsFunc(spans, isOther)
+	others := slices.DeleteFunc(slices.Clone(spans), func(other span) bool {
+		return other.formatReference() == due[0].formatReference()
+	})
+	if slices.ContainsFunc(others, func(other span) bool { return other.start <= s.now && !s.isFinished(other) }) {
+		return spans
+	}
+	return slices.Insert(others, 0, due[0].alignWithCall(call))
 }
 
 // ReconcileCalls makes the open standby calls match the saved events, so that no sale is accepted over an announced
@@ -145,17 +189,16 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	}
 	events := state.parseEvents()
 	spans := state.listCallSpans(events)
+	for _, call := range state.calls.ListOpen() {
+		spans = state.shiftRunningSpan(&call, events, spans)
+	}
 	missing := slices.Clone(spans[:min(len(spans), maxPlacedCallCount)])
 	followingEnergy := sumFollowingEnergy(slices.DeleteFunc(slices.Clone(missing), state.isFinished))
 	var outdated fleet.CallLog
 	for _, call := range state.calls.ListOpen() {
-		continues := state.continuesAfterStep(&call, events, spans)
 		// A call runs past its duration to complete its energy.
-		isCompleting := continues || call.GetDueEnd() <= state.now
-		index := slices.IndexFunc(missing, func(current span) bool {
-			return current.matchesCall(&call, state.now) ||
-				isCompleting && call.Actor == actor && call.Reference == current.formatReference()
-		})
+		isCompleting := call.GetDueEnd() <= state.now
+		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
 		if index >= 0 {
 			missing = slices.Delete(missing, index, index+1)
 		} else if call.Actor == actor && !isCompleting {

@@ -61,3 +61,61 @@ func TestEndedCallStaysEndedAcrossAClockStep(t *testing.T) {
 	f.stepClock(-2 * time.Hour)
 	f.requireCallsAfter(time.Minute, "ended_early 5kW 3600s")
 }
+
+func TestEndedCallStaysEndedAfterAClockStepAndAModification(t *testing.T) {
+	for _, step := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		for _, modifiedStart := range []string{startNow, formatOffset(step)} {
+			f := startFixture(t)
+			f.SetCall("a", startNow, "PT1H", 5)
+			f.pollAfter(0)
+			f.pollAfter(time.Minute)
+			_, err := f.operator.EndStandbyCall(t.Context(), 1)
+			require.NoError(t, err)
+			f.stepClock(step)
+			f.pollAfter(0)
+			f.SetCall("a", modifiedStart, "PT1H", 4)
+			f.requireCallsAfter(time.Minute, "ended_early 5kW 3600s")
+		}
+	}
+}
+
+func TestEndedCallBlocksNoLaterIntervalAfterAStepBack(t *testing.T) {
+	f := startFixture(t)
+	f.setTwoIntervals(startNow, "PT1H")
+	f.pollAfter(0)
+	_, err := f.operator.EndStandbyCall(t.Context(), 1)
+	require.NoError(t, err)
+	f.stepClock(-2 * time.Hour)
+	f.pollAfter(0)
+	require.Empty(t, f.pollAfter(61 * time.Minute).Events[0].Problem)
+}
+
+// startSteppedCall accepts step in the middle of a call of 5 kW for one hour, from the returned fixed start.
+func startSteppedCall(t *testing.T, step time.Duration) (f *fixture, start string) {
+	f, start = startFixture(t), formatOffset(0)
+	f.SetCall("a", start, "PT1H", 5)
+	f.pollAfter(0)
+	f.pollAfter(30 * time.Minute)
+	f.stepClock(step)
+	f.pollAfter(0)
+	return f, start
+}
+
+func TestModifiedCallKeepsItsRemainingDurationAfterAClockStep(t *testing.T) {
+	for _, step := range []time.Duration{-2 * time.Hour, -10 * time.Minute, 10 * time.Minute, 2 * time.Hour} {
+		f, start := startSteppedCall(t, step)
+		f.SetCall("a", start, "PT1H", 4)
+		f.requireCallsAfter(time.Minute, "active 4kW 1740s", "ended_early 5kW 3600s")
+		f.requireCallsAfter(28*time.Minute, "active 4kW 1740s", "ended_early 5kW 3600s")
+		f.pollAfter(3 * time.Minute)
+		f.SetCall("a", start, "PT1H", 3)
+		f.requireCallsAfter(time.Minute, "completed 4kW 1740s", "ended_early 5kW 3600s")
+	}
+}
+
+func TestShortenedIntervalDoesNotRunAgainAfterAStepBack(t *testing.T) {
+	f, start := startSteppedCall(t, -45*time.Minute)
+	f.SetCall("a", start, "PT20M", 5)
+	f.pollAfter(time.Minute)
+	f.requireCallsAfter(time.Minute, "ended_early 5kW 3600s")
+}

@@ -103,9 +103,11 @@ func addDuration(start fleet.UnixMilli, text string) (fleet.UnixMilli, error) {
 // startOnReceipt is the date that stands for "now".
 const startOnReceipt = "0001-01-01"
 
+func isDefaultStart(text string) bool { return text == "" || strings.HasPrefix(text, startOnReceipt) }
+
 // parseStart returns defaultStart for an absent start, and for year 1.
 func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, error) {
-	if text == "" || strings.HasPrefix(text, startOnReceipt) {
+	if isDefaultStart(text) {
 		return defaultStart, nil
 	}
 	start, err := time.Parse(time.RFC3339, text)
@@ -167,7 +169,7 @@ func (e *parsedEvent) parsePeriods(receivedAt fleet.UnixMilli) (periods []segmen
 		periods, next = append(periods, segment{intervalID: current.ID, start: start, end: end}), end
 		e.end = max(e.end, end)
 	}
-	e.startsOnReceipt = periods[0].start == receivedAt
+	e.startsOnReceipt = isDefaultStart(e.IntervalPeriod.Start) && isDefaultStart(e.Intervals[0].Period.Start)
 	// The schema's default of PT0S for the event's own duration sets no limit.
 	limit, err := addDuration(periods[0].start, cmp.Or(e.Duration, "PT0S"))
 	if limit > periods[0].start {

@@ -46,7 +46,7 @@ func (c *connection) fetchEvents(
 			c.mergeEvent(progress, received)
 		}
 	}
-	if slices.ContainsFunc(progress.Events, c.lacksUnits) && len(isListed) > 0 && c.token.Valid() {
+	if slices.ContainsFunc(progress.Events, c.lacksUnits) && len(isListed) > 0 && c.token != nil {
 		earlierUnits := progress.ProgramUnits
 		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress))
 		c.markCorrectedEvents(progress, earlierUnits)
@@ -217,8 +217,9 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 			return
 		}
 		if decodeHeader([]byte(saved.JSON)) == decodeHeader([]byte(received.JSON)) {
-			received.ReceivedAt, received.ReceiptShift = saved.ReceivedAt, saved.ReceiptShift
+			received.ReceivedAt = saved.ReceivedAt
 		}
+		received.ReceiptShift = saved.ReceiptShift // The references of all versions must be comparable.
 		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
 		received.MissedUntil, received.AwaitsProgram = saved.MissedUntil, saved.AwaitsProgram || saved.IsDeleted
 		earlier, _ = parseEvent(*saved, c.settings.Mappings, progress.ProgramUnits...)

@@ -209,3 +209,10 @@ func TestNewEventRunsWithTheLastAnswerForTheProgram(t *testing.T) {
 		f.requireCallsAfter(time.Second, "active 5kW 3600s")
 	}
 }
+
+func TestProgramIsReadWithAShortLivedToken(t *testing.T) {
+	f := startFixture(t)
+	f.UpdateState(func(s *openadrtest.State) { s.TokenLifetimeSeconds = 10 })
+	f.SetCall("a", startNow, "PT1H", 5)
+	f.requireCallsAfter(0, "active 5kW 3600s")
+}

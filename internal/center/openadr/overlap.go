@@ -3,6 +3,7 @@ package openadr
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
 )
@@ -17,6 +18,8 @@ type claim struct {
 type span struct {
 	start, end fleet.UnixMilli
 	selected   *claim
+	// shift is the time by which clock steps have moved start and end off the claim.
+	shift time.Duration
 }
 
 // resolveOverlaps returns disjoint spans in ascending order. The lowest priority number prevails, then the claim that

@@ -38,8 +38,11 @@ var (
 func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrstate.Progress) error {
 	var program struct{ PayloadDescriptors []openadrstate.PayloadUnits }
 	path := "/programs/" + url.PathEscape(c.settings.ProgramID)
-	// The list of events has just validated the token, so status 403 is no reason to renew it.
-	if err := c.sendOnce(ctx, http.MethodGet, path, nil, decodeInto(&program)); err != nil {
+	send := c.sendRequest
+	if c.token.Valid() { // The list of events has just validated the token, so status 403 is no reason to renew it.
+		send = c.sendOnce
+	}
+	if err := send(ctx, http.MethodGet, path, nil, decodeInto(&program)); err != nil {
 		status, isAnswered := errors.AsType[statusError](err)
 		isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
 		if !isAnswered || isTransient ||

@@ -30,6 +30,8 @@ type State struct {
 	Reports []json.RawMessage
 	// Only the newest of the TokenCount tokens is valid. Any other gets InvalidTokenStatus, or else 401.
 	TokenCount, InvalidTokenStatus int
+	// TokenLifetimeSeconds is the expires_in of each token. Zero means no expiry.
+	TokenLifetimeSeconds int
 	// UnlistedID is missing from lists. A request whose URL contains FailingURL, if set, gets status 500.
 	UnlistedID, FailingURL string
 	// OnReport runs after a report is stored and before the response.
@@ -116,7 +118,9 @@ func (s *State) handleRequest(request *http.Request) (status int, body any) {
 		return http.StatusBadRequest, object{"error": "invalid_client", "error_description": request.PostForm.Encode()}
 	case path == "/auth/token":
 		s.TokenCount++
-		return http.StatusOK, object{"access_token": strconv.Itoa(s.TokenCount), "token_type": "Bearer"}
+		return http.StatusOK, object{
+			"access_token": strconv.Itoa(s.TokenCount), "token_type": "Bearer", "expires_in": s.TokenLifetimeSeconds,
+		}
 	case request.Header.Get("Authorization") != fmt.Sprint("Bearer ", s.TokenCount):
 		return cmp.Or(s.InvalidTokenStatus, http.StatusUnauthorized), object{}
 	case s.Intercept != nil:
