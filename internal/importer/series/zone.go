@@ -19,17 +19,23 @@ type statedZone struct {
 	label string
 }
 
-const ambiguousLabels = `eastern|central|mountain|pacific|west|gst|hst`
+const (
+	ambiguousLabels = `eastern|central|mountain|pacific|wes?t`
+	// zonedDate has a group for the zone of a date without a time of day.
+	zonedDate = `(?:time(?:stamp)?|date)\W*\d[-\d/. ]*\(?(utc|gmt|(?-i:[A-Z]{1,3}T))\b`
+)
 
 var (
 	// offsetPattern has a group for the sign, the hours and the minutes, in each of its two forms.
 	offsetPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:([-+−–]) ?(\d\d?)(?:[:.]?(\d\d))?)?|` +
 		`(?:^|[(\[] ?|[a-z] )([-+−–])(\d\d?)(?::?(\d\d))?(?:$| ?[)\]])`)
-	// zoneLabelPattern takes an unknown abbreviation only in brackets, and one of two letters only as the last word.
+	// zoneLabelPattern takes an unknown abbreviation only in brackets or after words such as "times in", and one of two
+	// letters only as the last word.
 	zoneLabelPattern = regexp.MustCompile(
 		`\b(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Pacific|US)/[\w/+-]+|` +
 			`(?i:\b(?:[ECMP][SDP]T|[CEW]ES?T|MES?Z|BST|AE[SD]T|eastern|central|mountain|pacific)\b)|` +
-			`\b[ECMP]T[)\]]?$|[(\[][A-Z]{1,3}[SD]T[)\]]|[(\[](?:SGT|HKT|ART|BRT|CAT|EAT|WAT)[)\]]`,
+			`\b[ECMP]T[)\]]?$|[(\[][A-Z]{1,3}[SD]T[)\]]|[(\[](?:SGT|HKT|ART|BRT|CAT|EAT|WAT)[)\]]|` +
+			`(?i:\btimes (?:are )?in|zone:) [A-Z]{1,3}[SD]T\b`,
 	)
 	// windowsZonePattern matches a zone such as (UTC+01:00) Amsterdam, which states only its standard offset.
 	windowsZonePattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[^)]*\) \pL{3}`)
@@ -37,23 +43,34 @@ var (
 	// isolatedZonePattern matches a caption that ends in a zone, such as "Schedule (UTC)".
 	isolatedZonePattern  = regexp.MustCompile(`(?i)(^|[(\[]|\bin )(utc|gmt|[a-z]{1,3}t)[-+\d: ]*[)\]]?$`)
 	offsetCaptionPattern = regexp.MustCompile(`(?i)utc|gmt|zone|\btz\b|offset|\d\d:?\d\d[)\]]?$`)
-	negatedOffsetPattern = regexp.MustCompile(`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)`)
-	clockInTextPattern   = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
+	negatedOffsetPattern = regexp.MustCompile(
+		`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)|\b(utc|gmt) offset (varies|changes)`,
+	)
+	clockInTextPattern = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
 	// creationTimePattern matches the date at which a file was written, and its zone.
 	creationTimePattern = regexp.MustCompile(
-		`(?i)\b(export|download|creat|generat|updat|print|run|extract)\w* (time(stamp)?|date)\W*\d[-\d/. ]*\(?(utc|gmt|[a-z]{1,3}t)\b`,
-	)
-	localTimesPattern     = regexp.MustCompile(`(?i)(^|\b(are|is|in) |: )local\b`)
+		`(?i)\b(export|download|creat|generat|updat|print|run|extract)\w* ` + zonedDate)
+	// ambiguousZonePattern has a group for the zone in each of its forms. A generation date may be that of the energy.
+	ambiguousZonePattern = regexp.MustCompile(`(?i)\bgeneration ` + zonedDate + `|` + zonedDate +
+		`\)? (?:times|time ?stamps|hours)\b|(?:^|\b(?:are|is|in) |: )local\b.*\b(utc|gmt)\b`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
 	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
 	// otherWordPattern matches words that only look like the abbreviation of a zone.
-	otherWordPattern = regexp.MustCompile(`\b([Ww]es?t|EAST|DST|TEST|LAST|FIRST|COST|POST|HOST|LIST|FCST|PAST|BEST)\b`)
-	// ambiguousLabelPattern matches labels that are also names or taxes. labelContextPattern shows that one is a zone.
-	ambiguousLabelPattern = regexp.MustCompile(`(?i)\b(` + ambiguousLabels + `)\b([^/]|$)`)
-	labelContextPattern   = regexp.MustCompile(
-		`(?i)(zone|\b(tz|times?|timestamps?|hours?|ending|beginning))\W+((are|is|in|shown|given|local|us)\W+)*(` +
-			ambiguousLabels + `) *($|[^\w ])|` +
-			`\b(` + ambiguousLabels + `) ((standard|daylight|prevailing|summer|european)\b|time( ?zone|$|[^-\w ]| [^o]))`)
+	otherWordPattern = regexp.MustCompile(`\b(EAST|DST|TEST|LAST|FIRST|COST|POST|HOST|LIST|FCST|PAST|BEST)\b`)
+	// knownNamePattern matches one of ambiguousLabels within the name of a company, a site or a tariff.
+	knownNamePattern = regexp.MustCompile(`(?i)\b(` + ambiguousLabels + `) (power|gas|electric|energy|maine|hudson|` +
+		`plant|campus|building|wing|street|hub|substation|bulb|time[- ]of[- ]use)\b|` +
+		`\b(grand central|ercot west)\b|^(building|meter) \w+ \(west\)$`)
+	// zoneStatementPattern matches the rest of a caption from the word before its first mention of the times.
+	zoneStatementPattern = regexp.MustCompile(
+		`(?i)(\w+ )?\b((times|time ?stamps?|(time ?)?zone|tz|time i[ns])\b|time *($|[^- \w])).*`)
+	// properNamePattern matches one of ambiguousLabels in a capitalized name at the start of a caption.
+	properNamePattern = regexp.MustCompile(`^((?:\p{Lu}\pL+ )*)(?i:` + ambiguousLabels + `) \p{Lu}\p{Ll}+`)
+	// zoneContextPattern matches a word that may belong to a statement of a zone, once resolutionPattern is removed.
+	zoneContextPattern = regexp.MustCompile(`(?i)time|zone|hour|clock|\b(tz|standard|std|daylight|prevailing|summer|` +
+		`winter|local|coast|usa?|canada|(europe|america|australia|africa)\w*)\b`)
+	resolutionPattern = regexp.MustCompile(
+		`(?i)\b(time[- ](of[- ]use|series)|real[- ]time|hourly|(by|per|half|kilowatt|\d+)[- ]hours?)\b`)
 	// seasonalOffsetsPattern has a group for each offset of a zone such as UTC+1/+2.
 	seasonalOffsetsPattern = regexp.MustCompile(
 		`(?i)(?:utc|gmt) ?([-+−–] ?\d[\d:]*)? ?(?:/|or) ?(?:utc|gmt)? ?([-+−–] ?\d[\d:]*)`)
@@ -65,6 +82,7 @@ var (
 		`\pL time\b|\b(local|eastern|central|mountain|pacific|america|europe|australia)\b`,
 	)
 	timeQualifierPattern = regexp.MustCompile(`.*\b(standard|fixed|winter|universal|mean)\b.*|` +
+		`^(starting|ending|trading|dispatch|aemo) time|` +
 		`\b(start|end|begin|stop|from|to|date|and|interval|period|delivery|settlement|market|nem|meter|read|reading) time`)
 	// minuteOffsetPattern matches a UTC offset that may be in minutes, such as -240, or -300 for -3:00.
 	minuteOffsetPattern = regexp.MustCompile(`^[-+]?(60|[1-9]\d\d)$`)
@@ -89,6 +107,7 @@ func parseStatedZone(text string) statedZone {
 		return statedZone{label: offsets}
 	}
 	label := strings.Trim(zoneLabelPattern.FindString(otherWordPattern.ReplaceAllString(text, "")), "()[]")
+	label = label[strings.LastIndex(label, " ")+1:]
 	match := offsetPattern.FindStringSubmatch(text)
 	if match == nil {
 		return statedZone{label: label}
@@ -143,21 +162,36 @@ func (l *layout) findZones(data table.Table) {
 		if !zoneCaptionPattern.MatchString(text) && !isolatedZonePattern.MatchString(text) {
 			continue
 		}
-		if zone := parseStatedZone(text); zone.hasOffset && statesOffset(text) {
-			l.zone, l.zoneCaption = zone, text
-			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
-		} else if label := findCaptionLabel(text); label != "" {
+		if label := findAmbiguousZone(text); label != "" {
 			l.zoneLabels = append(l.zoneLabels, label)
+			continue
+		}
+		statement := removeNames(creationTimePattern.ReplaceAllString(text, ""))
+		if zone := parseStatedZone(statement); zone.hasOffset && statesOffset(statement) {
+			l.zone, l.zoneCaption = zone, statement
+			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
+		} else if zone.label != "" {
+			l.zoneLabels = append(l.zoneLabels, zone.label)
 		}
 	}
 }
 
-// findCaptionLabel returns the zone that caption names, unless that is a name such as "Central Maine Power".
-func findCaptionLabel(caption string) string {
-	if !labelContextPattern.MatchString(caption) && !strings.Contains(caption, "US/") {
-		caption = ambiguousLabelPattern.ReplaceAllString(caption, "name$2")
+// removeNames removes each name such as "Central Maine Power" that precedes the zone statement of caption, if any.
+func removeNames(caption string) string {
+	if !zoneContextPattern.MatchString(resolutionPattern.ReplaceAllString(caption, "")) {
+		caption = properNamePattern.ReplaceAllString(caption, "$1")
 	}
-	return parseStatedZone(caption).label
+	statement := zoneStatementPattern.FindString(caption)
+	return knownNamePattern.ReplaceAllString(strings.TrimSuffix(caption, statement), "") + statement
+}
+
+// findAmbiguousZone returns a zone of caption that may or may not be that of the rows, so it must match their location.
+func findAmbiguousZone(caption string) string {
+	match := ambiguousZonePattern.FindStringSubmatch(negatedOffsetPattern.ReplaceAllString(caption, ""))
+	if match == nil || parseStatedZone(caption).offset != 0 {
+		return ""
+	}
+	return strings.Join(match[1:], "")
 }
 
 // mayBeMinutes reports whether the cell of a zone column may be a UTC offset in minutes.
@@ -175,14 +209,11 @@ func hasOffsetInAnySeason(location *time.Location, date time.Time, offset time.D
 // selectZoneClause returns the part of caption that may state the zone of the rows. The zone of a time of day, such as
 // that of the download, says nothing about them.
 func selectZoneClause(caption string) string {
-	hasOwnTime := func(text string) bool {
-		return clockInTextPattern.MatchString(text) || creationTimePattern.MatchString(text)
-	}
-	if !hasOwnTime(caption) {
+	if !clockInTextPattern.MatchString(caption) {
 		return caption
 	}
 	for _, clause := range clauseSeparatorPattern.Split(bracketedClockPattern.ReplaceAllString(caption, ""), -1) {
-		if rowTimesPattern.MatchString(clause) && !hasOwnTime(clause) {
+		if rowTimesPattern.MatchString(clause) && !clockInTextPattern.MatchString(clause) {
 			return strings.TrimSpace(clause)
 		}
 	}
@@ -203,8 +234,7 @@ func checkOffsetColumn(data table.Table, location *time.Location, first sample) 
 
 // statesOffset tells a caption with an offset from "Times are local, not UTC" and "Schedule for day +2".
 func statesOffset(caption string) bool {
-	isLocal := localTimesPattern.MatchString(offsetPattern.Split(caption, 2)[0]) && parseStatedZone(caption).offset == 0
-	return !isLocal && offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
+	return offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
 }
 
 // checkZoneLabels refuses local timestamps for which the file names another zone than the location in use.

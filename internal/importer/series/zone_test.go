@@ -25,14 +25,15 @@ func TestFileThatNamesNoOtherZoneKeepsItsLocalTimes(t *testing.T) {
 		"America/New_York": {
 			"Start (UTC-5/-4)", "Central Maine Power time-of-use interval data|Time", "Building A (WEST)|Time",
 			"Green Mountain Power usage by hour|Time", "Meter 12 (EAST)|Time", "Local time (DST)",
-			"West Campus load by hour|Time", "Pacific time-of-use plan|Time", "Prices (GST)|Time", "Time (Eastern)",
+			"West Campus load by hour|Time", "Pacific time-of-use plan|Time", "Central Valley Foods usage by hour|Time",
+			"Time (Eastern)",
 			"Time,UTC offset,kW|@0,-240,1|@1,-240,2", "Time,UTC offset,kW|@0,-400,1|@1,-400,2",
 			"Eastern Time (GMT-04:00)", "Load by hour at Grand Central|Time", "Export time: 2026-08-01 UTC|Time",
 			"All times are local (UTC offset varies)|Time",
 		},
 		"America/Chicago":   {"Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
 		"America/Sao_Paulo": {"Time (BRT)", "Time,UTC offset,kW|@0,-300,1|@1,-300,2"},
-		"Asia/Dubai":        {"Time (GST)"},
+		"Asia/Dubai":        {"Time (GST)", "Times in GST|Time"},
 		"Asia/Kathmandu":    {"Start (UTC+5.75)", "Start (UTC+5.45)"},
 		"Asia/Kolkata":      {"Start (UTC+5.5)", "Start (UTC+5.30)"},
 		"Asia/Singapore":    {"Time (SGT)"},
@@ -55,9 +56,22 @@ func TestOtherZoneOrSeasonIsAppliedOrRefused(t *testing.T) {
 			"Start (UTC+1/+2)", "Start (UTC-4/-3)", "Time (SGT)", "Time (WEST)", "All times are Pacific|Time", "Time (Central)",
 			"Times in Mountain Standard Time|Time", "Pacific Time (US & Canada)|Time", "Time zone: Pacific|Time",
 			"Time,UTC offset,kW|@0,-480,1|@1,-480,2", "time_pacific", "Times in Central European Time|Time",
+			"Time zone: U.S. Central|Time", "Time zone: Central US|Time", "Time zone: Canada/Pacific|Time",
+			"All times listed are Pacific|Time", "Times reported in Pacific|Time", "Times Are Pacific Unless Noted|Time",
+			"Times are Central with daylight saving|Time", "Load by hour (Pacific)|Time", "All times West Coast|Time",
+			"Schedule (HST)|Time", "Prices (GST)|Time", "Schedule (WEST)|Time", "time_wet",
+			"Time zone: Pacific plant time|Time", "Central Maine Power; times in HST|Time",
+			"Run date: 2026-08-01 UTC timestamps|Time", "Generation date 2026-08-01 (UTC)|Time",
+			"Local times converted to UTC|Time", "Export date 2026-08-01 UTC; delivery hours in CET|Time",
 		},
-		"20:00": {"Times in UTC; not local|Time", "Exported 2026-08-01; times in UTC|Time", "Export for 2026-08-01 (UTC)|Time"},
-		"01:00": {"Start time (GMT-5)", "Trading date (UTC/GMT-5)", "Time EST (UTC-5)", "Local standard time (UTC-5)"},
+		"20:00": {
+			"Central Maine Power; times in UTC|Time", "Times in UTC (export date 2026-08-01 UTC)|Time",
+			"Times in UTC; not local|Time", "Exported 2026-08-01; times in UTC|Time", "Export for 2026-08-01 (UTC)|Time",
+		},
+		"01:00": {
+			"Trading time (UTC-5)", "Starting time (UTC-5)",
+			"Start time (GMT-5)", "Trading date (UTC/GMT-5)", "Time EST (UTC-5)", "Local standard time (UTC-5)",
+		},
 	} {
 		for _, text := range texts {
 			assert.Contains(t, readLoadStart(text, "America/New_York"), expected, text)
