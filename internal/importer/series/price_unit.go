@@ -15,6 +15,9 @@ import (
 const (
 	priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
 	centsWords    = `¢|[öø]re\b|\b((euro?|us)?cents?|centimes?|c[eé]ntimos?|centavos?|centesimi|pence|rappen|grosz[ey]?)\b`
+	locationKinds = `zone|hub|node|area|region|building|plan|block`
+	// unitSuffix matches what follows a unit, and not a name.
+	unitSuffix = ` ?($|[^ \pL]|(per|kwh|(in|ex)c(l|luding)?|ex)\b)`
 )
 
 // These patterns match the result of splitWords.
@@ -22,14 +25,19 @@ var (
 	centsPattern = regexp.MustCompile(centsWords)
 	// centsSymbolPattern takes a single letter only as the numerator or in brackets, because "Zone C" names no currency.
 	centsSymbolPattern = regexp.MustCompile(
-		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|[cp]p|gr) ?(/|per\b|kwh)|[(\[][cp][)\]] ?($|[^ \pL]|per\b)`,
+		`\b(ct|cts|eurct|ore|rp|snt|gbx|usc|usx|zac)\b|\b([cp][€$]?|[cp]p|gr) ?(/|per\b|kwh)|` +
+			`[(\[][cp][)\]]` + unitSuffix,
 	)
 	// wholeNumeratorPattern matches a unit such as $/kWh, beside which CT is a zone and not cents.
 	wholeNumeratorPattern = regexp.MustCompile(`(^|\PL)([$€£]|usd|eur|gbp|aud|cad|nzd|chf|sek|nok|dkk|pln) ?(/|per\b)`)
 	// millsPattern matches thousandths of a currency, and not a name such as "Mills substation".
-	millsPattern = regexp.MustCompile(`\bmills? ?/ ?k?wh|\bmills (per )?k?wh|(\bin|\bunit|wh|[(\[])\W*mills($|[)\]])`)
+	millsPattern = regexp.MustCompile(`\bmills? ?/ ?(k?wh|kilo)|(^|[(\[])mills? (per )?(k?wh|kilo)|` +
+		`(\b(in|us|units?|price|rate|cost|lmp)|wh|[(\[])\W*\bmills` + unitSuffix)
+	// ambiguousCentsPattern matches a letter that is either a subunit or a name.
+	ambiguousCentsPattern = regexp.MustCompile(`[(\[][cp][)\]]|\b[cp] (/|per\b|kwh)`)
+	millsWordPattern      = regexp.MustCompile(`\bmills?\b`)
 	// letteredNamePattern matches a letter that names a location.
-	letteredNamePattern = regexp.MustCompile(`\b(zone|hub|node|area|region|building|plan|block) [(\[]?[cp]([)\] ]|$)`)
+	letteredNamePattern = regexp.MustCompile(`\b(` + locationKinds + `) [(\[]?[cp]([)\] ]|$)`)
 	subunitPattern      = regexp.MustCompile(
 		centsWords + `|\b(in|unit:?|price) mills\b|\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
 	)
@@ -43,6 +51,22 @@ var (
 
 // currencyCentsPattern matches a unit such as ct €/kWh in its original case, in which CT is a zone.
 var currencyCentsPattern = regexp.MustCompile(`\b[cC]ts?\.? ?([$€£]|(?i:usd|eur|gbp|aud))`)
+
+// locationNamePattern matches a name that only resembles a subunit. The letter must be a capital.
+var locationNamePattern = regexp.MustCompile(`\b(?i:` + locationKinds + `) [(\[]?[CP]([)\] ]|$)|` +
+	`(?i:\b(paper|pulp|steel|saw|flour|sugar) mills?\b|\bmills? (substation|hub|node|creek|road|street)\b)`)
+
+// statesMills reports whether words, a result of splitWords, give a price in thousandths of a currency.
+func statesMills(words string) bool {
+	return millsPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
+}
+
+// hasAmbiguousSubunit reports whether text has a word or a letter that may be either a subunit or a name.
+func hasAmbiguousSubunit(text string) bool {
+	words := splitWords(locationNamePattern.ReplaceAllString(text, ""))
+	return millsWordPattern.MatchString(words) ||
+		ambiguousCentsPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
+}
 
 // statesCents reports whether the unit of a price is a hundredth of a currency. An abbreviation counts only per kWh.
 func statesCents(text string) bool {
@@ -61,7 +85,7 @@ func parsePriceUnit(text string) unit {
 		return unit{}
 	case statesCents(text):
 		return unit{quantity: price, factor: 10 / denominator.factor}
-	case millsPattern.MatchString(words) && denominator.factor <= 1:
+	case statesMills(words) && denominator.factor <= 1:
 		return unit{quantity: price, factor: 1 / denominator.factor}
 	default:
 		return unit{quantity: price, factor: 1e3 / denominator.factor}
@@ -79,15 +103,17 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 			texts = append(texts, cell)
 		}
 	}
-	// A title may describe other columns, so it counts only if the prices' own text names no currency.
-	if !currencySignPattern.MatchString(splitWords(strings.Join(texts, " "))) {
-		for _, row := range columns.captions {
-			texts = append(texts, strings.TrimSpace(strings.Join(row.Cells, " ")))
+	// A title may describe other columns, so it counts only if the prices' own text names no currency, or no unit.
+	ownText := strings.Join(texts, " ")
+	for _, row := range columns.captions {
+		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		if !currencySignPattern.MatchString(splitWords(ownText)) ||
+			parsePriceUnit(ownText) == (unit{}) && hasAmbiguousSubunit(text) {
+			texts = append(texts, text)
 		}
 	}
 	if slices.ContainsFunc(texts, func(text string) bool {
-		words := splitWords(text)
-		return parsePriceUnit(text) == stated && (statesCents(text) || millsPattern.MatchString(words))
+		return parsePriceUnit(text) == stated && (statesCents(text) || statesMills(splitWords(text)))
 	}) {
 		return nil
 	}
@@ -98,7 +124,8 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 		case stated.factor >= perKWh && isUnitText && strings.ContainsRune(text, utf8.RuneError):
 			return fmt.Errorf("%.60q is not UTF-8, so its currency is unknown; save the file as CSV UTF-8, or set %s",
 				text, priceUnitHint)
-		case subunitPattern.MatchString(words) || hasUnknownNumerator(words):
+		case subunitPattern.MatchString(words) || hasUnknownNumerator(words),
+			stated.factor >= perKWh && isUnitText && hasAmbiguousSubunit(text):
 			return fmt.Errorf("%.60q may state a fraction of a currency; set %s", text, priceUnitHint)
 		}
 	}
