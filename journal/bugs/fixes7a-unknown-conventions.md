@@ -10,4 +10,4 @@
   fix, and replace the expected failure. `TestHarmlessTitlesAndHeadingsChangeNoSale` guards ordinary files.
 - **Rejected or left:** Refusing every unknown title would refuse ordinary files. So a text without any known word for
   a sign, a direction or an end, as in most other languages, is still ignored.
-- **Cost:** A harmless title with such words, such as `Positive Energy Ltd`, must be removed.
+- **Cost:** A harmless title with such words, such as `POS 4711 day-ahead`, must be removed.

@@ -176,11 +176,12 @@ func TestUnknownDirectionIsRefusedByName(t *testing.T) {
 			"kW (buy-sell)", "kW (import-export)", "Buy-Sell kW", "kW (+ into battery)", "kW into the battery",
 			"kW (positive: filling)", "kW (inflow positive)", "Inflow (+) kW", "In/Out kW (+/-)", "kW (+ve filling)",
 			"kW (load convention)", "kW (sign reversed)", "kW from grid", "Reg down kW", "aFRR NEG kW", "Load (kW)",
-			"kW in", "kW (in-out)", "Input power kW",
+			"kW in", "kW (in-out)", "Input power kW", "Output kW (-)", "kW (+ load / - gen)", "kW (+ chg / - dis)",
 		},
 		"%s|time,kW": {
 			"Positive values fill the battery", "Inflows are shown as positive", "Signs are inverted",
 			"Passive sign convention", "Position = buy-sell", "+: filling", "Negative values drain the battery",
+			"Buy and sell volumes (negative values not used)",
 		},
 	} {
 		for _, text := range texts {
@@ -211,7 +212,8 @@ func TestHarmlessTitlesAndHeadingsChangeNoSale(t *testing.T) {
 			"Scheduled power (+/-) kW", "kW (DA+ID)", "Solar + storage kW", "Load reduction kW", "Base load kW",
 			"Power in kW", "aFRR positive kW", "kW (sell-buy)", "kW (positive = delivery)", "kW (+ output)",
 			"Up/down kW", "Volume kW (positive or negative)", "kW (+ve = export)", "kW (+)", "kW to/from grid",
-			"Charge-discharge power (kW)", "kW (+ = output; - = input)",
+			"Charge-discharge power (kW)", "kW (+ = output; - = input)", "Output kW (+)",
+			"kW (+ gen / - load)", "kW (+ dis / - chg)",
 		},
 		"%s|time,kW": {
 			"Negative price hours", "--- End of report ---", "Comment: -", "A+ Energy", "Negative values are allowed",
@@ -220,6 +222,8 @@ func TestHarmlessTitlesAndHeadingsChangeNoSale(t *testing.T) {
 			"Delivery times for the week ending 18 July", "Times are local; billing period ending 31 July",
 			"Download time: 12:00; UTC", "Times in CT; gate closure 12:00 UTC", "Prices may be negative on Sunday",
 			"Times are local until the end of the month", "Positive values represent power sold; zero is idle",
+			"Only hours with volume > 0", "Positive Energy Ltd day-ahead schedule",
+			"Positive values are sales (negative values not used)",
 		},
 	} {
 		for _, text := range texts {
@@ -259,6 +263,28 @@ func TestRowThatMayNotBeSoldIsRefused(t *testing.T) {
 			assert.ErrorContains(t, err, fmt.Sprintf("%q, may mean that the row is not sold", cells[0]), cells)
 		} else {
 			assert.NoError(t, err, cells)
+		}
+	}
+}
+
+func TestStatusIsIgnoredOnlyIfItCannotChangeASale(t *testing.T) {
+	for text, isRefused := range map[string]bool{
+		"Awarded kW,Status|@ 17:00,2,Accepted|@ 18:00,1,Partially accepted": false,
+		"kW,Status|@ 17:00,2,Accepted|@ 18:00,1,Partially accepted":         true,
+		"kW,Result|@ 17:00,2,120.5|@ 18:00,1,98":                            false,
+		"kW,Result|@ 17:00,2,120.5|@ 18:00,1,Lost":                          true,
+		"kW,Result|@ 17:00,2,1.0|@ 18:00,1,0.0":                             true,
+		"kW,State|@ 17:00,2,NSW|@ 18:00,1,SA":                               false,
+		"kW,Cancelled|@ 17:00,2,0.0|@ 18:00,1,None":                         false,
+		"kW,Status|@ 17:00,2,Accepted|@ 18:00,0,Rejected":                   false,
+		"kW,Status|@ 17:00,0,Rejected|@ 18:00,-1,Rejected":                  true,
+		"kW,Status|@ 17:00,0,Won|@ 18:00,1,Lost":                            true,
+	} {
+		_, err := readChicagoSchedule("start,"+text, "")
+		if isRefused {
+			assert.ErrorContains(t, err, "may mean that the row is not sold", text)
+		} else {
+			assert.NoError(t, err, text)
 		}
 	}
 }

@@ -64,8 +64,13 @@ var (
 	// otherMeaningPattern matches phrases in which a word of purchasePattern names no direction.
 	otherMeaningPattern = regexp.MustCompile(
 		`state of charge|purchase (agreement|order)|demand charges?|no charge|` +
-			`positive (reserve|balancing|[am]frr)|[am]frr pos(itive?)?\b`,
+			`positive (reserve|balancing|[am]frr)|[am]frr pos(itive?)?\b|` +
+			`positive (energy|power) (ltd|llc|plc|pty|gmbh)\b|` +
+			`^positive values are (sales|discharges?) \(negative values (are )?not (used|allowed)\)$|` +
+			`^only (hours|intervals|periods|rows) with (volume|quantity|power|[km]wh?) ?> ?0$|^output [km]wh? \(\+\)$`,
 	)
+	// abbreviatedSignsPattern matches a positive sale and a negative purchase in words that are clear only as a pair.
+	abbreviatedSignsPattern = regexp.MustCompile(`⊕[ =:]*(?:gen|dis|disch)[ ,;/]+⊖[ =:]*(?:load|chg) ?(\)|$)`)
 )
 
 // checkDirection refuses a file that may state a purchase or a charge in another way than by a negative value.
@@ -99,6 +104,7 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 func markConventions(text string) string {
 	words := otherMeaningPattern.ReplaceAllString(splitWords(text), "")
 	words = negativePattern.ReplaceAllString(positivePattern.ReplaceAllString(words, "⊕$1$2"), "${1}⊖$2$3$4")
+	words = abbreviatedSignsPattern.ReplaceAllString(words, "⊕S/⊖P$1")
 	words = toGridPattern.ReplaceAllString(fromGridPattern.ReplaceAllString(words, "${1}P"), "${1}S$2")
 	return salePattern.ReplaceAllString(purchasePattern.ReplaceAllString(words, "P"), "S")
 }
