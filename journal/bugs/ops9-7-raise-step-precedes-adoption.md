@@ -2,7 +2,6 @@
 
 - **Found by:** a model tester, with a raise that became urgent during the outage.
 - **Cause:** The raise could move the saved reserve before the adoption, so the site's report matched nothing.
-- **Fix:** A raise moves no floor that awaits its adoption. A reserve that the site reports with the end of a saved raise,
-  and within its target, belongs to that raise.
+- **Fix:** A raise moves no floor that awaits its adoption.
 - **Tests:** `TestRaiseMovesNoFloorBeforeItsAdoption`, `TestRecoveredStepOfASavedRaiseEndsWithIt`.
 - **Cost:** A recovered site's next step follows its first renewal by up to 1 s.

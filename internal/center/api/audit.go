@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,7 +61,10 @@ func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte
 	)
 	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
 	isRepeatedEnrollment := actor == enrollmentActor && failure == nil
-	if !audited.isAudited && !isRetriedBySender && !isRepeatedEnrollment {
+	// A client cancels its other attempts once one is answered. If such an attempt is saved, the leader records it.
+	isAbandoned := errors.Is(request.Context().Err(), context.Canceled) && failure != nil && !failure.Final &&
+		!strings.HasPrefix(request.URL.Path, clusterPath+"/leader/") && failure.Outcome == client.OutcomeUnknown
+	if !audited.isAudited && !isAbandoned && !isRetriedBySender && !isRepeatedEnrollment {
 		s.auditRequest(request, actor, body, failure)
 	}
 	return response, failure
@@ -81,10 +85,7 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	if !s.auditQueue.AddRequest(record, selectAuditedBody(request, actor, body, failure)) {
 		s.metrics.droppedAuditCount.Inc()
 	} else if failure == nil {
-		// A crash after the answer must not lose the record. After an error, the node's periodic job saves it.
-		ctx, cancel := context.WithTimeout(request.Context(), auditSaveTimeout)
-		defer cancel()
-		_ = s.auditQueue.SaveRecords(ctx, s.records)
+		s.saveQueuedRecords(request.Context())
 	}
 }
 
@@ -110,26 +111,30 @@ type membershipAudit struct {
 // is saved before it with an unknown outcome, which the success of change, or of a repetition, replaces.
 func (s *Server) auditMembershipChange(ctx context.Context, change func() error) error {
 	audited, _ := ctx.Value(auditedKey{}).(*auditedRequest)
-	saveRecords := func(request audit.Request, outcome client.Outcome) error {
+	record, hasRecord := s.newAuditRecord(audited.request, audited.actor), true
+	identity := [3]string{record.Actor, record.Operation, string(audited.body)}
+	if identity != s.membershipAudit.identity {
+		s.membershipAudit = membershipAudit{audit.NewRequest(record, audited.body), identity}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditSaveTimeout)
 		defer cancel()
-		return s.records.SaveRecords(ctx, recordstore.Audit, request.EncodeRecords(outcome))
+		// The change goes ahead after an error, because it may repair the telemetry log.
+		items := s.membershipAudit.EncodeRecords(client.OutcomeUnknown)
+		hasRecord = s.records.SaveRecords(ctx, recordstore.Audit, items) == nil
 	}
-	record := s.newAuditRecord(audited.request, audited.actor)
-	if identity := [3]string{
-		record.Actor,
-		record.Operation,
-		string(audited.body),
-	}; identity != s.membershipAudit.identity {
-		request := audit.NewRequest(record, audited.body)
-		if saveRecords(request, client.OutcomeUnknown) != nil {
-			return change() // The change may repair the telemetry log. routeWithAudit queues its record.
-		}
-		s.membershipAudit = membershipAudit{request, identity}
+	if err := change(); err != nil {
+		audited.isAudited = hasRecord
+		return err
 	}
-	err := change()
-	audited.isAudited = err != nil || saveRecords(s.membershipAudit.Request, client.OutcomeSaved) == nil
-	return err
+	audited.isAudited = s.auditQueue.AddOutcome(record, func() audit.Request { return s.membershipAudit.Request })
+	s.saveQueuedRecords(ctx)
+	return nil
+}
+
+// saveQueuedRecords keeps a crash after an answer from losing its record. After an error, the node's periodic job saves it.
+func (s *Server) saveQueuedRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, auditSaveTimeout)
+	defer cancel()
+	_ = s.auditQueue.SaveRecords(ctx, s.records)
 }
 
 // findPathSite returns the ID of the site that the request's path names, or "".

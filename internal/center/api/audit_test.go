@@ -12,21 +12,24 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 // countingStore supports only SaveRecords.
 type countingStore struct {
 	RecordStore
-	savedCount int
-	newest     []recordstore.Item
+	errAfterSave error
+	savedCount   int
+	newest       []recordstore.Item
 }
 
 func (c *countingStore) SaveRecords(_ context.Context, _ recordstore.Kind, records []recordstore.Item) error {
 	c.savedCount += len(records)
 	c.newest = records
-	return nil
+	return c.errAfterSave
 }
 
 // countRecordsAtAnswer returns the number of audit records that a crash just after the answer would leave.
@@ -64,11 +67,18 @@ func TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest(t *testing.T) {
 
 // The first attempt is interrupted, and two repetitions succeed.
 func TestMembershipChangeIsAuditedOnceBeforeItsProposal(t *testing.T) {
-	store := &countingStore{}
-	server := &Server{records: store, getCalendarTime: time.Now}
+	requireOneMembershipRecord(t, &countingStore{}, context.Canceled, nil, nil)
+}
+
+func TestMembershipChangeIsAuditedOnceIfItsWritesTimeOut(t *testing.T) {
+	requireOneMembershipRecord(t, &countingStore{errAfterSave: context.DeadlineExceeded}, nil, nil)
+}
+
+func requireOneMembershipRecord(t *testing.T, store *countingStore, changeErrs ...error) {
+	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, clusterPath+"/members/3", nil)
 	keys := map[recordstore.Key]bool{}
-	for _, changeErr := range []error{context.Canceled, nil, nil} {
+	for _, changeErr := range changeErrs {
 		audited := &auditedRequest{request: request, actor: "alice"}
 		err := server.auditMembershipChange(context.WithValue(t.Context(), auditedKey{}, audited), func() error {
 			require.Len(t, store.newest, 1, "records before the proposal")
@@ -82,4 +92,40 @@ func TestMembershipChangeIsAuditedOnceBeforeItsProposal(t *testing.T) {
 		keys[store.newest[0].Key] = true
 	}
 	require.Len(t, keys, 1)
+}
+
+// leadingBackend supports only WatchStatus.
+type leadingBackend struct{ controllog.Backend }
+
+func (leadingBackend) WatchStatus() (replica.Status, <-chan struct{}) {
+	return replica.Status{IsLeader: true}, nil
+}
+
+func TestAttemptThatItsClientCancelledHasNoRecordOfItsOwn(t *testing.T) {
+	for isCancelled, expectedCount := range map[bool]int{false: 1, true: 0} {
+		ctx, cancel := context.WithCancel(t.Context())
+		server := &Server{
+			backend:         leadingBackend{},
+			operations:      http.NewServeMux(),
+			auditQueue:      &audit.Queue{},
+			getCalendarTime: time.Now,
+		}
+		server.SetMembers(nil)
+		server.operations.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+			if isCancelled {
+				cancel()
+			}
+			writeError(writer, &client.Error{Code: client.CodeTimeout, Outcome: client.OutcomeUnknown})
+		})
+		_, failure := server.routeWithAudit(
+			httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/orders", nil),
+			"alice",
+			nil,
+		)
+		cancel()
+		require.Equal(t, client.OutcomeUnknown, failure.Outcome)
+		store := &countingStore{}
+		require.NoError(t, server.auditQueue.SaveRecords(t.Context(), store))
+		require.Equal(t, expectedCount, store.savedCount)
+	}
 }

@@ -31,6 +31,11 @@ type Queue struct {
 
 // AddRequest queues record with the sites and values of the request's body. It returns false if it drops record.
 func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
+	return q.AddOutcome(record, func() Request { return NewRequest(record, body) })
+}
+
+// AddOutcome is AddRequest for the result of getRequest, whose earlier records it replaces.
+func (q *Queue) AddOutcome(record client.AuditRecord, getRequest func() Request) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.records == nil {
@@ -53,7 +58,7 @@ func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 		record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
 		return false
 	}
-	q.records[identity] = NewRequest(record, body).EncodeRecords(record.Outcome)
+	q.records[identity] = getRequest().EncodeRecords(record.Outcome)
 	return true
 }
 

@@ -29,6 +29,11 @@ func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
 		call.Metering.At.Add(JobInterval<<call.Metering.Count/4) <= horizon
 }
 
+// hasDiscardedReadings reports whether a metering would lack energy for good, so that the reported energy must stand.
+func hasDiscardedReadings(call *fleet.Call, state *fleet.State) bool {
+	return call.GetExtent().Start < state.TelemetryDiscardedUntil
+}
+
 // MeterCalls saves what the meters counted for each call whose metering is due. It does nothing unless this node leads,
 // and may run concurrently with RecordSettlement.
 func (r *Recorder) MeterCalls(ctx context.Context) error {
@@ -46,7 +51,9 @@ func (r *Recorder) MeterCalls(ctx context.Context) error {
 		hasVersion4 = view.State.HasVersion4()
 		horizon := settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli()))
 		if view.State.HasVersion3() {
-			isSkipped := func(call fleet.Call) bool { return !isMeteringDue(&call, horizon) }
+			isSkipped := func(call fleet.Call) bool {
+				return !isMeteringDue(&call, horizon) || hasDiscardedReadings(&call, view.State)
+			}
 			calls = slices.DeleteFunc(slices.Clone(view.State.Calls), isSkipped)
 		}
 	})

@@ -69,7 +69,9 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
 	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
 	reported := enforced.ClientReserve
-	if reported != saved.ClientReserve && reported != site.RaiseTarget && !t.hasReportedRaise(index, enforced) {
+	savedEnd, _ := t.getRaiseEnds(index, regular)
+	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
+	if reported != saved.ClientReserve && reported != site.RaiseTarget || outlastsSavedRaises {
 		regular = max(regular, reported)
 	}
 	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}
@@ -78,15 +80,15 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	}
 }
 
-// hasReportedRaise reports whether an active raise has the end that enforced states, and at least its client reserve.
-func (s *State) hasReportedRaise(index units.SiteIndex, enforced lease.Floors) bool {
+// getRaiseEnds returns the latest end of a site's active raises, and of those that already claim more than regular.
+func (s *State) getRaiseEnds(index units.SiteIndex, regular units.WattHours) (latest, latestClaiming UnixMilli) {
 	for raise := range s.Raises.ListActive(index) {
-		if raise.Until == enforced.Raise.Until &&
-			raise.GetTarget(s.Ledger.Rows[index].Capacity) >= enforced.ClientReserve {
-			return true
+		latest = max(latest, raise.Until)
+		if s.GetClaimedReserve(raise, index) > regular {
+			latestClaiming = max(latestClaiming, raise.Until)
 		}
 	}
-	return false
+	return latest, latestClaiming
 }
 
 // describeRaises returns the client reserve that remains after all raises of a site, and the end of the last one.
@@ -98,9 +100,8 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 		result.Until = max(result.Until, 1) // Without an active raise, the end has passed.
 	}
 	if result.Until != 0 {
-		for raise := range s.Raises.ListActive(index) {
-			result.Until = max(result.Until, raise.Until)
-		}
+		latest, latestClaiming := s.getRaiseEnds(index, result.RegularReserve)
+		result.Until = max(result.Until, cmp.Or(latestClaiming, latest))
 	}
 	return result
 }
@@ -121,6 +122,8 @@ func (t *transaction) endRecoveredRaise(index units.SiteIndex) {
 	if raise := site.RecoveredRaise; raise.Until != 0 && raise.Until <= t.command.Time {
 		site.TemporaryReserve = max(t.Ledger.Rows[index].ClientReserve-raise.RegularReserve, 0)
 		site.RecoveredRaise = lease.TemporaryRaise{}
+		site.HoldsEndedRaise = site.TemporaryReserve > 0 && site.RaiseTarget > 0 &&
+			t.Ledger.Rows[index].ClientReserve > t.GetHighestClaimedReserve(index)
 		t.Raises.EndedCount++
 	}
 }

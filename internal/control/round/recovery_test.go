@@ -287,13 +287,13 @@ func TestRaiseMovesNoFloorBeforeItsAdoption(t *testing.T) {
 // The small battery's target is neither the saved reserve nor that of its registered capacity.
 func TestRecoveredStepOfASavedRaiseEndsWithIt(t *testing.T) {
 	f := newSmallBatteryFleet(t)
-	raise := f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Hour), "").Raise
+	f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Minute), "")
 	snapshot := f.State.EncodeSnapshot()
 	f.advanceTime(5 * time.Second)
 	f.recoverFrom(snapshot)
 	f.assertReservePercents(50, 75)
-	f.assertOutcome(fleet.Change{EndRaise: raise}, "")
 	f.confirmCommitment()
+	f.advanceTime(time.Minute)
 	f.assertReservePercents(20, 20)
 }
 
@@ -321,4 +321,26 @@ func TestContractWithCallsInASplitAllowsConfirmingTheCommitmentThere(t *testing.
 	f.confirmCommitment()
 	require.False(t, f.State.AwaitsCommitment)
 	require.GreaterOrEqual(t, f.sumGranted(), granted)
+}
+
+// The backup holds a raise that ends after 30 s, and in two cases one for next week. It lacks one to 70% for 90 s.
+func TestLostRaiseKeepsItsOwnEndBesideSavedOnes(t *testing.T) {
+	for name, percents := range map[string][2]float64{"higher": {40, 75}, "lower": {40, 30}, "extension": {70, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			f.assertOutcome(newRaiseChange(percents[0], f.getTime().Wall, 30*time.Second), "")
+			if percents[1] != 0 {
+				f.assertOutcome(newRaiseChange(percents[1], f.getTime().Wall.AddDate(0, 0, 7), time.Hour), "")
+			}
+			snapshot := f.State.EncodeSnapshot()
+			f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 90*time.Second), "")
+			f.advanceTime(10 * time.Second)
+			f.recoverFrom(snapshot)
+			f.confirmCommitment()
+			f.advanceTime(30 * time.Second)
+			f.assertReservePercents(70)
+			f.advanceTime(time.Minute)
+			f.assertReservePercents(20)
+		})
+	}
 }
