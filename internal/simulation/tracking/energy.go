@@ -448,7 +448,10 @@ func (f *Fleet) stopsDuringCall(power units.Watts, start units.Instant) bool {
 	fleet := f.Scopes[fleetIndex]
 	for part, actual := range fleet.IteratePower(Interval{start, Never}) {
 		if actual <= fleet.getTolerance(power) {
-			return slices.ContainsFunc(f.listOpenCalls(part.Start), func(call *Claim) bool { return call.Start.Start < start })
+			return slices.ContainsFunc(
+				f.listOpenCalls(part.Start),
+				func(call *Claim) bool { return call.Start.Start < start },
+			)
 		}
 	}
 	return false

@@ -94,7 +94,8 @@ func (p position) hasFleetOrder() bool {
 
 // boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.
 // Their own checks judge that. A region within the range of its target carries an opposite claim of the fleet, unless
-// readsLimits is set and its limits or higher claims keep it from its target.
+// readsLimits is set and its limits or higher claims keep it from its target. With readsLimits, an unexplained error is
+// left out, so that it also counts toward the fleet's MaxOffTarget.
 func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits bool) (sum PowerRange) {
 	for _, region := range f.Scopes {
 		target := region.FindTarget(t)
@@ -105,6 +106,9 @@ func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits b
 		lacking := newPoint(units.LimitAmount(power-target.Power, -target.Power)).include(0)
 		bound := newPoint(power - target.getRange().clamp(power))
 		if readsLimits && lacking != (PowerRange{}) {
+			if !f.isRegionalPowerExplained(region, t) {
+				continue
+			}
 			l := f.computeLimits(region, t, f.findTargetAge(region, t, t))
 			possible := l.reachable.clampRange(f.boundFirmPower(region, t, newPoint(target.Power), l.recharge))
 			bound = bound.cover(possible.add(newPoint(-target.Power)))
@@ -112,6 +116,33 @@ func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits b
 		sum = sum.add(lacking.clampRange(bound))
 	}
 	return sum
+}
+
+// isRegionalPowerExplained reports whether region is on target at t, or its target is infeasible, or it has an excuse.
+func (f *Fleet) isRegionalPowerExplained(region *Scope, t units.Instant) bool {
+	target := region.FindTarget(t)
+	s := span{
+		Interval: Interval{t, t.Add(limitsInterval)}, power: region.getPower(t),
+		period: &period{Interval{target.Start, region.findNextChange(t)}, target},
+	}
+	f.classifySpan(region, &s)
+	return s.isInfeasible || s.excuse != "" && s.excuse != Replaced
+}
+
+// restoreSilentShortfalls moves due toward requested by the part of the regions' shortfalls at t that limits.sumErrors
+// covers. explainPower adds those errors, and would otherwise count them twice.
+func (f *Fleet) restoreSilentShortfalls(requested, due PowerRange, t units.Instant) PowerRange {
+	if due == requested {
+		return due
+	}
+	var sum units.Watts
+	for _, region := range f.Scopes[fleetIndex+1:] {
+		if target := region.FindTarget(t); target.Kind == Active {
+			l := f.computeLimits(region, t, f.findTargetAge(region, t, t))
+			sum -= l.sumErrors().include(0).clamp(units.LimitAmount(region.getPower(t)-target.Power, -target.Power))
+		}
+	}
+	return requested.cover(due).clampRange(due.add(newPoint(sum)))
 }
 
 // computeDuePower returns the powers that are right for scope at t. readsLimits is that of boundRegionalErrors.

@@ -61,7 +61,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	if s.isInfeasible && !s.isImporting {
 		return
 	}
-	s.excuse = f.explainPower(scope, s, target, l)
+	s.excuse = f.explainPower(scope, s, f.restoreSilentShortfalls(s.period.target.getRange(), target, t), l)
 	if s.excuse == "" && f.isExplainedByOtherOutcome(scope, s, l) {
 		s.excuse = UnknownOutcome
 	}
@@ -82,9 +82,16 @@ func (f *Fleet) isExplainedByOtherOutcome(scope *Scope, s *span, l limits) bool 
 	if possible.mayBeIdle && s.period.target.Kind == Active {
 		return true
 	}
+	// The regions' errors apply unless every outcome has a fleet order. A call that may be active counts as active.
+	p := f.collectDemands(func(source *source) demand { return source.getPossible(s.Start, s.Start) })
+	p[fleetIndex][Call].mayBeIdle = len(p[fleetIndex][Call].powers) == 0
+	var errorBound PowerRange
+	if !p.hasFleetOrder() {
+		errorBound = f.boundRegionalErrors(scope, s.Start, true).include(0)
+	}
 	return slices.ContainsFunc(possible.powers, func(other PowerRange) bool {
 		return other != s.period.target.getRange() &&
-			f.explainPower(scope, s, other.add(f.boundRegionalErrors(scope, s.Start, true).include(0)), l) != ""
+			f.explainPower(scope, s, f.restoreSilentShortfalls(other, other.add(errorBound), s.Start), l) != ""
 	})
 }
 

@@ -1,0 +1,67 @@
+package tracking
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// removeSiteLimits lets the site at index of a newRegionalFleet deliver 10,000 W in either direction.
+func removeSiteLimits(fleet *Fleet, index int) {
+	fleet.Sites[index].GetState = func(t units.Instant) SiteState {
+		return SiteState{
+			Power: fleet.Scopes[index+1].getPower(t), Range: PowerRange{-10_000, 10_000}, IsLeased: true,
+			DeliverableWh: 1000, FreeCapacityWh: 1000,
+		}
+	}
+}
+
+// The north stops without evidence at 3 s. That explains its own 4,600 W, and none of the fleet's sale.
+func TestHiddenStopOfARegionCountsOnce(t *testing.T) {
+	for southPower, isViolation := range map[units.Watts]bool{3000: false, 0: true} {
+		claims := []Claim{newClaim("", Sale, 3000, 1, 30), newClaim("north", Order, 4600, 1, 30)}
+		fleet, stoppedAt := newRegionalFleet(claims, 4600, 3000), getInstant(3)
+		fleet.RoundTrip, fleet.OnsetError = 20*time.Millisecond, 20*time.Millisecond
+		for index, power := range []units.Watts{southPower, 0, southPower} {
+			fleet.Scopes[index].Power = append(fleet.Scopes[index].Power, Step{stoppedAt, power})
+		}
+		removeSiteLimits(fleet, 0)
+		removeSiteLimits(fleet, 1)
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			if t >= stoppedAt {
+				state.IsStopped, state.SilentSince, state.HiddenStopAt = true, stoppedAt, stoppedAt
+			}
+		})
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "southPower %d W", southPower)
+	}
+}
+
+// The regions omit their feasible sales alternately, for 2 s each. The fleet lacks 2,000 W throughout.
+func TestAlternatingRegionalErrorsViolateTheFleetTarget(t *testing.T) {
+	fleet := newRegionalFleet([]Claim{
+		newClaim("", Sale, 500, 1, 30), newClaim("north", Sale, 2000, 1, 30), newClaim("south", Sale, 2001, 1, 30),
+	}, 0, 2500)
+	for index := range 6 {
+		start, northPower := getInstant(float64(1+2*index)), units.Watts(index%2*2500)
+		fleet.Scopes[1].Power = append(fleet.Scopes[1].Power, Step{start, northPower})
+		fleet.Scopes[2].Power = append(fleet.Scopes[2].Power, Step{start, 2500 - northPower})
+	}
+	removeSiteLimits(fleet, 0)
+	removeSiteLimits(fleet, 1)
+	assert.NotEmpty(t, fleet.Evaluate().Violations)
+}
+
+// The north can deliver 1,000 of its 4,600 W. The fleet's order is 5,100 or 5,200 W, and both include that shortfall.
+func TestUnknownFleetOrderStillIncludesARegionalShortfall(t *testing.T) {
+	for southPower, isViolation := range map[units.Watts]bool{4100: false, 4200: false, 500: true} {
+		unknown := newOrder(2, 5200)
+		unknown.IsUnknown = true
+		claims := []Claim{newOrder(1, 5100), newClaim("north", Order, 4600, 1, 30), unknown}
+		fleet := newRegionalFleet(claims, 1000, southPower)
+		removeSiteLimits(fleet, 1)
+		assert.Equal(t, isViolation, len(fleet.Evaluate().Violations) > 0, "southPower %d W", southPower)
+	}
+}
