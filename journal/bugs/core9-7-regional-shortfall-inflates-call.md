@@ -9,9 +9,11 @@ order of a full region, a sale of 300 kW ran at -400 kW (core9-9).
 **Fix.** Without such an order, the fleet's target lacks what a region cannot reach. A region's net recharge is still offset.
 
 **Failed attempt.** A split that left out the empty region did not see its limit. Its correction then made a site charge.
+The first version also dropped a regional sale that an opposite claim of the fleet would have cancelled (`market` seed 20081).
 
 **The check was wrong too.** It required the excess, and now forbids it
 (`TestOnlyAFleetOrderAsksOtherRegionsForARegionalShortfall`, `TestFleetSaleIncludesNoShortfallOfARegionalSale`).
+Another model reviewed that change, and closed three gaps in it (`regional_errors_test.go`).
 
 **Test.** `TestOnlyAFleetOrderReplacesThePowerThatARegionLacks`, `TestFleetSaleIsDeliveredBesideTheChargeOrderOfAFullRegion`.
 The tester's variants and controls give 300 kW.

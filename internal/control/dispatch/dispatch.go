@@ -96,6 +96,8 @@ type scope struct {
 	width units.Watts
 	// reach bounds the power that the members can deliver together.
 	reach lease.PowerRange
+	// nettedPower is the power that regions cannot reach, and that an opposite OnTop cancels there.
+	nettedPower units.Watts
 	// hasOffers is set if any member has an Offer.
 	hasOffers bool
 	// regions lists the solved regional scopes, for a fleet target with OnTop.
@@ -152,7 +154,7 @@ func solveScopes(
 			}
 			fleet.shortfall -= s.target.Power - s.shortfall
 			if fleet.target.AddsToRegions {
-				fleet.shortfall -= units.LimitAmount(s.target.Power-s.reach.Clamp(s.target.Power), s.target.Power)
+				fleet.removeUnreachablePower(s)
 			}
 			fleet.width += s.width
 		}

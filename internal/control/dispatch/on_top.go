@@ -12,6 +12,17 @@ func (s *scope) getCarriedOnTop(region *scope) units.Watts {
 	return units.LimitAmount(region.target.Power-region.shortfall-reachable, s.target.OnTop)
 }
 
+// removeUnreachablePower removes what region cannot reach of its target from the fleet's shortfall. Its sold power stays
+// as far as an opposite OnTop cancels it, because the region then delivers both without that power.
+func (s *scope) removeUnreachablePower(region *scope) {
+	target := &region.target
+	unreachable := target.Power - region.reach.Clamp(target.Power)
+	missing := units.LimitAmount(unreachable, target.Power)
+	netted := units.LimitAmount(unreachable-units.LimitAmount(missing, target.Optional), -s.target.OnTop-s.nettedPower)
+	s.nettedPower += netted
+	s.shortfall -= units.LimitAmount(unreachable-netted, missing)
+}
+
 // getUnusedOnTop returns the part of the fleet's OnTop that the regions with a target do not deliver.
 func (s *scope) getUnusedOnTop() units.Watts {
 	unused := s.target.OnTop

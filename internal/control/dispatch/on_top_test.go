@@ -51,3 +51,19 @@ func TestSlicesMoveOnTopBetweenScopes(t *testing.T) {
 	}
 	require.EqualValues(t, -300, sites[0].Current)
 }
+
+// Region 0 is empty. At rest it delivers its sale and as much of the fleet's charge, whereas its order lapses.
+func TestRegionNetsItsSaleWithAnOppositeClaimOfTheFleet(t *testing.T) {
+	empty, rated := lease.PowerRange{}, lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{{Region: 0, Available: empty}, {Region: 1, Available: rated, Sustained: rated}}
+	for _, c := range []struct{ optional, onTop, expected units.Watts }{
+		{0, -800, -500}, {0, -200, 0}, {0, 200, 200}, {300, -800, -800}, {100, -800, -600},
+	} {
+		setpoints := make([]units.Watts, len(sites))
+		Split(sites, []Target{
+			{Region: 0, Power: 300, Optional: c.optional},
+			{Region: FleetRegion, Power: 300 + c.onTop, OnTop: c.onTop, AddsToRegions: true},
+		}, setpoints)
+		require.Equal(t, []units.Watts{0, c.expected}, setpoints, "%+v", c)
+	}
+}
