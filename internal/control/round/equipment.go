@@ -16,6 +16,14 @@ func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
 	return min(registered, cmp.Or(v.Records[site].Status.Capacity, v.State.Sites[site].InstalledCapacity, registered))
 }
 
+// hasUnsavedCapacityLoss reports whether site states over 1% less capacity than is saved. A smaller change waits for
+// the periodic renewal, so that measurement noise adds no renewals.
+func (v *View) hasUnsavedCapacityLoss(site units.SiteIndex) bool {
+	registered := v.State.Ledger.Rows[site].Capacity
+	saved := min(registered, cmp.Or(v.State.Sites[site].InstalledCapacity, registered))
+	return v.GetCapacity(site) < saved-saved/100 && v.State.HasVersion4()
+}
+
 // saveInstalledCapacity adds a changed capacity to command, because a restart of all voters loses the site's status.
 func (v *View) saveInstalledCapacity(site units.SiteIndex, command *fleet.Command) {
 	capacity := v.Records[site].Status.Capacity

@@ -66,12 +66,14 @@ func TestRestartKeepsARaiseWithinTheInstalledCapacity(t *testing.T) {
 // A restart of all voters loses the statuses. Clients resolve a percentage with the result of GetCapacity.
 func TestInstalledCapacityOfAnOfflineSiteSurvivesARestart(t *testing.T) {
 	f := newSmallBatteryFleet(t)
-	f.advanceTime(6 * time.Second)
 	f.setCut(1, true)
 	f.restartCenter()
 	f.advanceTime(5 * time.Second)
 	require.Equal(t, testCapacity*2/3, f.GetView(f.getTime()).GetCapacity(0))
 	f.assertOutcome(newReserveChange(75, "site-0"), fleet.RefusedCapacity)
+	reserve := &fleet.Amount{Energy: f.GetView(f.getTime()).GetCapacity(0) * 3 / 4}
+	f.assertOutcome(fleet.Change{SetReserves: []fleet.ReserveUpdate{{Site: "site-0", ClientReserve: reserve}}}, "")
+	require.Equal(t, testCapacity/2, f.State.Ledger.Rows[0].ClientReserve, "client reserve")
 
 	f.sites[0].status.Capacity = testCapacity
 	f.setCut(1, false)

@@ -78,6 +78,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 		anchorAge > 2*lease.RenewalInterval
 	isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
 	isDue = isDue || l.State.Sites[site].Statement != nil && status.Limit != wire.LimitRecharge // It is outdated.
+	isDue = isDue || view.hasUnsavedCapacityLoss(site)
 	// A node that is too late for orders still delivers renewals in time, so its delay must not end its sites' leases.
 	isAnswering := record.IsReachable(view.Now) && !record.Disconnected && !record.IsOverdue
 	isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
