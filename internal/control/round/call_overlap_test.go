@@ -61,6 +61,24 @@ func TestEndedCallsEnergyRestoresTheContingencyOfTheWholeCommitment(t *testing.T
 	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
 }
 
+// Only the ended call's unused release outranks the order (D1), although the contingency could take more charge.
+func TestOrderGetsTheChargeBeyondAnEndedCallsRelease(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
+	first := m.placeCall(request).ID
+	m.runFor(5 * time.Second)
+	m.placeCall(request)
+	m.runFor(5 * time.Second)
+	const addedCharge = 100 * units.KilowattHour
+	for index := range m.sites {
+		m.sites[index].chargeWh += float64(addedCharge) / float64(len(m.sites))
+	}
+	m.submitChange(fleet.Change{EndCall: first})
+	const duration = 5 * time.Minute
+	sold := m.meterFor(t, duration) - request.Power.For(duration)
+	require.InEpsilon(t, addedCharge.KWh()*modelEfficiency, sold.KWh(), 0.02, "sold energy")
+}
+
 // The fleet has 8 MW. Only the short call's 20 s lack power.
 func TestShortfallOfOverlappingCallsEndsWithTheShorter(t *testing.T) {
 	f := newTestFleet(t)
