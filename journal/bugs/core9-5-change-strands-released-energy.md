@@ -11,4 +11,4 @@ commitment can replace the energy.
 **Test.** `TestChangeThatMakesAReleaseUndeliverableIsRefused`.
 
 **Cost.** The ledger does not know how much of its release a site has delivered, so a harmless change can be refused until
-the calls end. Each site's release is compared with the surplus by itself.
+the calls end.

@@ -35,6 +35,8 @@ type transaction struct {
 	effect  Effect
 	// equipment is that of the request being applied.
 	equipment SiteEquipment
+	// lostRelease is the released energy that the command's changes have so far taken from the active calls.
+	lostRelease units.WattHours
 }
 
 // Apply executes the command of the log entry at index and term. A part of a command that the rules

@@ -208,16 +208,17 @@ func (s *State) getMaxSiteRelease(site units.SiteIndex) units.WattHours {
 
 // checkReleaseDelivery refuses a site's new delivery if the other shares could not replace the released energy that it
 // takes from the active calls (D5).
-func (s *State) checkReleaseDelivery(site units.SiteIndex, delivery escrow.Delivery) *Refusal {
-	row, release := &s.Ledger.Rows[site], s.getMaxSiteRelease(site)
+func (t *transaction) checkReleaseDelivery(site units.SiteIndex, delivery escrow.Delivery) *Refusal {
+	row, release := &t.Ledger.Rows[site], t.getMaxSiteRelease(site)
 	loss := row.Delivery.ComputeReserve(row.Confirmed+release) - delivery.ComputeReserve(row.Confirmed+release)
-	surplus := max(s.Ledger.Confirmed-s.Ledger.Policy.GetCommitment(), 0)
+	surplus := max(t.Ledger.Confirmed-t.Ledger.Policy.GetCommitment()-t.lostRelease, 0)
 	if release == 0 || loss <= surplus {
+		t.lostRelease += loss - (row.GetReserve() - delivery.ComputeReserve(row.Confirmed))
 		return nil
 	}
 	return newRefusal(RefusedCommitment,
 		"site %q holds up to %d Wh for the commitment and the active standby calls, and other shares can replace "+
-			"%d Wh; repeat the change after the calls", s.Sites[site].ID, loss, surplus)
+			"%d Wh; repeat the change after the calls", t.Sites[site].ID, loss, surplus)
 }
 
 // transferReleasedEnergy gives an active successor the energy that was released for the call that it replaces. The

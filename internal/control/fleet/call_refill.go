@@ -139,7 +139,8 @@ func (t *transaction) addOverlappedRefills() {
 	closed := t.Calls.ListPredecessors()
 	for index := 0; t.HasVersion4() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
 		call := &closed[index]
-		deadline := call.End.Add(call.RefillTime)
+		deadline := cmp.Or(call.RefillDeadline, call.End.Add(call.RefillTime))
+		call.RefillDeadline = deadline
 		if call.HasRefillPart || !call.HasSpent && !call.HasInherited || t.command.Time < deadline {
 			continue
 		}
@@ -206,7 +207,8 @@ func (s *State) ReviseFullPowerTime(now UnixMilli, getPower func(units.SiteIndex
 		return 0
 	}
 	// Expired sites also prolong the charging time, but they may return long before the refill needs them.
-	planned := max((s.Refill.Deadline - s.Refill.FullPowerAt).GetOffset(), s.computeFullPowerTime())
+	ratedTime := s.computeRefillTime(func(site units.SiteIndex) units.Watts { return s.Sites[site].RatedPower })
+	planned := max((s.Refill.Deadline - s.Refill.FullPowerAt).GetOffset(), refillTimeFactor*ratedTime)
 	chargingTime := s.computeRefillTime(getPower)
 	if min(chargingTime*(1+refillTimeFactor)/2, s.Refill.Time) <= planned {
 		return 0

@@ -84,8 +84,9 @@ type Call struct {
 	Carried      units.WattHours `json:",omitempty"`
 	// Returned is the commitment that the call gave back when it ended early.
 	Returned units.WattHours
-	// HasRefillPart is set once the call's refill has a deadline in Refill.Earlier, because other calls outlast it.
-	HasRefillPart bool `json:",omitempty"`
+	// RefillDeadline is zero unless other calls have outlasted this one. HasRefillPart is set once Refill.Earlier has it.
+	RefillDeadline UnixMilli `json:",omitempty"`
+	HasRefillPart  bool      `json:",omitempty"`
 	// Diverted is the energy that silent sites have taken from the call by charging, and that it has yet to make up.
 	// It does so with CatchUpPower, which comes on top of Power.
 	Diverted     units.WattHours

@@ -68,6 +68,9 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 		}
 		shift(&call.Start, &call.End, &call.Run.SampledUntil)
 	}
+	for index := range s.Calls {
+		shift(&s.Calls[index].RefillDeadline)
+	}
 	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)
 	for index := range s.Refill.Earlier {
 		part := &s.Refill.Earlier[index]

@@ -256,14 +256,40 @@ func TestChangeThatMakesAReleaseUndeliverableIsRefused(t *testing.T) {
 		"retirement": {RetireSite: "site-0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newTestFleet(t)
-			contingency := &escrow.Contingency{Kind: escrow.ContingencyNone}
-			f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Contingency: contingency}}, "")
-			f.advanceTime(10 * time.Second)
-			request := &fleet.CallRequest{Power: testCommitment.Over(2 * time.Hour), Duration: 2 * time.Hour}
-			f.assertOutcome(fleet.Change{PlaceCall: request}, "")
-			f.advanceTime(3 * time.Second)
+			f := newCalledFleet(t, escrow.Contingency{Kind: escrow.ContingencyNone})
 			f.assertOutcome(change, fleet.RefusedCommitment)
 		})
 	}
+}
+
+func TestLossAtASiteThatExpiredBeforeACallDoesNotStopIt(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	site := &m.sites[0]
+	site.isCut, site.chargeWh, site.RatedPower = true, float64(site.ClientReserve), 0
+	m.runFor(45 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: 6 * time.Minute})
+	m.runFor(8 * time.Second)
+	site.isCut = false
+	m.assertDischarge(t, 100*time.Second, call.Power)
+}
+
+func TestReleasesOfSeveralSitesCountAgainstOneContingency(t *testing.T) {
+	f := newCalledFleet(t, escrow.Contingency{Kind: escrow.ContingencyFixed, Energy: testCommitment / 20})
+	f.assertOutcome(
+		newTermsChange(commercial.TermsUpdate{Region: "region-0", Export: &lease.MeterLimit{IsSet: true}}),
+		"",
+	)
+	require.False(t, f.State.Economics.GetTerms(testRegionSize-1).Export.IsSet, "export limit of the last site")
+}
+
+// newCalledFleet returns a fleet that has released its whole commitment for a call.
+func newCalledFleet(t *testing.T, contingency escrow.Contingency) *testFleet {
+	t.Helper()
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Contingency: &contingency}}, "")
+	f.advanceTime(10 * time.Second)
+	request := &fleet.CallRequest{Power: testCommitment.Over(2 * time.Hour), Duration: 2 * time.Hour}
+	f.assertOutcome(fleet.Change{PlaceCall: request}, "")
+	f.advanceTime(3 * time.Second)
+	return f
 }

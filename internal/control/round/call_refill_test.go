@@ -241,3 +241,29 @@ func TestUnusedReleaseOfASmallCallRestoresTheContingency(t *testing.T) {
 	m.runFor(5 * time.Minute)
 	require.Greater(t, m.State.Ledger.Enforced, enforced-call.GetEnergy()/5)
 }
+
+func TestRefillMeetsItsDeadlineUnderALaterImportLimit(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeOrder(0)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: time.Minute, RefillTime: 40 * time.Minute})
+	m.runFor(2 * time.Minute)
+	for _, region := range m.State.Regions {
+		m.limitImport(region, 10*units.Kilowatt)
+	}
+	m.runFor(m.State.Refill.Deadline.Time().Sub(m.getTime().Wall))
+	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment, "commitment at the deadline")
+}
+
+func TestClockStepMovesTheRefillDeadlineOfAnOverlappedCall(t *testing.T) {
+	f := newTestFleet(t)
+	for _, duration := range []time.Duration{5 * time.Second, time.Hour} {
+		request := &fleet.CallRequest{Power: units.Megawatt, Duration: duration, RefillTime: 10 * time.Minute}
+		f.assertOutcome(fleet.Change{PlaceCall: request}, "")
+	}
+	f.advanceTime(10 * time.Second)
+	const step = 15 * time.Minute
+	command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+	command.Time, command.ClockSteps.Accepted = command.Time.Add(step), command.ClockSteps.Accepted+step
+	f.commitCommand(command)
+	require.Empty(t, f.State.ListRefills())
+}

@@ -59,7 +59,9 @@ func (l *leader) removeOrderClaims(view *View, sites []allocator.Site) []allocat
 // covers. Only that outranks a call (D1). An expired site still enforces its share (E4).
 func (l *leader) computeLossDuringCalls(sites []allocator.Site) units.WattHours {
 	ledger := &l.State.Ledger
-	loss := ledger.GetDeficit() - ledger.EnforcedCallDeficit
+	// A site that expired before the calls may report an earlier loss, which changes only the enforced reserve.
+	confirmedLoss := ledger.GetUncalledCommitment() - ledger.CallDeficit - ledger.Confirmed
+	loss := min(ledger.GetDeficit()-ledger.EnforcedCallDeficit, confirmedLoss)
 	for index := range sites {
 		if site := &sites[index]; ledger.Rows[index].Counted {
 			loss -= max(min(site.Granted, site.GetCoverage())-site.Confirmed, 0)

@@ -93,3 +93,43 @@ func TestKnownIssueSitesChargeAfterARestoreDuringACall(t *testing.T) {
 		require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "power during the call")
 	})
 }
+
+// A call gets its own deadline only if that arrives during another call.
+func TestKnownIssueOverlappingCallThatEndsBeforeARefillDeadlineMovesIt(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 20 * time.Second})
+	m.placeCall(fleet.CallRequest{Power: units.Kilowatt, Duration: time.Minute})
+	m.runFor(2 * time.Minute)
+	first, parts := m.State.Calls.Find(1), m.State.ListRefills()
+	require.NotEmpty(t, parts)
+	expectedfailure.Run(t, "refill deadline", func(t require.TestingT) {
+		require.Equal(t, first.End.Add(first.RefillTime), parts[0].Deadline, "refill deadline")
+	})
+}
+
+// Draining waits only for the site's share, which the call has released.
+func TestKnownIssueSiteLeavesServiceWithTheReleaseOfACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration}).ID
+	m.runFor(5 * time.Second)
+	m.submitChange(newServiceChange(0, false))
+	m.runFor(10 * time.Second)
+	expectedfailure.Run(t, "shortfall of the call", func(t require.TestingT) {
+		require.Zero(t, m.GetView(m.getTime()).ForecastCalls()[call].Shortfall, "shortfall of the call")
+	})
+}
+
+// Site 0 has the free charge for the call, but its export limit keeps it from holding the returned shares.
+func TestKnownIssueOrderSellsAReleaseThatFreeChargeCannotReplace(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.sites[0].RatedPower = m.State.Ledger.Rows[0].GetReserve().Over(fleet.DefaultCallDuration)
+	m.setExportLimit(t, 0, m.sites[0].RatedPower)
+	m.sites[0].chargeWh = float64(m.sites[0].Capacity)
+	call := *m.placeCall(fleet.CallRequest{Power: m.sites[0].RatedPower / 2, Duration: 12 * time.Hour})
+	m.runFor(2 * time.Minute)
+	m.submitChange(fleet.Change{EndCall: call.ID})
+	m.runFor(time.Minute)
+	expectedfailure.Run(t, "called energy", func(t require.TestingT) {
+		require.Less(t, m.State.GetCalledEnergy(), call.GetEnergy()/10, "called energy")
+	})
+}
