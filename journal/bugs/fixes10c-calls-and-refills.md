@@ -14,5 +14,5 @@ These are open, and no fix was tried:
 - **2.** A site that is taken out of service takes its release along. `TestKnownIssueSiteLeavesServiceWithTheReleaseOfACall`.
 - **4.** An overlapping call that ends before another's refill deadline moves it.
   `TestKnownIssueOverlappingCallThatEndsBeforeARefillDeadlineMovesIt`.
-- **6.** An order sells a call's release while free charge serves the call. If that charge cannot become a share, an early end
+- **5.** An order sells a call's release while free charge serves the call. If that charge cannot become a share, an early end
   restores nothing. `TestKnownIssueOrderSellsAReleaseThatFreeChargeCannotReplace`.
