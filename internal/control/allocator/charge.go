@@ -43,11 +43,12 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 }
 
 // LacksChargeForFrozenShares reports whether the commitment would take sold charge if all Frozen sites expired.
-func LacksChargeForFrozenShares(sites []Site, r Requirement) bool {
+// getSold replaces Site.Sold, which is only an upper bound.
+func LacksChargeForFrozenShares(sites []Site, r Requirement, getSold func(units.SiteIndex) units.WattHours) bool {
 	var frozen, unsold units.WattHours
 	for index := range sites {
 		if site := &sites[index]; site.State == Active {
-			unsold += site.getUnsoldCeiling()
+			unsold += site.getCeilingBeside(getSold(units.SiteIndex(index)))
 		} else if site.State == Frozen {
 			frozen += site.Granted
 		}

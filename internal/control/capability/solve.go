@@ -179,12 +179,13 @@ func (f *Fleet) divideRefill(
 	for _, target := range targets {
 		var missingEnergy, freeEnergy float64
 		for index := range f.cohorts {
-			if site := &f.cohorts[index]; site.Region != target.Region {
+			site := &f.cohorts[index]
+			if site.Region != target.Region {
 				missingEnergy += clamp(-reaches[index].high, 0, float64(site.Share))
-				freeEnergy += max(reaches[index].high, 0) * site.Efficiency
 			}
+			freeEnergy += max(reaches[index].high, 0) * site.Efficiency
 		}
-		if target.Region == dispatch.FleetRegion { // The refill takes the unsold charge first.
+		if target.Region == dispatch.FleetRegion || !current.followsCall { // The refill takes the unsold charge first.
 			unsoldEnergy := max(freeEnergy-float64(target.Power)*variant.targetFactor*current.hours, 0)
 			fraction, missingEnergy = min(missingEnergy/max(unsoldEnergy, 1), 1), missingEnergy-unsoldEnergy
 		}

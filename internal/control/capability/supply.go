@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -142,6 +144,15 @@ func computeChargingHours(sites []Site, energy float64) (hours float64) {
 		hours += missing / rateSum
 	}
 	return hours
+}
+
+// EstimatePendingChargeTime returns the time in which the sites could charge all of their pending shares.
+func (s *Supply) EstimatePendingChargeTime() time.Duration {
+	var energy, rate float64
+	for index := range s.Sites {
+		energy, rate = energy+float64(s.Sites[index].pending), rate+s.Sites[index].getChargingRate()
+	}
+	return time.Duration(min(energy/max(rate, 1), fleet.ScheduleHorizon.Hours()) * float64(time.Hour))
 }
 
 // getChargingRate returns the positive power at which the site can store energy beside its present load.

@@ -58,7 +58,9 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 	state.effects = allocator.ComputeChargeEffects(sites, requirement)
 	// Admission assumes that all sites charge for the silent shares at once. Their expiry takes any charge that is
 	// present, so a site that charged later would leave its part to the sold charge of the others.
-	if len(l.State.Schedules.Open) > 0 && allocator.LacksChargeForFrozenShares(sites, requirement) {
+	getSold := func(site units.SiteIndex) units.WattHours { return l.sales.reservation.FindHolding(site).Sold }
+	if len(l.State.Schedules.Open) > 0 && l.sales.reservation != nil &&
+		allocator.LacksChargeForFrozenShares(sites, requirement, getSold) {
 		state.effects = slices.Repeat([]allocator.ChargeEffect{allocator.ReducesDeficit}, requirement.RegionCount)
 	}
 	deficit := requirement.Commitment

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
@@ -337,4 +338,46 @@ func TestOnlyAFleetOrderReplacesThePowerThatARegionLacks(t *testing.T) {
 			require.GreaterOrEqual(t, site.status.Power, units.Watts(0), "%s: power of %s", name, site.ID)
 		}
 	}
+}
+
+func TestOutdatedReservationMakesNoSiteChargeInACut(t *testing.T) {
+	m := newTightModel(200 * units.KilowattHour)
+	m.submitChange(newBlockSale("a", m.getTime().Wall.Add(time.Hour), time.Minute, units.Kilowatt))
+	m.setRegionCut(1, true)
+	m.runFor(8 * time.Second)
+	m.State.Schedules.Revision++
+	view := m.GetView(m.getTime())
+	requirement := allocator.Requirement{RegionCount: 2, Commitment: m.State.Ledger.ActiveCommitment, IsSplit: true}
+	m.leader.planCharging(view, m.leader.describeShares(view, true), requirement)
+	require.NotContains(t, m.leader.allocation.charging.effects, allocator.ReducesDeficit)
+}
+
+func TestDistantSaleInACutMakesNoOrderYield(t *testing.T) {
+	const power = 50 * units.Kilowatt
+	m := newSeededModel(modelFleet{[]int{3, 3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.setFreeEnergy(23 * units.KilowattHour)
+	sale := newBlockSale("a", m.getTime().Wall.Add(50*time.Second), time.Minute, 2*power)
+	m.submitChange(sale)
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 48 * time.Second}})
+	m.runFor(2 * time.Second)
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	m.submitChange(newBlockSale("b", m.getTime().Wall.Add(2*time.Hour), time.Minute, units.Kilowatt))
+	m.runFor(5 * time.Second)
+	require.Len(t, m.State.Schedules.Open, 2)
+	require.False(t, m.leader.sales.reservation.OverridesOrders)
+}
+
+func TestRegionalSaleFitsIfItsRegionCanChargeThePendingCommitment(t *testing.T) {
+	m := newTightModel(0)
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: 300 * units.Kilowatt}})
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(330 * units.KilowattHour)})
+	m.runFor(3 * time.Second)
+	start, power := m.getTime().Wall.Add(10*time.Minute), 100*units.Kilowatt
+	sale := newBlockSale("a", start, 2*time.Minute, power)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runStep()
+	require.Len(t, m.State.Schedules.Open, 1)
+	require.InDelta(t, 1, m.measureRegionalSale(start, 2*time.Minute, power), 0.02)
 }

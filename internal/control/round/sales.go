@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -21,6 +22,8 @@ const (
 	// unsoldPauseFactor is the ratio of the pause after a reservation without sold energy to the time that it took.
 	unsoldPauseFactor      = 30
 	maxReservationInterval = time.Minute
+	// maxExpiryDelay exceeds the time until the share of a silent site expires.
+	maxExpiryDelay = 2 * lease.Duration
 )
 
 var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
@@ -57,7 +60,7 @@ type SalesTask struct {
 	released units.WattHours
 	// isUnsold is set if no energy was sold at startedAt.
 	isUnsold bool
-	// replacesSilentShares is that of salesState at startedAt.
+	// replacesSilentShares is that of salesState at startedAt, or what the admitted request needs.
 	replacesSilentShares bool
 	// request is the change to admit. Without one, the task replaces reservation.
 	request     *fleet.Request
@@ -85,11 +88,21 @@ func (t *SalesTask) Run(read func(func(*View))) {
 		}
 		return
 	}
-	t.request.Admission = new(AdmitSchedule(read, t.request.Change.SetSchedule))
+	admission, needsEarlyCharge := admitSchedule(read, t.request.Change.SetSchedule)
+	t.request.Admission, t.replacesSilentShares = &admission, needsEarlyCharge
 }
 
 // AdmitSchedule returns the verdict on request. read is that of VisitSites.
-func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) (admission fleet.Admission) {
+func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) fleet.Admission {
+	admission, _ := admitSchedule(read, request)
+	return admission
+}
+
+// admitSchedule also reports whether it accepts a discharge that may start too soon for the sites to charge for it, and
+// for the silent shares, only after their expiry.
+func admitSchedule(
+	read func(func(*View)), request *fleet.ScheduleRequest,
+) (admission fleet.Admission, needsEarlyCharge bool) {
 	sale := capability.Sale{ID: request.ID, Intervals: request.Intervals}
 	var revision uint64
 	read(func(view *View) {
@@ -97,10 +110,18 @@ func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) (admi
 		sale.Scope, admission.Refusal = view.State.CheckSchedule(request, fleet.UnixMilli(view.Time.UnixMilli()))
 	})
 	if admission.Refusal == nil {
-		admission = ReadCapability(read).AdmitSchedule(sale)
+		inputs, reading := readCapability(read, false)
+		admission = inputs.AdmitSchedule(sale)
+		if admission.Refusal == nil && reading.needsSilentShares {
+			chargedAt := inputs.Position.Time.Add(maxExpiryDelay + inputs.EstimatePendingChargeTime())
+			for _, interval := range request.Intervals {
+				chargedAt += interval.End - interval.Start
+				needsEarlyCharge = needsEarlyCharge || interval.Power > 0 && interval.Start < chargedAt
+			}
+		}
 	}
 	admission.Revision = revision
-	return admission
+	return admission, needsEarlyCharge
 }
 
 // StartSalesTask returns the task that is due, or nil. The caller runs it and passes it to FinishSalesTask.
@@ -146,7 +167,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l := task.leader
 	if task.request != nil {
 		l.orders = append(l.orders, *task.request)
-		l.sales.replacesSilentShares = l.sales.replacesSilentShares || task.request.Admission.Refusal == nil
+		l.sales.replacesSilentShares = l.sales.replacesSilentShares || task.replacesSilentShares
 		return
 	}
 	interval := reservationIntervalPerStep * time.Duration(task.reservation.CountSteps())
