@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -380,4 +381,22 @@ func TestRegionalSaleFitsIfItsRegionCanChargeThePendingCommitment(t *testing.T) 
 	m.runStep()
 	require.Len(t, m.State.Schedules.Open, 1)
 	require.InDelta(t, 1, m.measureRegionalSale(start, 2*time.Minute, power), 0.02)
+}
+
+// The center has yet to see that the sites are silent, and so counts on their shares.
+func TestKnownIssueSaleInTheFirstSecondsOfACutFallsShort(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{3, 3, 3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.setFreeEnergy(10 * units.KilowattHour)
+	m.setRegionCut(3, true)
+	m.runStep()
+	start, power := m.getTime().Wall.Add(50*time.Second), 500*units.Kilowatt
+	sale := newBlockSale("a", start, 2*time.Minute, power)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runStep()
+	require.Len(t, m.State.Schedules.Open, 1)
+	fraction := m.measureRegionalSale(start, 2*time.Minute, power)
+	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
+	})
 }
