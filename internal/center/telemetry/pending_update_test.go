@@ -1,0 +1,81 @@
+package telemetry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// openRegisterStore has 40 minutes of idle readings, to each of which it applies edit.
+func openRegisterStore(t *testing.T, edit func(second int64, reading *Reading)) *testStore {
+	s := openMemoryStore(t)
+	s.applyEntry(encodeAdjustmentStart(1))
+	for second := int64(0); second < 2400; second += 2 {
+		reading := Reading{CorrectedUnixMilli: startUnixMilli + 1000*second}
+		reading.Sequence = uint64(second/2 + 1)
+		edit(second, &reading)
+		s.applyReadings(0, Live, reading)
+	}
+	return s
+}
+
+// The battery runs from 21 s to 51 s, time steps back at 100 s, and the register is updated at 180 s.
+func TestKnownIssueUpdateAfterAStepBackIsSettledTwice(t *testing.T) {
+	s := openRegisterStore(t, func(second int64, reading *Reading) {
+		if 21 < second && second < 51 {
+			reading.Power = 360_000
+		}
+		if second >= 100 {
+			reading.CorrectedUnixMilli -= 15_000
+		}
+		if second >= 180 {
+			reading.Discharged = 3_000
+		}
+	})
+	s.requireEnergies(map[[2]int64]int{{21, 51}: 3_000})
+	energy, _ := s.readEnergy(startUnixMilli+150_000, startUnixMilli+200_000)
+	expectedfailure.Run(t, "energy of the idle time", func(t require.TestingT) {
+		require.Zero(t, energy, "energy of the idle time")
+	})
+}
+
+// The register counts whole kWh. Each of two runs, 30 minutes apart, discharges 800 Wh.
+func TestKnownIssueRemainderOfACoarseRegisterIsSettledTwice(t *testing.T) {
+	var discharged units.WattHours
+	s := openRegisterStore(t, func(second int64, reading *Reading) {
+		if offset := second % 1800; 21 < offset && offset < 101 {
+			reading.Power, discharged = 36_000, discharged+20
+		}
+		reading.Discharged = discharged - discharged%units.KilowattHour
+	})
+	first, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+110_000)
+	second, _ := s.readEnergy(startUnixMilli+1_810_000, startUnixMilli+1_910_000)
+	expectedfailure.Run(t, "energy of both runs", func(t require.TestingT) {
+		require.LessOrEqual(t, first+second, discharged*11/10, "energy of both runs")
+	})
+}
+
+// The blackout ends at 251 s, and the register shows its energy in the next interval.
+func TestKnownIssueUpdateAfterABlackoutIsSold(t *testing.T) {
+	s := openRegisterStore(t, func(second int64, reading *Reading) {
+		if 221 < second && second < 251 {
+			reading.Power, reading.Flags = 360_000, wire.FlagIslanded
+		}
+		if second >= 310 {
+			reading.Discharged = 3_000
+		}
+	})
+	intervals, err := s.listUsage(0, allTime, nil)
+	require.NoError(t, err)
+	var exported units.WattHours
+	for _, usage := range intervals {
+		exported += usage.GetNet() - usage.Island
+	}
+	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
+		require.Zero(t, exported, "exported energy")
+	})
+}

@@ -1,0 +1,64 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (f *testFleet) expectLoweredReserve(expected units.WattHours) {
+	expectedfailure.Run(f.t, "client reserve", func(t require.TestingT) {
+		require.GreaterOrEqual(t, f.State.Ledger.Rows[0].ClientReserve, expected, "client reserve")
+	})
+}
+
+// The reported end precedes that of next week's raise, which cannot explain the reported reserve.
+func TestKnownIssueLaterRaiseHidesALostExtension(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 30*time.Second), "")
+	f.assertOutcome(newRaiseChange(30, f.getTime().Wall.AddDate(0, 0, 7), time.Hour), "")
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Hour), "")
+	f.advanceTime(10 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.advanceTime(30 * time.Second)
+	f.expectLoweredReserve(testCapacity * 70 / 100)
+}
+
+// The site charges at less than its registered power, so its floor rises before GetClaimedReserve does.
+func TestKnownIssueLostRaiseTakesTheEndOfAShorterOne(t *testing.T) {
+	f := newTestFleet(t)
+	f.sites[0].status.RatedPower = testRatedPower / 10
+	f.assertOutcome(newRaiseChange(25, f.getTime().Wall, time.Minute), "")
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(50, f.getTime().Wall.Add(3*time.Hour), time.Hour), "")
+	f.advanceTime(10 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	adopted := f.State.Ledger.Rows[0].ClientReserve
+	require.Greater(t, adopted, testCapacity*30/100)
+	f.advanceTime(time.Minute)
+	f.expectLoweredReserve(adopted)
+}
+
+// HoldsEndedRaise keeps only GetHighestClaimedReserve, which assumes the registered power.
+func TestKnownIssueEndOfALowerRaiseReleasesTheFloorOfAnother(t *testing.T) {
+	f := newTestFleet(t)
+	f.sites[0].status.RatedPower = testRatedPower / 10
+	lowerRaise := f.assertOutcome(newRaiseChange(25, f.getTime().Wall, time.Hour), "").Raise
+	f.assertOutcome(newRaiseChange(50, f.getTime().Wall.Add(3*time.Hour), time.Hour), "")
+	f.advanceTime(10 * time.Second)
+	held := f.State.Ledger.Rows[0].ClientReserve
+	require.Greater(t, held, testCapacity*30/100)
+	f.assertOutcome(fleet.Change{EndRaise: lowerRaise}, "")
+	for step := 0; step < 100 && f.State.Ledger.Rows[0].ClientReserve >= held; step++ {
+		f.advanceTime(100 * time.Millisecond)
+	}
+	f.expectLoweredReserve(held)
+}
