@@ -142,6 +142,9 @@ func (t *transaction) applyRaiseRound() {
 	if t.command.EvidenceTerm == t.term {
 		for _, release := range t.command.ReleasedReserves {
 			t.addTemporaryReserve(release.Site, -min(release.Value, t.GetExcessReserve(release.Site)))
+			if release.Value == 0 { // The leader has found that an active raise needs the rest.
+				t.Sites[release.Site].HoldsEndedRaise = false
+			}
 		}
 	}
 	if t.command.Kind == KindDispatch { // An order never waits for a pass over the fleet.

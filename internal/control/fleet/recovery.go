@@ -69,8 +69,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
 	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
 	reported := enforced.ClientReserve
-	savedEnd, _ := t.getRaiseEnds(index, regular)
-	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
+	outlastsSavedRaises := raise.Until > max(t.getRaiseEnd(index, regular, reported), t.command.Time)
 	if reported != saved.ClientReserve && reported != site.RaiseTarget || outlastsSavedRaises {
 		regular = max(regular, reported)
 	}
@@ -80,15 +79,25 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	}
 }
 
-// getRaiseEnds returns the latest end of a site's active raises, and of those that already claim more than regular.
-func (s *State) getRaiseEnds(index units.SiteIndex, regular units.WattHours) (latest, latestClaiming UnixMilli) {
+// getRaiseEnd returns the latest end of the active raises that account for a site's reserve: those that already claim
+// more than regular, and the first that is due with such a target, as a slow site starts early. Without any, all count.
+func (s *State) getRaiseEnd(index units.SiteIndex, regular, reserve units.WattHours) UnixMilli {
+	var latest, latestClaiming UnixMilli
+	var first *Raise
 	for raise := range s.Raises.ListActive(index) {
 		latest = max(latest, raise.Until)
 		if s.GetClaimedReserve(raise, index) > regular {
 			latestClaiming = max(latestClaiming, raise.Until)
 		}
+		if raise.GetTarget(s.Ledger.Rows[index].Capacity) >= reserve &&
+			(first == nil || raise.ReadyBy < first.ReadyBy) {
+			first = raise
+		}
 	}
-	return latest, latestClaiming
+	if first != nil {
+		latestClaiming = max(latestClaiming, first.Until)
+	}
+	return cmp.Or(latestClaiming, latest)
 }
 
 // describeRaises returns the client reserve that remains after all raises of a site, and the end of the last one.
@@ -100,8 +109,10 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 		result.Until = max(result.Until, 1) // Without an active raise, the end has passed.
 	}
 	if result.Until != 0 {
-		latest, latestClaiming := s.getRaiseEnds(index, result.RegularReserve)
-		result.Until = max(result.Until, cmp.Or(latestClaiming, latest))
+		result.Until = max(
+			result.Until,
+			s.getRaiseEnd(index, result.RegularReserve, s.Ledger.Rows[index].ClientReserve),
+		)
 	}
 	return result
 }

@@ -7,18 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func (f *testFleet) expectLoweredReserve(expected units.WattHours) {
-	expectedfailure.Run(f.t, "client reserve", func(t require.TestingT) {
-		require.GreaterOrEqual(t, f.State.Ledger.Rows[0].ClientReserve, expected, "client reserve")
-	})
+func (f *testFleet) requireMinReserve(expected units.WattHours) {
+	require.GreaterOrEqual(f.t, f.State.Ledger.Rows[0].ClientReserve, expected, "client reserve")
 }
 
 // The reported end precedes that of next week's raise, which cannot explain the reported reserve.
-func TestKnownIssueLaterRaiseHidesALostExtension(t *testing.T) {
+func TestLaterRaiseHidesNoLostExtension(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 30*time.Second), "")
 	f.assertOutcome(newRaiseChange(30, f.getTime().Wall.AddDate(0, 0, 7), time.Hour), "")
@@ -28,11 +25,11 @@ func TestKnownIssueLaterRaiseHidesALostExtension(t *testing.T) {
 	f.recoverFrom(snapshot)
 	f.confirmCommitment()
 	f.advanceTime(30 * time.Second)
-	f.expectLoweredReserve(testCapacity * 70 / 100)
+	f.requireMinReserve(testCapacity * 70 / 100)
 }
 
 // The site charges at less than its registered power, so its floor rises before GetClaimedReserve does.
-func TestKnownIssueLostRaiseTakesTheEndOfAShorterOne(t *testing.T) {
+func TestLostRaiseOutlastsAShorterOne(t *testing.T) {
 	f := newTestFleet(t)
 	f.sites[0].status.RatedPower = testRatedPower / 10
 	f.assertOutcome(newRaiseChange(25, f.getTime().Wall, time.Minute), "")
@@ -44,11 +41,11 @@ func TestKnownIssueLostRaiseTakesTheEndOfAShorterOne(t *testing.T) {
 	adopted := f.State.Ledger.Rows[0].ClientReserve
 	require.Greater(t, adopted, testCapacity*30/100)
 	f.advanceTime(time.Minute)
-	f.expectLoweredReserve(adopted)
+	f.requireMinReserve(adopted)
 }
 
-// HoldsEndedRaise keeps only GetHighestClaimedReserve, which assumes the registered power.
-func TestKnownIssueEndOfALowerRaiseReleasesTheFloorOfAnother(t *testing.T) {
+// GetHighestClaimedReserve assumes the registered power, and so is below the floor that the later raise needs.
+func TestEndOfALowerRaiseKeepsTheFloorOfAnother(t *testing.T) {
 	f := newTestFleet(t)
 	f.sites[0].status.RatedPower = testRatedPower / 10
 	lowerRaise := f.assertOutcome(newRaiseChange(25, f.getTime().Wall, time.Hour), "").Raise
@@ -60,5 +57,6 @@ func TestKnownIssueEndOfALowerRaiseReleasesTheFloorOfAnother(t *testing.T) {
 	for step := 0; step < 100 && f.State.Ledger.Rows[0].ClientReserve >= held; step++ {
 		f.advanceTime(100 * time.Millisecond)
 	}
-	f.expectLoweredReserve(held)
+	f.requireMinReserve(held)
+	require.Nil(t, f.State.Raises.Find(lowerRaise), "the ended raise is complete")
 }

@@ -80,7 +80,7 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 		case l.State.Sites[site].RaiseTarget > row.ClientReserve && l.planSiteRaise(view, site, command):
 		case excess == 0 || l.State.AwaitsCommitment: // A lost entry may have extended the raise.
 		case row.State == escrow.NeverLeased || l.checks.hasAnswered(state.check, &view.Records[site], view.Now):
-			command.ReleasedReserves.Add(site, excess)
+			command.ReleasedReserves.Add(site, min(excess, max(row.ClientReserve-view.getDueReserve(site), 0)))
 		}
 	}
 	if len(command.ReleasedReserves) > 0 && l.checks.findSplit(state.check, view) == "" {
@@ -89,6 +89,18 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 		command.ReleasedReserves = nil
 	}
 	return command
+}
+
+// getDueReserve is State.GetHighestClaimedReserve for the power at which the site can really charge.
+func (v *View) getDueReserve(site units.SiteIndex) (reserve units.WattHours) {
+	for raise := range v.State.Raises.ListActive(site) {
+		reserve = max(reserve, v.getRaiseTarget(raise, site)-v.getRaiseSlack(raise, site))
+	}
+	return reserve
+}
+
+func (v *View) getRaiseSlack(raise *fleet.Raise, site units.SiteIndex) units.WattHours {
+	return fleet.ComputeRaiseSlack(raise.ReadyBy.Time().Sub(v.Time), v.getMaxChargePower(site))
 }
 
 // planSiteRaise makes a site's floor follow its charge, because a floor above the charge forces full power.
@@ -121,7 +133,7 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 		case remaining <= forcedChargeMargin || isUrgent:
 			reserve = max(reserve, target)
 		case isChargeKnown && target > row.ClientReserve && l.State.Calls.GetActive() == nil:
-			slack := fleet.ComputeRaiseSlack(remaining, view.getMaxChargePower(site))
+			slack := view.getRaiseSlack(raise, site)
 			if held := target - max(deficit+peakEnergy, slack); held == target || held >= row.ClientReserve+step {
 				reserve = max(reserve, held)
 			}
@@ -139,8 +151,7 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 // room, which leaves the other sites the time to charge for it.
 func (v *View) hasNearRaise(site units.SiteIndex) bool {
 	for raise := range v.State.Raises.ListActive(site) {
-		slack := fleet.ComputeRaiseSlack(raise.ReadyBy.Time().Sub(v.Time), v.getMaxChargePower(site))
-		if slack < v.GetCapacity(site) {
+		if v.getRaiseSlack(raise, site) < v.GetCapacity(site) {
 			return true
 		}
 	}
