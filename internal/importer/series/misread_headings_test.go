@@ -4,29 +4,47 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueOffsetOfAnExportDateShiftsTheRows(t *testing.T) {
-	start := readLoadStart("Export time: 2026-08-01 UTC+01:00|Time", "America/New_York")
-	expectedfailure.Run(t, "start of the rows", func(t require.TestingT) {
-		require.Equal(t, readLoadStart("Time", "America/New_York"), start, "start of the rows")
-	})
+func TestOffsetOfAnExportDateDoesNotShiftTheRows(t *testing.T) {
+	for title, expected := range map[string]string{
+		"Export time: 2026-08-01 UTC+01:00":               "00:00",
+		"Export date: 2026-08-01 (GMT-08:00)":             "00:00",
+		"Run date 2026-08-01 (GMT+0100)":                  "00:00",
+		"Export time: 2026-08-01 CEST (UTC+02:00)":        "00:00",
+		"Export time: 2026-08-01 (+01:00)":                "00:00",
+		"Created date 2026-08-01 GMT+01:00; times in UTC": "20:00",
+		"Delivery date 2026-08-01 UTC+01:00 hours":        "19:00",
+		"Generation date 2026-08-01 (UTC+01:00)":          "is not America/New_York",
+		"Run date 2026-08-01 (UTC+01:00) all times":       "is not America/New_York",
+		"Run date: 2026-08-01 UTC+01:00 timestamps":       "is not America/New_York",
+	} {
+		assert.Contains(t, readLoadStart(title+"|Time", "America/New_York"), expected, title)
+	}
 }
 
-func TestKnownIssuePriceIsReadInAnotherUnit(t *testing.T) {
-	for _, text := range []string{
-		"utc,Price (c €/kWh)|@0,12.5|@1,25",
-		"utc,Price per kWh (mils)|@0,125|@1,250",
-		"utc,Tariff (C) incl VAT (kr/kWh)|@0,0.125|@1,0.25",
+func TestPriceWithAnAmbiguousSubunitIsRefused(t *testing.T) {
+	for _, header := range []string{
+		"utc,Price (c €/kWh)", "utc,Price (c EUR/kWh)", "utc,PRICE (C EUR/KWH)", "utc,Price (c) USD/kWh",
+		"utc,Price (m$/kWh)", "utc,Price (c€/MWh)", "utc,Price per kWh (mils)", "utc,Price per kWh (paise)",
+		"All prices in paise|utc,Price per kWh", "utc,Price (P) incl tax per kWh in EUR",
+		"utc,Price (P) excl VAT (JPY/kWh)", "utc,Price (p) excl VAT (JPY/kWh)", "utc,Tariff (C) incl VAT (kr/kWh)",
+		"utc,Tariff (c) incl VAT (kr/kWh)", "utc,Tariff (C) ex VAT per kWh",
 	} {
-		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
-		expectedfailure.Run(t, text, func(t require.TestingT) {
-			if err == nil {
-				require.Equal(t, []float64{125, 250}, file.Values, text)
-			}
-		})
+		_, err := ReadPrices(strings.NewReader(expandTimes(header+"|@0,12.5|@1,25")), Options{})
+		assert.ErrorContains(t, err, "may state a fraction of a currency; set --price-unit", header)
+	}
+}
+
+func TestLetterInANameDoesNotChangeThePriceUnit(t *testing.T) {
+	for heading, expected := range map[string]float64{
+		"Tariff C €/kWh": 5000, "zone c $/MWh": 5, "mid-c $/MWh": 5, "Tariff (C) p/kWh": 50, "Price/kWh (p)": 50,
+		"Price (c€/kWh)": 50,
+	} {
+		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{})
+		require.NoError(t, err, heading)
+		assert.Equal(t, []float64{expected, expected}, file.Values, heading)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/currency"
@@ -16,6 +17,10 @@ const (
 	priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
 	centsWords    = `¢|[öø]re\b|\b((euro?|us)?cents?|centimes?|c[eé]ntimos?|centavos?|centesimi|pence|rappen|grosz[ey]?)\b`
 	locationKinds = `zone|hub|node|area|region|building|plan|block`
+	currencyWords = `euros?|dollars?|pounds?|francs?|fr|kr|kron[aeo]r?|zł|kč|yen|rs|r`
+	// otherSubunitWords are fractions of a currency that may also be names.
+	otherSubunitWords = `mill?s?|millimes?|pais[ae]s?|[fs]en|fils|satang|kope[ck]+s?|kurus|stotinki|bani|agorot|` +
+		`halalas?|baisas?|kobo|piast(re|er)s?|(hundred|thousand)ths?`
 	// unitSuffix matches what follows a unit, and not a name.
 	unitSuffix = ` ?($|[^ \pL]|(per|kwh|(in|ex)c(l|luding)?|ex)\b)`
 )
@@ -34,17 +39,23 @@ var (
 	millsPattern = regexp.MustCompile(`\bmills? ?/ ?(k?wh|kilo)|(^|[(\[])mills? (per )?(k?wh|kilo)|` +
 		`(\b(in|us|units?|price|rate|cost|lmp)|wh|[(\[])\W*\bmills` + unitSuffix)
 	// ambiguousCentsPattern matches a letter that is either a subunit or a name.
-	ambiguousCentsPattern = regexp.MustCompile(`[(\[][cp][)\]]|\b[cp] (/|per\b|kwh)`)
-	millsWordPattern      = regexp.MustCompile(`\bmills?\b`)
+	ambiguousCentsPattern  = regexp.MustCompile(`[(\[][cp][)\]]|\b[cp] (/|per\b|kwh)`)
+	subunitWordPattern     = regexp.MustCompile(`\b(` + otherSubunitWords + `)\b`)
+	bracketedLetterPattern = regexp.MustCompile(`(?i)[(\[][cp][)\]]`)
+	// prefixedCurrencyPattern matches a unit such as c €/kWh or m$/kWh in its original case, and not "Tariff C €/kWh".
+	prefixedCurrencyPattern = regexp.MustCompile(
+		`((^|[ (\[])[cpm][.)\]]?|[(\[][CP]\.? ) ?([$€£]|(?i:usd|euros?|eur|gbp|aud|cad|nzd|chf)\b)`)
+	currencyWordPattern = regexp.MustCompile(`(?i)^(` + currencyWords + `)$`)
 	// letteredNamePattern matches a letter that names a location.
 	letteredNamePattern = regexp.MustCompile(`\b(` + locationKinds + `) [(\[]?[cp]([)\] ]|$)`)
 	subunitPattern      = regexp.MustCompile(
-		centsWords + `|\b(in|unit:?|price) mills\b|\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
+		centsWords + `|\b(in|unit:?|price) (mill?s|pais[ae])\b|` +
+			`\b(ct|cts|eurct|ore|rp|snt|c|p)/|\bcts? per\b|^(ct|cts|mills?)$`,
 	)
 	// numeratorPattern has a group for the word before the slash of a price per kWh or Wh.
 	numeratorPattern = regexp.MustCompile(`(\pL+)\.? ?/ ?k?wh`)
 	wholeUnitPattern = regexp.MustCompile(
-		`^(euros?|dollars?|pounds?|francs?|fr|kr|kron[aeo]r?|zł|kč|yen|rs|r|us|prices?|preis|prix|pris|rate|cost|value)$`,
+		`^(` + currencyWords + `|us|prices?|preis|prix|pris|rate|cost|value)$`,
 	)
 	currencySignPattern = regexp.MustCompile(`[$€£]|\b(usd|eur|gbp|aud)\b`)
 )
@@ -64,7 +75,7 @@ func statesMills(words string) bool {
 // hasAmbiguousSubunit reports whether text has a word or a letter that may be either a subunit or a name.
 func hasAmbiguousSubunit(text string) bool {
 	words := splitWords(locationNamePattern.ReplaceAllString(text, ""))
-	return millsWordPattern.MatchString(words) ||
+	return subunitWordPattern.MatchString(words) ||
 		ambiguousCentsPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
 }
 
@@ -75,6 +86,26 @@ func statesCents(text string) bool {
 	isAbbreviated := currencyCentsPattern.MatchString(text) ||
 		centsSymbolPattern.MatchString(words) && !wholeNumeratorPattern.MatchString(words)
 	return centsPattern.MatchString(words) || isAbbreviated && findWattUnit(words).factor <= 1
+}
+
+// hasAmbiguousCentsLetter reports whether statesCents(text) depends on a letter in brackets that may be a name,
+// because it is a capital or because text names a currency.
+func hasAmbiguousCentsLetter(text string) bool {
+	remainder := bracketedLetterPattern.ReplaceAllStringFunc(text, func(letter string) string {
+		if strings.ContainsAny(letter, "CP") || namesCurrency(text) {
+			return "()"
+		}
+		return letter
+	})
+	return statesCents(text) && !statesCents(remainder)
+}
+
+func namesCurrency(text string) bool {
+	words := strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) })
+	return currencySignPattern.MatchString(splitWords(text)) || slices.ContainsFunc(words, func(word string) bool {
+		_, err := currency.ParseISO(word)
+		return err == nil && word == strings.ToUpper(word) || currencyWordPattern.MatchString(word)
+	})
 }
 
 func parsePriceUnit(text string) unit {
@@ -113,7 +144,8 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 		}
 	}
 	if slices.ContainsFunc(texts, func(text string) bool {
-		return parsePriceUnit(text) == stated && (statesCents(text) || statesMills(splitWords(text)))
+		return parsePriceUnit(text) == stated && !hasAmbiguousCentsLetter(text) &&
+			(statesCents(text) || statesMills(splitWords(text)))
 	}) {
 		return nil
 	}
@@ -125,6 +157,8 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 			return fmt.Errorf("%.60q is not UTF-8, so its currency is unknown; save the file as CSV UTF-8, or set %s",
 				text, priceUnitHint)
 		case subunitPattern.MatchString(words) || hasUnknownNumerator(words),
+			parsePriceUnit(text) == stated && hasAmbiguousCentsLetter(text),
+			isUnitText && prefixedCurrencyPattern.MatchString(letteredNamePattern.ReplaceAllString(text, "")),
 			stated.factor >= perKWh && isUnitText && hasAmbiguousSubunit(text):
 			return fmt.Errorf("%.60q may state a fraction of a currency; set %s", text, priceUnitHint)
 		}

@@ -21,8 +21,9 @@ type statedZone struct {
 
 const (
 	ambiguousLabels = `eastern|central|mountain|pacific|wes?t`
-	// zonedDate has a group for the zone of a date without a time of day.
-	zonedDate = `(?:time(?:stamp)?|date)\W*\d[-\d/. ]*\(?(utc|gmt|(?-i:[A-Z]{1,3}T))\b`
+	// zonedDate has a group for the zone of a date without a time of day. The group includes the UTC offset.
+	zonedDate = `(?:time(?:stamp)?|date)\W*\d[-\d/. ]*\(?((?:utc|gmt|(?-i:[A-Z]{1,3}T))\b` +
+		`(?: ?\(?(?:utc|gmt)? ?[-+−–] ?\d\d?(?:[:.]?\d\d)?\b)?|[-+−–]\d\d:\d\d)`
 )
 
 var (
@@ -52,7 +53,7 @@ var (
 		`(?i)\b(export|download|creat|generat|updat|print|run|extract)\w* ` + zonedDate)
 	// ambiguousZonePattern has a group for the zone in each of its forms. A generation date may be that of the energy.
 	ambiguousZonePattern = regexp.MustCompile(`(?i)\bgeneration ` + zonedDate + `|` + zonedDate +
-		`\)? (?:times|time ?stamps|hours)\b|(?:^|\b(?:are|is|in) |: )local\b.*\b(utc|gmt)\b`)
+		`\)? (?:for )?(?:all )?(?:times|time ?stamps|hours)\b|(?:^|\b(?:are|is|in) |: )local\b.*\b(utc|gmt)\b`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
 	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
 	// otherWordPattern matches words that only look like the abbreviation of a zone.
@@ -188,7 +189,7 @@ func removeNames(caption string) string {
 // findAmbiguousZone returns a zone of caption that may or may not be that of the rows, so it must match their location.
 func findAmbiguousZone(caption string) string {
 	match := ambiguousZonePattern.FindStringSubmatch(negatedOffsetPattern.ReplaceAllString(caption, ""))
-	if match == nil || parseStatedZone(caption).offset != 0 {
+	if match == nil || parseStatedZone(creationTimePattern.ReplaceAllString(caption, "")).offset != 0 {
 		return ""
 	}
 	return strings.Join(match[1:], "")
