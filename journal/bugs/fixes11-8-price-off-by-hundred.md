@@ -10,5 +10,6 @@
 - **Test:** `TestPriceWithAnAmbiguousSubunitIsRefused` failed without the fix.
 - **Rejected or left:** A subunit outside `otherSubunitWords` is still read as whole currency in `Price per kWh (name)`.
   Refusing every unknown word there would also refuse `(net)` and `(peak)`.
+  `TestKnownIssueUnlistedSubunitIsReadAsWholeCurrency` shows it.
 - **Cost:** These headings need `--price-unit`, and so do `PRICE PER KWH (P)` and `GBP price per kWh (p)`, which were read
   correctly.
