@@ -224,8 +224,10 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 			_, err = q.loadNeighbor(number, 1)
 		}
 	}
-	curve.buildPasses()
-	q.hasLag = q.hasLag || slices.ContainsFunc(curve.passes, meterPass.mayHaveLag)
+	// A remainder that the first interval's window does not reveal would count as energy in a later interval.
+	if curve.buildPasses(q.firstInterval.ToUnixMilli + lagSearchMargin.Milliseconds()) {
+		q.hasLag = true
+	}
 	return isExpired, err
 }
 

@@ -30,7 +30,7 @@ type curvePoint struct {
 	batteryPower units.Watts
 }
 
-// meterPass holds successive points whose times ascend.
+// meterPass holds successive points whose times ascend. Only hasSlowRegister and estimateLags accept steps back.
 type meterPass []curvePoint
 
 // meterCurve holds the points of one site near one TotalInterval. rows and totals are reused memory.
@@ -95,9 +95,14 @@ func (c *meterCurve) sortPoints() {
 	c.points = slices.CompactFunc(c.points, func(a, b curvePoint) bool { return comparePoints(a, b) == 0 })
 }
 
-// buildPasses divides the loaded points into passes, and computes their energies.
-func (c *meterCurve) buildPasses() {
+// buildPasses divides the loaded points into passes, and computes their energies. It reports whether a register may lag.
+// lagSearchEnd is the searchEnd of estimateLags.
+func (c *meterCurve) buildPasses(lagSearchEnd int64) (mayHaveLag bool) {
 	c.sortPoints()
+	hasSlowRegister := meterPass(c.points).hasSlowRegister()
+	if hasSlowRegister { // An update stays pending across a step back.
+		meterPass(c.points).estimateLags(lagSearchEnd)
+	}
 	c.passes = c.passes[:0]
 	for first, end := 0, 1; first < len(c.points); first, end = end, end+1 {
 		for end < len(c.points) && c.points[end].time >= c.points[end-1].time {
@@ -108,15 +113,12 @@ func (c *meterCurve) buildPasses() {
 			// As in the totals, the energy between the readings around a step belongs to the later one.
 			previous := c.points[first-1]
 			previous.time, previous.islandEnergy = pass[0].time-lease.ReportInterval.Milliseconds(), 0
-			previous.lag = Energy{}
 			pass = append(meterPass{previous}, pass...)
-		}
-		if pass.hasSlowRegister() {
-			pass.estimateLags()
 		}
 		pass.sumEnergies()
 		c.passes = append(c.passes, pass)
 	}
+	return hasSlowRegister || slices.ContainsFunc(c.passes, meterPass.mayHaveLag)
 }
 
 func (p meterPass) sumEnergies() {
@@ -168,7 +170,10 @@ func isGap(before, after *curvePoint) bool {
 // computeValue returns the value at a time in the interval that ends at end. Its Net is relative to the last point
 // before end. A time that calendar time passed twice has the energy of both passes.
 func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue) {
-	for _, pass := range c.passes {
+	for passIndex, pass := range c.passes {
+		if passIndex > 0 { // The previous pass counts the lag with which this one starts.
+			value.Net -= pass[0].lag.GetNet()
+		}
 		last := &pass[max(pass.findPoint(end)-1, 0)]
 		value.Net -= last.net - last.lag.GetNet()
 		index := pass.findPoint(at)

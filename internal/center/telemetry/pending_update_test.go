@@ -24,7 +24,7 @@ func openRegisterStore(t *testing.T, edit func(second int64, reading *Reading)) 
 }
 
 // The battery runs from 21 s to 51 s, time steps back at 100 s, and the register is updated at 180 s.
-func TestKnownIssueUpdateAfterAStepBackIsSettledTwice(t *testing.T) {
+func TestUpdateAfterAStepBackIsSettledOnce(t *testing.T) {
 	s := openRegisterStore(t, func(second int64, reading *Reading) {
 		if 21 < second && second < 51 {
 			reading.Power = 360_000
@@ -36,26 +36,41 @@ func TestKnownIssueUpdateAfterAStepBackIsSettledTwice(t *testing.T) {
 			reading.Discharged = 3_000
 		}
 	})
-	s.requireEnergies(map[[2]int64]int{{21, 51}: 3_000})
-	energy, _ := s.readEnergy(startUnixMilli+150_000, startUnixMilli+200_000)
-	expectedfailure.Run(t, "energy of the idle time", func(t require.TestingT) {
-		require.Zero(t, energy, "energy of the idle time")
-	})
+	s.requireEnergies(map[[2]int64]int{{21, 51}: 3_000, {60, 90}: 0, {90, 150}: 0, {150, 200}: 0, {10, 2000}: 3_000})
 }
 
-// The register counts whole kWh. Each of two runs, 30 minutes apart, discharges 800 Wh.
-func TestKnownIssueRemainderOfACoarseRegisterIsSettledTwice(t *testing.T) {
+// openCoarseRegisterStore has a register that counts whole kWh. Each of two runs, 30 minutes apart, discharges 800 Wh.
+func openCoarseRegisterStore(t *testing.T) *testStore {
 	var discharged units.WattHours
-	s := openRegisterStore(t, func(second int64, reading *Reading) {
+	return openRegisterStore(t, func(second int64, reading *Reading) {
 		if offset := second % 1800; 21 < offset && offset < 101 {
 			reading.Power, discharged = 36_000, discharged+20
 		}
 		reading.Discharged = discharged - discharged%units.KilowattHour
 	})
-	first, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+110_000)
-	second, _ := s.readEnergy(startUnixMilli+1_810_000, startUnixMilli+1_910_000)
-	expectedfailure.Run(t, "energy of both runs", func(t require.TestingT) {
-		require.LessOrEqual(t, first+second, discharged*11/10, "energy of both runs")
+}
+
+func TestRemainderOfACoarseRegisterIsSettledOnce(t *testing.T) {
+	s := openCoarseRegisterStore(t)
+	s.requireEnergies(map[[2]int64]int{
+		{10, 110}: 800, {1810, 1910}: 800, {800, 1000}: 0, {1100, 1300}: 0, {1400, 1810}: 0,
+	})
+	energy, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+1_910_000)
+	require.InDelta(t, 1_600, int64(energy), 20, "energy of both runs, to within that of one reading")
+}
+
+// The register starts with a remainder of 800 Wh, and the period's only run, of 800 Wh, starts after 30 minutes.
+func TestKnownIssueRemainderBeforeALongIdleStartIsSettledTwice(t *testing.T) {
+	discharged := units.WattHours(800)
+	s := openRegisterStore(t, func(second int64, reading *Reading) {
+		if 1821 < second && second < 1901 {
+			reading.Power, discharged = 36_000, discharged+20
+		}
+		reading.Discharged = discharged - discharged%units.KilowattHour
+	})
+	energy, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+1_910_000)
+	expectedfailure.Run(t, "energy of the run", func(t require.TestingT) {
+		require.EqualValues(t, 800, energy, "energy of the run")
 	})
 }
 

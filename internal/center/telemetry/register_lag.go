@@ -14,6 +14,8 @@ const (
 	lagSearchMargin = 15 * time.Minute
 	// lagErrorDivisor is the ratio of an integral of measured power to the bound on its error.
 	lagErrorDivisor = 10
+	// maxRegisterResolution is the coarsest resolution for which a register's remainder is estimated in full.
+	maxRegisterResolution = units.KilowattHour
 )
 
 // registerDirection is the sign of the power that a register counts.
@@ -53,9 +55,17 @@ func (p meterPass) getUpdate(direction registerDirection, index int) (_ units.Wa
 	return *direction.selectRegister(&p[index].registers) - *direction.selectRegister(&p[index-1].registers), true
 }
 
-// getSampledDuration returns the time from the previous point to the one at index, or 0 across a gap.
+// getDuration returns the time from the previous point to the one at index, or lease.ReportInterval across a step back.
+func (p meterPass) getDuration(index int) time.Duration {
+	if p[index].time < p[index-1].time {
+		return lease.ReportInterval
+	}
+	return time.Duration(p[index].time-p[index-1].time) * time.Millisecond
+}
+
+// getSampledDuration is getDuration, but 0 across a gap.
 func (p meterPass) getSampledDuration(index int) time.Duration {
-	if duration := time.Duration(p[index].time-p[index-1].time) * time.Millisecond; duration <= MaxMeterGap {
+	if duration := p.getDuration(index); duration <= MaxMeterGap {
 		return duration
 	}
 	return 0
@@ -65,9 +75,12 @@ func (p meterPass) getSampledDuration(index int) time.Duration {
 // one of them to the next, starting over MaxMeterGap before the last.
 func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	var energyWh float64
-	for index := 1; index < len(p) && p[len(p)-1].time-p[index-1].time > MaxMeterGap.Milliseconds(); index++ {
-		power := min(direction.getPower(&p[index-1]), direction.getPower(&p[index]))
-		energyWh += float64(power) * p.getSampledDuration(index).Hours()
+	var age time.Duration
+	for index := len(p) - 1; index > 0; index-- {
+		if age += p.getDuration(index); age > MaxMeterGap {
+			power := min(direction.getPower(&p[index-1]), direction.getPower(&p[index]))
+			energyWh += float64(power) * p.getSampledDuration(index).Hours()
+		}
 	}
 	return energyWh > float64(registerResolution)
 }
@@ -101,23 +114,56 @@ func (p meterPass) mayHaveLag() bool {
 	return p.hasSlowRegister()
 }
 
+// integratePower returns the energy in direction, in Wh, from the previous point to the one at index.
+func (p meterPass) integratePower(direction registerDirection, index int) float64 {
+	powerSum := direction.getPower(&p[index-1]) + direction.getPower(&p[index])
+	return float64(powerSum) / 2 * p.getSampledDuration(index).Hours()
+}
+
+// inferResolution returns the highest power of ten, up to maxRegisterResolution, that divides all updates in p.
+func (p meterPass) inferResolution(direction registerDirection) units.WattHours {
+	resolution := maxRegisterResolution
+	for index := 1; index < len(p); index++ {
+		for update, _ := p.getUpdate(direction, index); update%resolution != 0; {
+			resolution /= 10
+		}
+	}
+	return resolution
+}
+
+// estimateRemainder returns the energy below the register's resolution at the first point, in Wh: the part of the first
+// update that the power does not explain. It is 0 if that update follows a gap, or is not before searchEnd.
+func (p meterPass) estimateRemainder(direction registerDirection, searchEnd int64) float64 {
+	count := p.countUnchanged(direction)
+	update, exists := p.getUpdate(direction, count)
+	if !exists || p[count].time >= searchEnd || p.getSampledDuration(count) == 0 {
+		return 0
+	}
+	remainderWh := float64(update)
+	for index := 1; index <= count; index++ {
+		remainderWh -= p.integratePower(direction, index)
+	}
+	return min(max(remainderWh, 0), float64(p.inferResolution(direction)-1))
+}
+
 // estimateLags sets each point's lag to the integral of the power since the register's last update. It is at most the
-// next update, so it only moves metered energy to an earlier time.
-func (p meterPass) estimateLags() {
+// next update, so it only moves metered energy to an earlier time. The lags start at estimateRemainder(searchEnd).
+func (p meterPass) estimateLags(searchEnd int64) {
 	for _, direction := range registerDirections {
 		var count int
+		energyWh := p.estimateRemainder(direction, searchEnd)
+		*direction.selectRegister(&p[0].lag) = units.WattHours(energyWh)
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {
 			count = remaining.countUnchanged(direction)
 			update, hasUpdate := remaining.getUpdate(direction, count)
-			var energyWh float64
 			for index := 1; index < count; index++ {
-				powerSum := direction.getPower(&remaining[index-1]) + direction.getPower(&remaining[index])
-				energyWh += float64(powerSum) / 2 * remaining.getSampledDuration(index).Hours()
+				energyWh += remaining.integratePower(direction, index)
 				if hasUpdate {
 					energyWh = min(energyWh, float64(max(update, 0)))
 				}
 				*direction.selectRegister(&remaining[index].lag) = units.WattHours(energyWh)
 			}
+			energyWh = 0
 		}
 	}
 }
