@@ -69,8 +69,10 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
 	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
 	reported := enforced.ClientReserve
-	outlastsSavedRaises := raise.Until > max(t.getRaiseEnd(index, regular, reported), t.command.Time)
-	if reported != saved.ClientReserve && reported != site.RaiseTarget || outlastsSavedRaises {
+	savedEnd := t.getRaiseEnd(index, regular, reported)
+	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
+	isSavedTarget := reported == site.RaiseTarget && (raise.Until <= t.command.Time || raise.Until == savedEnd)
+	if reported != saved.ClientReserve && !isSavedTarget || outlastsSavedRaises {
 		regular = max(regular, reported)
 	}
 	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}

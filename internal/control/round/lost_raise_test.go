@@ -60,3 +60,18 @@ func TestEndOfALowerRaiseKeepsTheFloorOfAnother(t *testing.T) {
 	f.requireMinReserve(held)
 	require.Nil(t, f.State.Raises.Find(lowerRaise), "the ended raise is complete")
 }
+
+func TestLostRaiseOutlastsACancelledOneOfTheSameLevel(t *testing.T) {
+	f := newTestFleet(t)
+	laterRaise := f.assertOutcome(newRaiseChange(70, f.getTime().Wall.AddDate(0, 0, 7), time.Hour), "").Raise
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, 2*time.Minute), "")
+	f.advanceTime(10 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.assertOutcome(fleet.Change{EndRaise: laterRaise}, "")
+	f.advanceTime(10 * time.Second)
+	f.assertReservePercents(70)
+	f.advanceTime(2 * time.Minute)
+	f.assertReservePercents(20)
+}
