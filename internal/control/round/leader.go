@@ -38,6 +38,8 @@ type leader struct {
 	nextScanAt, nextCorrectionAt units.Instant
 	// delayed holds the requests that wait for ramps.
 	delayed []delayedRequest
+	// waitingRaises holds the requests that wait for shares to move. It is replaced, and never changed.
+	waitingRaises []waitingRaise
 	// nextPowerSampleAt is the earliest time for the next command of planPowerSample.
 	nextPowerSampleAt units.Instant
 	// sampledChange is the newest known change of a target that a sample has preceded.
@@ -129,6 +131,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
+	l.delayDisplacingRaises(view)
 	l.delayLargeRaises(view)
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
 	isScanDue := view.Now >= l.nextScanAt
@@ -180,6 +183,11 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	l.requests = nil
 	for index := range l.delayed {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.delayed[index].dueAt), l.delayed[index].dueAt)
+	}
+	for index := range l.waitingRaises {
+		if dueAt := l.waitingRaises[index].dueAt; dueAt > view.Now {
+			plan.WakeAt = min(cmp.Or(plan.WakeAt, dueAt), dueAt)
+		}
 	}
 	l.correctCallEnergy(view, plan.Commands)
 	return plan

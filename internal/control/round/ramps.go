@@ -176,21 +176,26 @@ func (l *leader) delayLargeRaises(view *View) {
 	})
 }
 
-// startRaiseRamps returns the time until the last step of the ramps that request needs, or 0 if it needs none.
-func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Duration {
-	state := &l.dispatch
+// projectRaisedFloors returns the total floors that request would set, or nil unless it is new and only raises.
+func (l *leader) projectRaisedFloors(request *fleet.Request) fleet.SiteValues[units.WattHours] {
 	if len(request.Change.SetReserves) == 0 || request.Evidence != nil || l.State.FindResult(&request.Change) != nil {
-		return 0
+		return nil
 	}
 	totals, hasLowering := l.State.ProjectFloors(request.Change.SetReserves)
 	if hasLowering {
-		return 0
+		return nil
 	}
+	return totals
+}
+
+// startRaiseRamps returns the time until the last step of the ramps that request needs, or 0 if it needs none.
+func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Duration {
+	state := &l.dispatch
 	now := time.Duration(view.Time.UnixNano())
 	start, lastStep := (now + rampLeadTime).Round(statedTimeStep), now
 	var sites []units.SiteIndex
 	var change units.Watts
-	for _, raised := range totals {
+	for _, raised := range l.projectRaisedFloors(request) {
 		index := raised.Site
 		if !state.isResponsive(index) || !view.mustRecharge(index, raised.Value) {
 			continue

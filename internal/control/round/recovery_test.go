@@ -163,7 +163,7 @@ func TestRecoveryKeepsAnEnforcedReserveActive(t *testing.T) {
 		f := newTestFleet(t)
 		f.isHeldLimitedByCharge = true
 		snapshot := f.State.EncodeSnapshot()
-		f.assertOutcome(newReserveChange(88, "site-0"), "")
+		f.commitRaise(newReserveChange(88, "site-0"))
 		if isPendingInBackup {
 			require.True(t, f.State.Ledger.Rows[0].HasPendingBase())
 			snapshot = f.State.EncodeSnapshot()
@@ -183,7 +183,7 @@ func TestRecoveryKeepsAnEnforcedReserveActive(t *testing.T) {
 func TestRecoveryKeepsTheReserveOfARestartedSiteActive(t *testing.T) {
 	f := newTestFleet(t)
 	f.isHeldLimitedByCharge = true
-	f.assertOutcome(newReserveChange(88, "site-0"), "")
+	f.commitRaise(newReserveChange(88, "site-0"))
 	require.True(t, f.State.Ledger.Rows[0].HasPendingBase())
 	snapshot := f.State.EncodeSnapshot()
 	f.advanceTime(20 * time.Second)

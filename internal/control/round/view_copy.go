@@ -41,7 +41,7 @@ func (l *leader) copyFor(state *fleet.State) *leader {
 	}
 	copied := &leader{
 		Engine: &Engine{State: state, outages: l.outages}, term: l.term,
-		checks: l.checks, allocation: l.allocation, raises: l.raises,
+		checks: l.checks, allocation: l.allocation, raises: l.raises, waitingRaises: l.waitingRaises,
 		sales: salesState{reservation: l.sales.reservation}, sitePlans: sitePlanState{bySite: l.sitePlans.bySite},
 	}
 	copied.checks.lowerings, copied.checks.isProbeRequested = nil, false

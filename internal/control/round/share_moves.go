@@ -1,0 +1,96 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// shareMoveTimeout is the longest time for which a raise waits for its sites' shares to move.
+const shareMoveTimeout = 1500 * time.Millisecond
+
+// waitingRaise is a request whose reserves fit into their sites' charge, but not beside their shares. If it were saved
+// first, those sites would recharge until the shares have moved. A cut could then lose the acknowledgement of the start
+// or end of that recharge, and the leader would count the wrong power beyond the lease (D3).
+type waitingRaise struct {
+	delayedRequest
+	moves []shareMove
+	// isQueued is set after the timeout. The moves then continue while the request waits for its ramps.
+	isQueued bool
+}
+
+// shareMove is the part of a waitingRaise for one site.
+type shareMove struct {
+	site units.SiteIndex
+	// maxShare fits beside base even if the site discharges until the timeout.
+	base, maxShare units.WattHours
+}
+
+// delayDisplacingRaises moves the queued requests that displace shares to waitingRaises. It returns those to the queue
+// whose shares have moved, or whose timeout has passed.
+func (l *leader) delayDisplacingRaises(view *View) {
+	waiting := slices.Clone(l.waitingRaises) // A ReserveTask may read the previous ones.
+	l.requests = slices.DeleteFunc(l.requests, func(request fleet.Request) bool {
+		moves := l.listShareMoves(view, &request)
+		if len(moves) > 0 {
+			waiting = append(
+				waiting,
+				waitingRaise{delayedRequest{request, view.Now.Add(shareMoveTimeout)}, moves, false},
+			)
+		}
+		return len(moves) > 0
+	})
+	isPending := func(move shareMove) bool { return l.displacesShare(view, move.site, move.base) }
+	l.waitingRaises = nil
+	for _, raise := range waiting {
+		hasMoved := !slices.ContainsFunc(raise.moves, isPending)
+		if !raise.isQueued && (hasMoved || view.Now >= raise.dueAt) {
+			l.requests, raise.isQueued = append(l.requests, raise.request), true
+		}
+		if !hasMoved && view.Now < raise.dueAt.Add(shareMoveTimeout) {
+			l.waitingRaises = append(l.waitingRaises, raise)
+		}
+	}
+}
+
+// listShareMoves returns the moves that request needs, or nil if no share can be lowered within shareMoveTimeout.
+func (l *leader) listShareMoves(view *View, request *fleet.Request) (moves []shareMove) {
+	if l.State.Ledger.Policy.Accounting != lease.Stacked || l.State.Calls.GetActive() != nil ||
+		l.State.AwaitsCommitment || !l.canProbeOften() {
+		return nil
+	}
+	for _, total := range l.projectRaisedFloors(request) {
+		site := total.Site
+		if base := total.Value - l.State.GetFloors(site).Share; l.displacesShare(view, site, base) {
+			margin := 2*view.GetCapacity(site)/restMarginDivisor +
+				view.getRatedPower(site).For(lease.ReportInterval+shareMoveTimeout)
+			moves = append(moves, shareMove{site, base, max(view.Records[site].Status.Charge-base-margin, 0)})
+		}
+	}
+	if len(moves) > 0 && view.FindSplit() != "" {
+		return nil
+	}
+	return moves
+}
+
+// displacesShare reports whether a responsive site would recharge under base, but only because of its share.
+func (l *leader) displacesShare(view *View, index units.SiteIndex, base units.WattHours) bool {
+	return l.dispatch.isResponsive(index) && !view.mustRecharge(index, base) &&
+		view.mustRecharge(index, base+l.State.GetFloors(index).Share)
+}
+
+// displaceWaitingShares marks the parts of shares that waitingRaises need.
+func (l *leader) displaceWaitingShares(sites []allocator.Site) {
+	for index := range l.waitingRaises {
+		for _, move := range l.waitingRaises[index].moves {
+			if site := &sites[move.site]; site.State == allocator.Active {
+				kept := l.State.GetDelivery(move.site).SubtractLoss(move.maxShare)
+				site.CanIncrease, site.Displaced = false, max(site.Displaced, site.Confirmed-kept)
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+// saveRaise returns the time that it took to save a reserve that leaves 2% of the charge of site-39 for its share.
+func (f *testFleet) saveRaise() time.Duration {
+	f.t.Helper()
+	require.Greater(f.t, f.State.GetFloors(39).Share, testCapacity/10)
+	start := f.now
+	f.assertOutcome(newReserveChange(88, "site-39"), "")
+	return f.now.Sub(start)
+}
+
+func TestDisplacedShareMovesBeforeItsRaiseIsSaved(t *testing.T) {
+	f := newTestFleet(t)
+	f.beforeCommit = func(*fleet.Command) { require.Less(t, f.State.GetFloors(39).Total(), testCapacity*9/10) }
+	require.Less(t, f.saveRaise(), shareMoveTimeout)
+	f.advanceTime(time.Second)
+}
+
+func TestRaiseInASplitDoesNotWaitForItsShare(t *testing.T) {
+	f := newTestFleet(t)
+	f.setCut(testRegionSize, true)
+	f.advanceTime(lease.Duration / 3)
+	require.LessOrEqual(t, f.saveRaise(), 2*testStep)
+}
+
+func TestRaiseIsSavedAfterTheTimeoutIfItsShareCannotMove(t *testing.T) {
+	f := newTestFleet(t)
+	share := f.State.GetFloors(39).Share
+	f.setCut(testRegionSize, true) // The split is not known yet, but no contact check passes.
+	require.LessOrEqual(t, f.saveRaise(), shareMoveTimeout+3*testStep)
+	require.Equal(t, share, f.State.GetFloors(39).Share)
+}
+
+// commitRaise saves a raise without waiting for its shares to move, as the leader does in a split or after the timeout.
+func (f *testFleet) commitRaise(change fleet.Change) {
+	f.t.Helper()
+	change.Key = "raise"
+	command := newCommand(fleet.KindOperator, f.GetView(f.getTime()))
+	command.Requests = []fleet.Request{{Change: change}}
+	f.commitCommand(command)
+	require.Nil(f.t, f.State.Results.Find(change.Key).Refusal)
+	f.advanceTime(testStep)
+}
