@@ -147,14 +147,36 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 	spans := resolveOverlaps(claims, func(a, b claim) int {
 		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
 	})
-	return slices.DeleteFunc(spans, func(current span) bool {
+	spans = slices.DeleteFunc(spans, func(current span) bool {
 		return !current.selected.requestsPower() || current.end <= s.now || current.start > horizon
 	})
+	for index, current := range spans {
+		spans[index] = s.skipDeliveredTime(current)
+	}
+	return spans
+}
+
+// skipDeliveredTime returns the span without the future time that a closed call of its interval has delivered before
+// calendar time was stepped back. isFinished covers a span of which nothing is left.
+func (s *snapshot) skipDeliveredTime(current span) span {
+	prefix := current.formatIntervalPrefix()
+	for index := range s.calls {
+		call := &s.calls[index]
+		hasRun := call.State == fleet.CallCompleted || call.State == fleet.CallEndedEarly
+		if !hasRun || call.Actor != actor || !strings.HasPrefix(call.Reference, prefix) {
+			continue
+		}
+		deliveredUntil := min(call.End, call.GetDueEnd()).Add(-current.selected.source.getCallShift(call))
+		if s.now < deliveredUntil && deliveredUntil < current.end {
+			current.start = max(current.start, deliveredUntil)
+		}
+	}
+	return current
 }
 
 // shiftRunningSpan moves the span of a running call that a clock step has moved off its interval, so that the call or
-// its successor keeps the remaining duration. It returns spans unchanged if the interval would ask for no call without
-// that step, or another span is due.
+// its successor keeps the remaining duration, up to the start of the next span. It returns spans unchanged if the
+// interval would ask for no call without that step, or another span is due.
 func (s *snapshot) shiftRunningSpan(call *fleet.Call, events []*savedEvent, spans []span) []span {
 	index := slices.IndexFunc(events, func(event *savedEvent) bool {
 		return !event.IsDeleted && call.BelongsToEvent(event.ID)
@@ -174,10 +196,14 @@ func (s *snapshot) shiftRunningSpan(call *fleet.Call, events []*savedEvent, span
 	others := slices.DeleteFunc(slices.Clone(spans), func(other span) bool {
 		return other.formatReference() == due[0].formatReference()
 	})
-	if slices.ContainsFunc(others, func(other span) bool { return other.start <= s.now && !s.isFinished(other) }) {
-		return spans
+	shifted := due[0].alignWithCall(call)
+	if next := slices.IndexFunc(others, func(other span) bool { return !s.isFinished(other) }); next >= 0 {
+		if others[next].start <= s.now {
+			return spans
+		}
+		shifted.end = min(shifted.end, others[next].start)
 	}
-	return slices.Insert(others, 0, due[0].alignWithCall(call))
+	return slices.Insert(others, 0, shifted)
 }
 
 // ReconcileCalls makes the open standby calls match the saved events, so that no sale is accepted over an announced

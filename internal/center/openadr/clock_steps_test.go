@@ -119,3 +119,39 @@ func TestShortenedIntervalDoesNotRunAgainAfterAStepBack(t *testing.T) {
 	f.pollAfter(time.Minute)
 	f.requireCallsAfter(time.Minute, "ended_early 5kW 3600s")
 }
+
+// The interval has run for its whole hour, so an extension by one minute must not run for over 40.
+func TestExtensionRepeatsNoCompletedIntervalAfterAStepBack(t *testing.T) {
+	f, start := startSteppedCall(t, -45*time.Minute)
+	f.requireCallsAfter(32*time.Minute, "completed 5kW 3600s")
+	f.SetCall("a", start, "PT61M", 5)
+	f.requireCallsAfter(time.Minute, "scheduled 5kW 60s", "completed 5kW 3600s")
+	f.requireCallsAfter(42*time.Minute, "active 5kW 60s", "completed 5kW 3600s")
+	f.requireCallsAfter(2*time.Minute, "completed 5kW 60s", "completed 5kW 3600s")
+}
+
+func TestExtensionRepeatsNoIntervalThatCompletedBeforeAStepBack(t *testing.T) {
+	f, start := startFixture(t), formatOffset(0)
+	f.SetCall("a", start, "PT1H", 5)
+	f.pollAfter(0)
+	f.pollAfter(61 * time.Minute)
+	f.stepClock(-45 * time.Minute)
+	f.pollAfter(0)
+	f.SetCall("a", start, "PT70M", 5)
+	f.requireCallsAfter(time.Minute, "scheduled 5kW 600s", "completed 5kW 3600s")
+}
+
+// No ReconcileCalls runs at the start of the second interval, as when the cluster has no leader then.
+func TestConsecutiveCallsDoNotOverlapAfterAStepForward(t *testing.T) {
+	f := startFixture(t)
+	f.setTwoIntervals(formatOffset(0), "PT1H")
+	f.pollAfter(0)
+	f.pollAfter(30 * time.Minute)
+	f.stepClock(10 * time.Minute)
+	f.pollAfter(0)
+	f.pollAfter(19 * time.Minute)
+	require.EqualValues(t, 4000, f.listCalls().GetActivePower())
+	f.advanceTime(time.Minute + time.Second)
+	require.EqualValues(t, 2000, f.listCalls().GetActivePower())
+	f.requireCallsAfter(time.Second, "completed 4kW 1200s", "active 2kW 7200s", "ended_early 4kW 3600s")
+}

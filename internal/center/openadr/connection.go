@@ -44,6 +44,10 @@ type connection struct {
 	unlistedSince map[string]fleet.UnixMilli
 	// isRecovered is set if a recovery may have lost events.
 	isRecovered bool
+	// programResponses is nil unless a request for the program is pending. programFailure is that of the last one.
+	programResponses <-chan programResponse
+	programFailure   error
+	scan             endedEventScan
 }
 
 func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKey, error)) *connection {
@@ -52,7 +56,8 @@ func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKe
 		config.RootCAs = x509.NewCertPool()
 		config.RootCAs.AppendCertsFromPEM([]byte(settings.CACertificate))
 	}
-	return &connection{settings: settings, loadKey: loadKey, httpClient: &http.Client{
+	scan := endedEventScan{isActive: map[string]bool{}}
+	return &connection{settings: settings, loadKey: loadKey, scan: scan, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}, Timeout: requestTimeout,
 		// A redirect could send the secret to another host, or without TLS.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -28,8 +28,12 @@ func (c *connection) fetchEvents(
 	ctx context.Context, progress *openadrstate.Progress, now fleet.UnixMilli,
 ) (isListed map[string]bool, failure error) {
 	listed, listErr := c.listEvents(ctx, now)
+	_, isOverLimit := errors.AsType[eventSizeError](listErr)
+	hasFailed := listErr != nil && !isOverLimit
+	ended, scanErr := c.listEndedEvents(ctx, listed, now, !hasFailed)
+	listed = append(listed, ended...)
 	isListed = map[string]bool{}
-	byteCount := 0
+	byteCount, needsProgram := 0, false
 	for _, received := range listed {
 		switch {
 		case isListed[received.ID]:
@@ -43,18 +47,22 @@ func (c *connection) fetchEvents(
 			if c.isRecovered && findLatestVersion(progress.Events, received.ID) < 0 {
 				c.restoreReceipt(ctx, &received)
 			}
-			c.mergeEvent(progress, received)
+			if c.mergeEvent(progress, received) && hasUnknownUnits(received, c.settings.Mappings, nil) {
+				needsProgram = true
+			}
 		}
 	}
 	if slices.ContainsFunc(progress.Events, c.lacksUnits) && len(isListed) > 0 && c.token != nil {
 		earlierUnits := progress.ProgramUnits
-		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress))
+		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress, needsProgram))
 		c.markCorrectedEvents(progress, earlierUnits)
+	} else {
+		c.programResponses, c.programFailure = nil, nil // They would be out of date for a later event.
 	}
-	if _, isOverLimit := errors.AsType[eventSizeError](listErr); listErr != nil && !isOverLimit {
+	if hasFailed {
 		return nil, listErr
 	}
-	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now))
+	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now), scanErr)
 }
 
 // markCorrectedEvents applies again the events that only the program's earlier units made invalid.
@@ -124,28 +132,40 @@ func (c *connection) fetchEvent(ctx context.Context, id string) (encoded json.Ra
 	return encoded, nil
 }
 
-// listEvents returns the fleet's events that have not expired, with those of standby calls first. With an error it
-// returns those that it has received. A server answers a query for targets without the events for the whole program,
-// and may ignore the filter for active events.
-func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) (_ []openadrstate.Event, err error) {
+// listEvents returns the fleet's active events that have not expired, with those of standby calls first. With an error
+// it returns those that it has received. A server may ignore the filter for active events.
+func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) ([]openadrstate.Event, error) {
 	var calls, others eventList
 	var sizeErr error
-	addEvent := func(encoded []byte) {
-		received := newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
-		parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
-		switch {
-		case parsed.hasExpired(now) || !c.isFollowed(encoded):
-		case len(parsed.segments[client.OpenADRStandbyCall]) > 0 && now < parsed.end:
-			sizeErr = cmp.Or(sizeErr, calls.addEvent(received))
-		default:
-			sizeErr = cmp.Or(sizeErr, others.addEvent(received))
+	err := c.visitEvents(ctx, true, now, func(received openadrstate.Event, parsed parsedEvent) {
+		list := &others
+		if len(parsed.segments[client.OpenADRStandbyCall]) > 0 && now < parsed.end {
+			list = &calls
 		}
-	}
-	for _, targets := range slices.CompactFunc([][]string{c.settings.Targets, nil}, slices.Equal) {
-		query := url.Values{"programID": {c.settings.ProgramID}, "active": {"true"}, "targets": targets}
-		err = cmp.Or(err, c.visitObjects(ctx, "/events", query, addEvent))
-	}
+		sizeErr = cmp.Or(sizeErr, list.addEvent(received))
+	})
 	return append(calls.events, others.events...), cmp.Or(err, sizeErr)
+}
+
+// visitEvents calls visit for the fleet's events that have not expired. A server answers a query for targets without
+// the events for the whole program.
+func (c *connection) visitEvents(
+	ctx context.Context, isActiveOnly bool, now fleet.UnixMilli, visit func(openadrstate.Event, parsedEvent),
+) (err error) {
+	for _, targets := range slices.CompactFunc([][]string{c.settings.Targets, nil}, slices.Equal) {
+		query := url.Values{"programID": {c.settings.ProgramID}, "targets": targets}
+		if isActiveOnly {
+			query.Set("active", "true")
+		}
+		err = cmp.Or(err, c.visitObjects(ctx, "/events", query, func(encoded []byte) {
+			received := newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
+			parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
+			if !parsed.hasExpired(now) && c.isFollowed(encoded) {
+				visit(received, parsed)
+			}
+		}))
+	}
+	return err
 }
 
 // eventList holds events with distinct IDs, of at most maxEventBytes in total.
@@ -207,14 +227,14 @@ func markDeleted(saved *openadrstate.Event) { saved.IsDeleted, saved.IsApplied =
 
 // mergeEvent appends a new or modified event. The earlier version stays as a deleted event until its prices are
 // removed. "Now" keeps its meaning unless the modification changes the start.
-func (c *connection) mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
+func (c *connection) mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) (isAppended bool) {
 	now := received.ReceivedAt
 	var earlier parsedEvent
 	received.AwaitsProgram = true
 	if index := findLatestVersion(progress.Events, received.ID); index >= 0 {
 		saved := &progress.Events[index]
 		if saved.JSON == received.JSON && !saved.IsDeleted {
-			return
+			return false
 		}
 		if decodeHeader([]byte(saved.JSON)) == decodeHeader([]byte(received.JSON)) {
 			received.ReceivedAt = saved.ReceivedAt
@@ -238,4 +258,5 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 	received.AwaitsProgram = received.AwaitsProgram &&
 		hasUnknownUnits(received, c.settings.Mappings, progress.ProgramUnits)
 	progress.Events = append(progress.Events, received)
+	return true
 }

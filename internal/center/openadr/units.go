@@ -1,23 +1,17 @@
 package openadr
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
-	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/openadrstate"
 )
-
-// maxUnitsLength bounds the saved text of the program's units.
-const maxUnitsLength = 40
 
 var errUnknownUnits = errors.New("it states no units, and the program has not been read")
 
@@ -33,38 +27,6 @@ var (
 		client.OpenADRRealTimePrice: priceScaleByUnit,
 	}
 )
-
-// fetchProgramUnits updates progress.ProgramUnits. A server need not show a client its program.
-func (c *connection) fetchProgramUnits(ctx context.Context, progress *openadrstate.Progress) error {
-	var program struct{ PayloadDescriptors []openadrstate.PayloadUnits }
-	path := "/programs/" + url.PathEscape(c.settings.ProgramID)
-	send := c.sendRequest
-	if c.token.Valid() { // The list of events has just validated the token, so status 403 is no reason to renew it.
-		send = c.sendOnce
-	}
-	if err := send(ctx, http.MethodGet, path, nil, decodeInto(&program)); err != nil {
-		status, isAnswered := errors.AsType[statusError](err)
-		isTransient := status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
-		if !isAnswered || isTransient ||
-			status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
-			return err
-		}
-		program.PayloadDescriptors = progress.ProgramUnits
-	}
-	progress.ProgramUnits = nil
-	for _, mapping := range c.settings.Mappings {
-		stated := findUnits(program.PayloadDescriptors, mapping.PayloadType)
-		progress.ProgramUnits = append(progress.ProgramUnits, openadrstate.PayloadUnits{
-			PayloadType: mapping.PayloadType, Units: fmt.Sprintf("%.*s", maxUnitsLength, stated),
-		})
-	}
-	for index := range progress.Events {
-		if saved := &progress.Events[index]; saved.AwaitsProgram && !saved.IsDeleted {
-			saved.AwaitsProgram, saved.IsApplied = false, false
-		}
-	}
-	return nil
-}
 
 // lacksUnits reports whether the event has a mapped payload or report for which only the program could state units.
 func (c *connection) lacksUnits(saved openadrstate.Event) bool {

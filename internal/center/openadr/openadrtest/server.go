@@ -40,6 +40,8 @@ type State struct {
 	MaxPageSize int
 	// Intercept, if set, replaces the response to an authenticated request by returning a nonzero status.
 	Intercept func(*http.Request) (status int, body any)
+	// DelayRequest, if set, runs before each request. Other requests proceed while it blocks.
+	DelayRequest func(*http.Request)
 }
 
 // Server listens on the loopback interface.
@@ -98,6 +100,11 @@ func (s *Server) ListReports() (reports []json.RawMessage) {
 }
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	var delayRequest func(*http.Request)
+	s.UpdateState(func(state *State) { delayRequest = state.DelayRequest })
+	if delayRequest != nil {
+		delayRequest(request)
+	}
 	s.UpdateState(func(state *State) {
 		status, body := state.handleRequest(request)
 		writer.Header().Set("Content-Type", "application/json")
