@@ -24,7 +24,9 @@ type applier struct {
 	checkpointAt         time.Time
 	bytesSinceCheckpoint int
 	checkpoint           *backgroundJob
-	snapshotTransfers    map[units.NodeID]*backgroundJob
+	snapshotTransfers    map[units.NodeID]snapshotTransfer
+	// appliedBytes is the total size of the entries that this process has applied.
+	appliedBytes int64
 }
 
 func newApplier(group *Group, stateIndex uint64) *applier {
@@ -37,7 +39,7 @@ func newApplier(group *Group, stateIndex uint64) *applier {
 			replica.InitialIndex,
 		),
 		checkpointAt:      time.Now(),
-		snapshotTransfers: map[units.NodeID]*backgroundJob{},
+		snapshotTransfers: map[units.NodeID]snapshotTransfer{},
 	}
 }
 
@@ -96,6 +98,7 @@ func (a *applier) applyEntries(committed []*raftpb.Entry) error {
 		if entry.GetIndex() > a.index {
 			entries = append(entries, convertEntry(entry))
 			a.bytesSinceCheckpoint += replica.GetEntrySize(entry)
+			a.appliedBytes += int64(replica.GetEntrySize(entry))
 		}
 	}
 	return applyEntries(entries, &a.index, a.machine.Apply)
@@ -140,6 +143,7 @@ func (a *applier) startCheckpointIfDue() {
 // startCheckpoint starts a job that ignores cancellation, and stops the Group if it fails.
 func (a *applier) startCheckpoint() {
 	g := a.group
+	a.cancelSlowTransfers()
 	index, writeCheckpoint := a.index, a.machine.PrepareCheckpoint()
 	a.checkpointAt, a.bytesSinceCheckpoint = time.Now(), 0
 	a.checkpoint = g.startJob(func(context.Context) {

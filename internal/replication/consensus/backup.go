@@ -45,11 +45,12 @@ func (g *Group) ExportSnapshot(
 			return err
 		}
 		index = g.applier.index
-		g.applier.snapshotTransfers[g.config.ID] = g.startJob(func(ctx context.Context) {
+		job := g.startJob(func(ctx context.Context) {
 			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
 			_, err := snapshot.WriteTo(writer)
 			writer.CloseWithError(errors.Join(err, snapshot.Close()))
 		})
+		g.applier.snapshotTransfers[g.config.ID] = snapshotTransfer{backgroundJob: job}
 		return nil
 	})
 	if err == nil {
@@ -75,7 +76,8 @@ func ReplayDirectory(directory string, machine StateMachine) (index uint64, err 
 	if err != nil {
 		return 0, err
 	}
-	store, disk, err := logstore.Open(vfs.Default, filepath.Join(directory, logDirectoryName), slog.Default())
+	path := filepath.Join(directory, logDirectoryName)
+	store, disk, err := logstore.OpenAfterState(vfs.Default, path, slog.Default(), index)
 	if err != nil {
 		return 0, err
 	}

@@ -46,7 +46,7 @@ func FormatAt(directory string, membership Membership) error {
 func openLog(config Config, stateIndex uint64) (*logstore.Store, replica.Disk, error) {
 	path := filepath.Join(config.Directory, logDirectoryName)
 	fileSystem, logger := cmp.Or(config.fileSystem, vfs.Default), config.Logger
-	store, disk, err := logstore.Open(fileSystem, path, logger)
+	store, disk, err := logstore.OpenAfterState(fileSystem, path, logger, stateIndex)
 	if err == nil && !disk.CanReplayFrom(stateIndex) {
 		err = errors.Join(fmt.Errorf("log starts after index %d, but the state ends at index %d",
 			replica.GetSnapshotPosition(disk.Base).Index, stateIndex), store.Close())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -19,7 +20,29 @@ const (
 	// snapshotTimeout limits the transfer of one chunk, not of the whole snapshot.
 	snapshotTimeout    = 15 * time.Second
 	snapshotRetryDelay = 300 * time.Millisecond
+	// minTransferSpeedup is the least ratio of a snapshot's sent bytes to the log that is kept for it, beyond the
+	// replica's catch-up limit.
+	minTransferSpeedup = 4
 )
+
+// snapshotTransfer is the newest transfer to one follower. appliedBytes is applier.appliedBytes at its start.
+// sentBytes is nil for an export, which keeps no log.
+type snapshotTransfer struct {
+	*backgroundJob
+	appliedBytes int64
+	sentBytes    *atomic.Int64
+}
+
+// cancelSlowTransfers bounds the log, which the replica keeps from the start of each running transfer.
+func (a *applier) cancelSlowTransfers() {
+	limit := int64(a.group.replica.GetCatchUpLimit()) // It reads only the configuration, and needs no lock.
+	for _, transfer := range a.snapshotTransfers {
+		if transfer.sentBytes != nil &&
+			a.appliedBytes-transfer.appliedBytes > limit+transfer.sentBytes.Load()/minTransferSpeedup {
+			transfer.cancel()
+		}
+	}
+}
 
 // startSnapshotTransfer sends the current state to message.To. A transfer that is already running
 // continues instead, even from an earlier term, and its result is reported for both.
@@ -29,12 +52,13 @@ func (a *applier) startSnapshotTransfer(message replica.Message) {
 		return
 	}
 	snapshot, err := a.openSnapshot(replica.GetSnapshotPosition(message.Raft.Snapshot).Index)
+	sentBytes := new(atomic.Int64)
 	job := g.startJob(func(ctx context.Context) {
 		if err == nil {
-			err = errors.Join(g.sendSnapshot(ctx, message, snapshot), snapshot.Close())
+			err = errors.Join(g.sendSnapshot(ctx, message, snapshot, sentBytes), snapshot.Close())
 		}
 	})
-	a.snapshotTransfers[follower] = job
+	a.snapshotTransfers[follower] = snapshotTransfer{job, a.appliedBytes, sentBytes}
 	g.workers.Go(func() {
 		<-job.done // The report can cause another request, which must not find this job running.
 		if err != nil && g.ctx.Err() == nil {
@@ -54,7 +78,9 @@ func (a *applier) openSnapshot(index uint64) (Snapshot, error) {
 }
 
 // sendSnapshot sends the request, the chunks and an empty chunk, and waits for the acknowledgement.
-func (g *Group) sendSnapshot(ctx context.Context, message replica.Message, snapshot Snapshot) error {
+func (g *Group) sendSnapshot(
+	ctx context.Context, message replica.Message, snapshot Snapshot, sentBytes *atomic.Int64,
+) error {
 	payload, err := encodeMessage(message)
 	if err != nil {
 		return err
@@ -67,7 +93,7 @@ func (g *Group) sendSnapshot(ctx context.Context, message replica.Message, snaps
 		if err := s.sendValue(streamRequest{Version: protocolVersion, SnapshotMessage: payload}); err != nil {
 			return err
 		}
-		if err := sendChunks(s, snapshot); err != nil {
+		if err := sendChunks(s, countedSnapshot{snapshot, sentBytes}); err != nil {
 			return err
 		}
 		return s.receiveValue(new(bool))
@@ -131,6 +157,21 @@ func sendChunks(s *stream, snapshot io.WriterTo) error {
 		return err
 	}
 	return s.sendValue([]byte{})
+}
+
+// countedSnapshot adds the bytes that its snapshot writes to byteCount.
+type countedSnapshot struct {
+	snapshot  io.WriterTo
+	byteCount *atomic.Int64
+}
+
+func (c countedSnapshot) WriteTo(writer io.Writer) (int64, error) {
+	return c.snapshot.WriteTo(io.MultiWriter(writer, c))
+}
+
+func (c countedSnapshot) Write(data []byte) (int, error) {
+	c.byteCount.Add(int64(len(data)))
+	return len(data), nil
 }
 
 type chunkWriter struct{ stream *stream }

@@ -51,6 +51,13 @@ type Store struct {
 
 // Open opens or creates the store in directory and returns its contents.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, replica.Disk, error) {
+	return OpenAfterState(fileSystem, directory, logger, 0)
+}
+
+// OpenAfterState is Open with placeholders for the normal entries up to stateIndex, whose data stays on the disk.
+func OpenAfterState(
+	fileSystem vfs.FS, directory string, logger *slog.Logger, stateIndex uint64,
+) (*Store, replica.Disk, error) {
 	db, err := OpenPebble(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
 		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableStopWritesThreshold: maxMemTableCount,
@@ -61,7 +68,7 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 		}}})
 	var disk replica.Disk
 	if err == nil {
-		disk, err = readDisk(db)
+		disk, err = readDisk(db, stateIndex)
 		if err == nil {
 			return &Store{db: db, lastIndex: getLastIndex(disk)}, disk, nil
 		}
@@ -73,13 +80,19 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 	return nil, replica.Disk{}, fmt.Errorf("open log store %s: %w", directory, err)
 }
 
-func readDisk(db *pebble.DB) (disk replica.Disk, err error) {
+func readDisk(db *pebble.DB, stateIndex uint64) (disk replica.Disk, err error) {
 	iterator, err := db.NewIter(nil)
 	if err != nil {
 		return disk, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		err = decodeRecord(&disk, iterator.Key(), iterator.Value())
+		if err == nil && iterator.Key()[0] == entryPrefix {
+			last := &disk.Entries[len(disk.Entries)-1]
+			if (*last).GetIndex() <= stateIndex && (*last).GetType() == raftpb.EntryNormal {
+				*last = replica.CreatePlaceholder(*last)
+			}
+		}
 	}
 	if err := cmp.Or(iterator.Close(), err); err != nil {
 		return disk, err

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // startEndlessSnapshot makes a follower with an empty disk wait for a snapshot, and returns the index of that snapshot.
@@ -50,12 +48,24 @@ func TestLogAfterRunningSnapshotSurvivesNewTerm(t *testing.T) {
 	require.LessOrEqual(t, leader.replica.log.baseIndex, snapshotIndex)
 }
 
-// A known issue: the copy starts again, and never ends if this happens each time.
-func TestKnownIssueLogAfterRunningSnapshotIsKeptAtAnySize(t *testing.T) {
+// Otherwise the copy starts again, and never ends if this happens each time.
+func TestLogAfterRunningSnapshotIsKeptAtAnySize(t *testing.T) {
 	c, leader, _, snapshotIndex := startEndlessSnapshot(t)
 	c.commitEntries(leader, catchUpRetentionFactor*leader.replica.config.RetainedLogBytes/entryOverheadBytes)
 	c.compactLog(leader)
-	expectedfailure.Run(t, "compacted past the snapshot", func(t require.TestingT) {
-		require.LessOrEqual(t, leader.replica.log.baseIndex, snapshotIndex, "compacted past the snapshot")
-	})
+	require.LessOrEqual(t, leader.replica.log.baseIndex, snapshotIndex, "compacted past the snapshot")
+}
+
+func TestBacklogOfAFinishedSnapshotIsKeptUntilItGrows(t *testing.T) {
+	c, leader, _, snapshotIndex := startEndlessSnapshot(t)
+	limitCount := leader.replica.GetCatchUpLimit() / entryOverheadBytes
+	c.commitEntries(leader, limitCount)
+	c.compactLog(leader)
+	clear(leader.replica.transferIndexes) // The follower has the snapshot, and then makes no progress.
+	c.commitEntries(leader, limitCount/2)
+	c.compactLog(leader)
+	require.LessOrEqual(t, leader.replica.log.baseIndex, snapshotIndex)
+	c.commitEntries(leader, limitCount)
+	c.compactLog(leader)
+	require.Greater(t, leader.replica.log.baseIndex, snapshotIndex)
 }

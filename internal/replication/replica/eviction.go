@@ -14,10 +14,15 @@ var evictedData [MaxEntrySize]byte
 func createPlaceholders(entries []*raftpb.Entry) []*raftpb.Entry {
 	placeholders := make([]*raftpb.Entry, len(entries))
 	for i, entry := range entries {
-		data := evictedData[:len(entry.Data)]
-		placeholders[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: data}
+		placeholders[i] = CreatePlaceholder(entry)
 	}
 	return placeholders
+}
+
+// CreatePlaceholder is createPlaceholders for one entry. Disk.Entries may hold one for each normal entry that the
+// state machine contains.
+func CreatePlaceholder(entry *raftpb.Entry) *raftpb.Entry {
+	return &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: evictedData[:len(entry.Data)]}
 }
 
 // IsEvicted reports whether the data of entry is only on disk.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	// catchUpRetentionFactor multiplies Config.RetainedLogBytes for entries that an active follower
-	// still needs. Otherwise the log could be compacted past a large snapshot during its transfer.
+	// still needs, beyond those that have arrived during the transfer of its snapshot.
 	catchUpRetentionFactor = 64
 	// entryOverheadBytes approximates the memory of an entry without its data.
 	entryOverheadBytes = 128
@@ -139,10 +140,11 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 	entries, err := r.log.memory.Entries(r.log.baseIndex+1, lastIndex+1, math.MaxUint64)
 	requireNoError(err)
 	slowestIndex, retainedBytes := r.getSlowestFollowerIndex(), 0
+	r.updateBacklog(entries, slowestIndex)
 	for _, entry := range slices.Backward(entries) {
 		limit := r.config.RetainedLogBytes
 		if entry.GetIndex() > slowestIndex {
-			limit *= catchUpRetentionFactor
+			limit = r.GetCatchUpLimit() + r.backlogBytes
 		}
 		retainedBytes += GetEntrySize(entry)
 		if retainedBytes > limit {
@@ -152,6 +154,27 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 			r.log.resident.evictEntries(r.log.baseIndex, 0)
 			return
 		}
+	}
+}
+
+// GetCatchUpLimit returns the size of the log, in bytes, that is kept for an active follower that had no snapshot.
+func (r *Replica) GetCatchUpLimit() int { return r.config.RetainedLogBytes * catchUpRetentionFactor }
+
+// updateBacklog sets backlogBytes to the size of the entries after the oldest snapshot in transfer, which the driver
+// must bound. Afterwards it only shrinks, as the follower catches up.
+func (r *Replica) updateBacklog(entries []*raftpb.Entry, slowestIndex uint64) {
+	index, isTransferring := slowestIndex, len(r.transferIndexes) > 0
+	if isTransferring {
+		index = slices.Min(slices.Collect(maps.Values(r.transferIndexes)))
+	}
+	byteCount := 0
+	for _, entry := range entries {
+		if entry.GetIndex() > index {
+			byteCount += GetEntrySize(entry)
+		}
+	}
+	if isTransferring || byteCount < r.backlogBytes {
+		r.backlogBytes = byteCount
 	}
 }
 

@@ -7,6 +7,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -91,6 +92,9 @@ type Replica struct {
 	appliedIndex uint64
 	// restoredIndex is the index of the last checkpoint or snapshot that the state machine loaded.
 	restoredIndex uint64
+	// transferIndexes holds the index of each follower's snapshot until ReportSnapshot. See updateBacklog.
+	transferIndexes map[units.NodeID]uint64
+	backlogBytes    int
 
 	notification Notification
 	tasks        []Task
@@ -104,6 +108,7 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 		return nil, fmt.Errorf("state index %d precedes log base %d", stateIndex, GetSnapshotPosition(disk.Base).Index)
 	}
 	r := &Replica{config: config, membership: Membership{Members: config.Members}, now: now, restoredIndex: stateIndex}
+	r.transferIndexes = map[units.NodeID]uint64{}
 	if err := r.loadDisk(disk, stateIndex); err != nil {
 		return nil, err
 	}
@@ -314,6 +319,11 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 		r.trimRepeatedProbe(message)
 		outgoing := Message{From: r.config.ID, To: units.NodeID(to), Kind: KindRaft, Raft: message}
 		if message.GetType() == raftpb.MsgSnap {
+			// The driver continues a running transfer.
+			r.transferIndexes[outgoing.To] = cmp.Or(
+				r.transferIndexes[outgoing.To],
+				GetSnapshotPosition(message.Snapshot).Index,
+			)
 			r.tasks = append(r.tasks, Task{SendSnapshot: new(outgoing)})
 		} else {
 			r.messages = append(r.messages, outgoing)

@@ -59,6 +59,7 @@ func (r *Replica) ReportSnapshot(follower units.NodeID, succeeded bool) {
 	if succeeded {
 		result = raft.SnapshotFinish
 	}
+	delete(r.transferIndexes, follower)
 	r.node.ReportSnapshot(uint64(follower), result)
 	r.processReady()
 }
