@@ -3,10 +3,12 @@
 - **Found:** The documents admitted it. A model tester [reproduced the first part](members-1-audit-records-dropped.md).
 - **Cause:** The outbox dropped its oldest changes, and the records of requests outside the log were in memory for up to
   0.5 s.
-- **Fix:** The outbox drops nothing from cluster version 4. A successful request outside the log waits up to 2 s for its
-  record.
+- **Fix:** The outbox drops nothing from cluster version 4. A request outside the log waits up to 2 s for its
+  record, unless it fails with a server error. Refusals did not wait at first, for fear of their writes. The limit of one
+  record a second for each token bounds those, and a node runs one such write at a time.
 - **Tests:** `TestAuditOutboxDropsNothingFromVersion4`, `TestLargeChangeWaitsForTheAuditLog`,
-  `TestRequestOutsideTheLogIsAuditedBeforeItsAnswer`. `TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest` is
-  expected to fail.
-- **Cost:** A crash can still lose the newest records of requests that were refused before the log. Waiting for those
-  would let an unauthorized client hold connections and writes.
+  `TestRequestOutsideTheLogIsAuditedBeforeItsAnswer`, `TestRefusedRequestIsAuditedBeforeItsAnswer`.
+- **Open:** A crash can lose the record of a request that failed as `no_quorum`, `overloaded`, `timeout` or `internal`. A node
+  without a quorum cannot save one, and a wait would delay the client's failover in every election.
+  `TestKnownIssueCrashLosesTheAuditRecordOfARequestWithoutAQuorum` is expected to fail.
+- **Cost:** An invalid or unauthorized change is answered after one write of the telemetry log, or after 2 s without a quorum.

@@ -22,7 +22,7 @@ import (
 // anonymousActor is not a valid name for a created token.
 const anonymousActor = "(anonymous)"
 
-// auditSaveTimeout bounds the wait of a successful request for its audit record.
+// auditSaveTimeout bounds the wait of a request for its audit record.
 const auditSaveTimeout = 2 * time.Second
 
 // RecordStore holds the audit log, the standby records and the ended alarms.
@@ -84,7 +84,8 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 	if !s.auditQueue.AddRequest(record, selectAuditedBody(request, actor, body, failure)) {
 		s.metrics.droppedAuditCount.Inc()
-	} else if failure == nil {
+	} else if failure == nil || statusByCode[failure.Code] < http.StatusInternalServerError {
+		// After a server error the client must try another node at once, and this one can rarely save anything.
 		s.saveQueuedRecords(request.Context())
 	}
 }

@@ -58,8 +58,19 @@ func TestRequestOutsideTheLogIsAuditedInCalendarTime(t *testing.T) {
 	require.Contains(t, string(store.newest[0].Value), calendarTime.Format(time.RFC3339))
 }
 
-func TestKnownIssueCrashLosesTheAuditRecordOfARefusedRequest(t *testing.T) {
-	savedCount := countRecordsAtAnswer(t, newFinalRefusal(client.CodeInvalid, "the body is invalid"))
+func TestRefusedRequestIsAuditedBeforeItsAnswer(t *testing.T) {
+	for _, failure := range []*client.Error{
+		newFinalRefusal(client.CodeInvalid, "the body is invalid"),
+		newRefusal(client.CodeForbidden, "the role does not permit it"),
+		newRefusal(client.CodeUnauthenticated, "the token is revoked"),
+	} {
+		require.Equal(t, 1, countRecordsAtAnswer(t, failure), "count of saved records")
+	}
+}
+
+// A known issue: a node without a quorum can save no record, and must not delay its client's failover.
+func TestKnownIssueCrashLosesTheAuditRecordOfARequestWithoutAQuorum(t *testing.T) {
+	savedCount := countRecordsAtAnswer(t, newRefusal(client.CodeNoQuorum, "the node has no contact with a leader"))
 	expectedfailure.Run(t, "count of saved records", func(t require.TestingT) {
 		require.Equal(t, 1, savedCount, "count of saved records")
 	})

@@ -21,6 +21,8 @@ import (
 const (
 	// maxChangeSize leaves room in a log entry for the evidence and the rest of the command.
 	maxChangeSize = replica.MaxEntrySize * 7 / 8
+	// maxUncheckedSiteCount is the length of the longest list of sites that only the log checks.
+	maxUncheckedSiteCount = 10_000
 	// goalTimeout and goalPollInterval apply to the wait for the first step of a rebalance.
 	goalTimeout      = time.Second
 	goalPollInterval = 5 * time.Millisecond
@@ -39,6 +41,9 @@ type changeInput[Body any] struct {
 }
 
 func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ client.Change, err error) {
+	if err := s.checkLargeSiteList(ctx, &change); err != nil {
+		return client.Change{}, err
+	}
 	var warnings []string
 	if check := selectPlausibilityCheck(&change); check != nil { // An order does not wait for the view.
 		s.backend.ReadApplied(func(view *round.View) { warnings, err = check(view) })
@@ -49,6 +54,32 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ clien
 	saved, err := s.saveChange(ctx, change)
 	saved.Warnings = append(warnings, saved.Warnings...)
 	return saved, err
+}
+
+// checkLargeSiteList keeps a large change that one unknown site refuses out of the log, which every voter decodes.
+// The refusal is not final, because another attempt may follow the site's addition.
+func (s *Server) checkLargeSiteList(ctx context.Context, change *fleet.Change) error {
+	var siteIDs []string
+	if change.StartRaise != nil {
+		siteIDs = change.StartRaise.Sites
+	} else if change.Rebalance != nil {
+		siteIDs = presenter.ConvertAll(
+			change.Rebalance.Weights,
+			func(weight fleet.SiteWeight) string { return weight.Site },
+		)
+	}
+	if len(siteIDs) <= maxUncheckedSiteCount {
+		return nil
+	}
+	_, err := readView(ctx, s.backend, func(view *round.View) (none struct{}, _ error) {
+		for _, siteID := range siteIDs {
+			if _, exists := view.State.FindSite(siteID); !exists {
+				return none, newRefusal(client.CodeNotFound, "site %q does not exist", siteID)
+			}
+		}
+		return none, nil
+	})
+	return err
 }
 
 // checkChangeSize omits the key and the actor, for which maxChangeSize leaves room, so that a dry run agrees with it.

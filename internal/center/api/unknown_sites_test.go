@@ -11,12 +11,11 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Every voter stores and decodes such a request, so many of them at once take memory and delay orders.
-func TestKnownIssueRequestForUnknownSitesReachesTheLog(t *testing.T) {
+// Every voter stores and decodes such a request, so many of them at once would take memory and delay orders.
+func TestLargeRequestForUnknownSitesStaysOutOfTheLog(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	var isSubmitted atomic.Bool
 	cluster.InterceptSubmit = func(context.Context, units.NodeID) error {
@@ -35,7 +34,6 @@ func TestKnownIssueRequestForUnknownSitesReachesTheLog(t *testing.T) {
 	}
 	_, err := operator.StartReserveRaise(t.Context(), request)
 	require.ErrorContains(t, err, "unknown-0")
-	expectedfailure.Run(t, "the request reached the log", func(t require.TestingT) {
-		require.False(t, isSubmitted.Load(), "the request reached the log")
-	})
+	require.Equal(t, client.OutcomeRefused, client.GetOutcome(err))
+	require.False(t, isSubmitted.Load(), "the request reached the log")
 }

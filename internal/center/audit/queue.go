@@ -27,6 +27,8 @@ type Queue struct {
 	// records is keyed by the fields that all retries of one request share.
 	records  map[client.AuditRecord][]recordstore.Item
 	limiters map[string]*rate.Limiter
+	// writeSlot admits one SaveRecords at a time, so that concurrent requests do not each write the whole queue.
+	writeSlot chan struct{}
 }
 
 // AddRequest queues record with the sites and values of the request's body. It returns false if it drops record.
@@ -84,6 +86,17 @@ func (r Request) EncodeRecords(outcome client.Outcome) (items []recordstore.Item
 
 // SaveRecords writes the queued records to store, and removes them if that succeeds.
 func (q *Queue) SaveRecords(ctx context.Context, store recordstore.Writer) error {
+	q.mutex.Lock()
+	if q.writeSlot == nil {
+		q.writeSlot = make(chan struct{}, 1)
+	}
+	q.mutex.Unlock()
+	select {
+	case q.writeSlot <- struct{}{}:
+		defer func() { <-q.writeSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	var identities []client.AuditRecord
 	var records []recordstore.Item
 	q.mutex.Lock()
