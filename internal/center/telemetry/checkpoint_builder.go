@@ -83,7 +83,7 @@ func (b *checkpointBuilder) addSite(site units.SiteIndex, changes *siteChanges) 
 	return b.setValue(buildStateKey(site), changes.state)
 }
 
-// addAllTotals writes in the order of the keys: the sites' totals, their adjustments, and then the fleet's totals.
+// addAllTotals writes in the order of the keys: the sites' totals, adjustments and power samples, then the fleet's.
 func (b *checkpointBuilder) addAllTotals(changed buffer) (err error) {
 	for site, changes := range changed.iterateValues() {
 		if err == nil && site != fleetIndex {
@@ -93,6 +93,11 @@ func (b *checkpointBuilder) addAllTotals(changed buffer) (err error) {
 	for site, changes := range changed.iterateValues() {
 		if err == nil {
 			err = b.addTotals(getAdjustmentIndex(site), changes.adjustments)
+		}
+	}
+	for site, changes := range changed.iterateValues() {
+		if err == nil {
+			err = b.addTotals(getPowerSampleIndex(site), changes.powerSamples)
 		}
 	}
 	if fleet := changed.findValue(fleetIndex); err == nil && fleet != nil {

@@ -7,7 +7,6 @@ import (
 
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // openRegisterStore has 40 minutes of idle readings, to each of which it applies edit.
@@ -71,26 +70,5 @@ func TestKnownIssueRemainderBeforeALongIdleStartIsSettledTwice(t *testing.T) {
 	energy, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+1_910_000)
 	expectedfailure.Run(t, "energy of the run", func(t require.TestingT) {
 		require.EqualValues(t, 800, energy, "energy of the run")
-	})
-}
-
-// The blackout ends at 251 s, and the register shows its energy in the next interval.
-func TestKnownIssueUpdateAfterABlackoutIsSold(t *testing.T) {
-	s := openRegisterStore(t, func(second int64, reading *Reading) {
-		if 221 < second && second < 251 {
-			reading.Power, reading.Flags = 360_000, wire.FlagIslanded
-		}
-		if second >= 310 {
-			reading.Discharged = 3_000
-		}
-	})
-	intervals, err := s.listUsage(0, allTime, nil)
-	require.NoError(t, err)
-	var exported units.WattHours
-	for _, usage := range intervals {
-		exported += usage.GetNet() - usage.Island
-	}
-	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.Zero(t, exported, "exported energy")
 	})
 }

@@ -23,7 +23,7 @@ func (s *store) getSiteSummary(site units.SiteIndex) SiteSummary {
 
 // listTotals returns the nonzero totals of site, or of fleetIndex, whose intervals start in timeRange.
 func (s *store) listTotals(site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
-	intervals, err := s.listUsage(site, timeRange, nil)
+	intervals, err := s.readUsage(site, timeRange, nil, false)
 	var totals []IntervalTotal
 	for _, usage := range intervals {
 		if usage.Energy != (Energy{}) {
@@ -37,6 +37,13 @@ var totalListPool = sync.Pool{New: func() any { return new(totalList) }}
 
 // listUsage is a UsageReader.
 func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error) {
+	return s.readUsage(site, timeRange, buffer, site != fleetIndex)
+}
+
+// readUsage is listUsage, but leaves the totals as they are stored unless isAdjusted is set.
+func (s *store) readUsage(
+	site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage, isAdjusted bool,
+) ([]IntervalUsage, error) {
 	sum := totalListPool.Get().(*totalList)
 	defer totalListPool.Put(sum)
 	usage := buffer[:0]
@@ -53,7 +60,7 @@ func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []In
 				)
 			}
 		}
-		if site == fleetIndex {
+		if !isAdjusted {
 			return nil
 		}
 		return s.addAdjustments(usage, site, timeRange, buffered)
@@ -170,6 +177,7 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 			copies = append(copies, siteChanges{
 				rows: changes.rows, records: changes.records,
 				totals: slices.Clone(changes.totals), adjustments: slices.Clone(changes.adjustments),
+				powerSamples: slices.Clone(changes.powerSamples),
 			})
 		}
 	}

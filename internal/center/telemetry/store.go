@@ -76,6 +76,8 @@ type siteChanges struct {
 	totals totalList
 	// adjustments are stored under getAdjustmentIndex.
 	adjustments totalList
+	// powerSamples are stored under getPowerSampleIndex.
+	powerSamples totalList
 	// records is append-only, and belongs to fleetIndex.
 	records []storedRecord
 	// state is the encoded SiteState. It is set when the buffer is sealed.
@@ -189,7 +191,9 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 	for _, stored := range entry.records {
 		s.openByteCount += len(stored.Key) + len(stored.Value)
 	}
+	var isUpdate bool
 	record := func(interval int64, change Energy) {
+		isUpdate = true
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)
 		state.usageVersion.RecordChange(interval)
@@ -218,7 +222,7 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 	_ = entry.visitRows(loadBase, func(site units.SiteIndex, r *row) {
 		reading := r.toReading()
 		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
-		changes.isChanged = true
+		changes.isChanged, isUpdate = true, false
 		isNew := state.addReading(&reading, entry.priority, record, recordGap)
 		state.limitRuns(s.hasAdjustments)
 		if !isNew {
@@ -230,6 +234,9 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 			changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
 			if s.hasAdjustments && reading.Flags&wire.FlagIslanded != 0 {
 				changes.adjustments.addUsage(interval, Energy{}, LoadSamples{reading.Power, 1})
+			}
+			if s.hasAdjustments {
+				changes.powerSamples.addPowerSample(interval, reading.Power, isUpdate)
 			}
 			fleet.totals.countReading(reading.CorrectedUnixMilli)
 			state.usageVersion.RecordChange(interval)

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -39,27 +40,29 @@ type IntervalUsage struct {
 // the battery's power in an island as their load.
 func getAdjustmentIndex(site units.SiteIndex) units.SiteIndex { return site | 1<<31 }
 
-// addAdjustments sets Gap and Island in usage, which are the intervals of site in timeRange.
+// addAdjustments sets Gap and Island in usage, which are the intervals of site in timeRange, and redistributes the
+// updates of slow registers.
 func (s *store) addAdjustments(
 	usage []IntervalUsage, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
 ) error {
-	adjustments := totalListPool.Get().(*totalList)
+	adjustments, samples := totalListPool.Get().(*totalList), totalListPool.Get().(*totalList)
 	defer totalListPool.Put(adjustments)
+	defer totalListPool.Put(samples)
+	if err := s.sumPowerSamples(samples, site, timeRange, buffered); err != nil {
+		return err
+	}
 	for index := range buffered {
 		buffered[index].totals = buffered[index].adjustments
 	}
 	err := s.sumTotals(adjustments, getAdjustmentIndex(site), timeRange, buffered)
-	for _, adjustment := range *adjustments {
-		index, exists := slices.BinarySearchFunc(usage, getIntervalRange(adjustment.interval).FromUnixMilli,
-			func(u IntervalUsage, start int64) int { return cmp.Compare(u.StartUnixMilli, start) })
-		if !exists {
-			continue
-		}
-		u := &usage[index]
+	for u, adjustment := range matchIntervals(usage, *adjustments) {
 		u.Gap = Energy{
 			units.LimitAmount(adjustment.Charged, u.Charged),
 			units.LimitAmount(adjustment.Discharged, u.Discharged),
 		}
+	}
+	redistributeUpdates(usage, *samples)
+	for u, adjustment := range matchIntervals(usage, *adjustments) {
 		u.Island = min(max(adjustment.load.Sum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
 		if adjustment.load.Count > 0 && adjustment.load.Count == u.Load.Count {
 			u.Island = u.GetNet() - u.Gap.GetNet() // The registers are more exact than the samples.
@@ -68,7 +71,32 @@ func (s *store) addAdjustments(
 	return err
 }
 
+// sumPowerSamples is sumTotals for the power samples of site.
+func (s *store) sumPowerSamples(
+	sum *totalList, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
+) error {
+	samples := make([]siteChanges, len(buffered))
+	for index := range buffered {
+		samples[index].totals = buffered[index].powerSamples
+	}
+	return s.sumTotals(sum, getPowerSampleIndex(site), timeRange, samples)
+}
+
+// matchIntervals yields each of totals that has an interval in usage, with that interval.
+func matchIntervals(usage []IntervalUsage, totals totalList) iter.Seq2[*IntervalUsage, intervalEnergy] {
+	return func(yield func(*IntervalUsage, intervalEnergy) bool) {
+		for _, total := range totals {
+			index, exists := slices.BinarySearchFunc(usage, getIntervalRange(total.interval).FromUnixMilli,
+				func(u IntervalUsage, start int64) int { return cmp.Compare(u.StartUnixMilli, start) })
+			if exists && !yield(&usage[index], total) {
+				return
+			}
+		}
+	}
+}
+
 // UsageReader returns, in ascending order, the intervals with readings of site that start in timeRange.
+// Among them, it moves the energy of a slow register's updates to the intervals in which the battery ran.
 // The result reuses the memory of buffer, which may be nil. It is safe for concurrent use.
 type UsageReader func(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error)
 

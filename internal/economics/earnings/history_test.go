@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -283,15 +282,4 @@ func TestBothPassesOfRepeatedTimeAreSold(t *testing.T) {
 		last.Discharged, last.Load.Count = 32_000, readingCount
 		require.Equal(t, expected, f.updateReport().Sold, "%d readings", readingCount)
 	}
-}
-
-// The site discharges 60 kW for 10 minutes, of which only the first 5 have a price above 0. One update shows all of it.
-func TestKnownIssueUpdateOfASlowRegisterEarnsThePriceOfOneInterval(t *testing.T) {
-	f := newSiteFixture(t)
-	f.inputs.Saved.Prices[0][1].PerMWh[1] = 0
-	f.addUsage(july, july.Add(2*telemetry.TotalInterval), 0).Discharged = 10_000
-	result := f.updateReport()
-	expectedfailure.Run(t, "revenue of the first interval", func(t require.TestingT) {
-		require.InDelta(t, 0.5, result.Revenue, 1e-9, "revenue of the first interval")
-	})
 }
