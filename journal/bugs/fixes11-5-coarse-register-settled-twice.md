@@ -6,9 +6,10 @@
   power, with a lag of 0, so it got the whole increment.
 - **Fix:** The lag starts at the part of the first update that the measured power does not explain. That part is kept
   below the resolution that the updates show, at most 1 kWh, so a fine register keeps its metered energy.
-- **Still open:** A period whose first increment comes over 15 to 20 minutes after its start still gains the remainder
-  (`TestKnownIssueRemainderBeforeALongIdleStartIsSettledTwice`).
+- **Fixed later:** A period whose first increment came over 15 to 20 minutes after its start still gained the remainder.
+  The totals now locate that increment. What neither the lag in the first interval nor the power samples since explain
+  is subtracted from it. That needs cluster version 4, and the readings of both intervals.
 - **Rejected, not tried:** Estimating the remainder in every interval's window would move it into the idle interval
   whose window first holds the update.
-- **Test:** `TestRemainderOfACoarseRegisterIsSettledOnce`.
-- **Cost:** Not measured. A slow register's loaded readings are scanned again, and no more are decoded.
+- **Tests:** `TestRemainderOfACoarseRegisterIsSettledOnce`, `TestRemainderBeforeALongIdleStartIsSettledOnce`.
+- **Cost:** Not measured. A slow register's loaded readings are scanned again, and a late increment decodes two more windows.

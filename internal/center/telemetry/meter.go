@@ -114,6 +114,11 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 		if err == nil && query.hasLag { // Values can be subtracted only if all include the lags.
 			values, err = query.readValues(values[:0], times)
 		}
+		for _, direction := range registerDirections {
+			if err == nil && query.hasLag {
+				err = query.subtractLateRemainder(direction, times, values)
+			}
+		}
 		return err
 	})
 	return values, err

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -58,17 +57,21 @@ func TestRemainderOfACoarseRegisterIsSettledOnce(t *testing.T) {
 	require.InDelta(t, 1_600, int64(energy), 20, "energy of both runs, to within that of one reading")
 }
 
-// The register starts with a remainder of 800 Wh, and the period's only run, of 800 Wh, starts after 30 minutes.
-func TestKnownIssueRemainderBeforeALongIdleStartIsSettledTwice(t *testing.T) {
-	discharged := units.WattHours(800)
-	s := openRegisterStore(t, func(second int64, reading *Reading) {
-		if 1821 < second && second < 1901 {
-			reading.Power, discharged = 36_000, discharged+20
+// The period's last run, of 800 Wh, starts after 30 minutes. The register has a remainder of 800 Wh by then, of which
+// a run at earlierStart, in seconds, gives 400 Wh. The period starts at 10 s.
+func TestRemainderBeforeALongIdleStartIsSettledOnce(t *testing.T) {
+	for earlierStart, expected := range map[int64]int{-100: 800, 21: 1_200, 621: 1_200, 1521: 1_200} {
+		discharged := units.WattHours(400)
+		if earlierStart < 0 {
+			discharged = 800
 		}
-		reading.Discharged = discharged - discharged%units.KilowattHour
-	})
-	energy, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+1_910_000)
-	expectedfailure.Run(t, "energy of the run", func(t require.TestingT) {
-		require.EqualValues(t, 800, energy, "energy of the run")
-	})
+		s := openRegisterStore(t, func(second int64, reading *Reading) {
+			if earlierStart < second && second < earlierStart+40 || 1821 < second && second < 1901 {
+				reading.Power, discharged = 36_000, discharged+20
+			}
+			reading.Discharged = discharged - discharged%units.KilowattHour
+		})
+		energy, _ := s.readEnergy(startUnixMilli+10_000, startUnixMilli+1_910_000)
+		require.EqualValues(t, expected, energy, "energy with an earlier run at %d s", earlierStart)
+	}
 }

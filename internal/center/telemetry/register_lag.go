@@ -134,16 +134,23 @@ func (p meterPass) inferResolution(direction registerDirection) units.WattHours 
 // estimateRemainder returns the energy below the register's resolution at the first point, in Wh: the part of the first
 // update that the power does not explain. It is 0 if that update follows a gap, or is not before searchEnd.
 func (p meterPass) estimateRemainder(direction registerDirection, searchEnd int64) float64 {
+	unexplainedWh, _ := p.computeUnexplained(direction, searchEnd)
+	return min(max(unexplainedWh, 0), float64(p.inferResolution(direction)-1))
+}
+
+// computeUnexplained returns the first update less the integral of the power until then. It returns 0 and false
+// unless that update is before searchEnd and follows no gap.
+func (p meterPass) computeUnexplained(direction registerDirection, searchEnd int64) (energyWh float64, exists bool) {
 	count := p.countUnchanged(direction)
 	update, exists := p.getUpdate(direction, count)
 	if !exists || p[count].time >= searchEnd || p.getSampledDuration(count) == 0 {
-		return 0
+		return 0, false
 	}
-	remainderWh := float64(update)
+	energyWh = float64(update)
 	for index := 1; index <= count; index++ {
-		remainderWh -= p.integratePower(direction, index)
+		energyWh -= p.integratePower(direction, index)
 	}
-	return min(max(remainderWh, 0), float64(p.inferResolution(direction)-1))
+	return energyWh, true
 }
 
 // estimateLags sets each point's lag to the integral of the power since the register's last update. It is at most the

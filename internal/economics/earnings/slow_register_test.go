@@ -33,7 +33,11 @@ func storeReadings(t *testing.T, readings []telemetry.Reading) []telemetry.Inter
 	}
 	readUsage, err := service.OpenUsageReader(t.Context())
 	require.NoError(t, err)
-	usage, err := readUsage(0, telemetry.TimeRange{FromUnixMilli: july.UnixMilli(), ToUnixMilli: august.UnixMilli()}, nil)
+	usage, err := readUsage(
+		0,
+		telemetry.TimeRange{FromUnixMilli: july.UnixMilli(), ToUnixMilli: august.UnixMilli()},
+		nil,
+	)
 	require.NoError(t, err)
 	return usage
 }
