@@ -14,10 +14,10 @@ Listed by a review (a-m 39 to 41, n-z 40 to 42), and reviewed again by a model.
 | Early replacement may reach 25% of the silent shares. | Kept. An envelope does not say why a share rose. |
 | A stalled site process makes a run invalid. | Kept. Such a run does not pass. |
 | `stop_without_evidence` and `receipt_in_transit` in tracking | Kept. They mark the open bugs a-m 12 and n-z 9, and each report lists them. |
-| A sale's settlement may be off by its scope's error. A site's statement is taken as given. Ages of orders and earnings, violations within the clock error, and settlement across a clock step are unchecked. | Not reached |
+| A sale's settlement may be off by its scope's error. A site's statement is taken as given. Ages of orders and earnings, and violations within the clock error, are unchecked. | Not reached |
+| Settlement is unchecked after any clock step. | Checked (`TestSettlementIsCheckedAfterAClockStep`), with the 1% by which calendar time can follow a majority. It stays unchecked if a site, or a majority of the voters, is both stepped and killed. On real processes it passed with steps of all voters by 4 s, -4 s and 1 h. |
 
 The first two rows exposed nothing: the same 7 of 2,000 `minute` seeds fail with and without them, and the 4 of 1,600 `market`
 seeds that fail without them also fail with them.
 
-Two of the remaining gaps have tests that are expected to fail: `TestKnownIssueSaleThatIsSettledTwoPercentOffPasses` and
-`TestKnownIssueSettlementIsUncheckedAfterAClockStep`. No check was tightened for them.
+`TestKnownIssueSaleThatIsSettledTwoPercentOffPasses` is expected to fail.

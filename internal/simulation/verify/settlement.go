@@ -16,6 +16,8 @@ const (
 	interpolationError = reportInterval / 4
 	// settlementStep is the resolution at which time is divided into that with and without a trade.
 	settlementStep = 50 * time.Millisecond
+	// calendarSlewPercent is the rate at which calendar time closes a small difference from the voters' clocks.
+	calendarSlewPercent = 1
 )
 
 // SettlementReport compares the settled energy of all trades with the batteries' true net energy under them.
@@ -37,17 +39,59 @@ func (a *analysis) findUncheckedReason() string {
 		return r.isTrade() &&
 			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil)
 	}
-	stepsClock := func(event *history.Fault) bool { return event.Action == history.StepClock }
 	hasLeft := func(s *site) bool { return s.getDepartureTime() < a.run.SettledAt }
 	switch {
 	case slices.ContainsFunc(a.requests, isInDoubt):
 		return "a trade was refused or has an unknown outcome"
-	case slices.ContainsFunc(a.events, stepsClock):
-		return "a clock was stepped"
+	case a.mayRestartOnSteppedClock():
+		return "a site or a majority of the voters was killed, and its clocks were stepped"
 	case slices.ContainsFunc(a.sites, hasLeft):
 		return "a site has left the fleet"
 	}
 	return ""
+}
+
+// hasActionOnMajority reports whether the events with action, taken together, affect at least half of the voters.
+func (a *analysis) hasActionOnMajority(action history.Action) bool {
+	var nodes []int
+	for _, event := range a.events {
+		if event.Action == action {
+			nodes = append(nodes, event.Nodes...)
+		}
+	}
+	return a.breaksQuorum(nodes)
+}
+
+// mayRestartOnSteppedClock reports whether a stepped wall clock may have dated a site's backlog or calendar time.
+func (a *analysis) mayRestartOnSteppedClock() bool {
+	hasAction := func(s *site, action history.Action) bool {
+		return slices.ContainsFunc(a.events, func(event *history.Fault) bool {
+			return event.Action == action && slices.Contains(event.Sites, s.id)
+		})
+	}
+	return a.hasActionOnMajority(history.StepClock) && a.hasActionOnMajority(history.KillReplica) ||
+		slices.ContainsFunc(a.sites, func(s *site) bool {
+			return hasAction(s, history.StepClock) && hasAction(s, history.KillSites)
+		})
+}
+
+// boundCalendarError bounds how far calendar time follows stepped clocks. It follows only a majority, at
+// calendarSlewPercent, and no run accepts a step (R6).
+func (a *analysis) boundCalendarError() (bound time.Duration) {
+	if !a.hasActionOnMajority(history.StepClock) {
+		return 0
+	}
+	for _, event := range a.events {
+		if event.Action != history.StepClock || len(event.Nodes) == 0 {
+			continue
+		}
+		end := event.End
+		if event.UndoAt == event.AppliedAt { // The step was never undone.
+			end = a.run.SettledAt
+		}
+		bound += end.Sub(event.Start) * calendarSlewPercent / 100
+	}
+	return bound
 }
 
 // checkSettlement requires that the trades together are settled at the energy that the batteries metered under them,
@@ -94,14 +138,14 @@ func (s *site) mayLackReadings() bool {
 // measureTradedEnergy returns the batteries' net energy while their region or the fleet had a trade. toleranceWh is the
 // energy that may lie on either side of the start or the end of such a time, plus the rounding of the registers.
 func (a *analysis) measureTradedEnergy(fleet *tracking.Fleet) (energyWh, toleranceWh float64) {
-	margin := a.getTradeTimeError(fleet)
+	margin, endMargin := a.getTradeTimeError(fleet), interpolationError+a.boundCalendarError()
 	hasTrade := func(scope *tracking.Scope, t units.Instant) bool {
 		return scope.FindTarget(t).Kind == tracking.Active || fleet.Scopes[0].FindTarget(t).Kind == tracking.Active
 	}
 	wasTraded := make([]bool, len(fleet.Scopes))
 	for t := a.run.Start; t < a.settlement.MeteredUntil; t = t.Add(settlementStep) {
 		window := interval{t, min(t.Add(settlementStep), a.settlement.MeteredUntil)}
-		isNearEnd, hasCall := window.end.Add(interpolationError) > a.settlement.MeteredUntil, a.mayHaveCall(window)
+		isNearEnd, hasCall := window.end.Add(endMargin) > a.settlement.MeteredUntil, a.mayHaveCall(window)
 		// The fleet comes last, and stands for the sites outside the regions that have a scope.
 		var regionalWh float64
 		for index, scope := range slices.Backward(fleet.Scopes) {
@@ -149,7 +193,7 @@ func (a *analysis) getTradeTimeError(fleet *tracking.Fleet) time.Duration {
 			latency = max(latency, r.repliedAt.Sub(r.ScheduledAt))
 		}
 	}
-	return latency + fleet.OnsetError + interpolationError + settlementStep
+	return latency + fleet.OnsetError + interpolationError + settlementStep + a.boundCalendarError()
 }
 
 // checkSettledSale requires that a sale that nothing displaced is settled at its energy. It returns what is settled.
@@ -167,7 +211,7 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 		return settledWh
 	}
 	metered := *fleet
-	metered.OnsetError += interpolationError
+	metered.OnsetError += interpolationError + a.boundCalendarError()
 	window := interval{min(sold.Start, sale.End), sale.End}
 	errorWh := metered.BoundSettlementError(sale.Region, window.export(), window.end.Sub(window.start))
 	errorWh += a.boundIslandError() + uncertaintyWh

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 )
@@ -75,4 +77,15 @@ func TestAlarmOnADisplacedSale(t *testing.T) {
 		{"no alarm", "sale: no alarm named", saleScript{"", true, trades}.run},
 		{"another sale named", "sale: no alarm named", saleScript{`schedule 70 ("a")`, true, trades}.run},
 	})
+}
+
+func TestSettlementIsCheckedAfterAClockStep(t *testing.T) {
+	for _, nodes := range [][]int{nil, {0}, {0, 1, 2}} {
+		for energy, expected := range map[units.WattHours]bool{30 * kWh: false, 60 * kWh: true} {
+			f := newScriptedFleet(testRegionSize)
+			saleScript{trades: listTrades(energy, 10*kWh)}.run(f, nil)
+			f.startFault(history.Fault{Action: history.StepClock, Offset: time.Second, Nodes: nodes})()
+			require.Equal(t, expected, hasSettlementViolation(t, f), "%d Wh, step of nodes %v", energy, nodes)
+		}
+	}
 }
