@@ -16,5 +16,6 @@
 - **Tests:** `TestUpdateOfASlowRegisterIsSold`, `TestUpdateOfASlowRegisterEarnsThePriceOfEachInterval`,
   `TestUsageOfASlowRegisterFollowsThePower`, `TestGapOfASlowRegisterKeepsItsEnergy`,
   `TestRedistributionKeepsTheSumOfEachRegister`.
+- **Rerun:** On real processes, an order of 2 kWh just before the price fell from 1,000 to 100 earned 0.20 before and 2.00 after.
 - **Cost:** From cluster version 4, a further total for each interval in which a battery runs, and a further read for
   each site of a report. Neither was measured.

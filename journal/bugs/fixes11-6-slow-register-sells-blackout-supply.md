@@ -7,4 +7,5 @@
   applies afterwards.
 - **Rejected:** Removing the cap would give the blackout's interval a negative discharge and still sell the update.
 - **Test:** `TestUpdateAfterABlackoutIsNotSold`.
+- **Rerun:** On real processes, of a blackout of 1,673 Wh all was sold before, and 4 Wh after.
 - **Cost:** That of the power samples.
