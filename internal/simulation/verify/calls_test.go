@@ -208,3 +208,20 @@ func TestOrderAfterACallIsNoEnergyOfTheCall(t *testing.T) {
 		})
 	}
 }
+
+// A failed battery has left a deficit of 100 kWh for over a minute, when a call for 120 kWh arrives.
+func TestCallInAnOldDeficitMayLeaveItUnchanged(t *testing.T) {
+	for release, isShort := range map[units.WattHours]bool{2_000: false, 2_500: true} {
+		violations := fmt.Sprint(checkScript(t, func(f *scriptedFleet, s *scriptedSite) {
+			removeContingency(f)
+			s.advanceBattery()
+			s.battery.Failed = true
+			s.recordBattery(history.EventFail)
+			f.advanceTo(70)
+			call := &history.Call{Power: 7200 * units.Kilowatt, Duration: time.Minute}
+			f.sendRequest(history.Saved, history.Request{Call: call})
+			f.setShares(f.sites[:len(f.sites)-1], commitmentPerSite-release)
+		}).Violations)
+		require.Equal(t, isShort, strings.Contains(violations, "enforced reserve"), "%d Wh: %s", release, violations)
+	}
+}

@@ -33,8 +33,9 @@ type reserveChange struct {
 	excusedWh float64
 	// shownWh is a commitment that the center showed as active.
 	shownWh float64
-	// calledWh is the energy of a standby call, by which the commitment falls (D5).
+	// calledWh is the energy of a standby call, by which the commitment falls (D5). callEnd is its latest end.
 	calledWh float64
+	callEnd  units.Instant
 	uncertainty
 }
 
@@ -61,6 +62,8 @@ type reserveSweep struct {
 	requiredWh float64
 	excusedWh  float64
 	excusedAt  units.Instant
+	// deficitCalls began in a deficit. The requirement falls by their energy before the shares do, which ends no deficit.
+	deficitCalls []reserveChange
 
 	isEnforcedShort, isLeasedShort, isUndecided bool
 
@@ -101,7 +104,9 @@ func (a *analysis) appendCheckpoints(changes []reserveChange) []reserveChange {
 		reserveChange{time: a.run.SettledAt},
 	)
 	for _, c := range a.calls {
-		changes = append(changes, reserveChange{time: c.SentAt - a.getFaultMargin(), calledWh: c.getEnergy() + 1})
+		changes = append(changes, reserveChange{
+			time: c.SentAt - a.getFaultMargin(), calledWh: c.getEnergy() + 1, callEnd: c.getPossibleRun().end,
+		})
 	}
 	for _, r := range a.requests {
 		if r.Commitment != nil {
@@ -176,8 +181,22 @@ func (w *reserveSweep) applyChange(change *reserveChange) {
 	if change.excusedWh > 0 {
 		w.excusedWh, w.excusedAt = w.excusedWh+change.excusedWh, w.time
 	}
+	if change.calledWh > 0 && w.excusedWh > 0 && !w.hasReplacedLosses() {
+		w.deficitCalls = append(w.deficitCalls, *change)
+	}
 	w.requiredWh = max(w.requiredWh-w.addLosses(change.calledWh), 0)
 	w.raiseRequirement(w.addLosses(change.shownWh))
+}
+
+// hasReplacedLosses reports whether the enforced reserve covers the requirement after the releases of deficitCalls.
+func (w *reserveSweep) hasReplacedLosses() bool {
+	requiredWh := w.requiredWh
+	for _, call := range w.deficitCalls {
+		if w.time <= call.callEnd {
+			requiredWh += w.addLosses(call.calledWh)
+		}
+	}
+	return w.enforced.valueWh-w.belowWh >= requiredWh
 }
 
 func (w *reserveSweep) raiseRequirement(requiredWh float64) {
@@ -199,7 +218,7 @@ func (w *reserveSweep) updateRequirement() {
 	}
 	lowest, _ := w.commitment.getRange(now, nil)
 	w.requiredWh = min(w.requiredWh, w.addLosses(float64(lowest)))
-	if w.time > w.excusedAt.Add(replacementTimeout) && w.enforced.valueWh-w.belowWh >= w.requiredWh {
+	if w.time > w.excusedAt.Add(replacementTimeout) && w.hasReplacedLosses() {
 		w.excusedWh = 0
 	}
 	fixed := w.addLosses(float64(w.run.Settings.Contingency))
