@@ -23,11 +23,19 @@ func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
 // HasVersion4 is HasVersion3 for cluster version 4.
 func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
 
+// SupportedRevision is the newest revision of the rules of cluster version 4. The leader puts it into its first entries,
+// so that earlier entries of that version keep their effect.
+const SupportedRevision = 1
+
+// hasRevision1 is HasVersion3 for revision 1 of cluster version 4.
+func (s *State) hasRevision1() bool { return s.RulesRevision >= 1 }
+
 // IsUpgrading reports whether a voter may still run an earlier release. A new cluster starts at SupportedVersion.
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.HasVersion4() }
 
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
+	s.RulesRevision = max(s.RulesRevision, command.RulesRevision)
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
 	}
@@ -36,7 +44,10 @@ func (s *State) raiseClusterVersion(command *Command) {
 	}
 }
 
-func (v ClusterVersion) checkSupport() error {
+func (v ClusterVersion) checkSupport(revision uint32) error {
+	if revision > SupportedRevision {
+		return fmt.Errorf("rules revision is %d, and this program supports at most %d", revision, SupportedRevision)
+	}
 	if v > SupportedVersion {
 		return fmt.Errorf("cluster version is %d, and this program supports at most %d", v, SupportedVersion)
 	}
