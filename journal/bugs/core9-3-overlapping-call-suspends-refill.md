@@ -7,6 +7,10 @@ A model tester overlapped a call with one of 1 kW for a day. The first call's re
 **Fix.** A call whose deadline arrives during other calls becomes an overdue part of the refill. It raises `refill_overdue`,
 and overrides orders as soon as the calls end.
 
+A call that ended before that deadline still moved it (fixes10c-4), by 40 s for a 40 s overlap on real processes. The end of
+the last call now gives each overlapped call its own part, with its own time for overriding orders
+(`TestRefillOfAnOverlappedCallOverridesOrdersByItsOwnDeadline`, revision 1 of cluster version 4).
+
 **Still open.** The commitment does not return during the other call, even from free charge. Returning it would turn the
 contingency into commitment, which the running call then cannot release to replace lost energy. That was not tried.
 

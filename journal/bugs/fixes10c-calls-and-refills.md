@@ -9,10 +9,5 @@ A model tester of the fixes found these on real processes.
 | 3. A refill was late after an import limit was lowered. | The leader's estimate was compared with one that had the new limit too. | It is compared with the estimate at rated power. | `TestRefillMeetsItsDeadlineUnderALaterImportLimit` |
 | 4. A clock step made an overlapped call's refill overdue (a regression). | The deadline came from the call's end, which no step moves. | The call keeps its deadline, which costs one field, and steps move it. | `TestClockStepMovesTheRefillDeadlineOfAnOverlappedCall` |
 
-These are open, and no fix was tried:
-
-- **2.** A site that is taken out of service takes its release along. `TestKnownIssueSiteLeavesServiceWithTheReleaseOfACall`.
-- **4.** An overlapping call that ends before another's refill deadline moves it.
-  `TestKnownIssueOverlappingCallThatEndsBeforeARefillDeadlineMovesIt`.
-- **5.** An order sells a call's release while free charge serves the call. If that charge cannot become a share, an early end
-  restores nothing. `TestKnownIssueOrderSellsAReleaseThatFreeChargeCannotReplace`.
+Three further finds have their own entries: a [draining site](draining-site-takes-a-release.md), an
+[overlapped call's deadline](core9-3-overlapping-call-suspends-refill.md), and an [order that sells a release](order-sells-a-release.md).

@@ -9,5 +9,4 @@ call together, and D1 ranks the commitment first. `TestKnownIssueFailedBatteryIs
 may not break it. Keeping the allowance was tried, and broke P2 (ops6-5).
 `TestKnownIssueCallInADeficitLacksItIfSitesWereSilentAtItsStart`.
 
-**A restore during a call.** A recovery keeps the higher of the saved and the enforced share, so sites charge for what the
-call has spent until `commitment set`. No fix was tried. `TestKnownIssueSitesChargeAfterARestoreDuringACall`.
+**A restore during a call** is [fixed](restore-during-a-call.md).

@@ -41,6 +41,14 @@ func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, versio
 	l.recordFloorChange(row, version)
 }
 
+// DiscardSavedShare makes AdoptFloors keep only the share that the site enforces. It needs AdoptFloors in the same
+// entry, and has no effect on a row that does not await it.
+func (l *Ledger) DiscardSavedShare(site units.SiteIndex) {
+	if row := &l.Rows[site]; row.AwaitsFloors && row.State != Retired {
+		row.Granted = 0
+	}
+}
+
 // LimitActiveBase makes the part of a site's base above limit pending, so that it follows the share (E1). It needs a
 // row that has confirmed nothing.
 func (l *Ledger) LimitActiveBase(site units.SiteIndex, limit units.WattHours) {

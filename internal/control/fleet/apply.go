@@ -68,7 +68,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 		t.applyAllocation()
 	}
 	t.applyRaiseRound()
-	s.DrainingSites = slices.DeleteFunc(s.DrainingSites, s.Ledger.FinishDraining)
+	s.DrainingSites = slices.DeleteFunc(s.DrainingSites, s.finishDraining)
 	t.applySetpoints()
 	t.applyPlans()
 	if command.SetsRisks {

@@ -194,16 +194,24 @@ func (c *Call) getUndeliveredRelease() units.WattHours {
 	return max(c.Released-max(c.Run.GetEnergy(), 0), 0)
 }
 
+// SumUndeliveredRelease returns the released energy that the active calls hold, with that for the calls that follow.
+func (s *State) SumUndeliveredRelease() (energy units.WattHours) {
+	for _, call := range s.Calls.ListActive() {
+		energy += call.getUndeliveredRelease() + call.Carried
+	}
+	return energy
+}
+
 // getMaxSiteRelease returns the most stored energy that a site may hold of the active calls' undelivered release.
 func (s *State) getMaxSiteRelease(site units.SiteIndex) units.WattHours {
-	row, undelivered := &s.Ledger.Rows[site], units.WattHours(0)
+	row := &s.Ledger.Rows[site]
 	if !s.HasVersion4() || !row.Counted {
 		return 0
 	}
-	for _, call := range s.Calls.ListActive() {
-		undelivered += call.getUndeliveredRelease() + call.Carried
-	}
-	return units.LimitAmount(s.Sites[site].ShareBeforeCalls-row.Granted, row.Delivery.AddLoss(undelivered))
+	return units.LimitAmount(
+		s.Sites[site].ShareBeforeCalls-row.Granted,
+		row.Delivery.AddLoss(s.SumUndeliveredRelease()),
+	)
 }
 
 // checkReleaseDelivery refuses a site's new delivery if the other shares could not replace the released energy that it

@@ -67,7 +67,20 @@ func (l CallLog) ListPredecessors() CallLog {
 	if len(active) == 0 {
 		return nil
 	}
-	activeSince := active[0].GetExtent().Start
+	return l.listJoined(active[0].GetExtent().Start)
+}
+
+// listLastJoined returns the call that closed last, with its predecessors.
+func (l CallLog) listLastJoined() CallLog {
+	closedCount := len(l) - len(l.ListOpen())
+	if closedCount == 0 {
+		return nil
+	}
+	return l.listJoined(l[closedCount-1].End)
+}
+
+// listJoined returns the closed calls that have run until activeSince without a gap between them.
+func (l CallLog) listJoined(activeSince UnixMilli) CallLog {
 	return selectSuffix(l[:len(l)-len(l.ListOpen())], func(call *Call) bool {
 		isJoined := call.End >= activeSince
 		activeSince = min(activeSince, call.GetExtent().Start)

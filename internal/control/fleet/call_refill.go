@@ -111,10 +111,12 @@ func (t *transaction) updateRefill() {
 	case t.Calls.GetActive() != nil:
 		t.addOverlappedRefills()
 	case t.Ledger.Policy.IsCalled:
+		deadline, uncalled := t.command.Time.Add(refill.Time), t.Ledger.Policy.Uncalled
 		t.Ledger.RestoreCommitment()
 		t.endDeferrals()
 		t.activateLedger()
-		t.scheduleRefill(t.command.Time.Add(refill.Time), t.computeFullPowerTime())
+		t.addPrecedingRefills(deadline, uncalled)
+		t.scheduleRefill(deadline, t.computeFullPowerTime())
 	case refill.DefersUntil != 0:
 		t.endDeferrals()
 	case refill.Time != 0 && t.GetCalledEnergy() == 0:
@@ -139,30 +141,58 @@ func (t *transaction) addOverlappedRefills() {
 	closed := t.Calls.ListPredecessors()
 	for index := 0; t.HasVersion4() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
 		call := &closed[index]
-		deadline := cmp.Or(call.RefillDeadline, call.End.Add(call.RefillTime))
-		call.RefillDeadline = deadline
-		if call.HasRefillPart || !call.HasSpent && !call.HasInherited || t.command.Time < deadline {
-			continue
+		call.RefillDeadline = cmp.Or(call.RefillDeadline, call.End.Add(call.RefillTime))
+		if call.lacksRefillPart() && t.command.Time >= call.RefillDeadline {
+			t.addRefillPart(call, t.Ledger.Policy.Uncalled)
 		}
-		commitment := t.Ledger.Policy.Uncalled
-		for _, part := range t.Refill.Earlier {
-			if part.Deadline <= deadline {
-				commitment = max(commitment, part.Commitment)
-			}
-		}
-		energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Returned, 0))
-		for index := range t.Refill.Earlier {
-			if part := &t.Refill.Earlier[index]; part.Deadline > deadline {
-				part.Commitment += energy
-			}
-		}
-		call.HasRefillPart = true
-		t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, deadline, deadline, deadline})
-		slices.SortStableFunc(
-			t.Refill.Earlier,
-			func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) },
-		)
 	}
+}
+
+// addPrecedingRefills adds a part for each overlapped call whose own deadline precedes lastDeadline, in the entry that
+// has ended the last call. uncalled is the commitment that the calls have left.
+func (t *transaction) addPrecedingRefills(lastDeadline UnixMilli, uncalled units.WattHours) {
+	if !t.hasRevision1() {
+		return
+	}
+	closed, isAdded := t.Calls.listLastJoined(), false
+	for index := range closed {
+		if call := &closed[index]; call.lacksRefillPart() && call.RefillDeadline < lastDeadline {
+			t.addRefillPart(call, uncalled)
+			isAdded = true
+		}
+	}
+	for index := 0; isAdded && index < len(t.Refill.Earlier); index++ { // A part includes the energy of earlier ones.
+		part := &t.Refill.Earlier[index]
+		chargingTime := t.computeChargingTime(t.GetRefillEnergy(*part), t.getRefillPower)
+		part.FullPowerAt = min(part.FullPowerAt, part.Deadline.Add(-refillTimeFactor*chargingTime))
+		part.OverridesAt = min(part.OverridesAt, part.FullPowerAt.Add(-refillRampTime))
+	}
+}
+
+// lacksRefillPart reports whether the call has spent commitment, other calls have outlasted it, and Refill.Earlier has
+// no part for it.
+func (c *Call) lacksRefillPart() bool {
+	return c.RefillDeadline != 0 && !c.HasRefillPart && (c.HasSpent || c.HasInherited)
+}
+
+// addRefillPart adds the call's delivered energy to Refill.Earlier, on top of commitment and of the parts that are due
+// before it. All times of the new part are its deadline.
+func (t *transaction) addRefillPart(call *Call, commitment units.WattHours) {
+	deadline := call.RefillDeadline
+	energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Returned, 0))
+	for index := range t.Refill.Earlier {
+		if part := &t.Refill.Earlier[index]; part.Deadline > deadline {
+			part.Commitment += energy
+		} else {
+			commitment = max(commitment, part.Commitment)
+		}
+	}
+	call.HasRefillPart = true
+	t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, deadline, deadline, deadline})
+	slices.SortStableFunc(
+		t.Refill.Earlier,
+		func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) },
+	)
 }
 
 // endDeferrals returns the sites to their saved floors, unless a pending floor would then take an unused release before
@@ -223,9 +253,16 @@ func (s *State) getRefillPower(site units.SiteIndex) units.Watts {
 	return s.Sites[site].RatedPower
 }
 
-// computeRefillTime returns the least time, up to Refill.Time, in which the counted sites charge the called energy.
-// Each site contributes only until its share reaches its limit.
+// computeRefillTime is computeChargingTime for the called energy.
 func (s *State) computeRefillTime(getPower func(units.SiteIndex) units.Watts) time.Duration {
+	return s.computeChargingTime(s.GetCalledEnergy(), getPower)
+}
+
+// computeChargingTime returns the least time, up to Refill.Time, in which the counted sites charge energy.
+// Each site contributes only until its share reaches its limit.
+func (s *State) computeChargingTime(
+	energy units.WattHours, getPower func(units.SiteIndex) units.Watts,
+) time.Duration {
 	powers, headrooms := make([]units.Watts, len(s.Sites)), make([]units.WattHours, len(s.Sites))
 	for site := range units.SiteIndex(len(s.Sites)) {
 		if row := &s.Ledger.Rows[site]; row.Counted {
@@ -239,7 +276,7 @@ func (s *State) computeRefillTime(getPower func(units.SiteIndex) units.Watts) ti
 		for site, power := range powers {
 			wattSeconds += min(int64(power)*seconds, int64(headrooms[site])*secondsPerHour)
 		}
-		if wattSeconds >= int64(s.GetCalledEnergy())*secondsPerHour {
+		if wattSeconds >= int64(energy)*secondsPerHour {
 			high = seconds
 		} else {
 			low = seconds + 1

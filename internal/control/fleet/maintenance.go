@@ -121,6 +121,13 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 	return convertLedgerError(err)
 }
 
+// finishDraining takes a site out of service once its share has moved and the active calls have no released energy left
+// there (D5). It reports whether it did.
+func (s *State) finishDraining(site units.SiteIndex) bool {
+	holdsRelease := s.hasRevision1() && s.getMaxSiteRelease(site) > 0
+	return !holdsRelease && s.Ledger.FinishDraining(site)
+}
+
 // getRemovedSite returns the ID of the site that the change retires or takes out of service, or "".
 func (c *Change) getRemovedSite() string {
 	if c.SetService != nil && !c.SetService.IsInService {

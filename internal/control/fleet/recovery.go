@@ -60,6 +60,10 @@ func (t *transaction) applyAdoptions() {
 func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, heldBase units.WattHours) {
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
 	saved, regular, savedRaise := *row, t.GetRegularReserve(index), t.describeRaises(index)
+	if t.hasRevision1() && t.Calls.GetActive() != nil {
+		// A lost entry may have released the share, and the site would charge for it against the call.
+		t.Ledger.DiscardSavedShare(index)
+	}
 	t.Ledger.AdoptFloors(index, enforced, t.Version)
 	if !t.HasVersion4() || saved.AwaitsFloors == row.AwaitsFloors {
 		return

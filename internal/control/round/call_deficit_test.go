@@ -293,3 +293,16 @@ func newCalledFleet(t *testing.T, contingency escrow.Contingency) *testFleet {
 	f.advanceTime(3 * time.Second)
 	return f
 }
+
+func TestDrainingSiteDeliversTheReleaseOfACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration}).ID
+	m.runFor(5 * time.Second)
+	m.submitChange(newServiceChange(0, false))
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.GetView(m.getTime()).ForecastCalls()[call].Shortfall, "shortfall of the call")
+	require.Equal(t, escrow.Draining, m.State.Ledger.Rows[0].Service)
+	m.runFor(callTestDuration + time.Minute)
+	require.Less(t, m.State.Calls.Find(call).GetFinalShortfall(), callTestCommitment/1000)
+	require.Equal(t, escrow.OutOfService, m.State.Ledger.Rows[0].Service)
+}

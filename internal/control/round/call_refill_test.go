@@ -267,3 +267,36 @@ func TestClockStepMovesTheRefillDeadlineOfAnOverlappedCall(t *testing.T) {
 	f.commitCommand(command)
 	require.Empty(t, f.State.ListRefills())
 }
+
+func TestOverlappingCallThatEndsBeforeARefillDeadlineKeepsIt(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 20 * time.Second})
+	m.placeCall(fleet.CallRequest{Power: units.Kilowatt, Duration: time.Minute})
+	m.runFor(2 * time.Minute)
+	first, parts := m.State.Calls.Find(1), m.State.ListRefills()
+	require.NotEmpty(t, parts)
+	require.Equal(t, first.End.Add(first.RefillTime), parts[0].Deadline, "refill deadline")
+}
+
+func TestRefillOfAnOverlappedCallOverridesOrdersByItsOwnDeadline(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 5 * time.Minute, RefillTime: time.Hour})
+	second := *m.placeCall(fleet.CallRequest{Power: 10 * units.Kilowatt, Duration: 30 * time.Minute})
+	m.runFor(50 * time.Minute)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "power before the refill overrides the order")
+	m.runFor(15 * time.Minute)
+	require.LessOrEqual(t, m.State.GetCalledEnergy(), second.GetEnergy(), "called energy at the first deadline")
+}
+
+// Site 0 has the free charge for the call, but its export limit keeps it from holding the returned shares.
+func TestOrderSellsNoReleaseThatFreeChargeCannotReplace(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.sites[0].RatedPower = m.State.Ledger.Rows[0].GetReserve().Over(fleet.DefaultCallDuration)
+	m.setExportLimit(t, 0, m.sites[0].RatedPower)
+	m.sites[0].chargeWh = float64(m.sites[0].Capacity)
+	call := *m.placeCall(fleet.CallRequest{Power: m.sites[0].RatedPower / 2, Duration: 12 * time.Hour})
+	m.runFor(2 * time.Minute)
+	m.submitChange(fleet.Change{EndCall: call.ID})
+	m.runFor(time.Minute)
+	require.Less(t, m.State.GetCalledEnergy(), call.GetEnergy()/10, "called energy")
+}

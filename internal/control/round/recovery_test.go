@@ -344,3 +344,30 @@ func TestLostRaiseKeepsItsOwnEndBesideSavedOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSiteChargesAfterARestoreDuringACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	start := fleet.UnixMilli(m.getTime().Wall.Add(10 * time.Second).UnixMilli())
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration, Start: start})
+	backup := m.State.Clone()
+	m.runFor(callTestDuration / 2)
+	for index := range units.SiteIndex(len(m.sites)) {
+		m.sites[index].status.InheritedFloors = m.State.GetFloors(index)
+	}
+	lost := m.State.Ledger.Clone()
+	backup.StartEpoch(backup.Version.Epoch + 1)
+	m.Restore(backup, m.now)
+	m.StartLeading(1, 2, m.now)
+	m.runFor(20 * time.Second)
+	require.NotNil(t, m.State.Calls.GetActive())
+	require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "power during the call")
+	for index, row := range lost.Rows {
+		require.GreaterOrEqual(t, m.State.Ledger.Rows[index].Granted, row.Granted, "share of site %d", index)
+	}
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(callTestCommitment)})
+	m.runFor(5 * time.Second)
+	m.assertDischarge(t, callTestDuration/2-time.Minute, callTestPower/2)
+	m.runFor(time.Hour)
+	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}
