@@ -41,9 +41,15 @@ func (t *transaction) startRaise(change *Change, result *Result) *Refusal {
 	if refusal := t.checkRaiseCapacity(&raise); refusal != nil {
 		return refusal
 	}
+	unreleased := slices.DeleteFunc(slices.Clone(sites), func(site units.SiteIndex) bool {
+		return t.GetExcessReserve(site) == 0
+	})
 	t.Raises.Open = append(t.Raises.Open, raise)
 	t.Raises.LastID, result.Raise = raise.ID, raise.ID
 	t.updateRaiseTargets(sites)
+	for _, site := range unreleased {
+		t.markEndedRaiseHeld(site)
+	}
 	return nil
 }
 

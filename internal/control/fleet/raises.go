@@ -177,15 +177,16 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	raise.HasEnded, raise.Until = true, min(raise.Until, t.command.Time)
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
-	if !t.HasVersion4() {
-		return
-	}
 	for _, index := range raise.Sites {
-		if site := &t.Sites[index]; site.TemporaryReserve > 0 && site.RaiseTarget > 0 {
-			site.HoldsEndedRaise = site.HoldsEndedRaise ||
-				t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index)
-		}
+		t.markEndedRaiseHeld(index)
 	}
+}
+
+// markEndedRaiseHeld makes the leader lower a site's temporary reserve to what its active raises need by now.
+func (t *transaction) markEndedRaiseHeld(index units.SiteIndex) {
+	site := &t.Sites[index]
+	site.HoldsEndedRaise = t.HasVersion4() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 &&
+		t.Ledger.Rows[index].ClientReserve > t.GetHighestClaimedReserve(index)
 }
 
 // completeRaise reports whether raise has ended at all of its sites, and then adds an audit record.

@@ -69,10 +69,15 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 		return
 	}
 	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
-	raise := enforced.Raise
+	raise, reported := enforced.Raise, enforced.ClientReserve
+	if raise.Until == 0 && site.RecoveredRaise.Until != 0 { // An earlier recovery explains the saved reserve.
+		raise.Until = site.RecoveredRaise.Until
+		if reported != saved.ClientReserve {
+			raise.RegularReserve = reported
+		}
+	}
 	raise.RegularReserve = max(raise.RegularReserve, savedRaise.RegularReserve)
 	regular = max(regular, min(raise.RegularReserve, row.ClientReserve))
-	reported := enforced.ClientReserve
 	savedEnd := t.getRaiseEnd(index, regular, reported)
 	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
 	isSavedTarget := reported == site.RaiseTarget && (raise.Until <= t.command.Time || raise.Until == savedEnd)
@@ -82,6 +87,9 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}
 	if raise.Until != 0 && raise.RegularReserve < regular {
 		site.RecoveredRaise = raise
+	}
+	if raise.Until != 0 && raise.Until <= t.command.Time {
+		t.markEndedRaiseHeld(index)
 	}
 }
 
@@ -123,10 +131,11 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 	return result
 }
 
-// updateEnvelopeRaise may run only in an entry that gives the site's envelope a new version.
+// updateEnvelopeRaise may run only in an entry that gives the site's envelope a new version. Once the fleet has had a
+// raise, every envelope states its regular reserve, so that a recovery cannot take that for the level of a saved raise.
 func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
 	raise := t.describeRaises(index)
-	if raise.Until == 0 || !t.HasVersion4() {
+	if raise.Until == 0 && t.Raises.LastID == 0 && t.Raises.EndedCount == 0 || !t.HasVersion4() {
 		raise = lease.TemporaryRaise{}
 	}
 	t.Sites[index].EnvelopeRaise = raise
@@ -139,8 +148,7 @@ func (t *transaction) endRecoveredRaise(index units.SiteIndex) {
 	if raise := site.RecoveredRaise; raise.Until != 0 && raise.Until <= t.command.Time {
 		site.TemporaryReserve = max(t.Ledger.Rows[index].ClientReserve-raise.RegularReserve, 0)
 		site.RecoveredRaise = lease.TemporaryRaise{}
-		site.HoldsEndedRaise = site.TemporaryReserve > 0 && site.RaiseTarget > 0 &&
-			t.Ledger.Rows[index].ClientReserve > t.GetHighestClaimedReserve(index)
+		t.markEndedRaiseHeld(index)
 		t.Raises.EndedCount++
 	}
 }

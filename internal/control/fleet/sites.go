@@ -155,7 +155,11 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 		// This leaves the release of an ended raise to the leader (E5).
 		floors.clientReserve = max(regular, row.ClientReserve)
 	} else if update.ClientReserve != nil {
-		floors.clientReserve = max(regular, min(row.ClientReserve, s.Sites[index].RaiseTarget))
+		reached := s.Sites[index].RaiseTarget
+		if s.Sites[index].TemporaryReserve == 0 && s.HasVersion4() { // No raise has needed the previous reserve yet.
+			reached = s.GetHighestClaimedReserve(index)
+		}
+		floors.clientReserve = max(regular, min(row.ClientReserve, reached))
 	}
 	floors.temporaryReserve = floors.clientReserve - regular
 	floors.isLowering = floors.makerMinimum < row.MakerMinimum || floors.clientReserve < row.ClientReserve ||

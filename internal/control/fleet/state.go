@@ -46,8 +46,8 @@ type Site struct {
 	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
 	// reserve that raises have added.
 	RaiseTarget, TemporaryReserve units.WattHours
-	// HoldsEndedRaise is set while the client reserve is that of an ended raise, which claimed more than the active ones
-	// do so far. It is false before cluster version 4.
+	// HoldsEndedRaise is set while the client reserve may be that of an ended raise, and exceeds what the active ones
+	// claim so far. It is false before cluster version 4.
 	HoldsEndedRaise bool
 	// ShareBeforeCalls is the confirmed share that standby calls have lowered. It is zero from the refill on.
 	ShareBeforeCalls units.WattHours

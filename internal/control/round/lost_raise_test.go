@@ -75,3 +75,37 @@ func TestLostRaiseOutlastsACancelledOneOfTheSameLevel(t *testing.T) {
 	f.advanceTime(2 * time.Minute)
 	f.assertReservePercents(20)
 }
+
+func TestRecoveryKeepsARegularReserveAtTheLevelOfASavedRaise(t *testing.T) {
+	for name, lead := range map[string]time.Duration{"running": 0, "announced": 7 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			raise := f.assertOutcome(newRaiseChange(70, f.getTime().Wall.Add(lead), time.Hour), "").Raise
+			f.advanceTime(5 * time.Second)
+			snapshot := f.State.EncodeSnapshot()
+			f.assertOutcome(newReserveChange(70, "site-0"), "")
+			f.recoverFrom(snapshot)
+			f.assertOutcome(fleet.Change{EndRaise: raise}, "")
+			f.confirmCommitment()
+			f.assertReservePercents(70, 20)
+		})
+	}
+}
+
+func TestSecondRecoveryEndsARecoveredRaise(t *testing.T) {
+	f := newTestFleet(t)
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.assertReservePercents(70, 70, 70)
+	snapshot = f.State.EncodeSnapshot()
+	f.advanceTime(time.Minute)
+	f.assertOutcome(newReserveChange(70, "site-1"), "")
+	f.assertOutcome(newReserveChange(40, "site-2"), "")
+	f.assertReservePercents(20, 70, 40)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.assertReservePercents(20, 70, 40)
+}

@@ -39,7 +39,8 @@ type Floors struct {
 	Raise TemporaryRaise
 }
 
-// TemporaryRaise states that a client reserve is to return to RegularReserve from Until on. It is zero without a raise.
+// TemporaryRaise states that a client reserve is to return to RegularReserve from Until on. Until is zero
+// without a raise, and RegularReserve may then be zero too.
 type TemporaryRaise struct {
 	RegularReserve units.WattHours
 	Until          units.UnixMilli
