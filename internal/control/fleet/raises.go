@@ -70,6 +70,9 @@ func (s *State) GetHighestClaimedReserve(site units.SiteIndex) (highest units.Wa
 	return highest
 }
 
+// IsUsed reports whether the fleet has ever had a raise, even one that only a site has reported.
+func (b *RaiseBook) IsUsed() bool { return b.LastID != 0 || b.EndedCount != 0 }
+
 // ListActive returns the raises that include site and have not ended.
 func (b *RaiseBook) ListActive(site units.SiteIndex) iter.Seq[*Raise] {
 	return func(yield func(*Raise) bool) {
@@ -178,7 +181,9 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
 	for _, index := range raise.Sites {
-		t.markEndedRaiseHeld(index)
+		if t.hasRevision1() || t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index) {
+			t.markEndedRaiseHeld(index)
+		}
 	}
 }
 

@@ -70,7 +70,8 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	}
 	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
 	raise, reported := enforced.Raise, enforced.ClientReserve
-	if raise.Until == 0 && site.RecoveredRaise.Until != 0 { // An earlier recovery explains the saved reserve.
+	if raise.Until == 0 && site.RecoveredRaise.Until != 0 && t.hasRevision1() {
+		// An earlier recovery explains the saved reserve.
 		raise.Until = site.RecoveredRaise.Until
 		if reported != saved.ClientReserve {
 			raise.RegularReserve = reported
@@ -88,7 +89,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	if raise.Until != 0 && raise.RegularReserve < regular {
 		site.RecoveredRaise = raise
 	}
-	if raise.Until != 0 && raise.Until <= t.command.Time {
+	if raise.Until != 0 && raise.Until <= t.command.Time && t.hasRevision1() {
 		t.markEndedRaiseHeld(index)
 	}
 }
@@ -135,7 +136,8 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 // raise, every envelope states its regular reserve, so that a recovery cannot take that for the level of a saved raise.
 func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
 	raise := t.describeRaises(index)
-	if raise.Until == 0 && t.Raises.LastID == 0 && t.Raises.EndedCount == 0 || !t.HasVersion4() {
+	statesRegularReserve := t.Raises.IsUsed() && t.hasRevision1()
+	if raise.Until == 0 && !statesRegularReserve || !t.HasVersion4() {
 		raise = lease.TemporaryRaise{}
 	}
 	t.Sites[index].EnvelopeRaise = raise

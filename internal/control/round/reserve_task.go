@@ -69,13 +69,12 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 	rebalance, task := &r.State.Rebalance, &ReserveTask{owner: l}
 	isAllocationDue := !isPaused(taskAllocation) &&
 		(now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals && !rebalance.IsResumed)
-	hasHadRaise := r.State.Raises.LastID != 0 || r.State.Raises.EndedCount != 0
 	switch {
 	case len(l.checks.lowerings) > 0 && !isPaused(taskLowerings):
 		task.kind, task.lowerings = taskLowerings, slices.Clone(l.checks.lowerings)
 	case !l.isInFlight[fleet.KindAllocation] && (isAllocationDue || l.getActiveCallID() != l.allocation.call.id):
 		task.kind, task.shareBuffer = taskAllocation, l.tasks.shareBuffer
-	case hasHadRaise && now >= l.raises.nextAt && !isPaused(taskRaises):
+	case r.State.Raises.IsUsed() && now >= l.raises.nextAt && !isPaused(taskRaises):
 		task.kind = taskRaises
 	default:
 		return nil
