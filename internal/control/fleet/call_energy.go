@@ -28,6 +28,9 @@ type CallRound struct {
 	SuspendsOrders bool
 	// IsInSplit marks a release that needs StandbyContract.AllowsCallInSplit, which can change while it is in flight.
 	IsInSplit bool
+	// SpendsOnlyRelease makes a first round in a deficit lower the commitment by no more than the shares. Otherwise a
+	// partial release could end the deficit, and the rest would need a new one (P2). It needs cluster version 4.
+	SpendsOnlyRelease bool
 }
 
 // getUnreleasedEnergy returns the called energy for which no share has been released.
@@ -72,7 +75,7 @@ func (s *State) ComputeDeficitAfterReleases(now UnixMilli) units.WattHours {
 func (s *State) sumUnreleasedEnergy(now UnixMilli) (energy units.WattHours) {
 	for _, call := range s.Calls.ListActive() {
 		if call.HasSpent {
-			energy += s.GetCallBacking(&call, now)
+			energy += max(s.GetCallBacking(&call, now)-call.Unspent, 0)
 		}
 	}
 	return energy
@@ -153,8 +156,12 @@ func (t *transaction) applyCallRound() {
 	for index := range active {
 		t.setSuspension(&active[index], round.SuspendsOrders)
 	}
-	if round.Spends && !call.HasSpent && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
-		t.spendCommitment(call)
+	if round.Spends && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
+		if !call.HasSpent {
+			t.spendCommitment(call)
+		} else if call.Unspent > 0 {
+			t.spendRemainder(call)
+		}
 	}
 	if call.HasSpent && t.HasVersion3() {
 		for _, share := range t.command.Shares {
@@ -177,16 +184,47 @@ func (t *transaction) spendCommitment(call *Call) {
 	if t.HasVersion3() {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
-	t.startRefill(energy, call.RefillTime)
-	// An earlier call has returned unconfirmed.
-	unconfirmed := max(t.Ledger.Policy.Uncalled-t.Ledger.ActiveCommitment, t.Ledger.PendingReturn)
+	if t.command.Call.SpendsOnlyRelease && t.Ledger.GetDeficit() > 0 {
+		call.Unspent = max(energy-t.sumLoweredReserve(), 0)
+	}
 	enforcedDeficit := max(t.Ledger.GetDeficit(), t.Ledger.EnforcedCallDeficit)
-	t.Ledger.SpendCommitment(energy)
+	t.lowerCommitment(energy-call.Unspent, call.RefillTime, call.Excess)
 	call.HasSpent = true
 	if t.HasVersion4() {
-		t.Ledger.ReturnCommitment(max(unconfirmed-call.Excess, 0))
 		t.Ledger.PermitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time), enforcedDeficit)
 	}
+}
+
+// spendRemainder spends Call.Unspent as far as the command lowers shares.
+func (t *transaction) spendRemainder(call *Call) {
+	energy := min(t.GetSpendableRemainder(call), t.sumLoweredReserve())
+	call.Unspent -= energy
+	t.lowerCommitment(energy, call.RefillTime, 0)
+}
+
+// GetSpendableRemainder returns the part of Call.Unspent that other calls have left of the commitment.
+func (s *State) GetSpendableRemainder(call *Call) units.WattHours {
+	return min(call.Unspent, s.Ledger.ActiveCommitment)
+}
+
+// lowerCommitment lowers the active commitment by energy until the refill. What earlier calls have returned stays
+// pending, less excess.
+func (t *transaction) lowerCommitment(energy units.WattHours, refillTime time.Duration, excess units.WattHours) {
+	t.startRefill(energy, refillTime)
+	unconfirmed := max(t.Ledger.Policy.Uncalled-t.Ledger.ActiveCommitment, t.Ledger.PendingReturn)
+	t.Ledger.SpendCommitment(energy)
+	if t.HasVersion4() {
+		t.Ledger.ReturnCommitment(max(unconfirmed-excess, 0))
+	}
+}
+
+// sumLoweredReserve returns the reserve that the command's shares take from the confirmed ones.
+func (t *transaction) sumLoweredReserve() (energy units.WattHours) {
+	for _, share := range t.command.Shares {
+		row := &t.Ledger.Rows[share.Site]
+		energy += max(row.GetReserve()-row.Delivery.ComputeReserve(share.Value), 0)
+	}
+	return energy
 }
 
 // getUndeliveredRelease returns the energy that was released for the call, and that it has not delivered.
@@ -259,7 +297,8 @@ func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours
 	if !call.HasSpent && !call.HasInherited || !t.HasVersion4() {
 		return
 	}
-	unused := max(call.Power.For((call.GetDueEnd()-call.End).GetOffset()-callResponseTime)-call.Excess-transferred, 0)
+	unused := call.Power.For((call.GetDueEnd() - call.End).GetOffset() - callResponseTime)
+	unused = max(unused-call.Excess-call.Unspent-transferred, 0)
 	if !call.HasSpent { // It holds only what its predecessor has spent.
 		unused = min(unused, call.getUndeliveredRelease())
 	}

@@ -179,7 +179,7 @@ func (c *Call) lacksRefillPart() bool {
 // before it. All times of the new part are its deadline.
 func (t *transaction) addRefillPart(call *Call, commitment units.WattHours) {
 	deadline := call.RefillDeadline
-	energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Returned, 0))
+	energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Unspent-call.Returned, 0))
 	for index := range t.Refill.Earlier {
 		if part := &t.Refill.Earlier[index]; part.Deadline > deadline {
 			part.Commitment += energy

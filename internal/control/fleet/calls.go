@@ -79,6 +79,8 @@ type Call struct {
 	Released units.WattHours
 	// Excess is the called energy beyond the commitment that was left when the call spent it. No share covers it.
 	Excess units.WattHours
+	// Unspent is the commitment that a call in a deficit spends only with its later releases.
+	Unspent units.WattHours `json:",omitempty"`
 	// HasInherited is set if the call took over released energy from another. Carried is the part for those that follow.
 	HasInherited bool            `json:",omitempty"`
 	Carried      units.WattHours `json:",omitempty"`

@@ -121,6 +121,7 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.Bool(coder, 2, &round.Spends)
 	codec.Bool(coder, 3, &round.SuspendsOrders)
 	codec.Bool(coder, 4, &round.IsInSplit)
+	codec.Bool(coder, 5, &round.SpendsOnlyRelease)
 }
 
 func codeRegister(coder *codec.Codec, register *Register) {

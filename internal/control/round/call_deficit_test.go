@@ -306,3 +306,64 @@ func TestDrainingSiteDeliversTheReleaseOfACall(t *testing.T) {
 	require.Less(t, m.State.Calls.Find(call).GetFinalShortfall(), callTestCommitment/1000)
 	require.Equal(t, escrow.OutOfService, m.State.Ledger.Rows[0].Service)
 }
+
+func TestCallInADeficitIsDeliveredIfSitesWereSilentAtItsStart(t *testing.T) {
+	m := newDeficitModel(t)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(1, true)
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower * 2 / 3, Duration: callTestDuration})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(1, false)
+	m.setRegionCut(2, false)
+	m.runFor(callTestDuration + time.Minute)
+	require.Less(t, call.GetFinalShortfall(), call.GetEnergy()/50, "shortfall of the call")
+}
+
+// A refill would wait for the order, where a deficit overrides it at once.
+func TestCallBeyondTheHeldReserveLeavesTheDeficitUnchanged(t *testing.T) {
+	for _, duration := range []time.Duration{callTestDuration / 4, 2 * callTestDuration} {
+		m := newDeficitModel(t)
+		ledger, deficit := &m.State.Ledger, m.State.Ledger.GetDeficit()
+		call := m.placeCall(fleet.CallRequest{Power: callTestPower * 49 / 100, Duration: 2 * callTestDuration}).ID
+		m.runFor(duration)
+		m.submitChange(fleet.Change{EndCall: call})
+		m.runFor(10 * time.Second)
+		delivered := m.State.Calls.Find(call).Run.GetEnergy()
+		require.InEpsilon(t, deficit.KWh(), ledger.GetDeficit().KWh(), 0.05, "deficit after %v", duration)
+		require.InEpsilon(t, delivered.KWh(), m.State.GetCalledEnergy().KWh(), 0.05, "called energy after %v", duration)
+	}
+}
+
+func TestCommitmentThatIsLoweredDuringACallInADeficitIncreasesNoDeficit(t *testing.T) {
+	for _, percent := range []units.WattHours{20, 50, 80} {
+		m := newDeficitModel(t)
+		ledger, deficit, commitment := &m.State.Ledger, m.State.Ledger.GetDeficit(), callTestCommitment*percent/100
+		runWithinDeficit := func(duration time.Duration) {
+			for range duration / modelStep {
+				m.runStep()
+				require.LessOrEqual(t, ledger.GetDeficit(), deficit, "deficit at %d%%", percent)
+			}
+		}
+		ended := m.placeCall(fleet.CallRequest{Power: callTestPower / 3, Duration: callTestDuration}).ID
+		runWithinDeficit(5 * time.Second)
+		m.updateSettings(fleet.SettingsUpdate{Commitment: &commitment})
+		runWithinDeficit(5 * time.Second)
+		last := m.placeCall(fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 4}).ID
+		runWithinDeficit(5 * time.Second)
+		m.submitChange(fleet.Change{EndCall: ended})
+		runWithinDeficit(callTestDuration)
+		require.Less(
+			t,
+			m.State.Calls.Find(last).GetFinalShortfall(),
+			callTestCommitment/1000,
+			"shortfall at %d%%",
+			percent,
+		)
+		require.Zero(t, ledger.GetDeficit(), "final deficit at %d%%", percent)
+		require.Zero(t, ledger.PendingReturn, "pending return at %d%%", percent)
+		require.GreaterOrEqual(t, ledger.ActiveCommitment, commitment-m.State.Calls.Find(last).GetEnergy()*11/10)
+	}
+}

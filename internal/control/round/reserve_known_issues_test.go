@@ -42,24 +42,6 @@ func TestKnownIssueLongCallSuspendsTheRefillOfAnother(t *testing.T) {
 	})
 }
 
-// The first release leaves the lowered commitment met by silent sites, and no later one may cause a deficit (P2).
-func TestKnownIssueCallInADeficitLacksItIfSitesWereSilentAtItsStart(t *testing.T) {
-	m := newDeficitModel(t)
-	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
-	m.runFor(3 * time.Second)
-	m.setRegionCut(1, true)
-	m.setRegionCut(2, true)
-	m.runFor(8 * time.Second)
-	call := m.placeCall(fleet.CallRequest{Power: callTestPower * 2 / 3, Duration: callTestDuration})
-	m.runFor(3 * time.Second)
-	m.setRegionCut(1, false)
-	m.setRegionCut(2, false)
-	m.runFor(callTestDuration + time.Minute)
-	expectedfailure.Run(t, "shortfall of the call", func(t require.TestingT) {
-		require.Less(t, call.GetFinalShortfall(), call.GetEnergy()/50, "shortfall of the call")
-	})
-}
-
 // The commitment outranks a call (D1), so no allocation meets both.
 func TestKnownIssueFailedBatteryIsReplacedFromTheEnergyOfACall(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyNone)

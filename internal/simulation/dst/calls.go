@@ -13,6 +13,8 @@ import (
 type callTruth struct {
 	// spentIDs lists the calls that have lowered the commitment.
 	spentIDs []fleet.CallID
+	// unspent is the energy of the calls that began in a deficit, less the decreases of the commitment since.
+	unspent units.WattHours
 	// earlyEndCount calls have ended early, the last of them at endedAt. That time excludes accepted clock steps.
 	earlyEndCount int
 	endedAt       fleet.UnixMilli
@@ -67,6 +69,7 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 		if isDeferred && !followsEarlyEnd {
 			reportViolation("P1", "a pending floor stays deferred without a standby call")
 		}
+		s.calls.unspent = 0
 		return 0, evidence
 	}
 	var released, called, spent units.WattHours
@@ -87,6 +90,14 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 	isSpending := spendingCalled > 0
 	if isSpending { // A call's first release is for that call alone. A later one may replace what any call has lost.
 		called = spendingCalled
+	}
+	// In a deficit, a call lowers the commitment in step with its releases.
+	decrease := max(min(before.ActiveCommitment, after.Policy.Commitment)-after.ActiveCommitment, 0)
+	if isSpending && before.GetDeficit() > 0 {
+		s.calls.unspent += max(spent-decrease, 0)
+	} else if !isSpending && decrease > 0 {
+		spent, isSpending = min(decrease, s.calls.unspent), true
+		s.calls.unspent -= spent
 	}
 	if released > called {
 		reportViolation("P6", "a standby call for %d Wh, with its margin, releases %d Wh", called, released)
