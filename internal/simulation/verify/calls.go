@@ -118,7 +118,12 @@ func (a *analysis) checkRelease(c call, report *CallReport) {
 		}
 	}
 	report.ReleasedMWh = convertToMWh(releasedWh / a.addLosses(1))
-	limitWh := a.addLosses(c.getEnergy() + float64(c.Call.Power.For(callReleaseMargin)))
+	var limitWh float64
+	for _, other := range a.calls { // The history does not say for which of them a share falls.
+		if run.end >= other.SentAt && other.repliedAt.Add(callResponseTime) >= c.SentAt {
+			limitWh += a.addLosses(other.getEnergy() + float64(other.Call.Power.For(callReleaseMargin)))
+		}
+	}
 	if a.countCheck(NoDoubleCount, releasedWh-lostWh > limitWh) {
 		a.addViolation(NoDoubleCount, run.end, "%s released %.6f MWh of shares for %.6f MWh",
 			c, report.ReleasedMWh, report.CalledMWh)

@@ -225,3 +225,17 @@ func TestCallInAnOldDeficitMayLeaveItUnchanged(t *testing.T) {
 		require.Equal(t, isShort, strings.Contains(violations, "enforced reserve"), "%d Wh: %s", release, violations)
 	}
 }
+
+// Each call has 60 kWh.
+func TestOverlappingCallsMayReleaseTheSumOfTheirEnergies(t *testing.T) {
+	for release, isExcess := range map[units.WattHours]bool{2_000: false, 3_000: true} {
+		violations := fmt.Sprint(checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+			for range 2 {
+				call := &history.Call{Power: 21_600 * units.Kilowatt, Duration: 10 * time.Second}
+				f.sendRequest(history.Saved, history.Request{Call: call})
+			}
+			f.setShares(f.sites, initialShare-release)
+		}).Violations)
+		require.Equal(t, isExcess, strings.Contains(violations, "MWh of shares"), "%d Wh: %s", release, violations)
+	}
+}

@@ -1,0 +1,11 @@
+# The checker reported P6 for overlapping calls
+
+**Found.** A model placed two calls at the same instant in a scenario.
+
+**Cause.** Each call was charged with every share that fell during its run, including those of the other call.
+
+**Fix.** The limit is the sum over the calls that are placed with it or during its run. More than that is still reported.
+
+**Test.** `TestOverlappingCallsMayReleaseTheSumOfTheirEnergies`.
+
+**Cost.** None.
