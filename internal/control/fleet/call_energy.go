@@ -253,13 +253,19 @@ func (s *State) getMaxSiteRelease(site units.SiteIndex) units.WattHours {
 }
 
 // checkReleaseDelivery refuses a site's new delivery if the other shares could not replace the released energy that it
-// takes from the active calls (D5).
-func (t *transaction) checkReleaseDelivery(site units.SiteIndex, delivery escrow.Delivery) *Refusal {
+// takes from the active calls (D5). That energy is at least minReleaseLoss.
+func (t *transaction) checkReleaseDelivery(
+	site units.SiteIndex, delivery escrow.Delivery, minReleaseLoss units.WattHours,
+) *Refusal {
 	row, release := &t.Ledger.Rows[site], t.getMaxSiteRelease(site)
 	loss := row.Delivery.ComputeReserve(row.Confirmed+release) - delivery.ComputeReserve(row.Confirmed+release)
+	shareLoss := row.GetReserve() - delivery.ComputeReserve(row.Confirmed)
+	if minReleaseLoss > 0 {
+		loss = max(loss, shareLoss+minReleaseLoss)
+	}
 	surplus := max(t.Ledger.Confirmed-t.Ledger.Policy.GetCommitment()-t.lostRelease, 0)
 	if release == 0 || loss <= surplus {
-		t.lostRelease += loss - (row.GetReserve() - delivery.ComputeReserve(row.Confirmed))
+		t.lostRelease += loss - shareLoss
 		return nil
 	}
 	return newRefusal(RefusedCommitment,

@@ -103,7 +103,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	if refusal == nil {
 		refusal = cmp.Or(
 			t.checkInstalledRemoval(index),
-			t.checkReleaseDelivery(index, escrow.Delivery{HasMaxEnergy: true}),
+			t.checkReleaseDelivery(index, escrow.Delivery{HasMaxEnergy: true}, 0),
 		)
 	}
 	if refusal != nil {

@@ -23,7 +23,27 @@ func (s *State) reducesDelivery(update *commercial.TermsUpdate, site units.SiteI
 	return slices.ContainsFunc(durations, func(duration time.Duration) bool {
 		return s.computeDeliveryUnder(next, power, duration).ComputeReserve(share) <
 			s.computeDeliveryUnder(current, power, duration).ComputeReserve(share)
-	})
+	}) || s.computeLateRelease(next, site) > 0
+}
+
+// computeLateRelease returns the part of a site's released energy that next keeps from reaching the grid before the
+// active calls end. They can be much shorter than the call duration.
+func (s *State) computeLateRelease(next commercial.Terms, site units.SiteIndex) units.WattHours {
+	release := s.getMaxSiteRelease(site)
+	if release == 0 || !s.hasRevision1() {
+		return 0
+	}
+	var released units.WattHours
+	for _, call := range s.Calls.ListActive() {
+		released += call.Released
+	}
+	// Like release, this includes the part that the calls have delivered.
+	hours := min(float64(released)/float64(s.Calls.GetActivePower()), s.Standby.GetCallDuration().Hours())
+	getDeliverable := func(terms commercial.Terms) units.WattHours {
+		duration := time.Duration(hours * float64(time.Hour))
+		return s.computeDeliveryUnder(terms, s.Sites[site].RatedPower, duration).ComputeReserve(release)
+	}
+	return max(getDeliverable(s.Economics.GetTerms(site))-getDeliverable(next), 0)
 }
 
 // classifyTerms is classifyChange for an update of terms.
@@ -48,7 +68,7 @@ func (t *transaction) lowerDelivery(update *commercial.TermsUpdate, site units.S
 	if err := t.Ledger.ValidateDelivery(site, delivery); err != nil {
 		return convertLedgerError(fmt.Errorf("%w; first drain the site or lower the commitment", err))
 	}
-	if refusal := t.checkReleaseDelivery(site, delivery); refusal != nil {
+	if refusal := t.checkReleaseDelivery(site, delivery, t.computeLateRelease(terms, site)); refusal != nil {
 		return refusal
 	}
 	t.Ledger.SetDelivery(site, delivery)

@@ -367,3 +367,20 @@ func TestCommitmentThatIsLoweredDuringACallInADeficitIncreasesNoDeficit(t *testi
 		require.GreaterOrEqual(t, ledger.ActiveCommitment, commitment-m.State.Calls.Find(last).GetEnergy()*11/10)
 	}
 }
+
+// The site's share and its release fit under both limits within the call duration of 4 h, but the call lasts 20 minutes.
+func TestExportLimitMustLeaveTheReleaseDeliverableWithinTheCall(t *testing.T) {
+	for divisor, expected := range map[units.Watts]fleet.RefusalCode{1: "", 4: fleet.RefusedCommitment} {
+		f := newTestFleet(t)
+		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}}, "")
+		f.advanceTime(10 * time.Second)
+		share := f.State.Ledger.Rows[0].GetReserve()
+		request := &fleet.CallRequest{Power: testCommitment.Over(time.Hour), Duration: callTestDuration}
+		f.assertOutcome(fleet.Change{PlaceCall: request}, "")
+		f.advanceTime(3 * time.Second)
+		limit := &lease.MeterLimit{IsSet: true, Power: share.Over(time.Hour) * 3 / 2 / divisor}
+		f.assertOutcome(newTermsChange(commercial.TermsUpdate{Sites: []string{"site-0"}, Export: limit}), expected)
+	}
+}
