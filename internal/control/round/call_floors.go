@@ -95,6 +95,14 @@ func (s *callSupply) addPendingSites(pending []units.SiteIndex) {
 	s.selectHorizon()
 }
 
+// defersAccounting reports whether a site has, or is about to get, a deferral of a pending accounting mode. The charge
+// that it has reached for that mode is then free, but only a call may spend it (D1).
+func (s *callSupply) defersAccounting() bool {
+	ledger := &s.view.State.Ledger
+	return ledger.ActiveAccounting != ledger.Policy.Accounting && (len(s.deferrals) > 0 ||
+		slices.ContainsFunc(ledger.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }))
+}
+
 // ListOutrankedCalls returns the active calls whose released energy lies under the floors that result raises (D1).
 func (v *View) ListOutrankedCalls(result *fleet.Result) (ids []fleet.CallID) {
 	state, raise := v.State, v.State.Raises.Find(result.Raise)

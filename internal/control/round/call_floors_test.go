@@ -150,3 +150,21 @@ func TestHigherFloorNamesTheCallThatItOutranks(t *testing.T) {
 	require.Empty(t, listCalls(newRaiseChange(40, f.getTime().Wall.Add(24*time.Hour), time.Hour)))
 	require.Equal(t, []fleet.CallID{1}, listCalls(newRaiseChange(40, f.getTime().Wall.Add(time.Hour), time.Hour)))
 }
+
+// The deferral returns the sites to overlapping, under which the charge that they have reached is free.
+func TestOrderSellsNoChargeOfADeferredStackedFloor(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Overlapping), Commitment: new(4 * callTestCommitment)})
+	m.runFor(2 * time.Hour)
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Stacked)})
+	m.runFor(5 * time.Minute)
+	require.True(t, m.State.HasPendingRecount())
+	call := *m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Hour})
+	m.runFor(3 * time.Second)
+	m.assertDischarge(t, time.Minute, call.Power)
+	m.submitChange(fleet.Change{EndCall: call.ID})
+	for range 2 * fleet.UnusedReleaseTimeout / modelStep {
+		m.runStep()
+		require.LessOrEqual(t, m.sumPower((*modelSite).getPower), call.Power, "power after the call")
+	}
+}

@@ -133,6 +133,9 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 		l.distributeCall(index, site)
 		return
 	}
+	if l.State.GetFloors(index).Accounting != l.State.Ledger.Policy.Accounting { // Its deferral outlasts an ended call.
+		limitPower(site, 0)
+	}
 	state, shares := &l.allocation.charging, l.allocation.sites
 	if int(index) >= len(shares) || site.Region >= len(state.effects) {
 		return
@@ -150,9 +153,7 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 		preferred = site.Available.Min
 	}
 	if state.maxFraction < 1 {
-		limit := site.Available.Clamp(units.Watts(state.maxFraction * float64(ratedPower)))
-		site.Available.Max = limit
-		site.Sustained = lease.PowerRange{Min: min(site.Sustained.Min, limit), Max: min(site.Sustained.Max, limit)}
+		limitPower(site, units.Watts(state.maxFraction*float64(ratedPower)))
 	}
 	// Only its plan tells a site with a tariff which import sets a demand peak.
 	awaitsPlan := site.Offer == nil && l.State.Economics.GetTerms(index).Tariff != ""
@@ -160,6 +161,13 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 	if !awaitsPlan && (effect == allocator.ReducesDeficit || reducesTotal) {
 		site.Preferred = preferred
 	}
+}
+
+// limitPower ends the site's ranges at power, as far as the site can follow that.
+func limitPower(site *dispatch.Site, power units.Watts) {
+	limit := site.Available.Clamp(power)
+	site.Available.Max = limit
+	site.Sustained = lease.PowerRange{Min: min(site.Sustained.Min, limit), Max: min(site.Sustained.Max, limit)}
 }
 
 // exceedDemandLimit extends the site's ranges down to a negative power, and reports whether that suspends its limit.
