@@ -7,5 +7,6 @@
   own zone. A zone that may or may not be that of the rows, as in `Local time = UTC`, must match the flag.
 - **Test:** `TestOtherZoneOrSeasonIsAppliedOrRefused` failed without the fix.
 - **Rejected or left:** Exempting names anywhere ignored `Time zone: Pacific plant time`. An uncommon abbreviation without
-  brackets or words such as `Times in`, as in `Schedule in HST`, is ignored as before.
+  brackets or words such as `Times in`, as in `Schedule in HST`, was ignored until
+  [a later fix](clients12-2-title-zone-misapplied.md).
 - **Cost:** An ambiguous title, such as `Prices (GST)`, is refused again.

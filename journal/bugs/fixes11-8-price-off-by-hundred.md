@@ -8,8 +8,7 @@
 - **Fix:** `checkSubunits` refuses a subunit's letter before a currency, more names of subunits, and a letter in brackets
   that would be read as cents although it is a capital or the text names a currency. No conversion changed.
 - **Test:** `TestPriceWithAnAmbiguousSubunitIsRefused` failed without the fix.
-- **Rejected or left:** A subunit outside `otherSubunitWords` is still read as whole currency in `Price per kWh (name)`.
-  Refusing every unknown word there would also refuse `(net)` and `(peak)`.
-  `TestKnownIssueUnlistedSubunitIsReadAsWholeCurrency` shows it.
+- **Rejected or left:** A subunit outside `otherSubunitWords` was still read as whole currency in `Price per kWh (name)`.
+  [An allow-list](clients12-6-price-unit-misread.md) now refuses it.
 - **Cost:** These headings need `--price-unit`, and so do `PRICE PER KWH (P)` and `GBP price per kWh (p)`, which were read
   correctly.

@@ -40,7 +40,22 @@ var directionPatterns = []struct {
 
 var (
 	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|` +
-		`\b(gas|id|number|serial|account|duration)\b`)
+		`\b(gas|id|number|serial|account|duration|irradiance|irradiation)\b`)
+	// boundPattern matches the name of a limit. In brackets, it may only describe a flow.
+	boundPattern = regexp.MustCompile(`\b(limit|cap|capacity|rating|headroom)\b`)
+	// unitlessColumnPattern matches a name that is unrelated unless it states a unit of power or energy.
+	unitlessColumnPattern = regexp.MustCompile(
+		`%|°|\b(credits?|earnings|income|temp|co2|emissions)\b|\b(rate|tariff)\W*$`,
+	)
+	// qualifiedFlowPattern matches a power or an energy that may not have been metered.
+	qualifiedFlowPattern = regexp.MustCompile(
+		`\b(credits?|target|setpoint|budget|planned|expected|potential|curtail\w*)\b`,
+	)
+	// flowWordPattern matches a word that may accompany a direction in the name of a metered flow.
+	flowWordPattern = regexp.MustCompile(
+		`^(to|from|the|grid|utility|feed|in|total|active|real|energy|power|electric\w*|` +
+			`load|demand|values?|meter|register|reading|interval|site|building|t|tariff?|ht|nt|[be])$`,
+	)
 	extremePattern = regexp.MustCompile(`\b(max|maximum|min|minimum|peak|contract(ed)?)\b`)
 	// tariffRegisterPattern matches the part in which the names of one meter's time-of-use registers differ.
 	tariffRegisterPattern = regexp.MustCompile(`\b(t\d|tariff? ?\d|ht|nt)\b`)
@@ -95,7 +110,7 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 	var candidates []int
 	for _, column := range columns.findNumericColumns(data) {
 		names[column] = splitWords(columns.getHeading(data, column))
-		if !unrelatedColumnPattern.MatchString(names[column]) && parseLoadUnit(names[column]).quantity != unrelated {
+		if !isUnrelatedColumn(names[column]) {
 			candidates, directions[column] = append(candidates, column), parseDirection(names[column])
 		}
 	}
@@ -119,10 +134,43 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 	if !isOneChannel(names, exports) {
 		return nil, nil, newColumnError(data.Header, exports, "--load-column and --export-column")
 	}
+	if column := findUncertainFlow(names, candidates, slices.Concat(imports, exports)); column >= 0 {
+		return nil, nil, fmt.Errorf("column %d, %.60q, may not be a metered import or export; set --load-column, "+
+			"and --export-column if there is one", column+1, data.Header.GetCell(column))
+	}
 	if len(candidates) > 1 {
 		f.addNote("the load is %s", formatSum(data.Header, imports, exports))
 	}
 	return imports, exports, nil
+}
+
+// isUnrelatedColumn reports whether name, a result of splitWords, is that of something other than a flow of energy.
+func isUnrelatedColumn(name string) bool {
+	stated := parseLoadUnit(name)
+	return unrelatedColumnPattern.MatchString(name) || stated.quantity == unrelated ||
+		boundPattern.MatchString(bracketsPattern.ReplaceAllString(name, "")) ||
+		stated == unit{} && (moneyPattern.MatchString(name) || unitlessColumnPattern.MatchString(name))
+}
+
+// findUncertainFlow returns one of selected that has a direction but may measure something else, or -1. That matters
+// only if another of candidates is certainly a flow.
+func findUncertainFlow(names []string, candidates, selected []int) int {
+	isUnknownWord := func(word string) bool { return parseDirection(word) == unstated && !flowWordPattern.MatchString(word) }
+	isCertain := func(column int) bool {
+		name := names[column]
+		if parseLoadUnit(name) == (unit{}) {
+			return parseDirection(name) != unstated && !slices.ContainsFunc(listWords(name), isUnknownWord)
+		}
+		return !limitPattern.MatchString(name) && !moneyPattern.MatchString(name) &&
+			!qualifiedFlowPattern.MatchString(name)
+	}
+	hasCertainFlow := slices.ContainsFunc(candidates, isCertain)
+	for _, column := range selected {
+		if parseDirection(names[column]) != unstated && !isCertain(column) && hasCertainFlow {
+			return column
+		}
+	}
+	return -1
 }
 
 func requireLoadColumns(data table.Table, options LoadOptions) (imports, exports []int, _ error) {

@@ -41,13 +41,15 @@ type layout struct {
 	zone        statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
 	zoneCaption string         // The caption, or the name of a zone, that states a fixed offset.
 	zoneLabels  []string       // The names of a local time zone in the headings or captions.
-	notes       []string       // What was taken from the captions.
-	unitRow     table.Row
-	step        time.Duration // Zero until the timestamps of a load are parsed.
-	captions    []table.Row   // The rows above the header and below the data.
-	cellUnits   map[cellPosition]string
-	fileKind    string    // "load", "price" or "schedule", as in the names of flags.
-	dateOrder   DateOrder // The market's convention, which applies where the dates allow both orders.
+	// ambiguousOffsets must equal the offset of location at each local timestamp.
+	ambiguousOffsets []captionOffset
+	notes            []string // What was taken from the captions.
+	unitRow          table.Row
+	step             time.Duration // Zero until the timestamps of a load are parsed.
+	captions         []table.Row   // The rows above the header and below the data.
+	cellUnits        map[cellPosition]string
+	fileKind         string    // "load", "price" or "schedule", as in the names of flags.
+	dateOrder        DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
 // These patterns match the normalized names of columns.

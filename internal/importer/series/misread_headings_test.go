@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestOffsetOfAnExportDateDoesNotShiftTheRows(t *testing.T) {
@@ -49,14 +47,4 @@ func TestLetterInANameDoesNotChangeThePriceUnit(t *testing.T) {
 		require.NoError(t, err, heading)
 		assert.Equal(t, []float64{expected, expected}, file.Values, heading)
 	}
-}
-
-func TestKnownIssueUnlistedSubunitIsReadAsWholeCurrency(t *testing.T) {
-	const text = "utc,Price per kWh (pesewas)|@0,12.5|@1,25"
-	file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
-	expectedfailure.Run(t, text, func(t require.TestingT) {
-		if err == nil {
-			require.Equal(t, []float64{125, 250}, file.Values, text)
-		}
-	})
 }

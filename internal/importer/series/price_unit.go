@@ -15,7 +15,7 @@ import (
 
 const (
 	priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
-	centsWords    = `¢|[öø]re\b|\b((euro?|us)?cents?|centimes?|c[eé]ntimos?|centavos?|centesimi|pence|rappen|grosz[ey]?)\b`
+	centsWords    = `¢|(^|\PL)([öø]re|(euro?|us)?cents?|centimes?|c[eé]ntimos?|centavos?|centesimi|pence|rappen|grosz[ey]?)\b`
 	locationKinds = `zone|hub|node|area|region|building|plan|block`
 	currencyWords = `euros?|dollars?|pounds?|francs?|fr|kr|kron[aeo]r?|zł|kč|yen|rs|r`
 	// otherSubunitWords are fractions of a currency that may also be names.
@@ -39,9 +39,8 @@ var (
 	millsPattern = regexp.MustCompile(`\bmills? ?/ ?(k?wh|kilo)|(^|[(\[])mills? (per )?(k?wh|kilo)|` +
 		`(\b(in|us|units?|price|rate|cost|lmp)|wh|[(\[])\W*\bmills` + unitSuffix)
 	// ambiguousCentsPattern matches a letter that is either a subunit or a name.
-	ambiguousCentsPattern  = regexp.MustCompile(`[(\[][cp][)\]]|\b[cp] (/|per\b|kwh)`)
-	subunitWordPattern     = regexp.MustCompile(`\b(` + otherSubunitWords + `)\b`)
-	bracketedLetterPattern = regexp.MustCompile(`(?i)[(\[][cp][)\]]`)
+	ambiguousCentsPattern = regexp.MustCompile(`[(\[][cp][)\]]|\b[cp] (/|per\b|kwh)`)
+	subunitWordPattern    = regexp.MustCompile(`\b(` + otherSubunitWords + `)\b`)
 	// prefixedCurrencyPattern matches a unit such as c €/kWh or m$/kWh in its original case, and not "Tariff C €/kWh".
 	prefixedCurrencyPattern = regexp.MustCompile(
 		`((^|[ (\[])[cpm][.)\]]?|[(\[][CP]\.? ) ?([$€£]|(?i:usd|euros?|eur|gbp|aud|cad|nzd|chf)\b)`)
@@ -57,8 +56,29 @@ var (
 	wholeUnitPattern = regexp.MustCompile(
 		`^(` + currencyWords + `|us|prices?|preis|prix|pris|rate|cost|value)$`,
 	)
-	currencySignPattern = regexp.MustCompile(`[$€£]|\b(usd|eur|gbp|aud)\b`)
+	currencySignPattern = regexp.MustCompile(
+		`[$€£¥₹₩₪₺]|\b(usd|eur|gbp|aud|cad|nzd|chf|sek|nok|dkk|pln|czk|huf|jpy|inr|zar)\b`,
+	)
 )
+
+// These patterns match the result of splitWords.
+var (
+	// scaledPricePattern matches a number before the energy or the currency of a price, or a currency in thousands.
+	scaledPricePattern = regexp.MustCompile(`(/|\bper) ?([2-9]|\d[\d.,' ]*\d) ?([km]?wh|kilo|mega)|` +
+		`(^|[ (\[/])(` + powersOfTen + ` ?([$€£]|[a-z]{3} ?(/|per\b))|k([$€£]|eur|usd|gbp))`)
+	// priceNamePattern matches the name of a price, which precedes its unit.
+	priceNamePattern = regexp.MustCompile(`^[^(\[]*?(prices?|rates?|costs?|tariffs?|lb?mp|preis|prix|pris|precio)\b`)
+	// priceQualifierPattern matches a word that is known not to be a subunit.
+	priceQualifierPattern = regexp.MustCompile(
+		`^(per|pro|par|je|(per)?k?whr?|kilo|(kilo)?watts?|hours?|hourly|in|for|of|the|` +
+			`at|by|and|is|are|all|each|with|without|before|after|(in|ex)(c|cl|cluding)?|vat|gst|tax|taxes|fees|net|gross|` +
+			`total|average|avg|mean|unit|energy|electricity|price|rate|cost|value|spot|market|wholesale|retail|day|ahead|` +
+			`intraday|real|time|da|rt|on|off|peak|base|night|import|export|buy|sell|forecast|actual|final|min|minutes?)$`,
+	)
+)
+
+// abbreviationPattern matches an abbreviation of cents that is no numerator, so that it may be a name such as CT.
+var abbreviationPattern = regexp.MustCompile(`(?i)\b(cts?|gr|ore|rp|snt|[cp])\b( ?[/€$])?`)
 
 // currencyCentsPattern matches a unit such as ct €/kWh in its original case, in which CT is a zone.
 var currencyCentsPattern = regexp.MustCompile(`\b[cC]ts?\.? ?([$€£]|(?i:usd|eur|gbp|aud))`)
@@ -88,24 +108,47 @@ func statesCents(text string) bool {
 	return centsPattern.MatchString(words) || isAbbreviated && findWattUnit(words).factor <= 1
 }
 
-// hasAmbiguousCentsLetter reports whether statesCents(text) depends on a letter in brackets that may be a name,
-// because it is a capital or because text names a currency.
+// hasAmbiguousCentsLetter reports whether statesCents(text) depends on an abbreviation that may be a name, because it
+// is in capitals or because text names a currency.
 func hasAmbiguousCentsLetter(text string) bool {
-	remainder := bracketedLetterPattern.ReplaceAllStringFunc(text, func(letter string) string {
-		if strings.ContainsAny(letter, "CP") || namesCurrency(text) {
-			return "()"
+	hasCurrency := namesCurrency(text)
+	remainder := abbreviationPattern.ReplaceAllStringFunc(strings.ReplaceAll(text, "_", " "), func(word string) string {
+		if !strings.ContainsAny(word, "/€$") && (hasCurrency || word == strings.ToUpper(word)) {
+			return ""
 		}
-		return letter
+		return word
 	})
-	return statesCents(text) && !statesCents(remainder)
+	return statesCents(text) && !statesCents(remainder) && !currencyCentsPattern.MatchString(text)
+}
+
+// isAmbiguousPriceUnit reports whether text has different units of energy, or a factor.
+func isAmbiguousPriceUnit(text string) bool {
+	words := numberedNamePattern.ReplaceAllString(splitWords(text), "")
+	energies := slices.DeleteFunc(findWattUnits(words), func(stated unit) bool { return stated.quantity != energy })
+	return len(slices.Compact(energies)) > 1 || scalePattern.MatchString(words) || scaledPricePattern.MatchString(words)
+}
+
+// hasUnknownQualifier reports whether a word after the name of a price may be a subunit.
+func hasUnknownQualifier(text string) bool {
+	words := priceNamePattern.ReplaceAllString(splitWords(locationNamePattern.ReplaceAllString(text, "")), "")
+	return slices.ContainsFunc(
+		listWords(words),
+		func(word string) bool { return !priceQualifierPattern.MatchString(word) },
+	)
+}
+
+// listWords returns the sequences of letters in text.
+func listWords(text string) []string {
+	return strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) })
 }
 
 func namesCurrency(text string) bool {
-	words := strings.FieldsFunc(text, func(character rune) bool { return !unicode.IsLetter(character) })
-	return currencySignPattern.MatchString(splitWords(text)) || slices.ContainsFunc(words, func(word string) bool {
-		_, err := currency.ParseISO(word)
-		return err == nil && word == strings.ToUpper(word) || currencyWordPattern.MatchString(word)
-	})
+	text = strings.ReplaceAll(text, "GBp", "GBX")
+	return currencySignPattern.MatchString(splitWords(text)) ||
+		slices.ContainsFunc(listWords(text), func(word string) bool {
+			_, err := currency.ParseISO(word)
+			return err == nil && word == strings.ToUpper(word) || currencyWordPattern.MatchString(word)
+		})
 }
 
 func parsePriceUnit(text string) unit {
@@ -136,6 +179,10 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 	}
 	// A title may describe other columns, so it counts only if the prices' own text names no currency, or no unit.
 	ownText := strings.Join(texts, " ")
+	unitTexts := slices.DeleteFunc(slices.Clone(texts), missingPattern.MatchString)
+	if parsePriceUnit(ownText) == (unit{}) {
+		unitTexts = append(unitTexts, columns.findUnitCaption(parsePriceUnit))
+	}
 	for _, row := range columns.captions {
 		text := strings.TrimSpace(strings.Join(row.Cells, " "))
 		if !currencySignPattern.MatchString(splitWords(ownText)) ||
@@ -160,10 +207,28 @@ func checkSubunits(data table.Table, columns layout, column int, stated unit) er
 			parsePriceUnit(text) == stated && hasAmbiguousCentsLetter(text),
 			isUnitText && prefixedCurrencyPattern.MatchString(letteredNamePattern.ReplaceAllString(text, "")),
 			stated.factor >= perKWh && isUnitText && hasAmbiguousSubunit(text):
-			return fmt.Errorf("%.60q may state a fraction of a currency; set %s", text, priceUnitHint)
+			return newSubunitError(text)
 		}
 	}
+	isUnknownCurrency := memoizeLabels(func(cell string) bool {
+		return parsePriceUnit(cell) == unit{} && !missingPattern.MatchString(cell) && !namesCurrency(cell)
+	})
+	for _, other := range findColumns(data.Header, `^currency(code|unit)?$`) {
+		for _, row := range data.Rows {
+			if isUnknownCurrency(row.GetCell(other)) {
+				return newSubunitError(row.GetCell(other))
+			}
+		}
+	}
+	index := slices.IndexFunc(unitTexts, hasUnknownQualifier)
+	if index >= 0 && stated.factor >= perKWh && !slices.ContainsFunc(unitTexts, namesCurrency) {
+		return newSubunitError(unitTexts[index])
+	}
 	return nil
+}
+
+func newSubunitError(text string) error {
+	return fmt.Errorf("%.60q may state a fraction of a currency; set %s", text, priceUnitHint)
 }
 
 func hasUnknownNumerator(words string) bool {

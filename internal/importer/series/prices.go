@@ -136,7 +136,8 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 	if err != nil {
 		return err
 	}
-	units, err := columns.resolveUnits(data, column, values, unitRules{parsePriceUnit, options.Unit, priceUnitHint})
+	rules := unitRules{parsePriceUnit, isAmbiguousPriceUnit, options.Unit, priceUnitHint}
+	units, err := columns.resolveUnits(data, column, values, rules)
 	switch {
 	case err != nil:
 		return err

@@ -37,7 +37,7 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 	valueColumns := slices.Concat(imports, exports)
 	format, formatErr := findNumberFormat(data, valueColumns, options.DecimalSeparator)
 	signs, signErr := f.findRowSigns(data, options)
-	multiplier, multiplierErr := resolveMultiplier(data, columns, options.Multiplier)
+	multiplier, multiplierErr := resolveMultiplier(data, columns, valueColumns, options.Multiplier)
 	if err := cmp.Or(formatErr, signErr, multiplierErr); err != nil {
 		return result, err
 	}
@@ -53,7 +53,8 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		if err := removeSentinels(values, options.MissingValue); err != nil {
 			return result, fmt.Errorf("column %d: %w", column+1, err)
 		}
-		units, err := columns.resolveUnits(data, column, values, unitRules{parseLoadUnit, options.Unit, loadUnitHint})
+		rules := unitRules{parseLoadUnit, isAmbiguousLoadUnit, options.Unit, loadUnitHint}
+		units, err := columns.resolveUnits(data, column, values, rules)
 		if err == nil && units == nil {
 			if len(result.channels) == 0 {
 				firstUnits, err = f.getDefaultUnits(data, columns, column)

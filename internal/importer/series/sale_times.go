@@ -17,8 +17,13 @@ const durationPattern = `duration|length|^resolution|^dauer|^(interval|period)?(
 
 var (
 	durationUnitPattern = regexp.MustCompile(`\b(?:(h)(?:ours?|rs?)?|(m)(?:ins?|inutes?)?|(s)(?:ecs?|econds?)?)\b`)
+	// durationHeadingPattern matches a heading in which nothing qualifies the unit. It has a group for the unit in each
+	// of its forms.
+	durationHeadingPattern = regexp.MustCompile(`(?:^|duration|length|resolution|dauer|^interval|^period)` +
+		`(?: of \pL+)?\W*(?:in |decimal )?(\pL+)\W*$|^(\pL+) (?:duration|length)$`)
 	// clockDurationPattern matches a duration such as 1:30 or 1:30:00.
 	clockDurationPattern = regexp.MustCompile(`^(\d+):([0-5]\d)(?::([0-5]\d))?$`)
+	minutesSuffixPattern = regexp.MustCompile(` ?min(ute)?s?$`)
 	minutesFormatPattern = regexp.MustCompile(`(^|[^:a-z])(mm?|min):(ss?|sec)\b`)
 )
 
@@ -45,16 +50,20 @@ func parseDurations(data table.Table, columns layout, samples []sample) error {
 	}
 	heading := splitWords(columns.getHeading(data, columns.duration))
 	suffix := durationUnitPattern.FindString(heading)
+	var numberUnit string
+	if match := durationHeadingPattern.FindStringSubmatch(heading); match != nil {
+		numberUnit = durationUnitPattern.FindString(match[1] + match[2])
+	}
 	for index, row := range data.Rows {
 		cell := row.GetCell(columns.duration)
 		if math.IsNaN(samples[index].value) || cell == "" && !samples[index].end.wall.IsZero() {
 			continue
 		}
 		text := convertClockDuration(strings.ToLower(strings.TrimPrefix(cell, "PT")), heading, suffix)
-		if table.IsNumber(cell) && suffix != "" {
-			text += suffix[:1]
+		if table.IsNumber(cell) && numberUnit != "" {
+			text += numberUnit[:1]
 		}
-		length, err := time.ParseDuration(text)
+		length, err := time.ParseDuration(minutesSuffixPattern.ReplaceAllString(text, "m"))
 		if err != nil || length < time.Second || columns.isEnding {
 			return fmt.Errorf(
 				"line %d: %q is not a duration such as 90m beside a start; give its unit, or replace the "+

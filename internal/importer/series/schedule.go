@@ -48,6 +48,10 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	if len(columns.findNumericColumns(data)) > 1 && options.ValueColumn == "" {
 		file.addNote("the sales were read from column %.60q", data.Header.GetCell(valueColumns[0]))
 	}
+	if text := findMultiplier(data, columns, valueColumns[:1]); text != "" && options.Unit == "" {
+		return Schedule{}, fmt.Errorf("%.60q may state a multiplier; apply it to the values and remove it, or set %s "+
+			"if the values include it", text, scheduleUnitHint)
+	}
 	values, stated, err := parseAmounts(data, columns, valueColumns[0], options)
 	if err := cmp.Or(checkDirection(data, columns, valueColumns[0]), err); err != nil {
 		return Schedule{}, err
@@ -63,6 +67,9 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	}
 	sales, err := file.resolveSales(samples, cmp.Or(options.Location, time.UTC), columns.isEnding)
 	if err != nil {
+		return Schedule{}, err
+	}
+	if err := checkStatedLengths(data, columns, valueColumns[0], samples, sales); err != nil {
 		return Schedule{}, err
 	}
 	if stated.quantity == energy {

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -85,7 +86,12 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 		)
 	}
 	for _, row := range columns.captions {
-		if text := strings.TrimSpace(strings.Join(row.Cells, " ")); meansPositiveCharge(text) {
+		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		if isUnknownSentence(text) {
+			return fmt.Errorf("line %d: %.60q is not understood, and may state a convention; remove it, name the "+
+				`times "start" or "end", and %s`, row.Line, text, directionAdvice)
+		}
+		if meansPositiveCharge(text) {
 			return fmt.Errorf("line %d: %.60q may mean that a positive value is a charge; remove it, and %s",
 				row.Line, text, directionAdvice)
 		}
@@ -98,6 +104,22 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 		}
 	}
 	return nil
+}
+
+// englishWordPattern matches a word that shows a title to be in the language of the other patterns.
+var englishWordPattern = regexp.MustCompile(`(?i)\b(the|and|for|of|from|with|are|not|this|that|all|only|please|our|` +
+	`your|by|at|values?|times?|hours?|hourly|days?|daily|week\w*|month\w*|schedul\w+|batter(y|ies)|storage|power|energy|` +
+	`sales?|sold|trad(e|es|er|ing)|markets?|prices?|delivery|dispatch|report|fleet|sites?|draft|final|file|desk|book|` +
+	`auction|results?|\w{4,}ed)\b`)
+
+// isUnknownSentence reports whether title has several words in lower case, unlike a name, and none in English.
+func isUnknownSentence(title string) bool {
+	const minWordCount, minWordLength = 3, 3
+	words := slices.DeleteFunc(strings.Fields(title), func(word string) bool {
+		word = strings.Trim(word, ".,;:()")
+		return utf8.RuneCountInString(word) < minWordLength || strings.TrimLeftFunc(word, unicode.IsLower) != ""
+	})
+	return len(words) >= minWordCount && !englishWordPattern.MatchString(title)
 }
 
 // markConventions replaces each purchase by P, each sale by S, and each sign by ⊕ or ⊖.

@@ -96,7 +96,8 @@ func parseAmounts(data table.Table, columns layout, column int, options Options)
 	if err != nil {
 		return nil, unit{}, err
 	}
-	units, err := columns.resolveUnits(data, column, values, unitRules{parseLoadUnit, options.Unit, scheduleUnitHint})
+	rules := unitRules{parseLoadUnit, isAmbiguousLoadUnit, options.Unit, scheduleUnitHint}
+	units, err := columns.resolveUnits(data, column, values, rules)
 	if err != nil {
 		return nil, unit{}, err
 	}

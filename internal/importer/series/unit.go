@@ -34,7 +34,12 @@ var (
 		`(k ?|kilo-?|\bm ?|mega-?|\b)(?:watts?|w)([ ·*-]?(?:hours?|hrs?|stunden?|h))?\b`)
 	bareWattPattern      = regexp.MustCompile(`\bw([\])]|$)`)
 	unrelatedUnitPattern = regexp.MustCompile(
-		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
+		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³|/ ?(m\^?2|m²)`)
+	// hourlyRatePattern has a group for the watts of a unit such as MWh/h.
+	hourlyRatePattern  = regexp.MustCompile(`(w|watt)[ -]?(?:h|hrs?|hours?)[)\]]? ?(?:/|per) ?(?:h|hr|hour)\b`)
+	denominatorPattern = regexp.MustCompile(`(\b(?:[km]wh?|wh)|watts?([ -]?hours?)?)[)\]]? ?(/|per\b)`)
+	perIntervalPattern = regexp.MustCompile(`(/|\bper) ?((\w+ )?(interval|period)|slot|(time ?)?step|row|reading|` +
+		`\d+[- ]?min\w*|half|quarter|1/[24] ?h|[hq]h|h|hr|hour|isp|mtu|ptu)\b`)
 	perUnitPattern    = regexp.MustCompile(`(/|\bper|\b(usd|eur|gbp|aud)|[$€£]) ?(kw|mw|kilo|mega)`)
 	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
@@ -45,25 +50,44 @@ func splitWords(text string) string {
 	return strings.ToLower(strings.ReplaceAll(wordBoundaryPattern.ReplaceAllString(text, "$1 $2"), "_", " "))
 }
 
-// findWattUnit returns the last unit of power or energy in words.
-func findWattUnit(words string) (result unit) {
+// findWattUnits returns the units of power or energy in words.
+func findWattUnits(words string) (units []unit) {
 	for _, match := range wattPattern.FindAllStringSubmatch(words, -1) {
 		if match[0] == "w" && !bareWattPattern.MatchString(words) {
 			continue
 		}
-		result = unit{quantity: power, factor: 1e-3}
+		next := unit{quantity: power, factor: 1e-3}
 		if match[1] != "" {
-			result.factor = map[byte]float64{'k': 1, 'm': 1e3}[match[1][0]]
+			next.factor = map[byte]float64{'k': 1, 'm': 1e3}[match[1][0]]
 		}
-		if match[2] != "" && !strings.Contains(words, "wh/h") {
-			result.quantity = energy
+		if match[2] != "" {
+			next.quantity = energy
 		}
+		units = append(units, next)
 	}
-	return result
+	return units
+}
+
+// findWattUnit returns the last unit of power or energy in words.
+func findWattUnit(words string) unit {
+	units := append([]unit{{}}, findWattUnits(words)...)
+	return units[len(units)-1]
+}
+
+// splitLoadWords is splitWords for a unit of power or energy. It rewrites an energy per hour as a power.
+func splitLoadWords(text string) string {
+	return hourlyRatePattern.ReplaceAllString(splitWords(text), "$1")
+}
+
+// isAmbiguousLoadUnit reports whether text has different units, or divides its unit by anything but the interval.
+func isAmbiguousLoadUnit(text string) bool {
+	words := splitLoadWords(text)
+	return len(slices.Compact(findWattUnits(words))) > 1 ||
+		denominatorPattern.MatchString(perIntervalPattern.ReplaceAllString(words, ""))
 }
 
 func parseLoadUnit(text string) unit {
-	words := splitWords(text)
+	words := splitLoadWords(text)
 	if unrelatedUnitPattern.MatchString(words) || perUnitPattern.MatchString(words) {
 		return unit{quantity: unrelated}
 	}
@@ -88,9 +112,10 @@ func memoizeLabels[Class any](classify func(string) Class) func(string) Class {
 
 // unitRules say how to find the unit of a load or of a price.
 type unitRules struct {
-	parse  func(string) unit
-	option string // Overrides the file unless it is empty.
-	hint   string // Names the option and its values.
+	parse       func(string) unit
+	isAmbiguous func(string) bool // Reports whether the result of parse may not be the unit of the values.
+	option      string            // Overrides the file unless it is empty.
+	hint        string            // Names the option and its values.
 }
 
 // resolveUnits returns the unit of each of the values of column, or nil if the file states none. The value's own
@@ -103,16 +128,33 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 		return slices.Repeat([]unit{rules.parse(rules.option)}, len(values)), nil
 	}
 	heading := l.getHeading(data, column)
-	headingUnit, captionUnit := rules.parse(heading), l.findCaptionUnit(rules.parse)
+	caption := l.findUnitCaption(rules.parse)
+	headingUnit, captionUnit, isAmbiguous := rules.parse(
+		heading,
+	), rules.parse(
+		caption,
+	), memoizeLabels(
+		rules.isAmbiguous,
+	)
 	parseCell := memoizeLabels(rules.parse)
 	unitColumn := findUnitColumn(data, column, memoizeLabels(func(cell string) bool {
 		stated := rules.parse(cell)
 		describesOtherColumn := stated.quantity == unrelated && headingUnit.factor != 0
 		return stated != unit{} && !describesOtherColumn && !amountPattern.MatchString(cell)
 	}))
+	source := heading
+	if headingUnit == (unit{}) && unitColumn < 0 {
+		source = caption
+	}
+	if rules.parse(source).factor != 0 && rules.isAmbiguous(source) {
+		return nil, newAmbiguousUnitError(source, rules.hint)
+	}
 	units, lineWithoutUnit := make([]unit, len(data.Rows)), 0
 	for index, row := range data.Rows {
 		rowUnit := parseCell(row.GetCell(unitColumn))
+		if rowUnit.factor != 0 && isAmbiguous(row.GetCell(unitColumn)) {
+			return nil, newAmbiguousUnitError(row.GetCell(unitColumn), rules.hint)
+		}
 		if rowUnit.factor != 0 && headingUnit.factor != 0 && rowUnit != headingUnit {
 			return nil, fmt.Errorf("line %d: %.60q and the header %.60q state different units; set %s",
 				row.Line, row.GetCell(unitColumn), heading, rules.hint)
@@ -129,6 +171,11 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 		return nil, fmt.Errorf("line %d states no known unit, unlike other lines; set %s", lineWithoutUnit, rules.hint)
 	}
 	return units, nil
+}
+
+func newAmbiguousUnitError(text, hint string) error {
+	return fmt.Errorf("%.60q may state another unit or a multiple of one; leave only the unit of the values, or set %s",
+		text, hint)
 }
 
 // getHeading returns the header of column, with the row of units below it.
@@ -152,10 +199,10 @@ func findUnitColumn(data table.Table, valueColumn int, statesUnit func(string) b
 	return -1
 }
 
-// findCaptionUnit returns the unit of a caption such as "UOM,kWh", or else the only unit that the captions name.
+// findUnitCaption returns a caption such as "UOM,kWh", or else a caption with the only unit that the captions name.
 // The unit of an amount, such as "Contract demand: 500 kW", says nothing about the values.
-func (l layout) findCaptionUnit(parseUnit func(string) unit) unit {
-	var units []unit
+func (l layout) findUnitCaption(parseUnit func(string) unit) string {
+	var captions []string
 	for _, row := range l.captions {
 		text := strings.TrimSpace(strings.Join(row.Cells, " "))
 		stated := parseUnit(text)
@@ -163,16 +210,17 @@ func (l layout) findCaptionUnit(parseUnit func(string) unit) unit {
 			continue
 		}
 		if unitColumnPattern.MatchString(splitWords(text)) {
-			return stated
+			return text
 		}
 		if stated.quantity != unrelated && !slices.ContainsFunc(row.Cells, table.IsNumber) {
-			units = append(units, stated)
+			captions = append(captions, text)
 		}
 	}
-	if len(slices.Compact(units)) != 1 {
-		return unit{}
+	captions = slices.CompactFunc(captions, func(a, b string) bool { return parseUnit(a) == parseUnit(b) })
+	if len(captions) != 1 {
+		return ""
 	}
-	return units[0]
+	return captions[0]
 }
 
 type cellPosition struct{ line, column int }

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,24 +20,19 @@ type statedZone struct {
 	label string
 }
 
-const (
-	ambiguousLabels = `eastern|central|mountain|pacific|wes?t`
-	// zonedDate has a group for the zone of a date without a time of day. The group includes the UTC offset.
-	zonedDate = `(?:time(?:stamp)?|date)\W*\d[-\d/. ]*\(?((?:utc|gmt|(?-i:[A-Z]{1,3}T))\b` +
-		`(?: ?\(?(?:utc|gmt)? ?[-+−–] ?\d\d?(?:[:.]?\d\d)?\b)?|[-+−–]\d\d:\d\d)`
-)
+const ambiguousLabels = `eastern|central|mountain|pacific|wes?t`
 
 var (
 	// offsetPattern has a group for the sign, the hours and the minutes, in each of its two forms.
 	offsetPattern = regexp.MustCompile(`(?i)(?:utc|gmt) ?(?:([-+−–]) ?(\d\d?)(?:[:.]?(\d\d))?)?|` +
 		`(?:^|[(\[] ?|[a-z] )([-+−–])(\d\d?)(?::?(\d\d))?(?:$| ?[)\]])`)
-	// zoneLabelPattern takes an unknown abbreviation only in brackets or after words such as "times in", and one of two
-	// letters only as the last word.
+	// zoneLabelPattern takes an unknown abbreviation only in brackets or after "in" or "zone:", and one of two letters
+	// only after words such as "times in" or as the last word.
 	zoneLabelPattern = regexp.MustCompile(
 		`\b(?:Africa|America|Asia|Atlantic|Australia|Etc|Europe|Pacific|US)/[\w/+-]+|` +
 			`(?i:\b(?:[ECMP][SDP]T|[CEW]ES?T|MES?Z|BST|AE[SD]T|eastern|central|mountain|pacific)\b)|` +
 			`\b[ECMP]T[)\]]?$|[(\[][A-Z]{1,3}[SD]T[)\]]|[(\[](?:SGT|HKT|ART|BRT|CAT|EAT|WAT)[)\]]|` +
-			`(?i:\btimes (?:are )?in|zone:) [A-Z]{1,3}[SD]T\b`,
+			`(?i:\bin|zone:) (?:[A-Z]{1,3}[SD]T|SGT|HKT|ART|BRT|CAT|EAT|WAT)\b|(?i:\btimes (?:are )?in|zone:) [ECMP]T\b`,
 	)
 	// windowsZonePattern matches a zone such as (UTC+01:00) Amsterdam, which states only its standard offset.
 	windowsZonePattern = regexp.MustCompile(`(?i)\((?:utc|gmt)[^)]*\) \pL{3}`)
@@ -47,15 +43,8 @@ var (
 	negatedOffsetPattern = regexp.MustCompile(
 		`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)|\b(utc|gmt) offset (varies|changes)`,
 	)
-	clockInTextPattern = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
-	// creationTimePattern matches the date at which a file was written, and its zone.
-	creationTimePattern = regexp.MustCompile(
-		`(?i)\b(export|download|creat|generat|updat|print|run|extract)\w* ` + zonedDate)
-	// ambiguousZonePattern has a group for the zone in each of its forms. A generation date may be that of the energy.
-	ambiguousZonePattern = regexp.MustCompile(`(?i)\bgeneration ` + zonedDate + `|` + zonedDate +
-		`\)? (?:for )?(?:all )?(?:times|time ?stamps|hours)\b|(?:^|\b(?:are|is|in) |: )local\b.*\b(utc|gmt)\b`)
+	clockInTextPattern    = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
-	rowTimesPattern       = regexp.MustCompile(`(?i)^ *(all )?(times|time ?stamps|time ?zone)\b`)
 	// otherWordPattern matches words that only look like the abbreviation of a zone.
 	otherWordPattern = regexp.MustCompile(`\b(EAST|DST|TEST|LAST|FIRST|COST|POST|HOST|LIST|FCST|PAST|BEST)\b`)
 	// knownNamePattern matches one of ambiguousLabels within the name of a company, a site or a tariff.
@@ -159,21 +148,7 @@ func (l *layout) findZones(data table.Table) {
 		return
 	}
 	for _, row := range l.captions {
-		text := selectZoneClause(strings.TrimSpace(strings.Join(row.Cells, " ")))
-		if !zoneCaptionPattern.MatchString(text) && !isolatedZonePattern.MatchString(text) {
-			continue
-		}
-		if label := findAmbiguousZone(text); label != "" {
-			l.zoneLabels = append(l.zoneLabels, label)
-			continue
-		}
-		statement := removeNames(creationTimePattern.ReplaceAllString(text, ""))
-		if zone := parseStatedZone(statement); zone.hasOffset && statesOffset(statement) {
-			l.zone, l.zoneCaption = zone, statement
-			l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, text))
-		} else if zone.label != "" {
-			l.zoneLabels = append(l.zoneLabels, zone.label)
-		}
+		l.readCaptionZone(row)
 	}
 }
 
@@ -184,15 +159,6 @@ func removeNames(caption string) string {
 	}
 	statement := zoneStatementPattern.FindString(caption)
 	return knownNamePattern.ReplaceAllString(strings.TrimSuffix(caption, statement), "") + statement
-}
-
-// findAmbiguousZone returns a zone of caption that may or may not be that of the rows, so it must match their location.
-func findAmbiguousZone(caption string) string {
-	match := ambiguousZonePattern.FindStringSubmatch(negatedOffsetPattern.ReplaceAllString(caption, ""))
-	if match == nil || parseStatedZone(creationTimePattern.ReplaceAllString(caption, "")).offset != 0 {
-		return ""
-	}
-	return strings.Join(match[1:], "")
 }
 
 // mayBeMinutes reports whether the cell of a zone column may be a UTC offset in minutes.
@@ -207,20 +173,6 @@ func hasOffsetInAnySeason(location *time.Location, date time.Time, offset time.D
 	})
 }
 
-// selectZoneClause returns the part of caption that may state the zone of the rows. The zone of a time of day, such as
-// that of the download, says nothing about them.
-func selectZoneClause(caption string) string {
-	if !clockInTextPattern.MatchString(caption) {
-		return caption
-	}
-	for _, clause := range clauseSeparatorPattern.Split(bracketedClockPattern.ReplaceAllString(caption, ""), -1) {
-		if rowTimesPattern.MatchString(clause) && !clockInTextPattern.MatchString(clause) {
-			return strings.TrimSpace(clause)
-		}
-	}
-	return ""
-}
-
 // checkOffsetColumn refuses a column named "Offset" whose first cell may be another UTC offset than that of location.
 func checkOffsetColumn(data table.Table, location *time.Location, first sample) error {
 	column := findColumn(data.Header, `^offset(h|hours)?$`)
@@ -233,17 +185,13 @@ func checkOffsetColumn(data table.Table, location *time.Location, first sample) 
 		first.line, cell, column+1, data.Header.GetCell(column))
 }
 
-// statesOffset tells a caption with an offset from "Times are local, not UTC" and "Schedule for day +2".
-func statesOffset(caption string) bool {
-	return offsetCaptionPattern.MatchString(caption) && !negatedOffsetPattern.MatchString(caption)
-}
-
 // checkZoneLabels refuses local timestamps for which the file names another zone than the location in use.
 func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sample) error {
 	if columns.location == nil {
 		return nil
 	}
-	err := cmp.Or(columns.checkCaptionOffset(samples), checkOffsetColumn(data, columns.location, samples[0]))
+	err := cmp.Or(columns.checkCaptionOffset(samples), columns.checkAmbiguousOffsets(samples),
+		checkOffsetColumn(data, columns.location, samples[0]))
 	if err != nil {
 		return err
 	}
@@ -351,5 +299,6 @@ func isZoneLabel(text string, location *time.Location, date time.Time) bool {
 			return true
 		}
 	}
-	return isSameClock || label == location.String()
+	city := strings.ReplaceAll(path.Base(location.String()), "_", " ")
+	return isSameClock || label == location.String() || strings.EqualFold(strings.TrimSuffix(label, " time"), city)
 }

@@ -1,0 +1,148 @@
+package series
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// formatFirstSale returns the local start, the length and the kW of the first sale of text, or else the error.
+func formatFirstSale(text, unit string) string {
+	schedule, err := readChicagoSchedule(text, unit)
+	if err != nil {
+		return err.Error()
+	}
+	sale := schedule.Sales[0]
+	return fmt.Sprint(sale.Start.Format("15:04 "), sale.End.Sub(sale.Start), sale.PowerKW)
+}
+
+func TestZoneInATitleIsAppliedIgnoredOrRefused(t *testing.T) {
+	for expected, titles := range map[string][]string{
+		"17:00 1h": {
+			"Exported on 2027-01-08 (UTC)", "Exported 2027-01-08 (UTC+01:00)", "Export time: 8 Jan 2027 UTC+01:00",
+			"Export date: 08-Jan-2027 (UTC)", "Last updated 2027-01-08 (GMT)", "Export date/time: 2027-01-08 UTC",
+			"Export time: 2027-01-08 2 PM UTC", "Export timestamp: 20270108T140000 UTC", "As of 14:00 EST",
+			"Created (UTC): 2027-01-08 14:00", "Report generated 01/08/2027 2:00 PM Eastern Time",
+			"Erstellt am 08.01.2027 14:00 Uhr MEZ", "Schedule @ (UTC-05:00)", "Time zone: Chicago", "Time zone: local",
+			"Real-time zone 4 dispatch", "Prices include GST", "Sites in MT and WY",
+		},
+		"12:00 1h": {
+			"Exported 2027-01-08 14:00 (times in UTC)", "Exported 2027-01-08 14:00 - all times in UTC",
+			"Time zone: Coordinated Universal Time", "Time zone: UTC,exported 2027-01-08", "Schedule for 15 July 2027 (UTC)",
+		},
+		"11:00 1h": {"UTC offset: +01:00", "UTC offset (hours),+1"},
+		"is not America/Chicago": {
+			"Delivery period: @ 10:00 - @ 12:00 (UTC)", "All dates are given in UTC.", "Schedule (UTC; MW)",
+			"Schedule - UTC", "Zone: UTC", "Schedule - CET", "Schedule in HST", "Report date: 2027-01-08 (UTC)",
+			"Export @ (UTC)", "Exported 2027-07-01 - 2027-07-31 (UTC)", "UTC offset (minutes),60", "Time zone: Hawaii",
+			"All times are Moscow time", "Server time zone: UTC", "Times are 1 hour ahead of UTC",
+		},
+	} {
+		for _, title := range titles {
+			assert.Contains(t, formatFirstSale(title+"|time,kW|@ 17:00,1|@ 18:00,2", ""), expected, title)
+		}
+	}
+}
+
+// The title is Polish for "positive values mean charging".
+func TestScheduleWithASentenceInAnotherLanguageIsRefused(t *testing.T) {
+	const rows = "|time,kW|@ 17:00,1|@ 18:00,2"
+	assert.Contains(t, formatFirstSale("Wartości dodatnie oznaczają ładowanie"+rows, ""), "is not understood")
+	for _, title := range []string{"Fahrplan Müller GmbH", "Programme de vente journalier", "Acme energy hedging position"} {
+		assert.Equal(t, "17:00 1h0m0s 1", formatFirstSale(title+rows, ""), title)
+	}
+}
+
+func TestUnitOfPowerIsReadOrRefused(t *testing.T) {
+	const rows = "|@ 17:00,1|@ 17:15,2"
+	for expected, headings := range map[string][]string{
+		"15m0s 1000": {"MWh per hour", "MWh / h", "Sold MW (max 5 MW)", "MW per hour", "Meter 10 MW", "MW w/ losses"},
+		"15m0s 4":    {"kWh per interval", "kWh/15min", "Channel 2 kWh", "15 min kWh", "Thousand Oaks kWh"},
+		"may state another unit": {
+			"Sold MW (of 600 MWh)", "MW (max 5 MWh)", "Sold MW (250 kW sites)", "MWh per day", "MW per site", "kW/10",
+		},
+		"may state a multiplier": {"Volume (0.1 MW)", "Lots (100 kW)", "kW ('000)", "MW x 10", "Blocks of 5 MW"},
+	} {
+		for _, heading := range headings {
+			assert.Contains(t, formatFirstSale("start,"+heading+rows, ""), expected, heading)
+			assert.Equal(t, "17:00 15m0s 1", formatFirstSale("start,"+heading+rows, "kW"), heading)
+		}
+	}
+	assert.Contains(t, formatFirstSale("Values in thousands|start,kW"+rows, ""), "may state a multiplier")
+	for heading, expected := range map[string]string{"kW ('000)": "--load-multiplier", "kW (max 5 kWh)": "--load-unit"} {
+		_, err := ReadLoad(strings.NewReader(expandSchedule("start,"+heading+rows)), LoadOptions{})
+		assert.ErrorContains(t, err, expected, heading)
+	}
+}
+
+func TestStatedLengthOfARowIsReadOrRefused(t *testing.T) {
+	const refusal = "may be the length of a row"
+	for cells, expected := range map[[2]string]string{
+		{"Interval", "15min"}: refusal, {"Granularity", "PT15M"}: refusal, {"Period", "15 min"}: refusal,
+		{"Interval", "15"}: refusal, {"Product", "Quarter-hourly"}: refusal,
+		{"Duration (quarter hours)", "1"}: "is not a duration", {"Duration (15 min blocks)", "1"}: "is not a duration",
+		{"Duration", "15min"}: "17:00 15m", {"Duration of sale (min)", "15"}: "17:00 15m",
+		{"Interval", "1h"}: "17:00 1h", {"Ramp time", "5 min"}: "17:00 1h", {"Trade ID", "A-15M"}: "17:00 1h",
+	} {
+		text := fmt.Sprintf("start,%s,kW|@ 17:00,%s,1|@ 18:00,%[2]s,2", cells[0], cells[1])
+		assert.Contains(t, formatFirstSale(text, ""), expected, text)
+	}
+	for title, expected := range map[string]string{
+		"Resolution: PT15M": refusal, "15-minute schedule": refusal, "Resolution: PT60M": "17:00 1h",
+		"4 hour battery": "17:00 1h", "Gate closure 30 min before delivery": "17:00 1h", "Contract value $5M": "17:00 1h",
+	} {
+		assert.Contains(t, formatFirstSale(title+"|start,kW|@ 17:00,1|@ 18:00,2", ""), expected, title)
+	}
+}
+
+func TestPriceWithAnUnknownSubunitOrAFactorIsRefused(t *testing.T) {
+	texts := []string{}
+	for _, heading := range []string{
+		"Price per kWh (pesewas)", "price_per_kwh_p", "Price per kWh in c", "Price (€/100 kWh)", "Price (0.01 EUR/kWh)",
+		"Price ($/MWh) for 100 kWh lots", "Price per kWh (USD) CT", "Price (dollars/kWh) CT", "Price (EUR) GR per kWh",
+		"Price (kEUR/MWh)",
+	} {
+		texts = append(texts, "utc,"+heading+"|@0,12.5|@1,25")
+	}
+	for _, cell := range []string{"GBp", "GBX", "p"} {
+		texts = append(texts, fmt.Sprintf("utc,Price per kWh,Currency|@0,12.5,%s|@1,25,%[1]s", cell))
+	}
+	for _, text := range texts {
+		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
+		assert.ErrorContains(t, err, "set --price-unit", text)
+		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{Unit: "cents/kWh"})
+		require.NoError(t, err, text)
+		assert.Equal(t, []float64{125, 250}, file.Values, text)
+	}
+}
+
+func TestHarmlessWordDoesNotChangeThePriceUnit(t *testing.T) {
+	for heading, expected := range map[string]float64{
+		"Price (NOK/MWh) Møre og Romsdal": 5, "Prix récent (EUR/MWh)": 5, "Zone 10 EUR/MWh": 5,
+		"Price per kWh (net)": 5000, "Agile price per kWh": 5000, "Price per kWh (EUR) Germany": 5000,
+	} {
+		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{})
+		require.NoError(t, err, heading)
+		assert.Equal(t, []float64{expected, expected}, file.Values, heading)
+	}
+}
+
+func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
+	for heading, isRefused := range map[string]bool{
+		"Export credit ($)": false, "Export revenue": false, "Export rate": false, "Export limit kW": false,
+		"Import capacity kW": false, "Solar irradiance (W/m2)": false, "Return temp (F)": false,
+		"Return air": true, "Solar forecast kWh": true, "Export credit kWh": true, "Export (limit 30) kWh": true,
+	} {
+		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")
+		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
+		if isRefused {
+			assert.ErrorContains(t, err, fmt.Sprintf("%q, may not be a metered import or export", heading))
+			file, err = ReadLoad(strings.NewReader(text), LoadOptions{Options: Options{ValueColumn: "2"}})
+		}
+		assert.NoError(t, err, heading)
+		assert.Equal(t, []float64{4, 8}, file.Values, heading)
+	}
+}
