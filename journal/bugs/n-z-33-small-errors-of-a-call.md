@@ -5,5 +5,9 @@
   loss. `TestKnownIssueCallForWholeCommitmentLacksUnstatedSelfDischarge` is expected to fail.
 - **Releases at a change of leader.** In 24 simulated calls for the whole commitment, each with a leader crash, all releases
   beyond the commitment came to at most 0.43 s of the call's power. That includes self-discharge, and was not separated.
-- **A small step back of the clocks** lengthens a call by up to 1%. Forbidding that was tried earlier, and left a call short
-  under a fast monotonic clock. `TestKnownIssueSmallStepBackLengthensACall` is expected to fail.
+- **A small step back of the clocks** lengthened a call by up to 1%. Forbidding any slowing was tried earlier, and left a call
+  short under a fast monotonic clock. Now calendar time follows only drift during a call. A sudden fall of over 250 ms, or a
+  difference from before the call, waits for its end, and the status batch passes it to the next leader.
+  `TestSmallStepBackLengthensNoCall` failed without that. On real processes, a call of 13,333 Wh in 120 s with a step of
+  4 s delivered 13,543 Wh before, and 13,464 Wh after, one run each. The cost is that calendar time stays up to 4.5 s ahead
+  until the call ends. The part of a step above that is still closed, so that drift cannot turn it into a held step.

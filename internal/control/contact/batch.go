@@ -1,6 +1,8 @@
 package contact
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -16,6 +18,8 @@ type Batch struct {
 	// CalendarUnixNano is the sender's calendar time without accepted steps, or 0. IsCalendarSource marks the leader's.
 	CalendarUnixNano int64
 	IsCalendarSource bool
+	// DeferredStep is the step back that the sender's calendar time does not close during a call.
+	DeferredStep time.Duration
 	// Echo returns the newest Stamp that the sender received from the receiver's EchoIncarnation.
 	EchoIncarnation uint64
 	Echo            lease.Echo
@@ -56,6 +60,7 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Bool(c, 13, &b.IsLeading)
 	codec.Struct(c, 14, &b.Request, codeRequest)
 	codec.Struct(c, 15, &b.Part, codePart)
+	codec.Int(c, 16, &b.DeferredStep)
 }
 
 func codeRequest(c *codec.Codec, request *StreamRequest) {

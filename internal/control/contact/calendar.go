@@ -63,6 +63,34 @@ type calendar struct {
 	isRunning bool
 	// adjustedAt is the time of the last AdjustCalendar. It is zero unless this node leads.
 	adjustedAt units.Instant
+	// deferredStep is the part of a step back of the clocks that is not closed during a call. The other nodes copy it
+	// from the leader. lastDifference is this leader's newest difference within MaxClockStep, as of lastDifferenceAt.
+	deferredStep, lastDifference time.Duration
+	lastDifferenceAt             units.Instant
+}
+
+const (
+	// minDeferredStep is the least fall of the clocks' difference, beyond their drift, that counts as a step.
+	minDeferredStep = 250 * time.Millisecond
+	// maxDeferredStep leaves room for drift, which would otherwise turn a deferred step into a held one.
+	maxDeferredStep = MaxClockStep - 2*minDeferredStep
+)
+
+// deferStep returns the part of difference to close now. During a call, that omits steps back and the difference from
+// before the call, which would lengthen it. It includes drift, because the monotonic clock may run fast.
+func (c *calendar) deferStep(difference time.Duration, now units.Instant, hasCall bool) time.Duration {
+	fall := c.lastDifference - difference
+	if !hasCall {
+		c.deferredStep = difference
+	} else if c.lastDifferenceAt != 0 && fall > minDeferredStep+lease.BoundDrift(now.Sub(c.lastDifferenceAt)) {
+		c.deferredStep -= fall
+	}
+	c.deferredStep = min(max(c.deferredStep, difference, -maxDeferredStep), 0)
+	c.lastDifference, c.lastDifferenceAt = difference, now
+	if !hasCall {
+		return difference
+	}
+	return min(difference-c.deferredStep, 0)
 }
 
 // unknownClockOffset is the range of a clock that has not been measured.
@@ -96,7 +124,8 @@ func (e *Exchange) GetHeldStep(at Time) time.Duration {
 
 // AdjustCalendar moves the leader's calendar time toward the voters' clocks. It returns false, and the leader must
 // write no entry, while calendar time is unknown: all voters have restarted, and no majority has been measured yet.
-// Without maySpeedUp, calendar time runs no faster than the monotonic clock, so that no duration is cut short.
+// Without maySpeedUp, calendar time runs no faster than the monotonic clock, so that no duration is cut short,
+// and slower only by their drift.
 func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	c := &e.calendar
 	if !e.HasCalendarTime(at) {
@@ -105,9 +134,10 @@ func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	difference := e.getClockDifference(at)
 	if c.adjustedAt == 0 {
 		c.offset, c.isRunning = max(e.getCalendarOffset(at), c.getEarliestOffset(at.Now)), true
-	} else if difference.Abs() <= MaxClockStep && (maySpeedUp || difference < 0) {
+		c.lastDifferenceAt = 0
+	} else if difference.Abs() <= MaxClockStep {
 		limit := lease.BoundDrift(at.Now.Sub(c.adjustedAt))
-		c.offset += clockOffset{min: -limit, max: limit}.clampOffset(difference)
+		c.offset += clockOffset{min: -limit, max: limit}.clampOffset(c.deferStep(difference, at.Now, !maySpeedUp))
 	}
 	c.adjustedAt = at.Now
 	return true
@@ -189,7 +219,7 @@ func (e *Exchange) fillClocks(batch *Batch, at Time) {
 	batch.Stamp, batch.UnixNano = at.Now, at.Wall.UnixNano()
 	if e.calendar.isRunning {
 		batch.CalendarUnixNano = int64(at.Now.Add(e.calendar.offset))
-		batch.IsCalendarSource = e.calendar.adjustedAt != 0
+		batch.IsCalendarSource, batch.DeferredStep = e.calendar.adjustedAt != 0, e.calendar.deferredStep
 	}
 }
 
@@ -207,6 +237,6 @@ func (e *Exchange) receiveClocks(sender *link, batch *Batch, now units.Instant) 
 	case !c.isRunning:
 		c.offset, c.isRunning = bounds.min+(bounds.max-bounds.min)/2, bounds.max-bounds.min <= fleetTimeError
 	case batch.IsCalendarSource:
-		c.offset = bounds.clampOffset(c.offset)
+		c.offset, c.deferredStep = bounds.clampOffset(c.offset), batch.DeferredStep
 	}
 }

@@ -190,17 +190,41 @@ func TestKnownIssueStepWhileAllVotersAreDownIsHeld(t *testing.T) {
 	})
 }
 
-// Calendar time must follow a slower majority even during a call, because the leader's own clock may run 1% fast.
-func TestKnownIssueSmallStepBackLengthensACall(t *testing.T) {
+// The step comes before or during the call, and the leader stays or fails.
+func TestSmallStepBackLengthensNoCall(t *testing.T) {
 	const duration = 100 * time.Second
+	for _, timeBeforeCall := range []time.Duration{0, time.Second} {
+		for _, losesLeader := range []bool{false, true} {
+			v := startVoters(t)
+			v.setWallOffsets(-4 * time.Second)
+			v.advanceTime(timeBeforeCall)
+			getTime := func() time.Time {
+				leader := v.listRunningNodes()[0]
+				return leader.GetFleetTime(leader.getTime(v.elapsed))
+			}
+			startedAt := getTime()
+			v.hasCall = true
+			v.advanceTime(duration / 2)
+			if losesLeader {
+				v.nodes[0] = nil
+			}
+			v.advanceTime(duration / 2)
+			require.WithinDuration(t, startedAt.Add(duration), getTime(), 100*time.Millisecond, "elapsed calendar time")
+			v.hasCall = false
+			v.advanceTime(500 * time.Second)
+			v.requireCalendar(-4*time.Second, 0)
+		}
+	}
+}
+
+// The wall clocks lose 0.9% against the monotonic ones, as they do if those run fast.
+func TestCalendarTimeFollowsDriftBesideADeferredStep(t *testing.T) {
 	v := startVoters(t)
-	leader := v.nodes[0]
-	startedAt := leader.GetFleetTime(leader.getTime(v.elapsed))
-	v.setWallOffsets(-4 * time.Second)
 	v.hasCall = true
-	v.advanceTime(duration)
-	expectedfailure.Run(t, "elapsed calendar time", func(t require.TestingT) {
-		require.WithinDuration(t, startedAt.Add(duration), leader.GetFleetTime(leader.getTime(v.elapsed)),
-			100*time.Millisecond, "elapsed calendar time")
-	})
+	const driftPerFlush, flushCount = FlushInterval * 9 / 1000, 3000
+	for index := range time.Duration(flushCount) {
+		v.setWallOffsets(-4*time.Second - index*driftPerFlush)
+		v.advanceTime(FlushInterval)
+	}
+	v.requireCalendar(-flushCount*driftPerFlush, 0)
 }
