@@ -35,7 +35,9 @@ type Config struct {
 	Endpoints []string
 	// CACertificate is the cluster's certificate authority, in PEM.
 	CACertificate []byte
-	Token         string
+	// MinNodeID, unless 0, refuses the certificates of nodes with a lower ID, which a recovery has removed.
+	MinNodeID uint64
+	Token     string
 	// Timeout bounds each call, retries included.
 	Timeout time.Duration
 }
@@ -73,7 +75,9 @@ func New(config Config) (*Client, error) {
 		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
 		orderSource: rand.Text(),
 		transport: &http.Transport{
-			TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
+			TLSClientConfig: &tls.Config{
+				RootCAs: roots, MinVersion: tls.VersionTLS13, VerifyConnection: newNodeVerifier(config.MinNodeID),
+			},
 			DialContext:         (&net.Dialer{Timeout: DefaultTimeout}).DialContext,
 			TLSHandshakeTimeout: DefaultTimeout,
 			// Without a limit, every request that waited for a restarting node starts its own TLS handshake.
@@ -83,6 +87,27 @@ func New(config Config) (*Client, error) {
 			HTTP2:             &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
 		},
 	}, nil
+}
+
+// newNodeVerifier checks the certificate that the authority itself has signed, because a node can issue any other.
+func newNodeVerifier(minNodeID uint64) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		for _, chain := range state.VerifiedChains {
+			name := chain[max(len(chain)-2, 0)].Subject.CommonName
+			var nodeID uint64
+			if _, err := fmt.Sscanf(name, "node-%d", &nodeID); err == nil && nodeID < minNodeID {
+				return &tls.CertificateVerificationError{
+					UnverifiedCertificates: state.PeerCertificates,
+					Err: fmt.Errorf(
+						"a recovery has removed node %d: min_node_id is %d",
+						nodeID,
+						minNodeID,
+					),
+				}
+			}
+		}
+		return nil
+	}
 }
 
 // Connect opens a connection to every endpoint, so that a later failover needs no TLS handshake.

@@ -8,6 +8,7 @@
   record a second for each token bounds those, and a node runs one such write at a time.
 - **Tests:** `TestAuditOutboxDropsNothingFromVersion4`, `TestLargeChangeWaitsForTheAuditLog`,
   `TestRequestOutsideTheLogIsAuditedBeforeItsAnswer`, `TestRefusedRequestIsAuditedBeforeItsAnswer`.
+  On real processes, with all voters killed after each of three refusals, no record was left before, and three after.
 - **Open:** A crash can lose the record of a request that failed as `no_quorum`, `overloaded`, `timeout` or `internal`. A node
   without a quorum cannot save one, and a wait would delay the client's failover in every election.
   `TestKnownIssueCrashLosesTheAuditRecordOfARequestWithoutAQuorum` is expected to fail.

@@ -5,7 +5,8 @@
 - **Fix.** The leader refuses a raise or a rebalance that lists over 10,000 sites, one of them unknown, before the log. That
   refusal is not final, because another attempt with the same key may follow the site's addition. Shorter lists therefore
   stay with the log.
-- **Test.** `TestLargeRequestForUnknownSitesStaysOutOfTheLog` failed without the fix.
+- **Test.** `TestLargeRequestForUnknownSitesStaysOutOfTheLog` failed without the fix. On real processes, the log decided such
+  a raise before, and the API refused it after. Memory and delays were not measured again.
 - **Open.** A list of client reserves is decided site by site, and a request for as many known sites must be saved. Both
   still cost every voter their decoding. A node admits two large bodies at a time.
 - **Cost.** One read barrier for such a list.

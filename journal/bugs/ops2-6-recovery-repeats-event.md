@@ -9,6 +9,10 @@ again after the restore.
 time of receipt from it. Without a report nothing can tell an event that ran from one that arrived while the cluster was
 down. It then runs, because the utility's energy comes first. That remains a known issue.
 
+**Tried for the rest.** Dating such an event by its `modificationDateTime` passed the known issue's test, and dropped an
+event that had arrived during the outage. `TestRecoveryRunsAnEventThatArrivedDuringTheOutage` shows that case, with the same
+server and the same recovered state, so no rule of the client is right in both.
+
 **Test.** `TestRecoveryRepeatsNoReportedEvent` failed without the fix. `TestKnownIssueRecoveryRepeatsAnUnreportedEvent`
 shows the rest.
 

@@ -163,7 +163,7 @@ func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatD
 	if err != nil {
 		return nil, err
 	}
-	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members)
+	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members, nodes[0].ID)
 }
 
 // writeNodes writes all of nodes or, after an error, none.

@@ -17,6 +17,8 @@ type profile struct {
 	Endpoints []string `yaml:"endpoints"`
 	CAFile    string   `yaml:"ca_file"`
 	Token     string   `yaml:"token"`
+	// MinNodeID is the lowest node ID of the newest recovery, or 0.
+	MinNodeID uint64 `yaml:"min_node_id,omitempty"`
 }
 
 // LoadProfile reads the operator profile at path and the CA certificate that it names.
@@ -33,7 +35,9 @@ func LoadProfile(path string) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, fmt.Errorf("%s: ca_file: %w", path, err)
 	}
-	return client.Config{Endpoints: content.Endpoints, CACertificate: certificate, Token: content.Token}, nil
+	return client.Config{
+		Endpoints: content.Endpoints, CACertificate: certificate, Token: content.Token, MinNodeID: content.MinNodeID,
+	}, nil
 }
 
 // DeriveProfile returns the content for a profile at targetPath: the cluster of the profile at sourcePath, and secret.

@@ -47,3 +47,12 @@ func TestKnownIssueRecoveryRepeatsAnUnreportedEvent(t *testing.T) {
 		require.Empty(t, f.listCalls(), "the event ran again")
 	})
 }
+
+// The server and the recovered state are those of TestKnownIssueRecoveryRepeatsAnUnreportedEvent.
+func TestRecoveryRunsAnEventThatArrivedDuringTheOutage(t *testing.T) {
+	f := startFixture(t)
+	f.SetCall("a", startNow, "PT1M", 5)
+	f.advanceTime(time.Hour)
+	f.cluster.UpdateView(func(view *round.View) { view.State.Version.Epoch = lease.FirstEpoch + 1 })
+	f.requireCallsAfter(time.Second, "active 5kW 60s")
+}

@@ -79,3 +79,15 @@ func TestSnapshotKeepsUsedTokensAndRevocations(t *testing.T) {
 	state.StartEpoch(2)
 	require.NotNil(t, applyChange(Change{EnrollSite: &credential.Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 }
+
+func TestSiteThatARecoveryRevokedIsAddedAsRevoked(t *testing.T) {
+	state := NewState()
+	require.Equal(t, []string{"late"}, state.RevokeSiteKeys([]string{"late"}))
+	state.RevokeSiteKeys(nil) // A second recovery keeps it.
+	state, err := ReadSnapshot(bytes.NewReader(state.EncodeSnapshot()))
+	require.NoError(t, err)
+	sites := []SiteDefinition{{ID: "late", Capacity: 1000}, {ID: "other", Capacity: 1000}}
+	state.Apply(1, 1, &Command{Requests: []Request{{Change: Change{Key: "a", AddSites: sites}}}})
+	require.False(t, state.Credentials.Get(0).AdmitsKey("any"))
+	require.True(t, state.Credentials.Get(1).AdmitsKey("any"))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -156,7 +157,7 @@ func (t *transaction) endRecoveredRaise(index units.SiteIndex) {
 }
 
 // RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet. It returns the IDs that the
-// state lacks, such as those of sites that were added later.
+// state lacks, such as those of sites that were added later, and saves them in RevokedSiteIDs.
 func (s *State) RevokeSiteKeys(siteIDs []string) (unknownIDs []string) {
 	for _, id := range siteIDs {
 		if index, exists := s.FindSite(id); exists {
@@ -165,6 +166,7 @@ func (s *State) RevokeSiteKeys(siteIDs []string) (unknownIDs []string) {
 			unknownIDs = append(unknownIDs, id)
 		}
 	}
+	s.RevokedSiteIDs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.RevokedSiteIDs, unknownIDs))))
 	return unknownIDs
 }
 

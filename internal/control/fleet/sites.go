@@ -90,6 +90,9 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 			definition.ClientReserve,
 			t.Version,
 		)
+		if _, isRevoked := slices.BinarySearch(t.RevokedSiteIDs, definition.ID); isRevoked {
+			t.Credentials.Edit(index, len(t.Sites)).Revoke()
+		}
 		result.Sites = append(result.Sites, index)
 	}
 	return nil

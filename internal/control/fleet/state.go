@@ -124,6 +124,10 @@ type State struct {
 	// TelemetryDiscardedUntil is the time up to which a recovery has discarded the stored readings, or 0.
 	TelemetryDiscardedUntil UnixMilli
 
+	// RevokedSiteIDs holds the sorted IDs that a recovery has revoked before the state had them. Such a site is added
+	// with its certificates revoked. It is never modified in place.
+	RevokedSiteIDs []string
+
 	Credentials credential.Sites
 	Tokens      credential.Tokens
 	Alarms      alarmlog.Log

@@ -162,10 +162,6 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 	c.startNode(0)
 	outdated := c.newClient(first, 0)
 	c.waitForSuccess(func() error { return outdated.Connect(t.Context()) })
-	_, statusErr := outdated.GetClusterStatus(t.Context())
-	expectedfailure.Run(t, "the token is revoked", func(t require.TestingT) {
-		require.Error(t, statusErr, "the token is revoked")
-	})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_, err = outdated.ListTokens(ctx)
@@ -192,6 +188,23 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 			{Name: "alice", Role: "operator"},
 		}, list.Tokens)
 	}
+}
+
+// A known issue: the node has the same disk as if there had been no revocation, and must then show its status.
+func TestKnownIssueNodeWithoutQuorumRefusesATokenWhoseRevocationItMissed(t *testing.T) {
+	c := initCluster(t).startFleet()
+	c.stopNode[0]()
+	c.requireCommand("tokens revoke read-only")
+	for index := 1; index < nodeCount; index++ {
+		c.stopNode[index]()
+	}
+	c.startNode(0)
+	outdated := c.newClient(filepath.Join(c.directory, "read-only.yaml"), 0)
+	c.waitForSuccess(func() error { return outdated.Connect(t.Context()) })
+	_, statusErr := outdated.GetClusterStatus(t.Context())
+	expectedfailure.Run(t, "the token is revoked", func(t require.TestingT) {
+		require.Error(t, statusErr, "the token is revoked")
+	})
 }
 
 func TestRepeatedRevocationIgnoresTheConfiguredTokens(t *testing.T) {

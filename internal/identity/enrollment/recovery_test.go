@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -146,20 +148,50 @@ func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
+// requestStatusFromNodeKey sends an operator's request to a test server that has the certificate of node.
+func (c *cluster) requestStatusFromNodeKey(t *testing.T, node *config.Node) error {
+	listener, err := tls.Listen("tcp", c.addresses[0].API,
+		c.loadCredentials(node.CertificateFile, node.KeyFile).NewAPIServerConfig())
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	_, err = c.newClient(config.GetProfileFile(c.directory), 0).GetClusterStatus(t.Context())
+	return err
+}
+
+func TestOperatorRefusesTheKeyOfANodeThatARecoveryRemoved(t *testing.T) {
 	c := initCluster(t)
 	removed := c.loadNode(0)
 	_, err := backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{
 		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
 	})
 	require.NoError(t, err)
-	listener, err := tls.Listen("tcp", c.addresses[0].API,
-		c.loadCredentials(removed.CertificateFile, removed.KeyFile).NewAPIServerConfig())
+	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed), "certificate")
+
+	credentials := c.loadCredentials(removed.CertificateFile, removed.KeyFile)
+	issuer, err := credentials.OpenIssuer()
 	require.NoError(t, err)
-	server := &http.Server{Handler: http.NotFoundHandler()}
-	go func() { _ = server.Serve(listener) }()
-	defer server.Close()
-	_, err = c.newClient(config.GetProfileFile(c.directory), 0).GetClusterStatus(t.Context())
+	renamed := *credentials.GetCertificate().Leaf
+	renamed.Subject.CommonName = "node-99"
+	chain, err := issuer.RenewCertificate(&renamed)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(removed.CertificateFile, chain, 0o600))
+	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed), "a recovery has removed node 1")
+}
+
+// A known issue: a client that reaches only the removed node has the same files as before the removal.
+func TestKnownIssueOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
+	c := initCluster(t)
+	removed := c.loadNode(0)
+	profile, err := os.ReadFile(config.GetProfileFile(c.directory))
+	require.NoError(t, err)
+	_, err = backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{
+		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
+	})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(config.GetProfileFile(c.directory), profile, 0o600))
+	err = c.requestStatusFromNodeKey(t, removed)
 	expectedfailure.Run(t, "HTTP status 404", func(t require.TestingT) {
 		require.ErrorContains(t, err, "certificate")
 	})
