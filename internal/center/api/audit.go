@@ -115,12 +115,13 @@ func (s *Server) auditMembershipChange(ctx context.Context, change func() error)
 	record, hasRecord := s.newAuditRecord(audited.request, audited.actor), true
 	identity := [3]string{record.Actor, record.Operation, string(audited.body)}
 	if identity != s.membershipAudit.identity {
-		s.membershipAudit = membershipAudit{audit.NewRequest(record, audited.body), identity}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), auditSaveTimeout)
 		defer cancel()
+		request, isStored := audit.FindRequest(ctx, s.records, record, audited.body) // An earlier leader may have it.
+		s.membershipAudit = membershipAudit{request, identity}
 		// The change goes ahead after an error, because it may repair the telemetry log.
-		items := s.membershipAudit.EncodeRecords(client.OutcomeUnknown)
-		hasRecord = s.records.SaveRecords(ctx, recordstore.Audit, items) == nil
+		items := request.EncodeRecords(client.OutcomeUnknown)
+		hasRecord = isStored || s.records.SaveRecords(ctx, recordstore.Audit, items) == nil
 	}
 	if err := change(); err != nil {
 		audited.isAudited = hasRecord

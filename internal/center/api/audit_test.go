@@ -18,7 +18,7 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-// countingStore supports only SaveRecords.
+// countingStore supports only SaveRecords, and ScanRecords of the newest write.
 type countingStore struct {
 	RecordStore
 	errAfterSave error
@@ -30,6 +30,17 @@ func (c *countingStore) SaveRecords(_ context.Context, _ recordstore.Kind, recor
 	c.savedCount += len(records)
 	c.newest = records
 	return c.errAfterSave
+}
+
+func (c *countingStore) ScanRecords(
+	_ context.Context, _ recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
+	for _, item := range c.newest {
+		if item.Key.Compare(from) >= 0 && item.Key.Compare(to) < 0 && !visit(item) {
+			break
+		}
+	}
+	return nil
 }
 
 // countRecordsAtAnswer returns the number of audit records that a crash just after the answer would leave.
@@ -83,6 +94,23 @@ func TestMembershipChangeIsAuditedOnceBeforeItsProposal(t *testing.T) {
 
 func TestMembershipChangeIsAuditedOnceIfItsWritesTimeOut(t *testing.T) {
 	requireOneMembershipRecord(t, &countingStore{errAfterSave: context.DeadlineExceeded}, nil, nil)
+}
+
+func TestMembershipChangeIsAuditedOnceAcrossLeaders(t *testing.T) {
+	store, now := &countingStore{}, time.Now()
+	auditAtNewLeader := func(nodeID string, changeErr error) recordstore.Item {
+		now = now.Add(time.Second)
+		server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: func() time.Time { return now }}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, clusterPath+"/members/"+nodeID, nil)
+		ctx := context.WithValue(t.Context(), auditedKey{}, &auditedRequest{request: request, actor: "alice"})
+		require.Equal(t, changeErr, server.auditMembershipChange(ctx, func() error { return changeErr }))
+		return store.newest[0]
+	}
+	first, saved := auditAtNewLeader("3", context.Canceled), auditAtNewLeader("3", nil)
+	require.Equal(t, first.Key, saved.Key)
+	require.Contains(t, string(saved.Value), `"outcome":"saved"`)
+	require.Equal(t, saved, auditAtNewLeader("3", context.Canceled))
+	require.NotEqual(t, first.Key, auditAtNewLeader("4", nil).Key)
 }
 
 func requireOneMembershipRecord(t *testing.T, store *countingStore, changeErrs ...error) {
