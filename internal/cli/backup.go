@@ -141,7 +141,7 @@ func bindRestore(
 
 func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
 	if len(restored.UnknownSites) > 0 {
-		fmt.Fprintf(output, "Warning: the data lacks the sites %q of --revoke-site, so they must enroll once they are added. "+
+		fmt.Fprintf(output, "Warning: the data lacks the sites %q of --revoke-site, which must enroll if added. "+
 			"If a name is misspelled, repeat this command.\n", restored.UnknownSites)
 	}
 	if restored.AdmittedSiteCount > 0 {
