@@ -9,5 +9,6 @@
 - **Test:** `TestZoneInATitleIsAppliedIgnoredOrRefused` failed without the fix.
 - **Rejected or left:** Earlier fixes added patterns for their examples. A zone that a title names neither by a known name nor as a
   time zone, as in `Schedule Moscow`, cannot be told from a location.
+  `TestKnownIssueZoneNamedOnlyByItsCityIsIgnored` shows it.
 - **Cost:** `Schedule 2027-07-15 (UTC)`, which was applied, and `Desk open 08:00 - 18:00 CET`, which was ignored, are refused
   if the flag names another zone.

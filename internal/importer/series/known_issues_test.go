@@ -15,3 +15,10 @@ func TestKnownIssueDirectionNamedInAnotherLanguageIsIgnored(t *testing.T) {
 		require.False(t, err == nil && schedule.Sales[0].PowerKW > 0, "sold as a discharge")
 	})
 }
+
+func TestKnownIssueZoneNamedOnlyByItsCityIsIgnored(t *testing.T) {
+	_, err := readChicagoSchedule("Schedule Moscow|time,kW|@ 17:00,1|@ 18:00,2", "")
+	expectedfailure.Run(t, "sold in Chicago's time", func(t require.TestingT) {
+		require.Error(t, err, "sold in Chicago's time")
+	})
+}
