@@ -60,6 +60,7 @@ func NewStreams(exchange *Exchange, outbox *Outbox) *Streams {
 
 type streamPeer struct {
 	incarnation uint64
+	isVersion2  bool
 	sender      streamSender
 	receiver    streamReceiver
 }
@@ -103,6 +104,10 @@ func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
 	})
 	for _, next := range heartbeats {
 		peer, batch := s.getPeer(next.To), &next.Batch
+		if peer.isVersion2 {
+			outgoing = s.appendVersion2Batches(outgoing, next, peer)
+			continue
+		}
 		if peer.receiver.request.IsActive != batch.Request.IsActive {
 			s.restartReceiver(peer, batch.Request.IsActive)
 		}
@@ -166,6 +171,10 @@ func (s *Streams) DecodeBatch(from units.NodeID, batch *Batch, now units.Instant
 	if peer.incarnation != batch.Incarnation {
 		peer.incarnation, peer.sender, needsFlush = batch.Incarnation, streamSender{}, true
 		s.restartReceiver(peer, peer.receiver.request.IsActive)
+	}
+	if peer.isVersion2 = batch.isVersion2; batch.isVersion2 {
+		batch.convertVersion2()
+		return needsFlush, nil
 	}
 	switch request := &peer.sender.request; {
 	case batch.Request.ID > request.ID:
