@@ -8,4 +8,4 @@
 - **Test:** `TestHostRebootKeepsTheBalanceOfALaggingRegister`.
 - **Rejected or left:** A replaced host has no copy: `TestKnownIssueNewHostMissesTheUpdateOfASlowRegisterAtAnIdleSite`.
   An update during the downtime is missed, like [any energy in it](clients3-1-spare-counts-recharge-twice.md).
-- **Cost:** The file `meter.v1`, and one synced write for each update of a lagging register.
+- **Cost:** The file `meter.v1`, and a synced write for each update of a lagging register, and [as its lag grows](lead-old-checkpoint-copy-loses-update.md).

@@ -3,6 +3,7 @@ package siteruntime
 import (
 	"encoding/binary"
 	"os"
+	"time"
 
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/protocol/units"
@@ -10,7 +11,12 @@ import (
 	"zephra.example/zephra/internal/site/controller"
 )
 
-const checkpointCopyName = "meter.v1"
+const (
+	checkpointCopyName = "meter.v1"
+	// maxUnsavedDuration is the time at rated power by which the copy may trail a balance. It is well within what the
+	// controller permits a register's first update beyond its balance.
+	maxUnsavedDuration = time.Minute
+)
 
 // checkpointCopy is a checkpoint on disk, which tells the boot after a host's reboot that a slow register has an update
 // pending. A disk may return old content, so the copy never continues a meter epoch.
@@ -18,6 +24,7 @@ type checkpointCopy struct {
 	path string
 	// meterError is the lag of a register that needs no copy.
 	meterError units.WattHours
+	ratedPower units.Watts
 	// enqueueWrite runs write off the control path.
 	enqueueWrite func(write func() error)
 	saved        [2]registerLag
@@ -27,15 +34,19 @@ type checkpointCopy struct {
 type registerLag struct {
 	isLagging bool
 	value     units.WattHours
+	// stepCount is the lag in whole units of maxUnsavedDuration at rated power.
+	stepCount int64
 }
 
-// saveIfLagging writes once for each value at which a register lags, and so never for one that follows the power.
+// saveIfLagging writes once for each value at which a register lags and for each step of that lag, and so never for a
+// register that follows the power.
 func (c *checkpointCopy) saveIfLagging(content checkpointContent) {
 	getLag := func(value units.WattHours, balance controller.RegisterBalance) registerLag {
 		if balance.SinceChangeWh <= float64(c.meterError) {
 			return registerLag{}
 		}
-		return registerLag{isLagging: true, value: value}
+		step := max(c.ratedPower.For(maxUnsavedDuration), 1)
+		return registerLag{isLagging: true, value: value, stepCount: int64(balance.SinceChangeWh) / int64(step)}
 	}
 	lags := [2]registerLag{
 		getLag(content.Reading.Charged, content.Balances.Charged),

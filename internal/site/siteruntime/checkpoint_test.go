@@ -103,6 +103,7 @@ func TestHostRebootKeepsTheBalanceOfALaggingRegister(t *testing.T) {
 			writeCount++
 			require.NoError(t, write())
 		}}
+		checkpoint.diskCopy.ratedPower = 240_000
 		require.Nil(t, checkpoint.loadReading(units.Instant(time.Minute)), "the meter epoch must end")
 		return checkpoint
 	}
@@ -116,6 +117,13 @@ func TestHostRebootKeepsTheBalanceOfALaggingRegister(t *testing.T) {
 	next := rebootHost()
 	require.Equal(t, &wire.Reading{SampledAt: units.Instant(time.Minute), Discharged: 1000}, next.expiredReading)
 	require.InDelta(t, 400, next.balances.Discharged.UnregisteredWh, 0)
+
+	for energyWh := 500.0; energyWh < 40_000; energyWh += 100 { // The register lags by 10 minutes of rated power.
+		next.balances.Discharged = controller.RegisterBalance{UnregisteredWh: energyWh, SinceChangeWh: energyWh}
+		next.AppendReading(checkpointReading)
+	}
+	require.InDelta(t, 36_000, rebootHost().balances.Discharged.UnregisteredWh, 0)
+	require.Equal(t, 11, writeCount)
 }
 
 func TestCheckpointNeedsNoConfiguration(t *testing.T) {

@@ -58,6 +58,7 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 				checkpointCopyName,
 			),
 			meterError:   r.inverter.GetNameplate().MeterError,
+			ratedPower:   r.inverter.GetNameplate().RatedPower,
 			enqueueWrite: r.spool.enqueueWrite,
 		}
 		config.Spool = checkpoint
