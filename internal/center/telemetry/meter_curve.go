@@ -26,6 +26,8 @@ type curvePoint struct {
 	isIslanded        bool
 	// lag is the estimated energy that slow registers have yet to show. net includes it.
 	lag Energy
+	// maxRemainder is the energy that the registers with a lag can hold below their resolution.
+	maxRemainder units.WattHours
 	// batteryPower is power, but includes what an island takes.
 	batteryPower units.Watts
 }

@@ -72,20 +72,16 @@ func (p meterPass) getSampledDuration(index int) time.Duration {
 }
 
 // hasUnregisteredPower takes points with one value of the register. It reports whether the battery ran in direction from
-// one of them to the next, starting over MaxMeterGap before the last.
+// one of them to the next.
 func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	var energyWh float64
-	var age time.Duration
-	for index := len(p) - 1; index > 0; index-- {
-		if age += p.getDuration(index); age > MaxMeterGap {
-			power := min(direction.getPower(&p[index-1]), direction.getPower(&p[index]))
-			energyWh += float64(power) * p.getSampledDuration(index).Hours()
-		}
+	for index := 1; index < len(p); index++ {
+		energyWh += p.integrateLeastPower(direction, index)
 	}
 	return energyWh > float64(registerResolution)
 }
 
-// hasSlowRegister reports whether a register kept its value for over MaxMeterGap after the battery ran.
+// hasSlowRegister reports whether a register kept its value while the battery ran.
 func (p meterPass) hasSlowRegister() bool {
 	for _, direction := range registerDirections {
 		var count int
@@ -118,6 +114,12 @@ func (p meterPass) mayHaveLag() bool {
 func (p meterPass) integratePower(direction registerDirection, index int) float64 {
 	powerSum := direction.getPower(&p[index-1]) + direction.getPower(&p[index])
 	return float64(powerSum) / 2 * p.getSampledDuration(index).Hours()
+}
+
+// integrateLeastPower is integratePower for the lower power of the two points.
+func (p meterPass) integrateLeastPower(direction registerDirection, index int) float64 {
+	power := min(direction.getPower(&p[index-1]), direction.getPower(&p[index]))
+	return float64(power) * p.getSampledDuration(index).Hours()
 }
 
 // inferResolution returns the highest power of ten, up to maxRegisterResolution, that divides all updates in p.
@@ -153,38 +155,56 @@ func (p meterPass) computeUnexplained(direction registerDirection, searchEnd int
 	return energyWh, true
 }
 
-// estimateLags sets each point's lag to the integral of the power since the register's last update. It is at most the
-// next update, so it only moves metered energy to an earlier time. The lags start at estimateRemainder(searchEnd).
+// estimateLags sets each point's lag to the integral of the power that the register's updates have not shown. Apart from
+// the remainder of a register of whole kWh, it is at most the next update, so it only moves metered energy to an earlier time.
+// The lags start at estimateRemainder(searchEnd).
 func (p meterPass) estimateLags(searchEnd int64) {
 	for _, direction := range registerDirections {
 		var count int
+		var maxRemainder, maxExcess units.WattHours
+		if p.countUnchanged(direction) < len(p) {
+			maxRemainder = p.inferResolution(direction) - 1
+		}
+		if maxRemainder == maxRegisterResolution-1 { // A few updates often suggest a finer resolution by chance.
+			maxExcess = maxRemainder
+		}
 		energyWh := p.estimateRemainder(direction, searchEnd)
-		*direction.selectRegister(&p[0].lag) = units.WattHours(energyWh)
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {
 			count = remaining.countUnchanged(direction)
 			update, hasUpdate := remaining.getUpdate(direction, count)
-			for index := 1; index < count; index++ {
-				energyWh += remaining.integratePower(direction, index)
+			for index := range count {
+				if index > 0 {
+					energyWh += remaining.integratePower(direction, index)
+				}
 				if hasUpdate {
-					energyWh = min(energyWh, float64(max(update, 0)))
+					energyWh = min(energyWh, float64(max(update, 0)+maxExcess))
 				}
 				*direction.selectRegister(&remaining[index].lag) = units.WattHours(energyWh)
+				if energyWh >= 1 {
+					remaining[index].maxRemainder += maxRemainder
+				}
 			}
-			energyWh = 0
+			if !hasUpdate || update < 0 {
+				energyWh = 0
+				continue
+			}
+			// An update omits the remainder, and the energy from its own time until the reading that shows it.
+			energyWh += remaining.integratePower(direction, count) - float64(update)
+			energyWh = min(max(energyWh, 0), float64(maxExcess)+remaining.integrateLeastPower(direction, count))
 		}
 	}
 }
 
 // boundLagError returns the uncertainty that lags give a time just before the point at index. Besides the error of the
-// power, a step may lie anywhere between two readings.
+// power, a step may lie anywhere between two readings, and a register's remainder may have any value.
 func (p meterPass) boundLagError(index int) units.WattHours {
 	lag := p[index-1].lag.computeMax(p[index].lag)
 	if lag == (Energy{}) {
 		return 0
 	}
-	peakPower := p[index].batteryPower.Abs()
+	peakPower, maxRemainder := p[index].batteryPower.Abs(), max(p[index-1].maxRemainder, p[index].maxRemainder)
 	for index--; index >= 0 && p[index].lag != (Energy{}); index-- {
 		peakPower = max(peakPower, p[index].batteryPower.Abs())
 	}
-	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + 1
+	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + maxRemainder + 1
 }

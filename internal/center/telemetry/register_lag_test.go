@@ -2,9 +2,11 @@ package telemetry
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -113,4 +115,54 @@ func TestShortRunBetweenTwoUpdatesIsSettled(t *testing.T) {
 		}
 	})
 	s.requireEnergies(map[[2]int64]int{{221, 225}: 400, {230, 250}: 0})
+}
+
+// requireBoundedRun runs a battery at 200 kW for runSeconds from startSeconds. Its register has the given resolution,
+// starts with a remainder, and is updated once in each updateSeconds. It returns the error of the run's energy.
+func requireBoundedRun(t *testing.T, startSeconds, runSeconds, updateSeconds, remainder, resolution int64) int64 {
+	const power = 200 * units.Kilowatt
+	s, site := openMemoryStore(t), newScriptedSite()
+	var readings []Reading
+	for second := int64(0); second < 280; second += 2 {
+		site.Sequence, site.CorrectedUnixMilli, site.Power = site.Sequence+1, startUnixMilli+1000*second, 0
+		if startSeconds < second && second < startSeconds+runSeconds {
+			site.Power = power
+		}
+		elapsed := units.LimitAmount(second-second%updateSeconds-startSeconds, runSeconds)
+		energy := remainder + int64(power.For(time.Duration(elapsed)*time.Second))
+		site.Discharged = units.WattHours(energy - energy%resolution)
+		readings = append(readings, site.Reading)
+	}
+	s.applyReadings(0, Live, readings...)
+	start := startUnixMilli + 1000*startSeconds
+	values, err := s.readMeter(0, []int64{start, start + 1000*runSeconds})
+	require.NoError(t, err)
+	energyError := int64(values[1].Net - values[0].Net - power.For(time.Duration(runSeconds)*time.Second))
+	bound := max(values[0].Gap.Energy+values[1].Gap.Energy, power.For(lease.ReportInterval))
+	require.InDelta(t, 0, energyError, float64(bound), "%d s from %d s, updated every %d s, remainder of %d Wh",
+		runSeconds, startSeconds, updateSeconds, remainder)
+	return energyError
+}
+
+func TestRegisterThatLagsBySecondsIsSettledWithoutBias(t *testing.T) {
+	for _, updateSeconds := range []int64{3, 5, 7} {
+		var errorSum, runCount int64
+		for start := int64(21); start < 35; start++ {
+			for _, runSeconds := range []int64{9, 30} {
+				errorSum, runCount = errorSum+requireBoundedRun(t, start, runSeconds, updateSeconds, 0, 1), runCount+1
+			}
+		}
+		require.InDelta(t, 0, errorSum/runCount, 55, "mean error with an update every %d s", updateSeconds)
+	}
+}
+
+func TestCoarseAndSlowRegisterIsSettledWithinItsUncertainty(t *testing.T) {
+	require.InDelta(t, 0, requireBoundedRun(t, 21, 34, 60, 0, 1000), 60)
+	for start := int64(21); start < 81; start += 12 {
+		for _, remainder := range []int64{0, 500, 990} {
+			for _, runSeconds := range []int64{12, 34, 130} {
+				requireBoundedRun(t, start, runSeconds, 60, remainder, 1000)
+			}
+		}
+	}
 }
