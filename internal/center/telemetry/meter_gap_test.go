@@ -212,10 +212,11 @@ func TestAdjustmentsStartAtTheSameEntryOnEveryVoter(t *testing.T) {
 	_, err := s.Load()
 	require.NoError(t, err)
 	s.applyReadings(0, Live, readings[10:15]...)
-	usage, err := s.listUsage(0, allTime, nil)
-	require.NoError(t, err)
-	require.EqualValues(t, 5*200, usage[0].Island)
-	usage, err = s.listUsage(1, allTime, nil)
+	require.Equal(t, LoadSamples{Sum: 5 * 360_000, Count: 5}, s.open.findValue(0).adjustments[0].load)
+	var stored totalList
+	require.NoError(t, s.sumTotals(&stored, getAdjustmentIndex(0), allTime, nil))
+	require.Empty(t, stored)
+	usage, err := s.listUsage(1, allTime, nil)
 	require.NoError(t, err)
 	require.Zero(t, usage[0].Gap)
 }

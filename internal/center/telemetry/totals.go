@@ -42,15 +42,20 @@ func (l *totalList) addUsage(interval int64, change Energy, load LoadSamples) {
 	index := len(*l) - 1
 	isPresent := (*l)[index].interval == interval
 	if !isPresent {
-		index, isPresent = slices.BinarySearchFunc(*l, interval, func(total intervalEnergy, interval int64) int {
-			return cmp.Compare(total.interval, interval)
-		})
+		index, isPresent = l.findInterval(interval)
 	}
 	if !isPresent {
 		*l = slices.Insert(*l, index, intervalEnergy{interval: interval})
 	}
 	total := &(*l)[index]
 	total.Energy, total.load = total.add(change), LoadSamples{total.load.Sum + load.Sum, total.load.Count + load.Count}
+}
+
+// findInterval returns the index at which l has, or would have, the total of interval.
+func (l *totalList) findInterval(interval int64) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(*l, interval, func(total intervalEnergy, interval int64) int {
+		return cmp.Compare(total.interval, interval)
+	})
 }
 
 // encode writes (interval difference, charged, discharged, load sum, load count) for each interval.

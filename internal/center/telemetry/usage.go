@@ -55,20 +55,40 @@ func (s *store) addAdjustments(
 		buffered[index].totals = buffered[index].adjustments
 	}
 	err := s.sumTotals(adjustments, getAdjustmentIndex(site), timeRange, buffered)
-	for u, adjustment := range matchIntervals(usage, *adjustments) {
+	for index, adjustment := range matchIntervals(usage, *adjustments) {
+		u := &usage[index]
 		u.Gap = Energy{
 			units.LimitAmount(adjustment.Charged, u.Charged),
 			units.LimitAmount(adjustment.Discharged, u.Discharged),
 		}
 	}
 	redistributeUpdates(usage, *samples)
-	for u, adjustment := range matchIntervals(usage, *adjustments) {
-		u.Island = min(max(adjustment.load.Sum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
-		if adjustment.load.Count > 0 && adjustment.load.Count == u.Load.Count {
+	setIslands(usage, *adjustments, *samples)
+	return err
+}
+
+// setIslands sets Island in usage. The discharge between an island's readings is the island's too, as when its
+// controller restarts, because a battery gives the grid nothing without a controller.
+func setIslands(usage []IntervalUsage, adjustments, samples totalList) {
+	var previousIsland *IntervalUsage
+	for index, adjustment := range matchIntervals(usage, adjustments) {
+		u, islandSum := &usage[index], adjustment.load.Sum
+		if adjustment.load.Count == 0 {
+			continue
+		}
+		if index > 0 && previousIsland == &usage[index-1] {
+			u.Gap.Discharged = 0
+		}
+		previousIsland = u
+		u.Island = min(max(islandSum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
+		position, hasSamples := samples.findInterval(adjustment.interval)
+		if adjustment.load.Count == u.Load.Count {
 			u.Island = u.GetNet() - u.Gap.GetNet() // The registers are more exact than the samples.
+		} else if hasSamples && islandSum > 0 {
+			gridEnergy := max(units.Watts(samples[position].Discharged)-islandSum, 0).For(lease.ReportInterval)
+			u.Island = max(u.Island, u.Discharged-u.Gap.Discharged-gridEnergy-gridEnergy/lagErrorDivisor)
 		}
 	}
-	return err
 }
 
 // sumPowerSamples is sumTotals for the power samples of site.
@@ -82,13 +102,13 @@ func (s *store) sumPowerSamples(
 	return s.sumTotals(sum, getPowerSampleIndex(site), timeRange, samples)
 }
 
-// matchIntervals yields each of totals that has an interval in usage, with that interval.
-func matchIntervals(usage []IntervalUsage, totals totalList) iter.Seq2[*IntervalUsage, intervalEnergy] {
-	return func(yield func(*IntervalUsage, intervalEnergy) bool) {
+// matchIntervals yields each of totals that has an interval in usage, with the index of that interval.
+func matchIntervals(usage []IntervalUsage, totals totalList) iter.Seq2[int, intervalEnergy] {
+	return func(yield func(int, intervalEnergy) bool) {
 		for _, total := range totals {
 			index, exists := slices.BinarySearchFunc(usage, getIntervalRange(total.interval).FromUnixMilli,
 				func(u IntervalUsage, start int64) int { return cmp.Compare(u.StartUnixMilli, start) })
-			if exists && !yield(&usage[index], total) {
+			if exists && !yield(index, total) {
 				return
 			}
 		}

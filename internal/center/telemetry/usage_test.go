@@ -7,7 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestUsageCountsEachLoadOnce(t *testing.T) {
@@ -67,4 +69,53 @@ func TestUsageVersionDetectsEachChangeOfAMonth(t *testing.T) {
 			)
 		}
 	}
+}
+
+// The battery gives its building 360 kW from 101 s to 501 s, and in one case the grid until 561 s.
+func TestBlackoutWithoutReadingsIsNotSold(t *testing.T) {
+	for _, downtime := range [][2]int64{{0, 0}, {200, 220}, {290, 310}, {400, 420}} {
+		for end, expected := range map[int64]int64{501: 0, 561: 6_000} {
+			s, site := openMemoryStore(t), newScriptedSite()
+			s.applyEntry(encodeAdjustmentStart(1))
+			for second := int64(0); second < 900; second += 2 {
+				site.CorrectedUnixMilli, site.Power, site.Flags = startUnixMilli+1000*second, 0, 0
+				site.Discharged = units.WattHours(100 * (min(max(second, 101), end) - 101))
+				if 101 < second && second < end {
+					site.Power = 360_000
+				}
+				if 101 < second && second < 501 {
+					site.Flags = wire.FlagIslanded
+				}
+				if second < downtime[0] || second >= downtime[1] {
+					site.Sequence++
+					s.applyReadings(0, Live, site.Reading)
+				}
+			}
+			energies := s.listGridEnergies(allTime)
+			require.Zero(t, energies[0], "downtime %v s", downtime)
+			require.InDelta(
+				t,
+				expected,
+				int64(energies[1]),
+				float64(expected/lagErrorDivisor),
+				"downtime %v s",
+				downtime,
+			)
+		}
+	}
+}
+
+// The month starts at 300 s, in a blackout whose controller is down from 290 s to 310 s.
+func TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyEntry(encodeAdjustmentStart(1))
+	site.Flags = wire.FlagIslanded
+	s.applyReadings(0, Live, site.takeReadings(145, 360_000)...)
+	site.advanceTime(20 * time.Second)
+	site.Discharged += 2_000
+	s.applyReadings(0, Live, site.takeReadings(100, 360_000)...)
+	energies := s.listGridEnergies(TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli})
+	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
+		require.Zero(t, energies[0], "exported energy")
+	})
 }

@@ -1,0 +1,12 @@
+# Earnings sold a blackout's energy from a time without readings
+
+- **Found by:** a model developer, in a test of [a takeover](lead-takeover-misses-or-repeats-energy.md).
+- **Symptom:** On real processes, a controller that was paused in a blackout sold 2,284 Wh, and exported nothing.
+- **Cause:** Unless all readings of an interval were islanded, the island's energy was the sum of its power samples.
+- **Fix:** In an interval with an island, all discharge that the other power samples do not explain, within 10%, is the
+  island's. So is the discharge of a gap between two intervals with an island.
+- **Test:** `TestBlackoutWithoutReadingsIsNotSold`.
+- **Rerun:** The same pause sells 0 Wh, with the fix of the takeover.
+- **Cost:** Until a backlog arrives, a sale in its gap can count for such an island.
+- **Open:** A gap across the start of a month is still sold, because each month reads only its own intervals
+  (`TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold`). Both months must divide the same gap.
