@@ -20,4 +20,7 @@ Listed by a review (a-m 39 to 41, n-z 40 to 42), and reviewed again by a model.
 The first two rows exposed nothing: the same 7 of 2,000 `minute` seeds fail with and without them, and the 4 of 1,600 `market`
 seeds that fail without them also fail with them.
 
-`TestKnownIssueSaleThatIsSettledTwoPercentOffPasses` is expected to fail.
+A sale that was settled 2% off passed, because each of its ends allowed 0.5 s of its step for interpolation. That now
+applies only in a run with a fault, or where a battery steps more than once within 2 s of an end
+(`TestSaleThatIsSettledTwoPercentOffIsReported`). Removing it everywhere failed on real processes, for
+[two steps between readings](n-z-26-two-steps-between-readings.md): a sale beside two orders of 1 s got 3,975 of 4,167 Wh.

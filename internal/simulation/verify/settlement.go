@@ -196,6 +196,22 @@ func (a *analysis) getTradeTimeError(fleet *tracking.Fleet) time.Duration {
 	return latency + fleet.OnsetError + interpolationError + settlementStep + a.boundCalendarError()
 }
 
+// isInterpolationExact reports whether the readings around t determine the energy up to t. They locate one step of a
+// battery's power, unless a fault may have made their timestamps early.
+func (a *analysis) isInterpolationExact(t units.Instant) bool {
+	hasSeveralSteps := func(s *site) bool {
+		var stepCount int
+		for index := s.battery.findIndex(t.Add(-reportInterval)); index < s.battery.findIndex(t.Add(reportInterval)); index++ {
+			if s.battery[index].power != s.battery[index+1].power {
+				stepCount++
+			}
+		}
+		return stepCount > 1
+	}
+	return !slices.ContainsFunc(a.events, disablesNodes) &&
+		!slices.ContainsFunc(a.sites, func(s *site) bool { return len(s.faults) > 0 || hasSeveralSteps(s) })
+}
+
 // checkSettledSale requires that a sale that nothing displaced is settled at its energy. It returns what is settled.
 func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOutcome, sold *history.Schedule) float64 {
 	if a.report.Settlement == nil {
@@ -210,9 +226,11 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	if a.report.Settlement.Unchecked != "" || sale.DisplacedWh > 0 || sale.End > a.settlement.MeteredUntil {
 		return settledWh
 	}
-	metered := *fleet
-	metered.OnsetError += interpolationError + a.boundCalendarError()
-	window := interval{min(sold.Start, sale.End), sale.End}
+	metered, window := *fleet, interval{min(sold.Start, sale.End), sale.End}
+	metered.OnsetError += a.boundCalendarError()
+	if !a.isInterpolationExact(window.start) || !a.isInterpolationExact(window.end) {
+		metered.OnsetError += interpolationError
+	}
 	errorWh := metered.BoundSettlementError(sale.Region, window.export(), window.end.Sub(window.start))
 	errorWh += a.boundIslandError() + uncertaintyWh
 	if err := sale.CheckSettlement(settledWh, errorWh); a.countCheck(Settlement, err != nil) {

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,17 @@ func TestSettlementIsCheckedAfterAClockStep(t *testing.T) {
 			require.Equal(t, expected, hasSettlementViolation(t, f), "%d Wh, step of nodes %v", energy, nodes)
 		}
 	}
+}
+
+// The sale of 30 kWh gets 570 Wh of the signal's energy.
+func TestSaleThatIsSettledTwoPercentOffIsReported(t *testing.T) {
+	f := newScriptedFleet(testRegionSize)
+	saleScript{trades: listTrades(30*kWh+570, 10*kWh-570)}.run(f, nil)
+	require.True(t, hasSettlementViolation(t, f))
+}
+
+func hasSettlementViolation(t *testing.T, f *scriptedFleet) bool {
+	report, err := f.checkHistory()
+	require.NoError(t, err)
+	return slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Promise == Settlement })
 }
