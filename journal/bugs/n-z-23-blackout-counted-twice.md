@@ -12,5 +12,5 @@
 - **Rejected or left:** Flagging the registers in every conflict would lose the energy beside a client that is no
   controller. The seconds until the election still count twice, and so does a blackout in which the second controller
   starts at an inverter that refuses writes (reasoned only).
-- **Cost:** If the reporting controller stops during a blackout, 30 s of its energy are missed, or the rest of it if the
-  inverter refuses writes.
+- **Cost:** If the reporting controller stops during a blackout, the rest of its energy is missed if the
+  inverter refuses writes. Otherwise [the other takes over](lead-takeover-misses-or-repeats-energy.md).

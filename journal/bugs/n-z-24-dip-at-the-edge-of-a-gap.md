@@ -7,4 +7,6 @@
 - **Not fixed:** The readings alone cannot tell the two apart. Ordering by time would let a wrong clock change the
   totals. A site
   [starts an epoch](site-4-register-dip-adds-energy.md) at a dip that it sees.
+- **Failed attempt:** Runs were ordered by their 5-minute intervals, and a fall between two counted as negative energy.
+  That fixed the dip, but `TestResultsDoNotDependOnOrderRepetitionOrBatching` then found a total of -186 for 93 Wh.
 - **Tests:** `TestKnownIssueDipAtTheEdgeOfAGapStaysInTheTotals` is expected to fail.

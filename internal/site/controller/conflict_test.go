@@ -2,12 +2,14 @@ package controller
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
@@ -74,21 +76,67 @@ func TestTwoHostsOnOneInverterStopItUntilOneEnds(t *testing.T) {
 	}
 }
 
+// startSharedBlackout returns the energy that the inverter has given its building, as of its newest sample.
+func (f *fixture) startSharedBlackout() *units.WattHours {
+	start, metered := f.now, new(units.WattHours)
+	f.battery.modifySample = func(s *device.Sample) {
+		*metered = units.WattHours(float64(islandLoad) * f.now.Sub(start).Hours())
+		s.IsIslanded, s.Power, s.Meter.Discharged = true, islandLoad, s.Meter.Discharged+*metered
+	}
+	return metered
+}
+
+// The second host has marked its registers as invalid, and reports them only once it knows that it is alone.
+func TestTakeoverOfASharedInverterCountsAllEnergy(t *testing.T) {
+	first, second := startSecondHost(t, 0, time.Minute)
+	runHosts(0, 20*time.Second, first, second)
+	metered := first.startSharedBlackout()
+	runHosts(0, 10*time.Second, first, second)
+	pauseFirstHost(first, second, time.Minute)
+	counted := first.sumDischarged() + second.sumDischarged()
+	assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(2*lease.ReportInterval), *metered)
+	reports := listMessages[*wire.Report](second.connection)
+	index := slices.IndexFunc(reports, func(r *wire.Report) bool { return r.Reading.Flags&wire.FlagIslanded != 0 })
+	require.GreaterOrEqual(t, index, 0, "the reading of the handover keeps its energy from trades")
+}
+
+func TestHostThatResumesAfterATakeoverCountsNoEnergyAgain(t *testing.T) {
+	for pause := 18 * time.Second; pause < 36*time.Second; pause += 450 * time.Millisecond {
+		first, second := startSecondHost(t, 0, time.Minute+pause/10)
+		runHosts(0, 20*time.Second, first, second)
+		metered := first.startSharedBlackout()
+		runHosts(0, 10*time.Second, first, second)
+		pauseFirstHost(first, second, pause)
+		runHosts(0, time.Minute, first, second)
+		counted := first.sumDischarged() + second.sumDischarged()
+		minimum := *metered - islandLoad.For(2*lease.ReportInterval)
+		assertInRange(t, "energy after a pause of "+pause.String(), counted, minimum, *metered)
+	}
+}
+
+func TestSecondHostThatResumesCountsNoEnergyOfItsPause(t *testing.T) {
+	for _, pause := range []time.Duration{10 * time.Second, 29 * time.Second, 2 * time.Minute} {
+		first, second := startSecondHost(t, 0, time.Minute)
+		runHosts(0, 20*time.Second, first, second)
+		first.startSharedBlackout()
+		runHosts(0, 10*time.Second, first, second)
+		runHosts(0, pause, first)
+		second.now = first.now
+		runHosts(0, time.Minute, first, second)
+		require.Zero(t, second.sumDischarged(), "energy after a pause of %v", pause)
+	}
+}
+
 // In a blackout the inverter supplies its building without a setpoint, so a conflict does not stop that energy.
 func TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce(t *testing.T) {
 	for delay := time.Duration(0); delay < 6*time.Second; delay += 800 * time.Millisecond {
 		first, second := startSecondHost(t, 0, delay)
 		runHosts(0, 10*time.Second, first, second)
-		start := first.now
-		var metered units.WattHours
-		first.battery.modifySample = func(s *device.Sample) {
-			metered = units.WattHours(float64(islandLoad) * first.now.Sub(start).Hours())
-			s.IsIslanded, s.Power, s.Meter.Discharged = true, islandLoad, s.Meter.Discharged+metered
-		}
+		metered := first.startSharedBlackout()
 		runHosts(0, time.Minute, first, second)
 		counted := first.sumDischarged() + second.sumDischarged()
-		require.Positive(t, metered)
-		assertInRange(t, "energy of both hosts", counted, metered-islandLoad.For(3*time.Second), metered)
+		require.Positive(t, *metered)
+		assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(3*time.Second), *metered)
 
 		if first.getStatus().Flags&wire.FlagMeterInvalid != 0 {
 			runHosts(0, time.Minute, first)
@@ -96,7 +144,7 @@ func TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce(t *testing.T) {
 			pauseFirstHost(first, second, time.Minute)
 		}
 		counted = first.sumDischarged() + second.sumDischarged()
-		assertInRange(t, "energy after a takeover", counted, metered-islandLoad.For(40*time.Second), metered)
+		assertInRange(t, "energy after a takeover", counted, *metered-islandLoad.For(6*time.Second), *metered)
 	}
 }
 

@@ -186,7 +186,11 @@ func isEnvelopeValid(envelope lease.Envelope) bool {
 func (c *controller) createReading() wire.Reading {
 	c.readingSequence++
 	r := c.regulator
-	meter := r.getMeter()
+	meter, isHandover := r.takeMeter()
+	flags := r.getFlags()
+	if isHandover { // A shared inverter discharges only in an island, so no trade may get that energy.
+		flags |= wire.FlagIslanded
+	}
 	c.record(history.Record{Reading: &history.Reading{
 		BootID: uint64(c.bootID), Sequence: c.readingSequence, Charge: r.getCharge(), Load: r.load,
 		Charged: meter.Charged, Discharged: meter.Discharged, MeterEpoch: meter.Epoch, MeterInvalid: !r.isMeterValid,
@@ -196,7 +200,7 @@ func (c *controller) createReading() wire.Reading {
 		SiteUnixMilli: r.sampledAt.UnixMilli, SampledAt: r.sampledAt.Instant,
 		Charge: r.getCharge(), Power: r.power, Load: r.load,
 		MeterEpoch: meter.Epoch, Charged: meter.Charged, Discharged: meter.Discharged,
-		Flags: r.getFlags(),
+		Flags: flags,
 	}
 }
 

@@ -37,6 +37,9 @@ type measurements struct {
 	meter               outlierFilter[device.Meter]
 	isMeterValid        bool
 	charged, discharged RegisterBalance
+	// handover holds the registers up to which the energy of a shared inverter has been reported, and sharedMeter the
+	// newest ones that were left to the other controller.
+	handover, sharedMeter observation[device.Meter]
 	// previousReading is the reading that resumeMeter received, or nil.
 	previousReading *wire.Reading
 	// hasRegisterHistory is false until the first valid registers, unless the meter epoch of a previous boot continues.
@@ -145,9 +148,24 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 
 	m.isMeterValid = false
 	if sample.IsMeterReportedElsewhere {
+		m.updateHandover(measuredAt, sample)
 		m.meter.accepted.time = 0 // The next valid registers start a meter epoch.
 	} else if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
 		m.addRegisters(measuredAt, sample.Meter)
+	}
+}
+
+// updateHandover takes a sample whose registers another controller is to report.
+func (m *measurements) updateHandover(measuredAt units.Instant, sample device.Sample) {
+	if m.meter.accepted.time != 0 {
+		m.handover, m.sharedMeter = m.meter.accepted, m.meter.accepted
+	}
+	if sample.IsOtherControllerActive {
+		m.handover = m.sharedMeter
+	}
+	m.sharedMeter = observation[device.Meter]{}
+	if sample.HasMeter {
+		m.sharedMeter = observation[device.Meter]{sample.Meter, measuredAt}
 	}
 }
 
@@ -194,6 +212,23 @@ func (m *measurements) getCharge() units.WattHours { return m.charge.accepted.va
 func (m *measurements) hasPower() bool { return m.deviceFaults&wire.FaultPowerUnknown == 0 }
 
 func (m *measurements) isChargeValid() bool { return m.chargeInvalidSince == 0 }
+
+// takeMeter returns the registers for the next reading. The first valid reading after a takeover has the discharge
+// register of the handover, so that the meter epoch includes the energy since. isHandover is then true.
+func (m *measurements) takeMeter() (_ device.Meter, isHandover bool) {
+	handover, meter := m.handover, m.getMeter()
+	if !m.isMeterValid || handover.time == 0 {
+		return meter, false
+	}
+	m.handover.time = 0
+	discharged := meter.Discharged - handover.value.Discharged
+	maxRise := m.computeMaxChange(m.meter.accepted.time.Sub(handover.time), m.nameplate.MeterError)
+	if discharged <= 0 || discharged > maxRise {
+		return meter, false
+	}
+	meter.Discharged = handover.value.Discharged
+	return meter, true
+}
 
 // getMeter returns the newest plausible registers, with a nonzero epoch.
 func (m *measurements) getMeter() device.Meter {

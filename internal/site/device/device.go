@@ -74,6 +74,9 @@ type Sample struct {
 	Solar    units.Watts
 	// IsMeterReportedElsewhere is true while another controller of the same device reports Meter.
 	IsMeterReportedElsewhere bool
+	// IsOtherControllerActive is true, with IsMeterReportedElsewhere, if that controller may have reported the
+	// registers of the previous sample.
+	IsOtherControllerActive bool
 	// HasMeter is false if the device reports Meter as unavailable.
 	HasMeter bool
 	Meter    Meter

@@ -47,6 +47,10 @@ type Driver struct {
 	conflictStart, conflictEnd units.Instant
 	// secondaryUntil is the time from which the driver reports the energy registers again.
 	secondaryUntil units.Instant
+	// sampledSecondaryUntil is secondaryUntil at sampledAt, the time of the newest sample.
+	sampledSecondaryUntil, sampledAt units.Instant
+	// otherSecondaryUntil is the earliest time from which a secondary controller may report the registers, or zero.
+	otherSecondaryUntil units.Instant
 	// discoveryAt is the time of the next search for an absent modelBattery.
 	discoveryAt units.Instant
 	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.
@@ -122,7 +126,7 @@ func (d *Driver) ReadSample() (device.Sample, error) {
 	d.observeTimerTest(sample)
 	sample.IsIslanded, sample.IsStarting = d.condition.isIslanded, d.condition.isStarting
 	sample.Faults |= d.condition.faults | d.timerTest.fault | d.getConflictFaults(sample.MeasuredAt)
-	sample.IsMeterReportedElsewhere = d.isSecondary()
+	d.setMeterRole(&sample)
 	d.readMeters(&sample)
 	return sample, nil
 }

@@ -1,6 +1,10 @@
 package sunspec
 
-import "time"
+import (
+	"time"
+
+	"zephra.example/zephra/internal/site/device"
+)
 
 const (
 	// secondaryTimeoutOffset moves the idle timers of a secondary controller above those of a primary one.
@@ -8,10 +12,26 @@ const (
 	// maxElectionDelay bounds the time for which a controller stays primary in a new conflict. That time is its
 	// uptime, so that the one that was there first keeps reporting.
 	maxElectionDelay = 10 * time.Second
+	// minTakeoverGap is less than any time without a sample in which a secondary controller can take over.
+	minTakeoverGap = conflictDuration - maxElectionDelay
 )
 
 // isSecondary reports whether another controller of the inverter reports its energy (P6).
 func (d *Driver) isSecondary() bool { return d.now() < d.secondaryUntil }
+
+// setMeterRole sets the fields of sample that concern another controller. After minTakeoverGap without a sample, a
+// secondary one is taken to have reported the energy of that time (P6), unless the next write finds it still secondary.
+func (d *Driver) setMeterRole(sample *device.Sample) {
+	sample.IsOtherControllerActive = d.isSecondary() && d.secondaryUntil != d.sampledSecondaryUntil
+	d.sampledSecondaryUntil = d.secondaryUntil
+	// A driver that was secondary may have missed the other's writes in a gap, so its wait starts again.
+	gap := sample.MeasuredAt.Sub(d.sampledAt)
+	if d.sampledAt < d.otherSecondaryUntil && gap >= minTakeoverGap ||
+		d.sampledAt < d.secondaryUntil && gap > maxIdleTimeout {
+		d.secondaryUntil = sample.MeasuredAt.Add(conflictDuration)
+	}
+	sample.IsMeterReportedElsewhere, d.sampledAt = d.isSecondary(), sample.MeasuredAt
+}
 
 // updateMeterRole elects one of the controllers in a conflict to report the energy. WSetRvrtTms holds only the last
 // write, so one controller reads the other's idle timer first. It becomes secondary, and its own timers then say so.
@@ -27,12 +47,15 @@ func (d *Driver) updateMeterRole() {
 	setpoint, _ := actual.getValue(pointSetpoint)
 	electionAt := d.conflictStart.Add(min(d.conflictStart.Sub(d.openedAt), maxElectionDelay))
 	isElecting := electionAt <= d.now() && d.now() < d.conflictEnd
+	// A write of the other controller just before a takeover is seen only after it.
+	wasSecondary := d.secondaryUntil != 0 && d.now() < d.secondaryUntil.Add(idleTimeout)
 	switch {
-	case !isElecting && !d.isSecondary(), present == written, setpoint != 0,
+	case !isElecting && !wasSecondary, present == written, setpoint != 0,
 		actual.comparePoints(d.controls, pointEnable, pointMode, pointReversionSetpoint, pointReversionEnable) != nil:
-	case present == advanceIdleTimeout(written):
+	case present == advanceIdleTimeout(written),
+		wasSecondary && written > maxIdleTimeout && idleTimeout <= present && present <= maxIdleTimeout:
 		d.secondaryUntil = d.now().Add(conflictDuration)
 	case present > maxIdleTimeout && present <= maxIdleTimeout+secondaryTimeoutOffset:
-		d.secondaryUntil = 0
+		d.secondaryUntil, d.otherSecondaryUntil = 0, d.now().Add(conflictDuration)
 	}
 }
