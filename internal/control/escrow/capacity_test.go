@@ -21,6 +21,6 @@ func TestCommitmentDoesNotYieldToBase(t *testing.T) {
 func TestRetirementKeepsCapacityForCommitment(t *testing.T) {
 	l := newTestLedger(t, newPolicy(1781))
 	l.assertError(l.Retire(0), ErrCapacity)
-	l.assertError(l.SetPolicy(newPolicy(1780), l.advanceVersion()), nil)
+	l.assertError(l.SetPolicy(newPolicy(1780), 0, l.advanceVersion()), nil)
 	l.assertError(l.Retire(0), nil)
 }

@@ -34,7 +34,7 @@ func newDeferredLedger(t *testing.T, share units.WattHours) *testLedger {
 
 func TestStackedAccountingWaitsForTheEndOfADeferral(t *testing.T) {
 	l := newDeferredLedger(t, 400)
-	l.assertError(l.SetPolicy(newPolicy(100), l.advanceVersion()), nil)
+	l.assertError(l.SetPolicy(newPolicy(100), 0, l.advanceVersion()), nil)
 	l.assertError(l.SetBase(0, 50, 100, l.advanceVersion()), nil)
 	l.Activate()
 	l.requireEnvelopesCoverLedger()

@@ -24,7 +24,7 @@ func newTestLedger(t *testing.T, policy Policy) *testLedger {
 		l.AddSite(region, 1000, 50, 100, l.advanceVersion())
 		l.Renew(units.SiteIndex(region), lease.Anchor{BootID: 1, Sequence: 1})
 	}
-	l.assertError(l.SetPolicy(policy, l.advanceVersion()), nil)
+	l.assertError(l.SetPolicy(policy, 0, l.advanceVersion()), nil)
 	return l
 }
 
@@ -179,7 +179,7 @@ func TestPendingBaseDoesNotDisplaceShare(t *testing.T) {
 
 func TestTargetBeyondCapacityIsRefused(t *testing.T) {
 	l := newTestLedger(t, newPolicy(3*890))
-	l.assertError(l.SetPolicy(newPolicy(3*890+1), l.advanceVersion()), ErrCapacity)
+	l.assertError(l.SetPolicy(newPolicy(3*890+1), 0, l.advanceVersion()), ErrCapacity)
 	l.assertError(l.SetBase(0, 50, 101, l.advanceVersion()), ErrCapacity)
 }
 
@@ -188,7 +188,7 @@ func TestStackedAccountingIsPendingUntilCharged(t *testing.T) {
 	policy.Accounting = lease.Overlapping
 	l := newTestLedger(t, policy)
 	l.confirmShares(200)
-	l.assertError(l.SetPolicy(newPolicy(600), l.advanceVersion()), nil)
+	l.assertError(l.SetPolicy(newPolicy(600), 0, l.advanceVersion()), nil)
 	for site := range units.SiteIndex(3) {
 		if l.ActiveAccounting != lease.Overlapping {
 			t.Fatalf("stacked accounting is active with %d of 3 sites charged", site)

@@ -62,8 +62,9 @@ func (p Policy) IsLoweredBy(next Policy) bool {
 }
 
 // SetPolicy saves a policy. A raised commitment and a new accounting mode are pending until Activate (E7).
-func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
-	if err := l.ValidatePolicy(policy, 0); err != nil {
+// missing is that of ValidatePolicy.
+func (l *Ledger) SetPolicy(policy Policy, missing units.WattHours, version lease.Version) error {
+	if err := l.ValidatePolicy(policy, missing); err != nil {
 		return err
 	}
 	isNewMode := policy.Accounting != l.Policy.Accounting

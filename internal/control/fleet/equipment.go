@@ -38,11 +38,10 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 		capacity, base, row.Capacity)
 }
 
-// checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold beside the
-// targets of the temporary raises (E7).
-func (t *transaction) checkInstalledReserve(policy escrow.Policy) *Refusal {
-	missing := t.equipment.SumMissingReserve() + t.Ledger.ShareCapacity - t.ComputeRaisedShareCapacity()
-	return convertLedgerError(t.Ledger.ValidatePolicy(policy, missing))
+// computeMissingCapacity returns the share capacity that the installed batteries lack beside the targets of the
+// temporary raises (E7).
+func (t *transaction) computeMissingCapacity() units.WattHours {
+	return t.equipment.SumMissingReserve() + t.Ledger.ShareCapacity - t.ComputeRaisedShareCapacity()
 }
 
 // SumMissingReserve returns the share capacity that the listed batteries lack.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -113,6 +114,19 @@ func (s *State) ComputeRaisedShareCapacity() units.WattHours {
 			raised := *row
 			raised.ClientReserve = target
 			total -= row.GetReserveLimit(accounting) - raised.GetReserveLimit(accounting)
+		}
+	}
+	return total
+}
+
+// computeReleasableCapacity returns the share capacity that only ended raises occupy.
+func (s *State) computeReleasableCapacity(accounting lease.Accounting) (total units.WattHours) {
+	for site := range units.SiteIndex(len(s.Sites)) {
+		row := &s.Ledger.Rows[site]
+		released := *row
+		released.ClientReserve = max(row.ClientReserve-s.GetExcessReserve(site), s.Sites[site].RaiseTarget)
+		if released.ClientReserve < row.ClientReserve {
+			total += released.GetReserveLimit(accounting) - row.GetReserveLimit(accounting)
 		}
 	}
 	return total

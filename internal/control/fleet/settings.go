@@ -57,11 +57,12 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 			return newRefusal(RefusedCapacity, "with a call duration of %s: %v", duration, err)
 		}
 	}
-	if refusal := t.checkInstalledReserve(policy); refusal != nil {
-		return refusal
+	missing := t.computeMissingCapacity()
+	if t.AwaitsCommitment && update.Commitment != nil && t.hasRevision1() { // This change releases the ended raises.
+		missing -= t.computeReleasableCapacity(policy.Accounting)
 	}
 	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting
-	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
+	if err := t.Ledger.SetPolicy(policy, missing, t.Version); err != nil {
 		return convertLedgerError(err)
 	}
 	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && update.Commitment == nil

@@ -109,3 +109,27 @@ func TestSecondRecoveryEndsARecoveredRaise(t *testing.T) {
 	f.confirmCommitment()
 	f.assertReservePercents(20, 70, 40)
 }
+
+func TestEndedRaiseDoesNotBlockTheCommitmentAfterARecovery(t *testing.T) {
+	f := newTestFleet(t)
+	raise := newRaiseChange(65, f.getTime().Wall, 10*time.Second)
+	raise.StartRaise.Region = ""
+	f.assertOutcome(raise, "")
+	f.advanceTime(5 * time.Second)
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(10 * time.Second)
+	setCommitment := func(commitment units.WattHours, expected fleet.RefusalCode) {
+		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: &commitment}}, expected)
+	}
+	setCommitment(2*testCommitment, "")
+	f.advanceTime(10 * time.Second)
+	capacity := f.State.Ledger.ShareCapacity
+	f.recoverFrom(snapshot)
+	f.assertReservePercents(65)
+	setCommitment(capacity+1, fleet.RefusedCapacity)
+	setCommitment(2*testCommitment, "")
+	f.advanceTime(20 * time.Second)
+	f.assertReservePercents(20)
+	require.Equal(t, 2*testCommitment, f.State.Ledger.ActiveCommitment)
+	require.NoError(t, f.State.Ledger.CheckInvariants())
+}
