@@ -8,6 +8,8 @@ A model's review of the documents listed these as broken promises.
 - **A sale's recharge imports against an order.** `TestOrdersAndSignalsYieldToTheRechargeOfASale` has an accepted sale
   that needs more than the free energy, and an order that lasts until its start. One of them must yield, and D1 ranks
   the sale first.
-- **A raised commitment stays pending under a continuous order (open).** It takes all free charge, but buys no energy
-  against the order. Only a deadline like that of a refill would end this, and none was added. A used contingency ranks
-  below orders by design. `TestKnownIssueRaisedCommitmentStaysPendingUnderAContinuousOrder`.
+- **A raised commitment stayed pending under a continuous order (fixed).** It took all free charge, but bought no energy
+  against the order. After 12 hours its charging now overrides orders, and admission plans for that. It exceeds demand limits
+  no more than before, and an outstanding refill comes first. The time is saved from revision 1 of cluster version 4.
+  `TestRaisedCommitmentIsReachedUnderAContinuousOrder`. The cost is that `zephra verify` would report that charging in a
+  scenario of over 12 hours. A used contingency ranks below orders by design.

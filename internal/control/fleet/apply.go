@@ -77,6 +77,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.updateDeliveries()
 	t.activateLedger()
 	t.updateRefill()
+	t.updatePendingCommitment()
 	s.Ledger.LimitCallDeficit(s.sumUnreleasedEnergy(command.Time))
 	if s.UnusedRelease > 0 && !s.Ledger.Policy.IsCalled && s.Ledger.GetRequirementShortfall() == 0 {
 		s.UnusedRelease = 0

@@ -11,7 +11,7 @@ import (
 // GetPosition returns every claim from now on (D4). Its time does not depend on the number of sites.
 func (s *State) GetPosition(now UnixMilli) position.Position {
 	commitment := s.Ledger.Policy.Commitment
-	var overridesAt UnixMilli
+	overridesAt := s.PendingCommitment.OverridesAt
 	for _, part := range s.ListRefills() {
 		overridesAt = min(cmp.Or(overridesAt, position.NoEnd), part.OverridesAt)
 	}

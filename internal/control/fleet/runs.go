@@ -72,6 +72,7 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 		shift(&s.Calls[index].RefillDeadline)
 	}
 	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)
+	shift(&s.PendingCommitment.OverridesAt)
 	for index := range s.Refill.Earlier {
 		part := &s.Refill.Earlier[index]
 		shift(&part.OverridesAt, &part.FullPowerAt, &part.Deadline)

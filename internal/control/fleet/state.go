@@ -146,6 +146,8 @@ type State struct {
 	// shares since. It is zero once the whole commitment's requirement is met, and before cluster version 4.
 	UnusedRelease units.WattHours
 
+	PendingCommitment PendingCommitment
+
 	CallCheckpoint CallCheckpoint
 	Settlement     SettlementProgress
 

@@ -55,7 +55,7 @@ type Claim struct {
 	DisplacesWholeScope bool
 	// RefillTime is the time after the End of a call within which its Energy must be back.
 	RefillTime time.Duration
-	// OverridesAt, unless zero, is the time from which the refill of the commitment charges against every trade.
+	// OverridesAt, unless zero, is the time from which a refill or a raised commitment charges against every trade.
 	OverridesAt units.UnixMilli
 }
 

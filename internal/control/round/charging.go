@@ -37,10 +37,12 @@ type chargingState struct {
 }
 
 // GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
-// charging, with a refill whose deadline is near. Only that deficit charges against orders (D1), never against a call.
+// charging, with a refill whose deadline is near or an overdue raise. Only that deficit charges against orders (D1),
+// never against a call.
 func (v *View) GetUncoveredCommitment() units.WattHours {
-	urgentRefill, _ := v.State.GetUrgentRefill(fleet.UnixMilli(v.Time.UnixMilli()))
-	deficit := v.State.Ledger.ActiveCommitment + urgentRefill
+	now := fleet.UnixMilli(v.Time.UnixMilli())
+	urgentRefill, _ := v.State.GetUrgentRefill(now)
+	deficit := v.State.Ledger.ActiveCommitment + urgentRefill + v.State.GetOverdueCommitment(now)
 	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
 		return 0
 	}
@@ -71,9 +73,11 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 	if deficit > 0 && l.State.GetCalledEnergy() > 0 {
 		state.maxFraction = 0 // No order or plan takes the energy that a call has left (D5).
 	}
-	urgentRefill, fullPowerAt := l.State.GetUrgentRefill(fleet.UnixMilli(view.Time.UnixMilli()))
+	now := fleet.UnixMilli(view.Time.UnixMilli())
+	urgentRefill, fullPowerAt := l.State.GetUrgentRefill(now)
 	awaitsSites := l.outages.awaitsSites(view.Now) && (urgentRefill == 0 || deficit <= 0)
-	if awaitsSites || view.GetUncoveredCommitment() == 0 {
+	uncovered := view.GetUncoveredCommitment()
+	if awaitsSites || uncovered == 0 {
 		state.overridesSince = 0
 		return
 	}
@@ -93,7 +97,9 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 		remaining := max(fullPowerAt.Time().Sub(view.Time), 0).Truncate(overrideStepInterval)
 		state.maxFraction = min(state.maxFraction, float64(remaining)/float64(overrideRampTime)-1)
 	}
-	state.peakFraction = max(state.peakFraction, -state.maxFraction)
+	if uncovered > l.State.GetOverdueCommitment(now) { // A raise alone sets no further demand peak.
+		state.peakFraction = max(state.peakFraction, -state.maxFraction)
+	}
 }
 
 // computePeakFraction returns chargingState.peakFraction for a deficit of the commitment that is not urgent.

@@ -193,3 +193,14 @@ func TestOnlyTheCommitmentChargesAboveDemandLimits(t *testing.T) {
 		})
 	}
 }
+
+func TestRaisedCommitmentIsReachedUnderAContinuousOrder(t *testing.T) {
+	m := newTightModel(0)
+	m.placeOrder(units.Megawatt)
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(2 * m.State.Ledger.Policy.Commitment)})
+	m.runFor(fleet.MaxCommitmentWait - time.Minute)
+	require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "power during the wait")
+	m.StartLeading(1, 2, m.now)
+	m.runFor(time.Hour + time.Minute)
+	require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment, "active commitment")
+}

@@ -9,7 +9,6 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/expectedfailure"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Serving the call would lower reserves in a split (P4), which only standby_call_in_split permits.
@@ -21,16 +20,6 @@ func TestKnownIssueCallInASplitGetsNoShare(t *testing.T) {
 	m.runFor(10 * time.Second)
 	expectedfailure.Run(t, "power of the call", func(t require.TestingT) {
 		require.InEpsilon(t, call.Power.KW(), m.sumPower((*modelSite).getPower).KW(), 0.01, "power of the call")
-	})
-}
-
-func TestKnownIssueRaisedCommitmentStaysPendingUnderAContinuousOrder(t *testing.T) {
-	m := newTightModel(0)
-	m.placeOrder(units.Megawatt)
-	m.updateSettings(fleet.SettingsUpdate{Commitment: new(2 * m.State.Ledger.Policy.Commitment)})
-	m.runFor(commitmentChargeTime + time.Hour)
-	expectedfailure.Run(t, "active commitment", func(t require.TestingT) {
-		require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment, "active commitment")
 	})
 }
 
