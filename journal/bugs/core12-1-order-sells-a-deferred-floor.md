@@ -5,11 +5,13 @@
 **Cause.** A deferral returns a site to `overlapping`, and an envelope cannot state a floor between the two modes. The charge
 that the site had reached became free.
 
-**Fix.** Calls suspend trades while a mode is deferred. If the deferral outlasts a call that has ended early, its sites do not
-discharge. So the fleet's charge falls only by the energy of the calls.
+**Fix.** Such a site discharges only while a call has suspended the trades, and trades run only while the other sites can
+serve them and the calls. So its charge falls only for a call.
+
+**Failed attempt.** The first fix suspended all trades during the deferral, also beside sites with ample charge (`minute` seed 2199).
 
 **Rejected.** A higher share in the envelope would keep each site's floor, but sites would enforce shares that the ledger never granted.
 
-**Test.** `TestOrderSellsNoChargeOfADeferredStackedFloor`.
+**Tests.** `TestOrderSellsNoChargeOfADeferredStackedFloor`, `TestOrderRunsAtOtherSitesBesideADeferredStackedFloor`.
 
-**Cost.** Sites that have completed the change do not trade during such a call either.
+**Cost.** The tracking check reads a site's floor from its envelope, so it can report an order that only that charge would meet.

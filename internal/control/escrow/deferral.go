@@ -33,6 +33,11 @@ func (r *Row) getEnvelopeFloors(accounting lease.Accounting) lease.Floors {
 	return r.Deferral.limitFloors(r.GetFloors(accounting))
 }
 
+// DefersAccounting reports whether a deferral keeps a site in the previous accounting mode.
+func (l *Ledger) DefersAccounting(site units.SiteIndex) bool {
+	return l.Rows[site].Deferral.IsActive && l.GetEnvelopeFloors(site).Accounting != l.Policy.Accounting
+}
+
 // computeDeferral returns the site's deferral, or the one that DeferPendingFloors would start.
 func (l *Ledger) computeDeferral(site units.SiteIndex) Deferral {
 	row := &l.Rows[site]

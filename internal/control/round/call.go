@@ -67,7 +67,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.
-		round.SuspendsOrders = !supply.canServeOrders(checkInterval + suspensionTime)
+		round.SuspendsOrders = !supply.excludeDeferredModes().canServeOrders(checkInterval + suspensionTime)
 	}
 	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
 		command.Call = round

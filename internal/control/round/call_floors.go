@@ -95,12 +95,22 @@ func (s *callSupply) addPendingSites(pending []units.SiteIndex) {
 	s.selectHorizon()
 }
 
-// defersAccounting reports whether a site has, or is about to get, a deferral of a pending accounting mode. The charge
-// that it has reached for that mode is then free, but only a call may spend it (D1).
-func (s *callSupply) defersAccounting() bool {
+// excludeDeferredModes returns the supply without the sites that have, or are about to get, a deferral of the
+// accounting mode. The charge that they have reached for that mode is then free, but only a call may spend it (D1).
+func (s *callSupply) excludeDeferredModes() *callSupply {
 	ledger := &s.view.State.Ledger
-	return ledger.ActiveAccounting != ledger.Policy.Accounting && (len(s.deferrals) > 0 ||
-		slices.ContainsFunc(ledger.Rows, func(row escrow.Row) bool { return row.Deferral.IsActive }))
+	if ledger.ActiveAccounting == ledger.Policy.Accounting {
+		return s
+	}
+	others := *s
+	others.sites = slices.Clone(s.sites)
+	for index := range units.SiteIndex(len(s.sites)) {
+		if _, isNew := slices.BinarySearch(s.deferrals, index); isNew || ledger.DefersAccounting(index) {
+			others.maxPower -= s.sites[index].power
+			others.sites[index] = callSource{}
+		}
+	}
+	return &others
 }
 
 // ListOutrankedCalls returns the active calls whose released energy lies under the floors that result raises (D1).

@@ -168,3 +168,24 @@ func TestOrderSellsNoChargeOfADeferredStackedFloor(t *testing.T) {
 		require.LessOrEqual(t, m.sumPower((*modelSite).getPower), call.Power, "power after the call")
 	}
 }
+
+func TestOrderRunsAtOtherSitesBesideADeferredStackedFloor(t *testing.T) {
+	const otherCount = 5
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Overlapping), Commitment: new(4 * callTestCommitment)})
+	m.runFor(2 * time.Hour)
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Stacked)})
+	m.runFor(5 * time.Minute)
+	call := *m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: 10 * time.Minute})
+	m.placeOrder(50 * units.Kilowatt)
+	m.runFor(5 * time.Second)
+	for index := range otherCount {
+		m.sites[index].chargeWh = float64(m.sites[index].Capacity)
+		m.State.Ledger.EndDeferral(units.SiteIndex(index))
+	}
+	m.runFor(10 * time.Second)
+	m.assertDischarge(t, time.Minute, call.Power+50*units.Kilowatt)
+	for index, site := range m.sites[otherCount:] {
+		require.LessOrEqual(t, site.status.Power, units.Watts(0), "power of site %d", otherCount+index)
+	}
+}

@@ -302,9 +302,6 @@ func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) 
 // canServeOrders reports whether the sites cover the calls, and have the energy for the trades to discharge
 // for a further margin. Suspended trades need twice that.
 func (s *callSupply) canServeOrders(margin time.Duration) bool {
-	if s.defersAccounting() {
-		return false
-	}
 	if s.call.SuspendsOrders {
 		margin *= 2
 	}

@@ -135,12 +135,13 @@ func canChargeForShare(site *allocator.Site) bool {
 // For a contingency or a pending commitment the site only prefers to charge, so it gets the power that orders leave.
 // A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
 func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
-	if l.State.Calls.GetActive() != nil {
+	call := l.State.Calls.GetActive()
+	if l.State.Ledger.DefersAccounting(index) && (call == nil || !call.SuspendsOrders) { // See excludeDeferredModes.
+		limitPower(site, 0)
+	}
+	if call != nil {
 		l.distributeCall(index, site)
 		return
-	}
-	if l.State.GetFloors(index).Accounting != l.State.Ledger.Policy.Accounting { // Its deferral outlasts an ended call.
-		limitPower(site, 0)
 	}
 	state, shares := &l.allocation.charging, l.allocation.sites
 	if int(index) >= len(shares) || site.Region >= len(state.effects) {

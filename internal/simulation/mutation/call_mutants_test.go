@@ -46,7 +46,7 @@ var callMutants = []mutant{
 	}},
 	{"D5 orders take the called energy",
 		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"}, []replacement{
-			{"control/round/call.go", "!supply.canServeOrders(", "false && supply.canServeOrders("},
+			{"control/round/call.go", "!supply.excludeDeferredModes().canServeOrders(", "false && supply.canServeOrders("},
 		}},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
 		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
