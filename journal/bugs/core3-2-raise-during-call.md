@@ -11,5 +11,10 @@ ends, now names the call. `standby_call_short` follows if it falls short.
 
 **Cost.** None. The call still loses that energy.
 
-**Open.** Keeping the energy for the call would need a client's reserve that the battery already holds to be spent or
-refused, against P1 and D1. `TestKnownIssueReserveRaisedDuringACallTakesItsEnergy` is expected to fail.
+**Open, because the claims exclude each other.** Without free charge or a contingency, the batteries hold exactly the old floors,
+the remaining commitment and the call. Higher floors take their energy from one of the three, and the call ranks last (D1).
+In `TestKnownIssueReserveRaisedDuringACallTakesItsEnergy` it lacks 38 kWh, which is the raise after losses. With the default
+contingency it lacks under a second of its power.
+
+**Failed attempt.** Deferring the new reserve in the entry that saves it cut the shortfall to 0.8 kWh. But the call then took 19 more of
+the 20 sites below a saved floor that their batteries had held, against P1.

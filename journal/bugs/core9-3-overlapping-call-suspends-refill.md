@@ -11,8 +11,11 @@ A call that ended before that deadline still moved it (fixes10c-4), by 40 s for 
 the last call now gives each overlapped call its own part, with its own time for overriding orders
 (`TestRefillOfAnOverlappedCallOverridesOrdersByItsOwnDeadline`, revision 1 of cluster version 4).
 
-**Still open.** The commitment does not return during the other call, even from free charge. Returning it would turn the
-contingency into commitment, which the running call then cannot release to replace lost energy. That was not tried.
+**Still open.** The commitment does not return during the other call. Without free charge that is impossible: a call needs
+the fleet to export, and a refill needs it to import.
+
+**Failed attempt.** Returning the overdue part at its deadline turned 298 kWh of contingency into commitment. When a region's
+batteries then failed, the running call of 100 kWh lacked 53 kWh, and without the change nothing. The known issue's test still failed.
 
 **Test.** `TestOverlappingCallDoesNotMoveARefillDeadline` and `TestKnownIssueLongCallSuspendsTheRefillOfAnother`.
 

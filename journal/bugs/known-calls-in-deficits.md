@@ -1,10 +1,12 @@
-# Three ways in which a call yields to the reserve (open)
+# A battery that fails during a call is replaced from the call's energy (open)
 
-A model found these while it fixed ops6-5. Each now has a test that is expected to fail.
+**Found.** A model found it while it fixed ops6-5, with [silent sites in a deficit](call-ends-a-deficit.md) and
+[a restore during a call](restore-during-a-call.md), which are fixed.
 
-**A battery fails during a call.** Without a contingency or free charge, the fleet holds less than the commitment and the
-call together, and D1 ranks the commitment first. `TestKnownIssueFailedBatteryIsReplacedFromTheEnergyOfACall`.
+**Why no fix is possible.** Without a contingency or free charge, the fleet then holds less than the remaining commitment and
+the call together. Charging would take from the call's power, so one of them lacks the lost share, and D1 ranks the commitment first.
 
-**Silent sites at the start of a call in a deficit** are [fixed](call-ends-a-deficit.md).
+**Failed attempt.** Leaving the call its energy cut its shortfall from 26 to 7 kWh. The reserve then stayed 20 kWh below the
+commitment during the call, and `TestLostShareIsReplacedDuringACall` failed.
 
-**A restore during a call** is [fixed](restore-during-a-call.md).
+**Test.** `TestKnownIssueFailedBatteryIsReplacedFromTheEnergyOfACall`. With the default contingency, that call lacks under 0.1 kWh.

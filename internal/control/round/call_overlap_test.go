@@ -171,3 +171,23 @@ func TestShortfallOfACallExcludesWhatItHasDelivered(t *testing.T) {
 	total := forecasts[short].Shortfall + forecasts[long].Shortfall
 	require.InEpsilon(t, (callTestCommitment + call.GetEnergy()).KWh(), total.KWh(), 0.01, "total shortfall")
 }
+
+// Region 0 is cut off with its part of the first call's release. The sites then get twice that call's energy.
+func TestOrderResumesAfterAPartlyDeliveredCall(t *testing.T) {
+	for _, otherDuration := range []time.Duration{time.Minute, time.Hour} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		m.placeOrder(100 * units.Kilowatt)
+		short := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 5 * time.Minute}).ID
+		m.placeCall(fleet.CallRequest{Power: units.Kilowatt, Duration: otherDuration})
+		m.runFor(5 * time.Second)
+		m.setRegionCut(0, true)
+		m.runFor(6 * time.Minute)
+		require.Positive(t, m.State.Calls.Find(short).GetFinalShortfall())
+		m.setRegionCut(0, false)
+		for index := range m.sites {
+			m.sites[index].chargeWh += float64(callTestCommitment) / 40
+		}
+		m.runFor(10 * time.Second)
+		m.assertDischarge(t, time.Minute, 100*units.Kilowatt+m.State.Calls.GetActivePower())
+	}
+}

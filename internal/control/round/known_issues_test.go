@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // A SunSpec device states no self-discharge, and no sample reveals a loss of less than minReleaseTime.
@@ -60,5 +61,27 @@ func TestKnownIssueEarlierControllerLosesARegularReserveAtTheLevelOfARaise(t *te
 	f.confirmCommitment()
 	expectedfailure.Run(t, "client reserve of site 0", func(t require.TestingT) {
 		require.Equal(t, testCapacity*70/100, f.State.Ledger.Rows[0].ClientReserve, "client reserve of site 0")
+	})
+}
+
+// The center gets the same messages as in TestCallMakesUpForSilentSitesThatKeepCharging, but the silent sites have stopped.
+func TestKnownIssueCallCatchesUpForTheStatedChargingOfStoppedSites(t *testing.T) {
+	const stoppedCount = testRegionSize + testRegionSize/2
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -8 * units.Megawatt}}, "")
+	f.advanceTime(3 * time.Second)
+	f.setCut(stoppedCount, true)
+	request := &fleet.CallRequest{Power: 3 * units.Megawatt, Duration: time.Minute}
+	id, end := f.assertOutcome(fleet.Change{PlaceCall: request}, "").Call, f.now.Add(request.Duration)
+	var meteredWh float64
+	for ; f.now < end; f.advanceTime(testStep) {
+		for _, site := range f.sites[stoppedCount:] {
+			meteredWh += float64(site.status.Power) * testStep.Hours()
+		}
+	}
+	calledWh := float64(f.State.Calls.Find(id).GetEnergy())
+	require.GreaterOrEqual(t, meteredWh, calledWh)
+	expectedfailure.Run(t, "metered energy", func(t require.TestingT) {
+		require.InEpsilon(t, calledWh, meteredWh, 0.02, "metered energy")
 	})
 }
