@@ -55,11 +55,15 @@ func (e *outboxEntry) updateDeadline() units.Instant {
 		return noDeadline
 	}
 	timeout := minAnswerTimeout + 2*record.GetRoundTrip()
-	// Later contact also answers an envelope: the site ignored it, or it was lost with a connection.
+	deadline := record.ReceivedAt.Add(lease.ReportInterval + timeout)
+	// Later contact ends the wait for an envelope that the site ignored or never got. The site is not on its setpoints,
+	// so this record is overdue.
 	for e.oldest.sentAt != 0 && (e.oldest.isAcknowledgedBy(record) || record.ContactAt > e.oldest.sentAt.Add(timeout)) {
+		if record.Status.Version.Before(e.oldest.version) {
+			deadline = min(deadline, e.oldest.sentAt.Add(timeout))
+		}
 		e.oldest, e.newest = e.newest, sentEnvelope{}
 	}
-	deadline := record.ReceivedAt.Add(lease.ReportInterval + timeout)
 	if e.oldest.sentAt != 0 {
 		deadline = min(deadline, e.oldest.sentAt.Add(timeout))
 	}

@@ -78,6 +78,24 @@ func TestNodeTimesOutAMissingAcknowledgement(t *testing.T) {
 	c.requireChange(true)
 }
 
+// The first report has a long round trip, so the second, with a short one, arrives before the envelope's deadline.
+func TestLaterContactWithoutTheEnvelopeMakesASiteUnresponsive(t *testing.T) {
+	c := startTestCluster(t)
+	c.runAllFor(time.Second)
+	slow := c.host.newRecord(1, 2, c.elapsed)
+	slow[0].EchoDelay = time.Second
+	c.host.addRecords(slow)
+	c.host.outbox.RecordEnvelope(0, lease.Version{Epoch: 1, Index: 5}, c.host.getTime(c.elapsed).Now)
+	c.runAllFor(time.Second)
+	c.requireChange(true)
+	c.host.addRecords(c.host.newRecord(1, 3, c.elapsed))
+	c.runAllFor(FlushInterval)
+	c.requireChange(false)
+	c.host.addRecords(c.host.newRecord(1, 4, c.elapsed))
+	c.runAllFor(FlushInterval)
+	c.requireChange(true)
+}
+
 func TestNodeTimesOutARepeatedEnvelope(t *testing.T) {
 	c := startTestCluster(t)
 	c.runAllFor(FlushInterval)
