@@ -3,20 +3,14 @@ package dst
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
+	"github.com/stretchr/testify/assert"
 )
 
-// Every site's link delays messages by up to 20 s while a signal times out. The leader's own samples then show 3% more
-// than the order for 4 s. If a change of behavior alters this seed, find another with TestSingleFaultTracking.
-func TestKnownIssueErrorAfterSlowLinksIsCorrectedLate(t *testing.T) {
-	_, err := runScript(singleFault, 2734, nil, (*simulation).runSingleFault)
-	expectedfailure.Run(t, "off a feasible target", func(t require.TestingT) { require.NoError(t, err) })
-}
-
-// The only region is 407 W off its order, within its tolerance. The check applies the fleet's smaller tolerance to that.
-func TestKnownIssueCheckAppliesTheFleetToleranceToARegion(t *testing.T) {
-	_, err := runScript(singleFault, 2512, nil, (*simulation).runSingleFault)
-	expectedfailure.Run(t, "off a feasible target", func(t require.TestingT) { require.NoError(t, err) })
+// In seed 2734 an envelope is delayed beyond its site's next contact. In 2512 the only region is off its order within
+// its own tolerance, which exceeds the fleet's. Seeds drift, so packages contact and tracking test both causes.
+func TestSingleFaultRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{2734, 2512} {
+		_, err := runScript(singleFault, seed, nil, (*simulation).runSingleFault)
+		assert.NoError(t, err, "seed %d", seed)
+	}
 }

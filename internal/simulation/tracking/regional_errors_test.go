@@ -1,6 +1,8 @@
 package tracking
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -63,5 +65,33 @@ func TestUnknownFleetOrderStillIncludesARegionalShortfall(t *testing.T) {
 		fleet := newRegionalFleet(claims, 1000, southPower)
 		removeSiteLimits(fleet, 1)
 		assert.Equal(t, isViolation, len(fleet.Evaluate().Violations) > 0, "southPower %d W", southPower)
+	}
+}
+
+// The north charges 64,000 W for its order, with a tolerance of 640 W. The fleet's order is out of reach unless the south
+// can discharge.
+func TestFleetThatCannotReachItsOrderHasTheToleranceOfItsRegions(t *testing.T) {
+	for _, test := range []struct {
+		northPower, southPower, southLimit units.Watts
+		isViolation                        bool
+	}{
+		{-64_400, 0, 0, false},
+		{-64_400, -400, 0, true},
+		{-65_000, 0, 0, true},
+		{-64_400, 67_000, 70_000, true},
+	} {
+		claims := []Claim{newOrder(1, 3000), newClaim("north", Order, -64_000, 1, 30)}
+		fleet := newRegionalFleet(claims, test.northPower, test.southPower)
+		for index, limits := range []PowerRange{{-70_000, 70_000}, {-70_000, test.southLimit}} {
+			getState := fleet.Sites[index].GetState
+			fleet.Sites[index].GetState = func(t units.Instant) SiteState {
+				state := getState(t)
+				state.Range, state.DeliverableWh, state.FreeCapacityWh = limits, 1000, 1000
+				return state
+			}
+		}
+		violations := fleet.Evaluate().Violations
+		isOfFleet := func(v Violation) bool { return strings.HasPrefix(v.Detail, "the fleet") }
+		assert.Equal(t, test.isViolation, slices.ContainsFunc(violations, isOfFleet), "%+v", test)
 	}
 }

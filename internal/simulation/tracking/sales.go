@@ -103,11 +103,18 @@ func (f *Fleet) addSaleSample(
 		return false
 	}
 	shortfall := s.getShortfall()
+	hasOverrun := slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool { return t >= call.End.Start })
 	for index := fleetIndex + 1; scope.index == fleetIndex && index < len(spans); index++ {
 		// A region that is off its target carries none of the fleet's power, which the regions share only once.
 		regional := findSpan(spans[index], t)
-		if regional != nil && regional.period.target.Kind == Active && regional.getShortfall() != 0 {
-			shortfall -= newPoint(0).include(shortfall).clamp(regional.period.target.Power - regional.power)
+		if regional == nil || regional.period.target.Kind != Active {
+			continue
+		}
+		if lacking := regional.period.target.Power - regional.power; regional.getShortfall() != 0 {
+			shortfall -= newPoint(0).include(shortfall).clamp(lacking)
+		} else if hasOverrun && !isCharging { // The call displaces the region's sold charge.
+			displaced := PowerRange{p.sumByKind(index)[Sale].Low, 0}.clamp(max(lacking, regional.period.target.Power))
+			shortfall -= newPoint(0).include(shortfall).clamp(displaced)
 		}
 	}
 	sums := p.sumByKind(scope.index)

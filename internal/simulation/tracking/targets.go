@@ -118,6 +118,20 @@ func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits b
 	return sum
 }
 
+// sumToleratedRegionalErrors covers zero and the summed errors at t of the regions within scope that meet their targets
+// within their own tolerances.
+func (f *Fleet) sumToleratedRegionalErrors(scope *Scope, t units.Instant) PowerRange {
+	var sum units.Watts
+	for _, region := range f.Scopes {
+		target, power := region.FindTarget(t), region.getPower(t)
+		if region != scope && scope.includes(region.Region) && target.Kind == Active &&
+			target.getRange().getDistance(power) <= region.getTolerance(target.Power) {
+			sum += power - target.getRange().clamp(power)
+		}
+	}
+	return newPoint(sum).include(0)
+}
+
 // isRegionalPowerExplained reports whether region is on target at t, or its target is infeasible, or it has an excuse.
 func (f *Fleet) isRegionalPowerExplained(region *Scope, t units.Instant) bool {
 	target := region.FindTarget(t)

@@ -104,7 +104,11 @@ func (s *span) isBetween(scope *Scope, target, possible, errorBound PowerRange) 
 
 func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits) Reason {
 	t := s.Start
-	if s.isBetween(scope, target, l.permitted, PowerRange{}) {
+	var regionalError PowerRange
+	if l.permitted.getDistance(target.clamp(l.permitted.Low)) > 0 { // No site can then make up for a region.
+		regionalError = f.sumToleratedRegionalErrors(scope, t)
+	}
+	if s.isBetween(scope, target, l.permitted, regionalError) {
 		return SiteFloor
 	}
 	if reason := f.explainBySilence(scope, s, target, l); reason != "" {
