@@ -168,6 +168,7 @@ func (m *energyModel) runStep() {
 	for range 2 {
 		m.now = m.now.Add(testStep)
 		m.outbox.publishTimeouts(m.Contacts, m.now)
+		m.answerSupplyCheck(m.getTime(), m.isSiteCut)
 		m.runSalesTask(m.getTime())
 		plan := m.planWithTasks(m.getTime())
 		for _, command := range plan.Commands {

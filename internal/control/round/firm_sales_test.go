@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -383,20 +384,25 @@ func TestRegionalSaleFitsIfItsRegionCanChargeThePendingCommitment(t *testing.T) 
 	require.InDelta(t, 1, m.measureRegionalSale(start, 2*time.Minute, power), 0.02)
 }
 
-// The center has yet to see that the sites are silent, and so counts on their shares.
-func TestKnownIssueSaleInTheFirstSecondsOfACutFallsShort(t *testing.T) {
-	m := newSeededModel(modelFleet{[]int{3, 3, 3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
-	m.setFreeEnergy(10 * units.KilowattHour)
-	m.setRegionCut(3, true)
-	m.runStep()
-	start, power := m.getTime().Wall.Add(50*time.Second), 500*units.Kilowatt
-	sale := newBlockSale("a", start, 2*time.Minute, power)
-	sale.SetSchedule.Region = "region-0"
-	m.submitChange(sale)
-	m.runStep()
-	require.Len(t, m.State.Schedules.Open, 1)
-	fraction := m.measureRegionalSale(start, 2*time.Minute, power)
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.02, "delivered fraction")
-	})
+// The center has yet to see that the sites are silent. The sale fits only with their shares.
+func TestSaleInTheFirstSecondsOfACutWaitsForTheSilentSites(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		m := newSeededModel(modelFleet{[]int{3, 3, 3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+		m.setFreeEnergy(10 * units.KilowattHour)
+		m.setRegionCut(3, true)
+		m.runStep()
+		start, power := m.getTime().Wall.Add(50*time.Second), 500*units.Kilowatt
+		sale := newBlockSale("a", start, 2*time.Minute, power)
+		sale.SetSchedule.Region = "region-0"
+		m.submitChange(sale)
+		key := fmt.Sprint("key-", m.requestCount)
+		m.runStep()
+		require.Nil(t, m.State.Results.Find(key), "the verdict is early")
+		m.setRegionCut(3, !returns)
+		m.runFor(contact.Timeout)
+		require.Equal(t, returns, m.State.Results.Find(key).Refusal == nil, "is accepted")
+		if returns {
+			require.InDelta(t, 1, m.measureRegionalSale(start, 2*time.Minute, power), 0.02, "delivered fraction")
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -32,6 +33,9 @@ var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, posit
 type salesState struct {
 	// unadmitted holds the changes that await a verdict, oldest first.
 	unadmitted []fleet.Change
+	// check started after the first checkedCount elements of unadmitted had arrived.
+	check        contactCheck
+	checkedCount int
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
 	// reservation is nil while no claim on power is open, and until a new leader has computed it.
@@ -139,9 +143,11 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	}
 	isReservationDue := view.Now >= state.nextReservationAt
 	switch hasClaims := r.State.HasPowerClaims(); {
-	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims):
+	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims) &&
+		r.leader.confirmSupply(view):
 		task.request = &fleet.Request{Change: state.unadmitted[0]}
 		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
+		state.checkedCount--
 		return task
 	case !hasClaims:
 		state.reservation, state.reading, state.nextReservationAt = nil, supplyReading{}, 0
@@ -153,6 +159,19 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		return task
 	}
 	return nil
+}
+
+// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. It may not while so many reachable
+// sites have yet to answer since its arrival that they would be a split, because they may already be cut off.
+func (l *leader) confirmSupply(view *View) bool {
+	state := &l.sales
+	if state.checkedCount == 0 {
+		state.check, state.checkedCount = l.startUrgentCheck(view.Now), len(state.unadmitted)
+	}
+	split, _ := view.findSplitBy(func(record *contact.StatusRecord) bool {
+		return l.checks.hasEchoed(state.check, record) || !record.IsReachable(view.Now)
+	})
+	return split == ""
 }
 
 func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {

@@ -22,6 +22,21 @@ func (r *Engine) runSalesTask(at contact.Time) {
 	}
 }
 
+// answerSupplyCheck lets the sites that are not cut off answer the check of a waiting schedule without a delay.
+func (r *Engine) answerSupplyCheck(at contact.Time, isCut func(site int) bool) {
+	if r.leader == nil || len(r.leader.sales.unadmitted) == 0 || r.leader.confirmSupply(r.GetView(at)) {
+		return
+	}
+	for site := range r.Contacts.Records {
+		if !isCut(site) {
+			r.Contacts.Records[site].ContactAt = r.leader.sales.check.startedAt + 1
+		}
+	}
+}
+
+func (f *testFleet) isSiteCut(site int) bool   { return f.sites[site].isCut }
+func (m *energyModel) isSiteCut(site int) bool { return m.sites[site].isCut }
+
 func newBlockSale(reference string, start time.Time, duration time.Duration, power units.Watts) fleet.Change {
 	first := fleet.UnixMilli(start.UnixMilli())
 	intervals := []fleet.ScheduleInterval{{Start: first, End: first.Add(duration), Power: power}}
@@ -34,10 +49,12 @@ func TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders(t *testing.T) {
 		return f.submitChange(newBlockSale(reference, f.getTime().Wall.Add(time.Hour), time.Minute, 30*testRatedPower))
 	}
 	firstKey := submitSale("first")
+	f.answerSupplyCheck(f.getTime(), f.isSiteCut)
 	f.runSalesTask(f.getTime())
 	delayed := f.Plan(f.getTime()).Commands[0]
 	f.electLeader()
 	secondKey, thirdKey := submitSale("second"), submitSale("third")
+	f.answerSupplyCheck(f.getTime(), f.isSiteCut)
 	f.runSalesTask(f.getTime())
 	f.commitCommand(delayed)
 	f.advanceTime(time.Second)
@@ -68,6 +85,7 @@ func TestRaiseVoidsAVerdictInFlight(t *testing.T) {
 	sale, raise := newBlockSale("a", start, time.Hour, 8*testRatedPower), newRaiseChange(80, start, time.Hour)
 	sale.SetSchedule.Region = raise.StartRaise.Region
 	saleKey := f.submitChange(sale)
+	f.answerSupplyCheck(f.getTime(), f.isSiteCut)
 	task := f.StartSalesTask(f.GetView(f.getTime()))
 	task.Run(func(read func(*View)) { read(f.GetView(f.getTime())) })
 	require.Nil(t, task.request.Admission.Refusal)
