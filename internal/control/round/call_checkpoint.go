@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -18,6 +19,7 @@ const callCheckpointInterval = 30 * time.Second
 func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited, m.checkpointAt = view.State.CallCheckpoint, view.Now.Add(callCheckpointInterval)
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
+	m.served = math.Inf(1) // The checkpoint does not hold it.
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
 }
 

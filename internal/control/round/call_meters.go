@@ -20,6 +20,9 @@ type callMeters struct {
 	samples fleet.CallSamples
 	// corrected is the sum of the proposed corrections.
 	corrected float64
+	// served is what the samples have given the calls. They count a net import as zero, so the corrections take no
+	// more. ignoredImport is what they have left out for that, as long as the registers show it.
+	served, ignoredImport float64
 	// inherited is the checkpoint of an earlier leader, until this one saves its own at checkpointAt.
 	// inheritedExcess is the newest result of measureInheritedExcess.
 	inherited       fleet.CallCheckpoint
@@ -53,7 +56,9 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				meters.inheritCheckpoint(view, command)
 			}
 		default:
-			meters.samples.AddPower(command.SumRegionPower(), active.GetActivePower(), view.Now.Sub(meters.sampledAt))
+			power, duration := command.SumRegionPower(), view.Now.Sub(meters.sampledAt)
+			meters.samples.AddPower(power, active.GetActivePower(), duration)
+			meters.served += float64(min(max(power, 0), active.GetActivePower())) * duration.Seconds()
 			meters.sampledAt = view.Now
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
@@ -78,8 +83,9 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 	}
 	excess += m.inheritedExcess
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
-	correction := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+float64(m.samples.Surplus), 0) -
-		m.corrected
+	sampleError := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+float64(m.samples.Surplus), 0)
+	m.ignoredImport = max(min(m.ignoredImport, -sampleError), -sampleError-m.served, 0)
+	correction := sampleError + m.ignoredImport - m.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
 	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() {
 		return 0

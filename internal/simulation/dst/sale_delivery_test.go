@@ -110,8 +110,8 @@ func TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort(t *testing.T) {
 	})
 }
 
-// The registers show more import at the call's start than the samples did. The center makes up for that difference.
-func TestKnownIssueCallRunsOnForARechargeAtItsStart(t *testing.T) {
+// The registers show more import at the call's start than the samples did. The call does not owe that energy.
+func TestCallDoesNotRunOnForARechargeAtItsStart(t *testing.T) {
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
 		if h.definition.ID == "site-0" {
 			h.definition.Capacity, h.definition.RatedPower = 20*units.MegawattHour, 20*units.Megawatt
@@ -130,10 +130,9 @@ func TestKnownIssueCallRunsOnForARechargeAtItsStart(t *testing.T) {
 			r.runFor(2 * saleDuration)
 			recorder.checkTracking()
 		})
-		t.Logf("delay %v: %v", delay, err)
 		violations = append(violations, err)
 	}
-	expectedfailure.Run(t, "tracking:", func(t require.TestingT) { require.NoError(t, errors.Join(violations...)) })
+	require.NoError(t, errors.Join(violations...))
 }
 
 func TestSaleWithLittleSpareChargeIsDeliveredOrNamed(t *testing.T) {
