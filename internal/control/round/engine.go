@@ -19,6 +19,8 @@ type Engine struct {
 	anchorAppliedAt []units.Instant
 	outages         outageClock
 	recentRounds    recentRounds
+	// previousTermEnd is the time of the last entry before the newest term, if this replica has applied it.
+	previousTermEnd fleet.UnixMilli
 	// leader is nil unless this node leads.
 	leader *leader
 	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
@@ -50,6 +52,9 @@ func (r *Engine) growToSiteCount(now units.Instant) {
 func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
 	if r.leader != nil && r.leader.tasks.isRunning {
 		r.leader.tasks.splitInputs.recordLeases(r.State, command)
+	}
+	if r.State.HasVersion4() && r.State.Calendar.Term != term {
+		r.previousTermEnd = r.State.Calendar.Time
 	}
 	effect := r.State.Apply(index, term, command)
 	r.Contacts.SetSavedCalendar(r.State.Calendar.GetSaved())

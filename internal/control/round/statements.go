@@ -30,16 +30,29 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	if saved := site.Statement; saved != nil {
 		timetable = lease.NewTimetable(saved.Power, saved.Changes, origin)
 	} else if site.Lapse.Kind != fleet.LapseUnlessProlonged {
-		// The statement was lost before it was saved. The site is taken to follow its envelope for a mean lease,
-		// unless that lapses to zero.
+		// The statement was lost before it was saved. The site is taken to follow its envelope for a lease from its
+		// last report, unless that lapses to zero.
 		timetable = lease.NewTimetable(site.Setpoint, site.Changes, origin)
-		timetable.SetPowerFrom(site.AnchorTime.GetOffset()+lease.RenewalInterval/2+lease.ContactDuration-origin, 0)
+		timetable.SetPowerFrom(v.estimateLastReport(site)+lease.ContactDuration-origin, 0)
 	}
 	power := timetable.Initial
 	return contact.StatedPower{
 		Expected: power, Range: lease.PowerRange{Min: min(power, 0), Max: max(power, 0)},
 		ChangesIn: timetable.GetNextChange(0),
 	}
+}
+
+// estimateLastReport returns the time, from the Unix epoch, of the last answered report of a site whose statement is
+// lost. If a term ended before the site's next renewal was due, the site has reported until then.
+func (v *View) estimateLastReport(site *fleet.Site) time.Duration {
+	elapsed := lease.RenewalInterval / 2
+	if v.leader != nil {
+		untilTermEnd := (v.leader.previousTermEnd - site.AnchorTime).GetOffset()
+		if 0 <= untilTermEnd && untilTermEnd <= lease.RenewalInterval+lease.ReportInterval {
+			elapsed = untilTermEnd.Truncate(lease.ReportInterval)
+		}
+	}
+	return site.AnchorTime.GetOffset() + elapsed
 }
 
 // getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.

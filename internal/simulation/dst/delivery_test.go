@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -200,6 +201,20 @@ func (r *deliveryRun) killLeaderAfterPause() {
 func (r *deliveryRun) delaySites() {
 	for _, h := range r.affected {
 		h.latency = time.Second
+	}
+}
+
+// The statements of the sites were only in the memory of the voters.
+func TestSitesThatAreCutOffDuringARestartOfAllVotersCountUntilTheirLeasesEnd(t *testing.T) {
+	for seed := range uint64(6) {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			r := startDeliveryRun(s)
+			r.stopVoters(r.voters, false)
+			r.scheduleAfter(nil, time.Second, r.cutBothWays)
+			missedTime, _ := r.measureError()
+			require.LessOrEqual(t, missedTime, tracking.MaxOffTarget, "time off target in seed %d", seed)
+		})
+		require.NoError(t, err, "seed %d", seed)
 	}
 }
 

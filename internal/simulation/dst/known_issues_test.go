@@ -97,14 +97,6 @@ func TestKnownIssueCallRunsOnAfterMetersResetInAnOutage(t *testing.T) {
 	})
 }
 
-// The statements of the sites were only in the memory of the voters.
-func TestKnownIssueSitesThatAreCutOffDuringARestartOfAllVotersAreMiscounted(t *testing.T) {
-	expectMissedOrder(t, 6, func(r *deliveryRun) {
-		r.stopVoters(r.voters, false)
-		r.scheduleAfter(nil, time.Second, r.cutBothWays)
-	})
-}
-
 // Dispatch does not prefer fast inverters.
 func TestKnownIssueSlowInvertersDelayAnOrderThatFastOnesCouldMeet(t *testing.T) {
 	var missedTime time.Duration
