@@ -66,6 +66,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit := l.prepareReservation(command.Time)
 	l.updateInputs(view, command)
+	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
+		command.RegionPower = nil // This command closes that call, and the next sample stands for the gap.
+	}
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false
 	isSmallChange := hasNewRequest && state.isSmallChange(previous)

@@ -1,6 +1,11 @@
 package round
 
-import "zephra.example/zephra/internal/control/fleet"
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+)
 
 // planPowerSample returns the commands, none or one, that save the power of a planned dispatch round for the runs
 // of the active orders. A round that is proposed saves its power itself. The sample is no dispatch round, so an
@@ -24,4 +29,16 @@ func (l *leader) planPowerSample(view *View, planned *fleet.Command) []*fleet.Co
 	sample := newCommand(fleet.KindOperator, view)
 	sample.RegionPower, sample.SilentCharging = planned.RegionPower, planned.SilentCharging
 	return []*fleet.Command{sample}
+}
+
+// hasCallEndedInSampleGap reports whether one of active has ended since the newest sample, as in an outage, beside one
+// that still runs and has had its power. A sample at now would divide the power of the second between both.
+func hasCallEndedInSampleGap(active fleet.CallLog, now fleet.UnixMilli) bool {
+	hasEnded := func(call fleet.Call) bool {
+		return call.End.Add(intervalGuard) < now && call.Run.SampledUntil.Add(lease.ReportInterval) < now
+	}
+	isServed := func(call fleet.Call) bool {
+		return now < call.End && call.Power.For(call.Run.Observed-lease.ReportInterval) <= call.Run.GetEnergy()
+	}
+	return slices.ContainsFunc(active, hasEnded) && slices.ContainsFunc(active, isServed)
 }

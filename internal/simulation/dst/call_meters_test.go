@@ -139,3 +139,22 @@ func TestNewLeaderMakesUpForFrozenControllers(t *testing.T) {
 	})
 	require.GreaterOrEqual(t, metered, 1.0, "the call is short")
 }
+
+// The new leader's first sample has only the power of the longer call, and stands for the whole outage.
+func TestCallKeepsItsEnergyIfAnotherEndsInAnOutage(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder, r := s.startTracking(), startDeliveryRun(s)
+		power := r.order / 2
+		r.setOrder(0)
+		for _, duration := range []time.Duration{40 * time.Second, 12 * time.Second} {
+			s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration}})
+		}
+		metered := s.meterFor(10 * time.Second)
+		r.stopVoters(r.voters, false)
+		metered += s.meterFor(40 * time.Second)
+		require.GreaterOrEqual(t, metered, power.For(52*time.Second), "the calls are short")
+		require.Less(t, metered, power.For(55*time.Second), "a call ran on with its energy")
+		recorder.checkTracking()
+	})
+	require.NoError(t, err)
+}
