@@ -33,9 +33,8 @@ var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, posit
 type salesState struct {
 	// unadmitted holds the changes that await a verdict, oldest first.
 	unadmitted []fleet.Change
-	// check started after the first checkedCount elements of unadmitted had arrived.
-	check        contactCheck
-	checkedCount int
+	// checks holds a contact check for each of the first elements of unadmitted.
+	checks []contactCheck
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
 	// reservation is nil while no claim on power is open, and until a new leader has computed it.
@@ -146,8 +145,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims) &&
 		r.leader.confirmSupply(view):
 		task.request = &fleet.Request{Change: state.unadmitted[0]}
-		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
-		state.checkedCount--
+		state.unadmitted, state.checks, state.awaitsEntry = state.unadmitted[1:], state.checks[1:], true
 		return task
 	case !hasClaims:
 		state.reservation, state.reading, state.nextReservationAt = nil, supplyReading{}, 0
@@ -161,17 +159,22 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	return nil
 }
 
-// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. It may not while so many reachable
-// sites have yet to answer since its arrival that they would be a split, because they may already be cut off.
+// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. If so many sites have yet to answer
+// since its arrival that they would be a split, it waits until each has answered or is unreachable. That takes at most
+// contact.Timeout.
 func (l *leader) confirmSupply(view *View) bool {
 	state := &l.sales
-	if state.checkedCount == 0 {
-		state.check, state.checkedCount = l.startUrgentCheck(view.Now), len(state.unadmitted)
+	for len(state.checks) < len(state.unadmitted) {
+		state.checks = append(state.checks, l.startUrgentCheck(view.Now))
 	}
-	split, _ := view.findSplitBy(func(record *contact.StatusRecord) bool {
-		return l.checks.hasEchoed(state.check, record) || !record.IsReachable(view.Now)
-	})
-	return split == ""
+	hasEchoed := func(record *contact.StatusRecord) bool { return l.checks.hasEchoed(state.checks[0], record) }
+	for index := range view.Records {
+		if record := &view.Records[index]; record.IsReachable(view.Now) && !hasEchoed(record) {
+			split, _ := view.findSplitBy(hasEchoed)
+			return split == ""
+		}
+	}
+	return true
 }
 
 func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {

@@ -29,7 +29,7 @@ func (r *Engine) answerSupplyCheck(at contact.Time, isCut func(site int) bool) {
 	}
 	for site := range r.Contacts.Records {
 		if !isCut(site) {
-			r.Contacts.Records[site].ContactAt = r.leader.sales.check.startedAt + 1
+			r.Contacts.Records[site].ContactAt = at.Now + 1
 		}
 	}
 }

@@ -167,3 +167,16 @@ func TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin(t *testing.T) {
 		})
 	})
 }
+
+// The sites behind a cut become unreachable one by one, and the last of them alone is no split.
+func TestSaleThatIsOfferedEarlyInACutIsDelivered(t *testing.T) {
+	runSaleScript(t, 12, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
+		for _, affected := range [][]*siteHost{r.sites[:3], r.sites[3:4]} {
+			delivery := deliveryRun{simulation: r.simulation, affected: affected}
+			delivery.cutAffectedSites(2*time.Minute, 2*time.Minute)
+			r.runFor(1500 * time.Millisecond)
+		}
+		fraction, _ := r.measureSale(r.sellUpTo(12*units.Megawatt, 20*time.Second))
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+	})
+}
