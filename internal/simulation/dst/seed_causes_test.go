@@ -1,0 +1,62 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// expectTrackingViolation expects that script, on three sites in their own regions, fails the check with message.
+func expectTrackingViolation(t *testing.T, message string, script func(*deliveryRun)) {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		script(&deliveryRun{simulation: s, affected: s.sites[:1]})
+		recorder.checkTracking()
+	})
+	expectedfailure.Run(t, message, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// The leader knows when the silent site's lease will end, but timetables make up for that only a second ahead. The
+// check excuses that in a cut, but not if the site has taken its statement as an envelope.
+func TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced(t *testing.T) {
+	expectTrackingViolation(t, "the fleet was off a feasible target", func(r *deliveryRun) {
+		start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(20 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
+			Power: 900 * units.Kilowatt, Duration: 30 * time.Second, Start: start,
+		}})
+		r.runFor(2 * time.Second)
+		r.pauseControllers()
+		r.scheduleAfter(nil, 16*time.Second, r.affected[0].controller.resumeEvents)
+		r.runFor(6 * time.Second)
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Start: start.Add(time.Hour)}})
+		r.runFor(9 * time.Second)
+		r.stopVoters(r.voters, true)
+		r.runFor(time.Minute)
+	})
+}
+
+// The call runs on for what a frozen controller has not delivered. It suspends the region's charge, so the region
+// absorbs a part of another's order for the fleet's order (D4, D5). The check expects the region to rest.
+func TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends(t *testing.T) {
+	expectTrackingViolation(t, "region site-1 was off a feasible target", func(r *deliveryRun) {
+		r.setOrder(10 * units.Kilowatt)
+		for index, power := range []units.Watts{-50 * units.Kilowatt, 900 * units.Kilowatt} {
+			region := r.sites[index+1].definition.Region
+			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: power}})
+		}
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		frozen := r.sites[2].controller
+		frozen.isPaused = true
+		r.scheduleAfter(nil, 14*time.Second, frozen.resumeEvents)
+		r.runFor(70 * time.Second)
+	})
+}
