@@ -10,8 +10,8 @@ cause has its own test. The seeds below are those of 64e66bf1.
 
 **Measured.** Of 1,631 seeds at 64e66bf1, two had a short sale and five missed a target. The first 408 from 30,000 and
 from 32,000 had four missed targets before and three after, and no short sale. That is too few to show a lower rate. In
-31111, 32269 and 32296 a call began beside silent sites ([n-z 2](n-z-2-call-beside-frozen-controllers.md)), and 30360 and
-32384 have a call in an outage. In 30050 an order yields to a sale's recharge for its last 0.7 s, beyond what the check allows.
+31111, 32269 and 32296 a call began beside silent sites ([n-z 2](n-z-2-call-beside-frozen-controllers.md)), and
+[issue 27's seeds](n-z-4-seeds-that-miss-a-target.md#traced-at-1a182a5c) has 30050, 30360 and 32384.
 
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.
@@ -22,11 +22,14 @@ failed, so the check is unchanged.
 
 - A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510).
   A site knows the time only to within its link's delay: `TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort`.
-- A call runs on for a net import at its start, which the check counts as zero (24724):
-  `TestKnownIssueCallRunsOnForARechargeAtItsStart`.
+  In 16 seeds of that test, with round trips of 120 to 240 ms, the step came between 79 ms early and 110 ms late, so there is
+  no bias to remove. A site whose clock is x ahead, behind a link that is x slower in one direction and x faster in the other,
+  sends the same messages. So no design times the step exactly, and between two sales one of them bears the error. Next to
+  unsold time the step could be moved out of the sale, at the price of unsold energy at each edge. I did not build that.
 - A load behind an export limit falls by more than its margin of 10% (a-m 25). No margin covers every load, and the alarm
   names the sale: `TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin`.
 - The sale without an alarm (a-m 2, seed 32225 at 3c86fe0) was delivered. A call ran on and displaced a region's charge,
-  which the check counted against the fleet's: `TestKnownIssueCheckCountsADisplacedRegionalChargeAgainstAFleetSale`.
+  which the check counted against the fleet's. The check now leaves out that charge while a call may run on:
+  `TestDisplacedRegionalChargeIsNoShortfallOfAFleetSale`.
 - The scenario of n-z 15 was not kept, and I could not reproduce its late alarm. With 96 to 106% of its energy left, a
   sale was delivered or named throughout (`TestSaleWithLittleSpareChargeIsDeliveredOrNamed`). No share moves in that test.

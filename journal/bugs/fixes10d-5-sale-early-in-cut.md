@@ -1,7 +1,13 @@
-# A sale that is accepted in the first seconds of a cut falls short (open)
+# A sale that was accepted in the first seconds of a cut fell short
 
-- **Found by:** a model tester. Sold 3 s into a cut without a contingency, it got about 80%, and as little as 33% beside an order.
-- **Cause:** Admission counts a share until its site is unreachable, 2 to 4 s into a cut. Why an order also discharged
-  after the expiry, while the sale lacked energy, is untraced.
-- **Not attempted:** Admission could wait for a fresh contact check.
-- **Test:** `TestKnownIssueSaleInTheFirstSecondsOfACutFallsShort` is expected to fail.
+- **Found by** a model tester. Sold 3 s into a cut without a contingency, it got about 80%, and as little as 33% beside an order.
+- **Cause.** Admission counts a site and its share until the site is unreachable, up to 6 s into a cut.
+- **Fix.** A schedule starts a contact check. While the sites that have yet to answer would be a split, its verdict waits
+  until each has answered or is unreachable.
+- **Failed attempt.** The first version waited only until the reachable sites without an answer were no split. Sites
+  become unreachable one by one, so it still counted the last ones, and a sale on real processes lacked 10%.
+- **Tests.** `TestSaleInTheFirstSecondsOfACutWaitsForTheSilentSites` and `TestSaleThatIsOfferedEarlyInACutIsDelivered`. On
+  real processes, a sale that was offered 1 s into a cut of 8 of 20 sites lacked 23.5% before, and 0.02% after.
+- **Cost.** Each schedule takes a probe of the fleet and a round trip longer, and up to 6 s in a split. Not measured at scale.
+- **Open.** Admission still counts the sites of a new cut that is too small for a split. The alarm then names the sale. Why an
+  order also discharged after the expiry, while the tester's sale lacked energy, is untraced.

@@ -13,3 +13,7 @@
 - **Left.** No correction spans the start or end of another call, or the time that the calendar loses in a restart of all
   voters, or a meter that was reset. The call then delivers too much, within its limit of 5 s and 1%.
   `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` is expected to fail.
+- **Failed attempt for a reset.** I counted a new epoch's register as the energy since the reset, if it was plausible. The
+  call still ran on for 5.7 s, because nothing proves the energy between the checkpoint and the reset. A new epoch also need
+  not start at zero. The leader has the same evidence if the batteries stopped and the new registers began at those values.
+  Counting them would then end the call short, so it runs on.

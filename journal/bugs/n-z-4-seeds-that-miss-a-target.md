@@ -17,8 +17,23 @@
 | --- | --- | --- |
 | A meter resets, or another call ends, around an outage, and a call runs on | 101641, 107815, 104057 | The center's |
 | Receipts are lost on a slow link, and a lease ends 4 to 6 s before its statement | 104452, 107162 | No center can see it |
-| A recharge makes the fleet import during a call. The center makes up that net energy, and the check counts it as zero | 100167, 126033 | Probably the check's |
+| A recharge makes the fleet import during a call, which makes up that net energy | 100167, 126033 | [Fixed at a call's start](call-runs-on-for-an-import-at-its-start.md) |
 | Delayed heartbeats of a dead leader postpone an election beyond the 10 s that the check allows after a fault | 111119, 112229 | The check's |
 
 - **Test.** `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` shows the first row. The check was not changed for the
-  last two.
+  last one.
+
+## Traced at 1a182a5c
+
+Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 2374 passes by drift.
+
+| Seed | Cause | Test |
+| --- | --- | --- |
+| `market` 30360 | [A call ends beside another in an outage](call-ends-beside-another-in-an-outage.md). Fixed. | `TestCallKeepsItsEnergyIfAnotherEndsInAnOutage` |
+| `market` 32384 | A silent site's lease ends in a later outage. The leader knew the time, but makes up for it only 1 s ahead. | `TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced` |
+| `minute` 764 | A call runs on and suspends a region's charge. The fleet's order then steers that region, as D4 and D5 say, but the check expects it to rest. I added no excuse. | `TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends` |
+| `minute` 1362 | After a restart of all voters, four sites that were already silent are counted 4% off. One discharges 2.4 MW against a setpoint that charges. Why is untraced. | None |
+| `market` 30050 | An order yields to a sale's recharge for its last 0.7 s, beyond what the check allows. Not traced further. | None |
+
+**Failed attempt for 32384.** Timetables that make up for stated changes a whole lease ahead pass its test. But in an
+outage of 12 s the fleet then left its order for 0.3 s, which three cases of `TestDeliveryDuringFaults` forbid.

@@ -8,8 +8,10 @@
 | --- | --- | --- |
 | A controller freezes, or restarts in a cut | 19 s, 16 s | `TestKnownIssueControllerThatStopsUnseenCountsAsRunning` |
 | A raised floor passes an uplink cut | 32 s | `TestKnownIssueRechargeBehindAnUplinkCutIsNotOffset` |
-| Sites are cut off while all voters restart | Up to 5 s | `TestKnownIssueSitesThatAreCutOffDuringARestartOfAllVotersAreMiscounted` |
 
-- **Considered.** Saving every status would end the last case, at 2,000 records a second in the control log.
+- **No design is right for the raise.** Take two runs in which the cut starts as the raise is sent: one loses the uplink,
+  and one both directions. The center and the other sites receive the same messages, so they deliver the same power. The
+  cut-off sites recharge only in the first, so one run misses the order by that recharge. They could agree only if a site
+  delayed its recharge for a confirmation. That puts an order above a floor, and the confirmation can be lost in turn.
 - **Not reproduced** in the simulation: a downlink cut 0.3 s after an order, for sites without datagrams (at most 0.6 s off
   in 6 runs), and a gateway that freezes 10 to 100 ms after a step (at most 2 s in 40 runs).
