@@ -60,7 +60,7 @@ func (e *outboxEntry) updateDeadline() units.Instant {
 	// so this record is overdue.
 	for e.oldest.sentAt != 0 && (e.oldest.isAcknowledgedBy(record) || record.ContactAt > e.oldest.sentAt.Add(timeout)) {
 		if record.Status.Version.Before(e.oldest.version) {
-			deadline = min(deadline, e.oldest.sentAt.Add(timeout))
+			deadline = e.oldest.sentAt
 		}
 		e.oldest, e.newest = e.newest, sentEnvelope{}
 	}
