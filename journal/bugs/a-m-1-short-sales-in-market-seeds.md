@@ -16,14 +16,17 @@ from 32,000 had four missed targets before and three after, and no short sale. T
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.
 
+**A test that passed by luck.** The second test ran one seed, and 7 of its first 16 seeds missed its 1% by the links' jitter
+alone. It now bounds their mean, which is 1.003 with the fix and 1.072 without.
+
 **Cost.** The one step has a larger brief error than a slice. During a call it left a catch-up running, so slices stay there.
 
 **Open.**
 
 - A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510).
   A site knows the time only to within its link's delay: `TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort`.
-  In 16 seeds of that test, with round trips of 120 to 240 ms, the step came between 79 ms early and 110 ms late, so there is
-  no bias to remove. A site whose clock is x ahead, behind a link that is x slower in one direction and x faster in the other,
+  In 16 seeds of that test, with round trips of 120 to 240 ms, the step came between 79 ms early and 110 ms late, and 24 ms
+  late on average. A site whose clock is x ahead, behind a link that is x slower in one direction and x faster in the other,
   sends the same messages. So no design times the step exactly, and between two sales one of them bears the error. Next to
   unsold time the step could be moved out of the sale, at the price of unsold energy at each edge. I did not build that.
 - A load behind an export limit falls by more than its margin of 10% (a-m 25). No margin covers every load, and the alarm

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,31 +81,42 @@ func (r *marketRun) raiseFirstSite(until fleet.UnixMilli) {
 	}})
 }
 
-// measureSaleBesideRecharge returns the delivered fraction of a sale, without margin at each end. Until a raise ends, the
-// second site offsets a recharge of 10 times the sale's power.
-func measureSaleBesideRecharge(t *testing.T, margin time.Duration) (fraction float64) {
+// measureSalesBesideRecharge returns the delivered fraction of a sale, without margin at each end, in each of 16 seeds.
+// Until a raise ends, the second site offsets a recharge of 10 times the sale's power.
+func measureSalesBesideRecharge(t *testing.T, margin time.Duration) (fractions []float64) {
 	t.Helper()
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
 		if h.definition.ID == "site-1" {
 			h.definition.RatedPower *= 2
 		}
 	}
-	runSaleScript(t, 2, configure, func(r *marketRun) {
-		sale := r.sellUpTo(100*units.Kilowatt, 10*time.Second)
-		r.raiseFirstSite(sale.Start.Add(10 * time.Second))
-		sale.Start, sale.End = sale.Start.Add(margin), sale.End.Add(-margin)
-		fraction, _ = r.measureSale(sale)
-	})
-	return fraction
+	for seed := range uint64(16) {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			r := startSaleRun(s, 2, configure)
+			sale := r.sellUpTo(100*units.Kilowatt, 10*time.Second)
+			r.raiseFirstSite(sale.Start.Add(10 * time.Second))
+			sale.Start, sale.End = sale.Start.Add(margin), sale.End.Add(-margin)
+			fraction, _ := r.measureSale(sale)
+			fractions = append(fractions, fraction)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+	return fractions
 }
 
+// The links' jitter moves each seed by up to 3%. A dispatch that does not predict the end adds 7% to the mean.
 func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
-	require.InDelta(t, 1, measureSaleBesideRecharge(t, time.Second), 0.01)
+	var sum float64
+	fractions := measureSalesBesideRecharge(t, time.Second)
+	for _, fraction := range fractions {
+		sum += fraction
+	}
+	require.InDelta(t, 1, sum/float64(len(fractions)), 0.01)
 }
 
 // A site times a step only to within the delay of its link, which is 60 ms here.
 func TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort(t *testing.T) {
-	fraction := measureSaleBesideRecharge(t, 0)
+	fraction := slices.Min(measureSalesBesideRecharge(t, 0))
 	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
 		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
 	})
