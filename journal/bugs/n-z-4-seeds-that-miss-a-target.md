@@ -18,10 +18,12 @@
 | A meter resets, or another call ends, around an outage, and a call runs on | 101641, 107815, 104057 | The center's |
 | Receipts are lost on a slow link, and a lease ends 4 to 6 s before its statement | 104452, 107162 | No center can see it |
 | A recharge makes the fleet import during a call, which makes up that net energy | 100167, 126033 | [Fixed at a call's start](call-runs-on-for-an-import-at-its-start.md) |
-| Delayed heartbeats of a dead leader postpone an election beyond the 10 s that the check allows after a fault | 111119, 112229 | The check's |
+| Delayed heartbeats of a dead leader postpone an election beyond the 10 s that the check allows after a fault | 111119, 112229 | The check's. Fixed, see below |
 
-- **Test.** `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` shows the first row. The check was not changed for the
-  last one.
+- **Test.** `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` shows the first row.
+- **Delayed heartbeats** also failed seed 206 after a drift. A follower cannot tell them from those of a running leader, so no
+  design elects before they stop. The check took the fault for ended while it still delivered them. Its 10 s now start at
+  the last heartbeat of a crashed leader, and no other message counts: `TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault`.
 
 ## Traced at 1a182a5c
 

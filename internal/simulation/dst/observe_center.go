@@ -17,7 +17,8 @@ type centerObserver struct {
 	leader    *node
 	term      uint64
 	electedAt units.Instant
-	// faultAt is the newest time at which a fault affected a node or a link between nodes.
+	// faultAt is the newest time at which a fault affected a node or a link between nodes, or delivered a heartbeat
+	// of a crashed leader.
 	faultAt units.Instant
 	// newestVoter has applied the most entries. calendarOffset is the Unix time of true time zero on the newest leader.
 	newestVoter    *node
@@ -72,7 +73,7 @@ func (o *centerObserver) takeSample() {
 			followerCount++
 		}
 	}
-	o.leader = nil
+	o.faultAt, o.leader = max(o.faultAt, s.staleHeartbeatAt), nil
 	if leader != nil && leader.status.Term != o.term {
 		o.term, o.electedAt = leader.status.Term, s.now
 	}
