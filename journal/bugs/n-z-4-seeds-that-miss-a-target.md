@@ -21,9 +21,10 @@
 | Delayed heartbeats of a dead leader postpone an election beyond the 10 s that the check allows after a fault | 111119, 112229 | The check's. Fixed, see below |
 
 - **Test.** `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` shows the first row.
-- **Delayed heartbeats** also failed seed 206 after a drift. A follower cannot tell them from those of a running leader, so no
-  design elects before they stop. The check took the fault for ended while it still delivered them. Its 10 s now start at
-  the last heartbeat of a crashed leader, and no other message counts: `TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault`.
+- **Delayed heartbeats** also failed seed 206 after a drift. Followers take them for those of a running leader. The check took
+  the fault for ended while it still delivered them. Its 10 s now start at the last heartbeat of a crashed leader, and no
+  other message counts: `TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault`. Followers could instead ignore a term once its
+  leader has restarted. I did not try that, and it cannot help while that leader stays down.
 
 ## Traced at 1a182a5c
 
@@ -34,6 +35,7 @@ Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 23
 | `market` 30360 | [A call ends beside another in an outage](call-ends-beside-another-in-an-outage.md). Fixed. | `TestCallKeepsItsEnergyIfAnotherEndsInAnOutage` |
 | `market` 32384 | A silent site's lease ends in a later outage. The leader knew the time, but makes up for it only 1 s ahead. | `TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced` |
 | `minute` 764 | A call runs on and suspends a region's charge. The fleet's order then steers that region, as D4 and D5 say, but the check expects it to rest. I added no excuse. | `TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends` |
+| `minute` 32, at a later commit | A call lacks energy, and then gets an excess when a charging site's lease ends in an outage. It still catches up with all of the lack, at 6% more power. A credit for every excess would also offset later shortfalls, so I left it. The seed has since drifted. | `TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage` |
 | `minute` 1362 | After a restart of all voters, four sites that were already silent are counted 4% off. One discharges 2.4 MW against a setpoint that charges. Why is untraced. | None |
 | `market` 30050 | An order yields to a sale's recharge for its last 0.7 s, beyond what the check allows. Not traced further. | None |
 

@@ -9,9 +9,9 @@ import (
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )

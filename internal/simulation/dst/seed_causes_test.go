@@ -63,6 +63,21 @@ func TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends(t *testing.
 	})
 }
 
+// A silent site's charge takes power from the call. Its lease ends in an outage, so the fleet exceeds the call for some
+// seconds. The center does not credit that, and catches up with all of the earlier lack.
+func TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage(t *testing.T) {
+	expectTrackingViolation(t, "the fleet was off a feasible target", func(r *deliveryRun) {
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * units.Megawatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		r.cutBothWays()
+		r.runFor(5 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 1300 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(12 * time.Second)
+		r.stopVoters(r.voters, true)
+		r.runFor(time.Minute)
+	})
+}
+
 func sendHeartbeats(leader *node) {
 	for _, v := range leader.sim.voters {
 		if v == leader.voter {
@@ -77,8 +92,7 @@ func sendHeartbeats(leader *node) {
 	}
 }
 
-// The leader's last heartbeats arrive for longer than a lease after its crash, and each postpones the election. No follower can
-// tell them from those of a running leader.
+// The leader's last heartbeats arrive for longer than a lease after its crash, and each postpones the election.
 func TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault(t *testing.T) {
 	for seed := range uint64(4) {
 		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
@@ -88,7 +102,7 @@ func TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault(t *testing.T) {
 			for delay := time.Duration(0); delay < 26*time.Second; delay += 200 * time.Millisecond {
 				s.scheduleAfter(nil, delay, func() { sendHeartbeats(leader) })
 			}
-			s.stopNode(leader, true)
+			leader.isStopped = true // Its resets are lost, and its witness stays, so its restart needs no new term.
 			s.startNode(leader.voter)
 			s.runFor(26 * time.Second)
 			require.Nil(t, s.findLeader(), "the leader in seed %d", seed)
