@@ -9,4 +9,5 @@
   a raise before, and the API refused it after. Memory and delays were not measured again.
 - **Open.** A list of client reserves is decided site by site, and a request for as many known sites must be saved. Both
   still cost every voter their decoding. A node admits two large bodies at a time.
+  `TestKnownIssueReservesOfUnknownSitesReachTheLog` is expected to fail.
 - **Cost.** One read barrier for such a list.

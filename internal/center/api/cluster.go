@@ -198,19 +198,27 @@ func (s *Server) listMembers(progress replica.Progress) []client.Member {
 	})
 }
 
-// streamingWriter applies transferTimeout to each write, so that a large body may take longer.
+const streamingChunkSize = 256 << 10
+
+// streamingWriter applies transferTimeout to each streamingChunkSize bytes, so that a large body may take longer.
 type streamingWriter struct {
 	http.ResponseWriter
 	hasWritten bool
 }
 
-func (w *streamingWriter) Write(data []byte) (int, error) {
+func (w *streamingWriter) Write(data []byte) (byteCount int, _ error) {
 	controller := http.NewResponseController(w.ResponseWriter)
-	if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return 0, err
+	for chunk := range slices.Chunk(data, streamingChunkSize) {
+		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+			return byteCount, err
+		}
+		w.hasWritten = true
+		writtenCount, err := w.ResponseWriter.Write(chunk)
+		if byteCount += writtenCount; err != nil {
+			return byteCount, err
+		}
 	}
-	w.hasWritten = true
-	return w.ResponseWriter.Write(data)
+	return byteCount, nil
 }
 
 func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, actor string) {

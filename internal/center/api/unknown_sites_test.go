@@ -11,17 +11,23 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Every voter stores and decodes such a request, so many of them at once would take memory and delay orders.
-func TestLargeRequestForUnknownSitesStaysOutOfTheLog(t *testing.T) {
+func startObservedFleet(t *testing.T) (_ *client.Client, isSubmitted *atomic.Bool) {
 	cluster, operator := startFleet(t, 1)
-	var isSubmitted atomic.Bool
+	isSubmitted = new(atomic.Bool)
 	cluster.InterceptSubmit = func(context.Context, units.NodeID) error {
 		isSubmitted.Store(true)
 		return nil
 	}
+	return operator, isSubmitted
+}
+
+// Every voter stores and decodes such a request, so many of them at once would take memory and delay orders.
+func TestLargeRequestForUnknownSitesStaysOutOfTheLog(t *testing.T) {
+	operator, isSubmitted := startObservedFleet(t)
 	request := client.ReserveRaiseRequest{
 		RaiseTerms: client.RaiseTerms{
 			ReservePercent: 50,
@@ -36,4 +42,18 @@ func TestLargeRequestForUnknownSitesStaysOutOfTheLog(t *testing.T) {
 	require.ErrorContains(t, err, "unknown-0")
 	require.Equal(t, client.OutcomeRefused, client.GetOutcome(err))
 	require.False(t, isSubmitted.Load(), "the request reached the log")
+}
+
+// A known issue: the log decides a list of reserves site by site.
+func TestKnownIssueReservesOfUnknownSitesReachTheLog(t *testing.T) {
+	operator, isSubmitted := startObservedFleet(t)
+	var reserves []client.ClientReserve
+	for index := range 20_000 {
+		reserves = append(reserves, client.ClientReserve{SiteID: fmt.Sprint("unknown-", index), Reserve: 1})
+	}
+	_, err := operator.SetClientReserves(t.Context(), reserves)
+	require.ErrorContains(t, err, "unknown-0")
+	expectedfailure.Run(t, "the request reached the log", func(t require.TestingT) {
+		require.False(t, isSubmitted.Load(), "the request reached the log")
+	})
 }
