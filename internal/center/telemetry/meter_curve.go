@@ -272,18 +272,43 @@ func (p meterPass) findPoint(at int64) int {
 
 // estimateEnergy returns the energy from before to a time up to after. A trade starts and ends with a step of power,
 // which linear interpolation would spread over the whole gap. So the power is taken to step once, at the time that
-// best explains the registers, and only the unexplained energy is spread evenly.
+// best explains the registers, and only the unexplained energy is spread evenly. The result of findReversedEnergy is
+// spread over the idle side of the step.
 func estimateEnergy(before, after curvePoint, at int64) units.WattHours {
 	const millisecondsPerHour = float64(time.Hour / time.Millisecond)
 	gapHours := float64(after.time-before.time) / millisecondsPerHour
 	hours := float64(at-before.time) / millisecondsPerHour
 	// excess is the metered energy beyond that of an unchanged power.
-	excess := float64(after.net-before.net) - float64(before.power)*gapHours
+	reversed := float64(findReversedEnergy(&before, &after))
+	excess := float64(after.net-before.net) - reversed - float64(before.power)*gapHours
 	step, hoursAfterStep := float64(after.power-before.power), 0.0
 	if step != 0 {
 		hoursAfterStep = min(max(excess/step, 0), gapHours)
 	}
 	stepEnergy := step * max(hours-gapHours+hoursAfterStep, 0)
 	unexplained := (excess - step*hoursAfterStep) * hours / gapHours
-	return units.WattHours(math.Round(float64(before.power)*hours + stepEnergy + unexplained))
+	idleStart, idleHours := 0.0, gapHours-hoursAfterStep
+	if after.power.Abs() < before.power.Abs() {
+		idleStart, idleHours = idleHours, hoursAfterStep
+	}
+	if idleHours <= 0 {
+		idleStart, idleHours = 0, gapHours
+	}
+	reversed *= min(max(hours-idleStart, 0), idleHours) / idleHours
+	return units.WattHours(math.Round(float64(before.power)*hours + stepEnergy + unexplained + reversed))
+}
+
+// findReversedEnergy takes two successive points. If the battery runs at only one of them, it returns the net energy
+// of the opposite register, such as a short refill after a standby call.
+func findReversedEnergy(before, after *curvePoint) units.WattHours {
+	change := after.registers.subtract(before.registers)
+	isBeforeIdle, isAfterIdle := before.power.Abs() < minLaggingPower, after.power.Abs() < minLaggingPower
+	switch {
+	case isBeforeIdle == isAfterIdle, change.GetNet() != after.net-before.net: // A lag or an island has changed net.
+		return 0
+	case before.power+after.power > 0:
+		return -max(change.Charged, 0)
+	default:
+		return max(change.Discharged, 0)
+	}
 }

@@ -135,3 +135,19 @@ func TestFleetUsageChangesWithTheReadingAfterAnInterval(t *testing.T) {
 		require.EqualValues(t, count, usage[0].Load.Count)
 	}
 }
+
+// Between the readings at 20 s and 22 s, a run of 360 kW ends or starts at 21 s. The battery charges 300 Wh in the
+// other second.
+func TestChargeBetweenTwoReadingsIsNotSettledInADischarge(t *testing.T) {
+	for _, powers := range [][2]units.Watts{{360_000, 0}, {0, 360_000}} {
+		s, site := openMemoryStore(t), newScriptedSite()
+		s.applyReadings(0, Live, site.takeReadings(10, powers[0])...)
+		site.Charged, site.Discharged = 300, site.Discharged+(powers[0]-powers[1]).For(time.Second)
+		s.applyReadings(0, Live, site.takeReadings(10, powers[1])...)
+		if powers[0] > 0 {
+			s.requireEnergies(map[[2]int64]int{{11, 21}: 1_000, {21, 31}: -300})
+		} else {
+			s.requireEnergies(map[[2]int64]int{{11, 21}: -300, {21, 31}: 1_000})
+		}
+	}
+}
