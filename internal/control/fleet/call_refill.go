@@ -218,7 +218,7 @@ func EstimateOverrideDelay(chargingTime, refillTime time.Duration) time.Duration
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
 	if s.HasVersion4() {
-		return min(refillTimeFactor*s.computeRefillTime(s.getRefillPower), s.Refill.Time)
+		return s.ComputeFullPowerTimeAt(s.getRefillPower)
 	}
 	var power units.Watts
 	for site := range units.SiteIndex(len(s.Sites)) {
@@ -228,6 +228,11 @@ func (s *State) computeFullPowerTime() time.Duration {
 	}
 	hours := min(refillTimeFactor*float64(s.GetCalledEnergy())/float64(max(power, 1)), s.Refill.Time.Hours())
 	return time.Duration(hours * float64(time.Hour))
+}
+
+// ComputeFullPowerTimeAt is computeFullPowerTime for sites that charge at getPower.
+func (s *State) ComputeFullPowerTimeAt(getPower func(units.SiteIndex) units.Watts) time.Duration {
+	return min(refillTimeFactor*s.computeRefillTime(getPower), s.Refill.Time)
 }
 
 // ReviseFullPowerTime returns Command.RefillFullPowerTime for sites that charge at getPower. It is 0 while the refill

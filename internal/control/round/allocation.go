@@ -56,7 +56,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 	sites := l.describeShares(view, requirement.IsSplit)
 	l.planCharging(view, sites, requirement)
-	command.RefillFullPowerTime = l.State.ReviseFullPowerTime(command.Time, view.getMaxChargePower)
+	command.RefillFullPowerTime = view.reviseRefill(command.Time)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}

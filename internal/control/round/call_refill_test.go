@@ -300,3 +300,21 @@ func TestOrderSellsNoReleaseThatFreeChargeCannotReplace(t *testing.T) {
 	m.runFor(time.Minute)
 	require.Less(t, m.State.GetCalledEnergy(), call.GetEnergy()/10, "called energy")
 }
+
+// The raise forces its floors from before the refill's deadline until after it. A raise of one site moves nothing.
+func TestRefillMeetsItsDeadlineBesideATemporaryRaise(t *testing.T) {
+	for _, sites := range [][]string{nil, {"site-0"}} {
+		m := newCallModel(t, escrow.ContingencyNone)
+		m.placeOrder(0)
+		raise := newRaiseChange(50, m.getTime().Wall.Add(190*time.Minute), time.Hour)
+		raise.StartRaise.Region, raise.StartRaise.Sites = "", sites
+		m.submitChange(raise)
+		m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 5 * time.Minute, RefillTime: 3 * time.Hour})
+		m.runFor(time.Hour)
+		require.Zero(t, m.sumPower((*modelSite).getPower), "power before the refill overrides the order")
+		refill := m.State.Refill
+		m.runFor(refill.Deadline.Time().Sub(m.getTime().Wall))
+		require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment, "commitment with sites %v", sites)
+		require.Equal(t, sites == nil, refill.Deadline.Add(-15*time.Minute) > refill.OverridesAt, "sites %v", sites)
+	}
+}
