@@ -56,8 +56,7 @@ func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKe
 		config.RootCAs = x509.NewCertPool()
 		config.RootCAs.AppendCertsFromPEM([]byte(settings.CACertificate))
 	}
-	scan := endedEventScan{isActive: map[string]bool{}}
-	return &connection{settings: settings, loadKey: loadKey, scan: scan, httpClient: &http.Client{
+	return &connection{settings: settings, loadKey: loadKey, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}, Timeout: requestTimeout,
 		// A redirect could send the secret to another host, or without TLS.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

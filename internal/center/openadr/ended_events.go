@@ -1,10 +1,11 @@
 package openadr
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"net/http"
+	"strconv"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -12,79 +13,125 @@ import (
 )
 
 const (
-	// scanWaitTimeout bounds the time for which a poll waits for the scan that it has started.
+	// scanWaitTimeout bounds the time for which a poll waits for its page of the scan.
 	scanWaitTimeout = time.Second
-	scanTimeout     = 10 * time.Minute
-	// A scan that took over scanWaitTimeout is followed by a pause of scanPauseFactor times its duration.
-	scanPauseFactor = 10
+	// scanPausePollCount is the number of polls without a page after status 429.
+	scanPausePollCount = 6
 )
 
-// endedEventScan finds the events that a server's filter for active ones omits. It must read the program's whole
-// history for that, so it runs beside the polls.
+// endedEventScan finds the events that a server's filter for active ones omits. It cycles through the program's whole
+// history at one page a poll, so that it neither delays a call nor exhausts a rate limit.
 type endedEventScan struct {
-	// results is nil unless a scan is running.
-	results <-chan scanResult
-	latest  scanResult
-	// isActive holds the IDs that the polls have listed since the running scan started. It may have older versions.
-	isActive map[string]bool
+	// pages is nil unless a page was requested and has not been merged.
+	pages chan scannedPage
+	// queryIndex and skipCount select the next page. firstID is that of the previous page's first object.
+	queryIndex, skipCount int
+	firstID               string
+	pausedPollCount       int
 }
 
-type scanResult struct {
-	events      []openadrstate.Event
+type scannedPage struct {
+	// ended omits an event that starts "now", which would run if it were received.
+	ended       []openadrstate.Event
+	objectCount int
+	firstID     string
 	err         error
-	nextStartAt time.Time
 }
 
-// listEndedEvents returns the events of the latest scan that no poll has listed since. active are this poll's events.
-func (c *connection) listEndedEvents(
-	ctx context.Context, active []openadrstate.Event, now fleet.UnixMilli, mayStartScan bool,
-) ([]openadrstate.Event, error) {
+// requestScanPage must be a poll's last request. pollFailure is the poll's own error, or nil.
+func (c *connection) requestScanPage(ctx context.Context, now fleet.UnixMilli, pollFailure error) {
 	scan := &c.scan
-	if mayStartScan && scan.results == nil && !time.Now().Before(scan.latest.nextStartAt) {
-		scan.results, scan.isActive = c.startScan(ctx, now), map[string]bool{}
-		select {
-		case scan.latest = <-scan.results:
-			scan.results = nil
-		case <-time.After(scanWaitTimeout):
-		}
-	} else if len(scan.results) > 0 {
-		scan.latest, scan.results = <-scan.results, nil
+	if errors.Is(pollFailure, statusError(http.StatusTooManyRequests)) {
+		scan.pausedPollCount = scanPausePollCount
 	}
-	for _, event := range active {
-		scan.isActive[event.ID] = true
+	if scan.pausedPollCount > 0 {
+		scan.pausedPollCount--
+		return
 	}
-	scan.latest.events = slices.DeleteFunc(scan.latest.events,
-		func(event openadrstate.Event) bool { return scan.isActive[event.ID] })
-	return scan.latest.events, scan.latest.err
+	if scan.pages != nil || c.token == nil {
+		return
+	}
+	copied, done := *c, make(chan struct{})
+	pages := make(chan scannedPage, 1)
+	scan.pages = pages
+	go func() {
+		defer close(done)
+		pages <- copied.fetchScanPage(ctx, now)
+	}()
+	select {
+	case <-done:
+	case <-time.After(scanWaitTimeout):
+	}
 }
 
-// startScan runs on a copy of c. It omits an event that starts "now", which would run if it were received. After an
-// error it keeps the earlier events that it has not reached.
-func (c *connection) startScan(ctx context.Context, now fleet.UnixMilli) <-chan scanResult {
-	copied, earlier, results := *c, slices.Clone(c.scan.latest.events), make(chan scanResult, 1)
-	go func() {
-		startedAt := time.Now()
-		ctx, cancel := context.WithTimeout(ctx, scanTimeout)
-		defer cancel()
-		var ended eventList
-		var sizeErr error
-		err := copied.visitEvents(ctx, false, now, func(received openadrstate.Event, parsed parsedEvent) {
-			if parsed.end != 0 && parsed.end <= now && !parsed.startsOnReceipt {
-				sizeErr = cmp.Or(sizeErr, ended.addEvent(received))
-			}
-		})
-		result := scanResult{err: sizeErr}
-		if err != nil {
-			result.err = fmt.Errorf("list the ended events: %w", err)
-			for _, event := range earlier {
-				_ = ended.addEvent(event) // result.err is the one to report.
+func (c *connection) fetchScanPage(ctx context.Context, now fleet.UnixMilli) (page scannedPage) {
+	query, ended := c.listEventQueries()[c.scan.queryIndex], eventList{}
+	query.Set("limit", strconv.Itoa(pageSize))
+	query.Set("skip", strconv.Itoa(c.scan.skipCount))
+	page.err = c.sendOnce(ctx, http.MethodGet, "/events?"+query.Encode(), nil, decodeArray(func(encoded []byte) {
+		received, parsed, isRelevant := c.parseListedEvent(encoded, now)
+		if page.objectCount++; page.objectCount == 1 {
+			page.firstID = received.ID
+		}
+		if isRelevant && parsed.hasFixedEndBefore(now) && objectIDPattern.MatchString(received.ID) {
+			_ = ended.addEvent(received) // mergeScannedPage could save no more than that limit either.
+		}
+	}))
+	page.ended = ended.events
+	return page
+}
+
+// mergeScannedPage adds the ended events of a page that has arrived to progress, unless the poll knows a newer state.
+func (c *connection) mergeScannedPage(
+	progress *openadrstate.Progress, isListed map[string]bool, now fleet.UnixMilli,
+) (failure error) {
+	if len(c.scan.pages) == 0 {
+		return nil
+	}
+	page := <-c.scan.pages
+	failure = c.advanceScan(&page)
+	byteCount := 0
+	for _, saved := range progress.Events {
+		byteCount += len(saved.JSON)
+	}
+	for _, received := range page.ended {
+		if index := findLatestVersion(progress.Events, received.ID); index >= 0 {
+			saved := progress.Events[index]
+			parsed, _ := parseEvent(saved, nil) // Only the times matter.
+			if isListed[saved.ID] || !saved.IsDeleted && (saved.JSON == received.JSON || now < parsed.end) {
+				continue
 			}
 		}
-		result.events = ended.events
-		if duration := time.Since(startedAt); duration > scanWaitTimeout {
-			result.nextStartAt = time.Now().Add(scanPauseFactor * duration)
+		if byteCount+len(received.JSON) > maxEventBytes {
+			return eventSizeError(received.ID)
 		}
-		results <- result
-	}()
-	return results
+		byteCount, received.ReceivedAt = byteCount+len(received.JSON), now
+		c.mergeEvent(progress, received)
+	}
+	return failure
+}
+
+// advanceScan selects the page after page, or the same one after an error.
+func (c *connection) advanceScan(page *scannedPage) error {
+	scan := &c.scan
+	scan.pages = nil
+	isPastEnd := scan.skipCount > 0 && errors.Is(page.err, statusError(http.StatusNotFound))
+	switch {
+	case errors.Is(page.err, statusError(http.StatusTooManyRequests)):
+		scan.pausedPollCount = scanPausePollCount
+	case errors.Is(page.err, errObjectTooLarge) && scan.skipCount < maxObjectCount:
+		scan.skipCount += page.objectCount + 1
+	case page.err != nil && !isPastEnd:
+		return fmt.Errorf("list the ended events: %w", page.err)
+	case page.objectCount == 0 || page.firstID == scan.firstID:
+		*scan = endedEventScan{queryIndex: (scan.queryIndex + 1) % len(c.listEventQueries())}
+	default:
+		scan.skipCount, scan.firstID = scan.skipCount+page.objectCount, page.firstID
+	}
+	return nil
+}
+
+// hasFixedEndBefore reports whether the event has ended by now, and would not start again if it were received.
+func (e *parsedEvent) hasFixedEndBefore(now fleet.UnixMilli) bool {
+	return e.end != 0 && e.end <= now && !e.startsOnReceipt
 }

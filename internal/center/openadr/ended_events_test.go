@@ -1,6 +1,7 @@
 package openadr_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -24,10 +25,18 @@ func startFixtureWithoutActiveEvents(t *testing.T) *fixture {
 	return f
 }
 
+// completeScan polls for two queries of at most two pages each.
+func (f *fixture) completeScan() {
+	for range 4 {
+		f.pollAfter(time.Second)
+	}
+}
+
 func TestPriceOfAnEndedEventIsSavedAndCorrected(t *testing.T) {
 	f := startFixtureWithoutActiveEvents(t)
 	for _, price := range []float64{1, 2} {
 		f.setValue("a", "PRICE", -time.Hour, "PT1H", price, 0)
+		f.completeScan()
 		f.requirePricesAfter(time.Second, map[time.Duration]float64{-time.Hour: price * 1000})
 	}
 }
@@ -35,12 +44,14 @@ func TestPriceOfAnEndedEventIsSavedAndCorrected(t *testing.T) {
 func TestCallThatEndedBeforeAnyPollHasAnAlarm(t *testing.T) {
 	f := startFixtureWithoutActiveEvents(t)
 	f.setValue("a", setpoint, -time.Hour, "PT1M", -5, 0)
+	f.completeScan()
 	f.requireProblem("a", "without a call")
 }
 
 func TestInactiveEventThatStartsOnReceiptDoesNotRun(t *testing.T) {
 	f := startFixtureWithoutActiveEvents(t)
 	f.SetCall("a", startNow, "PT1H", 5)
+	f.completeScan()
 	f.requireCallsAfter(0)
 }
 
@@ -57,4 +68,52 @@ func TestSlowHistoryDelaysNoCall(t *testing.T) {
 	f.SetCall("a", startNow, "PT1H", 5)
 	require.Empty(t, f.pollAfter(0).Failure)
 	f.requireCallsAfter(time.Second, "active 5kW 3600s")
+}
+
+func TestScanRequestsOnePageLastInAPollAndResumesAfterARateLimit(t *testing.T) {
+	f := startFixture(t)
+	for index := range 200 {
+		f.setValue(fmt.Sprint("old-", index), "PRICE", -9*day, "PT1H", 1, 0)
+	}
+	f.setValue("recent", "PRICE", -time.Hour, "PT1H", 2, 0)
+	var scanCount, skippedCount int
+	var isScanLast bool
+	f.UpdateState(func(state *openadrtest.State) {
+		state.Intercept = func(request *http.Request) (int, any) {
+			query := request.URL.Query()
+			if isScanLast = request.URL.Path == "/events" && !query.Has("active"); isScanLast {
+				if scanCount++; scanCount == 3 {
+					return http.StatusTooManyRequests, struct{}{}
+				}
+			} else if query.Has("active") {
+				return http.StatusOK, []any{}
+			}
+			return 0, nil
+		}
+	})
+	for pollCount := 1; pollCount <= 14; pollCount++ {
+		require.Empty(t, f.pollAfter(time.Second).Failure)
+		f.UpdateState(func(*openadrtest.State) {
+			if !isScanLast {
+				skippedCount++
+			}
+			require.Equal(t, pollCount-skippedCount, scanCount)
+		})
+	}
+	require.Equal(t, 6, skippedCount)
+	f.requirePricesAfter(time.Second, map[time.Duration]float64{-time.Hour: 2000})
+}
+
+func TestPageFromBeforeAPauseOfThePollsIsDiscarded(t *testing.T) {
+	f := startFixtureWithoutActiveEvents(t)
+	f.Settings.Targets = nil
+	f.saveSettings()
+	f.setValue("a", "PRICE", -time.Hour, "PT1H", 1, 0)
+	f.pollAfter(0)
+	_, err := f.operator.DisableOpenADR(t.Context())
+	require.NoError(t, err)
+	f.pollAfter(time.Second) // As on a node that has lost the leadership.
+	f.deleteEvent("a")
+	f.saveSettings()
+	f.requirePricesAfter(time.Second, map[time.Duration]float64{-time.Hour: 0})
 }

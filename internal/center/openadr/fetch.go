@@ -28,10 +28,6 @@ func (c *connection) fetchEvents(
 	ctx context.Context, progress *openadrstate.Progress, now fleet.UnixMilli,
 ) (isListed map[string]bool, failure error) {
 	listed, listErr := c.listEvents(ctx, now)
-	_, isOverLimit := errors.AsType[eventSizeError](listErr)
-	hasFailed := listErr != nil && !isOverLimit
-	ended, scanErr := c.listEndedEvents(ctx, listed, now, !hasFailed)
-	listed = append(listed, ended...)
 	isListed = map[string]bool{}
 	byteCount, needsProgram := 0, false
 	for _, received := range listed {
@@ -52,14 +48,17 @@ func (c *connection) fetchEvents(
 			}
 		}
 	}
-	if slices.ContainsFunc(progress.Events, c.lacksUnits) && len(isListed) > 0 && c.token != nil {
+	scanErr := c.mergeScannedPage(progress, isListed, now)
+	awaitsProgram := func(saved openadrstate.Event) bool { return saved.AwaitsProgram && !saved.IsDeleted }
+	hasEvents := len(isListed) > 0 || listErr == nil && slices.ContainsFunc(progress.Events, awaitsProgram)
+	if slices.ContainsFunc(progress.Events, c.lacksUnits) && hasEvents && c.token != nil {
 		earlierUnits := progress.ProgramUnits
 		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress, needsProgram))
 		c.markCorrectedEvents(progress, earlierUnits)
 	} else {
 		c.programResponses, c.programFailure = nil, nil // They would be out of date for a later event.
 	}
-	if hasFailed {
+	if _, isOverLimit := errors.AsType[eventSizeError](listErr); listErr != nil && !isOverLimit {
 		return nil, listErr
 	}
 	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now), scanErr)
@@ -137,35 +136,39 @@ func (c *connection) fetchEvent(ctx context.Context, id string) (encoded json.Ra
 func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) ([]openadrstate.Event, error) {
 	var calls, others eventList
 	var sizeErr error
-	err := c.visitEvents(ctx, true, now, func(received openadrstate.Event, parsed parsedEvent) {
-		list := &others
-		if len(parsed.segments[client.OpenADRStandbyCall]) > 0 && now < parsed.end {
-			list = &calls
+	addEvent := func(encoded []byte) {
+		switch received, parsed, isRelevant := c.parseListedEvent(encoded, now); {
+		case !isRelevant:
+		case len(parsed.segments[client.OpenADRStandbyCall]) > 0 && now < parsed.end:
+			sizeErr = cmp.Or(sizeErr, calls.addEvent(received))
+		default:
+			sizeErr = cmp.Or(sizeErr, others.addEvent(received))
 		}
-		sizeErr = cmp.Or(sizeErr, list.addEvent(received))
-	})
+	}
+	var err error
+	for _, query := range c.listEventQueries() {
+		query.Set("active", "true")
+		err = cmp.Or(err, c.visitObjects(ctx, "/events", query, addEvent))
+	}
 	return append(calls.events, others.events...), cmp.Or(err, sizeErr)
 }
 
-// visitEvents calls visit for the fleet's events that have not expired. A server answers a query for targets without
-// the events for the whole program.
-func (c *connection) visitEvents(
-	ctx context.Context, isActiveOnly bool, now fleet.UnixMilli, visit func(openadrstate.Event, parsedEvent),
-) (err error) {
+// listEventQueries returns the queries for the fleet's events. A server answers one for targets without the events for
+// the whole program.
+func (c *connection) listEventQueries() (queries []url.Values) {
 	for _, targets := range slices.CompactFunc([][]string{c.settings.Targets, nil}, slices.Equal) {
-		query := url.Values{"programID": {c.settings.ProgramID}, "targets": targets}
-		if isActiveOnly {
-			query.Set("active", "true")
-		}
-		err = cmp.Or(err, c.visitObjects(ctx, "/events", query, func(encoded []byte) {
-			received := newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
-			parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
-			if !parsed.hasExpired(now) && c.isFollowed(encoded) {
-				visit(received, parsed)
-			}
-		}))
+		queries = append(queries, url.Values{"programID": {c.settings.ProgramID}, "targets": targets})
 	}
-	return err
+	return queries
+}
+
+// parseListedEvent sets isRelevant for an event of the fleet that has not expired.
+func (c *connection) parseListedEvent(
+	encoded []byte, now fleet.UnixMilli,
+) (received openadrstate.Event, parsed parsedEvent, isRelevant bool) {
+	received = newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
+	parsed, _ = parseEvent(received, c.settings.Mappings) // PollServer reports the error.
+	return received, parsed, !parsed.hasExpired(now) && c.isFollowed(encoded)
 }
 
 // eventList holds events with distinct IDs, of at most maxEventBytes in total.

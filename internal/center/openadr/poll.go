@@ -28,6 +28,7 @@ var errSuperseded = errors.New("the leader or the settings changed during the po
 func (c *Client) PollServer(ctx context.Context) error {
 	state := c.readSnapshot()
 	if state == nil || state.Settings.URL == "" {
+		c.connection = nil // Its pending responses would be out of date when this node polls again.
 		return nil
 	}
 	if c.connection == nil || !reflect.DeepEqual(c.connection.settings, state.Settings) {
@@ -67,6 +68,9 @@ func (c *Client) PollServer(ctx context.Context) error {
 		// The prices of an ended event still outrank others, and a new problem must reach the audit log.
 		isNeeded := isPending || saved.Problem != current.Problem && saved.Problem != "" ||
 			!saved.IsDeleted && current.hasPrices() && state.now < current.end.Add(retentionTime)
+		// The scan for ended events would otherwise find it again, as a new one.
+		isNeeded = isNeeded ||
+			!saved.IsDeleted && current.hasFixedEndBefore(state.now) && !current.hasExpired(state.now)
 		// Wrong settings hide an event as a deletion does. One that starts "now" must not start again when it returns.
 		if saved.IsDeleted && current.startsOnReceipt && state.now < saved.ReceivedAt.Add(deletedEventRetention) {
 			deletedByteCount += len(saved.JSON)
@@ -80,7 +84,9 @@ func (c *Client) PollServer(ctx context.Context) error {
 		progress.Failure = c.connection.describeFailure(failure)
 	}
 	progress.Revision = state.Progress.Revision
-	_, err = c.saveProgress(ctx, state, progress)
+	if _, err = c.saveProgress(ctx, state, progress); err == nil && isListed != nil {
+		c.connection.requestScanPage(ctx, state.now, failure)
+	}
 	return err
 }
 
