@@ -25,6 +25,10 @@ const anonymousActor = "(anonymous)"
 // auditSaveTimeout bounds the wait of a request for its audit record.
 const auditSaveTimeout = 2 * time.Second
 
+// refusalAuditTimeout replaces it for a refusal. After 250 ms a client also sends its request to another node, which
+// would record it again and leave its outcome unknown.
+const refusalAuditTimeout = 180 * time.Millisecond
+
 // RecordStore holds the audit log, the standby records and the ended alarms.
 type RecordStore interface {
 	recordstore.Reader
@@ -84,9 +88,13 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 	if !s.auditQueue.AddRequest(record, selectAuditedBody(request, actor, body, failure)) {
 		s.metrics.droppedAuditCount.Inc()
-	} else if failure == nil || statusByCode[failure.Code] < http.StatusInternalServerError {
-		// After a server error the client must try another node at once, and this one can rarely save anything.
+	} else if failure == nil {
 		s.saveQueuedRecords(request.Context())
+	} else if statusByCode[failure.Code] < http.StatusInternalServerError {
+		// After a server error the client must try another node at once, and this one can rarely save anything.
+		ctx, cancel := context.WithTimeout(request.Context(), refusalAuditTimeout)
+		defer cancel()
+		s.saveQueuedRecords(ctx)
 	}
 }
 

@@ -79,6 +79,25 @@ func TestRefusedRequestIsAuditedBeforeItsAnswer(t *testing.T) {
 	}
 }
 
+// deadlineStore supports only SaveRecords, and notes its deadline.
+type deadlineStore struct {
+	RecordStore
+	deadline time.Time
+}
+
+func (d *deadlineStore) SaveRecords(ctx context.Context, _ recordstore.Kind, _ []recordstore.Item) error {
+	d.deadline, _ = ctx.Deadline()
+	return context.DeadlineExceeded
+}
+
+func TestRefusalWaitsForItsRecordForLessThanTheClientsHedgeDelay(t *testing.T) {
+	store := &deadlineStore{}
+	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orders", nil)
+	server.auditRequest(request, "alice", nil, newRefusal(client.CodeForbidden, "the role does not permit it"))
+	require.Less(t, time.Until(store.deadline), 250*time.Millisecond)
+}
+
 // A known issue: a node without a quorum can save no record, and must not delay its client's failover.
 func TestKnownIssueCrashLosesTheAuditRecordOfARequestWithoutAQuorum(t *testing.T) {
 	savedCount := countRecordsAtAnswer(t, newRefusal(client.CodeNoQuorum, "the node has no contact with a leader"))
