@@ -28,17 +28,24 @@ func TestZoneInATitleIsAppliedIgnoredOrRefused(t *testing.T) {
 			"Created (UTC): 2027-01-08 14:00", "Report generated 01/08/2027 2:00 PM Eastern Time",
 			"Erstellt am 08.01.2027 14:00 Uhr MEZ", "Schedule @ (UTC-05:00)", "Time zone: Chicago", "Time zone: local",
 			"Real-time zone 4 dispatch", "Prices include GST", "Sites in MT and WY",
+			"Exported 2027-01-08 14:00 UTC by Jo Doe", "Generated,2027-01-08 14:00 UTC,Site,North",
+			"Generated 2027-01-08 14:00 UTC; version 2",
 		},
 		"12:00 1h": {
 			"Exported 2027-01-08 14:00 (times in UTC)", "Exported 2027-01-08 14:00 - all times in UTC",
 			"Time zone: Coordinated Universal Time", "Time zone: UTC,exported 2027-01-08", "Schedule for 15 July 2027 (UTC)",
+			"Created,2027-01-08,Time zone,UTC", "Exported 2027-01-08 14:00 UTC+1 with times in UTC",
 		},
-		"11:00 1h": {"UTC offset: +01:00", "UTC offset (hours),+1"},
+		"11:00 1h": {"UTC offset: +01:00", "UTC offset (hours),+1", "Created,2027-01-08,UTC offset: +01:00"},
 		"is not America/Chicago": {
 			"Delivery period: @ 10:00 - @ 12:00 (UTC)", "All dates are given in UTC.", "Schedule (UTC; MW)",
 			"Schedule - UTC", "Zone: UTC", "Schedule - CET", "Schedule in HST", "Report date: 2027-01-08 (UTC)",
 			"Export @ (UTC)", "Exported 2027-07-01 - 2027-07-31 (UTC)", "UTC offset (minutes),60", "Time zone: Hawaii",
 			"All times are Moscow time", "Server time zone: UTC", "Times are 1 hour ahead of UTC",
+			"Published 8 Jan 2027, UTC time zone", "Created 2027-01-08, UTC time", "Exported 2027-01-08, UTC intervals",
+			"Created 2027-01-08 UTC+1 delivery times", "Updated 2027-01-08. UTC is used throughout",
+			"From @ 10:00 UTC to @ 12:00 UTC", "Schedule for @ 10:00 UTC", "Valid @ 10:00 Eastern Time",
+			"Updated 2027-01-08 14:00, Eastern Time is used throughout", "Time of export,14:00,Zone,UTC",
 		},
 	} {
 		for _, title := range titles {
@@ -135,14 +142,26 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export credit ($)": false, "Export revenue": false, "Export rate": false, "Export limit kW": false,
 		"Import capacity kW": false, "Solar irradiance (W/m2)": false, "Return temp (F)": false,
 		"Return air": true, "Solar forecast kWh": true, "Export credit kWh": true, "Export (limit 30) kWh": true,
+		"Export (feed-in tariff)": true, "Export (Standard Rate)": true, "Export low tariff": true, "Export HT tariff": true,
+		"Export kWh after cap": true, "Export within limit kWh": true, "Export kWh (price zone A)": true,
+		"Export kWh account 2": true, "Gas usage kWh": false, "Export meter serial": false, "Usage cost": false,
 	} {
 		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")
 		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
 		if isRefused {
-			assert.ErrorContains(t, err, fmt.Sprintf("%q, may not be a metered import or export", heading))
+			assert.ErrorContains(t, err, fmt.Sprintf("%q, may not be a metered import or export", heading), heading)
 			file, err = ReadLoad(strings.NewReader(text), LoadOptions{Options: Options{ValueColumn: "2"}})
 		}
 		assert.NoError(t, err, heading)
 		assert.Equal(t, []float64{4, 8}, file.Values, heading)
 	}
+}
+
+func TestFirstOrLastRowWithAnInvalidTimeAndAUnitIsRefused(t *testing.T) {
+	const rows = "|@ 17:00,1 MW|@ 18:00,2 MW|@ 19:00,2 MW"
+	for _, row := range []string{"|20:00,3 MW", "|2027-02-30,3 MW"} {
+		assert.Contains(t, formatFirstSale("start,power"+rows+row, ""), "line 5", row)
+		assert.Contains(t, formatFirstSale("start,MW"+row+rows, ""), "line 2", row)
+	}
+	assert.Equal(t, "17:00 1h0m0s 1000", formatFirstSale("start,power"+rows+"|Peak,2 MW", ""))
 }

@@ -29,6 +29,13 @@ var (
 		`(?:` + dateAndTime + zoneSuffix + `|` + zoneSuffix + `[ :]*\d+[-/.:]\d[-\d/.: ]*)`)
 	// zonedClockPattern matches a time of day with its zone.
 	zonedClockPattern = regexp.MustCompile(`(?i)(^|[^-+−–\d])\d\d?:\d\d(?::[\d.]+)?(?: ?[ap]m| uhr)?` + zoneSuffix)
+	// attachedZonePattern matches the end of a text in which a zone directly follows a time of day.
+	attachedZonePattern = regexp.MustCompile(`(?i)\d:\d\d(?:\.\d+)?(?: ?[ap]m| uhr)? ?[(\[]?[-+a-z][^,;]*$`)
+	// eventClausePattern matches a text whose last clause names an event that is not a row.
+	eventClausePattern = regexp.MustCompile(
+		`(?i)(` + eventNames + `|\b(as (of|at)|closure|deadline|erstellt|stand)\b)[^;]*(; *\S+)?$`)
+	// captionEndPattern matches the text after a zone if that is at most an author.
+	captionEndPattern = regexp.MustCompile(`(?i)^\W*(by( [^ ,;]+){1,3})?$`)
 	// deliveryClockPattern matches a time of day or a range that may be that of the rows.
 	deliveryClockPattern = regexp.MustCompile(`(?i)\b(deliver|start|begin|period|interval|first)[^;]*\d:\d\d|` +
 		`\d:\d\d(:\d\d)? ?([ap]m)? ?( -|–|to|until) .*\d:\d\d|[ (]\d\d?:\d\d[-–]\d\d?:\d\d ?[(a-z]|` +
@@ -73,7 +80,7 @@ var (
 func (l *layout) readCaptionZone(row table.Row) {
 	caption := strings.TrimSpace(strings.Join(row.Cells, " "))
 	text := offsetFieldPattern.ReplaceAllString(zoneNameAliases.Replace(caption), "time zone UTC$1")
-	text = removeNames(removeEventTimes(text))
+	text = removeNames(removeEventTimes(text, row.Cells))
 	if match := rowStatementPattern.FindStringSubmatch(text); match != nil && otherSubjectPattern.MatchString(text) {
 		statement := trailingEventPattern.ReplaceAllString(bracketedClockPattern.ReplaceAllString(match[1], ""), "")
 		if parseStatedZone(statement) != (statedZone{}) {
@@ -97,23 +104,37 @@ func (l *layout) readCaptionZone(row table.Row) {
 	case hasOffset:
 		l.ambiguousOffsets = append(l.ambiguousOffsets, captionOffset{row.Line, caption, zone})
 	case zone.label != "" && (certainZonePattern.MatchString(text) || utcWordPattern.MatchString(text) ||
+		zonedClockPattern.MatchString(text) || eventTimePattern.MatchString(text) ||
 		namesTimes && (!clockInTextPattern.MatchString(text) || zoneStatementPattern.MatchString(text))):
 		l.zoneLabels = append(l.zoneLabels, zone.label)
 	}
 }
 
-// removeEventTimes removes from caption each date or time of day whose zone says nothing about the rows.
-func removeEventTimes(caption string) string {
+// removeEventTimes removes from caption each date or time of day whose zone says nothing about the rows: it is
+// certainly that of an event, or the rest of caption states a zone. cells are the parts of caption.
+func removeEventTimes(caption string, cells []string) string {
 	const maxEventCount = 8 // Each event rescans the caption.
 	for _, pattern := range []*regexp.Regexp{eventTimePattern, zonedClockPattern} {
 		for _, span := range slices.Backward(pattern.FindAllStringIndex(caption, maxEventCount)) {
-			if !trailingSubjectPattern.MatchString(caption[span[1]:]) &&
-				!deliveryClockPattern.MatchString(caption[:span[1]]) {
-				caption = caption[:span[0]] + ";" + caption[span[1]:]
+			prefix, suffix := caption[:span[1]], caption[span[1]:]
+			remainder := caption[:span[0]] + ";" + suffix
+			if !trailingSubjectPattern.MatchString(suffix) && !deliveryClockPattern.MatchString(prefix) &&
+				(isEventZone(prefix, suffix, cells) || parseStatedZone(removeNames(remainder)) != statedZone{}) {
+				caption = remainder
 			}
 		}
 	}
 	return strings.Trim(caption, "; ")
+}
+
+// isEventZone reports whether the zone at the end of prefix is certainly that of an event. It must end the caption,
+// whose rest is suffix, or else directly follow a time of day and end its clause or one of cells.
+func isEventZone(prefix, suffix string, cells []string) bool {
+	clock := attachedZonePattern.FindString(prefix)
+	endsClause := strings.IndexAny(suffix, ",;|") == 0 || strings.HasPrefix(suffix, ". ") ||
+		strings.HasPrefix(suffix, " - ") ||
+		slices.ContainsFunc(cells, func(cell string) bool { return strings.HasSuffix(cell, clock) })
+	return eventClausePattern.MatchString(prefix) && (captionEndPattern.MatchString(suffix) || clock != "" && endsClause)
 }
 
 // findZoneName returns the text that caption calls a time zone, if parseStatedZone cannot read it.

@@ -41,6 +41,9 @@ var directionPatterns = []struct {
 var (
 	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|` +
 		`\b(gas|id|number|serial|account|duration|irradiance|irradiation)\b`)
+	otherMeterPattern = regexp.MustCompile(`reactive|apparent|\bgas\b`)
+	// otherUnitPattern matches a unit of money, temperature or proportion.
+	otherUnitPattern = regexp.MustCompile(`[%°$€£]|[(\[](usd|eur|gbp|aud)[)\]]`)
 	// boundPattern matches the name of a limit. In brackets, it may only describe a flow.
 	boundPattern = regexp.MustCompile(`\b(limit|cap|capacity|rating|headroom)\b`)
 	// unitlessColumnPattern matches a name that is unrelated unless it states a unit of power or energy.
@@ -134,11 +137,14 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 	if !isOneChannel(names, exports) {
 		return nil, nil, newColumnError(data.Header, exports, "--load-column and --export-column")
 	}
-	if column := findUncertainFlow(names, candidates, slices.Concat(imports, exports)); column >= 0 {
+	column := max(findUncertainFlow(names, candidates, slices.Concat(imports, exports)), findOmittedFlow(names, directions))
+	if column >= 0 {
 		return nil, nil, fmt.Errorf("column %d, %.60q, may not be a metered import or export; set --load-column, "+
 			"and --export-column if there is one", column+1, data.Header.GetCell(column))
 	}
-	if len(candidates) > 1 {
+	if len(candidates) > 1 || slices.ContainsFunc(names, func(name string) bool {
+		return isUnrelatedColumn(name) && parseDirection(name).isOutflow()
+	}) {
 		f.addNote("the load is %s", formatSum(data.Header, imports, exports))
 	}
 	return imports, exports, nil
@@ -152,10 +158,43 @@ func isUnrelatedColumn(name string) bool {
 		stated == unit{} && (moneyPattern.MatchString(name) || unitlessColumnPattern.MatchString(name))
 }
 
+// isCertainlyUnrelated takes a name that satisfies isUnrelatedColumn. It is false if the word that makes it so may only
+// describe a flow, as in "Export kWh after cap" or "Export (standard rate)".
+func isCertainlyUnrelated(name string) bool {
+	stated, subject := parseLoadUnit(name), bracketsPattern.ReplaceAllString(name, "")
+	switch {
+	case stated.quantity == unrelated || otherMeterPattern.MatchString(name):
+		return true
+	case stated == unit{} && (otherUnitPattern.MatchString(name) || unrelatedColumnPattern.MatchString(subject) ||
+		moneyPattern.MatchString(subject)):
+		return true
+	case tariffRegisterPattern.MatchString(name),
+		stated != unit{} && !moneyPattern.MatchString(name) && (stated.quantity != power || !boundPattern.MatchString(name)):
+		return false
+	}
+	return isUnrelatedColumn(subject) && !slices.ContainsFunc(listWords(subject), func(word string) bool {
+		return isUnknownWord(word) && !isUnrelatedColumn(word) && parseLoadUnit(word) == unit{}
+	})
+}
+
+func isUnknownWord(word string) bool {
+	return parseDirection(word) == unstated && !flowWordPattern.MatchString(word)
+}
+
+// findOmittedFlow returns a column that isUnrelatedColumn omits but that may be part of the load, or -1. directions are
+// those of the other columns.
+func findOmittedFlow(names []string, directions []direction) int {
+	return slices.IndexFunc(names, func(name string) bool {
+		actual := parseDirection(name)
+		inflow, outflow, hasOutflow := pairDirections(append(slices.Clone(directions), actual))
+		return actual != unstated && (actual == inflow || hasOutflow && actual == outflow) &&
+			isUnrelatedColumn(name) && !isCertainlyUnrelated(name)
+	})
+}
+
 // findUncertainFlow returns one of selected that has a direction but may measure something else, or -1. That matters
 // only if another of candidates is certainly a flow.
 func findUncertainFlow(names []string, candidates, selected []int) int {
-	isUnknownWord := func(word string) bool { return parseDirection(word) == unstated && !flowWordPattern.MatchString(word) }
 	isCertain := func(column int) bool {
 		name := names[column]
 		if parseLoadUnit(name) == (unit{}) {

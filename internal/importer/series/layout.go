@@ -64,6 +64,10 @@ const maxTitleRowCount = 50
 
 var (
 	clockPattern = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?( *(-|–|to) *\d\d?:\d\d.*)?$`)
+	// timeColumnPattern matches the result of splitWords for the name of a column of timestamps.
+	timeColumnPattern = regexp.MustCompile(`\b(date|datum|time|start|begin|end|from|period|interval|hour|delivery)`)
+	// partialTimePattern matches a cell with a time of day, or one that starts like a date.
+	partialTimePattern = regexp.MustCompile(`\d:\d\d|^\d+[-/.]\w+[-/.]\d`)
 	// rangePattern and clockRangePattern have a group for a start and a group for an end.
 	rangePattern      = regexp.MustCompile(`(?i)^(.*?) (?:-|–|to) (.+)$`)
 	clockRangePattern = regexp.MustCompile(`(?i)^(\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?)[-–](\d\d?:\d\d.*)$`)
@@ -195,8 +199,8 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	header, headerWidth := -1, 0
 	namesValue := func(row table.Row) bool { return findColumn(row, `kw|mw|price|load`) >= 0 }
 	for index, row := range data.Rows[:first] {
-		width := len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
-		if width > headerWidth || headerWidth == 1 ||
+		width := countFilledCells(row)
+		if width > headerWidth || headerWidth == 1 || isWideTitle(data.Rows[header], row, data.Rows[first]) ||
 			width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
 			header, headerWidth = index, width
 		}
@@ -207,7 +211,7 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	}
 	data.Rows = data.Rows[:last+1]
 	if header >= 0 {
-		for first > header+1 && slices.ContainsFunc(data.Rows[first-1].Cells, table.IsNumber) {
+		for first > header+1 && hasValue(data.Rows[first-1]) {
 			first-- // A leading row with an invalid timestamp.
 		}
 		if first > header+1 {
@@ -219,9 +223,35 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	return unitRow, nil
 }
 
+func countFilledCells(row table.Row) int {
+	return len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
+}
+
+// isWideTitle reports whether row is a title with more cells than the header, laterRow. Only the header names the
+// column in which dataRow has its timestamp.
+func isWideTitle(row, laterRow, dataRow table.Row) bool {
+	column := slices.IndexFunc(dataRow.Cells, isTimestamp)
+	namesTimes := func(row table.Row) bool {
+		name := splitWords(row.GetCell(column))
+		return timeColumnPattern.MatchString(name) && !strings.Contains(name, "zone")
+	}
+	width := countFilledCells(laterRow)
+	return countFilledCells(row) > width && width >= countFilledCells(dataRow) && namesTimes(laterRow) && !namesTimes(row)
+}
+
+// hasValue reports whether row has a number, or a number with a unit beside what may be an invalid time.
+func hasValue(row table.Row) bool {
+	index := slices.IndexFunc(row.Cells, func(cell string) bool {
+		_, suffix := cutUnit(cell)
+		return suffix != ""
+	})
+	return slices.ContainsFunc(row.Cells, table.IsNumber) ||
+		index >= 0 && slices.ContainsFunc(slices.Concat(row.Cells[:index], row.Cells[index+1:]), partialTimePattern.MatchString)
+}
+
 func isFooter(row table.Row) bool {
 	return !slices.ContainsFunc(row.Cells, isTimestamp) &&
-		(!slices.ContainsFunc(row.Cells, table.IsNumber) || findColumn(row, `total|^sum$|^average$`) >= 0)
+		(!hasValue(row) || findColumn(row, `total|^sum$|^average$`) >= 0)
 }
 
 // findTimeColumns prefers start to end timestamps, and UTC to local ones.

@@ -227,13 +227,6 @@ type cellPosition struct{ line, column int }
 
 // cutCellUnits removes the units from cells such as "1.5 kWh" and returns them. The middle row shows their columns.
 func cutCellUnits(rows []table.Row) map[cellPosition]string {
-	cutUnit := func(cell string) (number, suffix string) {
-		match := amountPattern.FindStringSubmatchIndex(cell)
-		if match == nil || match[3] < len(cell) || !table.IsNumber(cell[:match[2]]) {
-			return cell, ""
-		}
-		return strings.TrimSpace(cell[:match[2]]), cell[match[2]:]
-	}
 	units, middle := map[cellPosition]string{}, rows[len(rows)/2]
 	timeColumn := slices.IndexFunc(middle.Cells, isTimestamp)
 	for column, cell := range middle.Cells {
@@ -247,4 +240,13 @@ func cutCellUnits(rows []table.Row) map[cellPosition]string {
 		}
 	}
 	return units
+}
+
+// cutUnit splits a cell such as "5 kW". suffix is empty for any other cell.
+func cutUnit(cell string) (number, suffix string) {
+	match := amountPattern.FindStringSubmatchIndex(cell)
+	if match == nil || match[3] < len(cell) || !table.IsNumber(cell[:match[2]]) {
+		return cell, ""
+	}
+	return strings.TrimSpace(cell[:match[2]]), cell[match[2]:]
 }

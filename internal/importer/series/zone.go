@@ -144,11 +144,28 @@ func (l *layout) findZones(data table.Table) {
 		}
 	}
 	isLocal := strings.Contains(splitWords(l.getHeading(data, l.time)+" "+l.getHeading(data, l.clock)), "local")
-	if l.zone.hasOffset || len(l.zoneLabels) > 0 || l.marker >= 0 || isLocal {
+	hasMarker := hasCell(data, []int{l.marker}, func(cell string) bool { return cell != "" })
+	if l.zone.hasOffset || len(l.zoneLabels) > 0 || hasMarker || isLocal {
 		return
+	}
+	if len(l.unitRow.Cells) > 0 { // The header may be a title, and the row of units the header.
+		l.requireHeaderZones(data)
 	}
 	for _, row := range l.captions {
 		l.readCaptionZone(row)
+	}
+}
+
+// requireHeaderZones makes checkZoneLabels verify each zone that the header names above a column without times.
+func (l *layout) requireHeaderZones(data table.Table) {
+	for column, name := range data.Header.Cells {
+		switch cell, zone := data.Rows[0].GetCell(column), parseStatedZone(name); {
+		case canParseTimestamp(cell) || clockPattern.MatchString(cell):
+		case zone.hasOffset && utcWordPattern.MatchString(name):
+			l.ambiguousOffsets = append(l.ambiguousOffsets, captionOffset{data.Header.Line, name, zone})
+		case zone.label != "" && certainZonePattern.MatchString(name):
+			l.zoneLabels = append(l.zoneLabels, zone.label)
+		}
 	}
 }
 
