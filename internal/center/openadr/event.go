@@ -89,7 +89,7 @@ func (e *parsedEvent) listEndedSegments(action string, now fleet.UnixMilli) (end
 // addDuration returns the end of a period. Whole years and months follow the calendar.
 func addDuration(start fleet.UnixMilli, text string) (fleet.UnixMilli, error) {
 	parsed, err := duration.Parse(text)
-	if err != nil || text == "" || parsed.Negative {
+	if err != nil || !strings.ContainsAny(text, "0123456789") || parsed.Negative {
 		return 0, fmt.Errorf("duration is %.40q, expected a non-negative ISO 8601 duration", text)
 	}
 	const maxMonthCount = 12 * 1000
@@ -195,6 +195,11 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 	}
 	if len(e.segments) > 0 && lastEnd < e.end {
 		return errors.New("duration exceeds the intervals, and looping is not supported")
+	}
+	hasPayload := slices.ContainsFunc(e.Intervals, func(current interval) bool { return len(current.Payloads) > 0 })
+	hasDuration := slices.ContainsFunc(periods, func(whole segment) bool { return whole.start < whole.end })
+	if !hasPayload && len(e.ReportDescriptors) == 0 && (hasDuration || len(periods) == 0 && !e.isCancelled()) {
+		e.omissions = append(e.omissions, errors.New("the event has no interval with a payload, and requests no report"))
 	}
 	if unmappedType != "" {
 		e.omissions = append(e.omissions,

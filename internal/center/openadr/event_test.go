@@ -1,6 +1,7 @@
 package openadr
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,20 @@ func TestDateOnlyStartPackedValuesAndTruncation(t *testing.T) {
 	require.NoError(t, err)
 	expected := []segment{{start: 5, end: 1_800_005, value: 1}, {start: 1_800_005, end: 2_700_005, value: 2}}
 	require.Equal(t, expected, parsed.segments[client.OpenADRDayAheadPrice])
+}
+
+func TestEventWithoutPayloadsOrWithAnEmptyDurationHasAProblem(t *testing.T) {
+	const period = `"intervalPeriod":{"start":"2027-01-01T00:00:00Z","duration":"PT1H"}`
+	for text, expectedCount := range map[string]int{
+		period: 1, period + `,"intervals":[{"payloads":[]}]`: 1, period + `,"reportDescriptors":[{}]`: 0,
+		`"intervalPeriod":{"start":"0001-01-01","duration":"PT0S"}`: 0,
+	} {
+		parsed, err := parseEvent(openadrstate.Event{JSON: "{" + text + "}"}, priceMappings)
+		require.NoError(t, err, text)
+		require.Len(t, parsed.omissions, expectedCount, text)
+	}
+	_, err := parseEvent(openadrstate.Event{JSON: strings.Replace(truncatedEvent, "PT1H", "PT", 1)}, priceMappings)
+	require.ErrorContains(t, err, `duration is "PT"`)
 }
 
 func FuzzParseEvent(f *testing.F) {
