@@ -28,11 +28,14 @@ type curvePoint struct {
 	lag Energy
 	// maxRemainder is the energy that the registers with a lag can hold below their resolution.
 	maxRemainder units.WattHours
+	// lowCharging bounds the energy of a charging power below minLaggingPower that the register has yet to show.
+	lowCharging units.WattHours
 	// batteryPower is power, but includes what an island takes.
 	batteryPower units.Watts
 }
 
-// meterPass holds successive points whose times ascend. Only hasSlowRegister and estimateLags accept steps back.
+// meterPass holds successive points whose times ascend. Only hasSlowRegister, estimateLags and boundLowCharging
+// accept steps back.
 type meterPass []curvePoint
 
 // meterCurve holds the points of one site near one TotalInterval. rows and totals are reused memory.
@@ -105,6 +108,7 @@ func (c *meterCurve) buildPasses(lagSearchEnd int64) (mayHaveLag bool) {
 	if hasSlowRegister { // An update stays pending across a step back.
 		meterPass(c.points).estimateLags(lagSearchEnd)
 	}
+	hasLowCharging := meterPass(c.points).boundLowCharging()
 	c.passes = c.passes[:0]
 	for first, end := 0, 1; first < len(c.points); first, end = end, end+1 {
 		for end < len(c.points) && c.points[end].time >= c.points[end-1].time {
@@ -120,7 +124,7 @@ func (c *meterCurve) buildPasses(lagSearchEnd int64) (mayHaveLag bool) {
 		pass.sumEnergies()
 		c.passes = append(c.passes, pass)
 	}
-	return hasSlowRegister || slices.ContainsFunc(c.passes, meterPass.mayHaveLag)
+	return hasSlowRegister || hasLowCharging || slices.ContainsFunc(c.passes, meterPass.mayHaveLag)
 }
 
 func (p meterPass) sumEnergies() {

@@ -10,6 +10,8 @@ import (
 const (
 	// minLaggingPower exceeds the idle consumption that an inverter may report as power and leave out of its registers.
 	minLaggingPower = units.Kilowatt
+	// minMeasuredPower yields about registerResolution in lagSearchMargin. A lower power counts as a sensor's offset.
+	minMeasuredPower units.Watts = 10
 	// lagSearchMargin is the time around a TotalInterval in which the updates of a slow register are searched.
 	lagSearchMargin = 15 * time.Minute
 	// lagErrorDivisor is the ratio of an integral of measured power to the bound on its error.
@@ -30,8 +32,9 @@ func (d registerDirection) selectRegister(energy *Energy) *units.WattHours {
 	return &energy.Discharged
 }
 
+// getPower omits a charging power that may be idle consumption. boundLowCharging covers that.
 func (d registerDirection) getPower(point *curvePoint) units.Watts {
-	if power := point.batteryPower * units.Watts(d); power >= minLaggingPower {
+	if power := point.batteryPower * units.Watts(d); power >= minLaggingPower || d > 0 && power >= minMeasuredPower {
 		return power
 	}
 	return 0
@@ -72,11 +75,14 @@ func (p meterPass) getSampledDuration(index int) time.Duration {
 }
 
 // hasUnregisteredPower takes points with one value of the register. It reports whether the battery ran in direction from
-// one of them to the next.
+// one of them to the next, or at one between two others.
 func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	var energyWh float64
 	for index := 1; index < len(p); index++ {
 		energyWh += p.integrateLeastPower(direction, index)
+		if index+1 < len(p) && direction.getPower(&p[index-1]) == 0 && direction.getPower(&p[index+1]) == 0 {
+			energyWh += min(p.integratePower(direction, index), p.integratePower(direction, index+1))
+		}
 	}
 	return energyWh > float64(registerResolution)
 }
@@ -195,16 +201,44 @@ func (p meterPass) estimateLags(searchEnd int64) {
 	}
 }
 
+// boundLowCharging sets each point's lowCharging, and reports whether one is positive. A charging power below
+// minLaggingPower may be a trade or idle consumption, so it is no lag. It counts here if it is over twice the lowest
+// consumption in p.
+func (p meterPass) boundLowCharging() (hasLowCharging bool) {
+	idlePower := minLaggingPower
+	for index := range p {
+		if power := p[index].batteryPower; power < minMeasuredPower {
+			idlePower = min(idlePower, max(-power, 0))
+		}
+	}
+	var energyWh float64
+	for index := 1; index < len(p); index++ {
+		if p[index].registers.Charged != p[index-1].registers.Charged {
+			energyWh = 0
+			continue
+		}
+		if power := -p[index].batteryPower; 2*idlePower+minMeasuredPower <= power && power < minLaggingPower {
+			energyWh += float64(power) * p.getSampledDuration(index).Hours()
+		}
+		if energyWh > float64(registerResolution) {
+			p[index].lowCharging, hasLowCharging = units.WattHours(energyWh)+registerResolution, true
+		}
+	}
+	return hasLowCharging
+}
+
 // boundLagError returns the uncertainty that lags give a time just before the point at index. Besides the error of the
 // power, a step may lie anywhere between two readings, and a register's remainder may have any value.
 func (p meterPass) boundLagError(index int) units.WattHours {
 	lag := p[index-1].lag.computeMax(p[index].lag)
+	lowCharging := max(p[index-1].lowCharging, p[index].lowCharging)
 	if lag == (Energy{}) {
-		return 0
+		return lowCharging
 	}
 	peakPower, maxRemainder := p[index].batteryPower.Abs(), max(p[index-1].maxRemainder, p[index].maxRemainder)
 	for index--; index >= 0 && p[index].lag != (Energy{}); index-- {
 		peakPower = max(peakPower, p[index].batteryPower.Abs())
 	}
-	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + maxRemainder + 1
+	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + maxRemainder +
+		lowCharging + 1
 }

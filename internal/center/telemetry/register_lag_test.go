@@ -166,3 +166,48 @@ func TestCoarseAndSlowRegisterIsSettledWithinItsUncertainty(t *testing.T) {
 		}
 	}
 }
+
+// readRunEnergy runs a battery at power from 221 s to endSeconds. It reports idlePower otherwise, which its registers
+// omit. They are updated once in each updateSeconds. It returns the settled energy of the run, and its uncertainty.
+func readRunEnergy(t *testing.T, power, idlePower units.Watts, endSeconds, updateSeconds int64,
+) (energy, uncertainty units.WattHours) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		reading.Power = idlePower
+		if 221 < second && second < endSeconds {
+			reading.Power = power
+		}
+		elapsed := time.Duration(units.LimitAmount(second-second%updateSeconds-221, endSeconds-221)) * time.Second
+		reading.Charged, reading.Discharged = max(-power, 0).For(elapsed), max(power, 0).For(elapsed)
+	})
+	values, err := s.readMeter(0, []int64{startUnixMilli + 221_000, startUnixMilli + 1000*endSeconds})
+	require.NoError(t, err)
+	uncertainty = values[0].Gap.Energy + values[1].Gap.Energy
+	require.Equal(t, uncertainty == 0, values[1].IsCompleteSince(values[0]))
+	return values[1].Net - values[0].Net, uncertainty
+}
+
+func TestLowPowerBetweenTwoUpdatesIsSettledWithinItsUncertainty(t *testing.T) {
+	for _, idlePower := range []units.Watts{0, -60} {
+		energy, _ := readRunEnergy(t, 900, idlePower, 281, 180)
+		require.InDelta(t, 15, int64(energy), 1)
+		energy, uncertainty := readRunEnergy(t, -900, idlePower, 281, 180)
+		require.InDelta(t, -15, int64(energy), float64(uncertainty))
+		require.Less(t, int64(uncertainty), int64(20))
+	}
+}
+
+func TestIdleConsumptionLeavesAFastRegisterComplete(t *testing.T) {
+	for _, power := range []units.Watts{-360_000, -900, 900, 360_000} {
+		energy, uncertainty := readRunEnergy(t, power, -300, 281, 2)
+		require.InDelta(t, int64(power/60), int64(energy), 1)
+		require.Zero(t, uncertainty, "%d W", power)
+	}
+}
+
+func TestRunWithOneReadingBetweenTwoUpdatesIsSettled(t *testing.T) {
+	for _, power := range []units.Watts{-360_000, 360_000} {
+		energy, uncertainty := readRunEnergy(t, power, 0, 223, 60)
+		require.EqualValues(t, power.For(2*time.Second), energy)
+		require.Positive(t, uncertainty)
+	}
+}
