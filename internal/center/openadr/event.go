@@ -199,7 +199,10 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 	hasPayload := slices.ContainsFunc(e.Intervals, func(current interval) bool { return len(current.Payloads) > 0 })
 	hasDuration := slices.ContainsFunc(periods, func(whole segment) bool { return whole.start < whole.end })
 	if !hasPayload && len(e.ReportDescriptors) == 0 && (hasDuration || len(periods) == 0 && !e.isCancelled()) {
-		e.omissions = append(e.omissions, errors.New("the event has no interval with a payload, and requests no report"))
+		e.omissions = append(
+			e.omissions,
+			errors.New("the event has no interval with a payload, and requests no report"),
+		)
 	}
 	if unmappedType != "" {
 		e.omissions = append(e.omissions,

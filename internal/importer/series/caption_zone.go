@@ -134,7 +134,8 @@ func isEventZone(prefix, suffix string, cells []string) bool {
 	endsClause := strings.IndexAny(suffix, ",;|") == 0 || strings.HasPrefix(suffix, ". ") ||
 		strings.HasPrefix(suffix, " - ") ||
 		slices.ContainsFunc(cells, func(cell string) bool { return strings.HasSuffix(cell, clock) })
-	return eventClausePattern.MatchString(prefix) && (captionEndPattern.MatchString(suffix) || clock != "" && endsClause)
+	return eventClausePattern.MatchString(prefix) &&
+		(captionEndPattern.MatchString(suffix) || clock != "" && endsClause)
 }
 
 // findZoneName returns the text that caption calls a time zone, if parseStatedZone cannot read it.

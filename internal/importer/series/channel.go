@@ -137,7 +137,10 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 	if !isOneChannel(names, exports) {
 		return nil, nil, newColumnError(data.Header, exports, "--load-column and --export-column")
 	}
-	column := max(findUncertainFlow(names, candidates, slices.Concat(imports, exports)), findOmittedFlow(names, directions))
+	column := max(
+		findUncertainFlow(names, candidates, slices.Concat(imports, exports)),
+		findOmittedFlow(names, directions),
+	)
 	if column >= 0 {
 		return nil, nil, fmt.Errorf("column %d, %.60q, may not be a metered import or export; set --load-column, "+
 			"and --export-column if there is one", column+1, data.Header.GetCell(column))

@@ -236,7 +236,8 @@ func isWideTitle(row, laterRow, dataRow table.Row) bool {
 		return timeColumnPattern.MatchString(name) && !strings.Contains(name, "zone")
 	}
 	width := countFilledCells(laterRow)
-	return countFilledCells(row) > width && width >= countFilledCells(dataRow) && namesTimes(laterRow) && !namesTimes(row)
+	return countFilledCells(row) > width && width >= countFilledCells(dataRow) && namesTimes(laterRow) &&
+		!namesTimes(row)
 }
 
 // hasValue reports whether row has a number, or a number with a unit beside what may be an invalid time.
@@ -246,7 +247,8 @@ func hasValue(row table.Row) bool {
 		return suffix != ""
 	})
 	return slices.ContainsFunc(row.Cells, table.IsNumber) ||
-		index >= 0 && slices.ContainsFunc(slices.Concat(row.Cells[:index], row.Cells[index+1:]), partialTimePattern.MatchString)
+		index >= 0 &&
+			slices.ContainsFunc(slices.Concat(row.Cells[:index], row.Cells[index+1:]), partialTimePattern.MatchString)
 }
 
 func isFooter(row table.Row) bool {
