@@ -143,7 +143,8 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.Power += status.Power
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
-		if view.State.Ledger.Rows[index].Service != escrow.OutOfService {
+		isTrading := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault) == 0
+		if isTrading && view.State.Ledger.Rows[index].Service != escrow.OutOfService {
 			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 		}
 	}

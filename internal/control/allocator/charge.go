@@ -67,3 +67,12 @@ func (s *Site) GetCoverage() units.WattHours {
 		return 0
 	}
 }
+
+// GetRetainedShare returns the part of Confirmed that must leave the site, but that no floor needs yet, as in a drain.
+// It covers the commitment until unsold charge replaces it (D1).
+func (s *Site) GetRetainedShare() units.WattHours {
+	if s.State != Active || s.FloorsExceedCapacity {
+		return 0
+	}
+	return max(s.Confirmed-max(s.Limit, 0), 0)
+}

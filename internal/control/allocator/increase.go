@@ -69,9 +69,11 @@ func increaseForCommitment(sites []Site, r Requirement, grants []units.WattHours
 	// While charge is short, a share follows it in steps of 0.1% of Limit.
 	const stepDivisor = 1000
 	headrooms, soldHeadrooms := make([]units.WattHours, len(sites)), make([]units.WattHours, len(sites))
-	deficit, headroomSum := r.Commitment, units.WattHours(0)
+	var headroomSum, retained units.WattHours
+	deficit := r.Commitment
 	for index := range sites {
 		coverage := sites[index].GetCoverage()
+		retained += sites[index].GetRetainedShare()
 		headrooms[index] = max(coverage-grants[index], 0)
 		deficit -= coverage - headrooms[index]
 		headroomSum += headrooms[index]
@@ -81,7 +83,7 @@ func increaseForCommitment(sites []Site, r Requirement, grants []units.WattHours
 		}
 	}
 	unsoldSum := units.ReduceProportionally(headrooms, deficit)
-	units.ReduceProportionally(soldHeadrooms, deficit-unsoldSum)
+	units.ReduceProportionally(soldHeadrooms, deficit-unsoldSum-retained)
 	// No site charges for an active commitment that the headrooms cover, so they must complete it whatever their size.
 	activeDeficit := deficit - (r.Commitment - r.ActiveCommitment)
 	completesBound := deficit <= headroomSum || 0 < activeDeficit && activeDeficit <= headroomSum

@@ -73,7 +73,9 @@ func readCapability(read func(func(*View)), countsSilentShares bool) (*capabilit
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			sites = view.appendSupply(sites, index)
 			if row := &view.State.Ledger.Rows[index]; row.Counted && view.Records[index].IsReachable(view.Now) {
-				reserve.Pending -= row.Delivery.ComputeReserve(row.Granted)
+				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
+				site := view.describeShare(index, false, lease.ReportInterval)
+				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
 			} else if row.Counted {
 				silentReserve += row.Delivery.ComputeReserve(row.Granted)
 			}
@@ -107,6 +109,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 	floor, present := v.computeRaisedFloor(index, reserve), v.computeRaisedFloor(index, row.ClientReserve)
 	guard := max(v.predictRestLevel(index)-present, 0)
 	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
+	delivery := v.getInstalledDelivery(index)
 	site := capability.Site{
 		Index:         index,
 		Region:        row.Region,
@@ -115,7 +118,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		Floor:         floor + guard,
 		Share:         max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
 		Efficiency:    terms.Efficiency,
-		ShareHeadroom: max(row.Delivery.AddLoss(row.GetReserveLimit(accounting))-row.Granted, 0),
+		ShareHeadroom: max(delivery.AddLoss(delivery.ComputeReserve(row.GetShareLimit(accounting)))-row.Granted, 0),
 		Power:         lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
 		Import:        terms.Import,
 		Export:        terms.Export,
