@@ -83,7 +83,9 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	savedEnd := t.getRaiseEnd(index, regular, reported)
 	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
 	isSavedTarget := reported == site.RaiseTarget && (raise.Until <= t.command.Time || raise.Until == savedEnd)
-	if reported != saved.ClientReserve && !isSavedTarget || outlastsSavedRaises {
+	isSavedStep := t.hasRevision1() && raise.Until != 0 && raise.Until == savedEnd &&
+		reported <= t.GetHighestClaimedReserve(index)
+	if reported != saved.ClientReserve && !isSavedTarget && !isSavedStep || outlastsSavedRaises {
 		regular = max(regular, reported)
 	}
 	site.TemporaryReserve, site.RecoveredRaise = row.ClientReserve-regular, lease.TemporaryRaise{}

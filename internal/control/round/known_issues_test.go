@@ -33,22 +33,6 @@ func TestKnownIssueCallForWholeCommitmentLacksUnstatedSelfDischarge(t *testing.T
 	})
 }
 
-// The small battery's reserve matches no saved level, so it is adopted as a lost raise, which EndRaise does not end.
-func TestKnownIssueEndRaiseKeepsTheRecoveredStepOfASavedRaise(t *testing.T) {
-	f := newSmallBatteryFleet(t)
-	raise := f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Hour), "").Raise
-	snapshot := f.State.EncodeSnapshot()
-	f.advanceTime(5 * time.Second)
-	f.recoverFrom(snapshot)
-	f.assertReservePercents(50, 75)
-	f.assertOutcome(fleet.Change{EndRaise: raise}, "")
-	f.confirmCommitment()
-	require.Equal(t, testCapacity/5, f.State.Ledger.Rows[1].ClientReserve, "client reserve of site 1")
-	expectedfailure.Run(t, "client reserve of site 0", func(t require.TestingT) {
-		require.Equal(t, testCapacity/5, f.State.Ledger.Rows[0].ClientReserve, "client reserve of site 0")
-	})
-}
-
 func TestKnownIssueEarlierControllerLosesARegularReserveAtTheLevelOfARaise(t *testing.T) {
 	f := newTestFleet(t)
 	raise := f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Hour), "").Raise

@@ -371,3 +371,17 @@ func TestNoSiteChargesAfterARestoreDuringACall(t *testing.T) {
 	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
 	require.Zero(t, m.State.Ledger.GetDeficit())
 }
+
+// The small battery's reserve matches no saved level, but its end is that of the saved raise.
+func TestEndRaiseReleasesTheRecoveredStepOfASavedRaise(t *testing.T) {
+	f := newSmallBatteryFleet(t)
+	raise := f.assertOutcome(newRaiseChange(75, f.getTime().Wall, time.Hour), "").Raise
+	snapshot := f.State.EncodeSnapshot()
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.assertReservePercents(50, 75)
+	f.assertOutcome(fleet.Change{EndRaise: raise}, "")
+	f.confirmCommitment()
+	require.Equal(t, testCapacity/5, f.State.Ledger.Rows[1].ClientReserve, "client reserve of site 1")
+	require.Equal(t, testCapacity/5, f.State.Ledger.Rows[0].ClientReserve, "client reserve of site 0")
+}
