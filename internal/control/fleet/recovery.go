@@ -135,12 +135,11 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 	return result
 }
 
-// updateEnvelopeRaise may run only in an entry that gives the site's envelope a new version. Once the fleet has had a
-// raise, every envelope states its regular reserve, so that a recovery cannot take that for the level of a saved raise.
+// updateEnvelopeRaise may run only in an entry that gives the site's envelope a new version. Every envelope states
+// its regular reserve, so that a recovery cannot take that for the level of a saved raise.
 func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
 	raise := t.describeRaises(index)
-	statesRegularReserve := t.Raises.IsUsed() && t.hasRevision1()
-	if raise.Until == 0 && !statesRegularReserve || !t.HasVersion4() {
+	if raise.Until == 0 && !t.hasRevision1() || !t.HasVersion4() {
 		raise = lease.TemporaryRaise{}
 	}
 	t.Sites[index].EnvelopeRaise = raise

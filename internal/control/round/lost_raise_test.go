@@ -133,3 +133,18 @@ func TestEndedRaiseDoesNotBlockTheCommitmentAfterARecovery(t *testing.T) {
 	require.Equal(t, 2*testCommitment, f.State.Ledger.ActiveCommitment)
 	require.NoError(t, f.State.Ledger.CheckInvariants())
 }
+
+func TestSecondRecoveryKeepsARegularReserveThatReplacedARecoveredRaise(t *testing.T) {
+	f := newTestFleet(t)
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+	f.advanceTime(5 * time.Second)
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	snapshot = f.State.EncodeSnapshot()
+	f.assertOutcome(newReserveChange(70, "site-0"), "")
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	f.advanceTime(time.Minute)
+	f.assertReservePercents(70, 20)
+}
