@@ -10,6 +10,6 @@ A model's review of the documents listed these as broken promises.
   the sale first.
 - **A raised commitment stayed pending under a continuous order (fixed).** It took all free charge, but bought no energy
   against the order. After 12 hours its charging now overrides orders, and admission plans for that. It exceeds demand limits
-  no more than before, and an outstanding refill comes first. The time is saved from revision 1 of cluster version 4.
+  no more than before, and an outstanding refill comes first. The time is saved from cluster version 5.
   `TestRaisedCommitmentIsReachedUnderAContinuousOrder`. The cost is that `zephra verify` would report that charging in a
   scenario of over 12 hours. A used contingency ranks below orders by design.

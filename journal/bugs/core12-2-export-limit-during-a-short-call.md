@@ -4,7 +4,7 @@
 
 **Cause.** The check asked whether the site could export its release within the contract's call duration, not within the call.
 
-**Fix.** It also uses the time in which the active calls deliver their release (revision 1 of cluster version 4).
+**Fix.** It also uses the time in which the active calls deliver their release (cluster version 5).
 
 **Test.** `TestExportLimitMustLeaveTheReleaseDeliverableWithinTheCall`.
 

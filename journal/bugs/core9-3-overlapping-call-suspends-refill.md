@@ -9,7 +9,7 @@ and overrides orders as soon as the calls end.
 
 A call that ended before that deadline still moved it (fixes10c-4), by 40 s for a 40 s overlap on real processes. The end of
 the last call now gives each overlapped call its own part, with its own time for overriding orders
-(`TestRefillOfAnOverlappedCallOverridesOrdersByItsOwnDeadline`, revision 1 of cluster version 4).
+(`TestRefillOfAnOverlappedCallOverridesOrdersByItsOwnDeadline`, cluster version 5).
 
 **Still open.** The commitment does not return during the other call. Without free charge that is impossible: a call needs
 the fleet to export, and a refill needs it to import.

@@ -12,4 +12,4 @@ processes, the call delivered 582 of 675 kWh. It now delivers all of it.
 **Test.** `TestDrainingSiteDeliversTheReleaseOfACall`.
 
 **Cost.** Work on such a site waits until the calls have ended. That was already so for a site that kept a part of its share.
-The rule is part of [revision 1](../../docs/formats.md#the-cluster-version) of cluster version 4.
+The rule is part of [cluster version 5](../../docs/formats.md#the-cluster-version).

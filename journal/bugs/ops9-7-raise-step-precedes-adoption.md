@@ -14,4 +14,4 @@
   A level that the raise does not claim yet may be a lost raise, so it stays until its end.
 - **Test:** `TestEndRaiseReleasesTheRecoveredStepOfASavedRaise`.
 - **Cost:** A lost raise with a lower level and exactly the same end now ends with the saved one. At a site that had
-  reached the saved target, that was already so. The rule is part of revision 1 of cluster version 4.
+  reached the saved target, that was already so. The rule is part of cluster version 5.

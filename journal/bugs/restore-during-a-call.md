@@ -12,4 +12,4 @@ raises the shares over the charge that is present, and the rest shows as a defic
 **Test.** `TestNoSiteChargesAfterARestoreDuringACall`.
 
 **Cost.** That deficit lasts until the call ends. The call still gets no share before `commitment set`. The rule is part of
-revision 1 of cluster version 4.
+cluster version 5.

@@ -29,7 +29,7 @@ type CallRound struct {
 	// IsInSplit marks a release that needs StandbyContract.AllowsCallInSplit, which can change while it is in flight.
 	IsInSplit bool
 	// SpendsOnlyRelease makes a first round in a deficit lower the commitment by no more than the shares. Otherwise a
-	// partial release could end the deficit, and the rest would need a new one (P2). It needs cluster version 4.
+	// partial release could end the deficit, and the rest would need a new one (P2). It needs cluster version 5.
 	SpendsOnlyRelease bool
 }
 

@@ -151,7 +151,7 @@ func (t *transaction) addOverlappedRefills() {
 // addPrecedingRefills adds a part for each overlapped call whose own deadline precedes lastDeadline, in the entry that
 // has ended the last call. uncalled is the commitment that the calls have left.
 func (t *transaction) addPrecedingRefills(lastDeadline UnixMilli, uncalled units.WattHours) {
-	if !t.hasRevision1() {
+	if !t.HasVersion5() {
 		return
 	}
 	closed, isAdded := t.Calls.listLastJoined(), false

@@ -52,8 +52,6 @@ type Command struct {
 	IsTargetChangeDue bool
 	// ClusterVersion, if it is higher than the state's, raises it before the rest of the command is applied.
 	ClusterVersion ClusterVersion
-	// RulesRevision does the same for State.RulesRevision. It needs cluster version 4.
-	RulesRevision uint32
 
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]

@@ -49,7 +49,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if command.Kind >= KindCount {
 		return nil, fmt.Errorf("%w: unknown command kind %d", codec.ErrMalformed, command.Kind)
 	}
-	if err := command.ClusterVersion.checkSupport(command.RulesRevision); err != nil {
+	if err := command.ClusterVersion.checkSupport(); err != nil {
 		return nil, err
 	}
 	if requests == "" {
@@ -102,7 +102,6 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 56, &c.SilentSites, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
-	codec.Uint(coder, 65, &c.RulesRevision)
 	codec.Struct(coder, 70, c, codeCompactLists)
 }
 

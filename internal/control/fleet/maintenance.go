@@ -124,7 +124,7 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 // finishDraining takes a site out of service once its share has moved and the active calls have no released energy left
 // there (D5). It reports whether it did.
 func (s *State) finishDraining(site units.SiteIndex) bool {
-	holdsRelease := s.hasRevision1() && s.getMaxSiteRelease(site) > 0
+	holdsRelease := s.HasVersion5() && s.getMaxSiteRelease(site) > 0
 	return !holdsRelease && s.Ledger.FinishDraining(site)
 }
 

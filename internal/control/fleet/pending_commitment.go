@@ -10,7 +10,7 @@ import (
 const MaxCommitmentWait = 12 * time.Hour
 
 // PendingCommitment is the oldest raise of the commitment that is not yet active. It is zero without one, and before
-// revision 1 of cluster version 4.
+// cluster version 5.
 type PendingCommitment struct {
 	Commitment units.WattHours
 	// OverridesAt is the time from which its charging takes precedence over orders.
@@ -22,7 +22,7 @@ func (t *transaction) updatePendingCommitment() {
 	pending, commitment := &t.PendingCommitment, t.Ledger.Policy.Commitment
 	reached := t.Ledger.ActiveCommitment + t.GetCalledEnergy()
 	switch {
-	case !t.hasRevision1() || reached >= commitment:
+	case !t.HasVersion5() || reached >= commitment:
 		*pending = PendingCommitment{}
 	case reached >= pending.Commitment:
 		*pending = PendingCommitment{commitment, t.command.Time.Add(MaxCommitmentWait)}

@@ -195,7 +195,7 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
 	for _, index := range raise.Sites {
-		if t.hasRevision1() || t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index) {
+		if t.HasVersion5() || t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index) {
 			t.markEndedRaiseHeld(index)
 		}
 	}

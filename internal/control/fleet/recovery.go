@@ -61,7 +61,7 @@ func (t *transaction) applyAdoptions() {
 func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, heldBase units.WattHours) {
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
 	saved, regular, savedRaise := *row, t.GetRegularReserve(index), t.describeRaises(index)
-	if t.hasRevision1() && t.Calls.GetActive() != nil {
+	if t.HasVersion5() && t.Calls.GetActive() != nil {
 		// A lost entry may have released the share, and the site would charge for it against the call.
 		t.Ledger.DiscardSavedShare(index)
 	}
@@ -71,7 +71,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	}
 	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
 	raise, reported := enforced.Raise, enforced.ClientReserve
-	if raise.Until == 0 && site.RecoveredRaise.Until != 0 && t.hasRevision1() {
+	if raise.Until == 0 && site.RecoveredRaise.Until != 0 && t.HasVersion5() {
 		// An earlier recovery explains the saved reserve.
 		raise.Until = site.RecoveredRaise.Until
 		if reported != saved.ClientReserve {
@@ -83,7 +83,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	savedEnd := t.getRaiseEnd(index, regular, reported)
 	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
 	isSavedTarget := reported == site.RaiseTarget && (raise.Until <= t.command.Time || raise.Until == savedEnd)
-	isSavedStep := t.hasRevision1() && raise.Until != 0 && raise.Until == savedEnd &&
+	isSavedStep := t.HasVersion5() && raise.Until != 0 && raise.Until == savedEnd &&
 		reported <= t.GetHighestClaimedReserve(index)
 	if reported != saved.ClientReserve && !isSavedTarget && !isSavedStep || outlastsSavedRaises {
 		regular = max(regular, reported)
@@ -92,7 +92,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	if raise.Until != 0 && raise.RegularReserve < regular {
 		site.RecoveredRaise = raise
 	}
-	if raise.Until != 0 && raise.Until <= t.command.Time && t.hasRevision1() {
+	if raise.Until != 0 && raise.Until <= t.command.Time && t.HasVersion5() {
 		t.markEndedRaiseHeld(index)
 	}
 }
@@ -139,7 +139,7 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 // its regular reserve, so that a recovery cannot take that for the level of a saved raise.
 func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
 	raise := t.describeRaises(index)
-	if raise.Until == 0 && !t.hasRevision1() || !t.HasVersion4() {
+	if raise.Until == 0 && !t.HasVersion5() || !t.HasVersion4() {
 		raise = lease.TemporaryRaise{}
 	}
 	t.Sites[index].EnvelopeRaise = raise

@@ -58,7 +58,7 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 		}
 	}
 	missing := t.computeMissingCapacity()
-	if t.AwaitsCommitment && update.Commitment != nil && t.hasRevision1() { // This change releases the ended raises.
+	if t.AwaitsCommitment && update.Commitment != nil && t.HasVersion5() { // This change releases the ended raises.
 		missing -= t.computeReleasableCapacity(policy.Accounting)
 	}
 	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting

@@ -159,7 +159,7 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 		floors.clientReserve = max(regular, row.ClientReserve)
 	} else if update.ClientReserve != nil {
 		reached := s.Sites[index].RaiseTarget
-		if s.Sites[index].TemporaryReserve == 0 && s.hasRevision1() { // No raise has needed the previous reserve yet.
+		if s.Sites[index].TemporaryReserve == 0 && s.HasVersion5() { // No raise has needed the previous reserve yet.
 			reached = s.GetHighestClaimedReserve(index)
 		}
 		floors.clientReserve = max(regular, min(row.ClientReserve, reached))

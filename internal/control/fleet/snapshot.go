@@ -74,7 +74,7 @@ func decodeSnapshot(decoder *gob.Decoder) (*State, error) {
 	if len(unknownFields) > 0 {
 		return nil, fmt.Errorf("unknown fields %q; upgrade this program", unknownFields)
 	}
-	return state, state.ClusterVersion.checkSupport(state.RulesRevision)
+	return state, state.ClusterVersion.checkSupport()
 }
 
 // Clone returns a copy that shares no memory with s.

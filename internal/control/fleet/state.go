@@ -100,8 +100,6 @@ type Rebalance struct {
 type State struct {
 	// ClusterVersion is the highest version that every member has been known to support (R4).
 	ClusterVersion ClusterVersion
-	// RulesRevision is the highest revision that an entry has named. See SupportedRevision.
-	RulesRevision uint32
 	// Version holds the recovery epoch and the applied log index.
 	Version lease.Version
 	Ledger  escrow.Ledger

@@ -30,7 +30,7 @@ func (s *State) reducesDelivery(update *commercial.TermsUpdate, site units.SiteI
 // active calls end. They can be much shorter than the call duration.
 func (s *State) computeLateRelease(next commercial.Terms, site units.SiteIndex) units.WattHours {
 	release := s.getMaxSiteRelease(site)
-	if release == 0 || !s.hasRevision1() {
+	if release == 0 || !s.HasVersion5() {
 		return 0
 	}
 	var released units.WattHours

@@ -13,7 +13,7 @@ const (
 	// MinWritableVersion is the lowest version for which this program can write entries.
 	MinWritableVersion ClusterVersion = 2
 	// SupportedVersion is the highest version that this program can apply.
-	SupportedVersion ClusterVersion = 4
+	SupportedVersion ClusterVersion = 5
 )
 
 // HasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
@@ -23,19 +23,14 @@ func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
 // HasVersion4 is HasVersion3 for cluster version 4.
 func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
 
-// SupportedRevision is the newest revision of the rules of cluster version 4. The leader puts it into its first entries,
-// so that earlier entries of that version keep their effect.
-const SupportedRevision = 1
+// HasVersion5 is HasVersion3 for cluster version 5.
+func (s *State) HasVersion5() bool { return s.ClusterVersion >= 5 }
 
-// hasRevision1 is HasVersion3 for revision 1 of cluster version 4.
-func (s *State) hasRevision1() bool { return s.RulesRevision >= 1 }
-
-// IsUpgrading reports whether a voter may still run an earlier release. A new cluster starts at SupportedVersion.
+// IsUpgrading reports whether a voter may still run a version before 4. A new cluster starts at SupportedVersion.
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.HasVersion4() }
 
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
-	s.RulesRevision = max(s.RulesRevision, command.RulesRevision)
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
 	}
@@ -44,10 +39,7 @@ func (s *State) raiseClusterVersion(command *Command) {
 	}
 }
 
-func (v ClusterVersion) checkSupport(revision uint32) error {
-	if revision > SupportedRevision {
-		return fmt.Errorf("rules revision is %d, and this program supports at most %d", revision, SupportedRevision)
-	}
+func (v ClusterVersion) checkSupport() error {
 	if v > SupportedVersion {
 		return fmt.Errorf("cluster version is %d, and this program supports at most %d", v, SupportedVersion)
 	}

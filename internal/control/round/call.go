@@ -63,7 +63,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		check := state.check
 		round.Spends = l.planRelease(view, supply, command)
 		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
-		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.HasVersion4()
+		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.HasVersion5()
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.

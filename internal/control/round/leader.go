@@ -200,8 +200,5 @@ func newCommand(kind fleet.Kind, view *View) *fleet.Command {
 		held := view.HeldStep.Round(time.Millisecond)
 		command.ClockSteps = fleet.ClockSteps{Accepted: view.State.Calendar.AcceptedSteps, Held: held}
 	}
-	if view.State.HasVersion4() && view.State.RulesRevision < fleet.SupportedRevision {
-		command.RulesRevision = fleet.SupportedRevision
-	}
 	return command
 }

@@ -49,3 +49,11 @@ func TestNewOrUpgradedClusterWaitsForNoMember(t *testing.T) {
 		require.Equal(t, fleet.SupportedVersion, replica.State.ClusterVersion)
 	}
 }
+
+func TestVersion4ClusterGetsNoNewerEntry(t *testing.T) {
+	replica, at := startLeaderOfVersion(4), contact.Time{Now: 1, Wall: time.Unix(1, 0)}
+	replica.Submit(fleet.Change{Key: "order", PlaceOrder: &fleet.OrderRequest{}})
+	replica.Apply(1, 1, replica.Plan(at).Commands[0], at.Now)
+	require.False(t, replica.State.HasVersion5())
+	require.Equal(t, []units.NodeID{2, 3}, replica.GetView(at).OutdatedVoters)
+}
