@@ -12,6 +12,8 @@
   The scenario and the checker are unchanged.
 - **Failed attempt.** The first version moved what the present charge could not hold. That amount grows while the site
   discharges, so the replacement never caught up. The amount is now fixed when the request arrives.
+- **Regression (fixes13a-5).** Other sites charged for the share of a raise that was then refused. A waiting raise now moves
+  its share only onto charge that is present: `TestRefusedRaiseMakesNoSiteCharge`.
 - **Designs that were not built.**
   - A confirmation before the site drops a recharge only moves the doubt to that message.
   - An earlier lowering alone only moves the doubt away from this scenario's cut.

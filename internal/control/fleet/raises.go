@@ -195,8 +195,11 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
 	for _, index := range raise.Sites {
-		if t.HasVersion5() || t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index) {
+		if site := &t.Sites[index]; t.HasVersion5() {
 			t.markEndedRaiseHeld(index)
+		} else if t.HasVersion4() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 {
+			site.HoldsEndedRaise = site.HoldsEndedRaise ||
+				t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index)
 		}
 	}
 }

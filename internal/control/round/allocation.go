@@ -56,6 +56,9 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 	sites := l.describeShares(view, requirement.IsSplit)
 	l.planCharging(view, sites, requirement)
+	if !requirement.IsSplit { // No site charges for a raise that may yet be refused.
+		l.displaceWaitingShares(sites)
+	}
 	command.RefillFullPowerTime = view.reviseRefill(command.Time)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index

@@ -51,7 +51,8 @@ func (l *leader) delayDisplacingRaises(view *View) {
 		if !raise.isQueued && (hasMoved || view.Now >= raise.dueAt) {
 			l.requests, raise.isQueued = append(l.requests, raise.request), true
 		}
-		if !hasMoved && view.Now < raise.dueAt.Add(shareMoveTimeout) {
+		isDecided := raise.isQueued && l.State.FindResult(&raise.request.Change) != nil
+		if !hasMoved && !isDecided && view.Now < raise.dueAt.Add(shareMoveTimeout) {
 			l.waitingRaises = append(l.waitingRaises, raise)
 		}
 	}

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -50,4 +51,18 @@ func (f *testFleet) commitRaise(change fleet.Change) {
 	f.commitCommand(command)
 	require.Nil(f.t, f.State.Results.Find(change.Key).Refusal)
 	f.advanceTime(testStep)
+}
+
+func TestRefusedRaiseMakesNoSiteCharge(t *testing.T) {
+	m := newTightModel(0)
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(m.State.Ledger.ShareCapacity * 99 / 100)})
+	m.runFor(5 * time.Hour)
+	require.Zero(t, m.sumPower((*modelSite).getPower))
+	m.submitChange(newReserveChange(60, "site-0"))
+	key := fmt.Sprint("key-", m.requestCount)
+	for range 6 {
+		m.runStep()
+		require.Zero(t, m.sumPower((*modelSite).getPower))
+	}
+	require.Equal(t, fleet.RefusedCapacity, m.State.Results.Find(key).Refusal.Code)
 }

@@ -59,9 +59,6 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		}
 		sites = append(sites, site)
 	}
-	if !isSplit {
-		l.displaceWaitingShares(sites)
-	}
 	l.allocation.sites, l.tasks.shareBuffer = sites, l.allocation.sites
 	l.addClaims(view, sites, isSplit)
 	return sites
