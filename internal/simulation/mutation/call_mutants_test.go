@@ -44,10 +44,17 @@ var callMutants = []mutant{
 	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
 		{"control/round/call.go", "supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false", ""},
 	}},
-	{"D5 orders take the called energy",
-		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"}, []replacement{
-			{"control/round/call.go", "!supply.excludeDeferredModes().canServeOrders(", "false && supply.canServeOrders("},
-		}},
+	{
+		"D5 orders take the called energy",
+		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"},
+		[]replacement{
+			{
+				"control/round/call.go",
+				"!supply.excludeDeferredModes().canServeOrders(",
+				"false && supply.canServeOrders(",
+			},
+		},
+	},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
 		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
 	}},
