@@ -16,13 +16,16 @@ from 32,000 had four missed targets before and three after, and no short sale. T
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.
 
-**A test that passed by luck.** The second test ran one seed, and 7 of its first 16 seeds missed its 1% by the links' jitter
-alone. It now bounds their mean, which is 1.003 with the fix and 1.072 without.
+**A test that passed by luck.** The second test ran one seed, and 7 of its first 16 seeds missed its 1%. It was changed to
+bound their mean, which a review found weaker. It now holds each of 16 seeds to 1% on links without jitter, with voters 0.2 and
+2 ms apart. Another test bounds the mean with jitter. Both fail without the fix. Jitter was not the only cause: see below.
 
 **Cost.** The one step has a larger brief error than a slice. During a call it left a catch-up running, so slices stay there.
 
 **Open.**
 
+- The entry that offsets a recharge's end follows the one that ends it. With voters 15 ms apart, a recharge of 10 times a sale's
+  power adds up to 2% to a sale of 28 s, even without jitter: `TestKnownIssueEndOfALargeRechargeIsOffsetOneEntryLate`. No fix was tried.
 - A step of 44 MW comes early at the end of a sale of 8 s, which lacks 1.2% by the samples and 0.8% exactly (30510).
   A site knows the time only to within its link's delay: `TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort`.
   In 16 seeds of that test, with round trips of 120 to 240 ms, the step came between 79 ms early and 110 ms late, and 24 ms
@@ -33,6 +36,6 @@ alone. It now bounds their mean, which is 1.003 with the fix and 1.072 without.
   names the sale: `TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin`.
 - The sale without an alarm (a-m 2, seed 32225 at 3c86fe0) was delivered. A call ran on and displaced a region's charge,
   which the check counted against the fleet's. The check now leaves out that charge while a call may run on:
-  `TestDisplacedRegionalChargeIsNoShortfallOfAFleetSale`.
+  `TestDisplacedRegionalChargeIsNoShortfallOfAFleetSale`. A second model found that sound.
 - The scenario of n-z 15 was not kept, and I could not reproduce its late alarm. With 96 to 106% of its energy left, a
   sale was delivered or named throughout (`TestSaleWithLittleSpareChargeIsDeliveredOrNamed`). No share moves in that test.

@@ -14,6 +14,8 @@ type host struct {
 	address    int
 	latency    time.Duration
 	wallOffset time.Duration
+	// hasFixedLatency removes the jitter of this host's links, which otherwise adds up to latency to each message.
+	hasFixedLatency bool
 	// cutUntil holds, by destination address, the end of the cut of outgoing traffic.
 	cutUntil    [maxHostCount]units.Instant
 	degradation degradation
@@ -48,7 +50,10 @@ func (s *simulation) findDegradation(from, to *host) *degradation {
 // drawArrival returns the arrival time of a message that is retransmitted until any cut has ended.
 func (s *simulation) drawArrival(from, to *host) units.Instant {
 	latency := max(from.latency, to.latency)
-	arrival := max(s.now, from.cutUntil[to.address]).Add(latency + s.drawDuration(latency))
+	if !from.hasFixedLatency && !to.hasFixedLatency {
+		latency += s.drawDuration(latency)
+	}
+	arrival := max(s.now, from.cutUntil[to.address]).Add(latency)
 	if degraded := s.findDegradation(from, to); degraded != nil {
 		return arrival.Add(s.drawDuration(degraded.maxDelay/20, degraded.maxDelay))
 	}

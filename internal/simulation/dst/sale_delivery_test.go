@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -82,8 +83,9 @@ func (r *marketRun) raiseFirstSite(until fleet.UnixMilli) {
 }
 
 // measureSalesBesideRecharge returns the delivered fraction of a sale, without margin at each end, in each of 16 seeds.
-// Until a raise ends, the second site offsets a recharge of 10 times the sale's power.
-func measureSalesBesideRecharge(t *testing.T, margin time.Duration) (fractions []float64) {
+// Until a raise ends, the second site offsets a recharge of 10 times the sale's power. A voterLatency other than 0
+// replaces the seed's, and removes the jitter of all links.
+func measureSalesBesideRecharge(t *testing.T, margin, voterLatency time.Duration) (fractions []float64) {
 	t.Helper()
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
 		if h.definition.ID == "site-1" {
@@ -92,6 +94,9 @@ func measureSalesBesideRecharge(t *testing.T, margin time.Duration) (fractions [
 	}
 	for seed := range uint64(16) {
 		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			for _, v := range s.voters {
+				v.latency, v.hasFixedLatency = cmp.Or(voterLatency, v.latency), voterLatency != 0
+			}
 			r := startSaleRun(s, 2, configure)
 			sale := r.sellUpTo(100*units.Kilowatt, 10*time.Second)
 			r.raiseFirstSite(sale.Start.Add(10 * time.Second))
@@ -104,19 +109,36 @@ func measureSalesBesideRecharge(t *testing.T, margin time.Duration) (fractions [
 	return fractions
 }
 
-// The links' jitter moves each seed by up to 3%. A dispatch that does not predict the end adds 7% to the mean.
+// A dispatch that does not predict the end adds over 4% to each seed.
 func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
+	for _, voterLatency := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond} {
+		for seed, fraction := range measureSalesBesideRecharge(t, time.Second, voterLatency) {
+			require.InDelta(t, 1, fraction, 0.01, "seed %d with a voter latency of %v", seed, voterLatency)
+		}
+	}
+}
+
+// Jitter delays the two sites' envelopes differently, which moves each seed by up to 2% in either direction.
+func TestSalesBesideARechargeAreExactOnAverageDespiteJitter(t *testing.T) {
 	var sum float64
-	fractions := measureSalesBesideRecharge(t, time.Second)
+	fractions := measureSalesBesideRecharge(t, time.Second, 0)
 	for _, fraction := range fractions {
 		sum += fraction
 	}
 	require.InDelta(t, 1, sum/float64(len(fractions)), 0.01)
 }
 
+// The entry with the second site's setpoint follows the one that ends the recharge, by a round trip between the voters.
+func TestKnownIssueEndOfALargeRechargeIsOffsetOneEntryLate(t *testing.T) {
+	fraction := slices.Max(measureSalesBesideRecharge(t, time.Second, 15*time.Millisecond))
+	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+	})
+}
+
 // A site times a step only to within the delay of its link, which is 60 ms here.
 func TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort(t *testing.T) {
-	fraction := slices.Min(measureSalesBesideRecharge(t, 0))
+	fraction := slices.Min(measureSalesBesideRecharge(t, 0, 0))
 	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
 		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
 	})
