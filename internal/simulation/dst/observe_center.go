@@ -17,8 +17,7 @@ type centerObserver struct {
 	leader    *node
 	term      uint64
 	electedAt units.Instant
-	// faultAt is the newest time at which a fault affected a node or a link between nodes, or delivered a heartbeat
-	// of a crashed leader.
+	// faultAt is the newest time at which a fault affected a node or a link between nodes.
 	faultAt units.Instant
 	// newestVoter has applied the most entries. calendarOffset is the Unix time of true time zero on the newest leader.
 	newestVoter    *node
@@ -73,7 +72,7 @@ func (o *centerObserver) takeSample() {
 			followerCount++
 		}
 	}
-	o.faultAt, o.leader = max(o.faultAt, s.staleHeartbeatAt), nil
+	o.leader = nil
 	if leader != nil && leader.status.Term != o.term {
 		o.term, o.electedAt = leader.status.Term, s.now
 	}
@@ -82,7 +81,9 @@ func (o *centerObserver) takeSample() {
 	}
 }
 
-func (o *centerObserver) hasRecentFault() bool { return o.sim.now.Sub(o.faultAt) < failoverTime }
+func (o *centerObserver) hasRecentFault() bool {
+	return o.sim.now.Sub(o.faultAt) < failoverTime || o.sim.now < o.sim.electionDelayedUntil
+}
 
 func (o *centerObserver) lacksQuorum() bool { return o.leader == nil && o.hasRecentFault() }
 

@@ -112,3 +112,19 @@ func TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault(t *testing.T) {
 		require.NoError(t, err, "seed %d", seed)
 	}
 }
+
+// The followers ignore a heartbeat of an earlier term, so it must excuse nothing.
+func TestHeartbeatOfAReplacedLeaderIsNoFault(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		startDeliveryRun(s)
+		leader := s.findLeader()
+		s.stopNode(leader, false)
+		s.startNode(leader.voter)
+		s.runFor(failoverTime + time.Second)
+		sendHeartbeats(leader)
+		s.runFor(2 * trackingInterval)
+		require.False(t, recorder.center.hasRecentFault())
+	})
+	require.NoError(t, err)
+}

@@ -75,8 +75,8 @@ type simulation struct {
 	faultsEnd units.Instant
 	trace     io.Writer
 	counts    map[string]int
-	// staleHeartbeatAt is the newest arrival of a heartbeat from a leader that has crashed.
-	staleHeartbeatAt units.Instant
+	// electionDelayedUntil is the time until which heartbeats of a crashed leader keep a follower from campaigning.
+	electionDelayedUntil units.Instant
 
 	members []replica.Member
 	// machines holds voters and then gateways, by ID.

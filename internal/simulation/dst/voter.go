@@ -112,8 +112,9 @@ func (n *node) drawDelay(normalLimit, slowLimit time.Duration) time.Duration {
 func (n *node) sendConsensusMessage(message replica.Message, receive func(*node, replica.Message)) bool {
 	receiver := n.sim.voters[message.To-1].node
 	return !receiver.isStopped && n.sim.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
-		if n.isStopped && message.Raft.GetType() == raftpb.MsgHeartbeat {
-			n.sim.staleHeartbeatAt = n.sim.now
+		if n.isStopped && message.Raft.GetType() == raftpb.MsgHeartbeat &&
+			message.Raft.GetTerm() == receiver.status.Term && n.sim.findLeader() == nil {
+			n.sim.electionDelayedUntil = n.sim.now.Add(replica.LeaderTimeout)
 		}
 		delivered := message
 		if kind := message.Raft.GetType(); kind == raftpb.MsgSnap || kind == raftpb.MsgReadIndex {
