@@ -14,8 +14,9 @@ the commitment, and no later release may break a commitment that is met (P2).
 would make it short for good after a brief deficit, such as that of a restarted controller.
 
 **Tests.** `TestCallInADeficitIsDeliveredIfSitesWereSilentAtItsStart`, `TestCallBeyondTheHeldReserveLeavesTheDeficitUnchanged`.
-The simulation's check of E7 now accepts those steps, each with evidence and together up to the call's energy. A second model
-reviewed that change.
+The simulation's check of E7 now accepts those steps, each with evidence and together up to the call's energy. A review
+narrowed that: a step may not exceed its entry's release, or follow the call's end
+(`TestCheckLetsACallInADeficitSpendOnlyItsReleasesWhileItIsActive`).
 
 **Cost.** One field of a call and one of its entry.
 

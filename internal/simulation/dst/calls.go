@@ -13,8 +13,9 @@ import (
 type callTruth struct {
 	// spentIDs lists the calls that have lowered the commitment.
 	spentIDs []fleet.CallID
-	// unspent is the energy of the calls that began in a deficit, less the decreases of the commitment since.
-	unspent units.WattHours
+	// unspent is the energy of deficitIDs, the calls that began in a deficit, less the decreases of the commitment since.
+	unspent    units.WattHours
+	deficitIDs []fleet.CallID
 	// earlyEndCount calls have ended early, the last of them at endedAt. That time excludes accepted clock steps.
 	earlyEndCount int
 	endedAt       fleet.UnixMilli
@@ -78,25 +79,32 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 		startsDeferral = startsDeferral || after.Rows[index].Deferral != row.Deferral
 		released += row.GetReserve() - row.Delivery.ComputeReserve(min(row.Confirmed, after.Rows[index].Granted))
 	}
-	var spendingCalled units.WattHours
+	var spendingCalled, deficitCalled units.WattHours
 	for _, call := range active {
 		limit := call.GetEnergy() + call.Power.For(time.Second/2)
 		called += limit
 		if call.HasSpent && !slices.Contains(s.calls.spentIDs, call.ID) {
 			s.calls.spentIDs = append(s.calls.spentIDs, call.ID)
 			spent, spendingCalled = spent+call.GetEnergy(), spendingCalled+limit
+			if before.GetDeficit() > 0 {
+				s.calls.deficitIDs = append(s.calls.deficitIDs, call.ID)
+			}
+		}
+		if slices.Contains(s.calls.deficitIDs, call.ID) {
+			deficitCalled += call.GetEnergy()
 		}
 	}
 	isSpending := spendingCalled > 0
 	if isSpending { // A call's first release is for that call alone. A later one may replace what any call has lost.
 		called = spendingCalled
 	}
-	// In a deficit, a call lowers the commitment in step with its releases.
+	// In a deficit, a call lowers the commitment in step with its releases, and only while it is active.
+	s.calls.unspent = min(s.calls.unspent, deficitCalled)
 	decrease := max(min(before.ActiveCommitment, after.Policy.Commitment)-after.ActiveCommitment, 0)
 	if isSpending && before.GetDeficit() > 0 {
 		s.calls.unspent += max(spent-decrease, 0)
 	} else if !isSpending && decrease > 0 {
-		spent, isSpending = min(decrease, s.calls.unspent), true
+		spent, isSpending = min(decrease, s.calls.unspent, released), true
 		s.calls.unspent -= spent
 	}
 	if released > called {

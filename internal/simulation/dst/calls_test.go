@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -59,4 +60,31 @@ func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
 		require.Equal(t, commitment, s.reserve.published.ActiveCommitment, "the contingency covers the refill")
 	})
 	require.NoError(t, err)
+}
+
+// Call 1, of 1,000 Wh, begins in a deficit and spends 100 Wh. A later entry lowers the commitment by 300 Wh.
+func TestCheckLetsACallInADeficitSpendOnlyItsReleasesWhileItIsActive(t *testing.T) {
+	newLedger := func(commitment, share units.WattHours) escrow.Ledger {
+		return escrow.Ledger{
+			Policy: escrow.Policy{Commitment: 5000}, ActiveCommitment: commitment,
+			Rows: []escrow.Row{{Granted: share, Confirmed: share}},
+		}
+	}
+	for _, test := range []struct {
+		state             fleet.CallState
+		release, expected units.WattHours
+	}{{fleet.CallActive, 300, 300}, {fleet.CallActive, 200, 200}, {fleet.CallEndedEarly, 300, 0}} {
+		s, calls := &simulation{counts: map[string]int{}}, make(fleet.CallLog, 2)
+		for index := range calls {
+			call := &calls[index]
+			call.ID, call.State, call.HasSpent = fleet.CallID(index+1), fleet.CallActive, index == 0
+			call.Power, call.Duration = units.Kilowatt, time.Hour
+		}
+		s.reserve.published = newLedger(5000, 2000)
+		s.checkCall(&fleet.State{Calls: calls, Ledger: newLedger(4900, 1900)}, &contactEvidence{})
+		s.reserve.published, calls[0].State = newLedger(4900, 1900), test.state
+		state := &fleet.State{Calls: calls, Ledger: newLedger(4600, 1900-test.release)}
+		spent, _ := s.checkCall(state, &contactEvidence{})
+		require.Equal(t, test.expected, spent, "%+v", test)
+	}
 }
