@@ -11,3 +11,6 @@ call's energy. A release beyond the loss is still reported.
 **Test.** `TestCallInAnOldDeficitMayLeaveItUnchanged` has both cases.
 
 **Cost.** None.
+
+**Review.** The fix excused too much: a battery that was replaced during the call stayed excused, so only P6 reported a new
+deficit. The check now adds only the energy by which the shares have yet to fall: `TestCallInAnOldDeficitMayNotRestoreIt`.

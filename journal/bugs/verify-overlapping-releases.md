@@ -9,3 +9,6 @@
 **Test.** `TestOverlappingCallsMayReleaseTheSumOfTheirEnergies`.
 
 **Cost.** None.
+
+**Review.** A second model showed that a later call excused an earlier call's excess. The limit now also holds just before each
+further call: `TestLaterCallExcusesNoEarlierRelease`.

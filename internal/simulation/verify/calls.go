@@ -99,35 +99,48 @@ func (a *analysis) checkCalls(fleet *tracking.Fleet) {
 
 // checkRelease permits more than the called energy only as a replacement for released energy that the call lost:
 // at a site with a fault, under a client's raised reserve, or in a guard band that self-discharge had drawn on.
+// The history does not say for which of several calls a share falls, but none falls for a call that is yet to be sent.
 func (a *analysis) checkRelease(c call, report *CallReport) {
-	run := c.getSureRun()
-	var releasedWh, lostWh float64
+	run, margin := c.getSureRun(), a.getFaultMargin()
+	exceedsLimitAt := func(end units.Instant) bool {
+		var limitWh float64
+		for _, other := range a.calls {
+			if min(end+margin, run.end) >= other.SentAt && other.repliedAt.Add(callResponseTime) >= c.SentAt {
+				limitWh += a.addLosses(other.getEnergy() + float64(other.Call.Power.For(callReleaseMargin)))
+			}
+		}
+		releasedWh, lostWh := a.measureRelease(c, end)
+		return releasedWh-lostWh > limitWh
+	}
+	releasedWh, _ := a.measureRelease(c, run.end)
+	report.ReleasedMWh = convertToMWh(releasedWh / a.addLosses(1))
+	isExcess := exceedsLimitAt(run.end) || slices.ContainsFunc(a.calls, func(next call) bool {
+		return c.SentAt < next.SentAt && next.SentAt <= run.end && exceedsLimitAt(next.SentAt-margin-1)
+	})
+	if a.countCheck(NoDoubleCount, isExcess) {
+		a.addViolation(NoDoubleCount, run.end, "%s released %.6f MWh of shares for %.6f MWh",
+			c, report.ReleasedMWh, report.CalledMWh)
+	}
+}
+
+// measureRelease returns the shares that fell from the call's start until end, and the part of them that it may have lost.
+func (a *analysis) measureRelease(c call, end units.Instant) (releasedWh, lostWh float64) {
 	for _, s := range a.sites {
 		var siteWh, baseRaiseWh float64
-		for index := s.findStateIndex(c.SentAt) + 1; index <= s.findStateIndex(run.end); index++ {
+		for index := s.findStateIndex(c.SentAt) + 1; index <= s.findStateIndex(end); index++ {
 			if previous, current := &s.states[index-1], &s.states[index]; c.Version.Before(current.Version) {
 				siteWh += float64(max(previous.Share-current.Share, 0))
 				baseRaiseWh += max(current.getBase()-previous.getBase(), 0)
 			}
 		}
 		releasedWh += siteWh
-		if s.isImpaired(run) {
+		if s.isImpaired(c.getSureRun()) {
 			lostWh += siteWh
 		} else {
 			lostWh += min(siteWh, baseRaiseWh+guardFraction/2*float64(s.Capacity))
 		}
 	}
-	report.ReleasedMWh = convertToMWh(releasedWh / a.addLosses(1))
-	var limitWh float64
-	for _, other := range a.calls { // The history does not say for which of them a share falls.
-		if run.end >= other.SentAt && other.repliedAt.Add(callResponseTime) >= c.SentAt {
-			limitWh += a.addLosses(other.getEnergy() + float64(other.Call.Power.For(callReleaseMargin)))
-		}
-	}
-	if a.countCheck(NoDoubleCount, releasedWh-lostWh > limitWh) {
-		a.addViolation(NoDoubleCount, run.end, "%s released %.6f MWh of shares for %.6f MWh",
-			c, report.ReleasedMWh, report.CalledMWh)
-	}
+	return releasedWh, lostWh
 }
 
 func (s *site) isImpaired(window interval) bool {

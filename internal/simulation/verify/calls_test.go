@@ -239,3 +239,31 @@ func TestOverlappingCallsMayReleaseTheSumOfTheirEnergies(t *testing.T) {
 		require.Equal(t, isExcess, strings.Contains(violations, "MWh of shares"), "%d Wh: %s", release, violations)
 	}
 }
+
+// Each call has 60 kWh, and the first releases the energy of both.
+func TestLaterCallExcusesNoEarlierRelease(t *testing.T) {
+	report := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+		call := &history.Call{Power: 21_600 * units.Kilowatt, Duration: 10 * time.Second}
+		f.sendRequest(history.Saved, history.Request{Call: call})
+		f.setShares(f.sites, initialShare-2_000)
+		f.sendRequest(history.Saved, history.Request{Call: call})
+	})
+	require.Contains(t, fmt.Sprint(report.Violations), "MWh of shares")
+}
+
+// During a call in a deficit, the other sites replace the failed battery's share and then give it up again.
+func TestCallInAnOldDeficitMayNotRestoreIt(t *testing.T) {
+	report := checkScript(t, func(f *scriptedFleet, s *scriptedSite) {
+		removeContingency(f)
+		s.advanceBattery()
+		s.battery.Failed = true
+		s.recordBattery(history.EventFail)
+		f.advanceTo(70)
+		call := &history.Call{Power: 7200 * units.Kilowatt, Duration: time.Minute}
+		f.sendRequest(history.Saved, history.Request{Call: call})
+		for _, release := range []units.WattHours{2_000, 200, 2_000} {
+			f.setShares(f.sites[:len(f.sites)-1], commitmentPerSite-release)
+		}
+	})
+	require.Contains(t, fmt.Sprint(report.Violations), "enforced reserve")
+}

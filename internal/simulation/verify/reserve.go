@@ -64,6 +64,8 @@ type reserveSweep struct {
 	excusedAt  units.Instant
 	// deficitCalls began in a deficit. The requirement falls by their energy before the shares do, which ends no deficit.
 	deficitCalls []reserveChange
+	// unreleasedWh is their energy by which the shares have yet to fall below lowestEnforcedWh.
+	unreleasedWh, lowestEnforcedWh float64
 
 	isEnforcedShort, isLeasedShort, isUndecided bool
 
@@ -180,23 +182,32 @@ func (w *reserveSweep) applyChange(change *reserveChange) {
 	}
 	if change.excusedWh > 0 {
 		w.excusedWh, w.excusedAt = w.excusedWh+change.excusedWh, w.time
+		w.lowestEnforcedWh -= change.excusedWh // A loss is no release.
 	}
 	if change.calledWh > 0 && w.excusedWh > 0 && !w.hasReplacedLosses() {
 		w.deficitCalls = append(w.deficitCalls, *change)
+		w.unreleasedWh, w.lowestEnforcedWh = w.unreleasedWh+w.addLosses(change.calledWh), w.enforced.valueWh
 	}
 	w.requiredWh = max(w.requiredWh-w.addLosses(change.calledWh), 0)
 	w.raiseRequirement(w.addLosses(change.shownWh))
 }
 
-// hasReplacedLosses reports whether the enforced reserve covers the requirement after the releases of deficitCalls.
-func (w *reserveSweep) hasReplacedLosses() bool {
-	requiredWh := w.requiredWh
+// updateUnreleasedEnergy takes each new low of the enforced reserve for a release of deficitCalls, and drops ended calls.
+func (w *reserveSweep) updateUnreleasedEnergy() {
+	var calledWh float64
 	for _, call := range w.deficitCalls {
 		if w.time <= call.callEnd {
-			requiredWh += w.addLosses(call.calledWh)
+			calledWh += w.addLosses(call.calledWh)
 		}
 	}
-	return w.enforced.valueWh-w.belowWh >= requiredWh
+	releasedWh := max(w.lowestEnforcedWh-w.enforced.valueWh, 0)
+	w.lowestEnforcedWh -= releasedWh
+	w.unreleasedWh = min(max(w.unreleasedWh-releasedWh, 0), calledWh)
+}
+
+// hasReplacedLosses reports whether the enforced reserve covers the requirement after the releases of deficitCalls.
+func (w *reserveSweep) hasReplacedLosses() bool {
+	return w.enforced.valueWh-w.belowWh >= w.requiredWh+w.unreleasedWh
 }
 
 func (w *reserveSweep) raiseRequirement(requiredWh float64) {
@@ -218,6 +229,7 @@ func (w *reserveSweep) updateRequirement() {
 	}
 	lowest, _ := w.commitment.getRange(now, nil)
 	w.requiredWh = min(w.requiredWh, w.addLosses(float64(lowest)))
+	w.updateUnreleasedEnergy()
 	if w.time > w.excusedAt.Add(replacementTimeout) && w.hasReplacedLosses() {
 		w.excusedWh = 0
 	}
