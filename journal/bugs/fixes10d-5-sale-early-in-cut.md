@@ -11,3 +11,6 @@
 - **Cost.** Each schedule takes a probe of the fleet and a round trip longer, and up to 6 s in a split. Not measured at scale.
 - **Open.** Admission still counts the sites of a new cut that is too small for a split. The alarm then names the sale. Why an
   order also discharged after the expiry, while the tester's sale lacked energy, is untraced.
+
+**Review.** A second model found the changed tests sound. The energy model's instant answers skip only the wait. With an admission
+that ignores the check, both the model's test and the simulation's fail.

@@ -22,8 +22,11 @@
 
 - **Test.** `TestKnownIssueCallRunsOnAfterMetersResetInAnOutage` shows the first row.
 - **Delayed heartbeats** also failed seed 206 after a drift. Followers take them for those of a running leader. The check took
-  the fault for ended while it still delivered them. Its 10 s now start at the last heartbeat of a crashed leader, and no
-  other message counts: `TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault`. Followers could instead ignore a term once its
+  the fault for ended while it still delivered them. A first change restarted its 10 s at each such heartbeat. A review
+  agreed that the check was wrong, but found that this also excused heartbeats that followers ignore. Now only one of the
+  receiver's term counts, while there is no leader, and for the 0.8 s by which it postpones a campaign. Seed 206 passes that at
+  the commit at which it failed. The tests are `TestDelayedHeartbeatsOfACrashedLeaderProlongTheFault` and
+  `TestHeartbeatOfAReplacedLeaderIsNoFault`. Followers could instead ignore a term once its
   leader has restarted. I did not try that, and it cannot help while that leader stays down.
 
 ## Traced at 1a182a5c
@@ -36,8 +39,10 @@ Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 23
 | `market` 32384 | A silent site's lease ends in a later outage. The leader knew the time, but makes up for it only 1 s ahead. | `TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced` |
 | `minute` 764 | A call runs on and suspends a region's charge. The fleet's order then steers that region, as D4 and D5 say, but the check expects it to rest. I added no excuse. | `TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends` |
 | `minute` 32, at a later commit | A call lacks energy, and then gets an excess when a charging site's lease ends in an outage. It still catches up with all of the lack, at 6% more power. A credit for every excess would also offset later shortfalls, so I left it. The seed has since drifted. | `TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage` |
-| `minute` 1362 | After a restart of all voters, four sites that were already silent are counted 4% off. One discharges 2.4 MW against a setpoint that charges. Why is untraced. | None |
-| `market` 30050 | An order yields to a sale's recharge for its last 0.7 s, beyond what the check allows. Not traced further. | None |
+| `minute` 1362 | A silent site's recharge should end just after a control step, and runs about 0.1 s longer. The battery charges in a minute, so it overshoots, and spends that on its demand limit for 4 s. It had stated that it would rest. No fix was tried. | `TestKnownIssueDischargeForADemandLimitAfterARechargeIsNotStated` |
+| `minute` 3812 | [A demand limit takes a call's energy](demand-limit-takes-a-call.md). | See there |
+| `minute` 3272, 4287 | They pass at fb1db335, perhaps by drift. Not traced. | None |
+| `market` 30050 | An order yields to a sale's recharge for its last 0.7 s, beyond what the check allows. Not traced further, and passes at fb1db335, perhaps by drift. | None |
 
 **Failed attempt for 32384.** Timetables that make up for stated changes a whole lease ahead pass its test. But in an
 outage of 12 s the fleet then left its order for 0.3 s, which three cases of `TestDeliveryDuringFaults` forbid.

@@ -19,3 +19,6 @@ Listed by a review (n-z 41). `TestSingleFaultRegressionSeeds` runs both.
 - **Fix.** If the fleet cannot reach its target, the best possible power includes the actual errors of the regions that
   meet their own. Any other error still counts, and so does that one if another site could make up for it.
 - **Test.** `TestFleetThatCannotReachItsOrderHasTheToleranceOfItsRegions`, with three cases that must stay violations.
+
+A second model reviewed both. Seed 2734 fails again without its fix, so it does not pass by drift. The change for 2512 is sound:
+it allows only errors that occurred, and that the regions' own checks accept.

@@ -1,0 +1,72 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// runWithDemandLimit runs script on siteCount sites of 1 MWh and ratedPower. The load of the first exceeds its demand limit
+// by 40% of ratedPower.
+func runWithDemandLimit(t *testing.T, siteCount int, ratedPower units.Watts, script func(*deliveryRun)) {
+	t.Helper()
+	configure := func(h *siteHost, battery *siteconfig.Battery) {
+		h.definition.RatedPower, h.load, battery.Load = ratedPower, ratedPower/2, ratedPower/2
+	}
+	runSaleScript(t, siteCount, configure, func(r *marketRun) {
+		leader, limit := r.findLeader(), lease.MeterLimit{IsSet: true, Power: ratedPower / 10}
+		plans := make([]round.SitePlan, siteCount)
+		plans[0].Steps = []round.Step{{End: r.getTime().Add(time.Hour), Plan: commercial.SavedPlan{Demand: limit}}}
+		leader.control.SetSitePlans(leader.status.Term, plans)
+		script(&deliveryRun{simulation: r.simulation, affected: r.sites[:1]})
+	})
+}
+
+// The call suspends the order of the site's region. The site must not spend the call's release on its demand limit (D1).
+func TestKnownIssueDemandLimitInASuspendedRegionTakesTheEnergyOfACall(t *testing.T) {
+	const power, duration = 100 * units.Kilowatt, 10 * time.Minute
+	var firstHalf, secondHalf units.WattHours
+	runWithDemandLimit(t, 1, units.Megawatt, func(r *deliveryRun) {
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Commitment: new(490 * units.KilowattHour), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}})
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "site-0", Power: 500 * units.Kilowatt}})
+		r.runFor(2 * time.Minute)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration}})
+		firstHalf, secondHalf = r.meterFor(duration/2), r.meterFor(duration/2)
+	})
+	expectedfailure.Run(t, "energy in half of the call", func(t require.TestingT) {
+		for _, metered := range []units.WattHours{firstHalf, secondHalf} {
+			require.InEpsilon(t, power.For(duration/2).KWh(), metered.KWh(), 0.01, "energy in half of the call")
+		}
+	})
+}
+
+// The battery charges in a minute, and overshoots if its recharge should end just after a control step. The silent site
+// has stated that it then rests, but spends the overshoot on its demand limit. The reserves cover one control period.
+func TestKnownIssueDischargeForADemandLimitAfterARechargeIsNotStated(t *testing.T) {
+	var maxMissedTime time.Duration
+	for reserve := 600 * units.KilowattHour; reserve < 635*units.KilowattHour; reserve += units.KilowattHour {
+		runWithDemandLimit(t, 2, 60*units.Megawatt, func(r *deliveryRun) {
+			r.setOrder(-10 * units.Megawatt)
+			r.runFor(time.Second)
+			update := fleet.ReserveUpdate{Site: "site-0", ClientReserve: &fleet.Amount{Energy: reserve}}
+			r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{update}})
+			r.runFor(time.Second)
+			r.cutBothWays()
+			missedTime, _ := r.measureError()
+			maxMissedTime = max(maxMissedTime, missedTime)
+		})
+	}
+	expectMissedTime(t, maxMissedTime)
+}
