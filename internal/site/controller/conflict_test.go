@@ -127,6 +127,23 @@ func TestSecondHostThatResumesCountsNoEnergyOfItsPause(t *testing.T) {
 	}
 }
 
+// The remaining host misses samples before its takeover, so it waits again.
+func TestSecondHostFollowsNoSetpointBeforeItsTakeover(t *testing.T) {
+	first, second := startSecondHost(t, 0, time.Minute)
+	runHosts(0, 20*time.Second, first, second)
+	pauseFirstHost(first, second, 20*time.Second)
+	first.now = first.now.Add(8 * time.Second)
+	second.now = first.now
+	for range 60 {
+		second.grantEnvelope(second.createEnvelope(testFloor, testPower))
+		pauseFirstHost(first, second, time.Second)
+		if second.getStatus().Flags&wire.FlagMeterInvalid != 0 {
+			assertEqual(t, "true power", first.getTruePower(), 0)
+		}
+	}
+	assertEqual(t, "true power", first.getTruePower(), testPower)
+}
+
 // In a blackout the inverter supplies its building without a setpoint, so a conflict does not stop that energy.
 func TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce(t *testing.T) {
 	for delay := time.Duration(0); delay < 6*time.Second; delay += 800 * time.Millisecond {

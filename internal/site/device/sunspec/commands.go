@@ -173,8 +173,11 @@ func (d *Driver) detectConflict(actual, written block, points ...point) {
 	}
 }
 
+// getConflictFaults has a conflict until a secondary driver has taken over, because no trade would get its energy.
 func (d *Driver) getConflictFaults(now units.Instant) wire.Faults {
 	switch {
+	case now >= d.conflictEnd && d.secondaryUntil != 0 && now < d.secondaryUntil.Add(handoverDuration):
+		return wire.FaultConflict
 	case now >= d.conflictEnd:
 		return 0
 	case d.conflictEnd.Sub(d.conflictStart) > maxConflictSpan+conflictDuration:

@@ -51,6 +51,8 @@ type Driver struct {
 	sampledSecondaryUntil, sampledAt units.Instant
 	// otherSecondaryUntil is the earliest time from which a secondary controller may report the registers, or zero.
 	otherSecondaryUntil units.Instant
+	// timeoutBeforeGap is the inverter's timer before the gap that made the driver secondary. It is zero after a write.
+	timeoutBeforeGap time.Duration
 	// discoveryAt is the time of the next search for an absent modelBattery.
 	discoveryAt units.Instant
 	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.
@@ -125,8 +127,8 @@ func (d *Driver) ReadSample() (device.Sample, error) {
 	d.condition = decodeCondition(d.blocks)
 	d.observeTimerTest(sample)
 	sample.IsIslanded, sample.IsStarting = d.condition.isIslanded, d.condition.isStarting
-	sample.Faults |= d.condition.faults | d.timerTest.fault | d.getConflictFaults(sample.MeasuredAt)
 	d.setMeterRole(&sample)
+	sample.Faults |= d.condition.faults | d.timerTest.fault | d.getConflictFaults(sample.MeasuredAt)
 	d.readMeters(&sample)
 	return sample, nil
 }
@@ -149,6 +151,7 @@ func (d *Driver) WriteCommand(command device.Command) error {
 		if d.connection.isClosed {
 			return err
 		}
+		d.checkAssumedTakeover()
 		// A grid-forming inverter may refuse every setpoint, and its minimum reserve must still follow the floor.
 		return errors.Join(err, d.applyReserve(command))
 	})

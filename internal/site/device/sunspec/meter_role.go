@@ -12,6 +12,8 @@ const (
 	// maxElectionDelay bounds the time for which a controller stays primary in a new conflict. That time is its
 	// uptime, so that the one that was there first keeps reporting.
 	maxElectionDelay = 10 * time.Second
+	// handoverDuration covers the two readings after a takeover, whose energy counts for an island.
+	handoverDuration = 5 * time.Second
 	// minTakeoverGap is less than any time without a sample in which a secondary controller can take over.
 	minTakeoverGap = conflictDuration - maxElectionDelay
 )
@@ -28,9 +30,26 @@ func (d *Driver) setMeterRole(sample *device.Sample) {
 	gap := sample.MeasuredAt.Sub(d.sampledAt)
 	if d.sampledAt < d.otherSecondaryUntil && gap >= minTakeoverGap ||
 		d.sampledAt < d.secondaryUntil && gap > maxIdleTimeout {
+		if d.sampledAt >= d.secondaryUntil {
+			d.timeoutBeforeGap = getReversionTimeout(d.blocks[modelControls])
+		}
 		d.secondaryUntil = sample.MeasuredAt.Add(conflictDuration)
 	}
 	sample.IsMeterReportedElsewhere, d.sampledAt = d.isSecondary(), sample.MeasuredAt
+}
+
+// checkAssumedTakeover follows a write that the inverter has answered. No controller takes over while writes are refused,
+// so the driver is primary again unless the timer shows that the other wrote as the primary one in the gap.
+func (d *Driver) checkAssumedTakeover() {
+	present := getReversionTimeout(d.blocks[modelControls])
+	if d.timeoutBeforeGap != 0 && d.controls == nil && (present == d.timeoutBeforeGap || isSecondaryTimeout(present)) {
+		d.secondaryUntil = 0
+	}
+	d.timeoutBeforeGap = 0
+}
+
+func isSecondaryTimeout(timeout time.Duration) bool {
+	return timeout > maxIdleTimeout && timeout <= maxIdleTimeout+secondaryTimeoutOffset
 }
 
 // updateMeterRole elects one of the controllers in a conflict to report the energy. WSetRvrtTms holds only the last
@@ -55,7 +74,7 @@ func (d *Driver) updateMeterRole() {
 	case present == advanceIdleTimeout(written),
 		wasSecondary && written > maxIdleTimeout && idleTimeout <= present && present <= maxIdleTimeout:
 		d.secondaryUntil = d.now().Add(conflictDuration)
-	case present > maxIdleTimeout && present <= maxIdleTimeout+secondaryTimeoutOffset:
+	case isSecondaryTimeout(present):
 		d.secondaryUntil, d.otherSecondaryUntil = 0, d.now().Add(conflictDuration)
 	}
 }

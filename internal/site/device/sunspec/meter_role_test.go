@@ -32,8 +32,8 @@ func (f *fixture) countReportingDrivers(drivers ...*sunspec.Driver) (count int) 
 	return count
 }
 
-// startSharedReadOnlyInverter returns an inverter that refuses writes since its two drivers have elected f.driver.
-func startSharedReadOnlyInverter(t *testing.T) (f *fixture, secondary *sunspec.Driver) {
+// startSharedInverter returns an inverter whose two drivers have elected f.driver.
+func startSharedInverter(t *testing.T) (f *fixture, secondary *sunspec.Driver) {
 	f = newFixture(t, 0)
 	f.runSteps(20 * time.Second)
 	address := loopbacktest.ReserveAddress(t)
@@ -44,18 +44,53 @@ func startSharedReadOnlyInverter(t *testing.T) (f *fixture, secondary *sunspec.D
 	require.NoError(t, err)
 	t.Cleanup(secondary.Close)
 	require.Equal(t, 1, f.countReportingDrivers(f.driver, secondary))
+	return f, secondary
+}
+
+// startSharedReadOnlyInverter is startSharedInverter with an inverter that then refuses writes.
+func startSharedReadOnlyInverter(t *testing.T) (f *fixture, secondary *sunspec.Driver) {
+	f, secondary = startSharedInverter(t)
+	f.refuseWrites()
+	return f, secondary
+}
+
+func (f *fixture) refuseWrites() {
 	f.SetInterceptor(func(r *request) ([]uint16, error) {
 		if r.IsWrite {
 			return nil, modbus.ErrIllegalFunction
 		}
 		return f.ForwardRequest(r)
 	})
-	return f, secondary
 }
 
 func TestOneOfTwoDriversReportsEnergyWhileWritesAreRefused(t *testing.T) {
 	f, secondary := startSharedReadOnlyInverter(t)
 	require.Equal(t, 1, f.countReportingDrivers(f.driver, secondary))
+}
+
+func TestPrimaryDriverResumesAfterAGapWhileWritesAreRefused(t *testing.T) {
+	f, secondary := startSharedReadOnlyInverter(t)
+	require.Error(t, f.driver.WriteCommand(device.Command{}))
+	require.Error(t, secondary.WriteCommand(device.Command{}))
+	f.elapsed.Add(int64(25 * time.Second))
+	require.Equal(t, 1, f.countReportingDrivers(f.driver, secondary))
+}
+
+// The other driver takes over in the primary one's pause, and its last write leaves each of the three idle timers.
+func TestKnownIssueBothDriversReportIfWritesAreRefusedAfterATakeover(t *testing.T) {
+	maxCount := 0
+	for writeCount := range 3 {
+		f, secondary := startSharedInverter(t)
+		require.Equal(t, 1, f.countReportingDrivers(secondary))
+		for range writeCount {
+			require.NoError(t, secondary.WriteCommand(device.Command{}))
+		}
+		f.refuseWrites()
+		maxCount = max(maxCount, f.countReportingDrivers(f.driver, secondary))
+	}
+	expectedfailure.Run(t, "reporting drivers", func(t require.TestingT) {
+		require.Equal(t, 1, maxCount, "reporting drivers")
+	})
 }
 
 func TestKnownIssueSecondaryDriverDoesNotTakeOverWhileWritesAreRefused(t *testing.T) {
