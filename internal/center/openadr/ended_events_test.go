@@ -3,6 +3,7 @@ package openadr_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,27 @@ func TestPriceOfAnEndedEventIsSavedAndCorrected(t *testing.T) {
 		f.completeScan()
 		f.requirePricesAfter(time.Second, map[time.Duration]float64{-time.Hour: price * 1000})
 	}
+}
+
+func TestEndedEventTakesTheCurrentUnitsOfTheProgram(t *testing.T) {
+	f := startFixture(t)
+	for index, unit := range []string{"KWH", "MWH"} {
+		f.UpdateState(func(state *openadrtest.State) {
+			state.Intercept = func(request *http.Request) (int, any) {
+				if strings.HasPrefix(request.URL.Path, "/programs/") {
+					descriptor := map[string]string{"payloadType": "PRICE", "units": unit}
+					return http.StatusOK, map[string]any{"payloadDescriptors": []any{descriptor}}
+				}
+				if request.URL.Query().Get("active") == "true" {
+					return http.StatusOK, []any{}
+				}
+				return 0, nil
+			}
+		})
+		f.setValue("a", "PRICE", time.Duration(index-2)*time.Hour, "PT1H", 250, 0)
+		f.completeScan()
+	}
+	f.requireProblem("a", "PRICE has units MWH")
 }
 
 func TestCallThatEndedBeforeAnyPollHasAnAlarm(t *testing.T) {

@@ -48,9 +48,13 @@ func (c *connection) fetchEvents(
 			}
 		}
 	}
+	savedCount := len(progress.Events)
 	scanErr := c.mergeScannedPage(progress, isListed, now)
+	needsProgram = needsProgram || slices.ContainsFunc(progress.Events[savedCount:],
+		func(scanned openadrstate.Event) bool { return hasUnknownUnits(scanned, c.settings.Mappings, nil) })
 	awaitsProgram := func(saved openadrstate.Event) bool { return saved.AwaitsProgram && !saved.IsDeleted }
-	hasEvents := len(isListed) > 0 || listErr == nil && slices.ContainsFunc(progress.Events, awaitsProgram)
+	hasEvents := len(isListed) > 0 || needsProgram ||
+		listErr == nil && slices.ContainsFunc(progress.Events, awaitsProgram)
 	if slices.ContainsFunc(progress.Events, c.lacksUnits) && hasEvents && c.token != nil {
 		earlierUnits := progress.ProgramUnits
 		failure = cmp.Or(failure, c.fetchProgramUnits(ctx, progress, needsProgram))
