@@ -69,3 +69,16 @@ func TestKnownIssueEnergyAroundAClockStepLiesInSkippedTime(t *testing.T) {
 		require.EqualValues(t, 2_200, before+after, "energy of both runs")
 	})
 }
+
+// An order of 360 kW runs from 225 s to 229 s, between two refreshes of both the power and the registers.
+func TestKnownIssueTradeBetweenTwoRefreshesOfThePowerIsSettledAtZero(t *testing.T) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		if second >= 232 {
+			reading.Discharged = 400
+		}
+	})
+	energy, isComplete := s.readEnergy(startUnixMilli+225_000, startUnixMilli+229_000)
+	expectedfailure.Run(t, "energy of the order", func(t require.TestingT) {
+		require.True(t, energy == 400 || !isComplete, "energy of the order")
+	})
+}

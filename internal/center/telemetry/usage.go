@@ -63,20 +63,43 @@ func (s *store) addAdjustments(
 		}
 	}
 	redistributeUpdates(usage, *samples)
-	setIslands(usage, *adjustments, *samples)
+	setIslands(usage, *adjustments, *samples, func(u *IntervalUsage) units.WattHours {
+		maxEnergy, readErr := s.boundIslandEnergy(site, u, buffered)
+		err = cmp.Or(err, readErr)
+		return maxEnergy
+	})
 	return err
 }
 
+// boundIslandEnergy returns the energy that the readings of u give an island, or all discharge if they have expired.
+func (s *store) boundIslandEnergy(site units.SiteIndex, u *IntervalUsage, buffered []siteChanges,
+) (units.WattHours, error) {
+	var curve meterCurve
+	interval, margin := getIntervalRange(computePeriod(u.StartUnixMilli, TotalInterval)), lagSearchMargin.Milliseconds()
+	window := TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
+	err := s.loadPoints(&curve, site, window, buffered)
+	curve.buildPasses(window.ToUnixMilli)
+	if curve.countPoints(interval) < max(u.Load.Count, 1) {
+		return u.Discharged, err
+	}
+	energy, _ := curve.inspectInterval(interval)
+	return energy, err
+}
+
 // setIslands sets Island in usage. The discharge between an island's readings is the island's too, as when its
-// controller restarts, because a battery gives the grid nothing without a controller.
-func setIslands(usage []IntervalUsage, adjustments, samples totalList) {
+// controller restarts, because a battery gives the grid nothing without a controller. The totals do not locate
+// discharge without samples, so it counts only up to boundEnergy.
+func setIslands(
+	usage []IntervalUsage, adjustments, samples totalList, boundEnergy func(*IntervalUsage) units.WattHours,
+) {
 	var previousIsland *IntervalUsage
 	for index, adjustment := range matchIntervals(usage, adjustments) {
 		u, islandSum := &usage[index], adjustment.load.Sum
 		if adjustment.load.Count == 0 {
 			continue
 		}
-		if index > 0 && previousIsland == &usage[index-1] {
+		if index > 0 && previousIsland == &usage[index-1] && u.Gap.Discharged > 0 &&
+			boundEnergy(u)-islandSum.For(lease.ReportInterval) >= u.Gap.Discharged/2 {
 			u.Gap.Discharged = 0
 		}
 		previousIsland = u
@@ -86,7 +109,9 @@ func setIslands(usage []IntervalUsage, adjustments, samples totalList) {
 			u.Island = u.GetNet() - u.Gap.GetNet() // The registers are more exact than the samples.
 		} else if hasSamples && islandSum > 0 {
 			gridEnergy := max(units.Watts(samples[position].Discharged)-islandSum, 0).For(lease.ReportInterval)
-			u.Island = max(u.Island, u.Discharged-u.Gap.Discharged-gridEnergy-gridEnergy/lagErrorDivisor)
+			if energy := u.Discharged - u.Gap.Discharged - gridEnergy - gridEnergy/lagErrorDivisor; energy > u.Island {
+				u.Island = max(u.Island, min(energy, boundEnergy(u)))
+			}
 		}
 	}
 }

@@ -105,6 +105,48 @@ func TestBlackoutWithoutReadingsIsNotSold(t *testing.T) {
 	}
 }
 
+// openStoreWithSaleBetweenBlackouts has blackouts of 360 kW for 6 s from 11 s and from 501 s. The battery sells 6 kWh
+// from saleStartSeconds, in 60 s whose readings lack the power.
+func openStoreWithSaleBetweenBlackouts(t *testing.T, saleStartSeconds int64) *testStore {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyEntry(encodeAdjustmentStart(1))
+	for second := int64(0); second < 900; second += 2 {
+		site.Sequence, site.CorrectedUnixMilli = site.Sequence+1, startUnixMilli+1000*second
+		site.Power, site.Flags = 0, 0
+		site.Discharged = units.WattHours(100 * units.LimitAmount(second-saleStartSeconds, 60))
+		if saleStartSeconds < second && second < saleStartSeconds+60 {
+			site.Flags = wire.FlagMeterInvalid
+		}
+		for _, start := range []int64{11, 501} {
+			site.Discharged += units.WattHours(100 * units.LimitAmount(second-start, 6))
+			if start < second && second < start+6 {
+				site.Power, site.Flags = 360_000, wire.FlagIslanded
+			}
+		}
+		s.applyReadings(0, Live, site.Reading)
+	}
+	return s
+}
+
+func TestSaleWithoutPowerSamplesBesideABlackoutIsSold(t *testing.T) {
+	for _, saleStartSeconds := range []int64{101, 271} {
+		energies := openStoreWithSaleBetweenBlackouts(t, saleStartSeconds).listGridEnergies(allTime)
+		require.EqualValues(t, 6_000, energies[0]+energies[1], "sale from %d s", saleStartSeconds)
+	}
+}
+
+func TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings(t *testing.T) {
+	s := openStoreWithSaleBetweenBlackouts(t, 101)
+	s.writeCheckpoint()
+	s.advanceAndCheckpoint(9 * 24 * time.Hour)
+	require.Empty(t, s.readAllReadings())
+	energies := s.listGridEnergies(allTime)
+	require.NotEmpty(t, energies)
+	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
+		require.EqualValues(t, 6_000, energies[0], "exported energy")
+	})
+}
+
 // The month starts at 300 s, in a blackout whose controller is down from 290 s to 310 s.
 func TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
 	s, site := openMemoryStore(t), newScriptedSite()
