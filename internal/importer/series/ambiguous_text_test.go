@@ -165,3 +165,22 @@ func TestFirstOrLastRowWithAnInvalidTimeAndAUnitIsRefused(t *testing.T) {
 	}
 	assert.Equal(t, "17:00 1h0m0s 1000", formatFirstSale("start,power"+rows+"|Peak,2 MW", ""))
 }
+
+func TestOrdinaryHeadingOrTitleIsNotRefused(t *testing.T) {
+	const rows = "|@ 17:00,1|@ 17:15,2"
+	assert.Equal(t, "17:00 15m0s 1", formatFirstSale("Net position after gate closure|start,kW"+rows, ""))
+	assert.Equal(t, "17:00 15m0s 1", formatFirstSale("start,Energy (kWh/1h)"+rows, ""))
+	for _, text := range []string{
+		"kWh/15m|@0,1|@1,2", "kWh / Viertelstunde|@0,1|@1,2", "Floor 10 kWh|@0,1|@1,2",
+		"Import kWh,Export to network|@0,2,1|@1,3,1",
+	} {
+		file, err := ReadLoad(strings.NewReader(expandTimes("time,"+text)), LoadOptions{})
+		assert.NoError(t, err, text)
+		assert.Equal(t, []float64{4, 8}, file.Values, text)
+	}
+	for _, heading := range []string{"Prijs per kWh", "Preis pro kWh (netto)"} {
+		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{})
+		assert.NoError(t, err, heading)
+		assert.Equal(t, []float64{5000, 5000}, file.Values, heading)
+	}
+}

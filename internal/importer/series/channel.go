@@ -56,7 +56,7 @@ var (
 	)
 	// flowWordPattern matches a word that may accompany a direction in the name of a metered flow.
 	flowWordPattern = regexp.MustCompile(
-		`^(to|from|the|grid|utility|feed|in|total|active|real|energy|power|electric\w*|` +
+		`^(to|from|the|grid|network|utility|feed|in|total|active|real|energy|power|electric\w*|` +
 			`load|demand|values?|meter|register|reading|interval|site|building|t|tariff?|ht|nt|[be])$`,
 	)
 	extremePattern = regexp.MustCompile(`\b(max|maximum|min|minimum|peak|contract(ed)?)\b`)

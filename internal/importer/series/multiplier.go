@@ -25,7 +25,7 @@ var (
 			`\b(thousand|million|hundred) [km]?wh?\b|\b(divided|multiplied|scaled) by\b`,
 	)
 	numberedNamePattern = regexp.MustCompile(
-		`\b(zone|hub|node|area|region|building|meter|channel|site) \d+(-\d+)*( |$)`,
+		`\b(zone|hub|node|area|region|building|floor|meter|channel|site) \d+(-\d+)*( |$)`,
 	)
 	// scaledUnitPattern matches a number before a unit, except for the number of a name, as in "Channel 2 kWh".
 	scaledUnitPattern = regexp.MustCompile(`((^|[(\[/]|\b(x|of|per|in) ) ?([2-9]|\d\d+|\d+[.,/]\d+)|` +

@@ -67,11 +67,14 @@ var (
 	scaledPricePattern = regexp.MustCompile(`(/|\bper) ?([2-9]|\d[\d.,' ]*\d) ?([km]?wh|kilo|mega)|` +
 		`(^|[ (\[/])(` + powersOfTen + ` ?([$€£]|[a-z]{3} ?(/|per\b))|k([$€£]|eur|usd|gbp))`)
 	// priceNamePattern matches the name of a price, which precedes its unit.
-	priceNamePattern = regexp.MustCompile(`^[^(\[]*?(prices?|rates?|costs?|tariffs?|lb?mp|preis|prix|pris|precio)\b`)
+	priceNamePattern = regexp.MustCompile(
+		`^[^(\[]*?(prices?|rates?|costs?|tariffs?|lb?mp|preis|prijs|prix|pris|precio)\b`,
+	)
 	// priceQualifierPattern matches a word that is known not to be a subunit.
 	priceQualifierPattern = regexp.MustCompile(
 		`^(per|pro|par|je|(per)?k?whr?|kilo|(kilo)?watts?|hours?|hourly|in|for|of|the|` +
 			`at|by|and|is|are|all|each|with|without|before|after|(in|ex)(c|cl|cluding)?|vat|gst|tax|taxes|fees|net|gross|` +
+			`netto|brutto|` +
 			`total|average|avg|mean|unit|energy|electricity|price|rate|cost|value|spot|market|wholesale|retail|day|ahead|` +
 			`intraday|real|time|da|rt|on|off|peak|base|night|import|export|buy|sell|forecast|actual|final|min|minutes?)$`,
 	)

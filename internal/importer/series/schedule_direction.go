@@ -110,7 +110,7 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 var englishWordPattern = regexp.MustCompile(`(?i)\b(the|and|for|of|from|with|are|not|this|that|all|only|please|our|` +
 	`your|by|at|values?|times?|hours?|hourly|days?|daily|week\w*|month\w*|schedul\w+|batter(y|ies)|storage|power|energy|` +
 	`sales?|sold|trad(e|es|er|ing)|markets?|prices?|delivery|dispatch|report|fleet|sites?|draft|final|file|desk|book|` +
-	`auction|results?|\w{4,}ed)\b`)
+	`auction|results?|after|before|closure|\w{4,}ed)\b`)
 
 // isUnknownSentence reports whether title has several words in lower case, unlike a name, and none in English.
 func isUnknownSentence(title string) bool {

@@ -36,10 +36,10 @@ var (
 	unrelatedUnitPattern = regexp.MustCompile(
 		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³|/ ?(m\^?2|m²)`)
 	// hourlyRatePattern has a group for the watts of a unit such as MWh/h.
-	hourlyRatePattern  = regexp.MustCompile(`(w|watt)[ -]?(?:h|hrs?|hours?)[)\]]? ?(?:/|per) ?(?:h|hr|hour)\b`)
+	hourlyRatePattern  = regexp.MustCompile(`(w|watt)[ -]?(?:h|hrs?|hours?)[)\]]? ?(?:/|per) ?(?:1 ?)?(?:h|hr|hour)\b`)
 	denominatorPattern = regexp.MustCompile(`(\b(?:[km]wh?|wh)|watts?([ -]?hours?)?)[)\]]? ?(/|per\b)`)
 	perIntervalPattern = regexp.MustCompile(`(/|\bper) ?((\w+ )?(interval|period)|slot|(time ?)?step|row|reading|` +
-		`\d+[- ]?min\w*|half|quarter|1/[24] ?h|[hq]h|h|hr|hour|isp|mtu|ptu)\b`)
+		`\d+[- ]?m(in\w*)?|viertelstunde|half|quarter|1/[24] ?h|[hq]h|h|hr|hour|isp|mtu|ptu)\b`)
 	perUnitPattern    = regexp.MustCompile(`(/|\bper|\b(usd|eur|gbp|aud)|[$€£]) ?(kw|mw|kilo|mega)`)
 	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
