@@ -8,4 +8,5 @@
   from 5.0 s to 2.2 s. On real processes one run missed for 2.9 s before and one for 2.7 s after, which shows no gain.
 - **Cost.** None. Saving every status would be exact, at 2,000 records a second in the control log.
 - **Left.** A report between the last entry and the crash is dated 2 s early. A cut that starts just before the crash leaves
-  no trace in the log: with 2 s between them, the longest miss was 4.2 s before and 3.2 s after.
+  no trace in the log: with 2 s between them, the longest miss was 4.2 s before and 3.2 s after
+  (`TestKnownIssueSitesThatAreCutOffJustBeforeARestartOfAllVotersAreMiscounted`).

@@ -45,12 +45,17 @@ func VisitSites(read func(func(*View)), visit func(*View, units.SiteIndex)) {
 // ReadCapability returns the position, and the supply of the sites that can be dispatched. read is that of VisitSites.
 // The shares of silent sites may expire at any time, so the supply lacks the charge that would replace them (D1).
 func ReadCapability(read func(func(*View))) *capability.Fleet {
-	inputs, _ := readCapability(read, false)
+	inputs, _ := readCapability(read, false, nil)
 	return inputs
 }
 
-// readCapability reuses the supply of the leader's newest escrow while that is recent.
-func readCapability(read func(func(*View)), countsSilentShares bool) (*capability.Fleet, supplyReading) {
+// readCapability reuses the supply of the leader's newest escrow while that is recent. The ascending sites in
+// unanswered count as silent.
+func readCapability(
+	read func(func(*View)),
+	countsSilentShares bool,
+	unanswered []units.SiteIndex,
+) (*capability.Fleet, supplyReading) {
 	var reading supplyReading
 	var reserve capability.Reserve
 	var siteCount int
@@ -60,7 +65,7 @@ func readCapability(read func(func(*View)), countsSilentShares bool) (*capabilit
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
 			if newest := l.sales.reading; newest.revision == l.supplyRevision && view.Now.Sub(newest.readAt) < maxAge &&
-				!newest.needsSilentShares {
+				!newest.needsSilentShares && len(unanswered) == 0 {
 				reading = newest
 			}
 		}
@@ -71,8 +76,12 @@ func readCapability(read func(func(*View)), countsSilentShares bool) (*capabilit
 		sites := make([]capability.Site, 0, siteCount)
 		var silentReserve units.WattHours
 		VisitSites(read, func(view *View, index units.SiteIndex) {
-			sites = view.appendSupply(sites, index)
-			if row := &view.State.Ledger.Rows[index]; row.Counted && view.Records[index].IsReachable(view.Now) {
+			_, isUnanswered := slices.BinarySearch(unanswered, index)
+			if !isUnanswered {
+				sites = view.appendSupply(sites, index)
+			}
+			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
+				view.Records[index].IsReachable(view.Now) {
 				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
 				site := view.describeShare(index, false, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()

@@ -23,6 +23,8 @@ const (
 	// unsoldPauseFactor is the ratio of the pause after a reservation without sold energy to the time that it took.
 	unsoldPauseFactor      = 30
 	maxReservationInterval = time.Minute
+	// supplyAnswerTimeout covers the round trip of a probe with a retransmission.
+	supplyAnswerTimeout = time.Second
 	// maxExpiryDelay exceeds the time until the share of a silent site expires.
 	maxExpiryDelay = 2 * lease.Duration
 )
@@ -65,6 +67,8 @@ type SalesTask struct {
 	isUnsold bool
 	// replacesSilentShares is that of salesState at startedAt, or what the admitted request needs.
 	replacesSilentShares bool
+	// unanswered holds the ascending sites that count as silent for request, although they are reachable.
+	unanswered []units.SiteIndex
 	// request is the change to admit. Without one, the task replaces reservation.
 	request     *fleet.Request
 	reservation *capability.Reservation
@@ -81,30 +85,30 @@ func (t *SalesTask) Run(read func(func(*View))) {
 			claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
 			countsSilentShares = !t.replacesSilentShares && claims.Has(position.KindOrder, position.KindSignal)
 		})
-		inputs, reading := readCapability(read, countsSilentShares)
+		inputs, reading := readCapability(read, countsSilentShares, nil)
 		inputs.SkipsAllowances = t.isUnsold
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
 		if !countsSilentShares && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
-			inputs, _ = readCapability(read, true) // No share is replaced from sold energy before its expiry.
+			inputs, _ = readCapability(read, true, nil) // No share is replaced from sold energy before its expiry.
 			t.reservation.Risks = inputs.ListRisks()
 		}
 		return
 	}
-	admission, needsEarlyCharge := admitSchedule(read, t.request.Change.SetSchedule)
+	admission, needsEarlyCharge := admitSchedule(read, t.request.Change.SetSchedule, t.unanswered)
 	t.request.Admission, t.replacesSilentShares = &admission, needsEarlyCharge
 }
 
 // AdmitSchedule returns the verdict on request. read is that of VisitSites.
 func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) fleet.Admission {
-	admission, _ := admitSchedule(read, request)
+	admission, _ := admitSchedule(read, request, nil)
 	return admission
 }
 
 // admitSchedule also reports whether it accepts a discharge that may start too soon for the sites to charge for it, and
 // for the silent shares, only after their expiry.
 func admitSchedule(
-	read func(func(*View)), request *fleet.ScheduleRequest,
+	read func(func(*View)), request *fleet.ScheduleRequest, unanswered []units.SiteIndex,
 ) (admission fleet.Admission, needsEarlyCharge bool) {
 	sale := capability.Sale{ID: request.ID, Intervals: request.Intervals}
 	var revision uint64
@@ -113,7 +117,7 @@ func admitSchedule(
 		sale.Scope, admission.Refusal = view.State.CheckSchedule(request, fleet.UnixMilli(view.Time.UnixMilli()))
 	})
 	if admission.Refusal == nil {
-		inputs, reading := readCapability(read, false)
+		inputs, reading := readCapability(read, false, unanswered)
 		admission = inputs.AdmitSchedule(sale)
 		if admission.Refusal == nil && reading.needsSilentShares {
 			chargedAt := inputs.Position.Time.Add(maxExpiryDelay + inputs.EstimatePendingChargeTime())
@@ -144,7 +148,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	switch hasClaims := r.State.HasPowerClaims(); {
 	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims) &&
 		r.leader.confirmSupply(view):
-		task.request = &fleet.Request{Change: state.unadmitted[0]}
+		task.request, task.unanswered = &fleet.Request{Change: state.unadmitted[0]}, r.leader.listUnansweredSites(view)
 		state.unadmitted, state.checks, state.awaitsEntry = state.unadmitted[1:], state.checks[1:], true
 		return task
 	case !hasClaims:
@@ -159,22 +163,37 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	return nil
 }
 
-// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. If so many sites have yet to answer
-// since its arrival that they would be a split, it waits until each has answered or is unreachable. That takes at most
-// contact.Timeout.
+// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. It waits until each reachable site
+// has answered since its arrival. If the others are too few for a split, it waits only for the answers to one probe,
+// because a large fleet always has a new cut. The verdict then leaves them out.
 func (l *leader) confirmSupply(view *View) bool {
 	state := &l.sales
 	for len(state.checks) < len(state.unadmitted) {
 		state.checks = append(state.checks, l.startUrgentCheck(view.Now))
 	}
-	hasEchoed := func(record *contact.StatusRecord) bool { return l.checks.hasEchoed(state.checks[0], record) }
-	for index := range view.Records {
-		if record := &view.Records[index]; record.IsReachable(view.Now) && !hasEchoed(record) {
-			split, _ := view.findSplitBy(hasEchoed)
-			return split == ""
+	if len(l.listUnansweredSites(view)) == 0 {
+		return true
+	}
+	check, timeout := state.checks[0], maxEvidenceAge
+	if l.canProbeOften() {
+		timeout = l.getProbeInterval() + supplyAnswerTimeout
+	}
+	if view.Now.Sub(check.startedAt) < timeout {
+		return false
+	}
+	split, _ := view.findSplitBy(func(record *contact.StatusRecord) bool { return l.checks.hasEchoed(check, record) })
+	return split == ""
+}
+
+// listUnansweredSites returns the reachable sites that have yet to answer the check of the oldest unadmitted schedule.
+func (l *leader) listUnansweredSites(view *View) (sites []units.SiteIndex) {
+	for index := range units.SiteIndex(len(view.Records)) {
+		if record := &view.Records[index]; record.IsReachable(view.Now) &&
+			!l.checks.hasEchoed(l.sales.checks[0], record) {
+			sites = append(sites, index)
 		}
 	}
-	return true
+	return sites
 }
 
 func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {

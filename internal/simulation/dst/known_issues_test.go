@@ -121,3 +121,22 @@ func TestKnownIssueSlowInvertersDelayAnOrderThatFastOnesCouldMeet(t *testing.T) 
 	require.NoError(t, err)
 	expectMissedTime(t, missedTime)
 }
+
+// The log has no trace of that cut, so the new leader dates the ends of the sites' leases too late.
+func TestKnownIssueSitesThatAreCutOffJustBeforeARestartOfAllVotersAreMiscounted(t *testing.T) {
+	var longestMiss time.Duration
+	for seed := range uint64(16) {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			r := startDeliveryRun(s)
+			r.cutBothWays()
+			r.runFor(2 * time.Second)
+			r.stopVoters(r.voters, false)
+			missedTime, _ := r.measureError()
+			longestMiss = max(longestMiss, missedTime)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+		require.LessOrEqual(t, longestMiss, tracking.MaxOffTarget, "time off target")
+	})
+}

@@ -214,3 +214,12 @@ func TestSaleThatIsOfferedEarlyInACutIsDelivered(t *testing.T) {
 		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
 	})
 }
+
+func TestSaleThatIsOfferedEarlyInASmallCutIsDelivered(t *testing.T) {
+	runSaleScript(t, 12, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
+		delivery := deliveryRun{simulation: r.simulation, affected: r.sites[:1]}
+		delivery.cutAffectedSites(2*time.Minute, 2*time.Minute)
+		fraction, _ := r.measureSale(r.sellUpTo(12*units.Megawatt, 20*time.Second))
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+	})
+}
