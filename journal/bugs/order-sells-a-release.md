@@ -13,4 +13,5 @@ but cannot become a share again.
 
 **Test.** `TestOrderSellsNoReleaseThatFreeChargeCannotReplace`.
 
-**Cost.** A call suspends all trades together, so the limited site does not sell its own spare charge meanwhile.
+**Cost.** A call suspends all trades together, so one that takes the release also stops the others.
+The fix also [suspended sales that took no release](fixes13a-4-call-suspends-a-harmless-sale.md).

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -314,27 +313,8 @@ func (s *callSupply) canServeOrders(margin time.Duration) bool {
 	free := s.sumEnergy((*callSource).getFree)
 	earmarked := s.view.State.GetEnergyReservedForCalls(s.now)
 	traded := min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
-	return free >= earmarked+traded && s.keepsReleaseReturnable(traded) &&
+	return free >= earmarked+traded && (s.keepsReleaseReturnable(traded) || s.canTradeBesideRelease(margin)) &&
 		(s.computeUsableSurplus(0) >= traded || s.computeUsableSurplus(margin) >= 0)
-}
-
-// keepsReleaseReturnable reports whether shares could take back the calls' undelivered release if the calls ended now,
-// after trades have taken traded. Charge beyond a site's share limit can serve a call, but cannot replace that (D5).
-func (s *callSupply) keepsReleaseReturnable(traded units.WattHours) bool {
-	ledger := &s.view.State.Ledger
-	var free, returnable, restMargins units.WattHours
-	for index := range s.sites {
-		row, site := &ledger.Rows[index], &s.sites[index]
-		limit := row.GetShareLimit(ledger.Policy.Accounting)
-		if limit > 0 { // The buffer of a full battery suspends no trade.
-			limit += row.Capacity - escrow.GetUsableCapacity(row.Capacity)
-		}
-		headroom := row.Delivery.ComputeReserve(limit) - row.GetReserve() + site.released
-		free, returnable = free+site.free, returnable+units.LimitAmount(headroom, site.free)
-		restMargins += min(row.Capacity/restMarginDivisor, site.free) // No raised share takes it.
-	}
-	return returnable == free ||
-		returnable-min(restMargins, free-returnable) >= s.view.State.SumUndeliveredRelease()+traded
 }
 
 func (s *callSupply) listSustainedPowers() []units.Watts {
