@@ -185,7 +185,7 @@ func (t *transaction) spendCommitment(call *Call) {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
 	if t.command.Call.SpendsOnlyRelease && t.Ledger.GetDeficit() > 0 {
-		call.Unspent = max(energy-t.sumLoweredReserve(), 0)
+		call.Unspent = max(energy-t.sumLoweredReserve(t.command.Shares), 0)
 	}
 	enforcedDeficit := max(t.Ledger.GetDeficit(), t.Ledger.EnforcedCallDeficit)
 	t.lowerCommitment(energy-call.Unspent, call.RefillTime, call.Excess)
@@ -195,9 +195,24 @@ func (t *transaction) spendCommitment(call *Call) {
 	}
 }
 
+// LimitFirstRelease removes the last lowerings from a call's first round in a deficit, until the rest fit into what the
+// call spends at command.Time. That falls after the planning, and the ledger would reject a lowering that
+// spendCommitment has counted. A later round releases the rest.
+func (s *State) LimitFirstRelease(command *Command) {
+	call := s.Calls.ListActive().Find(command.Call.ID)
+	if call == nil || !command.Call.SpendsOnlyRelease || s.Ledger.GetDeficit() == 0 {
+		return
+	}
+	excess := s.sumLoweredReserve(command.Shares) - s.GetCallBacking(call, command.Time)
+	for count := len(command.Shares); excess > 0; count-- {
+		excess -= s.sumLoweredReserve(command.Shares[count-1:])
+		command.Shares = command.Shares[:count-1]
+	}
+}
+
 // spendRemainder spends Call.Unspent as far as the command lowers shares.
 func (t *transaction) spendRemainder(call *Call) {
-	energy := min(t.GetSpendableRemainder(call), t.sumLoweredReserve())
+	energy := min(t.GetSpendableRemainder(call), t.sumLoweredReserve(t.command.Shares))
 	call.Unspent -= energy
 	t.lowerCommitment(energy, call.RefillTime, 0)
 }
@@ -218,10 +233,10 @@ func (t *transaction) lowerCommitment(energy units.WattHours, refillTime time.Du
 	}
 }
 
-// sumLoweredReserve returns the reserve that the command's shares take from the confirmed ones.
-func (t *transaction) sumLoweredReserve() (energy units.WattHours) {
-	for _, share := range t.command.Shares {
-		row := &t.Ledger.Rows[share.Site]
+// sumLoweredReserve returns the reserve that shares take from the confirmed ones.
+func (s *State) sumLoweredReserve(shares SiteValues[units.WattHours]) (energy units.WattHours) {
+	for _, share := range shares {
+		row := &s.Ledger.Rows[share.Site]
 		energy += max(row.GetReserve()-row.Delivery.ComputeReserve(share.Value), 0)
 	}
 	return energy

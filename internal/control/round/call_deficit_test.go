@@ -384,3 +384,28 @@ func TestExportLimitMustLeaveTheReleaseDeliverableWithinTheCall(t *testing.T) {
 		f.assertOutcome(newTermsChange(commercial.TermsUpdate{Sites: []string{"site-0"}, Export: limit}), expected)
 	}
 }
+
+// The call's energy falls between the planning of its first release and the time of that entry.
+func TestLateFirstReleaseKeepsASmallDeficit(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.sites[0].RatedPower = 0
+	m.sites[0].chargeWh -= 2_000
+	m.runFor(3 * time.Second)
+	deficit := m.State.Ledger.GetDeficit()
+	require.Positive(t, deficit)
+	m.leader.tasks.isRunning = true // No task starts, as in a stall.
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration}).ID
+	m.runFor(7 * time.Second)
+	m.leader.tasks.isRunning = false
+	require.False(t, m.State.Calls.Find(call).HasSpent)
+	for range 5 { // runStep adopts each task one testStep after its planning.
+		if task := m.startAndRunTask(m.getTime()); task != nil {
+			m.FinishReserveTask(task)
+		}
+		m.runStep()
+	}
+	require.InEpsilon(t, deficit.KWh(), m.State.Ledger.GetDeficit().KWh(), 0.02, "deficit")
+	released := m.State.Calls.Find(call).Released
+	require.Equal(t, callTestCommitment-m.State.Ledger.ActiveCommitment, released, "released energy")
+	require.Greater(t, released, m.State.Calls.Find(call).GetEnergy()*98/100)
+}

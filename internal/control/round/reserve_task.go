@@ -146,6 +146,7 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 	}
 	present := newCommand(task.command.Kind, view) // Calendar time in the log must not run backward.
 	task.command.Time, task.command.ClockSteps = present.Time, present.ClockSteps
+	l.State.LimitFirstRelease(task.command)
 	return []*fleet.Command{task.command}
 }
 
