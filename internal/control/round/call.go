@@ -55,7 +55,7 @@ func (l *leader) updateCallState() bool {
 
 // planCall releases shares for the active calls, and decides whether orders can run beside them.
 func (l *leader) planCall(view *View, command *fleet.Command) {
-	supply, state := view.computeCallSupply(l.State.Calls.ListActive()), &l.allocation
+	supply, state := view.computeCallSupply(l.State.Calls.ListActive(), false), &l.allocation
 	supply.subtractIncreases(command.Shares)
 	call := supply.call
 	round := fleet.CallRound{ID: call.ID, SuspendsOrders: call.SuspendsOrders}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -94,7 +96,7 @@ func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
 		view.Records[index].Status.SelfDischarge = 0
 		view.Records[index].Status.RestLevel = m.State.GetFloors(index).Total() + guardBand
 	}
-	supply := view.computeCallSupply(fleet.CallLog{call})
+	supply := view.computeCallSupply(fleet.CallLog{call}, false)
 	require.NotEmpty(t, supply.deferrals)
 	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
 }
@@ -188,4 +190,44 @@ func TestOrderRunsAtOtherSitesBesideADeferredStackedFloor(t *testing.T) {
 	for index, site := range m.sites[otherCount:] {
 		require.LessOrEqual(t, site.status.Power, units.Watts(0), "power of site %d", otherCount+index)
 	}
+}
+
+// The deferral ends with the call, and the sites then charge for the saved mode.
+func TestOfferExcludesTheChargeOfADeferredStackedFloor(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Overlapping), Commitment: new(3 * callTestCommitment)})
+	m.runFor(2 * time.Hour)
+	m.submitChange(fleet.Change{CancelOrder: 1})
+	m.updateSettings(fleet.SettingsUpdate{Accounting: new(lease.Stacked)})
+	m.runFor(5 * time.Minute)
+	call := *m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute})
+	m.runFor(3 * time.Second)
+	require.True(t, m.State.Ledger.DefersAccounting(0))
+	start := call.End.Add(time.Minute)
+	_, block := m.readCapability().ComputeOffers(capability.Window{
+		Scope: dispatch.FleetRegion, Start: start, End: start.Add(time.Minute), Step: time.Minute,
+	})
+	m.runUntil(start.Time(), func() {})
+	require.LessOrEqual(t, block.Up.Power, m.sumPower(func(site *modelSite) units.Watts {
+		return max(site.status.Available.Max, 0)
+	}), "offered power")
+}
+
+func TestForecastCountsSitesThatHaveYetToAcknowledgeARaisedReserve(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	start := fleet.UnixMilli(m.getTime().Wall.Add(time.Minute).UnixMilli())
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration, Start: start})
+	var ids []string
+	for _, site := range m.sites {
+		ids = append(ids, site.ID)
+	}
+	m.submitChange(newReserveChange(60, ids...))
+	for step := range 5 {
+		m.now = m.now.Add(testStep)
+		for _, command := range m.Plan(m.getTime()).Commands {
+			m.commitCommand(command)
+		}
+		require.Zero(t, m.GetView(m.getTime()).ForecastCalls()[1].Shortfall, "shortfall in step %d", step)
+	}
+	require.True(t, m.State.Ledger.Rows[0].HasPendingBase())
 }

@@ -34,7 +34,7 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	if len(calls) == 0 {
 		calls = open[:1]
 	}
-	supply, obstacle := v.computeCallSupply(calls), v.findReleaseRefusal()
+	supply, obstacle := v.computeCallSupply(calls, true), v.findReleaseRefusal()
 	shortfall := supply.getDeficit() + supply.missedEnergy
 	if obstacle == "" {
 		release := min(supply.getRelease(), supply.sumEnergy(supply.getUsefulRelease))

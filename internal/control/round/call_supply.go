@@ -52,8 +52,8 @@ type callSupply struct {
 	deferrals []units.SiteIndex
 }
 
-// computeCallSupply needs at least one call.
-func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
+// computeCallSupply needs at least one call. A forecast also counts the sites whose acknowledgement is in flight.
+func (v *View) computeCallSupply(calls fleet.CallLog, isForecast bool) *callSupply {
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	supply := &callSupply{view: v, call: &calls[0], now: now, sites: make([]callSource, len(v.Records))}
 	for index := range calls {
@@ -77,7 +77,8 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 			fleetPower += v.Records[index].Status.Power
 		case access == accessAfterDeferral:
 			// Until the site has acknowledged its newest floors, its free charge may yet complete them.
-			if row := &v.State.Ledger.Rows[index]; !row.Acknowledged.Version.Before(row.FloorsVersion) {
+			row := &v.State.Ledger.Rows[index]
+			if isForecast || !row.Acknowledged.Version.Before(row.FloorsVersion) {
 				pending = append(pending, index)
 			}
 			fleetPower += v.Records[index].Status.Power

@@ -81,7 +81,7 @@ func readCapability(
 				sites = view.appendSupply(sites, index)
 			}
 			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
-				view.Records[index].IsReachable(view.Now) {
+				view.staysInContact(index) {
 				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
 				site := view.describeShare(index, false, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
@@ -110,13 +110,13 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
 	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-	if row.State != escrow.Leased || isFaulted || !record.IsReachable(v.Now) {
+	if row.State != escrow.Leased || isFaulted || !v.staysInContact(index) {
 		return sites
 	}
 	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.
 	reserve := v.State.GetRegularReserve(index) + v.State.GetExcessReserve(index)
 	floor, present := v.computeRaisedFloor(index, reserve), v.computeRaisedFloor(index, row.ClientReserve)
-	guard := max(v.predictRestLevel(index)-present, 0)
+	guard := max(v.predictRestLevel(index)-v.State.GetFloors(index).Total(), 0)
 	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
 	delivery := v.getInstalledDelivery(index)
 	site := capability.Site{
@@ -155,6 +155,11 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		})
 	}
 	return append(sites, site)
+}
+
+// staysInContact is false for a silent site, and for a revoked one whose connection has yet to close.
+func (v *View) staysInContact(index units.SiteIndex) bool {
+	return v.Records[index].IsReachable(v.Now) && !v.State.Credentials.Get(index).IsRevoked
 }
 
 // estimateCharge returns the charge of a site that has kept its reported power since its status. A discharge ends at

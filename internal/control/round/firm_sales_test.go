@@ -406,3 +406,16 @@ func TestSaleInTheFirstSecondsOfACutWaitsForTheSilentSites(t *testing.T) {
 		}
 	}
 }
+
+func TestRevokedSitePutsASaleAtRiskBeforeItsConnectionCloses(t *testing.T) {
+	m := newTightModel(20 * units.KilowattHour)
+	power := m.sumPower((*modelSite).getRatedPower) * 9 / 10
+	m.submitChange(newBlockSale("a", m.getTime().Wall.Add(time.Hour), time.Minute, power))
+	m.runFor(3 * time.Second)
+	require.Len(t, m.State.Schedules.Open, 1)
+	require.Empty(t, m.readCapability().ListRisks())
+	m.submitChange(fleet.Change{RevokeCertificate: "site-0"})
+	m.runStep()
+	require.True(t, m.State.Credentials.Get(0).IsRevoked)
+	require.Len(t, m.readCapability().ListRisks(), 1)
+}

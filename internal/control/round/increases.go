@@ -30,7 +30,7 @@ func (l *leader) planIncreases(
 	if len(calls) == 0 || len(increases) == 0 {
 		return increases
 	}
-	supply, loss := view.computeCallSupply(calls), l.computeLossDuringCalls(sites)
+	supply, loss := view.computeCallSupply(calls, false), l.computeLossDuringCalls(sites)
 	surplus := supply.sumEnergy((*callSource).getFree) - supply.getEnergyWithin(supply.longestTime) +
 		supply.getDeficitWithin(supply.longestTime)
 	for _, call := range calls {

@@ -45,10 +45,10 @@ func (v *View) getRaiseTarget(raise *fleet.Raise, site units.SiteIndex) units.Wa
 	return raise.GetTarget(v.GetCapacity(site))
 }
 
-// computeRaisedFloor returns a site's total floor with the client reserve target.
+// computeRaisedFloor returns a site's total floor with the client reserve target, once any deferral has ended.
 func (v *View) computeRaisedFloor(site units.SiteIndex, target units.WattHours) units.WattHours {
 	floors := v.State.GetFloors(site)
-	floors.ClientReserve = target
+	floors.ClientReserve, floors.Accounting = target, v.State.Ledger.Policy.Accounting
 	return floors.Total()
 }
 
