@@ -11,4 +11,7 @@ refill alone, or until the refill ends before the first raise is forced, whichev
 
 **Test.** `TestRefillMeetsItsDeadlineBesideATemporaryRaise`.
 
-**Cost.** Such a refill overrides orders earlier, and stays so if the raise is ended. With several refill deadlines, only the last one moves.
+**Cost.** Such a refill overrides orders earlier, and stays so if the raise is ended.
+
+**An incomplete first fix** moved only the last of several deadlines' overrides. An entry now also names an earlier part
+(tags 38 and 39). `TestEarlierRefillMeetsItsDeadlineBesideATemporaryRaise`.

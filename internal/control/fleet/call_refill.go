@@ -45,7 +45,14 @@ type RefillPart struct {
 	OverridesAt, FullPowerAt, Deadline UnixMilli
 }
 
-func (r *Refill) getLastPart() RefillPart {
+// RefillRevision gives the refill part with Deadline full power for at least FullPowerTime before that.
+type RefillRevision struct {
+	Deadline      UnixMilli
+	FullPowerTime time.Duration
+}
+
+// GetLastPart returns the part that restores the whole commitment.
+func (r *Refill) GetLastPart() RefillPart {
 	return RefillPart{r.Commitment, r.OverridesAt, r.FullPowerAt, r.Deadline}
 }
 
@@ -55,12 +62,12 @@ func (s *State) GetRefillEnergy(part RefillPart) units.WattHours {
 }
 
 // GetCalledEnergy returns the part of the commitment that standby calls have spent and that is not yet refilled.
-func (s *State) GetCalledEnergy() units.WattHours { return s.GetRefillEnergy(s.Refill.getLastPart()) }
+func (s *State) GetCalledEnergy() units.WattHours { return s.GetRefillEnergy(s.Refill.GetLastPart()) }
 
 // ListRefills returns the outstanding parts that have a deadline. Each includes the energy of those before it.
 func (s *State) ListRefills() []RefillPart {
 	return slices.DeleteFunc(
-		append(slices.Clone(s.Refill.Earlier), s.Refill.getLastPart()),
+		append(slices.Clone(s.Refill.Earlier), s.Refill.GetLastPart()),
 		func(part RefillPart) bool {
 			return part.Deadline == 0 || s.GetRefillEnergy(part) == 0
 		},
@@ -106,6 +113,11 @@ func (t *transaction) updateRefill() {
 	}
 	if t.command.RefillFullPowerTime > (t.Refill.Deadline-t.Refill.FullPowerAt).GetOffset() && t.Refill.Deadline != 0 {
 		t.scheduleRefill(t.Refill.Deadline, t.command.RefillFullPowerTime)
+	}
+	for index := range t.Refill.Earlier {
+		if part, revision := &t.Refill.Earlier[index], t.command.EarlierRefill; part.Deadline == revision.Deadline {
+			part.advanceFullPower(revision.FullPowerTime)
+		}
 	}
 	switch refill := &t.Refill; {
 	case t.Calls.GetActive() != nil:
@@ -164,9 +176,14 @@ func (t *transaction) addPrecedingRefills(lastDeadline UnixMilli, uncalled units
 	for index := 0; isAdded && index < len(t.Refill.Earlier); index++ { // A part includes the energy of earlier ones.
 		part := &t.Refill.Earlier[index]
 		chargingTime := t.computeChargingTime(t.GetRefillEnergy(*part), t.getRefillPower)
-		part.FullPowerAt = min(part.FullPowerAt, part.Deadline.Add(-refillTimeFactor*chargingTime))
-		part.OverridesAt = min(part.OverridesAt, part.FullPowerAt.Add(-refillRampTime))
+		part.advanceFullPower(refillTimeFactor * chargingTime)
 	}
+}
+
+// advanceFullPower makes the part charge at full power for at least fullPowerTime before its deadline.
+func (p *RefillPart) advanceFullPower(fullPowerTime time.Duration) {
+	p.FullPowerAt = min(p.FullPowerAt, p.Deadline.Add(-fullPowerTime))
+	p.OverridesAt = min(p.OverridesAt, p.FullPowerAt.Add(-refillRampTime))
 }
 
 // lacksRefillPart reports whether the call has spent commitment, other calls have outlasted it, and Refill.Earlier has
@@ -218,7 +235,7 @@ func EstimateOverrideDelay(chargingTime, refillTime time.Duration) time.Duration
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
 	if s.HasVersion4() {
-		return s.ComputeFullPowerTimeAt(s.getRefillPower)
+		return s.ComputeFullPowerTimeAt(s.Refill.GetLastPart(), s.getRefillPower)
 	}
 	var power units.Watts
 	for site := range units.SiteIndex(len(s.Sites)) {
@@ -230,9 +247,9 @@ func (s *State) computeFullPowerTime() time.Duration {
 	return time.Duration(hours * float64(time.Hour))
 }
 
-// ComputeFullPowerTimeAt is computeFullPowerTime for sites that charge at getPower.
-func (s *State) ComputeFullPowerTimeAt(getPower func(units.SiteIndex) units.Watts) time.Duration {
-	return min(refillTimeFactor*s.computeRefillTime(getPower), s.Refill.Time)
+// ComputeFullPowerTimeAt is computeFullPowerTime for part, and for sites that charge at getPower.
+func (s *State) ComputeFullPowerTimeAt(part RefillPart, getPower func(units.SiteIndex) units.Watts) time.Duration {
+	return min(refillTimeFactor*s.computeChargingTime(s.GetRefillEnergy(part), getPower), s.Refill.Time)
 }
 
 // ReviseFullPowerTime returns Command.RefillFullPowerTime for sites that charge at getPower. It is 0 while the refill

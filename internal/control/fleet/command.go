@@ -87,6 +87,8 @@ type Command struct {
 	// RefillFullPowerTime, if it is longer, replaces the time from Refill.FullPowerAt to Refill.Deadline. It needs
 	// cluster version 4.
 	RefillFullPowerTime time.Duration
+	// EarlierRefill does the same for a part of Refill.Earlier. It needs cluster version 5.
+	EarlierRefill RefillRevision
 	// RaisedReserves are client reserves on the way to Site.RaiseTarget. ReleasedReserves are the amounts by which
 	// client reserves fall after a raise has ended. They need EvidenceTerm.
 	RaisedReserves, ReleasedReserves SiteValues[units.WattHours]
@@ -119,7 +121,7 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
 		len(c.Setpoints) + len(c.Plans)
-	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 &&
+	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 && c.EarlierRefill.Deadline == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

@@ -92,6 +92,8 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Int(coder, 35, &c.CallCorrection)
 	codeSiteStructs(coder, 36, &c.CallRegisters, codeRegister)
 	codec.Int(coder, 37, &c.RefillFullPowerTime)
+	codec.Int(coder, 38, &c.EarlierRefill.Deadline)
+	codec.Int(coder, 39, &c.EarlierRefill.FullPowerTime)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codeSiteInts(coder, 45, &c.RaisedReserves)

@@ -59,7 +59,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	if !requirement.IsSplit { // No site charges for a raise that may yet be refused.
 		l.displaceWaitingShares(sites)
 	}
-	command.RefillFullPowerTime = view.reviseRefill(command.Time)
+	view.reviseRefills(command)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}

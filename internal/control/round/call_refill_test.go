@@ -318,3 +318,21 @@ func TestRefillMeetsItsDeadlineBesideATemporaryRaise(t *testing.T) {
 		require.Equal(t, sites == nil, refill.Deadline.Add(-15*time.Minute) > refill.OverridesAt, "sites %v", sites)
 	}
 }
+
+func TestEarlierRefillMeetsItsDeadlineBesideATemporaryRaise(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeOrder(0)
+	raise := newRaiseChange(50, m.getTime().Wall.Add(190*time.Minute), time.Hour)
+	raise.StartRaise.Region = ""
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 5 * time.Minute, RefillTime: 3 * time.Hour})
+	m.runFor(10 * time.Minute)
+	m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute})
+	m.runFor(2 * time.Minute)
+	m.submitChange(raise)
+	m.runFor(50 * time.Minute)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "power before the refill overrides the order")
+	parts := m.State.ListRefills()
+	require.Len(t, parts, 2)
+	m.runFor(parts[0].Deadline.Time().Sub(m.getTime().Wall))
+	require.Zero(t, m.State.GetRefillEnergy(parts[0]), "missing energy at the first deadline")
+}

@@ -11,16 +11,27 @@ import (
 // minRefillAdvance is the least time by which a temporary raise moves a refill's full power, so that noise saves no entry.
 const minRefillAdvance = 5 * time.Second
 
-// reviseRefill returns Command.RefillFullPowerTime.
-func (v *View) reviseRefill(now fleet.UnixMilli) time.Duration {
-	return max(v.State.ReviseFullPowerTime(now, v.getMaxChargePower), v.reviseRefillForRaises())
+// reviseRefills sets the RefillFullPowerTime of command, and its EarlierRefill for one part a round.
+func (v *View) reviseRefills(command *fleet.Command) {
+	command.RefillFullPowerTime = max(
+		v.State.ReviseFullPowerTime(command.Time, v.getMaxChargePower),
+		v.reviseRefillForRaises(v.State.Refill.GetLastPart()),
+	)
+	if !v.State.HasVersion5() {
+		return
+	}
+	for _, part := range v.State.Refill.Earlier {
+		if fullPowerTime := v.reviseRefillForRaises(part); fullPowerTime > 0 {
+			command.EarlierRefill = fleet.RefillRevision{Deadline: part.Deadline, FullPowerTime: fullPowerTime}
+			return
+		}
+	}
 }
 
 // reviseRefillForRaises returns the time before its deadline from which the refill needs full power, if temporary raises
 // make that longer, and otherwise 0. A site takes no share while a raise forces it to charge (D1). So either the other
 // sites refill alone, or the refill ends before the first raise is forced.
-func (v *View) reviseRefillForRaises() time.Duration {
-	refill := &v.State.Refill
+func (v *View) reviseRefillForRaises(refill fleet.RefillPart) time.Duration {
 	if len(v.State.Raises.Open) == 0 || refill.Deadline == 0 || !v.State.HasVersion4() {
 		return 0
 	}
@@ -38,8 +49,8 @@ func (v *View) reviseRefillForRaises() time.Duration {
 		return 0
 	}
 	needed := min(
-		v.State.ComputeFullPowerTimeAt(func(site units.SiteIndex) units.Watts { return powers[site] }),
-		v.State.ComputeFullPowerTimeAt(v.getMaxChargePower)+(refill.Deadline-firstForcedAt).GetOffset(),
+		v.State.ComputeFullPowerTimeAt(refill, func(site units.SiteIndex) units.Watts { return powers[site] }),
+		v.State.ComputeFullPowerTimeAt(refill, v.getMaxChargePower)+(refill.Deadline-firstForcedAt).GetOffset(),
 	)
 	if needed < (refill.Deadline-refill.FullPowerAt).GetOffset()+minRefillAdvance {
 		return 0
