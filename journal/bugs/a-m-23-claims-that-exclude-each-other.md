@@ -12,4 +12,5 @@ A model's review of the documents listed these as broken promises.
   against the order. After 12 hours its charging now overrides orders, and admission plans for that. It exceeds demand limits
   no more than before, and an outstanding refill comes first. The time is saved from cluster version 5.
   `TestRaisedCommitmentIsReachedUnderAContinuousOrder`. The cost is that `zephra verify` would report that charging in a
-  scenario of over 12 hours. A used contingency ranks below orders by design.
+  scenario of over 12 hours (`TestKnownIssueCheckRejectsTheChargingOfAnOverdueCommitment`; a fix would be a new excuse in the
+  check, and none was tried). A used contingency ranks below orders by design.

@@ -15,3 +15,5 @@ serve them and the calls. So its charge falls only for a call.
 **Tests.** `TestOrderSellsNoChargeOfADeferredStackedFloor`, `TestOrderRunsAtOtherSitesBesideADeferredStackedFloor`.
 
 **Cost.** The tracking check reads a site's floor from its envelope, so it can report an order that only that charge would meet.
+That stays open, with `TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor`. A fix would be a new excuse in the check,
+and none was tried.

@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -60,6 +62,36 @@ func TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends(t *testing.
 		frozen.isPaused = true
 		r.scheduleAfter(nil, 14*time.Second, frozen.resumeEvents)
 		r.runFor(70 * time.Second)
+	})
+}
+
+// Only the call may spend the charge that sites have reached for a deferred change to stacked (D1). The check reads
+// each floor from the envelope, and expects the order to get that charge.
+func TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor(t *testing.T) {
+	expectTrackingViolation(t, "the fleet was off a feasible target", func(r *deliveryRun) {
+		var reserves []fleet.ReserveUpdate
+		for _, h := range r.sites {
+			reserve := &fleet.Amount{Energy: 300 * units.KilowattHour}
+			reserves = append(reserves, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
+		}
+		r.submitChange(fleet.Change{SetReserves: reserves})
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Accounting: new(lease.Overlapping), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}})
+		r.runFor(10 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(900 * units.KilowattHour)}})
+		r.runFor(10 * time.Second)
+		r.sites[0].injectBatteryEvent(
+			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: r.sites[0].definition.Capacity})
+		r.runFor(3 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(lease.Stacked)}})
+		r.runFor(500 * time.Millisecond)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		ledger := &r.findLeader().control.GetPresentView().State.Ledger
+		require.Equal(t, []bool{false, true}, []bool{ledger.DefersAccounting(0), ledger.DefersAccounting(1)})
+		r.setOrder(1500 * units.Kilowatt)
+		r.runFor(30 * time.Second)
 	})
 }
 

@@ -19,7 +19,7 @@ const (
 	ratedPower        = 250 * units.Kilowatt
 	selfDischargeW    = 30
 	tickInterval      = 100 * time.Millisecond
-	runStart          = units.Instant(time.Hour)
+	runStart          = units.Instant(24 * time.Hour)
 )
 
 func getInstant(seconds float64) units.Instant {

@@ -2,9 +2,13 @@ package verify
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
@@ -143,4 +147,23 @@ func TestReportListsExcusedIntervals(t *testing.T) {
 	report := checkScript(t, scriptFault(history.PauseSites, 0, 0, 2*megawatt))
 	assert.Equal(t, []ExcusedInterval{{StartS: 6, EndS: 16.1, Reason: tracking.HiddenStop}}, report.Tracking.Excused)
 	assert.InDelta(t, 10.3, report.Windows[0].Tracking.LongestOffTargetS, 1e-9)
+}
+
+// After fleet.MaxCommitmentWait, a raised commitment may charge against an order (D1). The check knows no such time.
+func TestKnownIssueCheckRejectsTheChargingOfAnOverdueCommitment(t *testing.T) {
+	report := checkScript(t, scriptHeldOrder(func(f *scriptedFleet) {
+		raisedAt := f.now.Add(-fleet.MaxCommitmentWait - time.Minute)
+		f.records = append(f.records, history.Record{Time: raisedAt, Request: &history.Request{
+			ScheduledAt: raisedAt, SentAt: raisedAt, Outcome: history.Saved, Version: history.Version{1, 1},
+			Commitment: new(42_000 * kWh),
+		}})
+		f.setShares(f.sites, 700*kWh)
+		f.holdPower(12, -5*megawatt, -10*megawatt)
+		f.sendRequest(history.Saved, history.Request{Commitment: new(f.run.Commitment)})
+		deliverPower(f.sites, 0)
+		f.setShares(f.sites, initialShare)
+	}))
+	expectedfailure.Run(t, "charged for a pending commitment", func(t require.TestingT) {
+		require.Empty(t, report.Violations)
+	})
 }
