@@ -31,6 +31,8 @@ type Site struct {
 	// MergedWidth is the summed width of the Available ranges of the sites that this element stands for, if it is the
 	// sum of several that keep their setpoints. It widens the deadband.
 	MergedWidth units.Watts
+	// IsRegionFailed is set if no battery of the region works. Available cannot tell that from silent or empty ones.
+	IsRegionFailed bool
 }
 
 // Restrict returns the setpoint that replaces power without regard to other sites. It is Preferred unless the site is
@@ -100,6 +102,8 @@ type scope struct {
 	nettedPower units.Watts
 	// hasOffers is set if any member has an Offer.
 	hasOffers bool
+	// isFailed is the IsRegionFailed of a region's members.
+	isFailed bool
 	// regions lists the solved regional scopes, for a fleet target with OnTop.
 	regions []*scope
 }
@@ -137,6 +141,7 @@ func solveScopes(
 		s.members = append(s.members, units.SiteIndex(index))
 		s.shortfall -= setpoints[index]
 		s.hasOffers = s.hasOffers || site.Offer != nil
+		s.isFailed = site.IsRegionFailed
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 		s.reach.Min += site.getPhysical().Min - site.MergedWidth
 		s.reach.Max += site.Available.Max + site.MergedWidth

@@ -13,12 +13,16 @@ func (s *scope) getCarriedOnTop(region *scope) units.Watts {
 }
 
 // removeUnreachablePower removes what region cannot reach of its target from the fleet's shortfall. Its sold power stays
-// as far as an opposite OnTop cancels it, because the region then delivers both without that power.
+// as far as an opposite OnTop cancels it, because the region then delivers both without that power. A failed region
+// delivers neither.
 func (s *scope) removeUnreachablePower(region *scope) {
 	target := &region.target
 	unreachable := target.Power - region.reach.Clamp(target.Power)
 	missing := units.LimitAmount(unreachable, target.Power)
 	netted := units.LimitAmount(unreachable-units.LimitAmount(missing, target.Optional), -s.target.OnTop-s.nettedPower)
+	if region.isFailed {
+		netted = 0
+	}
 	s.nettedPower += netted
 	s.shortfall -= units.LimitAmount(unreachable-netted, missing)
 }

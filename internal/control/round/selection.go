@@ -102,7 +102,9 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 	state.visitCount += len(state.members) + len(state.regions)
 	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.regions))[:len(state.members)]
 	for member, index := range state.members {
-		l.describeSiteAt(index, position, at, &state.sites[member])
+		site := &state.sites[member]
+		l.describeSiteAt(index, position, at, site)
+		site.IsRegionFailed = state.regions[site.Region].workingCount == 0
 	}
 }
 
@@ -121,6 +123,7 @@ func (s *dispatchState) appendOtherSites(at time.Duration) {
 	for region, other := range others {
 		others[region] = newFixedSite(region, other.Current)
 		others[region].MergedWidth = other.MergedWidth
+		others[region].IsRegionFailed = s.regions[region].workingCount == 0
 	}
 }
 

@@ -42,6 +42,8 @@ type siteInput struct {
 	unprovenPower units.Watts
 	// isPeak is set if the saved plan suspends the demand limit, and isRamping if the site has a ramp.
 	isResponsive, isSlow, hasLapsed, isPeak, isRamping bool
+	// mayWork is false for a site that is not in service, and for a responsive one whose battery is held at zero.
+	mayWork bool
 }
 
 // regionState holds the sums of the inputs of one region's sites.
@@ -52,6 +54,8 @@ type regionState struct {
 	power, ratedPower, width, silentCharging, unprovenPower units.Watts
 	// step is the sum of the changes of present setpoints that the newest round saves.
 	step units.Watts
+	// workingCount is the number of sites with mayWork.
+	workingCount int
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
@@ -64,6 +68,9 @@ func (r *regionState) add(input *siteInput, sign units.Watts) {
 	r.ratedPower += sign * input.ratedPower
 	r.unprovenPower += sign * input.unprovenPower
 	r.width += sign * (input.Available.Max - input.Available.Min)
+	if input.mayWork {
+		r.workingCount += int(sign)
+	}
 	if !input.isResponsive {
 		r.silentCharging += sign * max(-input.power, 0)
 	}
@@ -154,6 +161,8 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
 			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
 	}
+	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService &&
+		(!input.isResponsive || !isHeldAtZero(&view.Records[index].Status))
 	if row.Region != previous.Region {
 		state.moveSite(index, previous.Region)
 	}
