@@ -10,4 +10,6 @@ the sites that had yet to acknowledge a pending floor, for which only the releas
 
 **Tests.** `TestRevokedSitePutsASaleAtRiskBeforeItsConnectionCloses`, `TestForecastCountsSitesThatHaveYetToAcknowledgeARaisedReserve`.
 
+A shorter call duration, the third lead, now warns through the fix of core12-9.
+
 **Cost.** Until the acknowledgements arrive, a forecast also counts free charge that the raised floors then take.
