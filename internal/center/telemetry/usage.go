@@ -71,7 +71,8 @@ func (s *store) addAdjustments(
 	return err
 }
 
-// boundIslandEnergy returns the energy that the readings of u give an island, or all discharge if they have expired.
+// boundIslandEnergy returns the energy that the readings of u give an island. If they have expired, it returns all
+// discharge, or 0 if the interval lacked no reading.
 func (s *store) boundIslandEnergy(site units.SiteIndex, u *IntervalUsage, buffered []siteChanges,
 ) (units.WattHours, error) {
 	var curve meterCurve
@@ -80,6 +81,9 @@ func (s *store) boundIslandEnergy(site units.SiteIndex, u *IntervalUsage, buffer
 	err := s.loadPoints(&curve, site, window, buffered)
 	curve.buildPasses(window.ToUnixMilli)
 	if curve.countPoints(interval) < max(u.Load.Count, 1) {
+		if u.Gap.Discharged == 0 && !hasMissingReadings(&IntervalUsage{IntervalTotal: u.IntervalTotal}, u) {
+			return 0, err
+		}
 		return u.Discharged, err
 	}
 	energy, _ := curve.inspectInterval(interval)

@@ -106,8 +106,8 @@ func TestBlackoutWithoutReadingsIsNotSold(t *testing.T) {
 }
 
 // openStoreWithSaleBetweenBlackouts has blackouts of 360 kW for 6 s from 11 s and from 501 s. The battery sells 6 kWh
-// from saleStartSeconds, in 60 s whose readings lack the power.
-func openStoreWithSaleBetweenBlackouts(t *testing.T, saleStartSeconds int64) *testStore {
+// from saleStartSeconds, in 60 s whose readings lack the power and have saleFlags.
+func openStoreWithSaleBetweenBlackouts(t *testing.T, saleStartSeconds int64, saleFlags wire.Flags) *testStore {
 	s, site := openMemoryStore(t), newScriptedSite()
 	s.applyEntry(encodeAdjustmentStart(1))
 	for second := int64(0); second < 900; second += 2 {
@@ -115,7 +115,7 @@ func openStoreWithSaleBetweenBlackouts(t *testing.T, saleStartSeconds int64) *te
 		site.Power, site.Flags = 0, 0
 		site.Discharged = units.WattHours(100 * units.LimitAmount(second-saleStartSeconds, 60))
 		if saleStartSeconds < second && second < saleStartSeconds+60 {
-			site.Flags = wire.FlagMeterInvalid
+			site.Flags = saleFlags
 		}
 		for _, start := range []int64{11, 501} {
 			site.Discharged += units.WattHours(100 * units.LimitAmount(second-start, 6))
@@ -130,16 +130,32 @@ func openStoreWithSaleBetweenBlackouts(t *testing.T, saleStartSeconds int64) *te
 
 func TestSaleWithoutPowerSamplesBesideABlackoutIsSold(t *testing.T) {
 	for _, saleStartSeconds := range []int64{101, 271} {
-		energies := openStoreWithSaleBetweenBlackouts(t, saleStartSeconds).listGridEnergies(allTime)
+		energies := openStoreWithSaleBetweenBlackouts(
+			t,
+			saleStartSeconds,
+			wire.FlagMeterInvalid,
+		).listGridEnergies(
+			allTime,
+		)
 		require.EqualValues(t, 6_000, energies[0]+energies[1], "sale from %d s", saleStartSeconds)
 	}
 }
 
-func TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings(t *testing.T) {
-	s := openStoreWithSaleBetweenBlackouts(t, 101)
+func (s *testStore) expireReadings() {
 	s.writeCheckpoint()
 	s.advanceAndCheckpoint(9 * 24 * time.Hour)
-	require.Empty(t, s.readAllReadings())
+	require.Empty(s.t, s.readAllReadings())
+}
+
+func TestSaleBesideABlackoutOutlastsCompleteReadings(t *testing.T) {
+	s := openStoreWithSaleBetweenBlackouts(t, 101, 0)
+	s.expireReadings()
+	require.EqualValues(t, 6_000, s.listGridEnergies(allTime)[0])
+}
+
+func TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings(t *testing.T) {
+	s := openStoreWithSaleBetweenBlackouts(t, 101, wire.FlagMeterInvalid)
+	s.expireReadings()
 	energies := s.listGridEnergies(allTime)
 	require.NotEmpty(t, energies)
 	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
