@@ -12,5 +12,6 @@
 - **Rejected or left:** Flagging the registers in every conflict would lose the energy beside a client that is no
   controller. The seconds until the election still count twice, and so does a blackout in which the second controller
   starts at an inverter that refuses writes (reasoned only).
+  A model tester measured 3 to 6 s on real processes, and `TestKnownIssueHostThatStartsInASharedBlackoutCountsEnergyTwice` shows it.
 - **Cost:** If the reporting controller stops during a blackout, the rest of its energy is missed if the
   inverter refuses writes. Otherwise [the other takes over](lead-takeover-misses-or-repeats-energy.md).

@@ -31,3 +31,14 @@ func TestKnownIssueStuckMeterPassesALimitUntilItIsFound(t *testing.T) {
 	f.observePower(2 * testMeterDelay)
 	assertEqual(t, "true power", f.getTruePower(), 0)
 }
+
+// The second host reports its registers until it loses the election.
+func TestKnownIssueHostThatStartsInASharedBlackoutCountsEnergyTwice(t *testing.T) {
+	first, second := startSecondHost(t, 0, time.Minute)
+	metered := first.startSharedBlackout()
+	runHosts(0, time.Minute, first, second)
+	counted := first.sumDischarged() + second.sumDischarged()
+	expectedfailure.Run(t, "energy of both hosts", func(t require.TestingT) {
+		require.LessOrEqual(t, counted, *metered, "energy of both hosts")
+	})
+}
