@@ -7,6 +7,8 @@ of its energy in the first half, and nothing in the second. Not run on real proc
 `PeakHeadroom`, also the part above 0 W. A site whose load exceeds its demand limit then had to discharge the difference, and spent
 the call's release on it. A call outranks a demand limit (D1).
 
-**Fix.** Open. Keeping the headroom down to 0 W passes the test and the seed.
+**Fix.** The headroom stays down to 0 W. The seed passes too.
 
-**Test.** `TestKnownIssueDemandLimitInASuspendedRegionTakesTheEnergyOfACall`.
+**Test.** `TestDemandLimitInASuspendedRegionYieldsToACall`.
+
+**Cost.** Such a site can set a new demand peak during the call, as in any other region.

@@ -154,6 +154,7 @@ func (l *leader) suspendCharging(start fleet.UnixMilli, site *dispatch.Site) {
 	site.Available.Min = site.Available.Clamp(0)
 	if site.Offer != nil {
 		site.Offer = new(*site.Offer) // The site's input shares it.
-		site.Offer.PeakHeadroom = 0
+		// A discharge that holds a demand limit still yields to the call (D1).
+		site.Offer.PeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min, 0))
 	}
 }

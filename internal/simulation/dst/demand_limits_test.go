@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -33,7 +32,7 @@ func runWithDemandLimit(t *testing.T, siteCount int, ratedPower units.Watts, scr
 }
 
 // The call suspends the order of the site's region. The site must not spend the call's release on its demand limit (D1).
-func TestKnownIssueDemandLimitInASuspendedRegionTakesTheEnergyOfACall(t *testing.T) {
+func TestDemandLimitInASuspendedRegionYieldsToACall(t *testing.T) {
 	const power, duration = 100 * units.Kilowatt, 10 * time.Minute
 	var firstHalf, secondHalf units.WattHours
 	runWithDemandLimit(t, 1, units.Megawatt, func(r *deliveryRun) {
@@ -45,11 +44,9 @@ func TestKnownIssueDemandLimitInASuspendedRegionTakesTheEnergyOfACall(t *testing
 		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration}})
 		firstHalf, secondHalf = r.meterFor(duration/2), r.meterFor(duration/2)
 	})
-	expectedfailure.Run(t, "energy in half of the call", func(t require.TestingT) {
-		for _, metered := range []units.WattHours{firstHalf, secondHalf} {
-			require.InEpsilon(t, power.For(duration/2).KWh(), metered.KWh(), 0.01, "energy in half of the call")
-		}
-	})
+	for _, metered := range []units.WattHours{firstHalf, secondHalf} {
+		require.InEpsilon(t, power.For(duration/2).KWh(), metered.KWh(), 0.01, "energy in half of the call")
+	}
 }
 
 // The battery charges in a minute, and overshoots if its recharge should end just after a control step. The silent site
