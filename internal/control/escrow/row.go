@@ -83,6 +83,11 @@ func (r *Row) GetShareLimit(accounting lease.Accounting) units.WattHours {
 	return GetUsableCapacity(r.Capacity) - accounting.GetShareOffset(r.GetBase())
 }
 
+// FloorsExceedCapacity reports whether the confirmed share no longer fits beside the base.
+func (r *Row) FloorsExceedCapacity(accounting lease.Accounting) bool {
+	return r.Confirmed > max(GetUsableCapacity(r.Capacity)-accounting.GetShareOffset(r.GetBase()), 0)
+}
+
 // HasPendingBase reports whether the site has yet to acknowledge the charge for a raised base.
 func (r *Row) HasPendingBase() bool { return r.ActiveBase < r.GetBase() }
 

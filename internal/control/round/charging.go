@@ -43,15 +43,27 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	urgentRefill, _ := v.State.GetUrgentRefill(now)
 	deficit := v.State.Ledger.ActiveCommitment + urgentRefill + v.State.GetOverdueCommitment(now)
-	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
+	if v.State.Calls.GetActive() != nil || v.State.Ledger.Confirmed >= deficit && !v.hasFloorBlockedByShare() {
 		return 0
 	}
 	yieldsToRaises, rampTime := v.canYieldToRaises(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
 		site := v.describeShare(index, yieldsToRaises, rampTime)
-		deficit -= site.GetCoverage()
+		deficit -= site.GetCoverage() + site.GetRetainedShare()
 	}
 	return max(deficit, 0)
+}
+
+// hasFloorBlockedByShare reports whether a pending base waits for its site's share to move, and that move is possible.
+func (v *View) hasFloorBlockedByShare() bool {
+	ledger := &v.State.Ledger
+	for index := range ledger.Rows {
+		if row := &ledger.Rows[index]; row.HasPendingBase() && row.FloorsExceedCapacity(ledger.Policy.Accounting) &&
+			v.Records[index].IsReachable(v.Now) {
+			return !v.State.AwaitsCommitment && v.FindSplit() == ""
+		}
+	}
+	return false
 }
 
 // planCharging updates the charging state for the allocator's input.

@@ -63,7 +63,11 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		return
 	}
 	needsCapacity, ledger := l.State.HasSoldEnergy(), &l.State.Ledger
-	canMoveShares := !isSplit && ledger.Confirmed >= ledger.Policy.GetCommitment()
+	// A share that a floor displaces needs any charge, so none then moves for a sale.
+	canMoveShares := !isSplit && ledger.Confirmed >= ledger.Policy.GetCommitment() &&
+		!slices.ContainsFunc(sites, func(site allocator.Site) bool {
+			return site.State == allocator.Active && site.FloorsExceedCapacity
+		})
 	for _, holding := range l.sales.reservation.Holdings {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -65,4 +66,36 @@ func TestDrainWaitsForChargeThatIsNotSold(t *testing.T) {
 func (s *modelSite) failBattery() {
 	s.status.Flags |= wire.FlagDeviceFault
 	s.chargeWh, s.RatedPower = 0, 0
+}
+
+func TestSaleBlocksNoFloorThatNeedsItsShareMoved(t *testing.T) {
+	for name, isDraining := range map[string]bool{"in service": false, "draining": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newTightModel(20 * units.KilowattHour)
+			for region := range 2 {
+				m.limitImport(fmt.Sprint("region-", region), units.Kilowatt)
+			}
+			m.sites[0].chargeWh = float64(testCapacity)
+			m.runFor(5 * time.Second)
+			m.sellOffer(t, 10*time.Minute)
+			if isDraining {
+				m.submitChange(fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0"}})
+				m.runFor(10 * time.Second)
+			}
+			m.submitChange(newReserveChange(98, "site-0"))
+			m.runFor(40 * time.Second)
+			require.Equal(t, testCapacity*98/100, m.State.Ledger.Rows[0].ActiveBase)
+		})
+	}
+}
+
+func TestOrderYieldsToTheChargeForAShareThatAFloorDisplaces(t *testing.T) {
+	m := newTightModel(0)
+	m.placeOrder(0)
+	m.sites[0].chargeWh = float64(testCapacity)
+	m.runFor(5 * time.Second)
+	m.submitChange(newReserveChange(98, "site-0"))
+	m.runFor(10 * time.Minute)
+	require.Equal(t, testCapacity*98/100, m.State.Ledger.Rows[0].ActiveBase)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
 }

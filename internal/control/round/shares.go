@@ -90,8 +90,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool, rampTim
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
-	exceedsCapacity := row.Service == escrow.InService &&
-		row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
+	exceedsCapacity := row.FloorsExceedCapacity(v.State.Ledger.Policy.Accounting)
 	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
