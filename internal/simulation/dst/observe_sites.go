@@ -107,6 +107,19 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
 }
 
+// computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4).
+func (o *siteObserver) computeRaiseClaim() float64 {
+	state := o.center.newestVoter.control.State
+	if !o.isRegistered() || int(o.index) >= len(state.Sites) {
+		return 0
+	}
+	present := siteTruth{applied: o.applied}
+	present.applied.Share = o.reachedShare
+	raised := present
+	raised.applied.ClientReserve = max(raised.applied.ClientReserve, state.GetHighestClaimedReserve(o.index))
+	return float64(raised.getTotalFloor() - present.getTotalFloor())
+}
+
 func (o *siteObserver) updateKnownCharge(now units.Instant, chargeWh float64) {
 	if now.Sub(o.batteryEventAt) >= saveTimeout || chargeWh > o.knownChargeWh {
 		o.knownChargeWh = chargeWh
@@ -150,7 +163,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
 	state.Range = limits.ComputeRange()
 	if !o.isRegistered() || o.sim.reserve.published.Rows[o.index].Service == escrow.InService {
-		state.DeliverableWh = o.battery.GetNameplate().Efficiency * limits.HeadroomWh
+		state.DeliverableWh = o.battery.GetNameplate().Efficiency * (limits.HeadroomWh - o.computeRaiseClaim())
 		state.FreeCapacityWh = limits.FreeCapacityWh
 	}
 	if limit := o.getExportLimit(); limit.IsSet {

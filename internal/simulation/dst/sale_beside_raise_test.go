@@ -1,0 +1,48 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// The first site must charge 100 kWh for its raise during a sale of 23 kWh, and the other two have 180 kWh. So the order
+// may take only 57 kWh, and the check must count the raise's claim before the floor has reached it.
+func TestOrderLeavesTheEnergyThatOffsetsARaiseDuringASale(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		r := startSaleRun(s, 3, func(h *siteHost, battery *siteconfig.Battery) {
+			if h.definition.ID != "site-0" {
+				battery.InitialCharge = 90 * units.KilowattHour
+			}
+		})
+		now := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli())
+		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+			Region: "site-0", Reserve: fleet.Amount{Percent: 60},
+			ReadyBy: now.Add(12 * time.Minute), Until: now.Add(time.Hour),
+		}})
+		r.runFor(2 * time.Second)
+		sale := fleet.ScheduleInterval{
+			Start: now.Add(3 * time.Minute), End: now.Add(10 * time.Minute), Power: 200 * units.Kilowatt,
+		}
+		require.Nil(
+			t,
+			r.submitSchedule(fleet.ScheduleRequest{Reference: "sale", Intervals: []fleet.ScheduleInterval{sale}}),
+		)
+		r.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Duration: 170 * time.Second}},
+		)
+		fraction, _ := r.measureSale(sale)
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+		for _, h := range r.sites[1:] {
+			require.Less(t, h.battery.ComputeState().ChargeWh, 15_000.0, "the sale has needed what the order left")
+		}
+		recorder.checkTracking()
+	})
+	require.NoError(t, err)
+}
