@@ -5,6 +5,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 
 [bugs/](bugs) has one file for each bug that was found after 3c86fe0, or was open then: who found it, its cause, its fix
 or why it stays open, its test and its cost. A name starts with the bug's ID, or with `lead` for a suspicion.
+[fault-load/](fault-load) has the load and the checker with which testers ran real clusters under faults.
 
 ## Reserve
 

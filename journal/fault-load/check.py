@@ -1,0 +1,371 @@
+"""Checks the output directory of load.py against the promises. Usage: check.py DIRECTORY [--self-test]"""
+import bisect
+import collections
+import glob
+import json
+import os
+import sys
+from typing import Any
+
+from harness import load_site_history
+
+EFFICIENCY, LEASE_SECONDS, SAMPLE_INTERVAL = 0.95, 30, 0.1
+
+
+def get_index(response: Any) -> Any:
+    return response["version"]["index"]
+
+
+def compute_charge(battery_record: Any, instant: float) -> Any:
+    battery, start = battery_record["battery"], battery_record["t"]
+    until = min(max(battery.get("until", 0) / 1e9, start), instant)
+    return battery["wh"] - (battery.get("drain_w", 0) * (until - start) + battery.get("idle_w", 0) * (instant - until)) / 3600
+
+
+class PrefixMaximum:
+    """Answers the highest value of the (time, value) pairs that precede a time."""
+
+    def __init__(self, pairs: Any) -> None:
+        self.times, self.values = [], [0]
+        for instant, value in sorted(pairs):
+            self.times.append(instant)
+            self.values.append(max(value, self.values[-1]))
+
+    def get_before(self, instant: float) -> Any:
+        return self.values[bisect.bisect_left(self.times, instant)]
+
+
+class Checker:
+    def __init__(self, directory: str) -> None:
+        self.directory = directory
+        self.records = [json.loads(line) for line in open(os.path.join(directory, "record.jsonl"))]
+        self.start = self.records[0]
+        self.history = load_site_history(directory, self.start["groups"])
+        self.check_counts, self.violations = collections.Counter(), collections.defaultdict(list)
+
+    def require(self, promise: str, condition: Any, *detail: Any) -> None:
+        self.check_counts[promise] += 1
+        if not condition:
+            self.violations[promise].append(" ".join(map(str, detail))[:500])
+
+    def list_records(self, kind: str) -> Any:
+        return [record for record in self.records if record["kind"] == kind and record.get("status", 200) == 200]
+
+    def list_events(self, site: str, kind: str) -> Any:
+        return [record for record in self.history[site] if kind in record]
+
+    def check_changes(self) -> None:
+        self.attempts, self.saved = collections.defaultdict(list), {}
+        for record in self.records:
+            if record.get("method", "GET") != "GET":
+                self.attempts[record["key"]].append(record)
+        final = {record["key"]: record for record in self.records if record["kind"] == "final_change"}
+        for key, attempts in self.attempts.items():
+            result = final[key]["response"]
+            is_saved = final[key]["status"] == 200
+            for attempt in attempts:
+                response = attempt["response"]
+                if attempt["status"] == 200:
+                    self.require("P3 saved change survives", is_saved, key, response, result)
+                    fields = ("version", "order_id", "call_id", "schedule_id", "raise_id", "refused_sites")
+                    self.require("API3 one result for each key",
+                                 not is_saved or all(response.get(f) == result.get(f) for f in fields), key, response, result)
+                elif response.get("final"):
+                    self.require("API7 refusal is never saved", not is_saved, key, response)
+            if all(attempt["response"].get("outcome") == "refused" for attempt in attempts):
+                self.require("API7 refusal is never saved", not is_saved, key, attempts[0]["response"])
+            if is_saved:
+                self.saved[key] = {**attempts[0], "result": result, "index": get_index(result),
+                                   "sent_at": min(attempt["sent_at"] for attempt in attempts),
+                                   "answered_at": min([a["answered_at"] for a in attempts if a["status"] == 200] +
+                                                      [final[key]["answered_at"]])}
+        self.changes = sorted(self.saved.values(), key=lambda change: change["index"])
+        self.known_index = PrefixMaximum([(change["answered_at"], change["index"]) for change in self.changes] + [
+            (read["answered_at"], get_index(read["response"])) for read in self.list_records("read_fleet")])
+        for change in self.changes:
+            self.require("R3 changes follow real time", change["index"] > self.known_index.get_before(change["sent_at"]),
+                         change["key"])
+        for read in self.records:
+            if read["kind"] == "read_change" and read["key"] in self.saved and read["status"] in (200, 404):
+                self.require("R3 change lookup", read["status"] == 200 or
+                             read["sent_at"] < self.saved[read["key"]]["answered_at"], read)
+        for kind, field in (("order", "orders"), ("call", "calls"), ("schedule", "schedules")):
+            listed = sorted(item["id"] for item in self.list_records(f"final_{field}")[0]["response"][field] or [])
+            expected = sorted(change["result"][f"{kind}_id"] for change in self.changes if change["kind"] == kind)
+            self.require("R3 each trade exists once", listed == expected, field, listed, expected)
+        audit_counts = collections.Counter((item.get("idempotency_key"), item.get("site_id"))
+                                           for page in self.list_records("final_audit")
+                                           for item in page["response"]["records"] if item["outcome"] == "saved")
+        audit_maximum = collections.Counter()
+        for (key, _), count in audit_counts.items():
+            audit_maximum[key] = max(audit_maximum[key], count)
+        for key, change in self.saved.items():
+            is_later_signal_value = change["kind"] == "signal" and audit_maximum[key] == 0
+            self.require("SEC14 audited once", audit_maximum[key] == 1 or is_later_signal_value, key, change["index"], change["sent_at"],
+                         "count", audit_maximum[key])
+
+    def check_reads(self) -> None:
+        self.reserve_writes = {site: [(0, spec["client_reserve_wh"], 0)] for site, spec in self.start["sites"].items()}
+        self.commitment_writes = [(0, self.start["commitment_wh"], 0)]
+        observations = collections.defaultdict(list)
+        for change in self.changes:
+            if change["kind"] == "commitment":
+                change["is_lowering"] = change["body"]["commitment_wh"] < self.commitment_writes[-1][1]
+                self.commitment_writes.append((change["index"], change["body"]["commitment_wh"], change["sent_at"]))
+            refused = {item["site_id"] for item in change["result"].get("refused_sites", [])}
+            for item in change["body"]["reserves"] if change["kind"] == "reserve" else []:
+                if item["site_id"] not in refused:
+                    writes = self.reserve_writes[item["site_id"]]
+                    change["is_lowering"] = change.get("is_lowering") or item["client_reserve_wh"] < writes[-1][1]
+                    writes.append((change["index"], item["client_reserve_wh"], change["sent_at"]))
+        for read in self.list_records("read_fleet"):
+            index = get_index(read["response"])
+            expected = [value for write_index, value, _ in self.commitment_writes if write_index <= index][-1]
+            self.require("R3 fleet read is linearizable", index >= self.known_index.get_before(read["sent_at"]) and
+                         read["response"]["settings"]["commitment_wh"] == expected, read["sent_at"], read["node"], index)
+        self.site_reads = [(read, read["response"]) for read in self.list_records("read_site")] + [
+            (read, site) for read in self.list_records("read_sites") for site in read["response"]["sites"]]
+        for read, site in sorted(self.site_reads, key=lambda pair: pair[0]["answered_at"]):
+            writes, seen = self.reserve_writes[site["id"]], observations[site["id"]]
+            position = bisect.bisect_left(seen, (read["sent_at"],))
+            lowest = max(self.known_index.get_before(read["sent_at"]), seen[position - 1][1] if position else 0,
+                         get_index(site))
+            first = bisect.bisect_left(writes, (lowest + 1,)) - 1
+            matches = [index for index, value, sent_at in writes[first:]
+                       if value == site["regular_reserve_wh"] and sent_at < read["answered_at"]]
+            self.require("R3 site read is linearizable", matches, site["id"], read["sent_at"], "node", read["node"],
+                         site["regular_reserve_wh"], "expected", writes[first])
+            seen.append((read["answered_at"], max(matches[:1] + [lowest] + [index for _, index in seen[-1:]])))
+
+    def check_envelopes(self) -> None:
+        self.readings = {site: {(r["reading"]["boot"], r["reading"]["seq"]): r for r in self.list_events(site, "reading")}
+                         for site in self.history}
+        raised = {site for change in self.changes if change["kind"] == "raise" for site in change["body"]["site_ids"]}
+        self.anchor_times = {}
+        for site, records in self.history.items():
+            version, boot, is_new_boot, anchor_time, anchors = [0, 0], None, True, 0, []
+            for record in records:
+                if "boot" in record:
+                    boot, is_new_boot, anchor_time = record["boot"]["id"], True, 0
+                elif "apply" in record:
+                    envelope = record["apply"]
+                    self.require("L1 version order", envelope["v"] > version or is_new_boot and envelope["v"] == version,
+                                 site, record, version)
+                    version, is_new_boot = envelope["v"], False
+                    writes = self.reserve_writes[site]
+                    expected = writes[bisect.bisect_left(writes, (version[1] + 1,)) - 1][1]
+                    self.require("L1 envelope has the saved reserve",
+                                 envelope["client"] == expected or site in raised and envelope["client"] > expected or
+                                 any(0 < record["t"] - c["sent_at"] < 30 for c in self.changes if c["kind"] == "call"),
+                                 site, record, expected)
+                    anchor_time = max(anchor_time, self.readings[site][boot, envelope["anchor"]]["t"])
+                    anchors.append((record["t"], anchor_time))
+                elif record.get("battery", {}).get("w", 0) > 0 and not is_new_boot:
+                    self.require("L2 discharge only under a lease",
+                                 record["battery"]["until"] / 1e9 <= anchor_time + LEASE_SECONDS, site, record)
+            self.anchor_times[site] = PrefixMaximum(anchors)
+            self.require("P3 last reserve is applied", version[1] >= self.reserve_writes[site][-1][0], site, version)
+        for read, site in self.site_reads:
+            if site["lease"] == "expired":
+                anchor_time = self.anchor_times[site["id"]].get_before(read["sent_at"])
+                self.require("L3 no early expiry", read["answered_at"] > anchor_time + LEASE_SECONDS, site["id"],
+                             read["sent_at"], anchor_time)
+            shown = site.get("reading")
+            successor = shown and self.readings[site["id"]].get((int(shown["boot_id"]), shown["sequence"] + 1))
+            if successor:
+                self.require("P5 age is not understated", shown["staleness_ms"] / 1000 + 0.002 >=
+                             read["sent_at"] - successor["t"], site["id"], read["sent_at"], successor["t"], shown)
+
+    def check_floors(self) -> Any:
+        """Checks P1 at every record, and returns the sum of the held shares at each sample time."""
+        end = self.list_records("end")[0]["drained_at"]
+        times = [self.start["at"] + step * SAMPLE_INTERVAL for step in range(int((end - self.start["at"]) / SAMPLE_INTERVAL))]
+        totals = [0.0] * len(times)
+        for site, records in self.history.items():
+            battery, base, share, active_floor, active_base, position = None, 0, 0, 0, None, 0
+            total_floor, is_overlapping = 0, False
+            for record in records:
+                if battery:
+                    # Across changes of the accounting mode, only the weaker mode is checked.
+                    offset = 0 if is_overlapping or self.start.get("changes_settings") else active_base or 0
+                    if battery["battery"].get("islanded") or battery["battery"].get("event"):
+                        active_floor = 0
+                    while position < len(times) and times[position] < record["t"]:
+                        totals[position] += min(max(compute_charge(battery, times[position]) - offset, 0), share)
+                        position += 1
+                    charge = compute_charge(battery, record["t"])
+                    # A pending floor follows the charge, so it has no guard band against self-discharge.
+                    tolerance_wh = 0.01 if active_floor >= total_floor else 0.5
+                    self.require("P1 charge is above the floor", charge >= active_floor - tolerance_wh, site, record["t"],
+                                 charge, active_floor)
+                if "battery" in record:
+                    battery = record
+                elif "apply" in record:
+                    base, share = max(record["apply"]["maker"], record["apply"]["client"]), record["apply"]["share"]
+                    is_overlapping = record["apply"].get("overlapping", False)
+                    total_floor = max(base, share) if is_overlapping else base + share
+                    active_base = base if active_base is None else active_base
+                if battery and active_base is not None:
+                    charge = compute_charge(battery, record["t"])
+                    active_floor = min(total_floor, max(active_floor, charge))
+                    active_base = min(base, max(active_base, charge - share)) if "reading" in record else min(base, active_base)
+        return times, [total * EFFICIENCY for total in totals]
+
+    def check_reserve(self) -> Any:
+        times, totals = self.check_floors()
+        reads = sorted(self.list_records("read_fleet"), key=lambda read: read["answered_at"])
+        answer_times = [read["answered_at"] for read in reads]
+        calls = [change for change in self.changes if change["kind"] == "call"]
+        tolerance_wh = len(self.history)
+
+        def compute_required(read: Any, instant: float) -> Any:
+            index = get_index(read["response"])
+            commitment = min([read["response"]["active_commitment_wh"]] + [
+                value for write_index, value, sent_at in self.commitment_writes if write_index > index and sent_at < instant])
+            has_call = any("call" in claim.get("kind", "") for claim in read["response"]["claims"] or [])
+            return commitment - sum(call["body"]["power_w"] * call["body"]["duration_ms"] / 3.6e6 for call in calls if
+                                    call["sent_at"] < instant and (call["index"] > index or instant - call["sent_at"] < 90 and
+                                                                   (has_call or "start" in call["body"])))
+
+        for instant, total in zip(times, totals):
+            position = bisect.bisect_left(answer_times, instant)
+            if position:
+                required = compute_required(reads[position - 1], instant)
+                self.require("P2 shares cover the commitment", total + tolerance_wh >= required, instant, total, required)
+        for read in reads:
+            position = bisect.bisect_left(answer_times, read["sent_at"])
+            if position:
+                self.require("D5 only calls and operators lower the commitment", read["response"]["active_commitment_wh"] + 2 >=
+                             compute_required(reads[position - 1], read["answered_at"]), read["sent_at"])
+            window = totals[max(bisect.bisect_left(times, read["sent_at"]) - 2, 0):bisect.bisect(times, read["answered_at"]) + 2]
+            if read["answered_at"] < times[-1]:
+                self.require("E1 shown reserve is held", read["response"]["enforced_reserve_wh"] <= max(window) + tolerance_wh,
+                             read["sent_at"], read["response"]["enforced_reserve_wh"], max(window))
+
+    def check_cuts(self) -> None:
+        for cut in self.list_records("region_cut"):
+            for key, attempts in self.attempts.items():
+                if all(cut["start"] < attempt["sent_at"] and attempt["answered_at"] < cut["end"] for attempt in attempts):
+                    change = self.saved.get(key, {})
+                    self.require("E5 no requested lowering in a split",
+                                 not change.get("is_lowering") or change["answered_at"] > cut["end"], key, cut)
+            indexes = [get_index(read["response"]) for read in self.list_records("read_fleet")
+                       if cut["start"] + 5 < read["sent_at"] and read["answered_at"] < cut["end"]]
+            for site in self.history:
+                envelopes = [record["apply"] for record in self.list_events(site, "apply")]
+                for previous, envelope in zip(envelopes, envelopes[1:]):
+                    if indexes and previous["v"][1] >= min(indexes) and envelope["v"][1] <= max(indexes):
+                        self.require("P4 no floor falls in a split", all(envelope[field] >= previous[field] for field in
+                                     ("maker", "client", "share")), site, previous, envelope, cut)
+            for site in self.start["groups"][cut["group"]] if cut["end"] - cut["start"] > LEASE_SECONDS else []:
+                modes = [record for record in self.history[site] if record["t"] < cut["start"] + LEASE_SECONDS and
+                         record.keys() & {"boot", "apply", "fallback"}]
+                self.require("P4 fallback within 30 s", "apply" not in modes[-1], site, cut)
+
+    def check_telemetry(self) -> None:
+        drained_at = self.list_records("end")[0]["drained_at"]
+        for read in (record for record in self.records if record["kind"] == "final_meter"):
+            self.require("T1 store is readable", read["status"] == 200, read)
+            for data in read["response"].get("sites", []):
+                site, produced = data["site_id"], self.readings[data["site_id"]]
+                stored = [((int(run["boot_id"]), run["first_sequence"] + offset), values) for run in data["runs"]
+                          for offset, values in enumerate(zip(run["charge_wh"], run["charged_wh"], run["discharged_wh"]))]
+                self.require("T1 no duplicate reading", len(stored) == len(dict(stored)), site, read["node"])
+                missing = {identity for identity, record in produced.items() if record["t"] < drained_at} - set(dict(stored))
+                self.require("T1 no lost reading", not missing, site, "node", read["node"], sorted(missing))
+                self.require("T1 no altered reading", all(identity in produced and values == tuple(
+                    produced[identity]["reading"].get(field, 0) for field in ("wh", "in_wh", "out_wh"))
+                    for identity, values in stored), site, read["node"])
+                for column, field in ((1, "charged_wh"), (2, "discharged_wh")):
+                    registers = [values[column] for _, values in stored] or [0]
+                    self.require("P6 totals equal the registers", data["lifetime"][field] == max(registers) - min(registers),
+                                 site, read["node"], data["lifetime"], max(registers) - min(registers))
+
+    def check_processes(self) -> None:
+        failures = self.list_records("failure")
+        self.require("no crash or hang", not failures, failures)
+        for path in glob.glob(os.path.join(self.directory, "*.log")):
+            lines = [line for line in open(path, errors="replace") if "diverged" in line or
+                     "panic serving" in line and "error marshaling response" not in line or
+                     line.startswith(("panic", "fatal"))]
+            self.require("R4 no divergence or panic", not lines, os.path.basename(path), lines[:1])
+
+    def check_all(self) -> None:
+        for check in (self.check_changes, self.check_reads, self.check_envelopes, self.check_reserve, self.check_cuts,
+                      self.check_telemetry, self.check_processes):
+            check()
+
+
+def corrupt_record(checker: Checker, promise: str) -> None:
+    """Changes the loaded record so that promise must be violated."""
+    site = next(iter(checker.history))
+    applies = checker.list_events(site, "apply")
+    change = checker.list_records("reserve")[5]
+    if promise == "P3 saved change survives":
+        next(r for r in checker.list_records("final_change") if r["key"] == change["key"])["status"] = 404
+    elif promise == "API3 one result for each key":
+        change["response"]["version"]["index"] += 1
+    elif promise == "API7 refusal is never saved":
+        change.update(status=409, response={"outcome": "refused", "final": True})
+    elif promise == "R3 site read is linearizable":
+        read = [r for r in checker.list_records("read_site") if r["response"]["regular_reserve_wh"] != 3000][-1]
+        read["response"]["regular_reserve_wh"] = 3000
+    elif promise == "L1 version order":
+        applies[9]["apply"]["v"] = applies[7]["apply"]["v"]
+    elif promise == "P1 charge is above the floor":
+        checker.list_events(site, "battery")[-3]["battery"]["wh"] = 900
+    elif promise == "P2 shares cover the commitment":
+        for other in list(checker.history)[::2]:
+            for record in checker.list_events(other, "apply"):
+                record["apply"]["share"] = 0
+    elif promise == "L3 no early expiry":
+        checker.list_records("read_sites")[-1]["response"]["sites"][0]["lease"] = "expired"
+    elif promise in ("E5 no requested lowering in a split", "P4 fallback within 30 s", "P4 no floor falls in a split"):
+        checker.records.append({"kind": "region_cut", "group": "north", "start": applies[-1]["t"] - 120, "end": applies[-1]["t"]})
+    elif promise == "P5 age is not understated":
+        for read in checker.list_records("read_site"):
+            read["response"].get("reading", {})["staleness_ms"] = 0
+    elif promise == "T1 no duplicate reading":
+        runs = checker.list_records("final_meter")[0]["response"]["sites"][0]["runs"]
+        runs.append(runs[0])
+    elif promise == "T1 no lost reading":
+        checker.list_records("final_meter")[0]["response"]["sites"][0]["runs"].pop(0)
+    elif promise == "P6 totals equal the registers":
+        checker.list_records("final_meter")[0]["response"]["sites"][0]["lifetime"]["charged_wh"] += 1
+
+
+def run_self_test(directory: str) -> Any:
+    baseline, missed_count = Checker(directory), 0
+    baseline.check_all()
+    for promise in ("P3 saved change survives", "API3 one result for each key", "API7 refusal is never saved",
+                    "R3 site read is linearizable", "L1 version order", "P1 charge is above the floor",
+                    "P2 shares cover the commitment", "L3 no early expiry", "E5 no requested lowering in a split",
+                    "P4 fallback within 30 s", "P4 no floor falls in a split", "P5 age is not understated",
+                    "T1 no duplicate reading", "T1 no lost reading", "P6 totals equal the registers"):
+        checker = Checker(directory)
+        corrupt_record(checker, promise)
+        checker.check_all()
+        is_detected = len(checker.violations[promise]) > len(baseline.violations[promise])
+        missed_count += not is_detected
+        print("detected" if is_detected else "MISSED  ", promise)
+    return int(missed_count > 0)
+
+
+def main() -> Any:
+    if "--self-test" in sys.argv:
+        return run_self_test(sys.argv[1])
+    checker = Checker(sys.argv[1])
+    checker.check_all()
+    print("saved changes:", dict(collections.Counter(change["kind"] for change in checker.changes)))
+    print("attempts:", dict(collections.Counter(attempt["response"].get("code", "saved")
+                                                for attempts in checker.attempts.values() for attempt in attempts)))
+    print("faults:", len(checker.list_records("fault")))
+    for promise, count in sorted(checker.check_counts.items()):
+        print(f"{len(checker.violations[promise]):5} of {count:7} violated: {promise}")
+        for detail in checker.violations[promise][:4]:
+            print("        ", detail)
+    return int(any(checker.violations.values()))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
