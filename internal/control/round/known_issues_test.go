@@ -69,3 +69,14 @@ func TestKnownIssueCallCatchesUpForTheStatedChargingOfStoppedSites(t *testing.T)
 		require.InEpsilon(t, calledWh, meteredWh, 0.02, "metered energy")
 	})
 }
+
+// Until a share has moved, the forecast counts it at both its old and its new site.
+func TestKnownIssueShorterCallDurationPredictsAShortfallOfADeliveredSale(t *testing.T) {
+	m := newTightModel(10 * units.KilowattHour)
+	start, power := m.sellOffer(t, 20*time.Second)
+	m.updateSettings(fleet.SettingsUpdate{CallDuration: new(13 * time.Minute)})
+	var riskCount int
+	m.runUntil(start, func() { riskCount += len(m.readCapability().ListRisks()) })
+	m.requireDeliveredSale(t, start, power)
+	expectedfailure.Run(t, "risks", func(t require.TestingT) { require.Zero(t, riskCount, "risks") })
+}
