@@ -10,3 +10,19 @@
   It changes only whether sales and calls need the free energy, and not whether a target is feasible.
 - **Test.** `TestOrderLeavesTheEnergyThatOffsetsARaiseDuringASale` fails with the earlier check. It also shows that the product
   is right: the sale is delivered, and uses nearly all that the order left.
+
+## Independent review
+
+A model that did not write the change reviewed it. The old check was wrong, but the change excused too much, and is narrowed.
+
+- **The seed.** Its trace confirms the cause. Two sites got their raised floors during the schedule and charged over 200 kWh
+  for them, more than the 180 kWh that the others could deliver.
+- **A doubt.** The order had no end, so it displaced that schedule, and spent the kept energy once that began. The pause so gained
+  nothing in this seed. It follows D4, since the order might have been cancelled, and the old check also counted displaced sales.
+- **Too much.** A raise claims its whole target from 15 minutes before its deadline, but overrides orders only when full power
+  is needed. The changed check passed an order that stopped 10 s early for a sale that ended before then. The old one rejected
+  that. It also counted a raise that ends before the sale starts.
+- **Narrowed.** A raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts. The check
+  computes that time itself. The seed passes with that.
+- **Tests.** `TestCheckRejectsAnOrderThatYieldsToARaiseWhoseChargeCanFollowTheSale` fails with the first change.
+  `TestOrderRunsBesideARaiseWhoseChargeCanFollowTheSale` shows that the product passes in that case.

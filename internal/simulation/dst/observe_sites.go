@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
@@ -20,6 +22,9 @@ const (
 	reportInterval = 2 * time.Second
 	// resolutionDivisor is the ratio of a battery's capacity and rated power to the resolution of its recorded limits.
 	resolutionDivisor = 10_000
+	// A raise overrides orders from forcedChargeMargin plus forcedChargeFactor times its charging time before its deadline.
+	forcedChargeMargin = 2 * time.Minute
+	forcedChargeFactor = 1.1
 )
 
 // siteObserver records what one site did, and what it could have done.
@@ -107,17 +112,39 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
 }
 
-// computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4).
-func (o *siteObserver) computeRaiseClaim() float64 {
+// computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4). A
+// raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts.
+func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 	state := o.center.newestVoter.control.State
 	if !o.isRegistered() || int(o.index) >= len(state.Sites) {
 		return 0
 	}
-	present := siteTruth{applied: o.applied}
-	present.applied.Share = o.reachedShare
-	raised := present
-	raised.applied.ClientReserve = max(raised.applied.ClientReserve, state.GetHighestClaimedReserve(o.index))
-	return float64(raised.getTotalFloor() - present.getTotalFloor())
+	getFloor := func(reserve units.WattHours) float64 {
+		truth := siteTruth{applied: o.applied}
+		truth.applied.Share, truth.applied.ClientReserve = o.reachedShare, max(o.applied.ClientReserve, reserve)
+		return float64(truth.getTotalFloor())
+	}
+	for raise := range state.Raises.ListActive(o.index) {
+		deficitWh := max(getFloor(raise.GetTarget(o.definition.Capacity))-chargeWh, 0)
+		forcedAt := raise.ReadyBy.Add(-o.computeForcedChargeTime(state, deficitWh))
+		if slices.ContainsFunc(state.GetPosition(state.Calendar.Time).Claims, func(claim position.Claim) bool {
+			isFirm := claim.Kind == position.KindSchedule || claim.Kind == position.KindCall
+			return isFirm && forcedAt < claim.End && claim.Start < raise.Until
+		}) {
+			claimWh = max(claimWh, getFloor(state.GetClaimedReserve(raise, o.index))-getFloor(0))
+		}
+	}
+	return claimWh
+}
+
+// computeForcedChargeTime returns the time before Raise.ReadyBy from which a site that lacks deficitWh must charge.
+func (o *siteObserver) computeForcedChargeTime(state *fleet.State, deficitWh float64) time.Duration {
+	power := o.definition.RatedPower
+	if limit := state.Economics.GetTerms(o.index).Import; limit.IsSet {
+		power = min(power, max(limit.Power-o.load, limit.Power/10, 1))
+	}
+	hours := forcedChargeFactor * deficitWh / o.battery.GetNameplate().Efficiency / float64(power)
+	return forcedChargeMargin + time.Duration(min(hours, fleet.ScheduleHorizon.Hours())*float64(time.Hour))
 }
 
 func (o *siteObserver) updateKnownCharge(now units.Instant, chargeWh float64) {
@@ -163,7 +190,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
 	state.Range = limits.ComputeRange()
 	if !o.isRegistered() || o.sim.reserve.published.Rows[o.index].Service == escrow.InService {
-		state.DeliverableWh = o.battery.GetNameplate().Efficiency * (limits.HeadroomWh - o.computeRaiseClaim())
+		state.DeliverableWh = o.battery.GetNameplate().Efficiency * (limits.HeadroomWh - o.computeRaiseClaim(battery.ChargeWh))
 		state.FreeCapacityWh = limits.FreeCapacityWh
 	}
 	if limit := o.getExportLimit(); limit.IsSet {

@@ -46,3 +46,52 @@ func TestOrderLeavesTheEnergyThatOffsetsARaiseDuringASale(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// checkOrderBesideAShortSale returns the verdict on an order of 170 s, before a sale of 3 kWh that ends in 4 minutes. The
+// first site needs 100 kWh for its raise, but must start to charge only after 5 minutes. The other two have 112 kWh, which
+// covers the order and the sale. A cancelDelay other than 0 ends the order early, unknown to the check.
+func checkOrderBesideAShortSale(t *testing.T, cancelDelay time.Duration) error {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		r := startSaleRun(s, 3, func(h *siteHost, battery *siteconfig.Battery) {
+			if h.definition.ID != "site-0" {
+				battery.InitialCharge = 56 * units.KilowattHour
+			}
+		})
+		now := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli())
+		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+			Region: "site-0", Reserve: fleet.Amount{Percent: 60},
+			ReadyBy: now.Add(14 * time.Minute), Until: now.Add(time.Hour),
+		}})
+		r.runFor(2 * time.Second)
+		sale := fleet.ScheduleInterval{
+			Start: now.Add(3 * time.Minute), End: now.Add(4 * time.Minute), Power: 200 * units.Kilowatt,
+		}
+		require.Nil(
+			t,
+			r.submitSchedule(fleet.ScheduleRequest{Reference: "sale", Intervals: []fleet.ScheduleInterval{sale}}),
+		)
+		r.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Duration: 170 * time.Second}},
+		)
+		if cancelDelay != 0 {
+			r.runFor(cancelDelay)
+			r.submitChange(fleet.Change{CancelOrder: r.requests[len(r.requests)-1].result.Order})
+			r.runFor(time.Second)
+			r.requests[len(r.requests)-1].change = fleet.Change{}
+		}
+		fraction, _ := r.measureSale(sale)
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+		recorder.checkTracking()
+	})
+	return err
+}
+
+func TestCheckRejectsAnOrderThatYieldsToARaiseWhoseChargeCanFollowTheSale(t *testing.T) {
+	require.ErrorContains(t, checkOrderBesideAShortSale(t, 160*time.Second), "the fleet was off a feasible target")
+}
+
+func TestOrderRunsBesideARaiseWhoseChargeCanFollowTheSale(t *testing.T) {
+	require.NoError(t, checkOrderBesideAShortSale(t, 0))
+}
