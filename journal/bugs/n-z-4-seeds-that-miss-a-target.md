@@ -42,7 +42,7 @@ Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 23
 | `minute` 1362 | A silent site's recharge should end just after a control step, and runs about 0.1 s longer. The battery charges in a minute, so it overshoots, and spends that on its demand limit for 4 s. It had stated that it would rest. No fix was tried. | `TestKnownIssueDischargeForADemandLimitAfterARechargeIsNotStated` |
 | `minute` 3812 | [A demand limit takes a call's energy](demand-limit-takes-a-call.md). | See there |
 | `minute` 3272, 4287 | They pass at fb1db335, perhaps by drift. Not traced. | None |
-| `minute` 5650, at 177a05e0 | The only failure of the 900 seeds from 5,000. The fleet delivers two overlapping calls, but lacks the power of an order for 3.4 s. Not traced further. | None |
+| `minute` 5650, at 177a05e0 | The only failure of the 900 seeds from 5,000. The fleet delivers two overlapping calls, but lacks the power of an order for 3.4 s. [A deferred site serves no order](deferred-site-serves-no-order.md). | See there |
 | `market` 30050 | An order yields to a sale's recharge for its last 0.7 s, beyond what the check allows. Not traced further, and passes at fb1db335, perhaps by drift. | None |
 
 **Failed attempt for 32384.** Timetables that make up for stated changes a whole lease ahead pass its test. But in an

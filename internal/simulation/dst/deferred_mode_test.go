@@ -1,0 +1,67 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// measureOrderBesideAPendingStackedFloor returns the fleet's power for a call of 100 kW and an order of 500 kW, while two
+// sites lack the charge for a change to stacked. The third has 300 kWh above its stacked floor. With hasRaise, a short
+// raise makes its floor pending at the start of the call, and has ended before the order.
+func measureOrderBesideAPendingStackedFloor(t *testing.T, hasRaise bool) (power units.Watts) {
+	t.Helper()
+	runSaleScript(t, 3, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
+		var reserves []fleet.ReserveUpdate
+		for _, h := range r.sites {
+			reserve := &fleet.Amount{Energy: 300 * units.KilowattHour}
+			reserves = append(reserves, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
+		}
+		r.submitChange(fleet.Change{SetReserves: reserves})
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Accounting: new(lease.Overlapping), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}})
+		r.runFor(10 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(900 * units.KilowattHour)}})
+		r.runFor(10 * time.Second)
+		charged := r.sites[0]
+		charged.injectBatteryEvent(
+			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: 900 * units.KilowattHour})
+		r.runFor(3 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(lease.Stacked)}})
+		if now := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()); hasRaise {
+			r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+				Region: "site-0", Reserve: fleet.Amount{Percent: 95}, ReadyBy: now, Until: now.Add(5 * time.Second),
+			}})
+		}
+		r.runFor(1500 * time.Millisecond)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(15 * time.Second)
+		ledger := &r.findLeader().control.GetPresentView().State.Ledger
+		stackedFloor := ledger.Rows[0].GetFloors(lease.Stacked).Total()
+		require.Greater(t, charged.battery.ComputeState().ChargeWh, float64(stackedFloor+100*units.KilowattHour))
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 500 * units.Kilowatt}})
+		r.runFor(10 * time.Second)
+		for _, h := range r.sites {
+			power += h.battery.ComputeState().Power
+		}
+	})
+	return power
+}
+
+// A site whose mode is deferred serves no trade until the calls end, although the charge above its stacked floor is free.
+func TestKnownIssueDeferredSiteServesNoOrderAfterItsRaiseHasEnded(t *testing.T) {
+	require.InEpsilon(t, 600, measureOrderBesideAPendingStackedFloor(t, false).KW(), 0.01, "power without a raise")
+	power := measureOrderBesideAPendingStackedFloor(t, true)
+	expectedfailure.Run(t, "power after the raise", func(t require.TestingT) {
+		require.InEpsilon(t, 600, power.KW(), 0.01, "power after the raise")
+	})
+}
