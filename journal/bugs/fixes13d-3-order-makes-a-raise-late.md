@@ -1,4 +1,4 @@
-# An order keeps a raised floor pending at a full site (fixes13d-3)
+# An order keeps a raised floor pending at a full site (fixes13d-3, fixes14a-1 and 2, partly fixed)
 
 - **Found by** a model tester. A raise needed its sites' shares to move, the other sites had no free charge, and an order of
   0 W kept them from charging for good.
@@ -8,3 +8,12 @@
 - **Cost.** Orders yield meanwhile, with `reserve_overrides_orders`. That starts when the floor takes its target, about two
   minutes before `ready_by`, so a raise for which the others must charge longer is still `late`.
 - **Test.** `TestOrderYieldsToTheChargeForAShareThatAFloorDisplaces`. The tester's script passes on real processes.
+- **Regression (fixes14a-1).** Beside a pending commitment, each replacement became active commitment, so one raised reserve
+  charged all of it against the order. The fix now applies only while no commitment is pending:
+  `TestRaisedFloorChargesNoPendingCommitmentAgainstAnOrder`.
+- **Open beside a pending commitment.** The floor waits until that is complete:
+  `TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment`.
+- **Open beside a met contingency (fixes14a-2):** `TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency`. E3 lets such a
+  share respect only the commitment. An attempt to do so in `lowerToCapacity` passed that test and the short suites. It was
+  not kept, because it also lowers the displaced part below the site's limit, which the ledger rejects, and no real run had
+  checked it against P2's rule for the contingency.

@@ -88,14 +88,3 @@ func TestSaleBlocksNoFloorThatNeedsItsShareMoved(t *testing.T) {
 		})
 	}
 }
-
-func TestOrderYieldsToTheChargeForAShareThatAFloorDisplaces(t *testing.T) {
-	m := newTightModel(0)
-	m.placeOrder(0)
-	m.sites[0].chargeWh = float64(testCapacity)
-	m.runFor(5 * time.Second)
-	m.submitChange(newReserveChange(98, "site-0"))
-	m.runFor(10 * time.Minute)
-	require.Equal(t, testCapacity*98/100, m.State.Ledger.Rows[0].ActiveBase)
-	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
-}

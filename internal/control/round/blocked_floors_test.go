@@ -1,0 +1,67 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// raiseFullSite gives site-0 a full battery, and a reserve that leaves no room for its share. It returns that reserve.
+func (m *energyModel) raiseFullSite() units.WattHours {
+	m.sites[0].chargeWh = float64(testCapacity)
+	m.runFor(5 * time.Second)
+	m.submitChange(newReserveChange(98, "site-0"))
+	return testCapacity * 98 / 100
+}
+
+func startPendingCommitmentUnderOrder() *energyModel {
+	m := newTightModel(0)
+	m.placeOrder(0)
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(1500 * units.KilowattHour)})
+	return m
+}
+
+func TestOrderYieldsToTheChargeForAShareThatAFloorDisplaces(t *testing.T) {
+	m := newTightModel(0)
+	m.placeOrder(0)
+	reserve := m.raiseFullSite()
+	m.runFor(10 * time.Minute)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
+}
+
+func TestRaisedFloorChargesNoPendingCommitmentAgainstAnOrder(t *testing.T) {
+	m := startPendingCommitmentUnderOrder()
+	m.raiseFullSite()
+	m.runFor(30 * time.Minute)
+	require.Less(t, m.State.Ledger.ActiveCommitment, 900*units.KilowattHour)
+}
+
+func TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment(t *testing.T) {
+	m := startPendingCommitmentUnderOrder()
+	reserve := m.raiseFullSite()
+	m.runFor(time.Hour)
+	expectedfailure.Run(t, "active base", func(t require.TestingT) {
+		require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	})
+}
+
+func TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.placeOrder(0)
+	for index := range m.sites {
+		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel)
+	}
+	m.runFor(5 * time.Second)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	reserve := m.raiseFullSite()
+	m.runFor(time.Hour)
+	expectedfailure.Run(t, "active base", func(t require.TestingT) {
+		require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	})
+}
