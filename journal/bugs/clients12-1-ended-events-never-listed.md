@@ -14,4 +14,4 @@
   the fix. `TestSlowHistoryDelaysNoCall` and `TestInactiveEventThatStartsOnReceiptDoesNotRun` guard it. The tester's script
   failed before and passed after.
 - **Cost:** One more request in each poll. An ended event arrives up to one pass over the history late, and is missed if
-  a pass takes over a day. The alarm for an ended event lasts for a day, even if the utility deletes the event.
+  a pass takes over a day. The alarm for an ended event lasts for a day, unless [the utility deletes it](fixes14b-2-deleted-event-keeps-alarm.md).

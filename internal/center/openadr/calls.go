@@ -144,9 +144,7 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 			}
 		}
 	}
-	spans := resolveOverlaps(claims, func(a, b claim) int {
-		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
-	})
+	spans := resolveOverlaps(claims, compareCallClaims)
 	spans = slices.DeleteFunc(spans, func(current span) bool {
 		return !current.selected.requestsPower() || current.end <= s.now || current.start > horizon
 	})
@@ -154,6 +152,30 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 		spans[index] = s.skipDeliveredTime(current)
 	}
 	return spans
+}
+
+func compareCallClaims(a, b claim) int {
+	return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
+}
+
+// findOutrankedEvents returns the events that request power only at times at which other events prevail.
+func findOutrankedEvents(events []*savedEvent) map[*savedEvent]bool {
+	isOutranked := map[*savedEvent]bool{}
+	var claims []claim
+	for _, current := range events {
+		for _, part := range current.segments[client.OpenADRStandbyCall] {
+			if !current.IsDeleted {
+				claims = append(claims, claim{segment: part, source: current})
+				isOutranked[current] = isOutranked[current] || part.requestsPower()
+			}
+		}
+	}
+	for _, current := range resolveOverlaps(claims, compareCallClaims) {
+		if current.selected.requestsPower() {
+			delete(isOutranked, current.selected.source)
+		}
+	}
+	return isOutranked
 }
 
 // skipDeliveredTime returns the span without the future time that a closed call of its interval has delivered before
@@ -317,8 +339,9 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 		}
 		problems[current.selected.source.ID] = cmp.Or(problems[current.selected.source.ID], problem)
 	}
+	isOutranked := findOutrankedEvents(events)
 	for _, current := range events {
-		if problem := s.findMissedCall(current); problem != nil {
+		if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] {
 			problems[current.ID] = problem
 		}
 	}

@@ -48,6 +48,8 @@ type connection struct {
 	programResponses <-chan programResponse
 	programFailure   error
 	scan             endedEventScan
+	// confirmationCount selects the event that confirmEndedEvent requests.
+	confirmationCount int
 }
 
 func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKey, error)) *connection {

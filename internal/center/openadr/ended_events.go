@@ -111,6 +111,30 @@ func (c *connection) mergeScannedPage(
 	return failure
 }
 
+// confirmEndedEvent requests one of the unlisted events that have a problem, in rotation, so that a deletion clears its
+// alarm. After confirmUnlistedEvents these have all ended. After a failure the event stays.
+func (c *connection) confirmEndedEvent(ctx context.Context, progress *openadrstate.Progress, isListed map[string]bool) {
+	var candidates []*openadrstate.Event
+	for index, saved := range progress.Events {
+		if saved.Problem != "" && !saved.IsDeleted && !isListed[saved.ID] {
+			candidates = append(candidates, &progress.Events[index])
+		}
+	}
+	if len(candidates) == 0 || c.scan.pausedPollCount > 0 || c.token == nil {
+		return
+	}
+	c.confirmationCount++
+	saved := candidates[c.confirmationCount%len(candidates)]
+	ctx, cancel := context.WithTimeout(ctx, scanWaitTimeout)
+	defer cancel()
+	switch err := c.sendOnce(ctx, http.MethodGet, "/events/"+saved.ID, nil, decodeInto(&struct{}{})); {
+	case errors.Is(err, statusError(http.StatusNotFound)):
+		markDeleted(saved)
+	case errors.Is(err, statusError(http.StatusTooManyRequests)):
+		c.scan.pausedPollCount = scanPausePollCount
+	}
+}
+
 // advanceScan selects the page after page, or the same one after an error.
 func (c *connection) advanceScan(page *scannedPage) error {
 	scan := &c.scan

@@ -139,3 +139,42 @@ func TestPageFromBeforeAPauseOfThePollsIsDiscarded(t *testing.T) {
 	f.saveSettings()
 	f.requirePricesAfter(time.Second, map[time.Duration]float64{-time.Hour: 0})
 }
+
+func TestDeletionOfEndedEventsClearsTheirProblemsAtOneRequestAPoll(t *testing.T) {
+	f := startFixture(t)
+	for _, id := range []string{"a", "b", "c"} {
+		f.setValue(id, "UNMAPPED", 0, "PT1M", 1, 0)
+	}
+	require.Len(t, f.pollAfter(0).Events, 3)
+	f.deleteEvent("b")
+	f.deleteEvent("c")
+	requestCount := 0
+	f.UpdateState(func(state *openadrtest.State) {
+		state.Intercept = func(request *http.Request) (int, any) {
+			if strings.HasPrefix(request.URL.Path, "/events/") {
+				requestCount++
+			} else if request.URL.Query().Has("active") {
+				return http.StatusOK, []any{}
+			}
+			return 0, nil
+		}
+	})
+	for range 4 {
+		f.pollAfter(2 * time.Minute)
+	}
+	events := f.pollAfter(time.Second).Events
+	require.Len(t, events, 1)
+	require.Equal(t, "a", events[0].ID)
+	f.UpdateState(func(*openadrtest.State) { require.Equal(t, 5, requestCount) })
+}
+
+func TestOutrankedCallIsNotReportedAsMissed(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("high", setpoint, 0, "PT1M", -5, 0)
+	f.setValue("low", setpoint, 0, "PT1M", -4, 5)
+	f.pollAfter(0)
+	f.pollAfter(2 * time.Minute)
+	require.NotContains(t, fmt.Sprint(f.pollAfter(time.Second).Events), "without a call")
+	f.setValue("longer", setpoint, 0, "PT90S", -4, 5)
+	f.requireProblem("longer", "without a call")
+}

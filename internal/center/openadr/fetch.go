@@ -65,7 +65,11 @@ func (c *connection) fetchEvents(
 	if _, isOverLimit := errors.AsType[eventSizeError](listErr); listErr != nil && !isOverLimit {
 		return nil, listErr
 	}
-	return isListed, cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now), scanErr)
+	failure = cmp.Or(listErr, failure, c.confirmUnlistedEvents(ctx, progress, isListed, now), scanErr)
+	if failure == nil {
+		c.confirmEndedEvent(ctx, progress, isListed)
+	}
+	return isListed, failure
 }
 
 // markCorrectedEvents applies again the events that only the program's earlier units made invalid.

@@ -145,6 +145,7 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export (feed-in tariff)": true, "Export (Standard Rate)": true, "Export low tariff": true, "Export HT tariff": true,
 		"Export kWh after cap": true, "Export within limit kWh": true, "Export kWh (price zone A)": true,
 		"Export kWh account 2": true, "Gas usage kWh": false, "Export meter serial": false, "Usage cost": false,
+		"Export (70% cap)": true, "Export (70% limit)": true, "Export (€0.08 tariff)": true, "Export (%)": false,
 	} {
 		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")
 		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
@@ -183,4 +184,25 @@ func TestOrdinaryHeadingOrTitleIsNotRefused(t *testing.T) {
 		assert.NoError(t, err, heading)
 		assert.Equal(t, []float64{5000, 5000}, file.Values, heading)
 	}
+}
+
+func TestWideRowOfNamesAboveATimeHeadingIsRefused(t *testing.T) {
+	for _, rows := range []string{
+		"TS_UTC,Power,Comment|datetime,MW,", "To,Power,Comment|date,MW,", "UTC+01:00,Meter 1,Comment|time,MW,",
+		"Slot,Price,Comment|time,MW,", "Site,North,Time zone,UTC|time,MW",
+	} {
+		actual := formatFirstSale(rows+"|@ 17:00,1,|@ 18:00,2,", "")
+		assert.Contains(t, actual, "lines 1 and 2 may each be the header", rows)
+	}
+}
+
+func TestHeadingOfEndsAboveARowOfUnitsIsRefused(t *testing.T) {
+	const rows = "|@ 17:00,1|@ 18:00,2"
+	for _, heading := range []string{
+		"End,Power|yyyy-mm-dd hh:mm,MW", "End,Power|Local time,MW", "End,Power|-,MW", "To,Power|date,MW",
+		"HE,Power|time,MW", "Bis,Leistung|Datum,MW", "TS_UTC,Power|datetime,MW",
+	} {
+		assert.Contains(t, formatFirstSale(heading+rows, ""), "lines 1 and 2 may each be the header", heading)
+	}
+	assert.Equal(t, "16:00 1h0m0s 1000", formatFirstSale("End,Power|,MW"+rows, ""))
 }

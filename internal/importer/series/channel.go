@@ -42,8 +42,10 @@ var (
 	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|` +
 		`\b(gas|id|number|serial|account|duration|irradiance|irradiation)\b`)
 	otherMeterPattern = regexp.MustCompile(`reactive|apparent|\bgas\b`)
-	// otherUnitPattern matches a unit of money, temperature or proportion.
-	otherUnitPattern = regexp.MustCompile(`[%°$€£]|[(\[](usd|eur|gbp|aud)[)\]]`)
+	// otherUnitPattern matches a unit of money, temperature or proportion. In brackets, a quantity such as "70% cap"
+	// may only describe a flow, so isCertainlyUnrelated first removes the matches of bracketedNumberPattern.
+	otherUnitPattern       = regexp.MustCompile(`[%°$€£]|[(\[](usd|eur|gbp|aud)[)\]]`)
+	bracketedNumberPattern = regexp.MustCompile(`[(\[][^)\]]*\d[^)\]]*[)\]]`)
 	// boundPattern matches the name of a limit. In brackets, it may only describe a flow.
 	boundPattern = regexp.MustCompile(`\b(limit|cap|capacity|rating|headroom)\b`)
 	// unitlessColumnPattern matches a name that is unrelated unless it states a unit of power or energy.
@@ -168,8 +170,8 @@ func isCertainlyUnrelated(name string) bool {
 	switch {
 	case stated.quantity == unrelated || otherMeterPattern.MatchString(name):
 		return true
-	case stated == unit{} && (otherUnitPattern.MatchString(name) || unrelatedColumnPattern.MatchString(subject) ||
-		moneyPattern.MatchString(subject)):
+	case stated == unit{} && (otherUnitPattern.MatchString(bracketedNumberPattern.ReplaceAllString(name, "")) ||
+		unrelatedColumnPattern.MatchString(subject) || moneyPattern.MatchString(subject)):
 		return true
 	case tariffRegisterPattern.MatchString(name),
 		stated != unit{} && !moneyPattern.MatchString(name) && (stated.quantity != power || !boundPattern.MatchString(name)):

@@ -68,6 +68,8 @@ var (
 	timeColumnPattern = regexp.MustCompile(`\b(date|datum|time|start|begin|end|from|period|interval|hour|delivery)`)
 	// partialTimePattern matches a cell with a time of day, or one that starts like a date.
 	partialTimePattern = regexp.MustCompile(`\d:\d\d|^\d+[-/.]\w+[-/.]\d`)
+	// titleTimePattern matches a date, a year, or a time of day that is not a UTC offset.
+	titleTimePattern = regexp.MustCompile(`\d[-/.]\w+[-/.]\d|\b20\d\d\b|(^|[^-+−–\d])\d\d?:\d\d`)
 	// rangePattern and clockRangePattern have a group for a start and a group for an end.
 	rangePattern      = regexp.MustCompile(`(?i)^(.*?) (?:-|–|to) (.+)$`)
 	clockRangePattern = regexp.MustCompile(`(?i)^(\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?)[-–](\d\d?:\d\d.*)$`)
@@ -200,8 +202,14 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	namesValue := func(row table.Row) bool { return findColumn(row, `kw|mw|price|load`) >= 0 }
 	for index, row := range data.Rows[:first] {
 		width := countFilledCells(row)
-		if width > headerWidth || headerWidth == 1 || isWideTitle(data.Rows[header], row, data.Rows[first]) ||
-			width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
+		followsTitle := headerWidth > 1 && isWideTitle(data.Rows[header], row, data.Rows[first])
+		winsTie := header >= 0 && width == headerWidth && namesValue(row) && !namesValue(data.Rows[header])
+		if (followsTitle || winsTie && width > 1 && qualifiesTimes(data.Rows[header], data.Rows[first])) &&
+			!slices.ContainsFunc(data.Rows[header].Cells, isTitleValue) {
+			return unitRow, fmt.Errorf("lines %d and %d may each be the header; remove one, or merge them",
+				data.Rows[header].Line, row.Line)
+		}
+		if width > headerWidth || headerWidth == 1 || followsTitle || winsTie {
 			header, headerWidth = index, width
 		}
 	}
@@ -227,7 +235,20 @@ func countFilledCells(row table.Row) int {
 	return len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
 }
 
-// isWideTitle reports whether row is a title with more cells than the header, laterRow. Only the header names the
+// qualifiesTimes reports whether the cell of row above dataRow's timestamp names an end, or briefly a zone.
+func qualifiesTimes(row, dataRow table.Row) bool {
+	const maxWordCount = 2 // A longer text is read as a caption.
+	name := row.GetCell(slices.IndexFunc(dataRow.Cells, isTimestamp))
+	return isEndingName(name) ||
+		len(listWords(splitWords(name))) <= maxWordCount && parseStatedZone(splitWords(name)) != statedZone{}
+}
+
+// isTitleValue reports whether cell is a number or has a date or a time of day, which a column's name does not.
+func isTitleValue(cell string) bool {
+	return table.IsNumber(cell) || titleTimePattern.MatchString(cell)
+}
+
+// isWideTitle reports whether row may be a title with more cells than the header, laterRow. Only laterRow names the
 // column in which dataRow has its timestamp.
 func isWideTitle(row, laterRow, dataRow table.Row) bool {
 	column := slices.IndexFunc(dataRow.Cells, isTimestamp)
