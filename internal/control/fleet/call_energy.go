@@ -156,11 +156,12 @@ func (t *transaction) applyCallRound() {
 	for index := range active {
 		t.setSuspension(&active[index], round.SuspendsOrders)
 	}
+	var extraDeficit units.WattHours
 	if round.Spends && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
 		if !call.HasSpent {
 			t.spendCommitment(call)
 		} else if call.Unspent > 0 {
-			t.spendRemainder(call)
+			extraDeficit = t.spendRemainder(call)
 		}
 	}
 	if call.HasSpent && t.HasVersion3() {
@@ -175,7 +176,9 @@ func (t *transaction) applyCallRound() {
 		}
 	}
 	confirmed := t.Ledger.Confirmed
+	t.Ledger.CallDeficit += extraDeficit
 	t.applyAllocation()
+	t.Ledger.CallDeficit -= extraDeficit
 	call.Released += confirmed - t.Ledger.Confirmed
 }
 
@@ -210,11 +213,17 @@ func (s *State) LimitFirstRelease(command *Command) {
 	}
 }
 
-// spendRemainder spends Call.Unspent as far as the command lowers shares.
-func (t *transaction) spendRemainder(call *Call) {
+// spendRemainder spends Call.Unspent as far as the command lowers shares. It returns the confirmed deficit beyond
+// CallDeficit, such as that of a lease that has expired since the first release. The ledger must permit it for this
+// entry, or it would reject lowerings that leave every deficit unchanged, after the commitment has fallen for them.
+func (t *transaction) spendRemainder(call *Call) (extraDeficit units.WattHours) {
 	energy := min(t.GetSpendableRemainder(call), t.sumLoweredReserve(t.command.Shares))
 	call.Unspent -= energy
 	t.lowerCommitment(energy, call.RefillTime, 0)
+	if energy == 0 {
+		return 0
+	}
+	return max(t.Ledger.GetUncalledCommitment()-(t.Ledger.Confirmed-energy)-t.Ledger.CallDeficit, 0)
 }
 
 // GetSpendableRemainder returns the part of Call.Unspent that other calls have left of the commitment.

@@ -409,3 +409,26 @@ func TestLateFirstReleaseKeepsASmallDeficit(t *testing.T) {
 	require.Equal(t, callTestCommitment-m.State.Ledger.ActiveCommitment, released, "released energy")
 	require.Greater(t, released, m.State.Calls.Find(call).GetEnergy()*98/100)
 }
+
+// The expiry takes the confirmed reserve below what the call's first release has permitted.
+func TestCallInADeficitSpendsOnlyItsReleasesAfterALeaseHasExpired(t *testing.T) {
+	m := newDeficitModel(t)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	m.setRegionCut(1, true)
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower * 2 / 3, Duration: callTestDuration}).ID
+	m.runFor(45 * time.Second)
+	ledger, firstRelease := &m.State.Ledger, m.State.Calls.Find(call).Released
+	deficit := ledger.GetDeficit()
+	require.Greater(t, ledger.GetPossibleDeficit(), ledger.CallDeficit)
+	m.setRegionCut(1, false)
+	m.setRegionCut(2, false)
+	m.sites[5].isCut = true
+	m.runFor(15 * time.Second)
+	released := m.State.Calls.Find(call).Released
+	require.Greater(t, released, firstRelease*3/2, "released energy")
+	require.InEpsilon(t, released.KWh(), (callTestCommitment - ledger.ActiveCommitment).KWh(), 0.01, "spent commitment")
+	require.InEpsilon(t, deficit.KWh(), ledger.GetDeficit().KWh(), 0.01, "deficit")
+}
