@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -87,8 +88,39 @@ func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	return energyWh > float64(registerResolution)
 }
 
-// hasSlowRegister reports whether a register kept its value while the battery ran.
+// hasSlowRegister reports whether a register kept its value while the battery ran. A discharge below minLaggingPower
+// that an exact register omits is the power sensor's offset.
 func (p meterPass) hasSlowRegister() bool {
+	if !p.hasStalledRegister() {
+		return false
+	}
+	if !p.hasExactDischargeRegister() {
+		return true
+	}
+	corrected := slices.Clone(p)
+	for index := range corrected {
+		if corrected[index].batteryPower.Abs() < minLaggingPower {
+			corrected[index].batteryPower = 0
+		}
+	}
+	return corrected.hasStalledRegister()
+}
+
+// hasExactDischargeRegister reports whether that register counts single Wh, and rose at successive readings.
+func (p meterPass) hasExactDischargeRegister() bool {
+	const direction, minUpdateCount = registerDirection(1), 3
+	updateCount := 0
+	for index := 1; index < len(p) && updateCount < minUpdateCount; index++ {
+		updateCount++
+		if update, _ := p.getUpdate(direction, index); update <= 0 || p.getSampledDuration(index) == 0 {
+			updateCount = 0
+		}
+	}
+	return updateCount == minUpdateCount && p.inferResolution(direction) == 1
+}
+
+// hasStalledRegister reports whether a register kept its value while the measured power was in its direction.
+func (p meterPass) hasStalledRegister() bool {
 	for _, direction := range registerDirections {
 		var count int
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {

@@ -211,3 +211,11 @@ func TestRunWithOneReadingBetweenTwoUpdatesIsSettled(t *testing.T) {
 		require.Positive(t, uncertainty)
 	}
 }
+
+func TestPositivePowerOffsetLeavesAFastRegisterComplete(t *testing.T) {
+	for _, offset := range []units.Watts{100, 200, 500} {
+		energy, uncertainty := readRunEnergy(t, 200_000, offset, 281, 2)
+		require.InDelta(t, 3_333, int64(energy), 1, "%d W", offset)
+		require.Zero(t, uncertainty, "%d W", offset)
+	}
+}
