@@ -11,6 +11,8 @@
 - **Regression (fixes14a-1).** Beside a pending commitment, each replacement became active commitment, so one raised reserve
   charged all of it against the order. The fix now applies only while no commitment is pending:
   `TestRaisedFloorChargesNoPendingCommitmentAgainstAnOrder`.
+- **Regression (fixes14a-3).** The fix also counted a draining site's share as covered. The allocator did not, so it granted no
+  small headrooms, and nothing charged for a failed battery. That part is undone: `TestLostShareIsReplacedBesideADrain`.
 - **Open beside a pending commitment.** The floor waits until that is complete:
   `TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment`.
 - **Open beside a met contingency (fixes14a-2):** `TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency`. E3 lets such a

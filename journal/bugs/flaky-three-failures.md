@@ -14,6 +14,8 @@
   discharges, so the replacement never caught up. The amount is now fixed when the request arrives.
 - **Regression (fixes13a-5).** Other sites charged for the share of a raise that was then refused. A waiting raise now moves
   its share only onto charge that is present: `TestRefusedRaiseMakesNoSiteCharge`.
+- **Regression (fixes14a-4).** The share could move onto charge that the same request needed at another site. That charge is
+  now withheld: `TestWaitingRaiseMovesNoShareOntoChargeThatItNeeds`. The tester's script failed 3 of 7 runs, and now 0 of 6.
 - **Designs that were not built.**
   - A confirmation before the site drops a recharge only moves the doubt to that message.
   - An earlier lowering alone only moves the doubt away from this scenario's cut.

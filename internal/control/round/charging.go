@@ -49,7 +49,7 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 	yieldsToRaises, rampTime := v.canYieldToRaises(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
 		site := v.describeShare(index, yieldsToRaises, rampTime)
-		deficit -= site.GetCoverage() + site.GetRetainedShare()
+		deficit -= site.GetCoverage()
 	}
 	return max(deficit, 0)
 }

@@ -88,3 +88,17 @@ func TestSaleBlocksNoFloorThatNeedsItsShareMoved(t *testing.T) {
 		})
 	}
 }
+
+// Each site's free charge is below the step in which shares follow it.
+func TestLostShareIsReplacedBesideADrain(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{20, 20}, 0, 0.9, 0.9, 10 * units.KilowattHour})
+	m.placeOrder(0)
+	m.setFreeEnergy(700)
+	for index := 2; index < 8; index++ {
+		m.submitChange(fleet.Change{SetService: &fleet.ServiceUpdate{Site: m.sites[index].ID}})
+	}
+	m.runFor(10 * time.Second)
+	m.sites[1].failBattery()
+	m.runFor(5 * time.Minute)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}

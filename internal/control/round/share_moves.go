@@ -28,6 +28,8 @@ type shareMove struct {
 	site units.SiteIndex
 	// maxShare fits beside base even if the site discharges until the timeout.
 	base, maxShare units.WattHours
+	// isDisplaced is false if only a further share would not fit.
+	isDisplaced bool
 }
 
 // delayDisplacingRaises moves the queued requests that displace shares to waitingRaises. It returns those to the queue
@@ -66,13 +68,13 @@ func (l *leader) listShareMoves(view *View, request *fleet.Request) (moves []sha
 	}
 	for _, total := range l.projectRaisedFloors(request) {
 		site := total.Site
-		if base := total.Value - l.State.GetFloors(site).Share; l.displacesShare(view, site, base) {
-			margin := 2*view.GetCapacity(site)/restMarginDivisor +
-				view.getRatedPower(site).For(lease.ReportInterval+shareMoveTimeout)
-			moves = append(moves, shareMove{site, base, max(view.Records[site].Status.Charge-base-margin, 0)})
-		}
+		base := total.Value - l.State.GetFloors(site).Share
+		margin := 2*view.GetCapacity(site)/restMarginDivisor +
+			view.getRatedPower(site).For(lease.ReportInterval+shareMoveTimeout)
+		maxShare := max(view.Records[site].Status.Charge-base-margin, 0)
+		moves = append(moves, shareMove{site, base, maxShare, l.displacesShare(view, site, base)})
 	}
-	if len(moves) > 0 && view.FindSplit() != "" {
+	if !slices.ContainsFunc(moves, func(move shareMove) bool { return move.isDisplaced }) || view.FindSplit() != "" {
 		return nil
 	}
 	return moves
@@ -84,13 +86,19 @@ func (l *leader) displacesShare(view *View, index units.SiteIndex, base units.Wa
 		view.mustRecharge(index, base+l.State.GetFloors(index).Share)
 }
 
-// displaceWaitingShares marks the parts of shares that waitingRaises need.
+// displaceWaitingShares marks the parts of shares that waitingRaises need, and withholds the charge that they need.
 func (l *leader) displaceWaitingShares(sites []allocator.Site) {
 	for index := range l.waitingRaises {
 		for _, move := range l.waitingRaises[index].moves {
-			if site := &sites[move.site]; site.State == allocator.Active {
-				kept := l.State.GetDelivery(move.site).SubtractLoss(move.maxShare)
+			site, kept := &sites[move.site], l.State.GetDelivery(move.site).SubtractLoss(move.maxShare)
+			switch {
+			case site.State != allocator.Active:
+			case move.isDisplaced:
 				site.CanIncrease, site.Displaced = false, max(site.Displaced, site.Confirmed-kept)
+			default:
+				ceiling := max(kept, site.Granted)
+				site.Present = min(site.Present, ceiling)
+				site.Buffer = min(site.Buffer, ceiling-site.Present)
 			}
 		}
 	}

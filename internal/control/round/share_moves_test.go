@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // saveRaise returns the time that it took to save a reserve that leaves 2% of the charge of site-39 for its share.
@@ -65,4 +66,18 @@ func TestRefusedRaiseMakesNoSiteCharge(t *testing.T) {
 		require.Zero(t, m.sumPower((*modelSite).getPower))
 	}
 	require.Equal(t, fleet.RefusedCapacity, m.State.Results.Find(key).Refusal.Code)
+}
+
+func TestWaitingRaiseMovesNoShareOntoChargeThatItNeeds(t *testing.T) {
+	f := newTestFleet(t)
+	change := newReserveChange(88, "site-39")
+	for index := range units.SiteIndex(38) { // These reserves leave 0.5% of each battery free.
+		reserve := testCapacity*895/1000 - f.State.GetFloors(index).Share
+		change.SetReserves = append(change.SetReserves,
+			fleet.ReserveUpdate{Site: fmt.Sprint("site-", index), ClientReserve: &fleet.Amount{Energy: reserve}})
+	}
+	f.assertOutcome(change, "")
+	for index := range units.SiteIndex(38) {
+		require.Less(t, f.State.GetFloors(index).Total(), testCapacity*9/10, "floor of site %d", index)
+	}
 }
