@@ -206,3 +206,10 @@ func TestHeadingOfEndsAboveARowOfUnitsIsRefused(t *testing.T) {
 	}
 	assert.Equal(t, "16:00 1h0m0s 1000", formatFirstSale("End,Power|,MW"+rows, ""))
 }
+
+func TestHeadingOfAnOutflowAboveARowOfUnitsIsRefused(t *testing.T) {
+	for _, heading := range []string{"Export", "Solar"} {
+		_, err := ReadLoad(strings.NewReader(expandTimes("TS,"+heading+"|timestamp,kWh|@0,1|@1,2")), LoadOptions{})
+		assert.ErrorContains(t, err, "lines 1 and 2 may each be the header", heading)
+	}
+}

@@ -204,8 +204,9 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 		width := countFilledCells(row)
 		followsTitle := headerWidth > 1 && isWideTitle(data.Rows[header], row, data.Rows[first])
 		winsTie := header >= 0 && width == headerWidth && namesValue(row) && !namesValue(data.Rows[header])
-		if (followsTitle || winsTie && width > 1 && qualifiesTimes(data.Rows[header], data.Rows[first])) &&
-			!slices.ContainsFunc(data.Rows[header].Cells, isTitleValue) {
+		losesHeading := winsTie && width > 1 && (qualifiesTimes(data.Rows[header], data.Rows[first]) ||
+			slices.ContainsFunc(data.Rows[header].Cells[1:], isOutflowName))
+		if (followsTitle || losesHeading) && !slices.ContainsFunc(data.Rows[header].Cells, isTitleValue) {
 			return unitRow, fmt.Errorf("lines %d and %d may each be the header; remove one, or merge them",
 				data.Rows[header].Line, row.Line)
 		}
@@ -241,6 +242,11 @@ func qualifiesTimes(row, dataRow table.Row) bool {
 	name := row.GetCell(slices.IndexFunc(dataRow.Cells, isTimestamp))
 	return isEndingName(name) ||
 		len(listWords(splitWords(name))) <= maxWordCount && parseStatedZone(splitWords(name)) != statedZone{}
+}
+
+// isOutflowName reports whether cell names an export or a generation, and nothing else.
+func isOutflowName(cell string) bool {
+	return parseDirection(cell).isOutflow() && !slices.ContainsFunc(listWords(splitWords(cell)), isUnknownWord)
 }
 
 // isTitleValue reports whether cell is a number or has a date or a time of day, which a column's name does not.
