@@ -6,7 +6,8 @@
 that the site had reached became free.
 
 **Fix.** Such a site discharges only while a call has suspended the trades, and trades run only while the other sites can
-serve them and the calls. So its charge falls only for a call.
+serve them and the calls. So its charge falls only for a call. [A later fix](deferred-site-serves-no-order.md) lets it trade
+the charge above its stacked floor.
 
 **Failed attempt.** The first fix suspended all trades during the deferral, also beside sites with ample charge (`minute` seed 2199).
 

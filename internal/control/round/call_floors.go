@@ -97,6 +97,7 @@ func (s *callSupply) addPendingSites(pending []units.SiteIndex) {
 
 // excludeDeferredModes returns the supply without the sites that have, or are about to get, a deferral of the
 // accounting mode. The charge that they have reached for that mode is then free, but only a call may spend it (D1).
+// A site with charge above its saved floors stays in the supply with that charge.
 func (s *callSupply) excludeDeferredModes() *callSupply {
 	ledger := &s.view.State.Ledger
 	if ledger.ActiveAccounting == ledger.Policy.Accounting {
@@ -106,11 +107,23 @@ func (s *callSupply) excludeDeferredModes() *callSupply {
 	others.sites = slices.Clone(s.sites)
 	for index := range units.SiteIndex(len(s.sites)) {
 		if _, isNew := slices.BinarySearch(s.deferrals, index); isNew || ledger.DefersAccounting(index) {
+			if energy := s.view.getEnergyAboveSavedFloors(index); energy > 0 {
+				others.sites[index].free = min(s.sites[index].free, energy)
+				continue
+			}
 			others.maxPower -= s.sites[index].power
 			others.sites[index] = callSource{}
 		}
 	}
 	return &others
+}
+
+// getEnergyAboveSavedFloors returns what a site can deliver above the floors that it has after its deferral. The site
+// does not enforce those, so the result leaves out two leases of rated power, which cover a loss of contact.
+func (v *View) getEnergyAboveSavedFloors(site units.SiteIndex) units.WattHours {
+	floor := v.State.Ledger.Rows[site].GetFloors(v.State.Ledger.Policy.Accounting).Total()
+	stored := max(v.estimateCharge(site)-floor, 0)
+	return max(v.State.GetDelivery(site).SubtractLoss(stored)-v.State.Sites[site].RatedPower.For(2*lease.Duration), 0)
 }
 
 // ListOutrankedCalls returns the active calls whose released energy lies under the floors that result raises (D1).

@@ -149,9 +149,10 @@ func canChargeForShare(site *allocator.Site) bool {
 //
 // For a contingency or a pending commitment the site only prefers to charge, so it gets the power that orders leave.
 // A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
-func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
+func (l *leader) preferCharging(view *View, index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
 	call := l.State.Calls.GetActive()
-	if l.State.Ledger.DefersAccounting(index) && (call == nil || !call.SuspendsOrders) { // See excludeDeferredModes.
+	if l.State.Ledger.DefersAccounting(index) && (call == nil || !call.SuspendsOrders) &&
+		view.getEnergyAboveSavedFloors(index) == 0 { // See excludeDeferredModes.
 		limitPower(site, 0)
 	}
 	if call != nil {

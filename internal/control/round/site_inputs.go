@@ -265,7 +265,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 		return
 	}
 	l.preferRaiseCharging(index, site)
-	l.preferCharging(index, state.policy.chargesUnderFleetOrder, site)
+	l.preferCharging(view, index, state.policy.chargesUnderFleetOrder, site)
 	l.exceedDemandLimitForSales(index, site)
 }
 

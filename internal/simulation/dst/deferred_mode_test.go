@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -16,8 +15,9 @@ import (
 
 // measureOrderBesideAPendingStackedFloor returns the fleet's power for a call of 100 kW and an order of 500 kW, while two
 // sites lack the charge for a change to stacked. The third has 300 kWh above its stacked floor. With hasRaise, a short
-// raise makes its floor pending at the start of the call, and has ended before the order.
-func measureOrderBesideAPendingStackedFloor(t *testing.T, hasRaise bool) (power units.Watts) {
+// raise makes its floor pending at the start of the call, and has ended before the order. finish, unless nil,
+// continues the run after the measurement.
+func measureOrderBesideAPendingStackedFloor(t *testing.T, hasRaise bool, finish func(*marketRun)) (power units.Watts) {
 	t.Helper()
 	runSaleScript(t, 3, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
 		var reserves []fleet.ReserveUpdate
@@ -53,15 +53,26 @@ func measureOrderBesideAPendingStackedFloor(t *testing.T, hasRaise bool) (power 
 		for _, h := range r.sites {
 			power += h.battery.ComputeState().Power
 		}
+		if finish != nil {
+			finish(r)
+		}
 	})
 	return power
 }
 
-// A site whose mode is deferred serves no trade until the calls end, although the charge above its stacked floor is free.
-func TestKnownIssueDeferredSiteServesNoOrderAfterItsRaiseHasEnded(t *testing.T) {
-	require.InEpsilon(t, 600, measureOrderBesideAPendingStackedFloor(t, false).KW(), 0.01, "power without a raise")
-	power := measureOrderBesideAPendingStackedFloor(t, true)
-	expectedfailure.Run(t, "power after the raise", func(t require.TestingT) {
-		require.InEpsilon(t, 600, power.KW(), 0.01, "power after the raise")
+func TestDeferredSiteServesAnOrderFromTheChargeAboveItsStackedFloor(t *testing.T) {
+	require.InEpsilon(t, 600, measureOrderBesideAPendingStackedFloor(t, false, nil).KW(), 0.01, "power without a raise")
+	require.InEpsilon(t, 600, measureOrderBesideAPendingStackedFloor(t, true, nil).KW(), 0.01, "power after the raise")
+}
+
+func TestOrderStopsAtTheStackedFloorOfADeferredSite(t *testing.T) {
+	measureOrderBesideAPendingStackedFloor(t, true, func(r *marketRun) {
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Kilowatt, Duration: time.Hour}})
+		r.runFor(50 * time.Minute)
+		ledger := &r.findLeader().control.GetPresentView().State.Ledger
+		require.True(t, ledger.DefersAccounting(0))
+		surplusWh := r.sites[0].battery.ComputeState().ChargeWh - float64(ledger.Rows[0].GetFloors(lease.Stacked).Total())
+		require.Positive(t, surplusWh, "charge above the stacked floor")
+		require.Less(t, surplusWh, float64(25*units.KilowattHour), "charge above the stacked floor")
 	})
 }
