@@ -71,7 +71,9 @@ func TestOrderStopsAtTheStackedFloorOfADeferredSite(t *testing.T) {
 		r.runFor(50 * time.Minute)
 		ledger := &r.findLeader().control.GetPresentView().State.Ledger
 		require.True(t, ledger.DefersAccounting(0))
-		surplusWh := r.sites[0].battery.ComputeState().ChargeWh - float64(ledger.Rows[0].GetFloors(lease.Stacked).Total())
+		surplusWh := r.sites[0].battery.ComputeState().ChargeWh - float64(
+			ledger.Rows[0].GetFloors(lease.Stacked).Total(),
+		)
 		require.Positive(t, surplusWh, "charge above the stacked floor")
 		require.Less(t, surplusWh, float64(25*units.KilowattHour), "charge above the stacked floor")
 	})

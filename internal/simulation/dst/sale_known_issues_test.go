@@ -70,7 +70,10 @@ func TestKnownIssueNoAlarmNamesAFleetSaleBesideARegionThatRecharges(t *testing.T
 		start := now.Add(10 * time.Second)
 		submitSale := func(reference, region string, power units.Watts) {
 			intervals := []fleet.ScheduleInterval{{Start: start, End: start.Add(time.Minute), Power: power}}
-			require.Nil(t, r.submitSchedule(fleet.ScheduleRequest{Reference: reference, Region: region, Intervals: intervals}))
+			require.Nil(
+				t,
+				r.submitSchedule(fleet.ScheduleRequest{Reference: reference, Region: region, Intervals: intervals}),
+			)
 		}
 		submitSale("purchase", "", -1100*units.Kilowatt)
 		submitSale("fleet sale", "", 100*units.Kilowatt)
