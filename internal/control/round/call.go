@@ -63,7 +63,9 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		check := state.check
 		round.Spends = l.planRelease(view, supply, command)
 		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
-		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.HasVersion5()
+		// A deficit that arises after the planning hides a part of what the lowerings give up (P2).
+		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.HasVersion5() &&
+			l.State.Ledger.GetDeficit() > 0
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.

@@ -432,3 +432,28 @@ func TestCallInADeficitSpendsOnlyItsReleasesAfterALeaseHasExpired(t *testing.T) 
 	require.InEpsilon(t, released.KWh(), (callTestCommitment - ledger.ActiveCommitment).KWh(), 0.01, "spent commitment")
 	require.InEpsilon(t, deficit.KWh(), ledger.GetDeficit().KWh(), 0.01, "deficit")
 }
+
+// A restarted site can acknowledge less than it holds. The release was planned for its whole share, and gives that up.
+func TestFirstReleaseSpendsItsWholeEnergyIfADeficitFollowsItsPlanning(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.leader.tasks.isRunning = true // No task starts.
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration}).ID
+	m.leader.tasks.isRunning = false
+	for range 20 {
+		if task := m.startAndRunTask(m.getTime()); task != nil {
+			if task.command != nil && task.command.Call.Spends {
+				ledger := &m.State.Ledger
+				ack := ledger.Rows[0].Acknowledged
+				ack.Sequence, ack.Held = ack.Sequence+1, ack.Held-ledger.Rows[0].Confirmed*3/4
+				ledger.Acknowledge(0, ack)
+				require.Positive(t, ledger.GetDeficit())
+				m.commitCommand(task.command)
+				require.Equal(t, callTestCommitment-m.State.Calls.Find(call).GetEnergy(), ledger.ActiveCommitment)
+				return
+			}
+			m.FinishReserveTask(task)
+		}
+		m.runStep()
+	}
+	require.Fail(t, "no task has planned the first release")
+}
