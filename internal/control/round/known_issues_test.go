@@ -80,3 +80,30 @@ func TestKnownIssueShorterCallDurationPredictsAShortfallOfADeliveredSale(t *test
 	m.requireDeliveredSale(t, start, power)
 	expectedfailure.Run(t, "risks", func(t require.TestingT) { require.Zero(t, riskCount, "risks") })
 }
+
+// Region 3 expires after the first release, and region 2 then returns with the shares that the call lacks.
+func TestKnownIssueExpiryDuringACallWithholdsTheSharesOfReturnedSites(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(5 * time.Second)
+	m.setRegionCut(3, true)
+	m.runFor(10 * time.Second)
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	var reachable units.WattHours
+	for index := range m.State.Ledger.Rows {
+		if row := &m.State.Ledger.Rows[index]; row.Region < 3 {
+			reachable += row.GetReserve()
+		}
+	}
+	called := reachable * 95 / 100
+	call := m.placeCall(fleet.CallRequest{Power: called.Over(time.Hour), Duration: time.Hour})
+	end := call.End.Time()
+	delivered := m.runUntil(m.getTime().Wall.Add(25*time.Second), func() {})
+	m.setRegionCut(2, false)
+	delivered += m.runUntil(end.Add(time.Minute), func() {})
+	require.Greater(t, delivered, called/2)
+	expectedfailure.Run(t, "delivered energy", func(t require.TestingT) {
+		require.InEpsilon(t, called.KWh(), delivered.KWh(), 0.02, "delivered energy")
+	})
+}
