@@ -89,12 +89,12 @@ func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 }
 
 // hasSlowRegister reports whether a register kept its value while the battery ran. A discharge below minLaggingPower
-// that an exact register omits is the power sensor's offset.
+// that the registers omit is the power sensor's offset if either register is exact.
 func (p meterPass) hasSlowRegister() bool {
 	if !p.hasStalledRegister() {
 		return false
 	}
-	if !p.hasExactDischargeRegister() {
+	if !slices.ContainsFunc(registerDirections[:], p.hasExactRegister) {
 		return true
 	}
 	corrected := slices.Clone(p)
@@ -106,9 +106,9 @@ func (p meterPass) hasSlowRegister() bool {
 	return corrected.hasStalledRegister()
 }
 
-// hasExactDischargeRegister reports whether that register counts single Wh, and rose at successive readings.
-func (p meterPass) hasExactDischargeRegister() bool {
-	const direction, minUpdateCount = registerDirection(1), 3
+// hasExactRegister reports whether the register of direction counts single Wh, and rose at successive readings.
+func (p meterPass) hasExactRegister(direction registerDirection) bool {
+	const minUpdateCount = 3
 	updateCount := 0
 	for index := 1; index < len(p) && updateCount < minUpdateCount; index++ {
 		updateCount++

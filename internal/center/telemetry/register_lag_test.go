@@ -214,8 +214,10 @@ func TestRunWithOneReadingBetweenTwoUpdatesIsSettled(t *testing.T) {
 
 func TestPositivePowerOffsetLeavesAFastRegisterComplete(t *testing.T) {
 	for _, offset := range []units.Watts{100, 200, 500} {
-		energy, uncertainty := readRunEnergy(t, 200_000, offset, 281, 2)
-		require.InDelta(t, 3_333, int64(energy), 1, "%d W", offset)
-		require.Zero(t, uncertainty, "%d W", offset)
+		for _, power := range []units.Watts{200_000, -200_000} {
+			energy, uncertainty := readRunEnergy(t, power, offset, 281, 2)
+			require.InDelta(t, int64(power/60), int64(energy), 1, "%d W, offset %d W", power, offset)
+			require.Zero(t, uncertainty, "%d W, offset %d W", power, offset)
+		}
 	}
 }
