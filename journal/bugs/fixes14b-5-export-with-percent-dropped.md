@@ -6,3 +6,5 @@
 - **Fix:** In brackets with a digit they do not, so the column is refused by name.
 - **Test:** `TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused` failed without the fix. The tester's script passes with it.
 - **Cost:** Such a file needs `--load-column` and `--export-column`.
+- **Remainder:** A model tester found that `Export 70% cap` and `Export @ $0.08`, without brackets, were still dropped. They are
+  now refused by name too. The test's cases for them failed without that.

@@ -146,6 +146,7 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export kWh after cap": true, "Export within limit kWh": true, "Export kWh (price zone A)": true,
 		"Export kWh account 2": true, "Gas usage kWh": false, "Export meter serial": false, "Usage cost": false,
 		"Export (70% cap)": true, "Export (70% limit)": true, "Export (€0.08 tariff)": true, "Export (%)": false,
+		"Export 70% cap": true, "Export - 70% limit": true, "Export @ $0.08": true, "Export cost @ $0.08": false,
 	} {
 		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")
 		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})

@@ -46,6 +46,8 @@ var (
 	// may only describe a flow, so isCertainlyUnrelated first removes the matches of bracketedNumberPattern.
 	otherUnitPattern       = regexp.MustCompile(`[%°$€£]|[(\[](usd|eur|gbp|aud)[)\]]`)
 	bracketedNumberPattern = regexp.MustCompile(`[(\[][^)\]]*\d[^)\]]*[)\]]`)
+	// percentageOrPricePattern matches an amount that may only describe a flow, as in "Export @ $0.08".
+	percentageOrPricePattern = regexp.MustCompile(`\d\s*[%$€£]|[$€£]\s*\d`)
 	// boundPattern matches the name of a limit. In brackets, it may only describe a flow.
 	boundPattern = regexp.MustCompile(`\b(limit|cap|capacity|rating|headroom)\b`)
 	// unitlessColumnPattern matches a name that is unrelated unless it states a unit of power or energy.
@@ -170,6 +172,9 @@ func isCertainlyUnrelated(name string) bool {
 	switch {
 	case stated.quantity == unrelated || otherMeterPattern.MatchString(name):
 		return true
+	case stated == unit{} && percentageOrPricePattern.MatchString(subject):
+		subject = percentageOrPricePattern.ReplaceAllString(subject, "")
+		return unrelatedColumnPattern.MatchString(subject) || moneyPattern.MatchString(subject)
 	case stated == unit{} && (otherUnitPattern.MatchString(bracketedNumberPattern.ReplaceAllString(name, "")) ||
 		unrelatedColumnPattern.MatchString(subject) || moneyPattern.MatchString(subject)):
 		return true
