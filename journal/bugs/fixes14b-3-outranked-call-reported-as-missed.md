@@ -6,3 +6,7 @@
 - **Fix:** An event has no missed call if other saved events prevail whenever it requests power.
 - **Test:** `TestOutrankedCallIsNotReportedAsMissed` failed without the fix. The tester's script passes with it.
 - **Cost:** One more resolution of the overlaps in each poll.
+- **Remainder:** A model tester found that the alarm returned when the utility deleted the prevailing event. An interval now
+  also counts as served if one call of another event ran throughout it with at least its power.
+  `TestOutrankedCallIsNotReportedAsMissedAfterACancellation` failed without that. The false alarm remains if the deleted
+  event had a lower power, or no single call spans the interval.

@@ -178,3 +178,17 @@ func TestOutrankedCallIsNotReportedAsMissed(t *testing.T) {
 	f.setValue("longer", setpoint, 0, "PT90S", -4, 5)
 	f.requireProblem("longer", "without a call")
 }
+
+func TestOutrankedCallIsNotReportedAsMissedAfterACancellation(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("high", setpoint, 0, "PT10M", -5, 0)
+	f.setValue("low", setpoint, 0, "PT1M", -4, 5)
+	f.pollAfter(0)
+	f.pollAfter(2 * time.Minute)
+	f.deleteEvent("high")
+	for range 4 {
+		require.NotContains(t, fmt.Sprint(f.pollAfter(time.Minute).Events), "without a call")
+	}
+	f.setValue("larger", setpoint, 0, "PT1M", -6, 5)
+	f.requireProblem("larger", "without a call")
+}
