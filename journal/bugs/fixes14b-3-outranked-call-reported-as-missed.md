@@ -10,3 +10,5 @@
   also counts as served if one call of another event ran throughout it with at least its power.
   `TestOutrankedCallIsNotReportedAsMissedAfterACancellation` failed without that. The false alarm remains if the deleted
   event had a lower power, or no single call spans the interval.
+  `TestKnownIssueCancellingALowerPowerMakesAnOutrankedCallMissed` shows that. A fix must store that the event was outranked,
+  and has not been tried.

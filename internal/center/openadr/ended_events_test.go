@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // startFixtureWithoutActiveEvents has a server whose filter for active events omits every event.
@@ -191,4 +192,21 @@ func TestOutrankedCallIsNotReportedAsMissedAfterACancellation(t *testing.T) {
 	}
 	f.setValue("larger", setpoint, 0, "PT1M", -6, 5)
 	f.requireProblem("larger", "without a call")
+}
+
+// A known issue: a deleted event's priority is not kept, so its call of a lower power does not show that it prevailed.
+func TestKnownIssueCancellingALowerPowerMakesAnOutrankedCallMissed(t *testing.T) {
+	f := startFixture(t)
+	f.setValue("high", setpoint, 0, "PT10M", -4, 0)
+	f.setValue("low", setpoint, 0, "PT1M", -5, 5)
+	f.pollAfter(0)
+	require.NotContains(t, fmt.Sprint(f.pollAfter(2*time.Minute).Events), "without a call")
+	f.deleteEvent("high")
+	for range 4 {
+		f.pollAfter(time.Minute)
+	}
+	events := fmt.Sprint(f.pollAfter(time.Second).Events)
+	expectedfailure.Run(t, "the outranked event is reported as missed", func(t require.TestingT) {
+		require.NotContains(t, events, "without a call", "the outranked event is reported as missed")
+	})
 }
