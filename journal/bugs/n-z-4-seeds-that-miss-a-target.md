@@ -47,3 +47,10 @@ Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 23
 
 **Failed attempt for 32384.** Timetables that make up for stated changes a whole lease ahead pass its test. But in an
 outage of 12 s the fleet then left its order for 0.3 s, which three cases of `TestDeliveryDuringFaults` forbid.
+
+**At 3f6e2244**, 21 of the first 12,000 `minute` seeds and 7 of the first 6,000 `market` seeds fail. At 3c86fe0 it was 191 of
+100,000 and 17 of 20,000, so the rates show no gain. `minute` 764 and 1362 and `market` 405 have scripted tests. These are untraced:
+
+- `minute`, `tracking`: 1799, 3124, 4917, 6143, 6822, 6985, 7004, 7171, 7430, 7768, 8460, 8623, 9388, 9733, 10514, 10619, 11083,
+  11886 and 11908.
+- `market`, `tracking`: 2436, 2826, 3591, 3800 and 3877. `sale`: 4940. At 5f075854, seed 9616 also settled a sale 6% too high.
