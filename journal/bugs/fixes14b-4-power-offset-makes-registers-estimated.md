@@ -7,5 +7,5 @@
 - **Test:** `TestPositivePowerOffsetLeavesAFastRegisterComplete` failed without the fix.
 - **Cost:** None measured. Without such a discharge in the nearby readings, an offset cannot be told from a slow register, so
   the row stays `estimated`, with its uncertainty.
-- **Remainder:** A model tester found the same with charging orders (-152 Wh for -139 Wh). An exact charge register now
-  counts as proof too. The test's charging cases failed without that.
+- **Failed attempt:** A model tester found the same with charging orders (-152 Wh for -139 Wh). Accepting an exact charge
+  register as proof [hid a low discharge](fixes16-2-low-discharge-taken-for-an-offset.md), and was reverted.

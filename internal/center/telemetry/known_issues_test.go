@@ -82,3 +82,19 @@ func TestKnownIssueTradeBetweenTwoRefreshesOfThePowerIsSettledAtZero(t *testing.
 		require.True(t, energy == 400 || !isComplete, "energy of the order")
 	})
 }
+
+// The readings equal those of a battery that discharges 200 W at a slow discharge register.
+func TestKnownIssuePowerOffsetMakesAChargeEstimated(t *testing.T) {
+	_, uncertainty := readRunEnergy(t, -200_000, 200, 281, 2)
+	expectedfailure.Run(t, "uncertainty of exact registers", func(t require.TestingT) {
+		require.Zero(t, uncertainty, "uncertainty of exact registers")
+	})
+}
+
+// The battery never rests, so the readings equal those of an exact register and a power offset of 900 W.
+func TestKnownIssueUninterruptedLowDischargeIsTakenForAPowerOffset(t *testing.T) {
+	energy, isComplete := readLowDischarge(t, 200_000, 900)
+	expectedfailure.Run(t, "energy of the low discharge", func(t require.TestingT) {
+		require.True(t, energy >= 6 || !isComplete, "energy of the low discharge")
+	})
+}

@@ -89,26 +89,32 @@ func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 }
 
 // hasSlowRegister reports whether a register kept its value while the battery ran. A discharge below minLaggingPower
-// that the registers omit is the power sensor's offset if either register is exact.
+// that an exact register omits is the power sensor's offset, unless it is over twice the lowest idle power in p.
 func (p meterPass) hasSlowRegister() bool {
 	if !p.hasStalledRegister() {
 		return false
 	}
-	if !slices.ContainsFunc(registerDirections[:], p.hasExactRegister) {
+	if !p.hasExactDischargeRegister() {
 		return true
+	}
+	offset := minLaggingPower
+	for index := range p {
+		if power := p[index].batteryPower; power > -minLaggingPower {
+			offset = min(offset, max(power, 0))
+		}
 	}
 	corrected := slices.Clone(p)
 	for index := range corrected {
-		if corrected[index].batteryPower.Abs() < minLaggingPower {
+		if corrected[index].batteryPower.Abs() < min(2*offset+minMeasuredPower, minLaggingPower) {
 			corrected[index].batteryPower = 0
 		}
 	}
 	return corrected.hasStalledRegister()
 }
 
-// hasExactRegister reports whether the register of direction counts single Wh, and rose at successive readings.
-func (p meterPass) hasExactRegister(direction registerDirection) bool {
-	const minUpdateCount = 3
+// hasExactDischargeRegister reports whether that register counts single Wh, and rose at successive readings.
+func (p meterPass) hasExactDischargeRegister() bool {
+	const direction, minUpdateCount = registerDirection(1), 3
 	updateCount := 0
 	for index := 1; index < len(p) && updateCount < minUpdateCount; index++ {
 		updateCount++

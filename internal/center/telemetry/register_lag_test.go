@@ -214,10 +214,39 @@ func TestRunWithOneReadingBetweenTwoUpdatesIsSettled(t *testing.T) {
 
 func TestPositivePowerOffsetLeavesAFastRegisterComplete(t *testing.T) {
 	for _, offset := range []units.Watts{100, 200, 500} {
-		for _, power := range []units.Watts{200_000, -200_000} {
-			energy, uncertainty := readRunEnergy(t, power, offset, 281, 2)
-			require.InDelta(t, int64(power/60), int64(energy), 1, "%d W, offset %d W", power, offset)
-			require.Zero(t, uncertainty, "%d W, offset %d W", power, offset)
+		energy, uncertainty := readRunEnergy(t, 200_000, offset, 281, 2)
+		require.InDelta(t, 3_333, int64(energy), 1, "%d W", offset)
+		require.Zero(t, uncertainty, "%d W", offset)
+	}
+}
+
+// readLowDischarge runs a battery at idlePower, at power from 181 s to 191 s, and at 900 W from 191 s to 221 s. Its
+// registers are updated once 20 Wh are pending, so they omit the 7.5 Wh of the last run. It returns the settled energy
+// of that run, and whether it is complete.
+func readLowDischarge(t *testing.T, power, idlePower units.Watts) (energy units.WattHours, isComplete bool) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		switch {
+		case second < 181 || second > 221:
+			reading.Power = idlePower
+		case second < 191:
+			reading.Power = power
+		default:
+			reading.Power = 900
+		}
+		elapsed := time.Duration(units.LimitAmount(second-181, 10)) * time.Second
+		reading.Charged, reading.Discharged = max(-power, 0).For(elapsed), max(power, 0).For(elapsed)
+	})
+	return s.readEnergy(startUnixMilli+193_000, startUnixMilli+221_000)
+}
+
+func TestLowDischargeAfterARunIsNoPowerOffset(t *testing.T) {
+	for _, power := range []units.Watts{-200_000, 200_000} {
+		for _, idlePower := range []units.Watts{-300, 0, 200} {
+			energy, isComplete := readLowDischarge(t, power, idlePower)
+			require.InDelta(t, 7, int64(energy), 1, "%d W, idle at %d W", power, idlePower)
+			require.False(t, isComplete, "%d W, idle at %d W", power, idlePower)
 		}
 	}
+	_, isComplete := readLowDischarge(t, -200_000, 900)
+	require.False(t, isComplete, "the charge register does not show that the discharge register is exact")
 }
