@@ -6,9 +6,8 @@
 - **Fix:** An event has no missed call if other saved events prevail whenever it requests power.
 - **Test:** `TestOutrankedCallIsNotReportedAsMissed` failed without the fix. The tester's script passes with it.
 - **Cost:** One more resolution of the overlaps in each poll.
-- **Remainder:** A model tester found that the alarm returned when the utility deleted the prevailing event. An interval now
-  also counts as served if one call of another event ran throughout it with at least its power.
-  `TestOutrankedCallIsNotReportedAsMissedAfterACancellation` failed without that. The false alarm remains if the deleted
-  event had a lower power, or no single call spans the interval.
-  `TestKnownIssueCancellingALowerPowerMakesAnOutrankedCallMissed` shows that. A fix must store that the event was outranked,
-  and has not been tried.
+- **Remainder, open:** A model tester found that the alarm returns when the utility deletes the prevailing event.
+  `TestKnownIssueCancellationMakesAnOutrankedCallMissed` shows that.
+- **Failed attempt:** a4a52c58 counted an interval as served if another event's call spanned it with at least its power. That
+  [hid a missed event](fixes16-1-undelivered-call-hides-missed-event.md), and was reverted. A fix must store that the
+  event was outranked.

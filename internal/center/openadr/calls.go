@@ -341,33 +341,11 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 	}
 	isOutranked := findOutrankedEvents(events)
 	for _, current := range events {
-		if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] &&
-			!s.isCoveredByOtherCalls(current) {
+		if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] {
 			problems[current.ID] = problem
 		}
 	}
 	return problems
-}
-
-// isCoveredByOtherCalls reports whether, throughout each interval in which the event requests power, a call of
-// another event ran with at least that power. Unlike findOutrankedEvents, it holds after that event's deletion.
-func (s *snapshot) isCoveredByOtherCalls(event *savedEvent) bool {
-	isCovered := false
-	for _, part := range event.segments[client.OpenADRStandbyCall] {
-		if !part.requestsPower() {
-			continue
-		}
-		isCovered = slices.ContainsFunc(s.calls, func(call fleet.Call) bool {
-			hasRun := call.State != fleet.CallScheduled && call.State != fleet.CallCancelled
-			return hasRun && call.Actor == actor && !call.BelongsToEvent(event.ID) &&
-				call.Start <= part.start && part.end <= min(call.End, s.now) &&
-				float64(call.Power) >= math.Round(part.value)
-		})
-		if !isCovered {
-			break
-		}
-	}
-	return isCovered
 }
 
 // findMissedCall returns an error if the event has asked for a call that is over and was never placed.
