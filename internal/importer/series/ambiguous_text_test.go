@@ -147,6 +147,15 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export kWh account 2": true, "Gas usage kWh": false, "Export meter serial": false, "Usage cost": false,
 		"Export (70% cap)": true, "Export (70% limit)": true, "Export (€0.08 tariff)": true, "Export (%)": false,
 		"Export 70% cap": true, "Export - 70% limit": true, "Export @ $0.08": true, "Export cost @ $0.08": false,
+		"Export @ 0.08 EUR": true, "Export @ USD 0.08": true, "Export @ $.08": true, "Export kWh @ $0.08/kWh": true,
+		"Export 8c/kWh": true, "Export (0.08 EUR/kWh)": true, "Export at spot price": true, "Fixed price export": true,
+		"Export kWh (paid per kWh)": true, "Export (5 kVA limit)": true, "Gas CHP export kWh": true,
+		"Export account 2": true, "Export (paid in $)": true, "Solar 30° east": true, "Import @ 0.25 EUR": true,
+		"Export kW (gas site)": true, "Export kWh (no reactive)": true, "Export / kWh": true, "Export (p/kWh)": false,
+		"Export price (c/kWh)": false, "Feed-in tariff (p/kWh)": false, "Export rate (EUR per MWh)": false,
+		"Export kVArh": false, "Channel 4 export (kVArh)": false, "Export kVA": false, "Export power factor": false,
+		"Return air temp (°F)": false, "Global solar radiation (Wh/m²)": false, "Usage cost (20% VAT)": false,
+		"Export price incl. VAT": false,
 	} {
 		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")
 		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})

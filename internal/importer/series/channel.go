@@ -170,6 +170,8 @@ func isUnrelatedColumn(name string) bool {
 func isCertainlyUnrelated(name string) bool {
 	stated, subject := parseLoadUnit(name), bracketsPattern.ReplaceAllString(name, "")
 	switch {
+	case (parseDirection(name).isOutflow() || rateMentionPattern.MatchString(name)) && !namesOnlyOtherQuantity(name):
+		return false
 	case stated.quantity == unrelated || otherMeterPattern.MatchString(name):
 		return true
 	case stated == unit{} && percentageOrPricePattern.MatchString(subject):
@@ -182,9 +184,7 @@ func isCertainlyUnrelated(name string) bool {
 		stated != unit{} && !moneyPattern.MatchString(name) && (stated.quantity != power || !boundPattern.MatchString(name)):
 		return false
 	}
-	return isUnrelatedColumn(subject) && !slices.ContainsFunc(listWords(subject), func(word string) bool {
-		return isUnknownWord(word) && !isUnrelatedColumn(word) && parseLoadUnit(word) == unit{}
-	})
+	return isUnrelatedColumn(subject) && !slices.ContainsFunc(listWords(subject), isUnknownQuantityWord)
 }
 
 func isUnknownWord(word string) bool {
