@@ -15,7 +15,10 @@
   small headrooms, and nothing charged for a failed battery. That part is undone: `TestLostShareIsReplacedBesideADrain`.
 - **Open beside a pending commitment.** The floor waits until that is complete:
   `TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment`.
-- **Open beside a met contingency (fixes14a-2):** `TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency`. E3 lets such a
-  share respect only the commitment. An attempt to do so in `lowerToCapacity` passed that test and the short suites. It was
-  not kept, because it also lowers the displaced part below the site's limit, which the ledger rejects, and no real run had
-  checked it against P2's rule for the contingency.
+- **Beside a met contingency (fixes14a-2), fixed.** The allocator keeps a contingency that is met, so the share waited for a
+  replacement, but only a missing commitment charged against orders. `ComputeReplacementDeficit` now counts too, for
+  the bounds that charging can keep. Orders and sales yield meanwhile, as they do for the commitment. The test is
+  `TestOrderYieldsToTheChargeThatKeepsAContingencyBesideARaisedFloor`, and the tester's script passes on real processes.
+- **Rejected attempt.** E3 lets such a share respect only the commitment, and doing so in `lowerToCapacity` also gave the floor
+  its room. But it gave up a contingency for an order, and lowered the displaced part below the site's limit, which the ledger
+  rejects.

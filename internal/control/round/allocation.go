@@ -46,14 +46,9 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		return command
 	}
 	state.nextAt = view.Now.Add(allocationInterval)
-	policy := l.State.Ledger.Policy
-	requirement := allocator.Requirement{
-		RegionCount: len(l.State.Regions), Commitment: policy.GetCommitment(),
-		ActiveCommitment: l.State.Ledger.ActiveCommitment,
-	}
+	requirement := view.getRequirement()
 	// During a call, as in a split, the allocator lowers nothing: only the called energy is released (D5).
 	requirement.IsSplit = call != nil || view.FindSplit() != ""
-	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 	sites := l.describeShares(view, requirement.IsSplit)
 	l.planCharging(view, sites, requirement)
 	if !requirement.IsSplit { // No site charges for a raise that may yet be refused.

@@ -51,7 +51,7 @@ func TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment(t *testing.T)
 	})
 }
 
-func TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency(t *testing.T) {
+func TestOrderYieldsToTheChargeThatKeepsAContingencyBesideARaisedFloor(t *testing.T) {
 	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
 	m.placeOrder(0)
 	for index := range m.sites {
@@ -60,8 +60,10 @@ func TestKnownIssueOrderKeepsAFloorPendingBesideAMetContingency(t *testing.T) {
 	m.runFor(5 * time.Second)
 	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
 	reserve := m.raiseFullSite()
-	m.runFor(time.Hour)
-	expectedfailure.Run(t, "active base", func(t require.TestingT) {
-		require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
-	})
+	for range 3600 {
+		m.runFor(time.Second)
+		require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	}
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
 }

@@ -37,21 +37,30 @@ type chargingState struct {
 }
 
 // GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
-// charging, with a refill whose deadline is near or an overdue raise. Only that deficit charges against orders (D1),
-// never against a call.
+// charging, with a refill whose deadline is near or an overdue raise. While a floor waits for its share to move, it is
+// at least the charge that this move lacks. Only that deficit charges against orders (D1), never against a call.
 func (v *View) GetUncoveredCommitment() units.WattHours {
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	urgentRefill, _ := v.State.GetUrgentRefill(now)
 	deficit := v.State.Ledger.ActiveCommitment + urgentRefill + v.State.GetOverdueCommitment(now)
-	if v.State.Calls.GetActive() != nil || v.State.Ledger.Confirmed >= deficit && !v.hasFloorBlockedByShare() {
+	if v.State.Calls.GetActive() != nil {
 		return 0
 	}
+	isFloorBlocked := v.hasFloorBlockedByShare()
+	if v.State.Ledger.Confirmed >= deficit && !isFloorBlocked {
+		return 0
+	}
+	var sites []allocator.Site
 	yieldsToRaises, rampTime := v.canYieldToRaises(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
 		site := v.describeShare(index, yieldsToRaises, rampTime)
 		deficit -= site.GetCoverage()
+		if isFloorBlocked {
+			v.markDisplacedShare(index, &site)
+			sites = append(sites, site)
+		}
 	}
-	return max(deficit, 0)
+	return max(deficit, allocator.ComputeReplacementDeficit(sites, v.getRequirement()))
 }
 
 // hasFloorBlockedByShare reports whether a pending base waits for its site's share to move, and that move is possible.

@@ -50,8 +50,8 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
 			site.Limit = max(site.Limit, site.Confirmed)
-		} else if site.State == allocator.Active {
-			site.Displaced = min(view.computeDisplacedShare(index), site.Confirmed)
+		} else {
+			view.markDisplacedShare(index, &site)
 		}
 		if site.State == allocator.Excluded && awaitsSites {
 			// The site still enforces its share, so the first sites to return need not replace it.
@@ -62,6 +62,23 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	l.allocation.sites, l.tasks.shareBuffer = sites, l.allocation.sites
 	l.addClaims(view, sites, isSplit)
 	return sites
+}
+
+// getRequirement returns the policy's bounds for the allocator, without IsSplit.
+func (v *View) getRequirement() allocator.Requirement {
+	ledger := &v.State.Ledger
+	requirement := allocator.Requirement{
+		RegionCount: len(v.State.Regions), Commitment: ledger.Policy.GetCommitment(),
+		ActiveCommitment: ledger.ActiveCommitment,
+	}
+	requirement.Total, requirement.OutsideRegion = ledger.Policy.GetRequirement()
+	return requirement
+}
+
+func (v *View) markDisplacedShare(index units.SiteIndex, site *allocator.Site) {
+	if site.State == allocator.Active {
+		site.Displaced = min(v.computeDisplacedShare(index), site.Confirmed)
+	}
 }
 
 // computeDisplacedShare returns the part of a site's confirmed share, after losses, that its present charge cannot hold
