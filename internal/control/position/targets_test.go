@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -73,4 +74,13 @@ func TestListIntervalsDividesAtEveryStartAndEnd(t *testing.T) {
 	require.Equal(t, []Interval{
 		{10, 20, []Claim{first}}, {20, 30, []Claim{first, second}}, {30, 40, []Claim{second}}, {40, NoEnd, []Claim{}},
 	}, New(10, 1, []Claim{second, first, {ID: 3, Start: 1, End: 10}}).ListIntervals())
+}
+
+func TestKnownIssueCallSuspendsASaleBesideALargerPurchase(t *testing.T) {
+	targets := ComputeTargets([]Claim{
+		newClaim(KindCall, fleet, 100), newClaim(KindSchedule, fleet, 200), newClaim(KindSchedule, fleet, -300),
+	})
+	expectedfailure.Run(t, "fleet power", func(t require.TestingT) {
+		require.Equal(t, units.Watts(300), targets[0].Power, "fleet power")
+	})
 }

@@ -107,7 +107,7 @@ func (l *leader) sampleSales() {
 			continue
 		}
 		short := l.findShortSale(fleet.ScheduleID(sale.ID))
-		if short.shortAt != previousAt {
+		if short.shortAt == 0 || short.shortAt != previousAt {
 			short.At = now
 		}
 		short.shortAt, short.Shortfall = now, shortfall.Abs()

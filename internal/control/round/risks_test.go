@@ -48,3 +48,13 @@ func (f *testFleet) deliverPercent(percent units.Watts, duration time.Duration) 
 		f.advanceTime(testStep)
 	}
 }
+
+// The leader's first sample already finds the shortfall.
+func TestRiskOfAFirstSaleThatHasBegunIsDatedAtItsFirstSample(t *testing.T) {
+	f := newTestFleet(t)
+	submittedAt := f.getTime().Wall
+	f.assertOutcome(newBlockSale("a", submittedAt.Add(-10*time.Second), time.Minute, 20*testRatedPower), "")
+	f.deliverPercent(0, 3*time.Second)
+	require.Len(t, f.State.Schedules.Risks, 1)
+	require.WithinDuration(t, submittedAt, f.State.Schedules.Risks[0].At.Time(), time.Second)
+}
