@@ -70,16 +70,17 @@ func TestKnownIssueEnergyAroundAClockStepLiesInSkippedTime(t *testing.T) {
 	})
 }
 
-// An order of 360 kW runs from 225 s to 229 s, between two refreshes of both the power and the registers.
+// An order of 90 kW runs from 225 s to 229 s, between two refreshes of both the power and the registers. At a site of
+// 360 kW, its update is that of a run of 1 s just before 232 s.
 func TestKnownIssueTradeBetweenTwoRefreshesOfThePowerIsSettledAtZero(t *testing.T) {
 	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
 		if second >= 232 {
-			reading.Discharged = 400
+			reading.Discharged = 100
 		}
 	})
 	energy, isComplete := s.readEnergy(startUnixMilli+225_000, startUnixMilli+229_000)
 	expectedfailure.Run(t, "energy of the order", func(t require.TestingT) {
-		require.True(t, energy == 400 || !isComplete, "energy of the order")
+		require.True(t, energy == 100 || !isComplete, "energy of the order")
 	})
 }
 

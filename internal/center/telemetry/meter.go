@@ -41,6 +41,8 @@ type MeterValue struct {
 	HasGap bool
 	// Gap is zero unless the time lies in one, or slow registers lag at that time.
 	Gap MeterGap
+	// Unsampled is zero unless such an update follows the time within meterSearchMargin.
+	Unsampled UnsampledUpdate
 	// epoch is nil outside the site's readings. isAtReset is set between the last reading of an epoch and the next.
 	epoch     *uint64
 	isAtReset bool
@@ -51,6 +53,14 @@ type MeterGap struct {
 	StartUnixMilli int64
 	// Energy bounds the error of an estimate. In a gap it is the sum of the charge and the discharge.
 	Energy units.WattHours
+}
+
+// UnsampledUpdate is a change of the registers between two readings that show an idle battery. Either the battery ran
+// briefly between them, or earlier, while the device refreshed neither its power nor its registers.
+type UnsampledUpdate struct {
+	MeterGap
+	// MinPower is a lower bound on the power of a run between the two readings.
+	MinPower units.Watts
 }
 
 // IsCompleteSince reports whether the difference of the two values is all that the meter counted between them.

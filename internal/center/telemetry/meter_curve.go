@@ -208,6 +208,9 @@ func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue
 		if lagError := pass.boundLagError(index); lagError > 0 {
 			value.IsKnown, value.Gap = false, MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + lagError}
 		}
+		if update := pass.findUnsampledUpdate(index, at); update.MinPower > value.Unsampled.MinPower {
+			value.Unsampled = update
+		}
 		value.Net += before.net + energy
 	}
 	return value

@@ -280,3 +280,23 @@ func (p meterPass) boundLagError(index int) units.WattHours {
 	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + maxRemainder +
 		lowCharging + 1
 }
+
+// findUnsampledUpdate takes a time just before the point at index. It returns the next change of the registers if that is
+// an UnsampledUpdate within meterSearchMargin, and otherwise zero. MinPower is negative for a change within rounding.
+func (p meterPass) findUnsampledUpdate(index int, at int64) UnsampledUpdate {
+	// samplingTolerance covers the age of a register's value at a reading.
+	const samplingTolerance = time.Second
+	for ; index < len(p) && p[index].time < at+meterSearchMargin.Milliseconds(); index++ {
+		before, after := &p[index-1], &p[index]
+		if max(before.batteryPower.Abs(), after.batteryPower.Abs()) >= minLaggingPower || before.epoch != after.epoch {
+			break
+		}
+		if before.registers != after.registers {
+			energy := max(after.net-before.net, before.net-after.net)
+			duration := max(p.getDuration(index), lease.ReportInterval) + samplingTolerance
+			minPower := units.Watts(float64(energy-registerResolution) / duration.Hours())
+			return UnsampledUpdate{MeterGap{before.time, energy}, minPower}
+		}
+	}
+	return UnsampledUpdate{}
+}

@@ -250,3 +250,24 @@ func TestLowDischargeAfterARunIsNoPowerOffset(t *testing.T) {
 	_, isComplete := readLowDischarge(t, -200_000, 900)
 	require.False(t, isComplete, "the charge register does not show that the discharge register is exact")
 }
+
+// The registers rise by 402 Wh at 232 s, with a run of 360 kW from 400 s to 410 s as the only power that is sampled.
+func TestUpdateOfAnIdleBatteryIsUnsampled(t *testing.T) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		if 400 < second && second < 410 {
+			reading.Power = 360_000
+		}
+		if second >= 232 {
+			reading.Discharged = units.WattHours(402 + 100*units.LimitAmount(second-401, 8))
+		}
+	})
+	update := UnsampledUpdate{MeterGap{startUnixMilli + 230_000, 402}, 480_000}
+	for second, expected := range map[int64]UnsampledUpdate{
+		201: {}, 203: update, 225: update, 231: update, 233: {}, 395: {}, 401: {}, 409: {},
+	} {
+		values, err := s.readMeter(0, []int64{startUnixMilli + 1000*second})
+		require.NoError(t, err)
+		require.Equal(t, expected.MeterGap, values[0].Unsampled.MeterGap, "%d s", second)
+		require.InDelta(t, int64(expected.MinPower), int64(values[0].Unsampled.MinPower), 1, "%d s", second)
+	}
+}

@@ -46,6 +46,7 @@ func (s *Service) readMeters(ctx context.Context, sites []placement, scope int, 
 					return fmt.Errorf("read the meter of site %q: %w", site.ID, err)
 				}
 				site.markDiscarded(times, values)
+				site.markStale(values)
 				mutex.Lock()
 				visit(index, values)
 				mutex.Unlock()
@@ -62,6 +63,16 @@ func (s Site) markDiscarded(times []int64, values []telemetry.MeterValue) {
 	for index := 0; index < len(times) && times[index] < int64(s.DiscardedUntil); index++ {
 		if value := &values[index]; value.IsBeforeReadings {
 			value.IsKnown, value.IsAfterReadings = false, false
+		}
+	}
+}
+
+// markStale marks as an estimate each of values that precedes an update which the site's rated power cannot deliver
+// between two readings. The device's values were then stale, so that energy may be from before the value's time.
+func (s Site) markStale(values []telemetry.MeterValue) {
+	for index := range values {
+		if value := &values[index]; value.IsKnown && value.Unsampled.MinPower > s.RatedPower {
+			value.IsKnown, value.Gap = false, value.Unsampled.MeterGap
 		}
 	}
 }

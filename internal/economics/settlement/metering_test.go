@@ -263,3 +263,21 @@ func TestLargestLinesOfAnUpgradeFitInOneRecord(t *testing.T) {
 		require.Equal(t, line, *decoded)
 	}
 }
+
+func TestUnsampledUpdateAboveTheRatedPowerMakesARowEstimated(t *testing.T) {
+	for minPower, expected := range map[units.Watts]client.SettlementStatus{
+		5_000: client.SettlementComplete, 5_001: client.SettlementEstimated,
+	} {
+		f := newFixture(t)
+		f.inputs.Sites[0].RatedPower = 5_000
+		f.editValue = func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
+			if site == 0 && at == tradeStart.Add(time.Hour) {
+				value.Unsampled.MinPower, value.Unsampled.Energy = minPower, 7
+			}
+		}
+		f.recordIntervals()
+		f.requireResult(expected, 7_200)
+		require.Equal(t, expected, f.buildReport(client.BySite).Sites[0].Status)
+		require.Equal(t, expected == client.SettlementEstimated, f.buildReport(client.ByTrade).Rows[0].Uncertainty == 7)
+	}
+}
