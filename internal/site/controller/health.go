@@ -21,6 +21,9 @@ func (r *regulator) sampleDevice(now Time) {
 	sample, err := r.device.ReadSample()
 	if err != nil {
 		sample = device.Sample{Faults: sample.Faults}
+		if r.hasUnobservedRecharge(now.Instant, sample.Faults) {
+			sample.Power = max(r.power, r.chargePower)
+		}
 	} else {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
@@ -37,6 +40,13 @@ func (r *regulator) sampleDevice(now Time) {
 	} else {
 		r.tracker.resetDeviation()
 	}
+}
+
+// hasUnobservedRecharge reports whether a device with faults is unreachable, and continues a recharge at now. It is
+// taken to keep its last measured power until chargeEnd, so that the other sites make up for that power (D3).
+func (r *regulator) hasUnobservedRecharge(now units.Instant, faults wire.Faults) bool {
+	return faults&wire.FaultUnreachable != 0 && now < r.chargeEnd && r.rechargePower > 0 && r.power < 0 &&
+		!r.hasInheritedRecharge && !r.island.isActive()
 }
 
 // getCommandedRange bounds the commands that may have run since the previous sample. An unreachable device continues
@@ -98,6 +108,9 @@ func (r *regulator) limitDeadline(deadline units.Instant) units.Instant {
 	if r.command.Power != 0 {
 		deadline = min(deadline, r.command.GetEnd())
 	}
+	if r.hasUnobservedRecharge(r.sampledAt.Instant, r.deviceFaults) {
+		deadline = min(deadline, r.chargeEnd)
+	}
 	if r.isExtendable { // Once the command has ended, no other starts within the deadband.
 		deadline = min(deadline, r.command.IssuedAt.Add(min(r.command.Timeout/2, settlingInterval)))
 	}
@@ -158,5 +171,8 @@ func (r *regulator) describeDevice(status *wire.Status) {
 		status.BackupPower = r.power
 	} else {
 		status.Power = r.power
+	}
+	if r.hasUnobservedRecharge(r.sampledAt.Instant, r.deviceFaults) {
+		status.Available = createPointRange(r.power)
 	}
 }

@@ -145,3 +145,26 @@ func TestShortBlackoutWithinAnOutageKeepsTheUpdateOfASlowRegister(t *testing.T) 
 	f.renewLease(0, 0, 30*time.Second)
 	require.Equal(t, f.backupEnergy, f.sumRegisterRanges(getDischarged)-before)
 }
+
+func TestRechargeOfAnUnreachableInverterIsStatedUntilItsTimeout(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.renewLease(2*testFloor, 0, 10*time.Second)
+	power := f.getTruePower()
+	require.Negative(t, power)
+	f.runOutage(2*testFloor, 30*time.Second)
+	assertEqual(t, "true power", f.getTruePower(), power)
+	status := f.getStatus()
+	assertEqual(t, "Power", status.Power, power)
+	assertEqual(t, "Available", status.Available, createPointRange(power))
+	remaining := status.Statement.CommandTimeout.Truncate(5*time.Second) - 5*time.Second
+	assertEqual(t, "stated power", status.Statement.Power.GetPower(remaining), power)
+	assertEqual(t, "stated power after the timeout", status.Statement.Power.GetPower(maxRechargeTimeout), 0)
+
+	f.runOutage(2*testFloor, remaining)
+	assertEqual(t, "true power before the timeout", f.getTruePower(), power)
+	assertEqual(t, "Power before the timeout", f.getStatus().Power, power)
+	f.runOutage(2*testFloor, 10*time.Second)
+	assertEqual(t, "true power after the timeout", f.getTruePower(), 0)
+	assertEqual(t, "Power after the timeout", f.getStatus().Power, 0)
+	assertEqual(t, "Available after the timeout", f.getStatus().Available, createPointRange(0))
+}

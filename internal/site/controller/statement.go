@@ -23,6 +23,11 @@ const (
 func (c *controller) createStatement() wire.Statement {
 	r, target := c.regulator, c.getGoal(c.regulator.sampledAt.Instant)
 	now := r.sampledAt.Instant
+	if r.hasUnobservedRecharge(now, r.deviceFaults) {
+		statement := wire.Statement{Power: lease.Timetable{Initial: r.power}, CommandTimeout: r.chargeEnd.Sub(now)}
+		statement.Power.SetPowerFrom(statement.CommandTimeout.Round(time.Millisecond), 0)
+		return statement
+	}
 	if c.mode == wire.ModeLeased {
 		target.leaseEnd = min(c.grantedEnd, c.reportedEnd)
 	}
