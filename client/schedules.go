@@ -123,6 +123,7 @@ type ScheduleFile struct {
 // ParsedSchedule is the content of a ScheduleFile.
 type ParsedSchedule struct {
 	Intervals []ScheduleInterval `json:"intervals"`
+	Region    string             `json:"region,omitempty" doc:"The region that the rows name. Sell them only there."`
 	Notes     []string           `json:"notes" doc:"What the reader found and assumed. Show them to the user."`
 }
 

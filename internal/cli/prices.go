@@ -73,6 +73,7 @@ func newSetPricesCommand() *cobra.Command {
 	return bindChange(
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			options.IsRealTime = getMarket() == client.RealTime
 			file, err := series.ReadPriceFile(arguments[1], options)
 			if err != nil {
 				return client.Change{}, err

@@ -37,6 +37,8 @@ type scheduleFlags struct {
 	command *cobra.Command
 	request client.ScheduleRequest
 	file    client.ScheduleFile
+	// fileRegion is the region that the rows of a CSV file name, or "". readRequest sets it.
+	fileRegion string
 }
 
 func addScheduleFlags(command *cobra.Command) *scheduleFlags {
@@ -74,7 +76,7 @@ func (f *scheduleFlags) readRequest(
 		if failure, isAPIError := errors.AsType[*client.Error](err); isAPIError {
 			failure.Reason = scheduleFlagNames.Replace(failure.Reason)
 		}
-		request.Intervals = parsed.Intervals
+		request.Intervals, f.fileRegion = parsed.Intervals, parsed.Region
 		writeNotes(f.command, parsed.Notes)
 	}
 	if err != nil {
@@ -100,6 +102,10 @@ func newSubmitScheduleCommand() *cobra.Command {
 		if err != nil {
 			return client.Change{}, err
 		}
+		if flags.fileRegion != "" && flags.fileRegion != request.Region {
+			return client.Change{}, fmt.Errorf("%s names the region %q; set --region %[2]s, or remove that column",
+				arguments[0], flags.fileRegion)
+		}
 		return api.SubmitSchedule(ctx, request)
 	}
 	return bindChange(command, submit)
@@ -115,9 +121,25 @@ func newAmendScheduleCommand() *cobra.Command {
 		if err != nil {
 			return client.Change{}, err
 		}
+		if err := flags.checkAmendedRegion(ctx, api, scheduleID); err != nil {
+			return client.Change{}, err
+		}
 		return api.AmendSchedule(ctx, scheduleID, request)
 	}
 	return bindChange(command, bindID("schedule", amendSchedule))
+}
+
+// checkAmendedRegion returns an error if f.fileRegion is set and differs from the region of schedule scheduleID.
+func (f *scheduleFlags) checkAmendedRegion(ctx context.Context, api *client.Client, scheduleID uint64) error {
+	if f.fileRegion == "" {
+		return nil
+	}
+	schedule, err := api.GetSchedule(ctx, scheduleID)
+	if err != nil || schedule.Region == f.fileRegion {
+		return err
+	}
+	return fmt.Errorf("the file names the region %q, but schedule %d is for %s",
+		f.fileRegion, scheduleID, cmp.Or(schedule.Region, "the whole fleet"))
 }
 
 func newWithdrawScheduleCommand() *cobra.Command {

@@ -18,6 +18,7 @@ func TestTraderWorkflow(t *testing.T) {
 		"side.csv": "start,side,MW\n2027-07-14T18:00Z,buy,1\n2027-07-14T19:00Z,sell,1\n",
 		"one.json": `{"intervals": [{"start": "2027-07-14T18:00:00Z", "end": "2027-07-14T20:00:00Z",
 			"power_w": 90000}]}`,
+		"north.csv": "start,region,kW\n2027-07-14T18:00:00Z,North,1\n2027-07-14T19:00:00Z,North,1\n",
 		"back.json": `{"intervals": [{"start": "2027-07-14T18:00:00Z", "end": "2027-07-14T17:00:00Z", "power_w": 1}]}`,
 	} {
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
@@ -31,6 +32,7 @@ func TestTraderWorkflow(t *testing.T) {
 	assertError(t, "schedules submit day.csv --reference DA", "set --schedule-time-zone")
 	assertError(t, "schedules submit bare.csv --reference DA", "set --schedule-unit")
 	assertError(t, "schedules submit side.csv --reference DA", "give a charge as a negative power")
+	assertError(t, "schedules submit north.csv --reference DA", `names the region "north"; set --region north`)
 	assertError(t, "schedules submit back.json --reference DA", "must last at least 1s")
 	assertError(t, "schedules submit less.csv", "reference is empty")
 	assertError(t, "schedules submit day.csv --reference DA --schedule-time-zone UTC",
@@ -38,6 +40,7 @@ func TestTraderWorkflow(t *testing.T) {
 	assertOutput(t, "schedules submit less.csv --reference DA --price 85.5", `Schedule +1\nState +enforced`)
 	assertOutput(t, "schedules show 1",
 		`DA +\(fleet\) +accepted .* 25.0 kWh +10.0 kWh +85.50.* 50.0 kW\n[^\n]* -20.0 kW`)
+	assertError(t, "schedules amend 1 north.csv", `names the region "north", but schedule 1 is for the whole fleet`)
 	assertOutput(t, "schedules amend 1 one.json", "enforced")
 	assertOutput(t, "position --from 2027-07-14T18:00:00Z --to 2027-07-14T20:00:00Z --interval-minutes 60",
 		`schedule 1 +\(fleet\) .* 90.0 kW.*T19:00:00.000Z +- +90.0 kW +- +- +7.0 kW +sold \(schedule 1\)`)

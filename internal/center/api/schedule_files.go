@@ -58,7 +58,18 @@ func (s *Server) parseScheduleFile(
 		start.Format(time.RFC3339), end.Format(time.RFC3339), describeEnergyFrom(parsed.Intervals, start)))
 	s.backend.ReadApplied(func(view *round.View) {
 		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
+		for _, region := range view.State.Regions {
+			if region == file.Scope || parsed.Region == "" && strings.EqualFold(region, file.Scope) {
+				parsed.Region = region
+			}
+		}
 	})
+	if file.Scope != "" && parsed.Region == "" {
+		parsed.Notes = append(
+			parsed.Notes,
+			fmt.Sprintf("the rows name %.60q, which is no region and was ignored", file.Scope),
+		)
+	}
 	return parsed, nil
 }
 

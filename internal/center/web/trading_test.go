@@ -54,6 +54,18 @@ func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
 	f.WaitForText("Regulation signals .* Whole fleet 30 kW")
 }
 
+func TestScheduleFileForARegionIsNotSoldInTheFleet(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(1, "/trading", f.cluster.Profile.Token)
+	f.FillField("reference", "DA")
+	path := filepath.Join(t.TempDir(), "north.csv")
+	const content = "start,region,kW\n2027-07-14T20:00:00Z,north,1\n2027-07-14T21:00:00Z,north,1"
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	webtest.RunAction(f.Browser, chromedp.SetUploadFiles(chromedp.CSS("[name=file]"), []string{path}))
+	f.ClickText("Submit schedule")
+	f.WaitForText("Not sent: The file names the region north, but the sale is for the whole fleet")
+}
+
 func TestSignalDialogFollowsTheValueUntilItExpires(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})

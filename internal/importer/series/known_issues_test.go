@@ -22,3 +22,13 @@ func TestKnownIssueZoneNamedOnlyByItsCityIsIgnored(t *testing.T) {
 		require.Error(t, err, "sold in Chicago's time")
 	})
 }
+
+func TestKnownIssueUnrelatedStartInUTCReplacesALocalStart(t *testing.T) {
+	schedule, err := readChicagoSchedule(
+		"Delivery start,Auction start (UTC),kW|@ 17:00,@ 10:00,1|@ 18:00,@ 11:00,2",
+		"",
+	)
+	expectedfailure.Run(t, "sold at the auction's time", func(t require.TestingT) {
+		require.True(t, err != nil || schedule.Sales[0].Start.Hour() == 17, "sold at the auction's time")
+	})
+}

@@ -23,6 +23,7 @@ type Options struct {
 	IsEnding         bool   // Timestamps mark the end of their interval.
 	Unit             string // The unit of the values, such as kWh or cents/kWh.
 	DecimalSeparator string // "point" or "comma".
+	IsRealTime       bool   // The caller expects real-time prices, and otherwise day-ahead prices.
 }
 
 // layout holds the column indexes of a table, -1 where absent.
@@ -169,6 +170,9 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	}
 	columns.cellUnits, columns.fileKind = cellUnits, fileKind
 	columns.location = options.Location
+	if err := columns.checkTimeColumn(*data); err != nil && options.TimeColumn == "" {
+		return layout{}, err
+	}
 	firstLine, lastLine := cmp.Or(data.Header.Line, data.Rows[0].Line), data.Rows[len(data.Rows)-1].Line
 	columns.captions = slices.DeleteFunc(edgeRows, func(row table.Row) bool {
 		return row.Line >= firstLine && row.Line <= lastLine

@@ -26,6 +26,9 @@ var (
 	// marketPricePattern matches the markets' own terms for a price, all of which are per MWh.
 	marketPricePattern = regexp.MustCompile(
 		`^((da|rt|total)?lb?mp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice)$`)
+	// dayAheadPattern and realTimePattern match the result of splitWords for a column of that market.
+	dayAheadPattern   = regexp.MustCompile(`day.?ahead|\b(dam?|spot)\b`)
+	realTimePattern   = regexp.MustCompile(`real.?time|imbalance|balancing|\brt[md]?\b`)
 	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
 	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
 )
@@ -119,7 +122,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 
 // parsePrices sets the value of each of samples, which correspond to the rows of data.
 func (f *File) parsePrices(data table.Table, columns layout, options Options, samples []sample) error {
-	column, err := findPriceColumn(data, columns, options.ValueColumn)
+	column, err := findPriceColumn(data, columns, options)
 	if err != nil {
 		return err
 	}
@@ -161,13 +164,24 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 	return nil
 }
 
-func findPriceColumn(data table.Table, columns layout, name string) (int, error) {
-	if name != "" {
-		return requireColumn(data, name)
+func findPriceColumn(data table.Table, columns layout, options Options) (int, error) {
+	if options.ValueColumn != "" {
+		return requireColumn(data, options.ValueColumn)
 	}
-	candidates := preferNames(data.Header, columns.findNumericColumns(data), priceColumnPatterns...)
+	numericColumns := columns.findNumericColumns(data)
+	candidates := preferNames(data.Header, numericColumns, priceColumnPatterns...)
 	if len(candidates) != 1 {
 		return 0, newColumnError(data.Header, candidates, "--price-column")
+	}
+	marketPattern := dayAheadPattern
+	if options.IsRealTime {
+		marketPattern = realTimePattern
+	}
+	marketColumns := prefer(numericColumns, func(column int) bool {
+		return marketPattern.MatchString(splitWords(data.Header.GetCell(column)))
+	})
+	if !slices.Contains(marketColumns, candidates[0]) {
+		return 0, newColumnError(data.Header, slices.Concat(candidates, marketColumns), "--price-column")
 	}
 	return candidates[0], nil
 }

@@ -36,7 +36,7 @@ var (
 )
 
 // parseSamples reads the time of every row. Without an order it takes the only valid one, or else the one that
-// gives the shorter period.
+// gives the shorter period. That says nothing if the rows state ends a day or more after their starts in both orders.
 func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear int) ([]sample, error) {
 	if order == MonthFirst || order == DayFirst {
 		return parseRows(data, columns, order, defaultYear)
@@ -53,14 +53,16 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 	if len(dayFirst) > len(monthFirst) {
 		return dayFirst, dayFirstErr
 	}
-	if dayFirstErr != nil ||
-		slices.EqualFunc(monthFirst, dayFirst, func(a, b sample) bool { return a.wall.Equal(b.wall) }) {
+	hasEqualTimes := func(a, b sample) bool { return a.wall.Equal(b.wall) && a.end.wall.Equal(b.end.wall) }
+	if dayFirstErr != nil || slices.EqualFunc(monthFirst, dayFirst, hasEqualTimes) {
 		return monthFirst, monthFirstErr
 	}
-	switch cmp.Compare(measureSpan(monthFirst), measureSpan(dayFirst)) {
-	case -1:
+	lastsADay := func(row sample) bool { return row.length >= day-time.Hour }
+	switch comparison := cmp.Compare(measureSpan(monthFirst), measureSpan(dayFirst)); {
+	case slices.ContainsFunc(monthFirst, lastsADay) && slices.ContainsFunc(dayFirst, lastsADay):
+	case comparison < 0:
 		return monthFirst, nil
-	case 1:
+	case comparison > 0:
 		return dayFirst, nil
 	}
 	if columns.dateOrder != "" {

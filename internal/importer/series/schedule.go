@@ -20,6 +20,8 @@ type Sale struct {
 type Schedule struct {
 	// Sales are in ascending order and do not overlap. There is at least one.
 	Sales []Sale
+	// Scope is the value of every row in a column such as "region", or "".
+	Scope string
 	// Notes state what the reader assumed. Show them to the user.
 	Notes []string
 }
@@ -82,7 +84,8 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	if err == nil && len(valueColumns) > 1 {
 		err = checkEnergies(data, columns, valueColumns, options, sales)
 	}
-	return Schedule{Sales: sales, Notes: file.Notes}, err
+	scope := data.Rows[0].GetCell(findColumn(data.Header, scopeColumnPattern))
+	return Schedule{Sales: sales, Scope: scope, Notes: file.Notes}, err
 }
 
 // sortSales refuses an overlap, and adds a note about gaps.

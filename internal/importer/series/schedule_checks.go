@@ -9,9 +9,12 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
+// scopeColumnPattern matches the normalized name of a column that says where the power is sold.
+const scopeColumnPattern = `^(region|zone|site|siteid)$`
+
 // checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
 func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
-	first, region := data.Rows[0], findColumn(data.Header, `^(region|zone|site|siteid)$`)
+	first, region := data.Rows[0], findColumn(data.Header, scopeColumnPattern)
 	for _, row := range data.Rows {
 		if row.GetCell(region) != first.GetCell(region) {
 			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",

@@ -23,7 +23,7 @@ const FILE_FIELD_LABELS = {
   decimal_separator: "Decimal separator",
 };
 
-/** @typedef {{intervals: ScheduleInterval[], notes: string[]}} ParsedSchedule */
+/** @typedef {{intervals: ScheduleInterval[], region?: string, notes: string[]}} ParsedSchedule */
 
 /** @param {Record<string, string>} fields @param {File} file @returns {Promise<ParsedSchedule>} */
 async function parseFile(fields, file) {
@@ -62,8 +62,16 @@ function formatNotes(notes) {
   return notes.map((note) => `${formatName(note)}.`);
 }
 
+/** @param {string | undefined} fileRegion @param {string | undefined} region @returns {void} */
+function checkRegion(fileRegion, region) {
+  if (fileRegion && fileRegion !== region) {
+    throw new FieldError(`The file names the region ${fileRegion}, but the sale is for ${region || "the whole fleet"}.`);
+  }
+}
+
 /** @param {Record<string, string>} fields @param {ParsedSchedule} file @returns {void} */
-function proposeSubmission({ reference, region, price }, { intervals, notes }) {
+function proposeSubmission({ reference, region, price }, { intervals, region: fileRegion, notes }) {
+  checkRegion(fileRegion, region);
   proposeChange({
     title: `Sell a schedule in ${region || "the whole fleet"}`, method: "POST", path: "/v1/schedules",
     body: { reference, region, intervals, price_per_mwh: price ? Number(price) : undefined },
@@ -81,8 +89,9 @@ function describeIntervals(intervals) {
 }
 
 /** @param {Schedule} schedule Open. @param {string} price @param {ParsedSchedule} file @returns {void} */
-function proposeAmendment(schedule, price, { intervals, notes }) {
+function proposeAmendment(schedule, price, { intervals, region: fileRegion, notes }) {
   const { id, reference, region, price_per_mwh: oldPrice, intervals: oldIntervals = [] } = schedule;
+  checkRegion(fileRegion, region);
   proposeChange({
     title: `Replace the rest of schedule #${id}`, method: "PUT", path: `/v1/schedules/${id}`,
     body: { intervals, price_per_mwh: price ? Number(price) : undefined, replaces_version: schedule.version },

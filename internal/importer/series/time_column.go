@@ -1,0 +1,73 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// plainTimeNamePattern matches a normalized name, without its brackets and time zone, that names no event other than
+// the row's interval.
+var plainTimeNamePattern = regexp.MustCompile(`^(date|time|stamp|day|hour|interval|period|end|ending|local|delivery|` +
+	`mtu|settlement|trading|operating|opr|usage|meter|read|reading|dt|ts|iso|unix|epoch|\d)*$`)
+
+// checkTimeColumn refuses a file in which the detected column l.time may hold another time than that of the interval,
+// such as "Published (UTC)" beside "Interval start".
+func (l layout) checkTimeColumn(data table.Table) error {
+	preferredColumns := findColumns(data.Header, startPattern+`|`+deliveryPattern)
+	if l.time < 0 || slices.Contains(preferredColumns, l.time) {
+		return nil
+	}
+	first := data.Rows[0]
+	for column, cell := range first.Cells {
+		if column == l.time || !isTimestamp(cell) {
+			continue
+		}
+		heading, isPreferred := data.Header.GetCell(column), slices.Contains(preferredColumns, column)
+		isBetterNamed := !isPlainTimeName(data.Header.GetCell(l.time)) &&
+			(isPreferred || column != l.end && heading != "" && isPlainTimeName(heading))
+		if !isBetterNamed && (!isPreferred || !l.hasOtherInstant(data, column)) {
+			continue
+		}
+		hint := fmt.Sprintf("set --%s-time-column", l.fileKind)
+		if l.fileKind == "schedule" {
+			hint = "remove the one that does not"
+		}
+		return fmt.Errorf("line %d: %q in column %d, %.60q, or column %.60q may hold the time of the interval; %s",
+			first.Line, cell, column+1, heading, data.Header.GetCell(l.time), hint)
+	}
+	return nil
+}
+
+func isPlainTimeName(name string) bool {
+	return plainTimeNamePattern.MatchString(table.NormalizeName(removeZone(bracketsPattern.ReplaceAllString(name, ""))))
+}
+
+// hasOtherInstant reports whether, in the first row, column has a time in l.location that differs from that in l.time.
+// It is false if the two cannot be compared.
+func (l layout) hasOtherInstant(data table.Table, column int) bool {
+	text, _ := cutRange(data.Rows[0].GetCell(l.time))
+	otherText, _ := cutRange(data.Rows[0].GetCell(column))
+	if l.location == nil || l.isEnding || l.clock >= 0 || !strings.Contains(otherText, ":") ||
+		parseStatedZone(l.getHeading(data, column)) != (statedZone{}) {
+		return false
+	}
+	isComparable := false
+	for _, order := range []DateOrder{MonthFirst, DayFirst} {
+		stamp, err := l.parseTime(text, order, 2000)
+		otherStamp, otherErr := layout{}.parseTime(otherText, order, 2000)
+		if err != nil || otherErr != nil || !stamp.hasOffset {
+			continue
+		}
+		isComparable = true
+		instant := stamp.listInstants(time.UTC)[0]
+		if slices.ContainsFunc(otherStamp.listInstants(l.location), instant.Equal) {
+			return false
+		}
+	}
+	return isComparable
+}
