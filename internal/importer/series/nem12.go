@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -35,21 +36,30 @@ func isNEM12(data table.Table) bool {
 func readNEM12(data table.Table, options LoadOptions) (File, error) {
 	var details table.Row
 	days := map[string][]sample{} // By channel and date: a later record corrects an earlier one.
+	var lastDay []sample          // Nil unless the last record 300 was read.
 	for _, row := range data.Rows {
 		switch suffix := strings.ToUpper(details.GetCell(nem12SuffixField)); {
 		case row.GetCell(0) == "200":
 			if meter := details.GetCell(nem12MeterField); meter != "" && meter != row.GetCell(nem12MeterField) {
 				return File{}, fmt.Errorf("line %d: the NEM12 file has more than one NMI; split the file", row.Line)
 			}
-			details = row
+			details, lastDay = row, nil
+		case row.GetCell(0) == "400" && lastDay != nil && isNullQuality(row.GetCell(3)):
+			first, last := parseInteger(row.GetCell(1)), parseInteger(row.GetCell(2))
+			if first < 1 || first > last || last > len(lastDay) {
+				return File{}, fmt.Errorf("line %d of the NEM12 file: intervals %q to %q are not within 1 to %d",
+					row.Line, row.GetCell(1), row.GetCell(2), len(lastDay))
+			}
+			clearValues(lastDay[first-1 : last])
 		case row.GetCell(0) == "300" && strings.IndexAny(suffix, "EB") == 0:
 			samples, err := parseNEM12Day(details, row, suffix[0] == 'B')
 			if err != nil {
 				return File{}, fmt.Errorf("line %d of the NEM12 file: %w", row.Line, err)
 			}
-			days[suffix+row.GetCell(1)] = samples
+			days[suffix+" "+row.GetCell(1)], lastDay = samples, samples
 		}
 	}
+	nullExportCount := 0
 	var step time.Duration
 	byStart := map[int64]*sample{}
 	for _, key := range slices.Sorted(maps.Keys(days)) {
@@ -59,6 +69,10 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 				return File{}, fmt.Errorf("the NEM12 file has intervals of %s and %s; split the file",
 					step, next.length)
 			}
+			if key[0] == 'B' && math.IsNaN(next.value) {
+				next.value = 0
+				nullExportCount++
+			}
 			start := next.wall.Add(-nem12Offset).Unix()
 			if total := byStart[start]; total != nil {
 				next.value += total.value
@@ -66,8 +80,47 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 			byStart[start] = &next
 		}
 	}
+	hasImports := findImportDates(days)
+	for _, total := range byStart {
+		if !hasImports[total.wall.Truncate(day)] {
+			total.value = math.NaN()
+		}
+	}
 	result, err := fillSeries(byStart, step, cmp.Or(options.Location, mustLoadLocation("Etc/GMT-10")))
-	return File{Series: result}, err
+	file := File{Series: result}
+	if nullExportCount > 0 {
+		file.addNote("%d intervals of export channels have null data, and count as zero", nullExportCount)
+	}
+	return file, err
+}
+
+// findImportDates returns the dates that have a record of an import channel, and of each one that has both earlier and
+// later records. The keys of days are a channel's suffix, a space and a date.
+func findImportDates(days map[string][]sample) map[time.Time]bool {
+	hasImports, datesByChannel := map[time.Time]bool{}, map[string][]time.Time{}
+	for key, samples := range days {
+		if suffix, _, _ := strings.Cut(key, " "); suffix[0] == 'E' {
+			date := samples[0].wall.Truncate(day)
+			hasImports[date], datesByChannel[suffix] = true, append(datesByChannel[suffix], date)
+		}
+	}
+	for _, dates := range datesByChannel {
+		slices.SortFunc(dates, time.Time.Compare)
+		maps.DeleteFunc(hasImports, func(date time.Time, _ bool) bool {
+			index, isFound := slices.BinarySearchFunc(dates, date, time.Time.Compare)
+			return !isFound && index > 0 && index < len(dates)
+		})
+	}
+	return hasImports
+}
+
+// isNullQuality reports whether the quality flag says that the values are zeros in place of missing data.
+func isNullQuality(flag string) bool { return strings.EqualFold(flag, "N") }
+
+func clearValues(samples []sample) {
+	for index := range samples {
+		samples[index].value = math.NaN()
+	}
 }
 
 // parseNEM12Day returns the intervals of a record 300 in kW.
@@ -95,6 +148,9 @@ func parseNEM12Day(details, row table.Row, isExport bool) ([]sample, error) {
 		}
 		samples[index] = sample{line: row.Line, length: length, value: value * stated.factor / length.Hours()}
 		samples[index].wall = date.wall.Add(time.Duration(index) * length)
+	}
+	if isNullQuality(row.GetCell(nem12FirstValueField + len(samples))) {
+		clearValues(samples)
 	}
 	return samples, nil
 }

@@ -1,0 +1,57 @@
+package series
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func formatNEM12Details(suffix string) string {
+	return fmt.Sprintf("200,NMI1,E1B1,%s,%[1]s,N1,M1,kWh,30,\n", suffix)
+}
+
+func formatNEM12Day(dayOfMonth, energyKWh int, quality string) string {
+	return fmt.Sprintf("300,202601%02d,%s%s,,,\n", dayOfMonth, strings.Repeat(fmt.Sprint(energyKWh, ","), 48), quality)
+}
+
+func TestMissingImportsOfNEM12AreGaps(t *testing.T) {
+	first, last := formatNEM12Details("E1")+formatNEM12Day(1, 5, "A"), formatNEM12Day(3, 5, "A")
+	second := formatNEM12Day(2, 5, "A")
+	zeros := formatNEM12Day(1, 0, "A") + formatNEM12Day(2, 0, "A") + formatNEM12Day(3, 0, "A")
+	const dayGap = "48 of 144 intervals have no load and were interpolated"
+	for name, test := range map[string]struct{ records, expectedNote string }{
+		"null day":       {first + formatNEM12Day(2, 0, "N") + last, dayGap},
+		"only an export": {first + last + formatNEM12Details("B1") + zeros, dayGap},
+		"other import":   {first + last + formatNEM12Details("E2") + zeros, dayGap},
+		"corrected day":  {first + formatNEM12Day(2, 0, "N") + second + last, ""},
+		"new channel":    {first + formatNEM12Details("E2") + second + last, ""},
+		"null intervals": {
+			first + formatNEM12Day(2, 5, "V") + "400,1,2,A,,\n400,3,5,N,,\n400,6,48,A,,\n" + last,
+			"3 of 144 intervals have no load and were interpolated",
+		},
+		"null reactive energy": {
+			first + second + last + formatNEM12Details("Q1") + formatNEM12Day(3, 0, "V") + "400,1,48,N,,\n", "",
+		},
+		"null export": {
+			first + second + last + formatNEM12Details("B1") + formatNEM12Day(2, 0, "N"),
+			"48 intervals of export channels have null data, and count as zero",
+		},
+	} {
+		file, err := ReadLoad(strings.NewReader("100,NEM12\n"+test.records+"900\n"), LoadOptions{})
+		require.NoError(t, err, name)
+		assert.Equal(t, slices.Repeat([]float64{10}, 144), file.Values, name)
+		assert.Equal(t, test.expectedNote, strings.Join(file.Notes, "; "), name)
+	}
+	for records, expected := range map[string]string{
+		formatNEM12Details("E1") + formatNEM12Day(1, 0, "N"): "value",
+		formatNEM12Details("B1") + second:                    "value",
+		first + "400,40,49,N,,\n":                            "line 4 of the NEM12 file",
+	} {
+		_, err := ReadLoad(strings.NewReader("100,NEM12\n"+records), LoadOptions{})
+		assert.ErrorContains(t, err, expected, records)
+	}
+}
