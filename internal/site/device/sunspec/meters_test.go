@@ -193,3 +193,35 @@ func TestSilentUnitBehindAGatewayFailsNoRequestOfTheInverter(t *testing.T) {
 		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)), name)
 	}
 }
+
+// The meter and the solar inverter share a gateway at another address than the inverter's.
+func TestSilentSolarInverterFailsNoReadOfTheMeter(t *testing.T) {
+	f, gateway := newFixture(t, 0), newFixture(t, 0)
+	gateway.driver.Close()
+	meterModel := slices.Concat([]uint16{203, 105}, make([]uint16, 105), []uint16{0xFFFF, 0})
+	var isSolarAsked atomic.Bool
+	gateway.SetInterceptor(func(r *request) ([]uint16, error) {
+		switch {
+		case r.UnitId != 1:
+			isSolarAsked.Store(true)
+			time.Sleep(1200 * time.Millisecond)
+			return nil, modbus.ErrGWTargetFailedToRespond
+		case r.Addr < chainEnd:
+			return gateway.ForwardRequest(r)
+		}
+		return meterModel[r.Addr-chainEnd:][:r.Quantity], nil
+	})
+	address := gateway.Address
+	require.NoError(t, f.connectDriver(siteconfig.SunSpec{
+		Meter: &siteconfig.Meter{
+			Endpoint: siteconfig.Endpoint{Address: address, UnitID: 1}, PositiveDirection: siteconfig.DirectionImport,
+		},
+		Solar: &siteconfig.Endpoint{Address: address, UnitID: 2},
+	}))
+	for range 3 {
+		sample, err := f.driver.ReadSample()
+		require.NoError(t, err)
+		require.Zero(t, sample.Faults&wire.FaultMeterLost)
+	}
+	require.True(t, isSolarAsked.Load())
+}

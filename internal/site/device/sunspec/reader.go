@@ -87,5 +87,7 @@ func (r *powerReader) readUnit(owner *connection) (power units.Watts, err error)
 			return 0, err
 		}
 	}
+	// The owner of a link waits for a gateway that another unit has blocked.
+	r.unit.busyUntil, owner.busyUntil = owner.busyUntil, time.Time{}
 	return allSources.findSource(r.model.id).readPower(r.unit, r.model)
 }
