@@ -63,8 +63,8 @@ func (s *store) addAdjustments(
 		}
 	}
 	redistributeUpdates(usage, *samples)
-	setIslands(usage, *adjustments, *samples, func(u *IntervalUsage) units.WattHours {
-		maxEnergy, readErr := s.boundIslandEnergy(site, u, buffered)
+	setIslands(usage, *adjustments, *samples, func(before, u *IntervalUsage) units.WattHours {
+		maxEnergy, readErr := s.boundIslandEnergy(site, before, u, buffered)
 		err = cmp.Or(err, readErr)
 		return maxEnergy
 	})
@@ -72,13 +72,17 @@ func (s *store) addAdjustments(
 }
 
 // boundIslandEnergy returns the energy that the readings of u give an island. If they have expired, it returns all
-// discharge, or 0 if the interval lacked no reading.
-func (s *store) boundIslandEnergy(site units.SiteIndex, u *IntervalUsage, buffered []siteChanges,
+// discharge, or 0 if the interval lacked no reading. before is the interval in which a gap that ends in u begins.
+func (s *store) boundIslandEnergy(site units.SiteIndex, before, u *IntervalUsage, buffered []siteChanges,
 ) (units.WattHours, error) {
 	var curve meterCurve
 	interval, margin := getIntervalRange(computePeriod(u.StartUnixMilli, TotalInterval)), lagSearchMargin.Milliseconds()
 	window := TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
 	err := s.loadPoints(&curve, site, window, buffered)
+	if err == nil && before.StartUnixMilli < window.FromUnixMilli {
+		earlier := getIntervalRange(computePeriod(before.StartUnixMilli, TotalInterval))
+		err = s.loadPoints(&curve, site, earlier, buffered)
+	}
 	curve.buildPasses(window.ToUnixMilli)
 	if curve.countPoints(interval) < max(u.Load.Count, 1) {
 		if u.Gap.Discharged == 0 && !hasMissingReadings(&IntervalUsage{IntervalTotal: u.IntervalTotal}, u) {
@@ -90,31 +94,43 @@ func (s *store) boundIslandEnergy(site units.SiteIndex, u *IntervalUsage, buffer
 	return energy, err
 }
 
-// setIslands sets Island in usage. The discharge between an island's readings is the island's too, as when its
+// setIslands sets Island in usage. The discharge in a gap beside an island's reading is the island's too, as when its
 // controller restarts, because a battery gives the grid nothing without a controller. The totals do not locate
 // discharge without samples, so it counts only up to boundEnergy.
 func setIslands(
-	usage []IntervalUsage, adjustments, samples totalList, boundEnergy func(*IntervalUsage) units.WattHours,
+	usage []IntervalUsage, adjustments, samples totalList, boundEnergy func(before, u *IntervalUsage) units.WattHours,
 ) {
 	var previousIsland *IntervalUsage
 	for index, adjustment := range matchIntervals(usage, adjustments) {
-		u, islandSum := &usage[index], adjustment.load.Sum
-		if adjustment.load.Count == 0 {
+		u, islandSum, hasIsland := &usage[index], adjustment.load.Sum, adjustment.load.Count > 0
+		if !hasIsland && (index == 0 || previousIsland != &usage[index-1]) {
 			continue
 		}
-		if index > 0 && previousIsland == &usage[index-1] && u.Gap.Discharged > 0 &&
-			boundEnergy(u)-islandSum.For(lease.ReportInterval) >= u.Gap.Discharged/2 {
-			u.Gap.Discharged = 0
+		before := &IntervalUsage{IntervalTotal: u.IntervalTotal}
+		if index > 0 {
+			before = &usage[index-1]
+		}
+		// Unless readings are missing, Gap is the update of a slow register.
+		if u.Gap.Discharged > 0 && (hasIsland && previousIsland == before || hasMissingReadings(before, u)) {
+			if energy := boundEnergy(before, u) - islandSum.For(lease.ReportInterval); energy >= u.Gap.Discharged/2 {
+				u.Island, u.Gap.Discharged = min(energy, u.Gap.Discharged), 0
+			}
+		}
+		if !hasIsland {
+			continue
 		}
 		previousIsland = u
-		u.Island = min(max(islandSum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
+		u.Island = min(max(u.Island+islandSum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
 		position, hasSamples := samples.findInterval(adjustment.interval)
 		if adjustment.load.Count == u.Load.Count {
 			u.Island = u.GetNet() - u.Gap.GetNet() // The registers are more exact than the samples.
-		} else if hasSamples && islandSum > 0 {
-			gridEnergy := max(units.Watts(samples[position].Discharged)-islandSum, 0).For(lease.ReportInterval)
+		} else if hasSamples && islandSum > 0 || islandSum.Abs() < minLaggingPower { // It may have ended in a gap.
+			var gridEnergy units.WattHours
+			if hasSamples {
+				gridEnergy = max(units.Watts(samples[position].Discharged)-islandSum, 0).For(lease.ReportInterval)
+			}
 			if energy := u.Discharged - u.Gap.Discharged - gridEnergy - gridEnergy/lagErrorDivisor; energy > u.Island {
-				u.Island = max(u.Island, min(energy, boundEnergy(u)))
+				u.Island = max(u.Island, min(energy, boundEnergy(before, u)))
 			}
 		}
 	}

@@ -163,8 +163,53 @@ func TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings(t
 	})
 }
 
+// openStoreWithBlackoutInGap lacks the readings of gap, in seconds. The battery gives its building 360 kW in blackout.
+// If that lies within gap, the next reading is islanded. The battery then sells 6 kWh from 100 s after the gap.
+func openStoreWithBlackoutInGap(t *testing.T, gap, blackout [2]int64) *testStore {
+	s, site := openMemoryStore(t), newScriptedSite()
+	s.applyEntry(encodeAdjustmentStart(1))
+	for second := int64(0); second < gap[1]+600; second += 2 {
+		site.Sequence, site.CorrectedUnixMilli, site.Power = site.Sequence+1, startUnixMilli+1000*second, 0
+		site.Discharged, site.Flags = 0, 0
+		for _, run := range [][2]int64{blackout, {gap[1] + 101, gap[1] + 161}} {
+			site.Discharged += units.WattHours(100 * units.LimitAmount(second-run[0], run[1]-run[0]))
+			if run[0] < second && second < run[1] {
+				site.Power = 360_000
+			}
+		}
+		if gap[0] <= second && second < gap[1] {
+			site.Flags = wire.FlagMeterInvalid
+		} else if blackout[0] < second && second < blackout[1] || second == gap[1] && gap[0] < blackout[0] {
+			site.Flags = wire.FlagIslanded
+		}
+		s.applyReadings(0, Live, site.Reading)
+	}
+	return s
+}
+
+func (s *testStore) sumGridEnergy(timeRange TimeRange) (sum int64) {
+	for _, energy := range s.listGridEnergies(timeRange) {
+		sum += int64(energy)
+	}
+	return sum
+}
+
+func TestBlackoutInAGapIsNotSold(t *testing.T) {
+	const tolerance = 6_000 / lagErrorDivisor
+	for _, gap := range [][2]int64{{40, 100}, {270, 330}, {240, 300}, {270, 3_030}} {
+		for _, offsets := range [][2]int64{{11, 11}, {-11, -11}, {11, -11}, {-11, 11}} {
+			blackout := [2]int64{gap[0] + offsets[0], gap[1] + offsets[1]}
+			s := openStoreWithBlackoutInGap(t, gap, blackout)
+			require.InDelta(t, 6_000, s.sumGridEnergy(allTime), tolerance, "gap %v s, blackout %v s", gap, blackout)
+			s.expireReadings()
+			require.InDelta(t, 6_000, s.sumGridEnergy(allTime), tolerance,
+				"gap %v s, blackout %v s, expired readings", gap, blackout)
+		}
+	}
+}
+
 // The month starts at 300 s, in a blackout whose controller is down from 290 s to 310 s.
-func TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
+func TestBlackoutGapAcrossTheStartOfAMonthIsNotSold(t *testing.T) {
 	s, site := openMemoryStore(t), newScriptedSite()
 	s.applyEntry(encodeAdjustmentStart(1))
 	site.Flags = wire.FlagIslanded
@@ -173,7 +218,14 @@ func TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
 	site.Discharged += 2_000
 	s.applyReadings(0, Live, site.takeReadings(100, 360_000)...)
 	energies := s.listGridEnergies(TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli})
+	require.Zero(t, energies[0], "exported energy")
+}
+
+// The month starts at 300 s, and has no islanded reading.
+func TestKnownIssueBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
+	s := openStoreWithBlackoutInGap(t, [2]int64{270, 330}, [2]int64{259, 319})
+	energy := s.sumGridEnergy(TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli})
 	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.Zero(t, energies[0], "exported energy")
+		require.EqualValues(t, 6_000, energy, "exported energy")
 	})
 }

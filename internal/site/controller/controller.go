@@ -191,6 +191,9 @@ func (c *controller) createReading() wire.Reading {
 	if isHandover { // A shared inverter discharges only in an island, so no trade may get that energy.
 		flags |= wire.FlagIslanded
 	}
+	if r.hasMissedIsland && r.isMeterValid {
+		flags, r.hasMissedIsland = flags|wire.FlagIslanded, false
+	}
 	c.record(history.Record{Reading: &history.Reading{
 		BootID: uint64(c.bootID), Sequence: c.readingSequence, Charge: r.getCharge(), Load: r.load,
 		Charged: meter.Charged, Discharged: meter.Discharged, MeterEpoch: meter.Epoch, MeterInvalid: !r.isMeterValid,

@@ -40,6 +40,8 @@ type measurements struct {
 	// handover holds the registers up to which the energy of a shared inverter has been reported, and sharedMeter the
 	// newest ones that were left to the other controller.
 	handover, sharedMeter observation[device.Meter]
+	// hasMissedIsland is true from an outage of the device's link that hid an island until the next valid reading.
+	hasMissedIsland bool
 	// previousReading is the reading that resumeMeter received, or nil.
 	previousReading *wire.Reading
 	// hasRegisterHistory is false until the first valid registers, unless the meter epoch of a previous boot continues.
@@ -128,6 +130,9 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	} else if m.previousReading != nil {
 		m.addDowntimeEnergy(now.Instant, sample)
 	}
+	if m.deviceFaults&wire.FaultUnreachable != 0 && m.hasUnexplainedDischarge(sample) {
+		m.hasMissedIsland = true
+	}
 	m.sampledAt, m.deviceFaults = now, sample.Faults
 	if m.hasPower() {
 		m.power = sample.Power
@@ -153,6 +158,18 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	} else if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
 		m.addRegisters(measuredAt, sample.Meter)
 	}
+}
+
+// hasUnexplainedDischarge reports whether both the register and the charge of sample show a discharge that neither a
+// command nor a measured power explains. Only an island discharges without a command.
+func (m *measurements) hasUnexplainedDischarge(sample device.Sample) bool {
+	accepted := m.meter.accepted
+	if !sample.HasMeter || !sample.HasCharge || sample.IsMeterReportedElsewhere || accepted.time == 0 {
+		return false
+	}
+	excess := sample.Meter.Discharged - accepted.value.Discharged - m.discharged.getMaxRise()
+	return excess > m.computeMaxChange(lease.ReportInterval, m.nameplate.MeterError) &&
+		m.getCharge()-sample.Charge > excess/2
 }
 
 // updateHandover takes a sample whose registers another controller is to report.

@@ -168,3 +168,31 @@ func TestRechargeOfAnUnreachableInverterIsStatedUntilItsTimeout(t *testing.T) {
 	assertEqual(t, "Power after the timeout", f.getStatus().Power, 0)
 	assertEqual(t, "Available after the timeout", f.getStatus().Available, createPointRange(0))
 }
+
+func (f *outageFixture) countIslandedReadings() (count int) {
+	for _, report := range listMessages[*wire.Report](f.connection) {
+		if report.Reading.Flags&(wire.FlagIslanded|wire.FlagMeterInvalid) == wire.FlagIslanded {
+			count++
+		}
+	}
+	return count
+}
+
+func TestBlackoutWithinAnOutageFlagsTheNextReading(t *testing.T) {
+	for _, interval := range []time.Duration{0, time.Minute} {
+		f := newOutageFixture(t, interval)
+		f.renewLease(0, testPower, 50*time.Second)
+		f.runOutage(0, time.Minute)
+		f.renewLease(0, 0, 10*time.Second)
+		require.Zero(t, f.countIslandedReadings(), "after a commanded discharge, with an update every %v", interval)
+	}
+	f := newOutageFixture(t, 0)
+	f.runOutage(0, 45*time.Second)
+	f.offset += 2_000
+	f.renewLease(0, 0, 10*time.Second)
+	require.Zero(t, f.countIslandedReadings(), "after a rise of the register alone")
+	f.runOutage(0, 45*time.Second)
+	f.backupEnergy = 2_000
+	f.renewLease(0, 0, 10*time.Second)
+	require.Equal(t, 1, f.countIslandedReadings())
+}
