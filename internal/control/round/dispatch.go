@@ -136,8 +136,10 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 			continue
 		}
 		state.restated.remove(index)
-		l.savePlan(index, command)
 		timetable := state.getSetpoints(input)
+		if isSuspendedForTarget := l.savePlan(index, command); isSuspendedForTarget {
+			timetable = l.limitLaterSteps(index, &timetable)
+		}
 		timetable.LimitChanges(view.getMaxChangeCount())
 		if input.hasLapsed || !state.isSaved(&timetable, saved) {
 			state.regions[input.Region].step += timetable.Initial - saved.GetSetpoint(command.Time)

@@ -17,6 +17,8 @@ import (
 const (
 	// replanTimeout is the time for which a new leader without plans follows the saved setpoints.
 	replanTimeout = 2 * time.Minute
+	// loadMarginDivisor is the ratio of rated power to the change of load that limitLaterSteps tolerates.
+	loadMarginDivisor = 50
 )
 
 // Step is one interval of a site's plan.
@@ -155,24 +157,47 @@ func (v *View) GetLowestPower(index units.SiteIndex) units.Watts {
 }
 
 // savePlan adds a responsive site's plan to command if it has changed. It suspends a demand limit that an order's
-// setpoint exceeds.
-func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) {
+// setpoint exceeds, and reports whether the limit is suspended only until the end of the site's targets.
+func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSuspendedForTarget bool) {
 	state := &l.dispatch
 	if !state.policy.hasPlans {
-		return
+		return false
 	}
 	input, step := &state.inputs[index], &l.sitePlans.steps[index]
 	plan := step.Plan
 	isBelowLimit := input.timetable.GetPower(state.getNow()) < input.Available.Min ||
 		input.isPeak && input.forcedPower < 0 // A refill is faster without the limit, so its range no longer shows it.
-	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet ||
-		isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
+	isExceededForTarget := isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
+	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet || isExceededForTarget
 	if saved := l.State.GetPlan(index); plan != saved {
 		command.Plans.Add(index, plan)
 		if _, isPending := l.findStatedPlan(index); !isPending {
 			l.sitePlans.replaced[index] = replacedPlan{saved, l.State.Version}
 		}
 	}
+	return isExceededForTarget && plan.Demand.IsSet && !step.Offer.ExceedsDemandLimit
+}
+
+// limitLaterSteps returns setpoints, with the steps that have no target kept within the site's demand limit. An
+// envelope suspends that limit for its whole timetable, and a plan's setpoint relies on it. Such a step does not charge,
+// and discharges as the newest load needs. It keeps a saved power near that, or each status would cause an entry.
+func (l *leader) limitLaterSteps(index units.SiteIndex, setpoints *lease.Timetable) lease.Timetable {
+	state, input, saved := &l.dispatch, &l.dispatch.inputs[index], l.State.Sites[index].GetTimetable()
+	lowest, margin := input.Available.Min, input.ratedPower/loadMarginDivisor
+	return state.mapTimetable(setpoints, func(position int, at time.Duration, power units.Watts) units.Watts {
+		if at >= input.fixedFrom || dispatch.HasTarget(state.intervals[position].Targets, input.Region) {
+			return power
+		}
+		switch savedPower := saved.GetPower(at); {
+		case input.Available.Max <= 0:
+			return input.Available.Max
+		case max(power, lowest, 0) <= savedPower && savedPower <= lowest+2*margin:
+			return savedPower
+		case max(power, 0) < lowest:
+			return min(lowest+margin, input.ratedPower)
+		}
+		return max(power, 0)
+	})
 }
 
 // findStatedPlan returns the plan under which a site made its newest statement, if it has acknowledged no later one.

@@ -193,3 +193,21 @@ func TestSilentSiteReturnsToTheDemandLimitOfItsStatement(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	require.Equal(t, len(f.sites), f.countDemandLimits(), "an acknowledged limit stays")
 }
+
+func TestStepAfterAnOrderFollowsTheLoadButNotItsNoise(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	f.sites[0].status.Load = 100 * units.Kilowatt
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -testRatedPower * 40, Duration: 29 * time.Second}}, "")
+	readFinalPower := func(loadKW units.Watts) units.Watts {
+		f.sites[0].status.Load = loadKW * units.Kilowatt
+		f.advanceTime(lease.ReportInterval + sweepPeriod)
+		timetable := f.State.Sites[0].GetTimetable()
+		return timetable.GetPower(lease.Never)
+	}
+	for _, loadKW := range []units.Watts{100, 103, 97} {
+		require.Equal(t, 54*units.Kilowatt, readFinalPower(loadKW), "at a load of %d kW", loadKW)
+	}
+	require.Equal(t, 104*units.Kilowatt, readFinalPower(150))
+	require.Equal(t, 10*units.Kilowatt, readFinalPower(20), "the planned discharge")
+}
