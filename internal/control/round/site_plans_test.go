@@ -198,7 +198,8 @@ func TestStepAfterAnOrderFollowsTheLoadButNotItsNoise(t *testing.T) {
 	f := newTestFleet(t)
 	f.setSitePlans(time.Hour)
 	f.sites[0].status.Load = 100 * units.Kilowatt
-	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -testRatedPower * 40, Duration: 29 * time.Second}}, "")
+	request := &fleet.OrderRequest{Power: -testRatedPower * 40, Duration: 29 * time.Second}
+	f.assertOutcome(fleet.Change{PlaceOrder: request}, "")
 	readFinalPower := func(loadKW units.Watts) units.Watts {
 		f.sites[0].status.Load = loadKW * units.Kilowatt
 		f.advanceTime(lease.ReportInterval + sweepPeriod)

@@ -18,7 +18,7 @@ import (
 
 const (
 	plannedDemandLimit = 200 * units.Kilowatt
-	// A test of a known change cuts its site off for cutLeadTime before that change.
+	// cutLeadTime is the time from the start of a cut to a change of target that is known in advance.
 	cutLeadTime = 3 * time.Second
 )
 
