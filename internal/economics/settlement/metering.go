@@ -151,6 +151,8 @@ type segmentMeter struct {
 	// firstTime and lastTime are the indexes of Start and End among the times at which the meters are read.
 	firstTime, lastTime int
 	regionEnergy        []units.WattHours
+	// couplesRegions is set if a line takes from the regions' trades what it lacks elsewhere. See separateRegions.
+	couplesRegions bool
 }
 
 // intervalMeter sums the readings of all sites for the lines of one interval.
@@ -195,6 +197,9 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 		if len(segment.lineIndexes) > 1 && slices.ContainsFunc(segment.lineIndexes, isCall) {
 			step = lease.ReportInterval // See computeCallLimit.
 		}
+		segment.couplesRegions = slices.ContainsFunc(segment.lineIndexes, func(lineIndex int) bool {
+			return lines[lineIndex].Scope == dispatch.FleetRegion && lines[lineIndex].Kind != KindOrder
+		})
 		segment.firstTime = len(m.times)
 		for at := segment.Start; at < segment.End; at = at.Add(step) {
 			m.times = append(m.times, int64(at))
@@ -228,13 +233,13 @@ func (m *intervalMeter) addSite(placementIndex int, values []telemetry.MeterValu
 	}
 }
 
-// addInexactData records a site's quality on each line of segment that has the site in its scope.
+// addInexactData records a site's quality on each line of segment whose energy depends on that site.
 func (m *intervalMeter) addInexactData(
 	site *placement, segment *segmentMeter, quality dataQuality, gaps ...telemetry.MeterGap,
 ) {
 	for _, lineIndex := range segment.lineIndexes {
 		line, counted := &m.lines[lineIndex], &m.counted[lineIndex]
-		if !site.isInScope(line.Scope) {
+		if !segment.couplesRegions && !site.isInScope(line.Scope) {
 			continue
 		}
 		for _, gap := range gaps {

@@ -281,3 +281,29 @@ func TestUnsampledUpdateAboveTheRatedPowerMakesARowEstimated(t *testing.T) {
 		require.Equal(t, expected == client.SettlementEstimated, f.buildReport(client.ByTrade).Rows[0].Uncertainty == 7)
 	}
 }
+
+// The south's site is silent. Unless the fleet's trade is an order, it takes what it lacks from the north's order.
+func TestRegionalTradeIsIncompleteWhileAFleetTradeLacksReadings(t *testing.T) {
+	for kind, expected := range map[Kind]client.SettlementStatus{
+		KindSchedule: client.SettlementIncomplete, KindCall: client.SettlementIncomplete,
+		KindOrder: client.SettlementComplete,
+	} {
+		f := newFixture(t)
+		spans := []Span{{Period: Period{tradeStart, tradeStart.Add(time.Hour)}, Power: 3_600}}
+		f.inputs.Regions, f.inputs.Sites[0].Region = []string{"north", "south"}, 1
+		f.inputs.Trades = []Trade{
+			{Kind: KindOrder, ID: 1, Scope: 0, Spans: spans}, {Kind: kind, ID: 2, Scope: fleetScope, Spans: spans},
+		}
+		requireStatus := func(expected client.SettlementStatus) {
+			f.recordIntervals()
+			row := f.listRows()["order-1"]
+			require.Equal(t, expected, row.Status, kind)
+			require.Equal(t, expected == client.SettlementComplete, row.Metered == 3_600, kind)
+			require.Equal(t, expected, f.buildReport(client.BySite).Sites[0].Status, kind)
+		}
+		f.silentCount = 1
+		requireStatus(expected)
+		f.silentCount = 0
+		requireStatus(client.SettlementComplete)
+	}
+}

@@ -36,6 +36,7 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 		}
 		isMetered = isMetered && line.Version != 0
 	}
+	tradeStatus := status
 	if (status == client.SettlementIncomplete || status == client.SettlementEstimated) && isMetered {
 		status = client.SettlementComplete // Only the sites that lack readings are incomplete.
 		if lines[len(lines)-1].getExtent().End == inputs.Horizon {
@@ -57,7 +58,14 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	for index, part := range divideByRegion(sites, regionEnergy, energies) {
 		rows[index].Metered = part
 	}
-	return slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" }), nil
+	rows = slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" })
+	isInexact := func(row client.SiteSettlement) bool { return row.Status != status }
+	if lines[0].Scope != dispatch.FleetRegion && !slices.ContainsFunc(rows, isInexact) {
+		for index := range rows { // The readings of another region may be inexact, which affects every part.
+			rows[index].Status = tradeStatus
+		}
+	}
+	return rows, nil
 }
 
 // listReadTimes returns the start and the end of each period in which lines applied, for the sites of one group, and
