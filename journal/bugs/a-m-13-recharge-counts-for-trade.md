@@ -6,6 +6,9 @@
   fix needs a register for each purpose, or a reading at each change of setpoint, in the site protocol and the store. That
   was not attempted. Capping a trade at its request would hide real imbalance, which the market bills. Leaving out the
   recharging sites would be wrong too, because dispatch makes the others offset them.
+- **Failed attempt:** A fleet trade took no more charge than it had requested. That passed the known issue's test, and failed
+  `TestNoEnergyIsAttributedTwiceOrLost`: metered energy belonged to no trade. A site that overshoots an order has the same
+  readings as one that recharges, so no rule on the stored readings is right for both.
 - **Tests:** `TestKnownIssueRechargeOfAFloorCountsForATrade` and `TestKnownIssueTwoStepsBetweenReadingsShiftEnergy` are
   expected to fail.
 

@@ -7,3 +7,6 @@
 - **Tests:** `TestReadingsOfEvictedRunsAddNoEnergyAgain`.
 - **Cost:** One more entry in such a site's state, in the old layout. The repeated raw reading is still listed twice.
   The fix starts at cluster version 4.
+- **Failed attempt:** The listing dropped a reading that followed itself. That passed
+  `TestKnownIssueReadingOfAnEvictedRunIsListedTwice`, but not a repetition that was dated a minute later. `zephra verify` also
+  finds duplicates through that listing, so it would no longer see a store that saves readings twice. It was not kept.

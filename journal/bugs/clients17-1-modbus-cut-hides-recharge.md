@@ -9,5 +9,6 @@
 - **Test:** `TestRechargeOfAnUnreachableInverterIsStatedUntilItsTimeout` failed without the fix.
 - **Rerun:** The tester's case delivers 100.3 kW.
 - **Cost:** If the unreachable inverter has in fact stopped, the fleet exceeds its target by that power until the timer
-  ends. The controller sees the same failed requests in both cases.
+  ends. The controller sees the same failed requests in both cases, so no rule is right for both
+  (`TestKnownIssueUnreachableInverterThatHasStoppedCountsAsRecharging`).
 - **Left:** A controller that restarts during the cut knows no running command.

@@ -13,6 +13,8 @@
   would change a month's earnings when they expire.
 - **Open:** An update counts in the month of its reading (`TestKnownIssueUpdateAfterTheStartOfAMonthCountsInIt`). Moving
   it would make a month's closing wait for the next update, which can take any time.
+- **Failed attempt:** Each month read 15 minutes beyond both of its ends. That passed the known issue's test. But 3,000 Wh
+  whose update came 400 s after a month's end were in neither month if the first was read, as for a closing, before it.
 - **Tests:** `TestUpdateOfASlowRegisterIsSold`, `TestUpdateOfASlowRegisterEarnsThePriceOfEachInterval`,
   `TestUsageOfASlowRegisterFollowsThePower`, `TestGapOfASlowRegisterKeepsItsEnergy`,
   `TestRedistributionKeepsTheSumOfEachRegister`.

@@ -6,7 +6,8 @@
   or before the second run after a step back.
 - **Fix:** A call states those 2 s as uncertain in both directions. They are no shortfall if the sites reported that power.
 - **Test:** `TestEnergyAroundAClockStepIsUncertainAndNoShortfall`.
-- **Open:** Settlement still lacks them, as `TestKnownIssueEnergyAroundAClockStepLiesInSkippedTime` shows. Splitting the
-  curve at the step was only analysed: the stored totals give all of that energy to the later reading's interval, and the
-  curve must agree with them.
+- **Open:** Settlement still lacks them, as `TestKnownIssueEnergyAroundAClockStepLiesInSkippedTime` shows.
+- **Failed attempt:** Where the site's monotonic clock showed a step forward, the curve ran at the measured power from the
+  reading on each side. Both runs then had their 2,200 Wh, against 2,018 Wh. But the readings do not date the step, so
+  the two parts overlap, and a period in the skipped time was settled at -90 Wh for a battery that only discharged.
 - **Cost:** None.

@@ -8,4 +8,6 @@
 - **Test:** `TestSaleWithoutPowerSamplesBesideABlackoutIsSold` failed without the fix.
 - **Left:** Once the readings of an interval that lacked some expire, as under `power_unknown`, the totals cannot tell such a sale from a controller's downtime in the blackout
   (`TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings`). A further series of totals could; it was not tried.
+- **Failed attempt:** After the expiry, such discharge counted as sold. That passed the known issue's test, but
+  `TestBlackoutInAGapIsNotSold` then sold 4,800 Wh of a blackout. The stored totals are the same in both cases.
 - **Cost:** Earnings decode the readings around each interval with an island and unexplained discharge.

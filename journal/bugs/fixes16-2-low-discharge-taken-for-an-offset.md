@@ -7,6 +7,7 @@
   a threshold of energy also looks exact at a high power, so the same happened after a large discharge.
 - **Fix:** 0e97785f is reverted. A low discharge is an offset only up to twice the lowest idle power nearby.
 - **Test:** `TestLowDischargeAfterARunIsNoPowerOffset` failed with the revert alone.
+- **Rerun:** Both variants settle 7 Wh, `estimated`. Discharging orders with an offset stay `complete`.
 - **Cost:** With a positive offset, charging trades are `estimated` again unless a discharge is near
   (`TestKnownIssuePowerOffsetMakesAChargeEstimated`). Readings have no setpoint, so they equal those of a low discharge at a
   slow register. No rule can be right for both, and a wrong `complete` is worse.

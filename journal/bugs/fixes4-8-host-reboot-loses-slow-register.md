@@ -8,4 +8,6 @@
 - **Test:** `TestHostRebootKeepsTheBalanceOfALaggingRegister`.
 - **Rejected or left:** A replaced host has no copy: `TestKnownIssueNewHostMissesTheUpdateOfASlowRegisterAtAnIdleSite`.
   An update during the downtime is missed, like [any energy in it](clients3-1-spare-counts-recharge-twice.md).
+- **Failed attempt:** Every boot without a checkpoint accepted a first update without power. That passed the known issue's
+  test, but `TestRegisterThatDeviatesAndReturnsAddsNoEnergy` then accepted a spike of the register, which has the same samples.
 - **Cost:** The file `meter.v1`, and a synced write for each update of a lagging register, and [as its lag grows](lead-old-checkpoint-copy-loses-update.md).

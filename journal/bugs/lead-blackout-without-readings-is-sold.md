@@ -8,5 +8,8 @@
 - **Test:** `TestBlackoutWithoutReadingsIsNotSold`.
 - **Rerun:** The same pause sells 0 Wh, with the fix of the takeover.
 - **Cost:** Until a backlog arrives, a sale in its gap can count for such an island.
-- **Open:** A gap across the start of a month is still sold, because each month reads only its own intervals
-  (`TestKnownIssueBlackoutGapAcrossTheStartOfAMonthIsSold`). Both months must divide the same gap.
+- **Fixed later:** [A gap with an island on one side](clients17-2-modbus-cut-sells-blackout.md), also at the start of a month.
+- **Open:** A gap across the start of a month is still sold if the blackout ends in it, or if it lasts over 15 minutes,
+  because each month reads only its own intervals (`TestKnownIssueBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsSold`).
+- **Failed attempt:** Reading 15 minutes beyond a month passed that test, but
+  [lost the update of a slow register](clients9-3-slow-register-earns-nothing.md). Reading them only for islands was not tried.

@@ -13,5 +13,8 @@
   controller. The seconds until the election still count twice, and so does a blackout in which the second controller
   starts at an inverter that refuses writes (reasoned only).
   A model tester measured 3 to 6 s on real processes, and `TestKnownIssueHostThatStartsInASharedBlackoutCountsEnergyTwice` shows it.
+- **Failed attempt for those seconds:** A controller flagged its registers as invalid while the battery discharged in its first
+  10 s. That passed the known issue's test. But an only controller that started in a blackout then counted 1,917 of 2,487 Wh,
+  and five tests of controllers that start alone failed. Before the election, a new controller cannot tell that it is not alone.
 - **Cost:** If the reporting controller stops during a blackout, the rest of its energy is missed if the
   inverter refuses writes. Otherwise [the other takes over](lead-takeover-misses-or-repeats-energy.md).

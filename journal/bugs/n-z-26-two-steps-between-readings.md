@@ -8,5 +8,8 @@
 - **Failed attempt:** An update between two idle readings [counted as uncertain](fixes13c-4-stale-power-and-register.md).
   On real processes, orders of 39 Wh in 0.7 s were then `estimated`, but still settled at 13 or 14 Wh. `zephra verify` takes
   an `estimated` row for a violation if no site stopped, so that was not kept.
+- **Failed attempt for the rows by site:** A row with expired readings took the status of its trade. That passed the known
+  issue's test, but the totals gave a run of 30 s only 300 of its 3,000 Wh, which would then be `complete`. Totals of
+  5 minutes cannot locate energy within them. Storing each site's part of each trade was not tried.
 - **Tests:** `TestKnownIssueTwoStepsBetweenReadingsShiftEnergy` and
   `TestKnownIssueRowsBySiteAreEstimatesAfterTheRetention` are expected to fail.

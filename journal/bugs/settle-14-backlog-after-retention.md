@@ -10,3 +10,6 @@
 - **Rerun:** The reproduction `backlog-after-retention-never-settled` passes on real processes.
 - **Cost:** With a short retention, an absent site can raise disk use to that of the default. A backlog after both 7
   days and the retention leaves its rows `incomplete`, which `TestKnownIssueBacklogAfterTheRetentionIsNotSettled` shows.
+- **Failed attempt:** An incomplete line was metered again although readings had expired. In
+  `TestExpiredReadingsDoNotChangeStoredLines`, its 3,600 Wh became 0 Wh. A line holds sums by region, so the late site's
+  earlier estimate cannot be replaced alone once the other sites' readings are gone.

@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -40,5 +41,18 @@ func TestKnownIssueHostThatStartsInASharedBlackoutCountsEnergyTwice(t *testing.T
 	counted := first.sumDischarged() + second.sumDischarged()
 	expectedfailure.Run(t, "energy of both hosts", func(t require.TestingT) {
 		require.LessOrEqual(t, counted, *metered, "energy of both hosts")
+	})
+}
+
+// The controller sees the same failed requests as if the inverter continued its recharge.
+func TestKnownIssueUnreachableInverterThatHasStoppedCountsAsRecharging(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.renewLease(2*testFloor, 0, 10*time.Second)
+	f.runOutage(2*testFloor, 10*time.Second)
+	require.NoError(t, f.battery.WriteCommand(device.Command{IssuedAt: f.now}))
+	f.runOutage(2*testFloor, 10*time.Second)
+	require.Zero(t, f.getTruePower())
+	expectedfailure.Run(t, "reported power", func(t require.TestingT) {
+		require.Zero(t, f.getStatus().Power, "reported power")
 	})
 }
