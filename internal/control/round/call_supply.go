@@ -122,7 +122,7 @@ func (s *callSupply) selectHorizon() {
 }
 
 func (v *View) describeCallSource(index units.SiteIndex) callSource {
-	site := v.describeShare(index, false, lease.ReportInterval)
+	site := v.describeShare(index, yieldNothing, lease.ReportInterval)
 	record, power := &v.Records[index], v.getDischargePower(index)
 	if limit := v.State.Economics.GetTerms(index).Export; limit.IsSet {
 		power = min(power, max(limit.Power+record.Status.Load, 0))

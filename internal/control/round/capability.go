@@ -83,7 +83,7 @@ func readCapability(
 			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
 				view.staysInContact(index) {
 				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
-				site := view.describeShare(index, false, lease.ReportInterval)
+				site := view.describeShare(index, yieldNothing, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
 			} else if row.Counted {
 				silentReserve += row.Delivery.ComputeReserve(row.Granted)

@@ -36,13 +36,18 @@ type chargingState struct {
 	peakFraction float64
 }
 
-// GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
-// charging, with a refill whose deadline is near or an overdue raise. While a floor waits for its share to move, it is
-// at least the charge that this move lacks. Only that deficit charges against orders (D1), never against a call.
-func (v *View) GetUncoveredCommitment() units.WattHours {
+// getUrgentCommitment returns the active commitment, with a refill whose deadline is near or an overdue raise.
+func (v *View) getUrgentCommitment() units.WattHours {
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	urgentRefill, _ := v.State.GetUrgentRefill(now)
-	deficit := v.State.Ledger.ActiveCommitment + urgentRefill + v.State.GetOverdueCommitment(now)
+	return v.State.Ledger.ActiveCommitment + urgentRefill + v.State.GetOverdueCommitment(now)
+}
+
+// GetUncoveredCommitment returns the part of getUrgentCommitment that the unexpired sites cannot hold without charging.
+// While a floor waits for its share to move, it is at least the charge that this move lacks. Only that deficit charges
+// against orders (D1), never against a call.
+func (v *View) GetUncoveredCommitment() units.WattHours {
+	deficit := v.getUrgentCommitment()
 	if v.State.Calls.GetActive() != nil {
 		return 0
 	}
@@ -51,9 +56,9 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 		return 0
 	}
 	var sites []allocator.Site
-	yieldsToRaises, rampTime := v.canYieldToRaises(), v.getRampTime()
+	yield, rampTime := v.getRaiseYield(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
-		site := v.describeShare(index, yieldsToRaises, rampTime)
+		site := v.describeShare(index, yield, rampTime)
 		deficit -= site.GetCoverage()
 		if isFloorBlocked {
 			v.markDisplacedShare(index, &site)

@@ -43,10 +43,10 @@ func (l *leader) planIncreases(
 // removeOrderClaims returns a copy of sites in which orders and signals claim no charge, not even the buffer or the
 // energy of a ramp.
 func (l *leader) removeOrderClaims(view *View, sites []allocator.Site) []allocator.Site {
-	unordered, yieldsToRaises := slices.Clone(sites), view.canYieldToRaises()
+	unordered, yield := slices.Clone(sites), view.getRaiseYield()
 	for index := range unordered {
 		site := &unordered[index]
-		unramped := view.describeShare(units.SiteIndex(index), yieldsToRaises, lease.ReportInterval)
+		unramped := view.describeShare(units.SiteIndex(index), yield, lease.ReportInterval)
 		site.Claimed, site.Present, site.Buffer = site.Sold, unramped.Present+unramped.Buffer, 0
 		if index < len(l.sitePlans.bySite) {
 			site.Claimed += l.sitePlans.bySite[index].PeakEnergy

@@ -43,9 +43,9 @@ func (c *outageClock) awaitsSites(now units.Instant) bool {
 // describeShares returns the allocator's input, in the buffer of the last call but one. Dispatch reads the other.
 func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	sites, awaitsSites := l.tasks.shareBuffer[:0], l.outages.awaitsSites(view.Now)
-	yieldsToRaises, rampTime := view.canYieldToRaises(), view.getRampTime()
+	yield, rampTime := view.getRaiseYield(), view.getRampTime()
 	for index := range units.SiteIndex(len(view.Records)) {
-		site := view.describeShare(index, yieldsToRaises, rampTime)
+		site := view.describeShare(index, yield, rampTime)
 		site.Cost = l.getReserveCost(int(index), site.Weight)
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
@@ -94,27 +94,51 @@ func (v *View) computeDisplacedShare(site units.SiteIndex) units.WattHours {
 	return row.Delivery.SubtractLoss(min(max(missing, 0), row.GetBase()-row.ActiveBase))
 }
 
-// canYieldToRaises reports whether the commitment fits beside the targets of the temporary raises. A later change can
-// take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for them.
-func (v *View) canYieldToRaises() bool {
-	return len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() >= v.State.Ledger.Policy.Commitment
+// raiseYield says what shares leave to a near temporary raise before the floor gets there.
+type raiseYield uint8
+
+const (
+	yieldNothing raiseYield = iota
+	// yieldCapacity leaves room for the raise's target, but lets the commitment take any charge above the present floor.
+	yieldCapacity
+	yieldCapacityAndCharge
+)
+
+// getRaiseYield returns yieldNothing unless the commitment fits beside the targets of the temporary raises. A later
+// change can take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for
+// them. A deficit needs the charge at once, whereas the raise has the time to charge again (D1).
+func (v *View) getRaiseYield() raiseYield {
+	switch ledger := &v.State.Ledger; {
+	case len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment:
+		return yieldNothing
+	case ledger.Confirmed < v.getUrgentCommitment():
+		return yieldCapacity
+	}
+	return yieldCapacityAndCharge
 }
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
-// With yieldsToRaises, its share makes room for a temporary raise before the floor gets there.
 // rampTime is the result of getRampTime.
-func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool, rampTime time.Duration) allocator.Site {
+func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime time.Duration) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
 	exceedsCapacity := row.FloorsExceedCapacity(v.State.Ledger.Policy.Accounting)
-	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
+	unraisedRow := row
+	if yield != yieldNothing && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
 	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
-	present, confirmable := v.computePresentShares(index, &row, accounting, rampTime)
-	if row.Deferral.IsActive {
-		present, confirmable = v.computeDeferredShares(index, row, rampTime)
+	computeShares := func(row *escrow.Row) (present, confirmable units.WattHours) {
+		if row.Deferral.IsActive {
+			return v.computeDeferredShares(index, *row, rampTime)
+		}
+		return v.computePresentShares(index, row, accounting, rampTime)
+	}
+	present, confirmable := computeShares(&row)
+	if yield == yieldCapacity && row.ClientReserve > unraisedRow.ClientReserve {
+		_, unraised := computeShares(&unraisedRow)
+		confirmable = max(confirmable, min(unraised, row.GetShareLimit(accounting)))
 	}
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,

@@ -1,0 +1,46 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// startNearRaise holds the fleet at 0 W, and starts a raise to 50% that shares make room for, but that claims no
+// charge yet. It returns the time at which the raise is due.
+func (m *energyModel) startNearRaise(t *testing.T) time.Time {
+	t.Helper()
+	m.placeOrder(0)
+	readyBy, reserve := m.getTime().Wall.Add(235*time.Minute), m.State.Ledger.Rows[0].ClientReserve
+	raise := newRaiseChange(50, readyBy, time.Hour)
+	raise.StartRaise.Region = ""
+	m.submitChange(raise)
+	m.runFor(5 * time.Second)
+	require.True(t, m.GetView(m.getTime()).hasNearRaise(0))
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ClientReserve)
+	return readyBy
+}
+
+func TestLostShareIsReplacedFromTheChargeOfANearRaise(t *testing.T) {
+	m := newTightModel(30 * units.KilowattHour)
+	readyBy := m.startNearRaise(t)
+	m.sites[0].chargeWh = float64(m.sites[0].ClientReserve)
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+	m.runFor(readyBy.Sub(m.getTime().Wall))
+	require.Equal(t, testCapacity/2, m.State.Ledger.Rows[1].ActiveBase)
+}
+
+func TestRefillMeetsItsDeadlineBeforeANearRaise(t *testing.T) {
+	m := newTightModel(0)
+	m.startNearRaise(t)
+	m.placeCall(fleet.CallRequest{
+		Power: 600 * units.Kilowatt, Duration: 5 * time.Minute, RefillTime: 20 * time.Minute,
+	})
+	m.runFor(26 * time.Minute)
+	require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment)
+}

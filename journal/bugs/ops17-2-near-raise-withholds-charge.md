@@ -1,0 +1,12 @@
+# A temporary raise keeps free charge from a deficit or a refill (ops17-2 and 3, fixed)
+
+- **Found by** a model tester. A raise was due in 35 minutes and claimed nothing yet. A failed battery's share went unreplaced
+  for minutes beside three times the free charge, and a refill missed its deadline by the raise's whole charging time.
+- **Cause.** For about five hours before its time, `describeShare` put the raise's whole target under the share. That is right
+  for the capacity, but it also hid the charge below that target.
+- **Fix.** While the active commitment, an urgent refill or an overdue raise is not confirmed, that charge is part of the site's
+  `Buffer`, which only the commitment takes. The share still leaves room for the target.
+- **Rejected.** Counting it as `Present` would let the contingency take it too, and the raise would then charge that against orders.
+- **Cost.** The raise has to charge the taken energy again, and so can override orders earlier.
+- **Tests.** `TestLostShareIsReplacedFromTheChargeOfANearRaise` and `TestRefillMeetsItsDeadlineBeforeANearRaise`. Both of the
+  tester's scripts pass on real processes.
