@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -49,9 +50,9 @@ func TestDemandLimitInASuspendedRegionYieldsToACall(t *testing.T) {
 	}
 }
 
-// The battery charges in a minute, and overshoots if its recharge should end just after a control step. The silent site
-// has stated that it then rests, but spends the overshoot on its demand limit. The reserves cover one control period.
-func TestKnownIssueDischargeForADemandLimitAfterARechargeIsNotStated(t *testing.T) {
+// The battery charges in a minute, and its recharge may end just after a control step. The silent site has stated that it
+// then rests, so it must store no excess that it would spend on its demand limit. The reserves cover one control period.
+func TestSilentSiteRestsAfterARechargeBesideItsDemandLimit(t *testing.T) {
 	var maxMissedTime time.Duration
 	for reserve := 600 * units.KilowattHour; reserve < 635*units.KilowattHour; reserve += units.KilowattHour {
 		runWithDemandLimit(t, 2, 60*units.Megawatt, func(r *deliveryRun) {
@@ -65,5 +66,22 @@ func TestKnownIssueDischargeForADemandLimitAfterARechargeIsNotStated(t *testing.
 			maxMissedTime = max(maxMissedTime, missedTime)
 		})
 	}
-	expectMissedTime(t, maxMissedTime)
+	require.LessOrEqual(t, maxMissedTime, tracking.MaxOffTarget, "time off target")
+}
+
+// The site rests at its floor, and charges for an order whose acknowledgement is lost. The leader restates zero power and
+// the demand limit, so the site spends that charge on the limit, and the leader does not count it.
+func TestKnownIssueChargeFromAnUnacknowledgedOrderIsSpentOnADemandLimit(t *testing.T) {
+	var missedTime time.Duration
+	runWithDemandLimit(t, 2, 10*units.Megawatt, func(r *deliveryRun) {
+		update := fleet.ReserveUpdate{Site: "site-0", ClientReserve: &fleet.Amount{Energy: 500 * units.KilowattHour}}
+		r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{update}})
+		r.runFor(10 * time.Second)
+		r.cutAffectedSites(deliveryPeriod, 0)
+		r.setOrder(-20 * units.Megawatt)
+		r.runFor(300 * time.Millisecond)
+		r.setOrder(-5 * units.Megawatt)
+		missedTime, _ = r.measureError()
+	})
+	expectMissedTime(t, missedTime)
 }

@@ -70,6 +70,23 @@ func TestDemandLimitOverridesTheSetpoint(t *testing.T) {
 	assertEqual(t, "Available.Min", f.getStatus().Available.Min, 150*units.Kilowatt)
 }
 
+// The battery reaches its rest level between two steps, so only the command's timeout can end the charge there.
+func TestSetpointContinuesARechargeOnlyWithinTheDemandLimit(t *testing.T) {
+	const deficit, ratedPower = 1000, 60 * units.Megawatt
+	measureCharge := func(limit units.Watts) (charge, restLevel units.WattHours) {
+		f := newFixtureWithBattery(t, siteconfig.Battery{
+			Capacity: testCapacity, RatedPower: ratedPower, InitialCharge: testFloor - deficit, Efficiency: 1,
+		})
+		f.grantMeterLimits(-ratedPower, lease.MeterLimits{Demand: lease.MeterLimit{IsSet: true, Power: limit}})
+		f.advanceTime(time.Second)
+		return f.getTrueCharge(), f.getStatus().RestLevel
+	}
+	charge, restLevel := measureCharge(0)
+	assertInRange(t, "charge above the rest level", charge-restLevel, -1, 1)
+	charge, _ = measureCharge(ratedPower)
+	assertInRange(t, "error of the charge", charge-(testFloor-deficit+ratedPower.For(time.Second)), -1, 1)
+}
+
 func TestFallbackShavesPeaksAboveTheFloorAndNeverTrades(t *testing.T) {
 	const charge = testFloor + 10*units.KilowattHour
 	f := newFixture(t, charge)

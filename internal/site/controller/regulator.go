@@ -264,7 +264,10 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.loadEstimator.getRange())
 	r.available, r.limit = solveConstraints(constraints, target.setpoint)
 	power = r.loadEstimator.addProbe(now, r.available.Clamp(target.setpoint), r.available, target.meter)
-	return power, r.limit == wire.LimitRecharge
+	// Only the recharge may exceed a meter limit, so a setpoint of the same power does not continue the command.
+	exceedsMeterLimit := r.rechargePower > 0 &&
+		power < min(computeMeterRange(target.meter, r.loadEstimator.getRange()).Min, 0)
+	return power, r.limit == wire.LimitRecharge || exceedsMeterLimit
 }
 
 // computePowerLimit returns the largest power toward a level that is distance away. A higher power
