@@ -82,6 +82,10 @@ func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
 		return false
 	}
 	wasOverdue := entry.record.IsOverdue
+	if record.Status.Anchor.BootID != entry.record.Status.Anchor.BootID {
+		// A new boot cannot answer the envelopes of an earlier one, and an overdue site would get no first lease.
+		entry.oldest, entry.newest = sentEnvelope{}, sentEnvelope{}
+	}
 	entry.record = *record
 	o.markChanged(slot)
 	o.deadlines[slot] = entry.updateDeadline()
