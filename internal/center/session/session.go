@@ -167,11 +167,14 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 
 // admitSite starts the session or, if primary is not zero, registers a spare connection.
 func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
-	config := &s.table.config
+	config, wasServing := &s.table.config, s.table.getServing()
 	site, err := config.Handler.AdmitSite(s.id, s.key)
 	if errors.Is(err, ErrAdmissionPending) {
 		s.table.postponeAdmission(s, primary)
 		return nil
+	}
+	if err != nil && !wasServing { // The state of this node may predate the site's registration or key.
+		return errNotServing
 	}
 	if errors.Is(err, ErrRevoked) && primary == 0 {
 		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, s.bootID, now)), true)

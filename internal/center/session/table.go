@@ -148,6 +148,12 @@ func (t *Table) SetServing(isServing bool) {
 	}
 }
 
+func (t *Table) getServing() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.isServing
+}
+
 // SetMajorityStopped makes the following Grants cancel their lapses. No leader then counts on those, and the fleet
 // should stay on its last saved order (D2).
 func (t *Table) SetMajorityStopped(isStopped bool) { t.isMajorityStopped.Store(isStopped) }
