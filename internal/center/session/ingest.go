@@ -16,6 +16,9 @@ import (
 // restart or step.
 const maxClockDisagreement = time.Second
 
+// invalidReadingFlags mark a reading that is stored although it is outside the site's bounds.
+const invalidReadingFlags = wire.FlagChargeInvalid | wire.FlagMeterInvalid
+
 func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
 		return fmt.Errorf("%T precedes the first live report", message)
@@ -24,14 +27,18 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 	case *wire.Status:
 		return s.handleStatus(now, message, true)
 	case *wire.Report:
-		if err := s.site.withInstalledRatings(&message.Status).validateReading(&message.Reading); err != nil {
-			return err
+		reading, site := message.Reading, s.site.withInstalledRatings(&message.Status)
+		if site.validateReading(&reading) != nil {
+			if err := site.withBackupRating().validateReading(&reading); err != nil {
+				return err
+			}
+			reading.Flags |= invalidReadingFlags // Only its power is above the rating. See limitUncommandedPower.
 		}
 		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown()); err != nil {
 			return err
 		}
-		s.record.Meter = contact.NewMeter(&message.Reading)
-		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
+		s.record.Meter = contact.NewMeter(&reading)
+		s.submitReadings([]wire.Reading{reading}, telemetry.Live)
 		s.isReportUnanswered = true
 		return nil
 	case *wire.Backlog:
@@ -51,7 +58,9 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 		)
 	}
 	s.refreshRatings(now, status)
-	if err := s.site.withInstalledRatings(status).validateStatus(status); err != nil {
+	installed := s.site.withInstalledRatings(status)
+	installed.limitUncommandedPower(&record.Status)
+	if err := installed.validateStatus(&record.Status); err != nil {
 		return err
 	}
 	s.site.limitToRatings(&record.Status)
@@ -83,7 +92,7 @@ func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) erro
 		}
 		// A refusal would make the site resend the reading forever, so it is stored as invalid.
 		if s.site.withInstalledRatings(&s.record.Status).validateReading(&readings[index]) != nil {
-			readings[index].Flags |= wire.FlagChargeInvalid | wire.FlagMeterInvalid
+			readings[index].Flags |= invalidReadingFlags
 		}
 	}
 	s.submitReadings(readings, telemetry.Backlog)

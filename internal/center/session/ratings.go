@@ -45,6 +45,16 @@ func (s Site) limitToRatings(status *wire.Status) {
 	}
 }
 
+// limitUncommandedPower reduces the powers in status to the tolerance of the rating, if its measured power is above
+// that but physically possible. The rating is the lower of both directions, and an inverter under local control can
+// exceed it. A refusal would hide the site's fault and the loss of its share (E2).
+func (s Site) limitUncommandedPower(status *wire.Status) {
+	limit := s.RatedPower * ratingTolerancePercent / 100
+	if !isWithin(status.Power, -limit, limit) && s.withBackupRating().validateMeasurement(0, status.Power) == nil {
+		limitPowers(status, limit)
+	}
+}
+
 // LimitRelayedPowers reduces the powers in a status from another node to what that node may have accepted for a site
 // of ratedPower. The leader sends a silent site its stated power, which the site would then report and be refused for.
 func LimitRelayedPowers(status *wire.Status, ratedPower units.Watts) {
