@@ -25,6 +25,7 @@ func (c *Client) SendRequest(
 	}
 	if method != http.MethodGet {
 		r.idempotencyKey = cmp.Or(idempotencyKey, rand.Text())
+		r.fingerprint, _ = ctx.Value(fingerprintContextKey{}).(string)
 	}
 	return c.sendWithRetries(ctx, r)
 }

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -69,6 +70,51 @@ func TestChangeIsMadeAgainAfterItsLostOutcomeWasSuperseded(t *testing.T) {
 	f.FillField("reserve_kwh", "40%")
 	f.saveChange("Set reserve", "An equal change was saved before, and is now superseded")
 	f.WaitForText(`Client reserve \w+ 200 kWh`)
+}
+
+// failNextRequest makes the next request with method whose path starts with pathPrefix fail before it is sent.
+func (f fixture) failNextRequest(method, pathPrefix string) {
+	f.runScript(fmt.Sprintf(`{
+		const sendRequest = fetch;
+		window.fetch = async (path, options) => {
+			if (options.method !== %q || !path.startsWith(%q)) return sendRequest(path, options);
+			window.fetch = sendRequest;
+			throw new TypeError("injected network error");
+		};
+	}`, method, pathPrefix))
+}
+
+func TestRepetitionOfALostOrderReplacesAnOrderThatWasSentSince(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.failNextRequest("POST", "/v1/orders")
+	f.confirmChange("Place order", "Unknown unreachable")
+	for _, power := range []string{"200kW", "100kW"} {
+		f.FillField("power_mw", power)
+		f.confirmChange("Place order", `Version \d`)
+	}
+	f.cluster.UpdateView(func(view *round.View) {
+		require.Len(t, view.State.Orders.Open, 1)
+		require.EqualValues(t, 100_000, view.State.Orders.Open[0].Power)
+	})
+}
+
+func TestRenumberedRepetitionOfASavedOrderIsSavedOnce(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.loseQuorumAfterNextCommit()
+	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.confirmChange("Place order", "Unknown no_quorum")
+	f.cluster.SetLeader(1)
+	f.FillField("region", "south")
+	f.confirmChange("Place order", `Version \d`)
+	f.FillField("region", "")
+	f.failNextRequest("GET", "/v1/changes/")
+	f.confirmChange("Place order", `Version \d`)
+	f.requireOrderCount(t, 2)
 }
 
 func TestSiteLeavesServiceAgainAfterALostOutcome(t *testing.T) {

@@ -82,6 +82,9 @@ func forwardRequest(api *client.Client, writer http.ResponseWriter, request *htt
 		return
 	}
 	ctx, key := request.Context(), request.Header.Get(client.HeaderIdempotencyKey)
+	if fingerprint := request.Header.Get(client.HeaderFingerprint); fingerprint != "" {
+		ctx = client.WithFingerprint(ctx, []byte(fingerprint))
+	}
 	if request.Method == http.MethodGet {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, queryTimeout)

@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/web"
+	"zephra.example/zephra/internal/control/fleet"
 )
 
 func TestLocalServerForwardsOnlyWithSessionToken(t *testing.T) {
@@ -60,5 +61,26 @@ func TestLocalServerForwardsOnlyWithSessionToken(t *testing.T) {
 				response.Header.Get("Content-Security-Policy"),
 			)
 		}
+	}
+}
+
+func TestLocalServerForwardsTheFingerprint(t *testing.T) {
+	cluster := apitest.StartCluster(t)
+	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	server, err := web.StartLocalServer(0, cluster.NewClient(t, 2), nil)
+	require.NoError(t, err)
+	defer server.Close()
+	origin, token, _ := strings.Cut(server.URL, "/#token=")
+	for _, sequence := range []string{"1", "2"} {
+		body := strings.NewReader(`{"power_w":1,"source":"tab","sequence":` + sequence + "}")
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, origin+"/v1/orders", body)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set(client.HeaderIdempotencyKey, "trade-1")
+		request.Header.Set(client.HeaderFingerprint, "trade-1")
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode, "sequence %s", sequence)
 	}
 }

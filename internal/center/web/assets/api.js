@@ -73,13 +73,17 @@ export function buildPath(path, parameters) {
  * Returns a successful response, and throws for any other.
  * @param {string} method
  * @param {string} path
- * @param {{body?: object, key?: string}} [change] key is the idempotency key.
+ * @param {{body?: object, key?: string, fingerprint?: string}} [change] key and fingerprint identify a repetition.
  * @returns {Promise<Response>}
  */
-export async function fetchResponse(method, path, { body, key } = {}) {
+export async function fetchResponse(method, path, { body, key, fingerprint } = {}) {
   const response = await fetch(path, {
     method,
-    headers: { Authorization: `Bearer ${getToken()}`, ...(key && { "Idempotency-Key": key }) },
+    headers: {
+      Authorization: `Bearer ${getToken()}`,
+      ...(key && { "Idempotency-Key": key }),
+      ...(fingerprint && { "Idempotency-Fingerprint": fingerprint }),
+    },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS),
   });

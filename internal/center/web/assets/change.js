@@ -70,6 +70,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
   // The tab keeps a request until its outcome is known. An equal change repeats it, even after a reload.
   const storageKey = `zephra.unresolved ${method} ${path} ${JSON.stringify(body)}`;
   const unresolved = sessionStorage.getItem(storageKey);
+  const newestStorageKey = `zephra.newest ${path}`;
   /** @type {{key: string, body?: object}} */
   const newRequest = { key: crypto.randomUUID(), body: body && { ...body, ...numbering } };
   /** @type {typeof newRequest} */
@@ -128,8 +129,10 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     disableButtons();
     showState("sending", "Waiting for the center.");
     sessionStorage.setItem(storageKey, JSON.stringify(request));
+    if (numbering) sessionStorage.setItem(newestStorageKey, request.key);
     try {
-      showProgress(await sendRequest(method, path, request));
+      // With the fingerprint, an attempt with another numbering is still a repetition.
+      showProgress(await sendRequest(method, path, { ...request, fingerprint: numbering && request.key }));
       mayBeSaved = false;
       onSaved?.();
       new Resource(() => `/v1/changes/${request.key}`,
@@ -157,6 +160,10 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     updateChildren(content, ...createParagraphs(["Reading the outcome of an equal change."]));
     /** @type {Change | undefined} */
     const earlier = await sendRequest("GET", `/v1/changes/${request.key}`).catch(() => undefined);
+    // The old numbering would lose to the requests that were sent since.
+    if (!earlier && numbering && sessionStorage.getItem(newestStorageKey) !== request.key) {
+      request = { ...newRequest, key: request.key };
+    }
     if (!earlier || !ENDED_STATES.includes(earlier.state)) {
       return showProposal("This change was sent before, with an unknown outcome. "
         + "Confirm repeats that request, and cannot apply it twice.");
