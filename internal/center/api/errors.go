@@ -100,6 +100,8 @@ func convertBackendError(err error) *client.Error {
 		return newRefusal(client.CodeNoQuorum, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)
+	case errors.Is(err, controllog.ErrSplit):
+		return newRefusal(client.CodeSplit, "%v", err)
 	case errors.Is(err, controllog.ErrCheckIncomplete):
 		failure := newRefusal(client.CodeOverloaded, "%v", err)
 		failure.Outcome = client.OutcomeUnknown // Another attempt with the same key may be in progress.

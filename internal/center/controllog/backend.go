@@ -14,6 +14,9 @@ import (
 // ErrCheckIncomplete is the error for a lowering whose contact check has neither passed nor failed in time (E5).
 var ErrCheckIncomplete = errors.New("the center is too slow to complete the contact check that a lowering needs")
 
+// ErrSplit is wrapped by the error for a lowering that the leader has refused without a log entry (E5).
+var ErrSplit = errors.New("no reserve is lowered while the fleet is split")
+
 // ErrUpgradeIncomplete means that the cluster saves nothing, because a member could not decode the entry (R4).
 var ErrUpgradeIncomplete = errors.New("the cluster saves no change until every voter is upgraded")
 

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -66,7 +67,7 @@ func (*testCenter) SendFeedMessage(units.NodeID, []byte)      {}
 func (*testCenter) SendBatches([]contact.Outgoing)            {}
 func (*testCenter) IsNodeRemoved(units.NodeID) bool           { return false }
 func (*testCenter) HandleEntry(*fleet.Command, *fleet.Effect) {}
-func (*testCenter) AbandonChange(*fleet.Change)               {}
+func (*testCenter) AbandonChange(*round.AbandonedChange)      {}
 func (*testCenter) HandleLeaderReset()                        {}
 func (*testSite) RequestDrain()                               {}
 func (*testSite) SendDatagram([]byte)                         {}

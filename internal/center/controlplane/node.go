@@ -39,7 +39,7 @@ type Host interface {
 	HandleEntry(command *fleet.Command, effect *fleet.Effect)
 	HandleLeaderReset()
 	// AbandonChange runs under that lock too, for a change that the leader has discarded without a result.
-	AbandonChange(change *fleet.Change)
+	AbandonChange(abandoned *round.AbandonedChange)
 }
 
 // Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, one FlushRecords,

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -46,7 +47,7 @@ func (h *controlHost) HandleLeaderReset() {
 	h.standby.endTerm()
 }
 
-func (h *controlHost) AbandonChange(change *fleet.Change) { h.changes.abandonChange(change) }
+func (h *controlHost) AbandonChange(change *round.AbandonedChange) { h.changes.abandonChange(change) }
 
 // changesReserve reports whether an operator change can alter the commitment or a confirmed share.
 func changesReserve(result *fleet.Result) bool {

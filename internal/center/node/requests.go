@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
@@ -105,11 +106,15 @@ func (q *changeQueue) abandonAll() {
 	}
 }
 
-// abandonChange ends the waiting attempts of change, so that a repetition is submitted again.
+// abandonChange ends the waiting attempts of a change, so that a repetition is submitted again.
 // The caller holds the replica's lock.
-func (q *changeQueue) abandonChange(change *fleet.Change) {
-	digest, _ := change.ComputeDigest() // It succeeded in queueChange.
-	q.completeWaiter(changeIdentity{key: change.Key, digest: digest}, nil, controllog.ErrCheckIncomplete)
+func (q *changeQueue) abandonChange(abandoned *round.AbandonedChange) {
+	err := controllog.ErrCheckIncomplete
+	if abandoned.Split != "" {
+		err = fmt.Errorf("%w: %s", controllog.ErrSplit, abandoned.Split)
+	}
+	digest, _ := abandoned.Change.ComputeDigest() // It succeeded in queueChange.
+	q.completeWaiter(changeIdentity{key: abandoned.Change.Key, digest: digest}, nil, err)
 }
 
 // completeWaiter delivers result or err to the change's waiter, if any. The caller holds the replica's lock.

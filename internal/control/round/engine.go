@@ -113,8 +113,15 @@ func (r *Engine) Submit(change fleet.Change) bool {
 	return r.leader != nil
 }
 
+// AbandonedChange is a lowering that the leader has discarded without a log entry.
+type AbandonedChange struct {
+	Change fleet.Change
+	// Split describes the split that forbids the change. It is empty if the contact check timed out.
+	Split string
+}
+
 // TakeAbandonedChanges returns the changes that Plan has discarded without a result since the previous call.
-func (r *Engine) TakeAbandonedChanges() (changes []fleet.Change) {
+func (r *Engine) TakeAbandonedChanges() (changes []AbandonedChange) {
 	if r.leader != nil {
 		changes, r.leader.checks.abandoned = r.leader.checks.abandoned, nil
 	}

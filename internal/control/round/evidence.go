@@ -50,7 +50,7 @@ type contactChecks struct {
 	// lowerings are ordered by the start of their checks.
 	lowerings []pendingLowering
 	// abandoned holds the changes for Engine.TakeAbandonedChanges.
-	abandoned []fleet.Change
+	abandoned []AbandonedChange
 }
 
 // contactCheck is one request's claim on the contact that follows it.
@@ -202,6 +202,20 @@ func (c *contactChecks) findVerdict(view *View) splitVerdict {
 	return verdict
 }
 
+// startRaiseEndChecks moves each new request that ends a running raise to the pending lowerings (E5). Replicas apply
+// such a request whatever its evidence, so the leader keeps it out of the log in a split.
+func (l *leader) startRaiseEndChecks(now units.Instant) {
+	l.requests = slices.DeleteFunc(l.requests, func(request fleet.Request) bool {
+		raise := l.State.Raises.Find(request.Change.EndRaise)
+		if raise == nil || raise.HasEnded || request.Evidence != nil || l.State.FindResult(&request.Change) != nil {
+			return false
+		}
+		lowering := pendingLowering{fleet.Lowering{Change: request.Change}, l.startUrgentCheck(now)}
+		l.checks.lowerings = append(l.checks.lowerings, lowering)
+		return true
+	})
+}
+
 // decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
 func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 	checks := &l.checks
@@ -221,11 +235,13 @@ func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 			}
 		}
 		switch {
+		case evidence.Split != "" && lowering.Change.EndRaise != 0:
+			checks.abandoned = append(checks.abandoned, AbandonedChange{Change: lowering.Change, Split: evidence.Split})
 		case isComplete || evidence.Split != "":
 			slices.Sort(evidence.Contacted)
 			l.requests = append(l.requests, fleet.Request{Change: lowering.Change, Evidence: evidence})
 		case verdict.at.Sub(lowering.check.startedAt) >= abandonTimeout:
-			checks.abandoned = append(checks.abandoned, lowering.Change)
+			checks.abandoned = append(checks.abandoned, AbandonedChange{Change: lowering.Change})
 		default:
 			undecided = append(undecided, lowering)
 		}

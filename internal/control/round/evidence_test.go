@@ -96,7 +96,7 @@ func TestLoweringIsAbandonedAndNotRefusedWhileRecordsAreLate(t *testing.T) {
 	f.advanceTime(abandonTimeout + time.Second)
 	require.Nil(t, f.State.Results.Find(change.Key), "result")
 	require.Empty(t, f.GetView(f.getTime()).FindSplit())
-	require.Equal(t, []fleet.Change{change}, f.TakeAbandonedChanges())
+	require.Equal(t, []AbandonedChange{{Change: change}}, f.TakeAbandonedChanges())
 
 	f.setCut(len(f.sites), false)
 	f.advanceTime(3 * time.Second)

@@ -131,6 +131,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
+	l.startRaiseEndChecks(view.Now)
 	l.delayDisplacingRaises(view)
 	l.delayLargeRaises(view)
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt

@@ -92,6 +92,35 @@ func TestRaiseEndsOnlyWithContactAndNoSplit(t *testing.T) {
 	require.Equal(t, 2, f.assertOutcome(newReserveChange(25, "site-1", "site-2", "site-3"), "").LoweredCount)
 }
 
+func TestEndOfARaiseIsRefusedInASplit(t *testing.T) {
+	for name, cutAge := range map[string]time.Duration{"undetected split": 0, "known split": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			f.assertOutcome(newRaiseChange(50, f.getTime().Wall, time.Hour), "")
+			f.advanceTime(19 * time.Second)
+			f.setCut(5, true)
+			f.advanceTime(cutAge)
+			change := fleet.Change{Key: "end", EndRaise: 1}
+			f.submitChange(change)
+			f.advanceTime(5 * time.Second)
+			abandoned := f.TakeAbandonedChanges()
+			require.Len(t, abandoned, 1)
+			require.Equal(t, change, abandoned[0].Change)
+			require.NotEmpty(t, abandoned[0].Split)
+			f.setCut(5, false)
+			f.advanceTime(10 * time.Second)
+			f.assertReservePercents(50, 50, 50, 50, 50, 50)
+
+			f.setCut(1, true) // One silent site is no split.
+			f.assertOutcome(change, "")
+			f.setCut(5, true)
+			f.submitChange(change)
+			f.advanceTime(5 * time.Second)
+			require.Empty(t, f.TakeAbandonedChanges(), "repetition of a saved change")
+		})
+	}
+}
+
 func TestImpossibleRaisesAreRefused(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newRaiseChange(50, f.getTime().Wall, -time.Second), fleet.RefusedInvalid)

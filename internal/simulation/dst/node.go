@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
@@ -213,6 +214,6 @@ func (n *node) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
 
 func (*node) HandleLeaderReset() {}
 
-func (n *node) AbandonChange(change *fleet.Change) {
-	n.sim.recordEvent("abandoned", "request %s", change.Key)
+func (n *node) AbandonChange(abandoned *round.AbandonedChange) {
+	n.sim.recordEvent("abandoned", "request %s", abandoned.Change.Key)
 }
