@@ -8,5 +8,6 @@
 - **Rejected:** A refusal in the log. `classifyChange` would change the replay of stored entries, and a refusal by the
   entry's evidence would make a voter of an earlier build of cluster version 5 diverge.
 - **Test:** `TestEndOfARaiseIsRefusedInASplit`. The tester's case fails before and passes after on real processes.
-- **Cost:** The request waits for one contact check. Its refusal is not `final`, because no entry records it. A raise
-  cannot be ended in a split even if it has raised no floor yet.
+- **Cost:** The request waits for one contact check. Its refusal is not `final`, because no entry records it. In
+  the first seconds of a cut, the command line therefore shows the reason with an unknown outcome, and each of its
+  attempts has an audit record. A raise cannot be ended in a split even if it has raised no floor yet.

@@ -33,8 +33,12 @@ func TestUncommandedPowerAboveTheRatingKeepsTheSession(t *testing.T) {
 		return session.ingestMessage(now, &wire.Report{
 			Reading: wire.Reading{BootID: 1, Sequence: 1, Power: power, Flags: wire.FlagDeviceFault},
 			Status: wire.Status{
-				Sequence: 1, Anchor: lease.Anchor{BootID: 1, Sequence: 1}, Echo: lease.Echo{Stamp: now},
-				Power: power, Flags: wire.FlagDeviceFault, Statement: wire.Statement{Power: lease.Timetable{Initial: power}},
+				Sequence:  1,
+				Anchor:    lease.Anchor{BootID: 1, Sequence: 1},
+				Echo:      lease.Echo{Stamp: now},
+				Power:     power,
+				Flags:     wire.FlagDeviceFault,
+				Statement: wire.Statement{Power: lease.Timetable{Initial: power}},
 			},
 		})
 	}
