@@ -74,3 +74,6 @@ Seed 2374 could not be traced. The commit at which it failed was not recorded, a
 613b8db3, 2a4d7e80 and d09e5e87.
 
 The check has no new excuse, so most of these seeds still fail, although the center follows its rules in them.
+
+Of the seeds 12,000 to 13,999, four fail at 9a195b37. Three fail with the fixes of 1362 and of
+[a restarted controller's lease](restarted-controller-waits-for-its-lease.md). 13528 passes only by drift, so that shows no gain.
