@@ -119,6 +119,9 @@ func DescribeForecast(call *fleet.Call, forecast round.CallForecast) string {
 	}
 	message := fmt.Sprintf("standby call %d will be %.3f kWh short of its %.3f kWh",
 		call.ID, forecast.Shortfall.KWh(), call.GetEnergy().KWh())
+	if call.State == fleet.CallScheduled {
+		message += " at the fleet's present charge"
+	}
 	if forecast.Obstacle != "" {
 		message += "; it can release no share, because " + forecast.Obstacle
 	}

@@ -107,3 +107,16 @@ func TestKnownIssueExpiryDuringACallWithholdsTheSharesOfReturnedSites(t *testing
 		require.InEpsilon(t, called.KWh(), delivered.KWh(), 0.02, "delivered energy")
 	})
 }
+
+func TestKnownIssueAnnouncedCallIsForecastShortWhileSitesChargeForIt(t *testing.T) {
+	m := newTightModel(0)
+	start, power := m.getTime().Wall.Add(time.Hour), 550*units.Kilowatt
+	m.placeCall(fleet.CallRequest{Power: power, Duration: time.Hour, Start: fleet.UnixMilli(start.UnixMilli())})
+	m.runFor(5 * time.Second)
+	shortfall := m.GetView(m.getTime()).ForecastCalls()[1].Shortfall
+	m.runUntil(start, func() {})
+	require.InEpsilon(t, power.KW(), m.runUntil(start.Add(time.Hour), func() {}).KWh(), 0.005, "called energy")
+	expectedfailure.Run(t, "forecast shortfall", func(t require.TestingT) {
+		require.Zero(t, shortfall, "forecast shortfall")
+	})
+}
