@@ -19,6 +19,7 @@ type RaiseTerms struct {
 }
 
 // ReserveRaiseRequest raises the client reserves of SiteIDs and Region or, without either, of the fleet.
+// A nil SiteIDs counts as absent, so check the length of a computed list.
 type ReserveRaiseRequest struct {
 	RaiseTerms
 	SiteIDs []string `json:"site_ids,omitempty" minItems:"1" maxItems:"100000"`
@@ -39,8 +40,13 @@ type ReserveRaiseList struct {
 	Raises []ReserveRaise `json:"raises"`
 }
 
-// StartReserveRaise saves a raise that lowers no reserve and ends by itself.
+// StartReserveRaise saves a raise that lowers no reserve and ends by itself. Without Region, it refuses a SiteIDs
+// that is empty but not nil.
 func (c *Client) StartReserveRaise(ctx context.Context, request ReserveRaiseRequest) (Change, error) {
+	if request.SiteIDs != nil && len(request.SiteIDs) == 0 && request.Region == "" {
+		const reason = "SiteIDs is empty; list at least one site, or leave it nil to raise the whole fleet"
+		return Change{}, &Error{Code: CodeInvalid, Reason: reason, Outcome: OutcomeRefused, Final: true}
+	}
 	return c.submitChange(ctx, http.MethodPost, reserveRaisesPath, request)
 }
 

@@ -34,7 +34,9 @@ func newRaiseReserveCommand() *cobra.Command {
 	until := addTimeFlag(command, "until", "`time` at which the regular reserves return")
 	requireFlags(command, "ready-by", "until")
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		request.SiteIDs = arguments[:len(arguments)-1]
+		if len(arguments) > 1 {
+			request.SiteIDs = arguments[:len(arguments)-1]
+		}
 		amount, err := quantity.ParseFloor(arguments[len(arguments)-1])
 		if err != nil {
 			return client.Change{}, err

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/config"
 )
 
@@ -82,4 +84,30 @@ func TestDryRunRefusesAnImportThatExceedsTheLog(t *testing.T) {
 	}
 	_, err := operator.PreviewImport(t.Context(), csv)
 	require.ErrorContains(t, err, "bytes in the log")
+}
+
+func TestEmptySiteListDoesNotRaiseTheFleet(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	request := client.ReserveRaiseRequest{SiteIDs: []string{}, RaiseTerms: client.RaiseTerms{
+		ReservePercent: 50, ReadyBy: apitest.StartTime, Until: apitest.StartTime.Add(time.Hour),
+	}}
+	terms, err := json.Marshal(request.RaiseTerms)
+	require.NoError(t, err)
+	for _, list := range []string{"[]", "null"} {
+		status, body := sendRequest(t, cluster, 1, cluster.Profile.Token,
+			fmt.Sprintf(`POST /v1/reserve-raises {"site_ids": %s,%s`, list, terms[1:]))
+		require.Equal(t, http.StatusUnprocessableEntity, status, "%s", body)
+		require.Contains(t, string(body), "site_ids")
+	}
+	_, err = operator.StartReserveRaise(t.Context(), request)
+	require.ErrorContains(t, err, "SiteIDs is empty")
+	require.Empty(t, requireValue(operator.ListReserveRaises(t.Context()))(t).Raises)
+
+	status, body := sendRequest(t, cluster, 1, cluster.Profile.Token,
+		fmt.Sprintf(`POST /v1/reserve-raises {"site_ids":null,"region":"north",%s`, terms[1:]))
+	require.Less(t, status, http.StatusMultipleChoices, "%s", body)
+	request.Region = "north"
+	requireValue(operator.StartReserveRaise(t.Context(), request))(t)
+	request.Region, request.SiteIDs = "", nil
+	requireValue(operator.StartReserveRaise(t.Context(), request))(t)
 }

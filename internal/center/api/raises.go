@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -20,10 +21,26 @@ func (s *Server) registerRaises(api huma.API) {
 	registerOperation(api, http.MethodDelete, path+"/{raise_id}", "end-reserve-raise", "End a raise early", s.endRaise)
 }
 
-func (s *Server) startRaise(
-	ctx context.Context, input *changeInput[client.ReserveRaiseRequest],
-) (client.Change, error) {
+type startRaiseInput struct {
+	ChangeHeaders
+	Body    client.ReserveRaiseRequest
+	RawBody []byte
+}
+
+// hasNullSiteIDs reports whether site_ids is null, which is how some encoders write an empty list.
+func (i *startRaiseInput) hasNullSiteIDs() bool {
+	var fields struct {
+		SiteIDs json.RawMessage `json:"site_ids"`
+	}
+	return i.Body.SiteIDs == nil && json.Unmarshal(i.RawBody, &fields) == nil && fields.SiteIDs != nil
+}
+
+func (s *Server) startRaise(ctx context.Context, input *startRaiseInput) (client.Change, error) {
 	body := input.Body
+	if body.Region == "" && input.hasNullSiteIDs() {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid,
+			"site_ids is null; list at least one site, or omit the field to raise the whole fleet")
+	}
 	if (body.Reserve == 0) == (body.ReservePercent == 0) {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid,
 			"reserve_wh is %d and reserve_percent is %g, expected exactly one above 0",
