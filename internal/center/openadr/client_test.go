@@ -31,6 +31,8 @@ type fixture struct {
 	poller   *openadr.Client
 	// missingSiteCount is the number of sites whose readings each metering lacks.
 	missingSiteCount int
+	// uncertainty is that of each metering.
+	uncertainty units.WattHours
 }
 
 func startFixture(t *testing.T) *fixture {
@@ -60,6 +62,7 @@ func (f *fixture) advanceTime(delay time.Duration) {
 			if !call.IsOpen() && !call.IsMetered() {
 				update := &fleet.CallMeteringUpdate{ID: call.ID}
 				update.Energy, update.MissingSiteCount = units.WattHours(call.ID)*units.KilowattHour, f.missingSiteCount
+				update.Uncertainty = f.uncertainty
 				command.Requests = append(command.Requests, fleet.Request{Change: fleet.Change{MeterCall: update}})
 			}
 		}

@@ -120,7 +120,7 @@ func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping) (
 		value := float64(call.GetDeliveredEnergy()) / mapping.Scale
 		result.Payloads = append(result.Payloads, payload{Type: mapping.PayloadType, Values: []any{value}})
 	}
-	if !call.IsMetered() {
+	if !call.IsMetered() || call.GetUncertainty() > 0 {
 		result.Payloads = append(result.Payloads, payload{Type: "DATA_QUALITY", Values: []any{"ESTIMATED"}})
 	}
 	return result

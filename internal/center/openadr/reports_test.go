@@ -55,6 +55,15 @@ func TestReportWaitsForTheMeters(t *testing.T) {
 	f.requireReports("[-1]", "[-2 ESTIMATED]")
 }
 
+func TestReportOfInterpolatedEnergyIsEstimated(t *testing.T) {
+	f := startFixture(t)
+	f.uncertainty = 500
+	f.SetCall("a", startNow, "PT1M", 5)
+	f.pollAfter(0)
+	f.pollAfter(2 * time.Minute)
+	f.requireReports("[-1 ESTIMATED]")
+}
+
 func TestExtensionOfAReportedEventIsReportedOnce(t *testing.T) {
 	f := startFixture(t)
 	f.SetCall("a", formatOffset(0), "PT1M", 4)
