@@ -132,13 +132,22 @@ func measureIntervals(samples []sample, location *time.Location, isEnding bool) 
 	return step, shift, err
 }
 
-// assembleSeries orders samples in time. Of two rows with the same local time, the first in the file's own
-// direction is the earlier one.
+// assembleSeries orders samples in time.
 func assembleSeries(samples []sample, location *time.Location, isEnding bool) (Series, error) {
 	step, shift, err := measureIntervals(samples, location, isEnding)
 	if err != nil {
 		return Series{}, err
 	}
+	byStart, err := assignStarts(samples, location, shift)
+	if err != nil {
+		return Series{}, err
+	}
+	return fillSeries(byStart, step, location)
+}
+
+// assignStarts returns samples by the Unix time of their start. Of two rows with the same local time, the first in the
+// file's own direction is the earlier one.
+func assignStarts(samples []sample, location *time.Location, shift time.Duration) (map[int64]*sample, error) {
 	if samples[0].wall.After(samples[len(samples)-1].wall) {
 		slices.Reverse(samples)
 	}
@@ -146,18 +155,18 @@ func assembleSeries(samples []sample, location *time.Location, isEnding bool) (S
 	for index, row := range samples {
 		starts := findStarts(row, location, shift)
 		if len(starts) == 0 && !math.IsNaN(row.value) {
-			return Series{}, newSkippedTimeError(row.line, row.wall, location)
+			return nil, newSkippedTimeError(row.line, row.wall, location)
 		}
 		isUnassigned := func(start time.Time) bool { return byStart[start.Unix()] == nil }
 		hasSameValue := func(start time.Time) bool { return byStart[start.Unix()].value == row.value }
 		if free := slices.IndexFunc(starts, isUnassigned); free >= 0 {
 			byStart[starts[free].Unix()] = &samples[index]
 		} else if !math.IsNaN(row.value) && !slices.ContainsFunc(starts, hasSameValue) {
-			return Series{}, fmt.Errorf("lines %d and %d have different values for %s in time zone %s",
+			return nil, fmt.Errorf("lines %d and %d have different values for %s in time zone %s",
 				byStart[starts[0].Unix()].line, row.line, row.wall.Format(time.DateTime), location)
 		}
 	}
-	return fillSeries(byStart, step, location)
+	return byStart, nil
 }
 
 func newSkippedTimeError(line int, wall time.Time, location *time.Location) error {

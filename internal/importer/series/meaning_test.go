@@ -218,3 +218,41 @@ func TestOrdinaryLoadNeedsNoOption(t *testing.T) {
 		require.Equal(t, expectedKW, file.Values, text)
 	}
 }
+
+func TestZeroMarkedAsMissingIsAGap(t *testing.T) {
+	const rows = "|@0,4,Actual|@1,0,Missing|@2,8,Missing|@3,0,Actual"
+	for _, test := range []struct {
+		heading, missingValue string
+		expectedKW            []float64
+	}{
+		{"Quality", "", []float64{4, 6, 8, 0}},
+		{"Read status", "", []float64{4, 6, 8, 0}},
+		{"Quality", "none", []float64{4, 0, 8, 0}},
+		{"Temperature quality", "", []float64{4, 0, 8, 0}},
+	} {
+		text := expandTimes("time,kW," + test.heading + rows)
+		file, err := ReadLoad(strings.NewReader(text), LoadOptions{MissingValue: test.missingValue})
+		require.NoError(t, err, test)
+		require.Equal(t, test.expectedKW, file.Values, test)
+	}
+}
+
+func TestLoadWithOnlyNegativeImportsIsRefused(t *testing.T) {
+	for text, isRefused := range map[string]bool{
+		"time,Consumption (kWh)|@0,-2|@1,0|@2,-1":     true,
+		"time,kW|@0,-2|@1,|@2,-3":                     true,
+		"time,Import kW,Export kW|@0,-2,0|@1,0,3":     true,
+		"time,Consumption (kWh)|@0,-2|@1,1":           false,
+		"time,Consumption (kWh)|@0,0|@1,0":            false,
+		"time,Net kW|@0,-2|@1,-3":                     false,
+		"time,Import kW,Export kW|@0,0,-2|@1,0,-3":    false,
+		"time,Usage T1 kW,Usage T2 kW|@0,-2,0|@1,0,3": false,
+	} {
+		_, err := ReadLoad(strings.NewReader(expandTimes(text)), LoadOptions{})
+		if isRefused {
+			require.ErrorContains(t, err, "no positive", text)
+		} else {
+			require.NoError(t, err, text)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -110,7 +111,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		return File{}, err
 	}
 	isEnding := file.detectEnding(data, columns, samples)
-	file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding)
+	file.Series, err = file.assemblePrices(samples, cmp.Or(options.Location, time.UTC), isEnding)
 	if err != nil {
 		return File{}, err
 	}
@@ -118,6 +119,33 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		file.addNote("%d of %d intervals have no price", gapCount, len(file.Values))
 	}
 	return file, nil
+}
+
+// assemblePrices is assembleSeries without the rows that a clock change gives a second start, which no other row has.
+func (f *File) assemblePrices(samples []sample, location *time.Location, isEnding bool) (Series, error) {
+	step, shift, err := measureIntervals(samples, location, isEnding)
+	if err != nil {
+		return Series{}, err
+	}
+	byStart, err := assignStarts(samples, location, shift)
+	if err != nil {
+		return Series{}, err
+	}
+	var omittedLines []int
+	isUnassigned := func(start time.Time) bool { return byStart[start.Unix()] == nil }
+	// A row takes its earliest free start, so an omitted row can free a start only for the rows before it.
+	for _, seconds := range slices.Backward(slices.Sorted(maps.Keys(byStart))) {
+		row := byStart[seconds]
+		if !row.isMarked && row.length <= step && slices.ContainsFunc(findStarts(*row, location, shift), isUnassigned) {
+			omittedLines = append(omittedLines, row.line)
+			delete(byStart, seconds)
+		}
+	}
+	if len(omittedLines) > 0 {
+		f.addNote("%d rows from line %d were omitted, because the clock change in time zone %s gives their times two "+
+			"meanings; add the rows of both hours, or UTC offsets", len(omittedLines), slices.Min(omittedLines), location)
+	}
+	return fillSeries(byStart, step, location)
 }
 
 // parsePrices sets the value of each of samples, which correspond to the rows of data.

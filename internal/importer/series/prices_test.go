@@ -177,3 +177,25 @@ func FuzzReadPrices(f *testing.F) {
 		}
 	})
 }
+
+func TestPriceOfAnAmbiguousRepeatedHourIsAGap(t *testing.T) {
+	for _, test := range []struct {
+		timeHeading, rows, expected string
+		hasNote                     bool
+	}{
+		{"Start", "00:00,1|01:00,2|02:00,3|03:00,4", "[1 NaN NaN 3 4]", true},
+		{"Start", "00:00,1|01:00,2|01:00,2|02:00,3", "[1 2 2 3]", false},
+		{"Start", "00:00,1|01:00,2|01:00,|02:00,3", "[1 2 NaN 3]", false},
+		{"Start", "00:00-05:00,1|01:00-06:00,2|02:00-06:00,3", "[1 NaN 2 3]", false},
+		{"End", "00:00,1|01:00,2|02:00,3|03:00,4|04:00,5", "[1 NaN NaN NaN 4 5]", true},
+		{"End", "00:00,1|01:00,2|01:00,3|02:00,4|03:00,5", "[1 2 3 4 5]", false},
+		{"End", "00:00,1|01:00,2|02:00,3|02:00,4|03:00,5", "[1 2 3 4 5]", false},
+		{"End", "00:00,1|02:00,3|02:00,4|03:00,5|04:00,6", "[1 NaN 3 4 5 6]", false},
+	} {
+		text := test.timeHeading + ",LMP" + strings.ReplaceAll("|"+test.rows, "|", "\n2023-11-05 ")
+		file, err := ReadPrices(strings.NewReader(text), Options{Location: mustLoadLocation("America/Chicago")})
+		require.NoError(t, err, text)
+		require.Equal(t, test.expected, fmt.Sprint(file.Values), text)
+		require.Equal(t, test.hasNote, strings.Contains(fmt.Sprint(file.Notes), "two meanings"), text)
+	}
+}

@@ -2,6 +2,7 @@ package series
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -50,6 +51,9 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		if valueErr != nil {
 			return result, valueErr
 		}
+		if options.MissingValue != "none" {
+			removeMissingZeros(data, values)
+		}
 		if err := removeSentinels(values, options.MissingValue); err != nil {
 			return result, fmt.Errorf("column %d: %w", column+1, err)
 		}
@@ -87,7 +91,28 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 			}
 		}
 	}
-	return result, nil
+	return result, result.checkImportSign()
+}
+
+// checkImportSign refuses imports that are all negative or zero, because some meters write consumption that way.
+func (r readings) checkImportSign() error {
+	var hasNegative bool
+	for _, source := range r.channels {
+		if source.isExport {
+			continue
+		}
+		stated := parseDirection(source.name)
+		if stated == netted || stated.isOutflow() ||
+			slices.ContainsFunc(source.values, func(value float64) bool { return value > 0 }) {
+			return nil
+		}
+		hasNegative = hasNegative || slices.ContainsFunc(source.values, func(value float64) bool { return value < 0 })
+	}
+	if !hasNegative {
+		return nil
+	}
+	return errors.New("the load has negative values and no positive one; remove the signs if they are consumption, " +
+		`or add "Net" to the column's name if they are exports`)
 }
 
 // hasImplausibleGrouping reports whether a value would be too large for a building if its point grouped thousands.

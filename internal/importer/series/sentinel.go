@@ -5,10 +5,28 @@ import (
 	"math"
 	"regexp"
 	"strconv"
+	"strings"
+
+	"zephra.example/zephra/internal/importer/table"
 )
 
 // sentinelPattern matches the numbers that loggers write for a missing value: -1, repeated digits and integer limits.
 var sentinelPattern = regexp.MustCompile(`^(-1|(-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,}|-?3276[78]|65535)$`)
+
+// qualityColumnPattern matches the normalized name of a column with the quality of a row's load.
+const qualityColumnPattern = `^(data|read|reading|value|interval|meter|load|usage|consumption|import)?` +
+	`(quality|status|flag)(flag|code)?$`
+
+// removeMissingZeros replaces by NaN each zero of values whose row in data has the quality "Missing".
+func removeMissingZeros(data table.Table, values []float64) {
+	for _, column := range findColumns(data.Header, qualityColumnPattern) {
+		for index, row := range data.Rows {
+			if values[index] == 0 && strings.EqualFold(row.GetCell(column), "missing") {
+				values[index] = math.NaN()
+			}
+		}
+	}
+}
 
 // removeSentinels replaces the number that option names by NaN. Without the option, it fails on a probable sentinel.
 func removeSentinels(values []float64, option string) error {
