@@ -52,8 +52,10 @@ type Site struct {
 	// Share is the part of Floor that a standby call can release, and ShareHeadroom the most by which it can rise
 	// beside what the Raises hold.
 	Share, ShareHeadroom units.WattHours
-	Raises               []Raise
-	Power                lease.PowerRange
+	// UnshareableCapacity is the capacity that no share can use, because the site's power cannot deliver it (E8).
+	UnshareableCapacity units.WattHours
+	Raises              []Raise
+	Power               lease.PowerRange
 	// Efficiency applies to each direction.
 	Efficiency     float64
 	Import, Export lease.MeterLimit

@@ -70,6 +70,28 @@ func (s *Site) getHeadroomBeside(raise *Raise) units.WattHours {
 	return max(s.ShareHeadroom-(raise.Target-raise.Held), 0)
 }
 
+// getHeldEnergy returns the energy above Floor that the site's raises hold now. No share can take it.
+func (s *Site) getHeldEnergy() float64 {
+	var held units.WattHours
+	for index := range s.Raises {
+		held = max(held, s.Raises[index].Held)
+	}
+	return float64(held)
+}
+
+// getRaiseDeficit returns the part of getHeldEnergy that the site has yet to charge.
+func (s *Site) getRaiseDeficit() float64 { return max(s.getHeldEnergy()-max(s.getEnergy(), 0), 0) }
+
+// reachesRaisesWithin reports whether the site can charge its getRaiseDeficit in the given time.
+func (s *Site) reachesRaisesWithin(hours float64) bool {
+	return s.getRaiseDeficit() <= s.getChargingRate()*hours
+}
+
+// getRaisedEnergy returns the floor that the cohort's raises give it at the given time, if it can charge at minPower.
+func (c *cohort) getRaisedEnergy(at fleet.UnixMilli, minPower float64) float64 {
+	return c.addFloors(limits{minPower: minPower}, &slot{start: at, end: at}, exact).minEnergy
+}
+
 // addPendingShare adds a share that the site does not hold yet.
 func (s *Site) addPendingShare(energy units.WattHours) {
 	s.Floor, s.Share, s.pending = s.Floor+energy, s.Share+energy, s.pending+energy
@@ -126,7 +148,7 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 // charge. They do so at full power (S2), which a slot that lasts beyond that time would average away.
 func (s *Supply) listRechargeEnds(now fleet.UnixMilli) (ends []fleet.UnixMilli) {
 	getEnd := func(c *cohort) fleet.UnixMilli {
-		floor := c.addFloors(limits{minPower: float64(c.Power.Min)}, &slot{start: now, end: now}, exact).forcedEnergy
+		floor := c.getRaisedEnergy(now, float64(c.Power.Min)) - float64(c.pending)
 		hours := (min(floor, c.getUsableCapacity()) - c.getEnergy()) / max(-c.computeDrain(float64(c.Power.Min), 1), 1)
 		end := now.Add(time.Duration(clamp(hours, 0, fleet.ScheduleHorizon.Hours()) * float64(time.Hour)))
 		return fleet.UnixMilli(end.GetOffset().Truncate(time.Second).Milliseconds())

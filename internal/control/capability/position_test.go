@@ -254,3 +254,16 @@ func TestRaiseThatFitsBesideAShareDisplacesNone(t *testing.T) {
 	raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: 300_000, Target: 300_000}}
 	require.Equal(t, other.Floor, newTestFleet(raised, other).Sites[1].Floor)
 }
+
+// Both sites charge equally fast, and the commitment needs 100 kWh before losses.
+func TestSiteChargesForItsRaiseBeforeAPendingCommitment(t *testing.T) {
+	for held, expectedKWh := range map[units.WattHours][]float64{0: {50, 50}, 40_000: {30, 70}, 200_000: {0, 100}} {
+		raised := newSite(100)
+		raised.Charge, raised.ShareHeadroom = raised.Floor, 200_000
+		other := raised
+		raised.Raises = []Raise{{ID: 1, Until: getHour(10), Held: held, Target: held}}
+		sites := NewSupply([]Site{raised, other}, Reserve{Pending: 90_000}).Sites
+		pendingKWh := []float64{sites[0].pending.KWh(), sites[1].pending.KWh()}
+		require.InDeltaSlice(t, expectedKWh, pendingKWh, 0.01, "a raise of %v Wh", held)
+	}
+}

@@ -97,7 +97,7 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		for index, sum := range f.listLimits(current, variant) {
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
-		refillFraction, refillShortfalls := f.divideRefill(slots, slotIndex, reaches, variant)
+		refillFraction, refillShortfalls := f.divideRefill(slots, slotIndex, bounds, reaches, variant)
 		result.refillFractions = append(result.refillFractions, refillFraction)
 		for _, added := range refillShortfalls {
 			result.shortfalls = append(result.shortfalls, added)
@@ -163,10 +163,10 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 }
 
 // divideRefill covers the refill that some sites have yet to complete at the start of a slot, given their reaches. The
-// commitment takes the free charge of every site (D1). It returns the slot's element of solution.refillFractions, and
-// what the discharge targets lose.
+// commitment takes the charge above the raises of every site, as far as its share can hold it (D1). It returns the
+// slot's element of solution.refillFractions, and what the discharge targets lose.
 func (f *Fleet) divideRefill(
-	slots []slot, slotIndex int, reaches []reach, variant assumptions,
+	slots []slot, slotIndex int, bounds []limits, reaches []reach, variant assumptions,
 ) (fraction float64, shortfalls []shortfall) {
 	current := &slots[slotIndex]
 	if !current.followsRefill {
@@ -177,16 +177,28 @@ func (f *Fleet) divideRefill(
 		targets = targets[last:]
 	}
 	for _, target := range targets {
-		var missingEnergy, freeEnergy float64
+		// unshareableEnergy is the part of freeEnergy that no share can take, and usableEnergy its part for the target.
+		var missingEnergy, freeEnergy, unshareableEnergy, usableEnergy float64
 		for index := range f.cohorts {
 			site := &f.cohorts[index]
+			energy := reaches[index].high - site.getRaisedEnergy(current.start, bounds[index].minPower)
 			if site.Region != target.Region {
-				missingEnergy += clamp(-reaches[index].high, 0, float64(site.Share))
+				missingEnergy += site.getMissingShare(reaches[index].high, energy, current)
 			}
-			freeEnergy += max(reaches[index].high, 0) * site.Efficiency
+			freeEnergy += max(energy, 0) * site.Efficiency
+			shareable := max(site.getUsableCapacity()-float64(site.UnshareableCapacity), 0)
+			unshareable := max(energy-shareable, 0) * site.Efficiency
+			unshareableEnergy += unshareable
+			if target.Region == dispatch.FleetRegion || target.Region == site.Region {
+				usableEnergy += clamp(bounds[index].maxPower*current.hours, 0, unshareable)
+			}
 		}
 		if target.Region == dispatch.FleetRegion || !current.followsCall { // The refill takes the unsold charge first.
-			unsoldEnergy := max(freeEnergy-float64(target.Power)*variant.targetFactor*current.hours, 0)
+			soldEnergy := float64(target.Power) * variant.targetFactor * current.hours
+			if soldEnergy > usableEnergy {
+				freeEnergy -= unshareableEnergy - usableEnergy
+			}
+			unsoldEnergy := max(freeEnergy-soldEnergy, 0)
 			fraction, missingEnergy = min(missingEnergy/max(unsoldEnergy, 1), 1), missingEnergy-unsoldEnergy
 		}
 		if missing := min(missingEnergy/current.hours, float64(target.Power)); missing > getTolerance(target.Power) {
@@ -194,6 +206,16 @@ func (f *Fleet) divideRefill(
 		}
 	}
 	return fraction, shortfalls
+}
+
+// getMissingShare returns what the site lacks of its share at the start of a slot, given its energy above Floor and
+// above its raises. A raise holds its energy before a share that is pending or that a call has released.
+func (s *Site) getMissingShare(aboveFloor, aboveRaises float64, current *slot) float64 {
+	unheld := s.pending
+	if current.followsCall {
+		unheld = s.Share
+	}
+	return max(clamp(-aboveFloor, 0, float64(s.Share)), min(-aboveRaises, float64(unheld)))
 }
 
 // resumeSolution returns a solution that is complete up to its last checkpoint. It takes over the leading slots that
@@ -308,9 +330,9 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 		if s.slots[index].followsRefill && site.Share > 0 { // A requirement binds only above the floor.
 			low := step.minEnergy + 1
 			// Until the refill is complete it takes what the selling region charges, so all sites must charge as early.
-			if site.pending > 0 && site.getEnergy() < 0 {
+			if site.pending > 0 && site.getEnergy() < site.getHeldEnergy() {
 				lead := site.computeDrain(-float64(site.Power.Min)*s.targetFactor, s.slots[index].saleHours)
-				low = max(low, min(lead, step.before.high))
+				low = max(low, min(max(step.minEnergy, 0)+lead, step.before.high))
 			}
 			required.low = max(required.low, min(low, required.high))
 		}

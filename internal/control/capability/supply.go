@@ -110,7 +110,9 @@ func placePending(sites []Site, pending float64) {
 	if pending <= 0 {
 		return
 	}
-	getPresent := func(site *Site) float64 { return clamp(site.getEnergy(), 0, float64(site.ShareHeadroom)) }
+	getPresent := func(site *Site) float64 {
+		return clamp(site.getEnergy()-site.getHeldEnergy(), 0, float64(site.ShareHeadroom))
+	}
 	var presentSum float64
 	for index := range sites {
 		presentSum += getPresent(&sites[index]) * sites[index].Efficiency
@@ -122,19 +124,42 @@ func placePending(sites []Site, pending float64) {
 	hours := computeChargingHours(sites, pending-presentSum)
 	for index := 0; hours > 0 && index < len(sites); index++ {
 		site := &sites[index]
-		site.addPendingShare(min(units.WattHours(site.getChargingRate()*hours), site.ShareHeadroom))
+		charged := max(site.getChargingRate()*hours-site.getRaiseDeficit(), 0)
+		site.addPendingShare(min(units.WattHours(charged), site.ShareHeadroom))
 	}
 }
 
 // computeChargingHours returns the time in which the shares of sites gain energy, after losses, or all are full.
-func computeChargingHours(sites []Site, energy float64) (hours float64) {
+// A site first charges for its raises, so each pass leaves out those that the previous result shows to add nothing.
+func computeChargingHours(sites []Site, energy float64) float64 {
+	for maxHours := math.Inf(1); ; {
+		hours, isExact := boundChargingHours(sites, energy, maxHours), true
+		for index := range sites {
+			if site := &sites[index]; site.reachesRaisesWithin(maxHours) && !site.reachesRaisesWithin(hours) {
+				isExact = false
+			}
+		}
+		if isExact {
+			return hours
+		}
+		maxHours = hours
+	}
+}
+
+// boundChargingHours returns an upper bound of computeChargingHours, in which the sites also gain the whole deficit of
+// their raises. It leaves out the sites that need more than maxHours for that.
+func boundChargingHours(sites []Site, energy, maxHours float64) (hours float64) {
 	for energy >= 1 {
 		missing, rateSum := energy, 0.0
 		for index := range sites {
 			site := &sites[index]
+			if !site.reachesRaisesWithin(maxHours) {
+				continue
+			}
 			rate, headroom := site.getChargingRate(), float64(site.ShareHeadroom)
-			missing -= min(rate*hours, headroom) * site.Efficiency
-			if rate*hours < headroom {
+			charged := rate*hours - site.getRaiseDeficit()
+			missing -= min(charged, headroom) * site.Efficiency
+			if charged < headroom {
 				rateSum += rate * site.Efficiency
 			}
 		}
@@ -194,6 +219,7 @@ func (c *cohort) addSite(site *Site) {
 	c.Floor += min(site.Floor, site.Capacity)
 	c.Charge += min(site.Charge, site.Capacity)
 	c.Share += site.Share
+	c.UnshareableCapacity += site.UnshareableCapacity
 	c.pending += site.pending
 	c.Power.Min += site.Power.Min
 	c.Power.Max += site.Power.Max

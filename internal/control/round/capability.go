@@ -134,6 +134,8 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		Load:          status.Load,
 		Outlook:       v.GetOutlook(index),
 	}
+	maxShare := max(site.Capacity-site.Floor, 0) + max(row.Granted, accounting.GetOverlap(site.Floor))
+	site.UnshareableCapacity = max(maxShare-delivery.AddLoss(delivery.ComputeReserve(maxShare)), 0)
 	if row.Service != escrow.InService {
 		if status.Charge >= present-site.Share {
 			return sites
