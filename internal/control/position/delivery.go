@@ -7,9 +7,10 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// ComputeOwnPowers is ComputeOwnParts for the power of each region.
+// ComputeOwnPowers is ComputeOwnParts for the power of each region. Log entries are applied with it, so it keeps the rule
+// of their cluster versions: a region keeps the fleet's signal while the regions without a claim run against that.
 func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
-	return ComputeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower)
+	return computeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower, true)
 }
 
 // ComputeOwnParts returns the part of each region's delivered power or energy that serves the region's own claims.
@@ -18,6 +19,10 @@ func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
 // The fleet's claims can land on any site. As far as they lack it, they get what a region delivers beyond its claims.
 // The fleet's calls and schedules then also get that of the regions' orders and signals, which they outrank (D1).
 func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T) []T {
+	return computeOwnParts(active, getDue, delivered, false)
+}
+
+func computeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T, keepsOpposedSignal bool) []T {
 	served := listDue(active, getDue)
 	fleet, regions := sumByScope[T](served, len(delivered))
 	own := make([]T, len(delivered))
@@ -38,13 +43,13 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 	if order != nil {
 		// The order itself lands only on regions without a claim, so it explains no region's shortfall.
 		requested = unclaimed + units.LimitAmount(requested-unclaimed, onTop)
-		if requested*sign <= 0 {
-			requested = 0
+		if requested*sign <= 0 && (keepsOpposedSignal || fleet.sold != 0) { // Settlement moves a call's energy itself.
+			sign = 0
 		}
 	}
-	yieldToFleet(own, delivered, func(region int) T { return regions[region].due }, requested)
-	yieldToFleet(own, delivered, func(region int) T { return regions[region].sold },
-		units.LimitAmount(fleet.due, fleet.sold))
+	yieldToFleet(own, delivered, func(region int) T { return regions[region].due }, requested, sign)
+	sold := units.LimitAmount(fleet.due, fleet.sold)
+	yieldToFleet(own, delivered, func(region int) T { return regions[region].sold }, sold, T(cmp.Compare(sold, 0)))
 	return own
 }
 
@@ -110,9 +115,10 @@ func ComputeSaleShortfalls(active []Claim, regionPower []units.Watts) []units.Wa
 	return shortfalls
 }
 
-// yieldToFleet moves each element of own toward getKept, until the rest of delivered covers fleetDue.
-func yieldToFleet[T ~int64](own, delivered []T, getKept func(region int) T, fleetDue T) {
-	sign, surpluses := T(cmp.Compare(fleetDue, 0)), make([]T, len(own))
+// yieldToFleet moves each element of own toward getKept, until the rest of delivered reaches fleetDue in the
+// direction of sign.
+func yieldToFleet[T ~int64](own, delivered []T, getKept func(region int) T, fleetDue, sign T) {
+	surpluses := make([]T, len(own))
 	for region := range own {
 		fleetDue -= delivered[region] - own[region]
 		surpluses[region] = max(sign*(own[region]-getKept(region)), 0)

@@ -95,6 +95,22 @@ func TestCallLeavesARegionsSaleWhileAFleetOrderChargesElsewhere(t *testing.T) {
 	require.Equal(t, energies{700, -1350, 1500}, metered)
 }
 
+// The first region carries the signal, because the second can only charge. The order includes the sale.
+func TestRegionsSaleGetsNoEnergyOfTheFleetsSignalWhileOtherRegionsRunAgainstIt(t *testing.T) {
+	for _, sign := range []units.Watts{1, -1} {
+		trades := []Trade{
+			newLine(KindOrder, fleetScope, sign*2400).Trade, newLine(KindSignal, fleetScope, sign*360).Trade,
+			newLine(KindSchedule, 0, sign*3000).Trade,
+		}
+		var metered energies
+		factor := units.WattHours(sign)
+		for _, line := range AttributeEnergy(trades, oneHour, energies{factor * 3360, factor * -600}) {
+			metered = append(metered, factor*sumEnergy(line.RegionEnergy))
+		}
+		require.Equal(t, energies{-600, 360, 3000}, metered, "sign %d", sign)
+	}
+}
+
 // With a trade for the whole fleet, the trades together have exactly the energy of each region.
 func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
