@@ -70,6 +70,23 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 // checkSettlement settles the center's record of the trades against the batteries' true energy. Each watt-hour under a
 // trade must go to exactly one, and a sale that was delivered must get its energy.
 func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fleet, sales []tracking.SaleOutcome) {
+	settledWh, slackWh := o.settleSales(r, tracked)
+	for _, sale := range sales {
+		if sale.DisplacedWh > 0 || o.firstFaultAt < sale.End {
+			continue
+		}
+		o.sim.counts["sale settled"]++
+		if err := sale.CheckSettlement(settledWh[sale.ID], slackWh[sale.ID]); err != nil {
+			reportViolation("settlement", "%v", err)
+		}
+	}
+}
+
+// settleSales returns each schedule's energy by ID, and what it can gain or lose by the fleet's error.
+func (o *saleObserver) settleSales(
+	r *trackingRecorder,
+	tracked *tracking.Fleet,
+) (settledWh, slackWh map[uint64]float64) {
 	leader := o.sim.findLeader()
 	now := fleet.UnixMilli(leader.control.GetPresentView().Time.UnixMilli())
 	inputs := settlement.CopyInputs(leader.control.State, now)
@@ -85,8 +102,7 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 	for _, region := range inputs.Regions {
 		regions = append(regions, r.buildScope(region))
 	}
-	// slackWh is what a schedule can gain or lose by the fleet's error.
-	settledWh, slackWh := map[uint64]float64{}, map[uint64]float64{}
+	settledWh, slackWh = map[uint64]float64{}, map[uint64]float64{}
 	for index := 1; index < len(times); index++ {
 		period := settlement.Period{Start: times[index-1], End: times[index]}
 		window := tracking.Interval{
@@ -110,15 +126,7 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 			}
 		}
 	}
-	for _, sale := range sales {
-		if sale.DisplacedWh > 0 || o.firstFaultAt < sale.End {
-			continue
-		}
-		o.sim.counts["sale settled"]++
-		if err := sale.CheckSettlement(settledWh[sale.ID], slackWh[sale.ID]); err != nil {
-			reportViolation("settlement", "%v", err)
-		}
-	}
+	return settledWh, slackWh
 }
 
 // settlePeriod returns the energy of each of trades, which all run throughout period. window is period in true time.

@@ -80,7 +80,9 @@ func TestNoSaleCountsOnTheChargeOfARaiseForAPendingCommitment(t *testing.T) {
 			startWh := r.sites[1].battery.ComputeState().ChargeWh
 			fraction, alarmTime := r.measureSale(late.Intervals[0])
 			if region != "" {
-				fraction = (startWh - r.sites[1].battery.ComputeState().ChargeWh) / float64(late.Intervals[0].GetEnergy())
+				fraction = (startWh - r.sites[1].battery.ComputeState().ChargeWh) / float64(
+					late.Intervals[0].GetEnergy(),
+				)
 			}
 			require.InDelta(t, 1, fraction, 0.01, "delivered fraction of region %q", region)
 			require.Zero(t, alarmTime)
