@@ -8,7 +8,8 @@ of 6,250 Wh.
 **Fix.** `Position.HasPromisedEnergy` covers schedules and announced calls, and the bands and estimates use it.
 
 **A regression.** A model tester found that the first version held an order at zero for calls on three later days
-(core3-8): it allowed no recharge until the last. Orders now count as running only until the end of the next call.
+(core3-8): it allowed no recharge until the last. Orders then counted as running only until the end of the next call, which
+[was too short](core17-8-order-spends-a-second-announced-call.md).
 
 **Test.** `TestOrderLeavesTheEnergyOfAnAnnouncedCall`, `TestOrderLeavesOnlyTheEnergyOfTheNextOfDailyCalls`.
 

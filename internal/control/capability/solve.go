@@ -322,11 +322,17 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 		}
 		steps = append(steps, step)
 	}
-	required := reach{math.Inf(-1), site.getUsableCapacity()}
+	required, precedesCall := reach{math.Inf(-1), site.getUsableCapacity()}, false
 	for index := len(steps) - 1; index >= 0; index-- {
 		step := &steps[index]
 		step.required = reach{clamp(required.low, step.minEnergy, math.MaxFloat64), max(required.high, step.minEnergy)}
+		laterLow := required.low
 		required = site.computeRequiredBefore(step, s.slots[index].hours, 1)
+		if precedesCall && s.slots[index].followsCall && step.hasTarget && step.power == 0 && laterLow <= 0 {
+			// A site that rests below its floor regains nothing, so it keeps the rest of its share for the later call.
+			required.low = max(required.low, min(laterLow, step.before.high))
+		}
+		precedesCall = precedesCall || s.slots[index].hasClaim(position.KindCall)
 		if s.slots[index].followsRefill && site.Share > 0 { // A requirement binds only above the floor.
 			low := step.minEnergy + 1
 			// Until the refill is complete it takes what the selling region charges, so all sites must charge as early.

@@ -98,12 +98,14 @@ func (p Position) GetPlanned() Position {
 // HasPromisedEnergy reports whether a schedule or an announced call has energy that no order may take (D1).
 func (p Position) HasPromisedEnergy() bool { return p.Has(KindSchedule) || p.findNextCallEnd() != 0 }
 
-// findNextCallEnd returns the end of the next announced call and of those that follow it without a gap, or 0. An active
-// call suspends the other claims itself, and a later one follows a refill, so neither depends on the present charge.
+// findNextCallEnd returns the end of the next announced call and of each that starts before the refill of one of those
+// is due, or 0. An active call suspends the other claims itself, and a later one follows a refill, so neither depends
+// on the present charge.
 func (p Position) findNextCallEnd() (end units.UnixMilli) {
+	var refilledAt units.UnixMilli
 	for _, claim := range p.Claims {
-		if claim.Kind == KindCall && claim.Start > p.Time && (end == 0 || claim.Start <= end) {
-			end = max(end, claim.End)
+		if claim.Kind == KindCall && claim.Start > p.Time && (end == 0 || claim.Start <= refilledAt) {
+			end, refilledAt = max(end, claim.End), max(refilledAt, claim.End.Add(claim.RefillTime))
 		}
 	}
 	return end

@@ -419,3 +419,33 @@ func TestRevokedSitePutsASaleAtRiskBeforeItsConnectionCloses(t *testing.T) {
 	require.True(t, m.State.Credentials.Get(0).IsRevoked)
 	require.Len(t, m.readCapability().ListRisks(), 1)
 }
+
+// The order's target keeps the sites from recharging between the calls, which together exceed the commitment.
+func TestOrderLeavesTheEnergyOfACallThatPrecedesTheRefillOfAnother(t *testing.T) {
+	m := newTightModel(70 * units.KilowattHour)
+	first, power := m.getTime().Wall.Add(20*time.Minute), 600*units.Kilowatt
+	second := first.Add(time.Hour)
+	for _, start := range []time.Time{first, second} {
+		m.placeCall(
+			fleet.CallRequest{Power: power, Duration: 30 * time.Minute, Start: fleet.UnixMilli(start.UnixMilli())},
+		)
+	}
+	m.placeOrder(power)
+	ordered := m.runUntil(first, func() {})
+	m.runUntil(second, func() {})
+	called := m.runUntil(second.Add(30*time.Minute), func() {})
+	require.GreaterOrEqual(t, called.KWh(), 0.995*power.For(30*time.Minute).KWh(), "energy during the second call")
+	require.Greater(t, ordered, 50*units.KilowattHour, "the order gets the rest")
+}
+
+// Each call starts before the previous one's deadline, but the refills restore the commitment for all later ones.
+func TestOrderRunsBesideASeriesOfCallsThatRefillsCover(t *testing.T) {
+	m := newTightModel(70 * units.KilowattHour)
+	for index := range time.Duration(8) {
+		start := fleet.UnixMilli(m.getTime().Wall.Add((index + 1) * 10 * time.Hour).UnixMilli())
+		m.placeCall(fleet.CallRequest{Power: 280 * units.Kilowatt, Duration: 30 * time.Minute, Start: start})
+	}
+	m.placeOrder(600 * units.Kilowatt)
+	m.runFor(2 * time.Second)
+	m.assertPowerFor(t, 600*units.Kilowatt, 20*time.Minute)
+}
