@@ -120,3 +120,26 @@ func TestKnownIssueAnnouncedCallIsForecastShortWhileSitesChargeForIt(t *testing.
 		require.Zero(t, shortfall, "forecast shortfall")
 	})
 }
+
+func TestKnownIssueRestoredSharesRetakeTheReleasedEnergyOfACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.restoreDuringCall()
+	m.runFor(time.Minute)
+	require.NotNil(t, m.State.Calls.GetActive())
+	power := m.sumPower((*modelSite).getPower)
+	expectedfailure.Run(t, "power of the call", func(t require.TestingT) {
+		require.InEpsilon(t, (callTestPower / 2).KW(), power.KW(), 0.02, "power of the call")
+	})
+}
+
+func TestKnownIssueRestoredCallThatIsDeliveredHasAShortfall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	m.restoreDuringCall()
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(callTestCommitment)})
+	m.runFor(5 * time.Second)
+	forecast := m.GetView(m.getTime()).ForecastCalls()[m.State.Calls.GetActive().ID]
+	m.assertDischarge(t, callTestDuration/2-time.Minute, callTestPower/2)
+	expectedfailure.Run(t, "forecast shortfall", func(t require.TestingT) {
+		require.Less(t, forecast.Shortfall, (callTestPower / 2).For(time.Minute), "forecast shortfall")
+	})
+}

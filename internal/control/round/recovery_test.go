@@ -345,20 +345,28 @@ func TestLostRaiseKeepsItsOwnEndBesideSavedOnes(t *testing.T) {
 	}
 }
 
-func TestNoSiteChargesAfterARestoreDuringACall(t *testing.T) {
-	m := newCallModel(t, escrow.ContingencyNone)
+// restoreDuringCall runs half of a call, and then restores a backup in which that call is only announced. It returns
+// the lost ledger.
+func (m *energyModel) restoreDuringCall() escrow.Ledger {
 	start := fleet.UnixMilli(m.getTime().Wall.Add(10 * time.Second).UnixMilli())
 	m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration, Start: start})
 	backup := m.State.Clone()
 	m.runFor(callTestDuration / 2)
 	for index := range units.SiteIndex(len(m.sites)) {
 		m.sites[index].status.InheritedFloors = m.State.GetFloors(index)
+		m.sendStatus(index)
 	}
 	lost := m.State.Ledger.Clone()
 	backup.StartEpoch(backup.Version.Epoch + 1)
 	m.Restore(backup, m.now)
 	m.StartLeading(1, 2, m.now)
 	m.runFor(20 * time.Second)
+	return lost
+}
+
+func TestNoSiteChargesAfterARestoreDuringACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	lost := m.restoreDuringCall()
 	require.NotNil(t, m.State.Calls.GetActive())
 	require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "power during the call")
 	for index, row := range lost.Rows {
