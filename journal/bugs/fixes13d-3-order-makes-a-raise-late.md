@@ -15,10 +15,12 @@
   small headrooms, and nothing charged for a failed battery. That part is undone: `TestLostShareIsReplacedBesideADrain`.
 - **Open beside a pending commitment.** The floor waits until that is complete:
   `TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment`.
-- **Beside a met contingency (fixes14a-2), fixed.** The allocator keeps a contingency that is met, so the share waited for a
-  replacement, but only a missing commitment charged against orders. `ComputeReplacementDeficit` now counts too, for
-  the bounds that charging can keep. Orders and sales yield meanwhile, as they do for the commitment. The test is
-  `TestOrderYieldsToTheChargeThatKeepsAContingencyBesideARaisedFloor`, and the tester's script passes on real processes.
-- **Rejected attempt.** E3 lets such a share respect only the commitment, and doing so in `lowerToCapacity` also gave the floor
-  its room. But it gave up a contingency for an order, and lowered the displaced part below the site's limit, which the ledger
-  rejects.
+- **Beside a met contingency (fixes14a-2, fixes18a-2 and 4), fixed.** The allocator kept a contingency that was met, so the share
+  waited for a replacement. An order, an import limit or a failed battery could prevent that for good. After 30 s, the part that
+  does not fit is now lowered against the commitment alone, as E3 allows.
+- **Cost.** The contingency is then unmet, with its alarm, until the sites have charged it again.
+- **Tests.** `TestRaisedFloorUsesAContingencyThatFreeChargeCannotKeep` and `TestRaisedFloorDoesNotWaitForAFailedBattery`. The
+  testers' scripts pass on real processes.
+- **Failed attempts.** Lowering all of the displaced part went below the site's limit, which the ledger rejects. Charging against
+  orders for the replacement (a3c3ca06) kept the contingency, but took the power of accepted sales (`market` 576 and 937), charged
+  the whole target of a later raise first (fixes18a-1), and never ended at sites that could not charge.

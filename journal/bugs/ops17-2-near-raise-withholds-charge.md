@@ -6,6 +6,9 @@
   for the capacity, but it also hid the charge below that target.
 - **Fix.** While the active commitment, an urgent refill or an overdue raise is not confirmed, that charge is part of the site's
   `Buffer`, which only the commitment takes. The share still leaves room for the target.
+- **The same mistake with capacity (fixes18a-3).** A failed battery counted toward the capacity beside the raise, so full
+  batteries left room for it during a deficit. They no longer do if the working ones have no other room:
+  `TestLostShareIsReplacedFromTheCapacityOfANearRaise`.
 - **Rejected.** Counting it as `Present` would let the contingency take it too, and the raise would then charge that against orders.
 - **Cost.** The raise has to charge the taken energy again, and so can override orders earlier.
 - **Tests.** `TestLostShareIsReplacedFromTheChargeOfANearRaise` and `TestRefillMeetsItsDeadlineBeforeANearRaise`. Both of the

@@ -52,7 +52,7 @@ var alarmRules = []alarmRule{
 			ledger.GetPossibleDeficit()-ledger.GetDeficit())
 	}},
 	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the fleet reserve, "+
+		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
 			"so charging takes precedence over orders", view.GetUncoveredCommitment())
 	}},
 	{name: "standby_call_short", severity: "critical", findSubjects: findShortCalls},

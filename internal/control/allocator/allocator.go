@@ -30,6 +30,9 @@ type Site struct {
 	// Displaced is the part of Confirmed whose charge a raised base or a sale needs. It moves if it can, and
 	// otherwise the site charges for its base.
 	Displaced units.WattHours
+	// OverdueExcess is the part of Confirmed that does not fit beside a pending base, once the wait for its replacement
+	// has timed out. Its lowering respects only the commitment (E3).
+	OverdueExcess units.WattHours
 	// Present is the share that the present charge could confirm at once, without Buffer.
 	Present units.WattHours
 	// Claimed is the part of Present that orders and demand limits need. They outrank restoring a contingency (D1).

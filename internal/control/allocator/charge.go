@@ -42,38 +42,6 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 	return effects
 }
 
-// ComputeReplacementDeficit returns the charge that is missing to replace the shares that their sites must give up. It
-// counts only the bounds of the contingency that Confirmed meets and that charging can keep, because only those delay
-// the lowering (E3).
-func ComputeReplacementDeficit(sites []Site, r Requirement) (deficit units.WattHours) {
-	confirmed := make(regionSums, r.RegionCount)
-	present, charged := make(regionSums, r.RegionCount), make(regionSums, r.RegionCount)
-	for index := range sites {
-		site := &sites[index]
-		switch site.State {
-		case Excluded:
-			continue
-		case Frozen:
-			present[site.Region] += site.Granted
-			charged[site.Region] += site.Granted
-		case Active:
-			present[site.Region] += site.getCeilingBeside(0)
-			charged[site.Region] += site.getChargedCeiling()
-		}
-		confirmed[site.Region] += site.Confirmed
-	}
-	confirmedTotal, presentTotal, chargedTotal := confirmed.computeTotal(), present.computeTotal(), charged.computeTotal()
-	if r.Total > r.Commitment && min(confirmedTotal, chargedTotal) >= r.Total {
-		deficit = r.Total - presentTotal
-	}
-	for region := range confirmed {
-		if min(confirmedTotal-confirmed[region], chargedTotal-charged[region]) >= r.OutsideRegion {
-			deficit = max(deficit, r.OutsideRegion-(presentTotal-present[region]))
-		}
-	}
-	return max(deficit, 0)
-}
-
 // LacksChargeForFrozenShares reports whether the commitment would take sold charge if all Frozen sites expired.
 // getSold replaces Site.Sold, which is only an upper bound.
 func LacksChargeForFrozenShares(sites []Site, r Requirement, getSold func(units.SiteIndex) units.WattHours) bool {

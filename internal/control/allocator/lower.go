@@ -9,7 +9,7 @@ import "zephra.example/zephra/internal/protocol/units"
 // hold, or would have to charge for (D1).
 //
 // No subset of the result takes the sum of Confirmed below r.Commitment or gives up a bound of r that
-// was met and is within capacity. The result is empty while that sum is below r.Commitment (E3).
+// was met and is within capacity, except for an OverdueExcess. The result is empty while that sum is below r.Commitment (E3).
 func PlanLowerings(sites []Site, r Requirement, rebalancing bool) []Change {
 	confirmed := make(regionSums, r.RegionCount)
 	var unheldIndexes []int
@@ -55,6 +55,9 @@ func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
 		if loss == 0 || !l.breaksBound(confirmed, capacity, site.Region, loss) {
 			confirmed[site.Region] -= loss
 			l.grants[index] = min(site.Granted, site.getConfirmableCeiling())
+		} else if excess := site.OverdueExcess; excess > 0 && confirmed.computeTotal()-excess >= l.requirement.Commitment {
+			confirmed[site.Region] -= excess
+			l.grants[index] = site.Confirmed - excess
 		}
 	}
 }

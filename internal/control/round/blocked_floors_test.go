@@ -51,19 +51,30 @@ func TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment(t *testing.T)
 	})
 }
 
-func TestOrderYieldsToTheChargeThatKeepsAContingencyBesideARaisedFloor(t *testing.T) {
+func TestRaisedFloorUsesAContingencyThatFreeChargeCannotKeep(t *testing.T) {
 	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
 	m.placeOrder(0)
 	for index := range m.sites {
 		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel)
 	}
 	m.runFor(5 * time.Second)
-	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
 	reserve := m.raiseFullSite()
-	for range 3600 {
+	m.runFor(replacementTimeout - 5*time.Second)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall(), "shortfall before the timeout")
+	for range 30 {
 		m.runFor(time.Second)
-		require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+		require.Zero(t, m.GetView(m.getTime()).GetUncoveredCommitment(), "charge against the order")
+		require.Zero(t, m.State.Ledger.GetDeficit())
 	}
 	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
-	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
+}
+
+func TestRaisedFloorDoesNotWaitForAFailedBattery(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{2, 2, 1}, 0, 0.9, 0.9, 100 * units.KilowattHour})
+	m.sites[4].failBattery()
+	m.runFor(time.Minute)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	reserve := m.raiseFullSite()
+	m.runFor(5 * time.Minute)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
 }

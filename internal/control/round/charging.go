@@ -44,28 +44,18 @@ func (v *View) getUrgentCommitment() units.WattHours {
 }
 
 // GetUncoveredCommitment returns the part of getUrgentCommitment that the unexpired sites cannot hold without charging.
-// While a floor waits for its share to move, it is at least the charge that this move lacks. Only that deficit charges
-// against orders (D1), never against a call.
+// Only that deficit charges against orders (D1), never against a call.
 func (v *View) GetUncoveredCommitment() units.WattHours {
 	deficit := v.getUrgentCommitment()
-	if v.State.Calls.GetActive() != nil {
+	if v.State.Calls.GetActive() != nil || v.State.Ledger.Confirmed >= deficit && !v.hasFloorBlockedByShare() {
 		return 0
 	}
-	isFloorBlocked := v.hasFloorBlockedByShare()
-	if v.State.Ledger.Confirmed >= deficit && !isFloorBlocked {
-		return 0
-	}
-	var sites []allocator.Site
 	yield, rampTime := v.getRaiseYield(), v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
 		site := v.describeShare(index, yield, rampTime)
 		deficit -= site.GetCoverage()
-		if isFloorBlocked {
-			v.markDisplacedShare(index, &site)
-			sites = append(sites, site)
-		}
 	}
-	return max(deficit, allocator.ComputeReplacementDeficit(sites, v.getRequirement()))
+	return max(deficit, 0)
 }
 
 // hasFloorBlockedByShare reports whether a pending base waits for its site's share to move, and that move is possible.

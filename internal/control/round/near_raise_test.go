@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -43,4 +44,14 @@ func TestRefillMeetsItsDeadlineBeforeANearRaise(t *testing.T) {
 	})
 	m.runFor(26 * time.Minute)
 	require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment)
+}
+
+func TestLostShareIsReplacedFromTheCapacityOfANearRaise(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.99, 0.99, 250 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.runFor(10 * time.Second)
+	m.startNearRaise(t)
+	m.sites[0].failBattery()
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.State.Ledger.GetDeficit())
 }

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // shareMoveTimeout is the longest time for which a raise waits for its sites' shares to move.
 const shareMoveTimeout = 1500 * time.Millisecond
+
+// replacementTimeout is the longest time for which a contingency keeps a pending floor from its capacity.
+const replacementTimeout = 30 * time.Second
 
 // waitingRaise is a request whose reserves fit into their sites' charge, but not beside their shares. If it were saved
 // first, those sites would recharge until the shares have moved. A cut could then lose the acknowledgement of the start
@@ -100,6 +104,25 @@ func (l *leader) displaceWaitingShares(sites []allocator.Site) {
 				site.Present = min(site.Present, ceiling)
 				site.Buffer = min(site.Buffer, ceiling-site.Present)
 			}
+		}
+	}
+}
+
+// markOverdueExcess lets the shares that have kept floors pending for replacementTimeout use the contingency (E3).
+func (l *leader) markOverdueExcess(view *View, sites []allocator.Site) {
+	state, ledger := &l.allocation, &l.State.Ledger
+	if !view.hasFloorBlockedByShare() {
+		state.floorBlockedAt = 0
+		return
+	}
+	state.floorBlockedAt = cmp.Or(state.floorBlockedAt, view.Now)
+	if view.Now.Sub(state.floorBlockedAt) < replacementTimeout {
+		return
+	}
+	for index := range sites {
+		if row := &ledger.Rows[index]; row.HasPendingBase() && row.FloorsExceedCapacity(ledger.Policy.Accounting) {
+			limit := row.Delivery.ComputeReserve(max(row.GetShareLimit(ledger.Policy.Accounting), 0))
+			sites[index].OverdueExcess = max(sites[index].Confirmed-limit, 0)
 		}
 	}
 }

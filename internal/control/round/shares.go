@@ -50,8 +50,8 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
 			site.Limit = max(site.Limit, site.Confirmed)
-		} else {
-			view.markDisplacedShare(index, &site)
+		} else if site.State == allocator.Active {
+			site.Displaced = min(view.computeDisplacedShare(index), site.Confirmed)
 		}
 		if site.State == allocator.Excluded && awaitsSites {
 			// The site still enforces its share, so the first sites to return need not replace it.
@@ -73,12 +73,6 @@ func (v *View) getRequirement() allocator.Requirement {
 	}
 	requirement.Total, requirement.OutsideRegion = ledger.Policy.GetRequirement()
 	return requirement
-}
-
-func (v *View) markDisplacedShare(index units.SiteIndex, site *allocator.Site) {
-	if site.State == allocator.Active {
-		site.Displaced = min(v.computeDisplacedShare(index), site.Confirmed)
-	}
 }
 
 // computeDisplacedShare returns the part of a site's confirmed share, after losses, that its present charge cannot hold
@@ -106,15 +100,25 @@ const (
 
 // getRaiseYield returns yieldNothing unless the commitment fits beside the targets of the temporary raises. A later
 // change can take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for
-// them. A deficit needs the charge at once, whereas the raise has the time to charge again (D1).
+// them. A deficit needs the charge at once, whereas the raise has the time to charge again (D1). It also needs the
+// capacity if the working batteries have no other.
 func (v *View) getRaiseYield() raiseYield {
 	switch ledger := &v.State.Ledger; {
 	case len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment:
 		return yieldNothing
-	case ledger.Confirmed < v.getUrgentCommitment():
-		return yieldCapacity
+	case ledger.Confirmed >= v.getUrgentCommitment():
+		return yieldCapacityAndCharge
 	}
-	return yieldCapacityAndCharge
+	var workingCapacity units.WattHours
+	for index := range units.SiteIndex(len(v.Records)) {
+		if v.State.Ledger.Rows[index].Counted && v.canHoldShare(index) {
+			workingCapacity += v.describeShare(index, yieldCapacity, 0).Limit
+		}
+	}
+	if workingCapacity < v.getUrgentCommitment() {
+		return yieldNothing
+	}
+	return yieldCapacity
 }
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
