@@ -78,3 +78,25 @@ func TestOrderStopsAtTheStackedFloorOfADeferredSite(t *testing.T) {
 		require.Less(t, surplusWh, float64(25*units.KilowattHour), "charge above the stacked floor")
 	})
 }
+
+// The site does not enforce its stacked floor, and follows the order until its lease ends. The cut starts when the
+// order has spent all but 1 kWh above that floor, or else when the leader has stopped the site.
+func TestOrderStopsAtTheStackedFloorOfADeferredSiteInACut(t *testing.T) {
+	measureOrderBesideAPendingStackedFloor(t, true, func(r *marketRun) {
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Kilowatt, Duration: time.Hour}})
+		battery := r.sites[0].battery
+		getSurplusWh := func() float64 {
+			ledger := &r.findLeader().control.GetPresentView().State.Ledger
+			require.True(t, ledger.DefersAccounting(0))
+			return battery.ComputeState().ChargeWh - float64(ledger.Rows[0].GetFloors(lease.Stacked).Total())
+		}
+		r.runFor(5 * time.Second)
+		require.Greater(t, battery.ComputeState().Power, 400*units.Kilowatt, "power for the order")
+		for getSurplusWh() > float64(units.KilowattHour) && battery.ComputeState().Power > 10*units.Kilowatt {
+			r.runFor(time.Second)
+		}
+		(&deliveryRun{simulation: r.simulation, affected: r.sites[:1]}).cutBothWays()
+		r.runFor(lease.Duration)
+		require.Positive(t, getSurplusWh(), "charge above the stacked floor")
+	})
+}
