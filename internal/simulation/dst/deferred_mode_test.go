@@ -100,3 +100,31 @@ func TestOrderStopsAtTheStackedFloorOfADeferredSiteInACut(t *testing.T) {
 		require.Positive(t, getSurplusWh(), "charge above the stacked floor")
 	})
 }
+
+// The call's release lowers each stacked floor from 800 kWh to 500 kWh, which is below the site's charge. The deferral must
+// continue, because only 105 kWh of each release of 300 kWh lie above that floor.
+func TestCallKeepsItsReleaseAtSitesAboveTheirLoweredStackedFloors(t *testing.T) {
+	call := fleet.CallRequest{Power: 2700 * units.Kilowatt, Duration: 20 * time.Minute}
+	var metered units.WattHours
+	runSaleScript(t, 3, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
+		var reserves []fleet.ReserveUpdate
+		for _, h := range r.sites {
+			reserve := &fleet.Amount{Energy: 200 * units.KilowattHour}
+			reserves = append(reserves, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
+			h.injectBatteryEvent(
+				siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: 605 * units.KilowattHour})
+		}
+		r.submitChange(fleet.Change{SetReserves: reserves})
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Accounting: new(lease.Overlapping), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}})
+		r.runFor(10 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(1800 * units.KilowattHour)}})
+		r.runFor(20 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(lease.Stacked)}})
+		r.runFor(2 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: new(call)})
+		metered = r.meterFor(call.Duration)
+	})
+	require.InEpsilon(t, call.Power.For(call.Duration).KWh(), metered.KWh(), 0.01, "energy of the call")
+}
