@@ -16,5 +16,5 @@ the charge above its stacked floor.
 **Tests.** `TestOrderSellsNoChargeOfADeferredStackedFloor`, `TestOrderRunsAtOtherSitesBesideADeferredStackedFloor`.
 
 **Cost.** The tracking check reads a site's floor from its envelope, so it can report an order that only that charge would meet.
-That stays open, with `TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor`. A fix would be a new excuse in the check,
-and none was tried.
+That stays open, with `TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor`. [Four attempts](seed-causes-attempts.md#a-deferred-change-to-stacked)
+in the center left that test failing.

@@ -38,7 +38,7 @@ Of the `minute` seeds 1 to 3,000, two fail, and neither breaks a safety rule. 23
 | `market` 30360 | [A call ends beside another in an outage](call-ends-beside-another-in-an-outage.md). Fixed. | `TestCallKeepsItsEnergyIfAnotherEndsInAnOutage` |
 | `market` 32384 | A silent site's lease ends in a later outage. The leader knew the time, but makes up for it only 1 s ahead. | `TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced` |
 | `minute` 764 | A call runs on and suspends a region's charge. The fleet's order then steers that region, as D4 and D5 say, but the check expects it to rest. I added no excuse. | `TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends` |
-| `minute` 32, at a later commit | A call lacks energy, and then gets an excess when a charging site's lease ends in an outage. It still catches up with all of the lack, at 6% more power. A credit for every excess would also offset later shortfalls, so I left it. The seed has since drifted. | `TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage` |
+| `minute` 32, at a later commit | A call lacks energy, and then gets an excess when a charging site's lease ends in an outage. It still catches up with all of the lack, at 6% more power. A credit for every excess would also offset later shortfalls, so I left it. [Two later attempts](seed-causes-attempts.md#a-catch-up-despite-an-excess) failed. The seed has since drifted. | `TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage` |
 | `minute` 1362 | A silent site's recharge should end just after a control step, and runs about 0.1 s longer. The battery charges in a minute, so it overshoots, and spends that on its demand limit for 4 s. It had stated that it would rest. [Fixed](seed-1362-recharge-overshoots-a-demand-limit.md). | `TestSilentSiteRestsAfterARechargeBesideItsDemandLimit` |
 | `minute` 3812 | [A demand limit takes a call's energy](demand-limit-takes-a-call.md). | See there |
 | `minute` 3272, 4287 | They pass at fb1db335, perhaps by drift. Not traced. | None |
@@ -61,13 +61,13 @@ site's true power beside the power at which the leader counted it. All but 1799 
 | Seeds | Cause | State | Test |
 | --- | --- | --- | --- |
 | 4917, 6822, 7004, 8623, 9733, 10514, 11083 | A call does not count sites that fell silent before it, as D3 says. They were only cut off, so their discharge comes on top. In 9733 that is a discharge for a demand limit, which outlasts the lease. | No fix is possible: a frozen controller sends the same messages, and the call would then be short. | `TestKnownIssueCallGetsTooMuchBesideSitesThatWereCutOffBeforeIt` |
-| 7171, 7768, 10619, 12604, 12701, 13528, 13691 | A call has deferred a change to `stacked`. [Such a site trades](deferred-site-serves-no-order.md) only the charge above its stacked floor, less a minute of rated power, and these batteries hold at most 90 s. The check expects the order to get all charge above the envelope's floor. | Open. The site does not enforce that floor, so a smaller margin could sell it in a cut. | `TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor` |
+| 7171, 7768, 10619, 12604, 12701, 13528, 13691 | A call has deferred a change to `stacked`. [Such a site trades](deferred-site-serves-no-order.md) only the charge above its stacked floor, less a minute of rated power, and these batteries hold at most 90 s. The check expects the order to get all charge above the envelope's floor. | Open, after [four attempts](seed-causes-attempts.md#a-deferred-change-to-stacked) | `TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor` |
 | 11886, 11908 | Trades stop so that shares can take back a call's release (D5). The check sums all free charge, also where no share can take it. | The check's error | `TestKnownIssueCheckExpectsAnOrderToSpendAReturnableRelease` |
 | 1799, 6143 | Timetables make up for a silent site's stated change only 1 s ahead. In 1799 a lease ends while the other sites are cut off. In 6143 a recharge ends in an outage, and the check takes the excess for a call that runs on. | Open. See the failed attempt for 32384. | `TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced` |
 | 8460 | A returning site is cut off again between its lease and its first setpoints. The check expects its timetable to hold a later change of target. | The check's error | `TestKnownIssueCheckExpectsATimetableWithTheFirstLease` |
 | 3124 | [A restarted controller gets its predecessor's power](seed-3124-restart-gets-stated-power.md) for a round trip, and a call catches up for that. | Open, after two attempts | `TestKnownIssueRestartedControllerGetsThePowerThatItsPredecessorStated` |
-| 6985 | A region's order exceeds the fleet's for 1.4 s. The check credits that to a call, but the center credits no excess, and goes on catching up. | Open, for the same reason as seed 32 | `TestKnownIssueCallCatchesUpDespiteAnExcessOfARegion` |
-| 7430 | A site at its floor charges for an order, and its acknowledgement is lost. The leader restates zero and the demand limit, on which the site spends that charge for 4 s. | Open. Keeping the limit overridden would leave the client's peaks uncovered for the whole silence. | `TestKnownIssueChargeFromAnUnacknowledgedOrderIsSpentOnADemandLimit` |
+| 6985 | A region's order exceeds the fleet's for 1.4 s. The check credits that to a call, but the center credits no excess, and goes on catching up. | Open, after [two attempts](seed-causes-attempts.md#a-catch-up-despite-an-excess) | `TestKnownIssueCallCatchesUpDespiteAnExcessOfARegion` |
+| 7430 | A site at its floor charges for an order, and its acknowledgement is lost. The leader restates zero and the demand limit, on which the site spends that charge for 4 s. | Open, after [three attempts](seed-causes-attempts.md#an-unacknowledged-charge-beside-a-demand-limit) | `TestKnownIssueChargeFromAnUnacknowledgedOrderIsSpentOnADemandLimit` |
 | 9388 | No site can hear of a second call. One follows its timetable from the first call's end to its region's charge, and the check expects it to discharge. | The check's error | `TestKnownIssueCheckRejectsTheTimetableOfASiteThatMissesASecondCall` |
 
 Seed 2374 could not be traced. The commit at which it failed was not recorded, and it passes at 9a195b37, 199a8400, 9587f920,
