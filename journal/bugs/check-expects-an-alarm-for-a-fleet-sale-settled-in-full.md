@@ -10,5 +10,6 @@
   fleet lacks it. The check (`addSaleSample`) lets it carry any power up to that purchase, and gives the excess to the fleet's sale.
   `zephra verify` uses the same check.
 - **Test.** `TestKnownIssueCheckExpectsAnAlarmForAFleetSaleThatIsSettledInFull` asserts the settlement and the alarm, and expects the
-  check to fail. It was not run on real processes.
+  check to fail. It was not run on real processes. It replaces a test that demanded the alarm. A second model reviewed that, and
+  found that the earlier test's own sales are also settled in full for the fleet.
 - **The check is unchanged.** A correct one would move that energy to the region's sale, which needs a review by a second model.
