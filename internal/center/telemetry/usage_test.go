@@ -229,3 +229,11 @@ func TestKnownIssueBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsSold(t *testing
 		require.EqualValues(t, 6_000, energy, "exported energy")
 	})
 }
+
+// The totals do not locate discharge without samples, so setIslands leaves a tenth of the sampled sale to the grid.
+func TestKnownIssueBlackoutInAGapAddsToASaleOfItsInterval(t *testing.T) {
+	energy := openStoreWithBlackoutInGap(t, [2]int64{40, 100}, [2]int64{51, 89}).sumGridEnergy(allTime)
+	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
+		require.InDelta(t, 6_000, energy, 200, "exported energy")
+	})
+}

@@ -71,8 +71,12 @@ func (s Site) markDiscarded(times []int64, values []telemetry.MeterValue) {
 // between two readings. The device's values were then stale, so that energy may be from before the value's time.
 func (s Site) markStale(values []telemetry.MeterValue) {
 	for index := range values {
-		if value := &values[index]; value.IsKnown && value.Unsampled.MinPower > s.RatedPower {
+		switch value := &values[index]; {
+		case value.Unsampled.MinPower <= s.RatedPower:
+		case value.IsKnown:
 			value.IsKnown, value.Gap = false, value.Unsampled.MeterGap
+		case value.Gap.Energy > 0:
+			value.Gap.Energy += value.Unsampled.Energy
 		}
 	}
 }

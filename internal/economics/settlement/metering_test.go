@@ -307,3 +307,15 @@ func TestRegionalTradeIsIncompleteWhileAFleetTradeLacksReadings(t *testing.T) {
 		requireStatus(client.SettlementComplete)
 	}
 }
+
+func TestUnsampledUpdateAddsToTheUncertaintyOfALag(t *testing.T) {
+	f := newFixture(t)
+	f.editValue = func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 0 && at == tradeStart.Add(time.Hour) {
+			value.IsKnown, value.Gap.Energy = false, 3
+			value.Unsampled.MinPower, value.Unsampled.Energy = 1, 400
+		}
+	}
+	f.recordIntervals()
+	require.EqualValues(t, 403, f.listRows()["order-1"].Uncertainty)
+}

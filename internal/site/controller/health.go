@@ -21,6 +21,9 @@ func (r *regulator) sampleDevice(now Time) {
 	sample, err := r.device.ReadSample()
 	if err != nil {
 		sample = device.Sample{Faults: sample.Faults}
+		if r.tracker.isSettling && r.rechargePower > 0 && r.getExpectedPower(now.Instant) < 0 {
+			r.power = r.expectedPower // The device has accepted a recharge that its samples have yet to show.
+		}
 		if r.hasUnobservedRecharge(now.Instant, sample.Faults) {
 			sample.Power = max(r.power, r.chargePower)
 		}

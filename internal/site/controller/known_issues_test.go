@@ -56,3 +56,18 @@ func TestKnownIssueUnreachableInverterThatHasStoppedCountsAsRecharging(t *testin
 		require.Zero(t, f.getStatus().Power, "reported power")
 	})
 }
+
+// The inverter states its charge in steps that exceed the energy of the blackout.
+func TestKnownIssueBlackoutWithinAnOutageIsNotFlaggedIfTheChargeHidesIt(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.runOutage(0, 45*time.Second)
+	modifySample := f.battery.modifySample
+	f.backupEnergy, f.battery.modifySample = 1_000, func(s *device.Sample) {
+		modifySample(s)
+		s.Charge += f.backupEnergy
+	}
+	f.renewLease(0, 0, 10*time.Second)
+	expectedfailure.Run(t, "islanded readings", func(t require.TestingT) {
+		require.Equal(t, 1, f.countIslandedReadings(), "islanded readings")
+	})
+}

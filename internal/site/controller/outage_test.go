@@ -196,3 +196,13 @@ func TestBlackoutWithinAnOutageFlagsTheNextReading(t *testing.T) {
 	f.renewLease(0, 0, 10*time.Second)
 	require.Equal(t, 1, f.countIslandedReadings())
 }
+
+func TestRechargeThatNoSampleHasShownIsStatedInAnOutage(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.battery.modifySample = func(s *device.Sample) { s.Power = 0 }
+	f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
+	f.advanceTime(100 * time.Millisecond)
+	require.Negative(t, f.getTruePower())
+	f.runOutage(2*testFloor, 30*time.Second)
+	assertEqual(t, "Power", f.getStatus().Power, f.getTruePower())
+}
