@@ -27,3 +27,17 @@ func TestOverdueExcessRespectsOnlyTheCommitment(t *testing.T) {
 	requirement.Commitment++
 	require.Empty(t, PlanLowerings(sites, requirement, false))
 }
+
+func TestShareThatAFloorDisplacesTakesSoldChargeOnlyForTheCommitment(t *testing.T) {
+	requirement := Requirement{RegionCount: 1, Commitment: 1300, Total: 1600}
+	sites := []Site{
+		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 500, Present: 500, FloorsExceedCapacity: true},
+		{
+			State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 2000, Present: 1200, Claimed: 400, Sold: 400,
+			CanIncrease: true,
+		},
+	}
+	require.Empty(t, PlanIncreases(sites, requirement, false))
+	requirement.Commitment = 1400
+	require.Equal(t, []Change{{Site: 1, Share: 900}}, PlanIncreases(sites, requirement, false))
+}

@@ -32,31 +32,27 @@ func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 }
 
 // replaceUnheldShares raises grants for the shares that their sites must give up, as far as a bound that is met depends
-// on them. That is no new claim, so it takes the charge of orders, and sold charge too if a floor needs the room (D1).
+// on them. That is no new claim, so it takes the charge of orders. Only increaseForCommitment takes sold charge (D1).
 func (p *placement) replaceUnheldShares(grants []units.WattHours) {
-	confirmed, ceilings := make(regionSums, p.requirement.RegionCount), []func(*Site) units.WattHours(nil)
+	confirmed, hasUnheldShare := make(regionSums, p.requirement.RegionCount), false
 	for index := range p.sites {
 		site := &p.sites[index]
 		if site.State != Excluded {
 			confirmed[site.Region] += site.Confirmed
 		}
-		if site.State == Active && site.Confirmed > site.getHeld() && len(ceilings) < 2 {
-			ceilings = []func(*Site) units.WattHours{(*Site).getUnsoldCeiling}
-			if site.FloorsExceedCapacity {
-				ceilings = append(ceilings, (*Site).getPresentCeiling)
-			}
-		}
+		hasUnheldShare = hasUnheldShare || site.State == Active && site.Confirmed > site.getHeld()
 	}
-	for _, getCeiling := range ceilings {
-		p.setBounds(getGranted, func(index int, site *Site) bounds {
-			share := min(grants[index], site.getConfirmableCeiling())
-			return bounds{share: share, ceiling: max(share, getCeiling(site))}
-		})
-		p.constraints.dropUnmetBounds(p.requirement, confirmed)
-		if !p.constraints.areMetBy(p.shares) {
-			p.fill(grantTiers, getHalfStep)
-			p.increaseGrants(grants)
-		}
+	if !hasUnheldShare {
+		return
+	}
+	p.setBounds(getGranted, func(index int, site *Site) bounds {
+		share := min(grants[index], site.getConfirmableCeiling())
+		return bounds{share: share, ceiling: max(share, site.getUnsoldCeiling())}
+	})
+	p.constraints.dropUnmetBounds(p.requirement, confirmed)
+	if !p.constraints.areMetBy(p.shares) {
+		p.fill(grantTiers, getHalfStep)
+		p.increaseGrants(grants)
 	}
 }
 
