@@ -67,3 +67,54 @@ func TestStatedEndsThatFitBothDateOrdersAreRefused(t *testing.T) {
 		assert.Equal(t, expected, file.End().Format(time.DateOnly), rows)
 	}
 }
+
+func TestVolumeOfAMarketIsNoPriceColumn(t *testing.T) {
+	for heading, isRealTime := range map[string]bool{
+		"Day-ahead volume (MWh)": false, "Day-ahead load forecast (MW)": false, "Net imbalance (MW)": true,
+	} {
+		text := expandTimes("utc,Price (EUR/MWh)," + heading + "|@0,50,200|@1,51,201")
+		file, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: isRealTime})
+		assert.NoError(t, err, heading)
+		assert.Equal(t, []float64{50, 51}, file.Values, heading)
+	}
+}
+
+func TestDayAheadPriceBesideAnotherIsNoRealTimePrice(t *testing.T) {
+	for _, heading := range []string{"System Buy Price ($/MWh)", "Regulating price ($/MWh)", "RTLMP"} {
+		text := expandTimes("utc,Day-ahead price ($/MWh)," + heading + "|@0,50,200|@1,51,201")
+		_, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: true})
+		assert.ErrorContains(t, err, "set --price-column", heading)
+	}
+}
+
+func TestColumnOfDatesIsNoTimeOfALoad(t *testing.T) {
+	for _, header := range []string{"Consumption time,kW,Date", "recorded_at,kW,date", "Half hour,kW,Read date"} {
+		file, err := ReadLoad(strings.NewReader(expandTimes(header+"|@0,4,2025-05-20|@1,8,2025-05-20")), LoadOptions{})
+		assert.NoError(t, err, header)
+		assert.Equal(t, []float64{4, 8}, file.Values, header)
+	}
+	text := expandTimes("Published (UTC),kW,Date,Hour|@0,4,2025-05-19,1|@4,8,2025-05-19,2")
+	_, err := ReadLoad(strings.NewReader(text), LoadOptions{})
+	assert.ErrorContains(t, err, "--load-time-column")
+}
+
+func TestTimestampThatDiffersFromTheDeliveryTimeIsRefused(t *testing.T) {
+	const rows = ",MW\n2027-01-11 16:00,2027-01-11 10:00,1\n2027-01-11 17:00,2027-01-11 11:00,2"
+	for _, header := range []string{
+		"Timestamp (UTC),Delivery time", "Trading time (UTC),Delivery hour", "Timestamp (UTC),Delivery start (CT)",
+	} {
+		_, err := ReadSchedule(strings.NewReader(header+rows), chicagoOptions)
+		assert.NoError(t, err, header)
+		_, err = ReadSchedule(strings.NewReader(header+strings.ReplaceAll(rows, "11 16:", "11 12:")), chicagoOptions)
+		assert.ErrorContains(t, err, "may hold the time of the interval", header)
+	}
+}
+
+func TestRegionColumnAfterAZoneColumnIsTheScope(t *testing.T) {
+	const text = "zone,start,region,MW|DE-LU,@ 17:00,north,1|DE-LU,@ 18:00,"
+	schedule, err := readChicagoSchedule(text+"north,2", "")
+	require.NoError(t, err)
+	assert.Equal(t, "north", schedule.Scope)
+	_, err = readChicagoSchedule(text+"south,2", "")
+	assert.ErrorContains(t, err, "one scope")
+}

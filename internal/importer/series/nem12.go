@@ -59,6 +59,8 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 			days[suffix+" "+row.GetCell(1)], lastDay = samples, samples
 		}
 	}
+	var file File
+	file.dropUnusedImports(days)
 	nullExportCount := 0
 	var step time.Duration
 	byStart := map[int64]*sample{}
@@ -87,11 +89,27 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 		}
 	}
 	result, err := fillSeries(byStart, step, cmp.Or(options.Location, mustLoadLocation("Etc/GMT-10")))
-	file := File{Series: result}
+	file.Series = result
 	if nullExportCount > 0 {
 		file.addNote("%d intervals of export channels have null data, and count as zero", nullExportCount)
 	}
 	return file, err
+}
+
+// dropUnusedImports removes from days each import channel without any value, other than the main channel E1.
+func (f *File) dropUnusedImports(days map[string][]sample) {
+	hasValue := map[string]bool{}
+	for key, samples := range days {
+		suffix, _, _ := strings.Cut(key, " ")
+		hasValue[suffix] = hasValue[suffix] ||
+			slices.ContainsFunc(samples, func(row sample) bool { return !math.IsNaN(row.value) })
+	}
+	for _, suffix := range slices.Sorted(maps.Keys(hasValue)) {
+		if !hasValue[suffix] && suffix[0] == 'E' && suffix != "E1" {
+			maps.DeleteFunc(days, func(key string, _ []sample) bool { return strings.HasPrefix(key, suffix+" ") })
+			f.addNote("import channel %s has only null data, and was omitted", suffix)
+		}
+	}
 }
 
 // findImportDates returns the dates that have a record of an import channel, and of each one that has both earlier and

@@ -36,6 +36,10 @@ func TestMissingImportsOfNEM12AreGaps(t *testing.T) {
 		"null reactive energy": {
 			first + second + last + formatNEM12Details("Q1") + formatNEM12Day(3, 0, "V") + "400,1,48,N,,\n", "",
 		},
+		"unused import channel": {
+			first + second + last + formatNEM12Details("E2") + formatNEM12Day(1, 0, "N") + formatNEM12Day(3, 0, "N"),
+			"import channel E2 has only null data, and was omitted",
+		},
 		"null export": {
 			first + second + last + formatNEM12Details("B1") + formatNEM12Day(2, 0, "N"),
 			"48 intervals of export channels have null data, and count as zero",
@@ -47,9 +51,10 @@ func TestMissingImportsOfNEM12AreGaps(t *testing.T) {
 		assert.Equal(t, test.expectedNote, strings.Join(file.Notes, "; "), name)
 	}
 	for records, expected := range map[string]string{
-		formatNEM12Details("E1") + formatNEM12Day(1, 0, "N"): "value",
-		formatNEM12Details("B1") + second:                    "value",
-		first + "400,40,49,N,,\n":                            "line 4 of the NEM12 file",
+		formatNEM12Details("E1") + formatNEM12Day(1, 0, "N"):                                     "value",
+		formatNEM12Details("B1") + second:                                                        "value",
+		formatNEM12Details("E2") + second + formatNEM12Details("E1") + formatNEM12Day(2, 0, "N"): "value",
+		first + "400,40,49,N,,\n":                                                                "line 4 of the NEM12 file",
 	} {
 		_, err := ReadLoad(strings.NewReader("100,NEM12\n"+records), LoadOptions{})
 		assert.ErrorContains(t, err, expected, records)

@@ -28,10 +28,13 @@ var (
 	marketPricePattern = regexp.MustCompile(
 		`^((da|rt|total)?lb?mp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice)$`)
 	// dayAheadPattern and realTimePattern match the result of splitWords for a column of that market.
-	dayAheadPattern   = regexp.MustCompile(`day.?ahead|\b(dam?|spot)\b`)
-	realTimePattern   = regexp.MustCompile(`real.?time|imbalance|balancing|\brt[md]?\b`)
-	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
-	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
+	dayAheadPattern = regexp.MustCompile(`day.?ahead|\b(dam?|spot)\b`)
+	realTimePattern = regexp.MustCompile(`real.?time|imbalance|balancing|\brt[md]?\b`)
+	// volumeHeadingPattern matches a heading that has only words and a unit of power or energy.
+	volumeHeadingPattern = regexp.MustCompile(`(?i)^[\pL -]+[(\[][kmg]wh?[)\]]$`)
+	priceWordPattern     = regexp.MustCompile(`(?i)price|lb?mp`)
+	offHourPattern       = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
+	fiveMinutePattern    = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
 )
 
 // marketConventions gives the time zone and date order that a column name implies. The first match applies.
@@ -206,8 +209,17 @@ func findPriceColumn(data table.Table, columns layout, options Options) (int, er
 		marketPattern = realTimePattern
 	}
 	marketColumns := prefer(numericColumns, func(column int) bool {
-		return marketPattern.MatchString(splitWords(data.Header.GetCell(column)))
+		heading := data.Header.GetCell(column)
+		isVolume := volumeHeadingPattern.MatchString(heading) && !priceWordPattern.MatchString(heading) &&
+			!moneyPattern.MatchString(splitWords(heading))
+		return marketPattern.MatchString(splitWords(heading)) && !isVolume
 	})
+	isDayAhead := func(column int) bool { return dayAheadPattern.MatchString(splitWords(data.Header.GetCell(column))) }
+	if options.IsRealTime && isDayAhead(candidates[0]) {
+		marketColumns = prefer(marketColumns, func(column int) bool {
+			return !isDayAhead(column) && priceWordPattern.MatchString(data.Header.GetCell(column))
+		})
+	}
 	if !slices.Contains(marketColumns, candidates[0]) {
 		return 0, newColumnError(data.Header, slices.Concat(candidates, marketColumns), "--price-column")
 	}

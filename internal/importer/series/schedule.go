@@ -84,7 +84,7 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	if err == nil && len(valueColumns) > 1 {
 		err = checkEnergies(data, columns, valueColumns, options, sales)
 	}
-	scope := data.Rows[0].GetCell(findColumn(data.Header, scopeColumnPattern))
+	scope := data.Rows[0].GetCell(findScopeColumn(data.Header))
 	return Schedule{Sales: sales, Scope: scope, Notes: file.Notes}, err
 }
 

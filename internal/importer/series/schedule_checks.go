@@ -12,13 +12,18 @@ import (
 // scopeColumnPattern matches the normalized name of a column that says where the power is sold.
 const scopeColumnPattern = `^(region|zone|site|siteid)$`
 
+// findScopeColumn prefers the column "region" to one such as "zone", which may name a market. It returns -1 for none.
+func findScopeColumn(header table.Row) int { return findColumn(header, `^region$`, scopeColumnPattern) }
+
 // checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
 func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
-	first, region := data.Rows[0], findColumn(data.Header, scopeColumnPattern)
-	for _, row := range data.Rows {
-		if row.GetCell(region) != first.GetCell(region) {
-			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
-				row.Line, row.GetCell(region), first.GetCell(region), first.Line)
+	first := data.Rows[0]
+	for _, region := range []int{findColumn(data.Header, scopeColumnPattern), findScopeColumn(data.Header)} {
+		for _, row := range data.Rows {
+			if row.GetCell(region) != first.GetCell(region) {
+				return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
+					row.Line, row.GetCell(region), first.GetCell(region), first.Line)
+			}
 		}
 	}
 	if column := findUnreadTimeColumn(data, columns, samples); column >= 0 {

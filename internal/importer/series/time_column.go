@@ -15,6 +15,12 @@ import (
 var plainTimeNamePattern = regexp.MustCompile(`^(date|time|stamp|day|hour|interval|period|end|ending|local|delivery|` +
 	`mtu|settlement|trading|operating|opr|usage|meter|read|reading|dt|ts|iso|unix|epoch|\d)*$`)
 
+// clockNamePattern matches a heading of a column that may number the intervals of a day.
+var clockNamePattern = regexp.MustCompile(`(?i)hour|time|period|interval|start|end|slot|\b(h|hr|he|hh)\b`)
+
+// deliveryTimePattern matches a normalized name for the time of delivery.
+var deliveryTimePattern = regexp.MustCompile(`^delivery(time|hour)`)
+
 // checkTimeColumn refuses a file in which the detected column l.time may hold another time than that of the interval,
 // such as "Published (UTC)" beside "Interval start".
 func (l layout) checkTimeColumn(data table.Table) error {
@@ -30,7 +36,11 @@ func (l layout) checkTimeColumn(data table.Table) error {
 		heading, isPreferred := data.Header.GetCell(column), slices.Contains(preferredColumns, column)
 		isBetterNamed := !isPlainTimeName(data.Header.GetCell(l.time)) &&
 			(isPreferred || column != l.end && heading != "" && isPlainTimeName(heading))
-		if !isBetterNamed && (!isPreferred || !l.hasOtherInstant(data, column)) {
+		if !isPreferred && l.isDateWithoutClock(data, column) {
+			continue
+		}
+		isDelivery := isPreferred || deliveryTimePattern.MatchString(table.NormalizeName(heading))
+		if !isBetterNamed && (!isDelivery || !l.hasOtherInstant(data, column)) {
 			continue
 		}
 		hint := fmt.Sprintf("set --%s-time-column", l.fileKind)
@@ -43,6 +53,21 @@ func (l layout) checkTimeColumn(data table.Table) error {
 	return nil
 }
 
+// isDateWithoutClock reports whether column of a load has only a date, and no column but l.time may have a time of day.
+func (l layout) isDateWithoutClock(data table.Table, column int) bool {
+	first := data.Rows[0]
+	if date := first.GetCell(column); l.fileKind != "load" || len(date) > len(time.DateOnly) || table.IsNumber(date) {
+		return false
+	}
+	for other, cell := range first.Cells {
+		mayBeClock := strings.Contains(cell, ":") || clockNamePattern.MatchString(data.Header.GetCell(other))
+		if other != column && other != l.time && mayBeClock {
+			return false
+		}
+	}
+	return strings.Contains(first.GetCell(l.time), ":")
+}
+
 func isPlainTimeName(name string) bool {
 	return plainTimeNamePattern.MatchString(table.NormalizeName(removeZone(bracketsPattern.ReplaceAllString(name, ""))))
 }
@@ -52,15 +77,18 @@ func isPlainTimeName(name string) bool {
 func (l layout) hasOtherInstant(data table.Table, column int) bool {
 	text, _ := cutRange(data.Rows[0].GetCell(l.time))
 	otherText, _ := cutRange(data.Rows[0].GetCell(column))
+	zone := parseStatedZone(l.getHeading(data, column))
+	// A market's or a meter's file may mean standard time all year by a label such as EST.
 	if l.location == nil || l.isEnding || l.clock >= 0 || !strings.Contains(otherText, ":") ||
-		parseStatedZone(l.getHeading(data, column)) != (statedZone{}) {
+		zone.hasOffset || zone.label != "" && l.fileKind != "schedule" {
 		return false
 	}
 	isComparable := false
 	for _, order := range []DateOrder{MonthFirst, DayFirst} {
 		stamp, err := l.parseTime(text, order, 2000)
 		otherStamp, otherErr := layout{}.parseTime(otherText, order, 2000)
-		if err != nil || otherErr != nil || !stamp.hasOffset {
+		if err != nil || otherErr != nil || !stamp.hasOffset ||
+			zone.label != "" && !isZoneLabel(zone.label, l.location, otherStamp.wall) {
 			continue
 		}
 		isComparable = true
