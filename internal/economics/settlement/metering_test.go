@@ -319,3 +319,16 @@ func TestUnsampledUpdateAddsToTheUncertaintyOfALag(t *testing.T) {
 	f.recordIntervals()
 	require.EqualValues(t, 403, f.listRows()["order-1"].Uncertainty)
 }
+
+// The north delivers its sale, the call and the signal cancel each other, and the south delivers nothing of the order.
+func TestCallTakesNoRegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T) {
+	period := Period{tradeStart, tradeStart.Add(time.Hour)}
+	newTrade := func(kind Kind, scope int, power units.Watts) Trade {
+		return Trade{Kind: kind, ID: 1, Scope: scope, Spans: []Span{{Period: period, Power: power}}}
+	}
+	meterings := AttributeEnergy([]Trade{
+		newTrade(KindSchedule, 0, 200), newTrade(KindOrder, fleetScope, 300),
+		newTrade(KindCall, fleetScope, 60), newTrade(KindSignal, fleetScope, -60),
+	}, period, []units.WattHours{200, 0})
+	require.EqualValues(t, 200, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
+}
