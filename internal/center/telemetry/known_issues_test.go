@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // An order of 360 kW runs from 20.5 s to 21.5 s, between the readings at 20 s and 22 s.
@@ -97,5 +98,37 @@ func TestKnownIssueUninterruptedLowDischargeIsTakenForAPowerOffset(t *testing.T)
 	energy, isComplete := readLowDischarge(t, 200_000, 900)
 	expectedfailure.Run(t, "energy of the low discharge", func(t require.TestingT) {
 		require.True(t, energy >= 6 || !isComplete, "energy of the low discharge")
+	})
+}
+
+// The registers are exact, and the idle power cycles through 0, 200, 400 and 600 W.
+func TestKnownIssueVaryingPowerOffsetMakesASaleEstimated(t *testing.T) {
+	s := openSlowRegisterStore(t, 360_000, 100, 2, func(second int64, reading *Reading) {
+		reading.Power += units.Watts(second % 8 * 100)
+	})
+	energy, isComplete := s.readEnergy(startUnixMilli+221_000, startUnixMilli+251_000)
+	require.InDelta(t, 3_000, int64(energy), 100)
+	expectedfailure.Run(t, "sale at exact registers", func(t require.TestingT) {
+		require.True(t, isComplete, "sale at exact registers")
+	})
+}
+
+// An order of 240 kW runs from 225 s to 231 s. The power and the registers are refreshed at 231 s and 239 s.
+func TestKnownIssueUpdateWithTheFirstPowerOfATradeIsNotUnsampled(t *testing.T) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		if second > 231 {
+			reading.Discharged = 400
+		}
+		if 231 < second && second < 239 {
+			reading.Power = 240_000
+		}
+	})
+	values, err := s.readMeter(0, []int64{startUnixMilli + 225_000, startUnixMilli + 231_000})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "unsampled update", func(t require.TestingT) {
+		for _, value := range values {
+			require.Greater(t, value.Unsampled.MinPower, 250*units.Kilowatt, "unsampled update")
+			require.EqualValues(t, 400, value.Unsampled.Energy)
+		}
 	})
 }

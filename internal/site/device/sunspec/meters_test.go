@@ -11,6 +11,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -194,17 +195,16 @@ func TestSilentUnitBehindAGatewayFailsNoRequestOfTheInverter(t *testing.T) {
 	}
 }
 
-// The meter and the solar inverter share a gateway at another address than the inverter's.
-func TestSilentSolarInverterFailsNoReadOfTheMeter(t *testing.T) {
+// newGatewayFixture has a meter and a silent solar inverter behind a gateway at another address than the inverter's.
+// The gateway calls waitForSolar in each request to the solar inverter.
+func newGatewayFixture(t *testing.T, waitForSolar func()) *fixture {
 	f, gateway := newFixture(t, 0), newFixture(t, 0)
 	gateway.driver.Close()
 	meterModel := slices.Concat([]uint16{203, 105}, make([]uint16, 105), []uint16{0xFFFF, 0})
-	var isSolarAsked atomic.Bool
 	gateway.SetInterceptor(func(r *request) ([]uint16, error) {
 		switch {
 		case r.UnitId != 1:
-			isSolarAsked.Store(true)
-			time.Sleep(1200 * time.Millisecond)
+			waitForSolar()
 			return nil, modbus.ErrGWTargetFailedToRespond
 		case r.Addr < chainEnd:
 			return gateway.ForwardRequest(r)
@@ -218,10 +218,38 @@ func TestSilentSolarInverterFailsNoReadOfTheMeter(t *testing.T) {
 		},
 		Solar: &siteconfig.Endpoint{Address: address, UnitID: 2},
 	}))
+	return f
+}
+
+func TestSilentSolarInverterFailsNoReadOfTheMeter(t *testing.T) {
+	var isSolarAsked atomic.Bool
+	f := newGatewayFixture(t, func() {
+		isSolarAsked.Store(true)
+		time.Sleep(1200 * time.Millisecond)
+	})
 	for range 3 {
 		sample, err := f.driver.ReadSample()
 		require.NoError(t, err)
 		require.Zero(t, sample.Faults&wire.FaultMeterLost)
 	}
 	require.True(t, isSolarAsked.Load())
+}
+
+// A sample must neither wait for the gateway's timeout of 4 s nor lose the meter. Any timing gives one of the two.
+func TestKnownIssueSilentSolarInverterBlocksASample(t *testing.T) {
+	var hasGatewayTimedOut atomic.Bool
+	f := newGatewayFixture(t, func() {
+		time.Sleep(4 * time.Second)
+		hasGatewayTimedOut.Store(true)
+	})
+	var faults wire.Faults
+	for range 2 {
+		sample, _ := f.driver.ReadSample()
+		faults |= sample.Faults
+	}
+	require.NotZero(t, faults&wire.FaultSolarLost)
+	expectedfailure.Run(t, "blocked gateway", func(t require.TestingT) {
+		require.False(t, hasGatewayTimedOut.Load(), "the sample waited for the blocked gateway")
+		require.Zero(t, faults&wire.FaultMeterLost, "faults at a blocked gateway")
+	})
 }
