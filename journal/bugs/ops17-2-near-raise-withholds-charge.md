@@ -7,8 +7,14 @@
 - **Fix.** While the active commitment, an urgent refill or an overdue raise is not confirmed, that charge is part of the site's
   `Buffer`, which only the commitment takes. The share still leaves room for the target.
 - **The same mistake with capacity (fixes18a-3).** A failed battery counted toward the capacity beside the raise, so full
-  batteries left room for it during a deficit. They no longer do if the working ones have no other room:
-  `TestLostShareIsReplacedFromTheCapacityOfANearRaise`.
+  batteries left room for it during a deficit. A first fix summed the working batteries' capacity, so an empty one
+  still hid the lack (fixes19a-2). A deficit now takes that room unless present charge covers it otherwise:
+  `TestLostShareIsReplacedFromTheCapacityOfANearRaise` and `TestLostShareDoesNotWaitForAnEmptyBatteryBesideANearRaise`.
+- **Beside a pending floor (fixes19a-3)** the sites charged against orders for a share that this charge could hold. It is now free
+  then too: `TestShareThatBlocksAFloorMovesToTheChargeOfANearRaise`.
+- **In admission (fixes19a-1)** a pending commitment was placed on that charge, so another region's sale was accepted, and got 10%.
+  The forecast now leaves what the allocator leaves: `TestNoSaleCountsOnTheChargeOfANearRaiseForAPendingCommitment`. The
+  testers' scripts for all of these pass on real processes.
 - **Rejected.** Counting it as `Present` would let the contingency take it too, and the raise would then charge that against orders.
 - **Cost.** The raise has to charge the taken energy again, and so can override orders earlier.
 - **Tests.** `TestLostShareIsReplacedFromTheChargeOfANearRaise` and `TestRefillMeetsItsDeadlineBeforeANearRaise`. Both of the

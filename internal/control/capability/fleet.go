@@ -55,7 +55,9 @@ type Site struct {
 	// UnshareableCapacity is the capacity that no share can use, because the site's power cannot deliver it (E8).
 	UnshareableCapacity units.WattHours
 	Raises              []Raise
-	Power               lease.PowerRange
+	// NearTarget is the energy above Floor that a pending commitment leaves to a raise before the floor gets there.
+	NearTarget units.WattHours
+	Power      lease.PowerRange
 	// Efficiency applies to each direction.
 	Efficiency     float64
 	Import, Export lease.MeterLimit

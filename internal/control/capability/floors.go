@@ -70,13 +70,19 @@ func (s *Site) getHeadroomBeside(raise *Raise) units.WattHours {
 	return max(s.ShareHeadroom-(raise.Target-raise.Held), 0)
 }
 
-// getHeldEnergy returns the energy above Floor that the site's raises hold now. No share can take it.
-func (s *Site) getHeldEnergy() float64 {
-	var held units.WattHours
+// getPendingHeadroom returns the part of ShareHeadroom that a pending commitment can use.
+func (s *Site) getPendingHeadroom() units.WattHours {
+	return max(s.ShareHeadroom-max(s.NearTarget-s.getHighestHeld(), 0), 0)
+}
+
+// getHeldEnergy returns the energy above Floor that a pending commitment leaves to the site's raises.
+func (s *Site) getHeldEnergy() float64 { return float64(max(s.getHighestHeld(), s.NearTarget)) }
+
+func (s *Site) getHighestHeld() (held units.WattHours) {
 	for index := range s.Raises {
 		held = max(held, s.Raises[index].Held)
 	}
-	return float64(held)
+	return held
 }
 
 // getRaiseDeficit returns the part of getHeldEnergy that the site has yet to charge.

@@ -111,7 +111,7 @@ func placePending(sites []Site, pending float64) {
 		return
 	}
 	getPresent := func(site *Site) float64 {
-		return clamp(site.getEnergy()-site.getHeldEnergy(), 0, float64(site.ShareHeadroom))
+		return clamp(site.getEnergy()-site.getHeldEnergy(), 0, float64(site.getPendingHeadroom()))
 	}
 	var presentSum float64
 	for index := range sites {
@@ -125,7 +125,7 @@ func placePending(sites []Site, pending float64) {
 	for index := 0; hours > 0 && index < len(sites); index++ {
 		site := &sites[index]
 		charged := max(site.getChargingRate()*hours-site.getRaiseDeficit(), 0)
-		site.addPendingShare(min(units.WattHours(charged), site.ShareHeadroom))
+		site.addPendingShare(min(units.WattHours(charged), site.getPendingHeadroom()))
 	}
 }
 
@@ -156,7 +156,7 @@ func boundChargingHours(sites []Site, energy, maxHours float64) (hours float64) 
 			if !site.reachesRaisesWithin(maxHours) {
 				continue
 			}
-			rate, headroom := site.getChargingRate(), float64(site.ShareHeadroom)
+			rate, headroom := site.getChargingRate(), float64(site.getPendingHeadroom())
 			charged := rate*hours - site.getRaiseDeficit()
 			missing -= min(charged, headroom) * site.Efficiency
 			if charged < headroom {
@@ -220,6 +220,7 @@ func (c *cohort) addSite(site *Site) {
 	c.Charge += min(site.Charge, site.Capacity)
 	c.Share += site.Share
 	c.UnshareableCapacity += site.UnshareableCapacity
+	c.NearTarget += site.NearTarget
 	c.pending += site.pending
 	c.Power.Min += site.Power.Min
 	c.Power.Max += site.Power.Max

@@ -59,8 +59,9 @@ func readCapability(
 	var reading supplyReading
 	var reserve capability.Reserve
 	var siteCount int
+	var yield raiseYield
 	read(func(view *View) {
-		siteCount = len(view.Records)
+		siteCount, yield = len(view.Records), view.getRaiseYield()
 		if l := view.leader; l != nil {
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
@@ -78,7 +79,7 @@ func readCapability(
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			_, isUnanswered := slices.BinarySearch(unanswered, index)
 			if !isUnanswered {
-				sites = view.appendSupply(sites, index)
+				sites = view.appendSupply(sites, index, yield)
 			}
 			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
 				view.staysInContact(index) {
@@ -106,7 +107,7 @@ func ReadPosition(read func(func(*View)), supply *capability.Supply) *capability
 }
 
 // appendSupply appends a site if it can be dispatched now, or if it recharges although it is not in service.
-func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []capability.Site {
+func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yield raiseYield) []capability.Site {
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
 	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
@@ -151,6 +152,9 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		held := min(present-floor, target)
 		if claimed := v.State.GetClaimedReserve(raise, index); claimed < v.State.GetHighestClaimedReserve(index) {
 			held = min(held, max(v.computeRaisedFloor(index, claimed)-floor, 0)) // The rest ends with another raise.
+		}
+		if yield == yieldCapacityAndCharge && v.hasNearRaise(index) {
+			site.NearTarget = max(site.NearTarget, target)
 		}
 		site.Raises = append(site.Raises, capability.Raise{
 			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: held, Target: target,

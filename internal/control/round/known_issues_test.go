@@ -143,3 +143,23 @@ func TestKnownIssueRestoredCallThatIsDeliveredHasAShortfall(t *testing.T) {
 		require.Less(t, forecast.Shortfall, (callTestPower / 2).For(time.Minute), "forecast shortfall")
 	})
 }
+
+// The refill restores only the commitment, and the order's target prevents all other charging.
+func TestKnownIssueOrderSpendsTheFreeChargeOfACallAfterARefill(t *testing.T) {
+	m := newTightModel(70 * units.KilowattHour)
+	first, power := m.getTime().Wall.Add(45*time.Minute), 600*units.Kilowatt
+	second := first.Add(40 * time.Minute)
+	announceCall := func(start time.Time, duration time.Duration) {
+		m.placeCall(fleet.CallRequest{
+			Power: power, Duration: duration, Start: fleet.UnixMilli(start.UnixMilli()), RefillTime: 20 * time.Minute,
+		})
+	}
+	announceCall(first, time.Minute)
+	announceCall(second, 50*time.Minute)
+	m.placeOrder(power)
+	m.runUntil(second, func() {})
+	called := m.runUntil(second.Add(50*time.Minute), func() {})
+	expectedfailure.Run(t, "energy of the second call", func(t require.TestingT) {
+		require.Greater(t, called.KWh(), 0.995*power.For(50*time.Minute).KWh(), "energy of the second call")
+	})
+}

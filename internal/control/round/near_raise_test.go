@@ -55,3 +55,41 @@ func TestLostShareIsReplacedFromTheCapacityOfANearRaise(t *testing.T) {
 	m.runFor(10 * time.Second)
 	require.Zero(t, m.State.Ledger.GetDeficit())
 }
+
+// An empty battery has capacity, but would need hours to charge the lost share.
+func TestLostShareDoesNotWaitForAnEmptyBatteryBesideANearRaise(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{5, 1}, 0, 0.99, 0.99, 210 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.runFor(10 * time.Second)
+	m.sites[5].chargeWh = float64(m.sites[5].ClientReserve)
+	m.runFor(10 * time.Second)
+	m.startNearRaise(t)
+	m.sites[0].failBattery()
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}
+
+func TestShareThatBlocksAFloorMovesToTheChargeOfANearRaise(t *testing.T) {
+	m := newTightModel(30 * units.KilowattHour)
+	m.startNearRaise(t)
+	reserve := m.raiseFullSite()
+	m.runFor(20 * time.Second)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase)
+}
+
+// Region 0 is full, but the allocator leaves it the raise's target. So the commitment takes what region 1 charges.
+func TestNoSaleCountsOnTheChargeOfANearRaiseForAPendingCommitment(t *testing.T) {
+	m := newTightModel(0)
+	m.submitChange(newRaiseChange(85, m.getTime().Wall.Add(235*time.Minute), time.Hour))
+	m.runFor(5 * time.Second)
+	for index := range 3 {
+		m.sites[index].chargeWh = float64(testCapacity)
+	}
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(1000 * units.KilowattHour)})
+	m.runFor(5 * time.Second)
+	sale := newBlockSale("a", m.getTime().Wall.Add(20*time.Minute), 10*time.Minute, 600*units.Kilowatt)
+	sale.SetSchedule.Region = "region-1"
+	m.submitChange(sale)
+	m.runFor(5 * time.Second)
+	require.Empty(t, m.State.Schedules.Open)
+}

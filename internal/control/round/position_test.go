@@ -209,7 +209,7 @@ func TestShortSaleAtTheEdgeIsDividedAsItWasAdmitted(t *testing.T) {
 
 func TestSupplyFollowsALoweredFloorBeforeItsSiteAnswers(t *testing.T) {
 	m := newSeededModel(modelFleet{siteCounts: []int{1}, minCharge: 0.9, maxCharge: 0.9})
-	getFloor := func() units.WattHours { return m.GetView(m.getTime()).appendSupply(nil, 0)[0].Floor }
+	getFloor := func() units.WattHours { return m.GetView(m.getTime()).appendSupply(nil, 0, yieldNothing)[0].Floor }
 	expected := getFloor()
 	m.sites[0].status.RestLevel += 100_000
 	m.sites[0].status.Version.Index = m.State.Ledger.Rows[0].FloorsVersion.Index - 1

@@ -100,22 +100,26 @@ const (
 
 // getRaiseYield returns yieldNothing unless the commitment fits beside the targets of the temporary raises. A later
 // change can take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for
-// them. A deficit needs the charge at once, whereas the raise has the time to charge again (D1). It also needs the
-// capacity if the working batteries have no other.
+// them. A deficit or a pending floor needs the charge at once, whereas the raise has the time to charge again (D1).
+// A deficit also takes the capacity if the charge that fits beside the targets is too little.
 func (v *View) getRaiseYield() raiseYield {
-	switch ledger := &v.State.Ledger; {
-	case len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment:
+	ledger := &v.State.Ledger
+	if len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment {
 		return yieldNothing
-	case ledger.Confirmed >= v.getUrgentCommitment():
+	}
+	deficit := v.getUrgentCommitment()
+	if ledger.Confirmed >= deficit {
+		if v.hasFloorBlockedByShare() {
+			return yieldCapacity
+		}
 		return yieldCapacityAndCharge
 	}
-	var workingCapacity units.WattHours
+	rampTime := v.getRampTime()
 	for index := range units.SiteIndex(len(v.Records)) {
-		if v.State.Ledger.Rows[index].Counted && v.canHoldShare(index) {
-			workingCapacity += v.describeShare(index, yieldCapacity, 0).Limit
-		}
+		site := v.describeShare(index, yieldCapacity, rampTime)
+		deficit -= site.GetCoverage()
 	}
-	if workingCapacity < v.getUrgentCommitment() {
+	if deficit > 0 {
 		return yieldNothing
 	}
 	return yieldCapacity
