@@ -18,7 +18,8 @@
 - **Beside a met contingency (fixes14a-2, fixes18a-2 and 4), fixed.** The allocator kept a contingency that was met, so the share
   waited for a replacement. An order, an import limit or a failed battery could prevent that for good. After 30 s, the part that
   does not fit is now lowered against the commitment alone, as E3 allows.
-- **Cost.** The contingency is then unmet, with its alarm, until the sites have charged it again.
+- **Cost.** The contingency is then unmet, with its alarm, until the sites have charged it again. A drain that it held back
+  then goes ahead too. The timer is one for the fleet, and a new leader starts it again.
 - **Tests.** `TestRaisedFloorUsesAContingencyThatFreeChargeCannotKeep` and `TestRaisedFloorDoesNotWaitForAFailedBattery`. The
   testers' scripts pass on real processes.
 - **Failed attempts.** Lowering all of the displaced part went below the site's limit, which the ledger rejects. Charging against

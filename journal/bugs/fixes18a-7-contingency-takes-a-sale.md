@@ -1,4 +1,4 @@
-# A raised reserve takes a sale's charge without a warning (fixes18a-7, fixed)
+# A raised reserve takes a sale's charge without a warning (fixes18a-7, fixes19a-4 and 5, fixed)
 
 - **Found by** a model tester. `reserve set` named no sale, but a sale of 60 kW in another region then averaged 23 kW.
 - **Cause.** The displaced share was replaced from sold charge to keep the contingency. The answer's forecast replaces it only for

@@ -163,3 +163,20 @@ func TestKnownIssueOrderSpendsTheFreeChargeOfACallAfterARefill(t *testing.T) {
 		require.Greater(t, called.KWh(), 0.995*power.For(50*time.Minute).KWh(), "energy of the second call")
 	})
 }
+
+// Each call fits into the commitment, so the second needs only the refill between them.
+func TestKnownIssueOrderPreventsTheRefillBetweenTwoAnnouncedCalls(t *testing.T) {
+	m := newTightModel(0)
+	first, power := m.getTime().Wall.Add(time.Minute), 500*units.Kilowatt
+	second := first.Add(time.Hour)
+	for _, start := range []time.Time{first, second} {
+		request := fleet.CallRequest{Power: power, Duration: 30 * time.Minute, Start: fleet.UnixMilli(start.UnixMilli())}
+		m.placeCall(request)
+	}
+	m.placeOrder(0)
+	m.runUntil(second, func() {})
+	called := m.runUntil(second.Add(30*time.Minute), func() {})
+	expectedfailure.Run(t, "energy of the second call", func(t require.TestingT) {
+		require.Greater(t, called.KWh(), 0.995*power.For(30*time.Minute).KWh(), "energy of the second call")
+	})
+}
