@@ -37,7 +37,7 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown()); err != nil {
 			return err
 		}
-		s.record.Meter = contact.NewMeter(&reading)
+		s.record.Meter = contact.NewMeter(&message.Reading) // A call limits these registers to the rating itself (R5).
 		s.submitReadings([]wire.Reading{reading}, telemetry.Live)
 		s.isReportUnanswered = true
 		return nil

@@ -41,6 +41,7 @@ func (s Site) limitToRatings(status *wire.Status) {
 		status.Charge, status.Held = min(status.Charge, s.Capacity), min(status.Held, s.Capacity)
 	}
 	if status.RatedPower > s.RatedPower {
+		flagPowerAboveRating(status, s.RatedPower)
 		limitPowers(status, s.RatedPower)
 	}
 }
@@ -51,6 +52,7 @@ func (s Site) limitToRatings(status *wire.Status) {
 func (s Site) limitUncommandedPower(status *wire.Status) {
 	limit := s.RatedPower * ratingTolerancePercent / 100
 	if !isWithin(status.Power, -limit, limit) && s.withBackupRating().validateMeasurement(0, status.Power) == nil {
+		flagPowerAboveRating(status, s.RatedPower)
 		limitPowers(status, limit)
 	}
 }
@@ -58,7 +60,16 @@ func (s Site) limitUncommandedPower(status *wire.Status) {
 // LimitRelayedPowers reduces the powers in a status from another node to what that node may have accepted for a site
 // of ratedPower. The leader sends a silent site its stated power, which the site would then report and be refused for.
 func LimitRelayedPowers(status *wire.Status, ratedPower units.Watts) {
+	flagPowerAboveRating(status, ratedPower)
 	limitPowers(status, ratedPower*ratingTolerancePercent/100)
+}
+
+// flagPowerAboveRating sets FlagMeterInvalid if the measured power in status exceeds the tolerance of ratedPower,
+// so that the live reading does not present the result of limitPowers as a measurement.
+func flagPowerAboveRating(status *wire.Status, ratedPower units.Watts) {
+	if (Site{RatedPower: ratedPower}).validateMeasurement(0, status.Power, status.BackupPower) != nil {
+		status.Flags |= wire.FlagMeterInvalid
+	}
 }
 
 func limitPowers(status *wire.Status, maxPower units.Watts) {
