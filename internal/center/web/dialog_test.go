@@ -112,9 +112,37 @@ func TestRenumberedRepetitionOfASavedOrderIsSavedOnce(t *testing.T) {
 	f.FillField("region", "south")
 	f.confirmChange("Place order", `Version \d`)
 	f.FillField("region", "")
-	f.failNextRequest("GET", "/v1/changes/")
+	// The lookup precedes the commit of the first attempt.
+	f.runScript(`{
+		const sendRequest = fetch;
+		window.fetch = async (path, options) => {
+			if (!path.startsWith("/v1/changes/")) return sendRequest(path, options);
+			window.fetch = sendRequest;
+			return Response.json({ code: "not_found", reason: "no result", outcome: "unknown" }, { status: 404 });
+		};
+	}`)
 	f.confirmChange("Place order", `Version \d`)
 	f.requireOrderCount(t, 2)
+}
+
+func TestOrderIsNotRepeatedAfterALaterOneWhileItsOutcomeIsUnreadable(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.loseQuorumAfterNextCommit()
+	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.confirmChange("Place order", "Unknown no_quorum")
+	f.cluster.SetLeader(1)
+	f.FillField("power_mw", "200kW")
+	f.confirmChange("Place order", `Version \d`)
+	f.FillField("power_mw", "100kW")
+	f.failNextRequest("GET", "/v1/changes/")
+	f.requireProposal("Place order", "Nothing was sent")
+	f.confirmChange("Place order", `Version \d`)
+	f.cluster.UpdateView(func(view *round.View) {
+		require.Len(t, view.State.Orders.Open, 1)
+		require.EqualValues(t, 100_000, view.State.Orders.Open[0].Power)
+	})
 }
 
 func TestSiteLeavesServiceAgainAfterALostOutcome(t *testing.T) {

@@ -129,7 +129,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     disableButtons();
     showState("sending", "Waiting for the center.");
     sessionStorage.setItem(storageKey, JSON.stringify(request));
-    if (numbering) sessionStorage.setItem(newestStorageKey, request.key);
+    sessionStorage.setItem(newestStorageKey, request.key);
     try {
       // With the fingerprint, an attempt with another numbering is still a repetition.
       showProgress(await sendRequest(method, path, { ...request, fingerprint: numbering && request.key }));
@@ -158,12 +158,22 @@ export function proposeChange({ title, method, path, body, numbering, details = 
   /** Repeats the unresolved request, unless its change was saved and has ended since. @returns {Promise<void>} */
   async function proposeRepetition() {
     updateChildren(content, ...createParagraphs(["Reading the outcome of an equal change."]));
+    const hasLaterRequest = sessionStorage.getItem(newestStorageKey) !== request.key;
     /** @type {Change | undefined} */
-    const earlier = await sendRequest("GET", `/v1/changes/${request.key}`).catch(() => undefined);
-    // The old numbering would lose to the requests that were sent since.
-    if (!earlier && numbering && sessionStorage.getItem(newestStorageKey) !== request.key) {
-      request = { ...newRequest, key: request.key };
+    let earlier;
+    try {
+      earlier = await sendRequest("GET", `/v1/changes/${request.key}`);
+    } catch (error) {
+      const { code, reason, final } = describeError(error);
+      // If the first attempt was saved, a repetition would return its result and leave the later request in effect.
+      if (hasLaterRequest && code !== "not_found" && !final) {
+        showState("unknown", `${code}: ${reason}. Nothing was sent, because the outcome of an equal change `
+          + "could not be read. Make the change again.");
+        return enableButtons("Close");
+      }
     }
+    // The old numbering would lose to the requests that were sent since.
+    if (!earlier && numbering && hasLaterRequest) request = { ...newRequest, key: request.key };
     if (!earlier || !ENDED_STATES.includes(earlier.state)) {
       return showProposal("This change was sent before, with an unknown outcome. "
         + "Confirm repeats that request, and cannot apply it twice.");
