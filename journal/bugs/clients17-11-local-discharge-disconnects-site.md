@@ -9,5 +9,5 @@
   does with a relayed one, and stores the reading as invalid, as it did when that came again in the backlog. The fix
   does not depend on a fault flag, because `uncontrolled` takes 30 s.
 - **Test:** `TestUncommandedPowerAboveTheRatingKeepsTheSession`. The tester's case fails before and passes after on real processes.
-- **Cost:** The fleet's power counts such a site with 110% of its rating, so the others do not make up for the rest. A
-  site must not add to the fleet's totals by what it states about itself.
+- **Cost:** The fleet's power counts such a site with 110% of its rating, and the others make up for none of its
+  power (fixes18c-1). A site must not add to the fleet's totals by what it states about itself.

@@ -27,6 +27,8 @@ type idealSite struct {
 	reportedAt          units.Instant
 	isCut, isRecharging bool
 	roundTrip           time.Duration
+	// localPower, if nonzero, is the power of an inverter under local control, which follows no setpoint.
+	localPower units.Watts
 }
 
 // testFleet is one replica that commits its own proposals, and its sites.
@@ -108,6 +110,10 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 		status.Held = min(status.Held, status.Charge)
 	}
 	status.Statement = newLeaseStatement(status)
+	if power := f.sites[index].localPower; power != 0 {
+		status.Power, status.Available, status.Statement = power, lease.PowerRange{}, wire.Statement{}
+		status.Flags, status.Faults = wire.FlagDeviceFault, wire.FaultStopped
+	}
 	record := contact.StatusRecord{
 		Site: index, Status: *status, Node: 1,
 		SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now,

@@ -180,3 +180,19 @@ func TestKnownIssueOrderPreventsTheRefillBetweenTwoAnnouncedCalls(t *testing.T) 
 		require.Greater(t, called.KWh(), 0.995*power.For(30*time.Minute).KWh(), "energy of the second call")
 	})
 }
+
+func TestKnownIssueNoSiteCompensatesAnInverterUnderLocalControl(t *testing.T) {
+	const orderedPower = 100 * units.Kilowatt
+	f := newTestFleet(t)
+	f.sites[0].localPower = -testRatedPower / 2
+	f.advanceTime(3 * time.Second)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: orderedPower}}, "")
+	f.advanceTime(5 * time.Second)
+	var fleetPower units.Watts
+	for _, site := range f.sites {
+		fleetPower += site.status.Power
+	}
+	expectedfailure.Run(t, "fleet power", func(t require.TestingT) {
+		require.InEpsilon(t, float64(orderedPower), float64(fleetPower), 0.02, "fleet power")
+	})
+}
