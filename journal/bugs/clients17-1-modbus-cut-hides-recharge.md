@@ -14,5 +14,4 @@
 - **Left:** A controller that restarts during the cut knows no running command.
 - **Second test:** A model tester cut the link before a sample showed the recharge. It now counts at its accepted power
   (`TestRechargeThatNoSampleHasShownIsStatedInAnOutage` failed without that), and the case delivers 100.5 kW, not -150 kW.
-  The tester also confirmed the cost: 350 kW for an order of 100 kW, shown as 100 kW without a range. A status has no field
-  for such a range, and none was tried.
+  The tester also confirmed the cost: 350 kW for an order of 100 kW, [shown as 100 kW without a range](fixes18b-4-assumed-recharge-shown-as-measured.md).

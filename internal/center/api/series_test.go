@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestFleetSeriesSumsPowerOverOrderedScope(t *testing.T) {
@@ -75,4 +76,20 @@ func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
 		[]client.Watts{-50_000, -50_000, 0},
 		[]client.Watts{delivery.Unconfirmed, delivery.UnconfirmedMin, delivery.UnconfirmedMax},
 	)
+}
+
+func TestAssumedRechargeOfAnUnreachableInverterIsUnconfirmed(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ReportSite(0, 40_000, -50_000)
+	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
+	for faults, expected := range map[wire.Faults][]client.Watts{
+		0: {-50_000, 0, 0, 0}, wire.FaultUnreachable: {0, -50_000, -50_000, 0},
+	} {
+		cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Faults = faults })
+		delivery := requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery
+		require.Equal(t, expected, []client.Watts{
+			delivery.Delivered, delivery.Unconfirmed, delivery.UnconfirmedMin, delivery.UnconfirmedMax,
+		})
+		require.True(t, delivery.IsMissed)
+	}
 }

@@ -21,6 +21,8 @@ type scopeSummary struct {
 	// unconfirmedPower is the power that unreachable sites have stated, and unconfirmedRange what it may really be.
 	unconfirmedPower units.Watts
 	unconfirmedRange lease.PowerRange
+	// assumedRechargeCount counts the reachable sites whose power is unconfirmed, because their inverter is unreachable.
+	assumedRechargeCount int
 	// releasableReserve is the part of the confirmed reserve that lies above the sites' own floors.
 	releasableReserve units.WattHours
 	// The remaining fields cover reachable sites only.
@@ -140,7 +142,6 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	}
 	s.ReachableCount++
 	s.oldestAge = max(s.oldestAge, view.Now.Sub(record.SampledAt))
-	s.Power += status.Power
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
 		isTrading := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault) == 0
@@ -148,6 +149,14 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 		}
 	}
+	if status.Faults&wire.FaultUnreachable != 0 && status.Power < 0 {
+		// The site assumes that its inverter continues a recharge, which may have stopped (D3).
+		s.assumedRechargeCount++
+		s.unconfirmedPower += status.Power
+		s.unconfirmedRange.Min += status.Power
+		return
+	}
+	s.Power += status.Power
 	s.dispatchedPower += view.GetSetpoint(index)
 	s.available.Min += status.Available.Min
 	s.available.Max += status.Available.Max
