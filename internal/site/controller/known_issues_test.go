@@ -71,27 +71,3 @@ func TestKnownIssueBlackoutWithinAnOutageIsNotFlaggedIfTheChargeHidesIt(t *testi
 		require.Equal(t, 1, f.countIslandedReadings(), "islanded readings")
 	})
 }
-
-// 750 Wh are 9 s of the rated power.
-func TestKnownIssueSmallBlackoutWithinAnOutageIsNotFlagged(t *testing.T) {
-	f := newOutageFixture(t, 0)
-	f.runOutage(0, 45*time.Second)
-	f.backupEnergy = 750
-	f.renewLease(0, 0, 10*time.Second)
-	expectedfailure.Run(t, "islanded readings", func(t require.TestingT) {
-		require.Equal(t, 1, f.countIslandedReadings(), "islanded readings")
-	})
-}
-
-func TestKnownIssueSecondBlackoutWithinAnOutageIsNotFlagged(t *testing.T) {
-	f := newOutageFixture(t, 0)
-	for range 2 {
-		f.runOutage(0, 45*time.Second)
-		f.backupEnergy += 1_500
-		f.renewLease(0, 0, 10*time.Second)
-		require.Positive(t, f.countIslandedReadings())
-	}
-	expectedfailure.Run(t, "islanded readings", func(t require.TestingT) {
-		require.Equal(t, 2, f.countIslandedReadings(), "islanded readings")
-	})
-}

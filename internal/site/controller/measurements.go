@@ -37,10 +37,12 @@ type measurements struct {
 	meter               outlierFilter[device.Meter]
 	isMeterValid        bool
 	charged, discharged RegisterBalance
+	// explainedDischarge is discharged without the allowances of addBackupEnergy.
+	explainedDischarge RegisterBalance
 	// handover holds the registers up to which the energy of a shared inverter has been reported, and sharedMeter the
 	// newest ones that were left to the other controller.
 	handover, sharedMeter observation[device.Meter]
-	// hasMissedIsland is true from an outage of the device's link that hid an island until the next valid reading.
+	// hasMissedIsland is true from a gap in the samples that hid an island until the next valid reading.
 	hasMissedIsland bool
 	// previousReading is the reading that resumeMeter received, or nil.
 	previousReading *wire.Reading
@@ -81,7 +83,7 @@ func (m *measurements) resumeMeter(previous *wire.Reading, balances *MeterBalanc
 		previous.SampledAt,
 	}
 	if balances != nil {
-		m.charged, m.discharged = balances.Charged, balances.Discharged
+		m.charged, m.discharged, m.explainedDischarge = balances.Charged, balances.Discharged, balances.Discharged
 	}
 }
 
@@ -111,6 +113,7 @@ func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.char
 func (m *measurements) addEnergy(powers lease.PowerRange, duration time.Duration) {
 	m.charged.addPower(-powers.Min, duration)
 	m.discharged.addPower(powers.Max, duration)
+	m.explainedDischarge.addPower(powers.Max, duration)
 }
 
 // computeDrain returns an upper bound on the charge that power takes from the battery in duration.
@@ -130,7 +133,7 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	} else if m.previousReading != nil {
 		m.addDowntimeEnergy(now.Instant, sample)
 	}
-	if m.deviceFaults&wire.FaultUnreachable != 0 && m.hasUnexplainedDischarge(sample) {
+	if m.hasGapWithIsland(now.Instant, sample) {
 		m.hasMissedIsland = true
 	}
 	m.sampledAt, m.deviceFaults = now, sample.Faults
@@ -160,16 +163,30 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	}
 }
 
+// hasGapWithIsland reports whether sample ends a restart, a pause or an outage of the device's link that hid an island.
+func (m *measurements) hasGapWithIsland(now units.Instant, sample device.Sample) bool {
+	if m.sampledAt.Instant == 0 {
+		// The previous boot may have written a command after previousReading.
+		return m.previousReading != nil && m.hasRegisterHistory &&
+			m.hasUnexplainedDischarge(sample, m.previousReading.Charge, lease.ReportInterval+CommandTimeout)
+	}
+	hasGap := m.deviceFaults&wire.FaultUnreachable != 0 || now.Sub(m.sampledAt.Instant) > CommandTimeout
+	return hasGap && m.hasUnexplainedDischarge(sample, m.getCharge(), lease.ReportInterval)
+}
+
 // hasUnexplainedDischarge reports whether both the register and the charge of sample show a discharge that neither a
-// command nor a measured power explains. Only an island discharges without a command.
-func (m *measurements) hasUnexplainedDischarge(sample device.Sample) bool {
+// command nor a measured power explains. Only an island discharges without a command. Rated power for tolerance
+// counts as explained.
+func (m *measurements) hasUnexplainedDischarge(
+	sample device.Sample, previousCharge units.WattHours, tolerance time.Duration,
+) bool {
 	accepted := m.meter.accepted
 	if !sample.HasMeter || !sample.HasCharge || sample.IsMeterReportedElsewhere || accepted.time == 0 {
 		return false
 	}
-	excess := sample.Meter.Discharged - accepted.value.Discharged - m.discharged.getMaxRise()
-	return excess > m.computeMaxChange(lease.ReportInterval, m.nameplate.MeterError) &&
-		m.getCharge()-sample.Charge > excess/2
+	excess := sample.Meter.Discharged - accepted.value.Discharged - m.explainedDischarge.getMaxRise()
+	// A register never leads the truth, so only the lag of the accepted value adds to excess.
+	return excess > m.computeMaxChange(tolerance, 0)+m.nameplate.MeterError && previousCharge-sample.Charge > excess/2
 }
 
 // updateHandover takes a sample whose registers another controller is to report.
@@ -195,6 +212,7 @@ func (m *measurements) addRegisters(measuredAt units.Instant, meter device.Meter
 	}
 	hasChargedReturned := m.charged.addChange(meter.Charged - previous.Charged)
 	hasDischargedReturned := m.discharged.addChange(meter.Discharged - previous.Discharged)
+	m.explainedDischarge.addChange(meter.Discharged - previous.Discharged)
 	if !m.hasRegisterHistory {
 		m.hasRegisterHistory, m.charged.IsIncomplete, m.discharged.IsIncomplete = true, true, true
 	}

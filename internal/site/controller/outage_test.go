@@ -206,3 +206,71 @@ func TestRechargeThatNoSampleHasShownIsStatedInAnOutage(t *testing.T) {
 	f.runOutage(2*testFloor, 30*time.Second)
 	assertEqual(t, "Power", f.getStatus().Power, f.getTruePower())
 }
+
+// 750 Wh are 9 s of the rated power.
+func TestSmallBlackoutWithinAnOutageIsFlagged(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.runOutage(0, 45*time.Second)
+	f.backupEnergy = 750
+	f.renewLease(0, 0, 10*time.Second)
+	require.Equal(t, 1, f.countIslandedReadings(), "islanded readings")
+}
+
+func TestSecondBlackoutWithinAnOutageIsFlagged(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	for range 2 {
+		f.runOutage(0, 45*time.Second)
+		f.backupEnergy += 1_500
+		f.renewLease(0, 0, 10*time.Second)
+		require.Positive(t, f.countIslandedReadings())
+	}
+	require.Equal(t, 2, f.countIslandedReadings(), "islanded readings")
+}
+
+// countIslandedAfterDowntime pauses the controller for 25 s, or restarts it with config after that time. It counts in
+// the spool, because the first reading of a boot precedes its session.
+func (f *outageFixture) countIslandedAfterDowntime(isRestart bool, config Config) (count int) {
+	const downtime = 25 * time.Second
+	f.isNodeSilent = true
+	if isRestart {
+		f.restartAfter(downtime, config)
+	} else {
+		f.now = f.now.Add(downtime)
+	}
+	f.advanceTime(10 * time.Second)
+	for _, reading := range f.spool.readings {
+		if reading.Flags&(wire.FlagIslanded|wire.FlagMeterInvalid) == wire.FlagIslanded {
+			count++
+		}
+	}
+	return count
+}
+
+func TestBlackoutWithinAPauseOrARestartIsFlagged(t *testing.T) {
+	for _, isRestart := range []bool{false, true} {
+		for energy, expectedCount := range map[units.WattHours]int{0: 0, 1_500: 1} {
+			f := newOutageFixture(t, 0)
+			f.backupEnergy = energy
+			count := f.countIslandedAfterDowntime(isRestart, f.saveCheckpoint(checkpointRecent))
+			require.Equal(t, expectedCount, count, "isRestart %t, %d Wh", isRestart, energy)
+		}
+	}
+}
+
+// The checkpoint precedes the sale by up to one report, or lies within it.
+func TestSaleBeforeAPauseOrARestartIsNoBlackout(t *testing.T) {
+	for _, interval := range []time.Duration{0, time.Minute} {
+		for _, duration := range []time.Duration{0, 2 * time.Second, 50 * time.Second} {
+			for _, isRestart := range []bool{false, true} {
+				f := newOutageFixture(t, interval)
+				f.renewLease(0, testPower, duration)
+				config := f.saveCheckpoint(checkpointRecent)
+				f.grantEnvelope(f.createEnvelope(0, testPower))
+				f.advanceTime(2 * time.Second)
+				require.Positive(t, f.getTruePower())
+				count := f.countIslandedAfterDowntime(isRestart, config)
+				require.Zero(t, count, "interval %v, sale of %v, isRestart %t", interval, duration, isRestart)
+			}
+		}
+	}
+}
