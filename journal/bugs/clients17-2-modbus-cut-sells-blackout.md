@@ -12,9 +12,7 @@
 - **Cost:** Up to 4 s of a trade at the start of such a cut count for the island, and so does a discharge that another client
   commands in a cut. Once readings expire, the totals cannot tell such a gap from a sale under `power_unknown`, so
   [that loss](fixes13c-3-blackout-takes-a-sale.md) now includes a sale that begins or ends in an interval with a blackout.
-- **Left:** Up to about 13 s of rated power in a cut are not flagged. A register that shows the blackout only after the first
+- **Left:** A register that shows the blackout only after the first
   valid reading is not recognized either. See also [the start of a month](lead-blackout-without-readings-is-sold.md).
-- **Second test:** A model tester showed that a blackout is still sold if the controller is down or paused throughout, if a charge
-  in whole percent hides it, or if it is the next discharge after another such cut
-  (`TestKnownIssueBlackoutWithinAnOutageIsNotFlaggedIfTheChargeHidesIt` shows the second). A flagged one adds up to 10% to a
-  sale of its interval (`TestKnownIssueBlackoutInAGapAddsToASaleOfItsInterval`). No fix was tried for these.
+- **Second test:** A model tester found [blackouts that were still sold](fixes18b-1-unobserved-blackout-is-sold.md), [small and
+  repeated ones](fixes18b-9-small-or-second-blackout-is-sold.md), and [an addition to a sale](fixes18b-2-blackout-adds-to-a-sale.md).

@@ -63,10 +63,10 @@ func (s *store) addAdjustments(
 		}
 	}
 	redistributeUpdates(usage, *samples)
-	setIslands(usage, *adjustments, *samples, func(before, u *IntervalUsage) units.WattHours {
-		maxEnergy, readErr := s.boundIslandEnergy(site, before, u, buffered)
+	setIslands(usage, *adjustments, *samples, func(before, u *IntervalUsage) (units.WattHours, bool) {
+		maxEnergy, hasReadings, readErr := s.boundIslandEnergy(site, before, u, buffered)
 		err = cmp.Or(err, readErr)
-		return maxEnergy
+		return maxEnergy, hasReadings
 	})
 	return err
 }
@@ -74,7 +74,7 @@ func (s *store) addAdjustments(
 // boundIslandEnergy returns the energy that the readings of u give an island. If they have expired, it returns all
 // discharge, or 0 if the interval lacked no reading. before is the interval in which a gap that ends in u begins.
 func (s *store) boundIslandEnergy(site units.SiteIndex, before, u *IntervalUsage, buffered []siteChanges,
-) (units.WattHours, error) {
+) (_ units.WattHours, hasReadings bool, _ error) {
 	var curve meterCurve
 	interval, margin := getIntervalRange(computePeriod(u.StartUnixMilli, TotalInterval)), lagSearchMargin.Milliseconds()
 	window := TimeRange{interval.FromUnixMilli - margin, interval.ToUnixMilli + margin}
@@ -86,19 +86,20 @@ func (s *store) boundIslandEnergy(site units.SiteIndex, before, u *IntervalUsage
 	curve.buildPasses(window.ToUnixMilli)
 	if curve.countPoints(interval) < max(u.Load.Count, 1) {
 		if u.Gap.Discharged == 0 && !hasMissingReadings(&IntervalUsage{IntervalTotal: u.IntervalTotal}, u) {
-			return 0, err
+			return 0, false, err
 		}
-		return u.Discharged, err
+		return u.Discharged, false, err
 	}
 	energy, _ := curve.inspectInterval(interval)
-	return energy, err
+	return energy, true, err
 }
 
 // setIslands sets Island in usage. The discharge in a gap beside an island's reading is the island's too, as when its
 // controller restarts, because a battery gives the grid nothing without a controller. The totals do not locate
 // discharge without samples, so it counts only up to boundEnergy.
 func setIslands(
-	usage []IntervalUsage, adjustments, samples totalList, boundEnergy func(before, u *IntervalUsage) units.WattHours,
+	usage []IntervalUsage, adjustments, samples totalList,
+	boundEnergy func(before, u *IntervalUsage) (_ units.WattHours, hasReadings bool),
 ) {
 	var previousIsland *IntervalUsage
 	for index, adjustment := range matchIntervals(usage, adjustments) {
@@ -112,7 +113,8 @@ func setIslands(
 		}
 		// Unless readings are missing, Gap is the update of a slow register.
 		if u.Gap.Discharged > 0 && (hasIsland && previousIsland == before || hasMissingReadings(before, u)) {
-			if energy := boundEnergy(before, u) - islandSum.For(lease.ReportInterval); energy >= u.Gap.Discharged/2 {
+			maxEnergy, _ := boundEnergy(before, u)
+			if energy := maxEnergy - islandSum.For(lease.ReportInterval); energy >= u.Gap.Discharged/2 {
 				u.Island, u.Gap.Discharged = min(energy, u.Gap.Discharged), 0
 			}
 		}
@@ -129,8 +131,12 @@ func setIslands(
 			if hasSamples {
 				gridEnergy = max(units.Watts(samples[position].Discharged)-islandSum, 0).For(lease.ReportInterval)
 			}
-			if energy := u.Discharged - u.Gap.Discharged - gridEnergy - gridEnergy/lagErrorDivisor; energy > u.Island {
-				u.Island = max(u.Island, min(energy, boundEnergy(before, u)))
+			if energy := u.Discharged - u.Gap.Discharged - gridEnergy; energy > u.Island {
+				maxEnergy, hasReadings := boundEnergy(before, u)
+				if !hasReadings { // The error of the sampled sale must not count for the island.
+					energy -= gridEnergy / lagErrorDivisor
+				}
+				u.Island = max(u.Island, min(energy, maxEnergy))
 			}
 		}
 	}

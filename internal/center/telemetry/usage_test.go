@@ -230,9 +230,16 @@ func TestKnownIssueBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsSold(t *testing
 	})
 }
 
-// The totals do not locate discharge without samples, so setIslands leaves a tenth of the sampled sale to the grid.
-func TestKnownIssueBlackoutInAGapAddsToASaleOfItsInterval(t *testing.T) {
+func TestBlackoutInAGapAddsNothingToASaleOfItsInterval(t *testing.T) {
 	energy := openStoreWithBlackoutInGap(t, [2]int64{40, 100}, [2]int64{51, 89}).sumGridEnergy(allTime)
+	require.InDelta(t, 6_000, energy, 200, "exported energy")
+}
+
+// The totals do not locate discharge without samples, so setIslands leaves a tenth of the sampled sale to the grid.
+func TestKnownIssueBlackoutInAGapAddsToASaleOnceItsReadingsExpire(t *testing.T) {
+	s := openStoreWithBlackoutInGap(t, [2]int64{40, 100}, [2]int64{51, 89})
+	s.expireReadings()
+	energy := s.sumGridEnergy(allTime)
 	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
 		require.InDelta(t, 6_000, energy, 200, "exported energy")
 	})
