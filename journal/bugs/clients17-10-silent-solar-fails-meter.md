@@ -7,4 +7,5 @@
 - **Test:** `TestSilentSolarInverterFailsNoReadOfTheMeter` failed without the fix.
 - **Rerun:** The tester's case passes.
 - **Cost:** That wait delays one control step by up to 5 s in each 5 minutes, as on the inverter's connection.
+  See [its alarms](fixes18b-7-meter-wait-silences-site.md).
   A model tester measured a gateway timeout of 5 s: an order lacked its power for 2.5 s, and a fleet of one site raised `split`.

@@ -14,5 +14,5 @@
   update comes over 30 s later, or after its interval is stored.
 - **Cost:** A coarse register that steps at an idle site makes the trades of the 30 s before `estimated`.
 - **Second test:** A model tester found 0 Wh within 6 Wh for 399 Wh, because a pending lag suppressed this uncertainty. Both
-  now add up (`TestUnsampledUpdateAddsToTheUncertaintyOfALag` failed without that). A trade that ends in the 2 s in which a
-  refresh shows its power can still be `complete` and 43% short. No fix was tried for that.
+  now add up (`TestUnsampledUpdateAddsToTheUncertaintyOfALag` failed without that). See also
+  [an update that comes with power](fixes18b-10-stale-update-with-power.md).

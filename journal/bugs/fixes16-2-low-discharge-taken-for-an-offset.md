@@ -15,4 +15,7 @@
   (`TestKnownIssueUninterruptedLowDischargeIsTakenForAPowerOffset`). No rule can be right for both here either. The row stays
   `complete`, because the error is below the register's threshold, and so below the energy between two readings of the large
   discharge. Otherwise every site with an offset would have `estimated` rows.
-- **Second test:** A model tester showed a further cost: a power error that varies from 0 to 600 W makes sales `estimated` too.
+- **Second test:** A model tester showed a further cost: a power error that varies from 0 to 600 W makes sales `estimated` too
+  (`TestKnownIssueVaryingPowerOffsetMakesASaleEstimated`).
+- **Failed attempt:** With the highest idle power as the offset, a real low discharge was its own offset, and was settled at 0 Wh
+  again (`TestLowDischargeAfterARunIsNoPowerOffset` failed).

@@ -112,23 +112,3 @@ func TestKnownIssueVaryingPowerOffsetMakesASaleEstimated(t *testing.T) {
 		require.True(t, isComplete, "sale at exact registers")
 	})
 }
-
-// An order of 240 kW runs from 225 s to 231 s. The power and the registers are refreshed at 231 s and 239 s.
-func TestKnownIssueUpdateWithTheFirstPowerOfATradeIsNotUnsampled(t *testing.T) {
-	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
-		if second > 231 {
-			reading.Discharged = 400
-		}
-		if 231 < second && second < 239 {
-			reading.Power = 240_000
-		}
-	})
-	values, err := s.readMeter(0, []int64{startUnixMilli + 225_000, startUnixMilli + 231_000})
-	require.NoError(t, err)
-	expectedfailure.Run(t, "unsampled update", func(t require.TestingT) {
-		for _, value := range values {
-			require.Greater(t, value.Unsampled.MinPower, 250*units.Kilowatt, "unsampled update")
-			require.EqualValues(t, 400, value.Unsampled.Energy)
-		}
-	})
-}

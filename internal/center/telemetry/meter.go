@@ -55,8 +55,9 @@ type MeterGap struct {
 	Energy units.WattHours
 }
 
-// UnsampledUpdate is a change of the registers between two readings that show an idle battery. Either the battery ran
-// briefly between them, or earlier, while the device refreshed neither its power nor its registers.
+// UnsampledUpdate is a change of the registers after a reading of an idle battery, which the power of the next reading
+// does not explain. Either the battery ran briefly between them, or earlier, while the device refreshed neither its
+// power nor its registers.
 type UnsampledUpdate struct {
 	MeterGap
 	// MinPower is a lower bound on the power of a run between the two readings.

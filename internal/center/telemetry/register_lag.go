@@ -288,13 +288,16 @@ func (p meterPass) findUnsampledUpdate(index int, at int64) UnsampledUpdate {
 	const samplingTolerance = time.Second
 	for ; index < len(p) && p[index].time < at+meterSearchMargin.Milliseconds(); index++ {
 		before, after := &p[index-1], &p[index]
-		if max(before.batteryPower.Abs(), after.batteryPower.Abs()) >= minLaggingPower || before.epoch != after.epoch {
+		if before.batteryPower.Abs() >= minLaggingPower || before.epoch != after.epoch {
 			break
 		}
 		if before.registers != after.registers {
 			energy := max(after.net-before.net, before.net-after.net)
 			duration := max(p.getDuration(index), lease.ReportInterval) + samplingTolerance
 			minPower := units.Watts(float64(energy-registerResolution) / duration.Hours())
+			if power := after.batteryPower.Abs(); power >= minLaggingPower && power >= minPower {
+				break // A run that began between the two readings explains the update.
+			}
 			return UnsampledUpdate{MeterGap{before.time, energy}, minPower}
 		}
 	}

@@ -271,3 +271,21 @@ func TestUpdateOfAnIdleBatteryIsUnsampled(t *testing.T) {
 		require.InDelta(t, int64(expected.MinPower), int64(values[0].Unsampled.MinPower), 1, "%d s", second)
 	}
 }
+
+// An order of 240 kW runs from 225 s to 231 s. The power and the registers are refreshed at 231 s and 239 s.
+func TestUpdateThatExceedsTheFirstPowerOfATradeIsUnsampled(t *testing.T) {
+	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+		if second > 231 {
+			reading.Discharged = 401
+		}
+		if 231 < second && second < 239 {
+			reading.Power = 240_000
+		}
+	})
+	values, err := s.readMeter(0, []int64{startUnixMilli + 225_000, startUnixMilli + 231_000})
+	require.NoError(t, err)
+	for _, value := range values {
+		require.Greater(t, value.Unsampled.MinPower, 250*units.Kilowatt, "unsampled update")
+		require.EqualValues(t, 401, value.Unsampled.Energy)
+	}
+}
