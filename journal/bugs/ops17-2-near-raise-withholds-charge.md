@@ -15,6 +15,11 @@
 - **In admission (fixes19a-1)** a pending commitment was placed on that charge, so another region's sale was accepted, and got 10%.
   The forecast now leaves what the allocator leaves: `TestNoSaleCountsOnTheChargeOfANearRaiseForAPendingCommitment`. The
   testers' scripts for all of these pass on real processes.
+- **Regressions of those fixes.** Admission also kept silent shares off that charge, which their expiry then took from a sale
+  (fixes20a-1): `TestNoSaleTakesTheChargeOfANearRaiseThatSilentSharesNeed`. A deficit took the capacity of a raise that was due in 4
+  minutes (fixes20a-3). It now leaves what the raise claims: `TestDeficitLeavesTheCapacityThatARaiseClaims`.
+- **Beside a pending floor, the forecast used the raise's capacity** (fixes20a-5), so an answer named no sale:
+  `TestForecastLeavesANearRaiseItsCapacityBesideABlockedFloor`.
 - **Rejected.** Counting it as `Present` would let the contingency take it too, and the raise would then charge that against orders.
 - **Cost.** The raise has to charge the taken energy again, and so can override orders earlier.
 - **Tests.** `TestLostShareIsReplacedFromTheChargeOfANearRaise` and `TestRefillMeetsItsDeadlineBeforeANearRaise`. Both of the

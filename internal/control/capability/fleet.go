@@ -55,9 +55,10 @@ type Site struct {
 	// UnshareableCapacity is the capacity that no share can use, because the site's power cannot deliver it (E8).
 	UnshareableCapacity units.WattHours
 	Raises              []Raise
-	// NearTarget is the energy above Floor that a pending commitment leaves to a raise before the floor gets there.
-	NearTarget units.WattHours
-	Power      lease.PowerRange
+	// NearTarget is the energy above Floor that a pending commitment leaves to a raise before the floor gets there, and
+	// NearCapacity the capacity.
+	NearTarget, NearCapacity units.WattHours
+	Power                    lease.PowerRange
 	// Efficiency applies to each direction.
 	Efficiency     float64
 	Import, Export lease.MeterLimit

@@ -72,7 +72,7 @@ func (s *Site) getHeadroomBeside(raise *Raise) units.WattHours {
 
 // getPendingHeadroom returns the part of ShareHeadroom that a pending commitment can use.
 func (s *Site) getPendingHeadroom() units.WattHours {
-	return max(s.ShareHeadroom-max(s.NearTarget-s.getHighestHeld(), 0), 0)
+	return max(s.ShareHeadroom-max(s.NearCapacity-s.getHighestHeld(), 0), 0)
 }
 
 // getHeldEnergy returns the energy above Floor that a pending commitment leaves to the site's raises.

@@ -60,8 +60,10 @@ func readCapability(
 	var reserve capability.Reserve
 	var siteCount int
 	var yield raiseYield
+	var surplus units.WattHours
 	read(func(view *View) {
 		siteCount, yield = len(view.Records), view.getRaiseYield()
+		surplus = max(view.State.Ledger.Confirmed-view.getUrgentCommitment(), 0)
 		if l := view.leader; l != nil {
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
@@ -93,6 +95,10 @@ func readCapability(
 		reading.needsSilentShares = silentReserve > 0 && reserve.Pending > 0
 		if countsSilentShares {
 			reserve.Pending -= silentReserve
+		} else if silentReserve > surplus { // Their expiry leaves a deficit, which takes what near raises do not claim.
+			for index := range sites {
+				sites[index].NearTarget, sites[index].NearCapacity = 0, 0
+			}
 		}
 		reading.supply = capability.NewSupply(sites, reserve)
 	}
@@ -153,8 +159,11 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		if claimed := v.State.GetClaimedReserve(raise, index); claimed < v.State.GetHighestClaimedReserve(index) {
 			held = min(held, max(v.computeRaisedFloor(index, claimed)-floor, 0)) // The rest ends with another raise.
 		}
-		if yield == yieldCapacityAndCharge && v.hasNearRaise(index) {
-			site.NearTarget = max(site.NearTarget, target)
+		if yield >= yieldCapacity && v.hasNearRaise(index) {
+			site.NearCapacity = max(site.NearCapacity, target)
+		}
+		if yield == yieldCapacityAndCharge {
+			site.NearTarget = site.NearCapacity
 		}
 		site.Raises = append(site.Raises, capability.Raise{
 			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: held, Target: target,

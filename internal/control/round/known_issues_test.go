@@ -170,7 +170,11 @@ func TestKnownIssueOrderPreventsTheRefillBetweenTwoAnnouncedCalls(t *testing.T) 
 	first, power := m.getTime().Wall.Add(time.Minute), 500*units.Kilowatt
 	second := first.Add(time.Hour)
 	for _, start := range []time.Time{first, second} {
-		request := fleet.CallRequest{Power: power, Duration: 30 * time.Minute, Start: fleet.UnixMilli(start.UnixMilli())}
+		request := fleet.CallRequest{
+			Power:    power,
+			Duration: 30 * time.Minute,
+			Start:    fleet.UnixMilli(start.UnixMilli()),
+		}
 		m.placeCall(request)
 	}
 	m.placeOrder(0)

@@ -93,3 +93,43 @@ func TestNoSaleCountsOnTheChargeOfANearRaiseForAPendingCommitment(t *testing.T) 
 	m.runFor(5 * time.Second)
 	require.Empty(t, m.State.Schedules.Open)
 }
+
+// At their expiry, the silent shares take the charge and the capacity that the raise does not claim yet.
+func TestNoSaleTakesTheChargeOfANearRaiseThatSilentSharesNeed(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.99, 0.99, 200 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.submitChange(newRaiseChange(85, m.getTime().Wall.Add(235*time.Minute), time.Hour))
+	m.runFor(10 * time.Second)
+	m.setRegionCut(1, true)
+	m.runFor(8 * time.Second)
+	sale := newBlockSale("a", m.getTime().Wall.Add(time.Minute), 45*time.Minute, 600*units.Kilowatt)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runFor(10 * time.Second)
+	require.Empty(t, m.State.Schedules.Open)
+}
+
+func TestDeficitLeavesTheCapacityThatARaiseClaims(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{1, 2}, 0, 0.2, 0.2, 15 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.placeOrder(0)
+	m.runFor(10 * time.Second)
+	m.submitChange(newRaiseChange(98, m.getTime().Wall.Add(14*time.Minute), time.Hour))
+	m.sites[1].failBattery()
+	m.sites[2].chargeWh = float64(m.sites[2].ClientReserve)
+	m.runFor(2 * time.Second)
+	view := m.GetView(m.getTime())
+	require.Positive(t, m.State.Ledger.GetDeficit())
+	require.Less(t, view.describeShare(0, view.getRaiseYield(), 0).Limit, testCapacity/50)
+}
+
+func TestForecastLeavesANearRaiseItsCapacityBesideABlockedFloor(t *testing.T) {
+	m := newTightModel(0)
+	m.startNearRaise(t)
+	m.raiseFullSite()
+	m.runFor(10 * time.Second)
+	require.Equal(t, yieldCapacity, m.GetView(m.getTime()).getRaiseYield())
+	site := m.readCapability().Sites[1]
+	require.Zero(t, site.NearTarget)
+	require.Equal(t, testCapacity/2-m.sites[1].ClientReserve, site.NearCapacity)
+}

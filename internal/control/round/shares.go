@@ -93,7 +93,9 @@ type raiseYield uint8
 
 const (
 	yieldNothing raiseYield = iota
-	// yieldCapacity leaves room for the raise's target, but lets the commitment take any charge above the present floor.
+	// yieldClaimedCapacity leaves room for what the raise claims by now, and yieldCapacity for its target. Both let the
+	// commitment take any charge above the present floor.
+	yieldClaimedCapacity
 	yieldCapacity
 	yieldCapacityAndCharge
 )
@@ -101,7 +103,7 @@ const (
 // getRaiseYield returns yieldNothing unless the commitment fits beside the targets of the temporary raises. A later
 // change can take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for
 // them. A deficit or a pending floor needs the charge at once, whereas the raise has the time to charge again (D1).
-// A deficit also takes the capacity if the charge that fits beside the targets is too little.
+// A deficit also takes the unclaimed capacity if the charge that fits beside the targets is too little.
 func (v *View) getRaiseYield() raiseYield {
 	ledger := &v.State.Ledger
 	if len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment {
@@ -120,7 +122,7 @@ func (v *View) getRaiseYield() raiseYield {
 		deficit -= site.GetCoverage()
 	}
 	if deficit > 0 {
-		return yieldNothing
+		return yieldClaimedCapacity
 	}
 	return yieldCapacity
 }
@@ -134,7 +136,11 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 	exceedsCapacity := row.FloorsExceedCapacity(v.State.Ledger.Policy.Accounting)
 	unraisedRow := row
 	if yield != yieldNothing && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
-		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
+		target := saved.RaiseTarget
+		if yield == yieldClaimedCapacity {
+			target = v.getDueReserve(index)
+		}
+		row.ClientReserve = max(row.ClientReserve, min(target, escrow.GetUsableCapacity(row.Capacity)))
 	}
 	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
 	computeShares := func(row *escrow.Row) (present, confirmable units.WattHours) {
@@ -144,7 +150,7 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 		return v.computePresentShares(index, row, accounting, rampTime)
 	}
 	present, confirmable := computeShares(&row)
-	if yield == yieldCapacity && row.ClientReserve > unraisedRow.ClientReserve {
+	if yield != yieldCapacityAndCharge && row.ClientReserve > unraisedRow.ClientReserve {
 		_, unraised := computeShares(&unraisedRow)
 		confirmable = max(confirmable, min(unraised, row.GetShareLimit(accounting)))
 	}

@@ -131,11 +131,7 @@ func takeCalledEnergy(calls, fleetClaims []claim, segment Period, regional, rema
 	requested := listEnergies(calls, segment)
 	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested), limit)
 	// A fleet order below the regions' targets charges the difference, which hides that much of the calls in remaining.
-	energies := listFleetEnergies(fleetClaims, segment, regional)
-	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
-		energies[index] = min(energies[index], 0) // An order that may not be delivered hides no charge of a signal.
-	}
-	charged := min(sumEnergy(energies), 0)
+	charged := min(sumEnergy(listFleetEnergies(fleetClaims, segment, regional)), 0)
 	available := max(sumEnergy(remaining)-charged, 0)
 	if len(fleetClaims) > 0 {
 		available = min(available, due)

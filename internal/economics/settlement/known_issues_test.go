@@ -70,3 +70,18 @@ func TestKnownIssueSignalInRepeatedTimeIsNotSettledDuringAnUpgrade(t *testing.T)
 		require.EqualValues(t, 100, row.Requested, "request of both passes")
 	})
 }
+
+// The north delivers its sale, the call and the signal cancel each other, and the south delivers nothing of the order.
+func TestKnownIssueCallTakesARegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T) {
+	period := Period{tradeStart, tradeStart.Add(time.Hour)}
+	newTrade := func(kind Kind, scope int, power units.Watts) Trade {
+		return Trade{Kind: kind, ID: 1, Scope: scope, Spans: []Span{{Period: period, Power: power}}}
+	}
+	meterings := AttributeEnergy([]Trade{
+		newTrade(KindSchedule, 0, 200), newTrade(KindOrder, fleetScope, 300),
+		newTrade(KindCall, fleetScope, 60), newTrade(KindSignal, fleetScope, -60),
+	}, period, []units.WattHours{200, 0})
+	expectedfailure.Run(t, "energy of the sale", func(t require.TestingT) {
+		require.EqualValues(t, 200, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
+	})
+}

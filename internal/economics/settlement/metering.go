@@ -202,7 +202,7 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 			step = lease.ReportInterval // See computeCallLimit.
 		}
 		segment.couplesRegions = slices.ContainsFunc(segment.lineIndexes, func(lineIndex int) bool {
-			return lines[lineIndex].Scope == dispatch.FleetRegion && lines[lineIndex].Kind != KindOrder
+			return lines[lineIndex].takesFromRegions()
 		})
 		segment.firstTime = len(m.times)
 		for at := segment.Start; at < segment.End; at = at.Add(step) {

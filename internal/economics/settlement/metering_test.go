@@ -320,15 +320,21 @@ func TestUnsampledUpdateAddsToTheUncertaintyOfALag(t *testing.T) {
 	require.EqualValues(t, 403, f.listRows()["order-1"].Uncertainty)
 }
 
-// The north delivers its sale, the call and the signal cancel each other, and the south delivers nothing of the order.
-func TestCallTakesNoRegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T) {
-	period := Period{tradeStart, tradeStart.Add(time.Hour)}
-	newTrade := func(kind Kind, scope int, power units.Watts) Trade {
-		return Trade{Kind: kind, ID: 1, Scope: scope, Spans: []Span{{Period: period, Power: power}}}
+// The south's site is silent, so the fleet's schedule takes the energy of the north's order until its backlog arrives.
+func TestEverySiteOfAFleetTradeIsIncompleteBesideARegionalTrade(t *testing.T) {
+	f := newFixture(t)
+	spans := []Span{{Period: Period{tradeStart, tradeStart.Add(time.Hour)}, Power: 3_600}}
+	f.inputs.Regions, f.inputs.Sites[0].Region = []string{"north", "south"}, 1
+	f.inputs.Trades = []Trade{
+		{Kind: KindOrder, ID: 1, Scope: 0, Spans: spans}, {Kind: KindSchedule, ID: 2, Scope: fleetScope, Spans: spans},
 	}
-	meterings := AttributeEnergy([]Trade{
-		newTrade(KindSchedule, 0, 200), newTrade(KindOrder, fleetScope, 300),
-		newTrade(KindCall, fleetScope, 60), newTrade(KindSignal, fleetScope, -60),
-	}, period, []units.WattHours{200, 0})
-	require.EqualValues(t, 200, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
+	f.silentCount = 1
+	f.recordIntervals()
+	query := Query{Period: GetMonthPeriod(tradeStart.Time()), Trade: "schedule-2", By: client.BySite}
+	report, err := f.service.BuildReport(t.Context(), f.inputs, query)
+	require.NoError(t, err)
+	require.Len(t, report.Sites, 2)
+	for _, site := range report.Sites {
+		require.Equal(t, client.SettlementIncomplete, site.Status, site.SiteID)
+	}
 }

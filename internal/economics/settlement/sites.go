@@ -60,13 +60,29 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	}
 	rows = slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" })
 	isInexact := func(row client.SiteSettlement) bool { return row.Status != status }
-	if lines[0].Scope != dispatch.FleetRegion && !slices.ContainsFunc(rows, isInexact) {
+	if lines[0].Scope != dispatch.FleetRegion && !slices.ContainsFunc(rows, isInexact) || hasCoupledLine(lines, all) {
 		for index := range rows { // The readings of another region may be inexact, which affects every part.
-			rows[index].Status = tradeStatus
+			if !isInexact(rows[index]) {
+				rows[index].Status = tradeStatus
+			}
 		}
 	}
 	return rows, nil
 }
+
+// hasCoupledLine reports whether, in the time of one trade's lines, a line of all can take its energy or give it some.
+func hasCoupledLine(lines, all []Line) bool {
+	own, start, end := &lines[0], lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End
+	return slices.ContainsFunc(all, func(other Line) bool {
+		extent := other.getExtent()
+		return extent.Start < end && start < extent.End &&
+			(own.takesFromRegions() && other.Scope != dispatch.FleetRegion ||
+				other.takesFromRegions() && own.Scope != dispatch.FleetRegion)
+	})
+}
+
+// takesFromRegions reports whether the line takes what it lacks from the regions' trades. See separateRegions.
+func (l *Line) takesFromRegions() bool { return l.Scope == dispatch.FleetRegion && l.Kind != KindOrder }
 
 // listReadTimes returns the start and the end of each period in which lines applied, for the sites of one group, and
 // the number of intervals with such a time. A meter leaves out an island only in those, so a period starts in each
