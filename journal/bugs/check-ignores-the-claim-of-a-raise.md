@@ -26,3 +26,14 @@ A model that did not write the change reviewed it. The old check was wrong, but 
   computes that time itself. The seed passes with that.
 - **Tests.** `TestCheckRejectsAnOrderThatYieldsToARaiseWhoseChargeCanFollowTheSale` fails with the first change.
   `TestOrderRunsBesideARaiseWhoseChargeCanFollowTheSale` shows that the product passes in that case.
+
+## A sale or call that lasts until the raise is due
+
+- **Found by** CI: seed 0 of the `day` profile at 2f704ad6. During a call of over ten hours, a raise was started that was due in 30 minutes.
+  Two sites with import limits stopped serving an order, and for 17 s the check found the order feasible.
+- **Cause.** The check counted only what the raise claims by now. But no net charge is possible during the call, so the other sites
+  must offset the raise's whole deficit.
+- **Wrong guess.** That the check only lacked the import limit in that claim. With it, the scripted test still failed for a minute.
+- **Fix.** A raise counts its whole target if a sale or a call lasts from its forced charge until it is due.
+- **Test.** `TestOrderLeavesTheEnergyThatOffsetsARaiseUnderAnImportLimit` fails with the earlier check. Its sale is delivered, and
+  uses nearly all that the order left.

@@ -113,7 +113,8 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 }
 
 // computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4). A
-// raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts.
+// raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts. It counts
+// its whole target if that claim lasts from then until Raise.ReadyBy, because the other sites must offset all of it.
 func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 	state := o.center.newestVoter.control.State
 	if !o.isRegistered() || int(o.index) >= len(state.Sites) {
@@ -125,13 +126,18 @@ func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 		return float64(truth.getTotalFloor())
 	}
 	for raise := range state.Raises.ListActive(o.index) {
-		deficitWh := max(getFloor(raise.GetTarget(o.definition.Capacity))-chargeWh, 0)
-		forcedAt := raise.ReadyBy.Add(-o.computeForcedChargeTime(state, deficitWh))
-		if slices.ContainsFunc(state.GetPosition(state.Calendar.Time).Claims, func(claim position.Claim) bool {
+		target := raise.GetTarget(o.definition.Capacity)
+		forcedAt := raise.ReadyBy.Add(-o.computeForcedChargeTime(state, max(getFloor(target)-chargeWh, 0)))
+		for _, claim := range state.GetPosition(state.Calendar.Time).Claims {
 			isFirm := claim.Kind == position.KindSchedule || claim.Kind == position.KindCall
-			return isFirm && forcedAt < claim.End && claim.Start < raise.Until
-		}) {
-			claimWh = max(claimWh, getFloor(state.GetClaimedReserve(raise, o.index))-getFloor(0))
+			if !isFirm || claim.End <= forcedAt || claim.Start >= raise.Until {
+				continue
+			}
+			reserve := state.GetClaimedReserve(raise, o.index)
+			if claim.Start <= max(forcedAt, state.Calendar.Time) && claim.End >= raise.ReadyBy {
+				reserve = target
+			}
+			claimWh = max(claimWh, getFloor(reserve)-getFloor(0))
 		}
 	}
 	return claimWh

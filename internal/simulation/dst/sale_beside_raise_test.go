@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -94,4 +95,39 @@ func TestCheckRejectsAnOrderThatYieldsToARaiseWhoseChargeCanFollowTheSale(t *tes
 
 func TestOrderRunsBesideARaiseWhoseChargeCanFollowTheSale(t *testing.T) {
 	require.NoError(t, checkOrderBesideAShortSale(t, 0))
+}
+
+// Under its import limit the first site needs half an hour for the 100 kWh of its raise, although its rated power would
+// need 6 minutes. The other two have 300 kWh, which must offset that charge during a sale of 140 kWh.
+func TestOrderLeavesTheEnergyThatOffsetsARaiseUnderAnImportLimit(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		r := startSaleRun(s, 3, func(h *siteHost, battery *siteconfig.Battery) {
+			if h.definition.ID == "site-0" {
+				h.definition.Terms.Import = &lease.MeterLimit{IsSet: true, Power: 200 * units.Kilowatt}
+			} else {
+				battery.InitialCharge = 150 * units.KilowattHour
+			}
+		})
+		now := r.getTime()
+		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+			Region: "site-0", Reserve: fleet.Amount{Percent: 60},
+			ReadyBy: now.Add(45 * time.Minute), Until: now.Add(time.Hour),
+		}})
+		r.runFor(2 * time.Second)
+		sale := fleet.ScheduleInterval{
+			Start: now.Add(3 * time.Minute), End: now.Add(45 * time.Minute), Power: 200 * units.Kilowatt,
+		}
+		r.submitSale(t, "sale", "", sale)
+		r.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Duration: 170 * time.Second}},
+		)
+		fraction, _ := r.measureSale(sale)
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+		for _, h := range r.sites[1:] {
+			require.Less(t, h.battery.ComputeState().ChargeWh, 15_000.0, "the sale has needed what the order left")
+		}
+		recorder.checkTracking()
+	})
+	require.NoError(t, err)
 }
