@@ -37,3 +37,17 @@ A model that did not write the change reviewed it. The old check was wrong, but 
 - **Fix.** A raise counts its whole target if a sale or a call lasts from its forced charge until it is due.
 - **Test.** `TestOrderLeavesTheEnergyThatOffsetsARaiseUnderAnImportLimit` fails with the earlier check. Its sale is delivered, and
   uses nearly all that the order left.
+
+### Independent review
+
+A second model reviewed this change. The old check was wrong in the scripted test, but the change excused too much, and is narrowed.
+
+- **The seed.** In its trace `site-2`, which has an import limit, stops within 0.2 s of the raise and keeps its charge, as D4 allows.
+  `site-0` resumes at about 100 kW after a crash. The excerpt does not show the call, and this review did not rerun the seed.
+- **Too much.** A sale can use a raise's charge once the raise has ended. The changed check passed an order that stopped 70 s early
+  beside a raise that ended halfway through a sale, although the product serves that order and delivers the sale.
+- **Narrowed.** For a sale, the whole target counts only if the raise lasts until the sale ends.
+- **Still lenient.** A call that outlasts the raise counts the whole target, because the seed's raise ends 135 s after it is due.
+  To be exact there, the energy balance must return the raise's charge at the raise's end.
+- **Tests.** `TestCheckRejectsAnOrderThatYieldsToARaiseThatEndsDuringTheSale` fails with the change as first written.
+  `TestOrderRunsBesideARaiseThatEndsDuringTheSale` shows that the product passes in that case.

@@ -115,6 +115,7 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 // computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4). A
 // raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts. It counts
 // its whole target if that claim lasts from then until Raise.ReadyBy, because the other sites must offset all of it.
+// A sale that continues after Raise.Until does not qualify, because it can use that charge then.
 func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 	state := o.center.newestVoter.control.State
 	if !o.isRegistered() || int(o.index) >= len(state.Sites) {
@@ -134,7 +135,8 @@ func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 				continue
 			}
 			reserve := state.GetClaimedReserve(raise, o.index)
-			if claim.Start <= max(forcedAt, state.Calendar.Time) && claim.End >= raise.ReadyBy {
+			coversCharge := claim.Start <= max(forcedAt, state.Calendar.Time) && claim.End >= raise.ReadyBy
+			if coversCharge && (claim.Kind == position.KindCall || claim.End <= raise.Until) {
 				reserve = target
 			}
 			claimWh = max(claimWh, getFloor(reserve)-getFloor(0))

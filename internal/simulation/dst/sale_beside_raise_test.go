@@ -131,3 +131,49 @@ func TestOrderLeavesTheEnergyThatOffsetsARaiseUnderAnImportLimit(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// checkOrderBesideAShortRaise returns the verdict on an order of 170 s, before a sale of 285 kWh that ends in an hour. The
+// raise takes 100 kWh from the other two sites' 400 kWh, but ends after 31 minutes, when the sale has used only half of
+// its energy. A cancelDelay other than 0 ends the order early, unknown to the check.
+func checkOrderBesideAShortRaise(t *testing.T, cancelDelay time.Duration) error {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		r := startSaleRun(s, 3, func(h *siteHost, battery *siteconfig.Battery) {
+			if h.definition.ID != "site-0" {
+				battery.InitialCharge = 200 * units.KilowattHour
+			}
+		})
+		now := r.getTime()
+		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+			Region: "site-0", Reserve: fleet.Amount{Percent: 60},
+			ReadyBy: now.Add(30 * time.Minute), Until: now.Add(31 * time.Minute),
+		}})
+		r.runFor(2 * time.Second)
+		sale := fleet.ScheduleInterval{
+			Start: now.Add(3 * time.Minute), End: now.Add(time.Hour), Power: 300 * units.Kilowatt,
+		}
+		r.submitSale(t, "sale", "", sale)
+		r.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Duration: 170 * time.Second}},
+		)
+		if cancelDelay != 0 {
+			r.runFor(cancelDelay)
+			r.submitChange(fleet.Change{CancelOrder: r.requests[len(r.requests)-1].result.Order})
+			r.runFor(time.Second)
+			r.requests[len(r.requests)-1].change = fleet.Change{}
+		}
+		fraction, _ := r.measureSale(sale)
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+		recorder.checkTracking()
+	})
+	return err
+}
+
+func TestCheckRejectsAnOrderThatYieldsToARaiseThatEndsDuringTheSale(t *testing.T) {
+	require.ErrorContains(t, checkOrderBesideAShortRaise(t, 100*time.Second), "the fleet was off a feasible target")
+}
+
+func TestOrderRunsBesideARaiseThatEndsDuringTheSale(t *testing.T) {
+	require.NoError(t, checkOrderBesideAShortRaise(t, 0))
+}
