@@ -30,7 +30,7 @@ A model that did not write the change reviewed it. The old check was wrong, but 
 ## A sale or call that lasts until the raise is due
 
 - **Found by** CI: seed 0 of the `day` profile at 2f704ad6. During a call of over ten hours, a raise was started that was due in 30 minutes.
-  Two sites with import limits stopped serving an order, and for 17 s the check found the order feasible.
+  One site with an import limit stopped serving an order, another gave less, and for 17 s the check found the order feasible.
 - **Cause.** The check counted only what the raise claims by now. But no net charge is possible during the call, so the other sites
   must offset the raise's whole deficit.
 - **Wrong guess.** That the check only lacked the import limit in that claim. With it, the scripted test still failed for a minute.
