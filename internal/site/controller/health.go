@@ -21,7 +21,7 @@ func (r *regulator) sampleDevice(now Time) {
 	sample, err := r.device.ReadSample()
 	if err != nil {
 		sample = device.Sample{Faults: sample.Faults}
-		if r.tracker.isSettling && r.rechargePower > 0 && r.getExpectedPower(now.Instant) < 0 {
+		if r.isResponsePending() && r.rechargePower > 0 && r.getExpectedPower(now.Instant) < 0 {
 			r.power = r.expectedPower // The device has accepted a recharge that its samples have yet to show.
 		}
 		if r.hasUnobservedRecharge(now.Instant, sample.Faults) {
@@ -43,6 +43,13 @@ func (r *regulator) sampleDevice(now Time) {
 	} else {
 		r.tracker.resetDeviation()
 	}
+}
+
+// isResponsePending reports whether the newest sample shows no charging, and precedes the device's response to the
+// last change of the command.
+func (r *regulator) isResponsePending() bool {
+	return r.tracker.isSettling && r.power >= -r.tracker.getTolerance(0) &&
+		(r.tracker.wasStarting || r.sampledAt.Instant.Sub(r.tracker.changedAt) <= r.nameplate.ResponseDelay)
 }
 
 // hasUnobservedRecharge reports whether a device with faults is unreachable, and continues a recharge at now. It is
@@ -95,6 +102,7 @@ func (r *regulator) followCommand() {
 			r.power = sample.Power
 		}
 	}
+	r.tracker.changedAt = r.command.IssuedAt
 	r.tracker.isSettling = r.power != r.expectedPower && !r.command.IsBackup
 }
 

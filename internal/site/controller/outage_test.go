@@ -274,3 +274,14 @@ func TestSaleBeforeAPauseOrARestartIsNoBlackout(t *testing.T) {
 		}
 	}
 }
+
+func TestMeasuredLimitOfARechargeIsStatedInAnOutage(t *testing.T) {
+	for _, measuredPower := range []units.Watts{0, -testPower / 5} {
+		f := newOutageFixture(t, 0)
+		f.battery.modifySample = func(s *device.Sample) { s.Power = measuredPower }
+		f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
+		f.advanceTime(6 * time.Second)
+		f.runOutage(2*testFloor, 30*time.Second)
+		assertEqual(t, "Power", f.getStatus().Power, measuredPower)
+	}
+}

@@ -77,6 +77,8 @@ type powerTracker struct {
 	sampledAt     units.Instant
 	// trialTrim is the last change of a trim, until the power responds to it.
 	trialTrim units.Watts
+	// changedAt is the time of the last change of the command.
+	changedAt units.Instant
 	// isSettling is true from a change of the command until the power has followed it or has stalled.
 	isSettling      bool
 	uncontrolledEnd units.Instant
