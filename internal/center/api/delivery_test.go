@@ -115,3 +115,13 @@ func TestScheduleThatHasBegunStatesTheRemainingEnergy(t *testing.T) {
 		require.Equal(t, hasBegun, strings.Contains(fmt.Sprint(parsed.Notes), expected), "notes %q", parsed.Notes)
 	}
 }
+
+func TestZoneColumnIsTheScopeIfTheRegionColumnNamesNoRegion(t *testing.T) {
+	f := startDeliveryFixture(t)
+	for _, region := range []string{"NSW1", ""} {
+		csv := fmt.Sprintf("zone,start,end,power (kW),region\nnorth,%s,%s,60,%s\n",
+			apitest.StartTime.Format(time.RFC3339), apitest.StartTime.Add(time.Hour).Format(time.RFC3339), region)
+		parsed := requireValue(f.operator.ParseScheduleFile(t.Context(), client.ScheduleFile{CSV: []byte(csv)}))(t)
+		require.Equal(t, "north", parsed.Region, "region %q", region)
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -58,19 +59,27 @@ func (s *Server) parseScheduleFile(
 		start.Format(time.RFC3339), end.Format(time.RFC3339), describeEnergyFrom(parsed.Intervals, start)))
 	s.backend.ReadApplied(func(view *round.View) {
 		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
-		for _, region := range view.State.Regions {
-			if region == file.Scope || parsed.Region == "" && strings.EqualFold(region, file.Scope) {
-				parsed.Region = region
-			}
-		}
+		parsed.Region = cmp.Or(
+			matchRegion(view.State.Regions, file.Scope), matchRegion(view.State.Regions, file.FallbackScope))
 	})
-	if file.Scope != "" && parsed.Region == "" {
+	if scope := cmp.Or(file.Scope, file.FallbackScope); scope != "" && parsed.Region == "" {
 		parsed.Notes = append(
 			parsed.Notes,
-			fmt.Sprintf("the rows name %.60q, which is no region and was ignored", file.Scope),
+			fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope),
 		)
 	}
 	return parsed, nil
+}
+
+// matchRegion returns the one of regions that equals scope, or else the first that differs only in case, or "".
+func matchRegion(regions []string, scope string) string {
+	var match string
+	for _, region := range regions {
+		if region == scope || match == "" && strings.EqualFold(region, scope) {
+			match = region
+		}
+	}
+	return match
 }
 
 // describeEnergyFrom sums the parts of intervals that follow start.

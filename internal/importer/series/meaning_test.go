@@ -256,3 +256,15 @@ func TestLoadWithOnlyNegativeImportsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestZeroMarkedAsActualIgnoresTheQualityOfAnotherColumn(t *testing.T) {
+	for text, expectedKW := range map[string]float64{
+		"time,kW,Quality,kVAr,Quality|@0,4,Actual,1,Actual|@1,0,Actual,,Missing|@2,8,Actual,1,Actual":  0,
+		"time,kW,Quality,kVAr,Quality|@0,4,Actual,1,Actual|@1,0,Missing,1,Actual|@2,8,Actual,1,Actual": 6,
+		"time,Quality,kW,Quality,kVAr|@0,Actual,4,Actual,1|@1,Missing,0,Actual,1|@2,Actual,8,Actual,1": 6,
+	} {
+		file, err := ReadLoad(strings.NewReader(expandTimes(text)), LoadOptions{})
+		require.NoError(t, err, text)
+		require.Equal(t, []float64{4, expectedKW, 8}, file.Values, text)
+	}
+}

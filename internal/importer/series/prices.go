@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -135,13 +136,20 @@ func (f *File) assemblePrices(samples []sample, location *time.Location, isEndin
 		return Series{}, err
 	}
 	var omittedLines []int
-	isUnassigned := func(start time.Time) bool { return byStart[start.Unix()] == nil }
+	starts := slices.Sorted(maps.Keys(byStart))
+	compareLines := func(a, b int64) int { return byStart[a].line - byStart[b].line }
+	isOrdered := slices.IsSortedFunc(starts, compareLines) ||
+		slices.IsSortedFunc(starts, func(a, b int64) int { return compareLines(b, a) })
+	nextStart := int64(math.MaxInt64) // In an ordered file, a row cannot start after the next row that is kept.
+	isPossible := func(start time.Time) bool { return byStart[start.Unix()] == nil && start.Unix() < nextStart }
 	// A row takes its earliest free start, so an omitted row can free a start only for the rows before it.
-	for _, seconds := range slices.Backward(slices.Sorted(maps.Keys(byStart))) {
+	for _, seconds := range slices.Backward(starts) {
 		row := byStart[seconds]
-		if !row.isMarked && row.length <= step && slices.ContainsFunc(findStarts(*row, location, shift), isUnassigned) {
+		if !row.isMarked && row.length <= step && slices.ContainsFunc(findStarts(*row, location, shift), isPossible) {
 			omittedLines = append(omittedLines, row.line)
 			delete(byStart, seconds)
+		} else if isOrdered {
+			nextStart = seconds
 		}
 	}
 	if len(omittedLines) > 0 {

@@ -199,3 +199,16 @@ func TestPriceOfAnAmbiguousRepeatedHourIsAGap(t *testing.T) {
 		require.Equal(t, test.hasNote, strings.Contains(fmt.Sprint(file.Notes), "two meanings"), text)
 	}
 }
+
+func TestOrderOfRowsResolvesARepeatedHour(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"00:30,1|01:00,2|01:30,3|01:00,4|02:00,5|02:30,6": "[1 2 3 4 NaN 5 6]",
+		"02:30,6|02:00,5|01:00,4|01:30,3|01:00,2|00:30,1": "[1 2 3 4 NaN 5 6]",
+		"00:30,1|01:00,2|01:00,4|01:30,3|02:00,5|02:30,6": "[1 2 NaN 4 NaN 5 6]",
+	} {
+		text := "Start,LMP" + strings.ReplaceAll("|"+rows, "|", "\n2023-11-05 ")
+		file, err := ReadPrices(strings.NewReader(text), Options{Location: mustLoadLocation("America/Chicago")})
+		require.NoError(t, err, text)
+		require.Equal(t, expected, fmt.Sprint(file.Values), text)
+	}
+}

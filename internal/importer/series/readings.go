@@ -52,7 +52,7 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 			return result, valueErr
 		}
 		if options.MissingValue != "none" {
-			removeMissingZeros(data, values)
+			removeMissingZeros(data, column, slices.Min(valueColumns), values)
 		}
 		if err := removeSentinels(values, options.MissingValue); err != nil {
 			return result, fmt.Errorf("column %d: %w", column+1, err)

@@ -22,6 +22,8 @@ type Schedule struct {
 	Sales []Sale
 	// Scope is the value of every row in a column such as "region", or "".
 	Scope string
+	// FallbackScope is that of the first such column, which may be "zone". It applies if Scope names no region.
+	FallbackScope string
 	// Notes state what the reader assumed. Show them to the user.
 	Notes []string
 }
@@ -85,7 +87,8 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 		err = checkEnergies(data, columns, valueColumns, options, sales)
 	}
 	scope := data.Rows[0].GetCell(findScopeColumn(data.Header))
-	return Schedule{Sales: sales, Scope: scope, Notes: file.Notes}, err
+	fallbackScope := data.Rows[0].GetCell(findColumn(data.Header, scopeColumnPattern))
+	return Schedule{Sales: sales, Scope: scope, FallbackScope: fallbackScope, Notes: file.Notes}, err
 }
 
 // sortSales refuses an overlap, and adds a note about gaps.

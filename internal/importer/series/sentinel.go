@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -17,11 +18,16 @@ var sentinelPattern = regexp.MustCompile(`^(-1|(-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,
 const qualityColumnPattern = `^(data|read|reading|value|interval|meter|load|usage|consumption|import)?` +
 	`(quality|status|flag)(flag|code)?$`
 
-// removeMissingZeros replaces by NaN each zero of values whose row in data has the quality "Missing".
-func removeMissingZeros(data table.Table, values []float64) {
-	for _, column := range findColumns(data.Header, qualityColumnPattern) {
+// removeMissingZeros replaces by NaN each zero of values whose row in data has the quality "Missing", unless the
+// quality column after valueColumn says "Actual". If the first quality column precedes firstValueColumn, that one may
+// belong to the next quantity, and is no exception.
+func removeMissingZeros(data table.Table, valueColumn, firstValueColumn int, values []float64) {
+	qualityColumns := findColumns(data.Header, qualityColumnPattern)
+	hasOwnQuality := slices.Contains(qualityColumns, valueColumn+1) && slices.Min(qualityColumns) > firstValueColumn
+	for _, column := range qualityColumns {
 		for index, row := range data.Rows {
-			if values[index] == 0 && strings.EqualFold(row.GetCell(column), "missing") {
+			isActual := hasOwnQuality && strings.EqualFold(row.GetCell(valueColumn+1), "actual")
+			if values[index] == 0 && !isActual && strings.EqualFold(row.GetCell(column), "missing") {
 				values[index] = math.NaN()
 			}
 		}
