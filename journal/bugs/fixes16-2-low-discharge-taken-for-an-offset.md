@@ -19,3 +19,4 @@
   (`TestKnownIssueVaryingPowerOffsetMakesASaleEstimated`).
 - **Failed attempt:** With the highest idle power as the offset, a real low discharge was its own offset, and was settled at 0 Wh
   again (`TestLowDischargeAfterARunIsNoPowerOffset` failed).
+- **Later:** `TestPositivePowerOffsetLeavesAFastRegisterComplete` again asserts the energy of a charge, -3,333 Wh, at all three offsets.

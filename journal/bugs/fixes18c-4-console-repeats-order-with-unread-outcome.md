@@ -11,3 +11,4 @@
   shows the old version before the fix, and sends nothing after it.
   `TestRenumberedRepetitionOfASavedOrderIsSavedOnce` now injects `not_found`, since a network error no longer leads to a repetition.
 - **Cost:** Such a change cannot be sent from that tab until a lookup succeeds.
+- **Later:** `TestNewestChangeIsRepeatedWhileItsOutcomeIsUnreadable` and its unnumbered variant restore the case of a repetition after a failed lookup.

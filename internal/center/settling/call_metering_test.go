@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -56,4 +57,16 @@ func TestEnergyAroundAClockStepIsUncertainAndNoShortfall(t *testing.T) {
 		require.Equal(t, []units.WattHours{test.metered, 200, test.shortfall},
 			[]units.WattHours{call.GetDeliveredEnergy(), call.GetUncertainty(), call.GetFinalShortfall()})
 	}
+}
+
+// A site charges above 110% of its rating under local control, so its readings are invalid and Metered omits it.
+func TestKnownIssueMissingSiteThatChargesHidesTheShortfallOfACall(t *testing.T) {
+	call := fleet.Call{State: fleet.CallCompleted, End: 20_000}
+	call.Power, call.Duration = 100_000, 20*time.Second
+	call.Run = fleet.OrderRun{WattSeconds: 64 * 3_600, Observed: call.Duration}
+	call.Metering = convertRow(&call, &client.SettlementRow{Metered: 699, MissingSiteCount: 1})
+	call.Metering.Count = 1
+	expectedfailure.Run(t, "shortfall or uncertainty", func(t require.TestingT) {
+		require.Positive(t, call.GetFinalShortfall()+call.GetUncertainty(), "shortfall or uncertainty")
+	})
 }

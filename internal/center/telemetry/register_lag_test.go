@@ -217,6 +217,8 @@ func TestPositivePowerOffsetLeavesAFastRegisterComplete(t *testing.T) {
 		energy, uncertainty := readRunEnergy(t, 200_000, offset, 281, 2)
 		require.InDelta(t, 3_333, int64(energy), 1, "%d W", offset)
 		require.Zero(t, uncertainty, "%d W", offset)
+		energy, _ = readRunEnergy(t, -200_000, offset, 281, 2)
+		require.InDelta(t, -3_333, int64(energy), 1, "charge, %d W", offset)
 	}
 }
 

@@ -145,6 +145,31 @@ func TestOrderIsNotRepeatedAfterALaterOneWhileItsOutcomeIsUnreadable(t *testing.
 	})
 }
 
+func TestNewestChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.loseQuorumAfterNextCommit()
+	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.confirmChange("Place order", "Unknown no_quorum")
+	f.cluster.SetLeader(1)
+	f.failNextRequest("GET", "/v1/changes/")
+	f.confirmChange("Place order", `Version \d`)
+	f.requireOrderCount(t, 1)
+}
+
+func TestNewestUnnumberedChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.signIn(1, "/sites/detail?id=site-2", f.cluster.Profile.Token)
+	f.WaitForText("Take out of service")
+	f.failNextRequest("PUT", "/v1/sites/")
+	f.confirmChange("Take out of service", "Unknown")
+	f.failNextRequest("GET", "/v1/changes/")
+	f.confirmChange("Take out of service", `Version \d`)
+	f.WaitForText("Out of service Region")
+}
+
 func TestSiteLeavesServiceAgainAfterALostOutcome(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
