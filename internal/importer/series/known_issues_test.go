@@ -75,3 +75,19 @@ func TestKnownIssueLastPriceBeforeAClockChangeAtMidnightIsOmitted(t *testing.T) 
 		require.Equal(t, []float64{1, 2, 3}, file.Values, "saved prices")
 	})
 }
+
+func TestKnownIssueQualityOfAnotherColumnVoidsAValidZero(t *testing.T) {
+	text := expandTimes("time,kW,Quality,kVAr,Quality|@0,4,Valid,1,Valid|@1,0,Valid,,Missing|@2,8,Valid,1,Valid")
+	file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "load", func(t require.TestingT) { require.Equal(t, []float64{4, 0, 8}, file.Values, "load") })
+}
+
+func TestKnownIssueZoneAfterAnEmptyRegionIsIgnored(t *testing.T) {
+	text := expandTimes("region,start,MW,zone|,@0,1,north|,@1,1,north")
+	schedule, err := ReadSchedule(strings.NewReader(text), Options{})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "scopes", func(t require.TestingT) {
+		require.Contains(t, []string{schedule.Scope, schedule.FallbackScope}, "north", "scopes")
+	})
+}
