@@ -6,3 +6,4 @@
 - **Fix:** A zero stays if the quality column after it says `Actual`, unless the file's first quality column precedes its values.
 - **Test:** `TestZeroMarkedAsActualIgnoresTheQualityOfAnotherColumn` failed without the fix. The tester's case passes.
 - **Left:** With a word other than `Actual`, another quantity's `Missing` still makes the zero a gap.
+  `TestKnownIssueQualityOfAnotherColumnVoidsAValidZero` is expected to fail.

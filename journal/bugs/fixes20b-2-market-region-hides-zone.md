@@ -6,3 +6,4 @@
 - **Fix:** If it names none, the first scope column is compared, as before that commit.
 - **Test:** `TestZoneColumnIsTheScopeIfTheRegionColumnNamesNoRegion`. The tester's case failed before the fix, and passes.
 - **Left:** Only these two columns are compared, so a `zone` after such a `region` is still ignored.
+  `TestKnownIssueZoneAfterAnEmptyRegionIsIgnored` is expected to fail.

@@ -84,7 +84,7 @@ func TestKnownIssueQualityOfAnotherColumnVoidsAValidZero(t *testing.T) {
 }
 
 func TestKnownIssueZoneAfterAnEmptyRegionIsIgnored(t *testing.T) {
-	text := expandTimes("region,start,MW,zone|,@0,1,north|,@1,1,north")
+	text := expandTimes("region,start (UTC),MW,zone|,@0,1,north|,@1,1,north")
 	schedule, err := ReadSchedule(strings.NewReader(text), Options{})
 	require.NoError(t, err)
 	expectedfailure.Run(t, "scopes", func(t require.TestingT) {
