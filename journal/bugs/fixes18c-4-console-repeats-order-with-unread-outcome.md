@@ -11,6 +11,7 @@
   shows the old version before the fix, and sends nothing after it.
   `TestRenumberedRepetitionOfASavedOrderIsSavedOnce` now injects `not_found`, since a network error no longer leads to a repetition.
 - **Cost:** Such a change cannot be sent from that tab until a lookup succeeds.
-- **Later:** `TestNewestUnnumberedChangeIsRepeatedWhileItsOutcomeIsUnreadable` restores the case of a repetition after a failed
-  lookup. A variant with an order was removed: in 2 of about 35 runs it hung, once with no dialog open after the click on
-  "Place order". The cause was not found.
+- **Later:** `TestNewestChangeIsRepeatedWhileItsOutcomeIsUnreadable` and its unnumbered variant restore the case of a repetition
+  after a failed lookup. The first hung in 3 of about 140 runs, with no dialog open after a click. The tests clicked at a position
+  that they had read earlier, and the page probably moved when the quorum returned. They now read it in the same task as the click,
+  and 112 of 112 runs passed. That is too few to prove the cause.

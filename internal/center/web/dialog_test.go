@@ -145,6 +145,19 @@ func TestOrderIsNotRepeatedAfterALaterOneWhileItsOutcomeIsUnreadable(t *testing.
 	})
 }
 
+func TestNewestChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.loseQuorumAfterNextCommit()
+	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.confirmChange("Place order", "Unknown no_quorum")
+	f.cluster.SetLeader(1)
+	f.failNextRequest("GET", "/v1/changes/")
+	f.confirmChange("Place order", `Version \d`)
+	f.requireOrderCount(t, 1)
+}
+
 func TestNewestUnnumberedChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})

@@ -88,7 +88,17 @@ func (b *Browser) OpenURL(url string) {
 // ClickText clicks the first visible link or enabled button whose first text node is text.
 func (b *Browser) ClickText(text string) {
 	b.t.Helper()
-	RunAction(b, chromedp.Click(chromedp.JSPath(selectText(text))))
+	// A banner that appears or disappears moves the element, so its position is read in the same task as the click.
+	b.WaitForScript(fmt.Sprintf(`() => {
+		const element = %s;
+		if (!element) return false;
+		element.scrollIntoView({ block: "center" });
+		const box = element.getClientRects()[0];
+		if (!element.contains(document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2))) return false;
+		element.focus();
+		element.click();
+		return true;
+	}`, selectText(text)))
 }
 
 // selectText returns the JavaScript expression for the element that ClickText clicks.
