@@ -200,3 +200,40 @@ func TestKnownIssueNoSiteCompensatesAnInverterUnderLocalControl(t *testing.T) {
 		require.InEpsilon(t, float64(orderedPower), float64(fleetPower), 0.02, "fleet power")
 	})
 }
+
+// Site 0 is full, and takes the lost share before the raise claims that capacity. Site 2 cannot replace it in time.
+func TestKnownIssueDeficitTakesUnclaimedCapacityAndMakesARaiseLate(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{1, 2}, 0, 0.99, 0.99, 80 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.placeOrder(0)
+	m.runFor(10 * time.Second)
+	m.submitChange(newRaiseChange(90, m.getTime().Wall.Add(30*time.Minute), time.Hour))
+	m.sites[1].failBattery()
+	m.sites[2].chargeWh = float64(m.sites[2].ClientReserve)
+	m.runFor(30 * time.Minute)
+	expectedfailure.Run(t, "active base of site 0", func(t require.TestingT) {
+		require.Equal(t, testCapacity*90/100, m.State.Ledger.Rows[0].ActiveBase, "active base of site 0")
+	})
+}
+
+// The silent share is small, but admission places the whole pending commitment on the charge of region 0's raise.
+// Without the cut, the sale is refused.
+func TestKnownIssueSmallSilentShareAdmitsASaleBesideAPendingCommitment(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{3, 3, 1}, 0, 0.9, 0.9, 50 * units.KilowattHour})
+	m.setFreeEnergy(0)
+	m.submitChange(newRaiseChange(85, m.getTime().Wall.Add(235*time.Minute), time.Hour))
+	m.runFor(5 * time.Second)
+	for index := range 3 {
+		m.sites[index].chargeWh = float64(testCapacity)
+	}
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(1100 * units.KilowattHour)})
+	m.setRegionCut(2, true)
+	m.runFor(8 * time.Second)
+	sale := newBlockSale("a", m.getTime().Wall.Add(20*time.Minute), 10*time.Minute, 600*units.Kilowatt)
+	sale.SetSchedule.Region = "region-1"
+	m.submitChange(sale)
+	m.runFor(5 * time.Second)
+	expectedfailure.Run(t, "accepted sales", func(t require.TestingT) {
+		require.Empty(t, m.State.Schedules.Open, "accepted sales")
+	})
+}
