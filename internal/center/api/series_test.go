@@ -93,3 +93,12 @@ func TestAssumedRechargeOfAnUnreachableInverterIsUnconfirmed(t *testing.T) {
 		require.True(t, delivery.IsMissed)
 	}
 }
+
+// The sum of power omits the site, and the fleet has no field for unconfirmed power.
+func TestCoverageExcludesASiteWhoseRechargeIsAssumed(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ReportSite(0, 40_000, -50_000)
+	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Faults = wire.FaultUnreachable })
+	status := requireValue(operator.GetFleetStatus(t.Context()))(t)
+	require.EqualValues(t, -50_000*status.Coverage.ReportingCount, status.Power, "fleet power")
+}

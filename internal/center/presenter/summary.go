@@ -167,7 +167,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 }
 
 func (s *scopeSummary) setCoverage(now time.Time) {
-	s.Coverage = client.Coverage{ReportingCount: s.ReachableCount, SiteCount: s.SiteCount}
+	s.Coverage = client.Coverage{ReportingCount: s.ReachableCount - s.assumedRechargeCount, SiteCount: s.SiteCount}
 	if s.ReachableCount > 0 {
 		s.Coverage.OldestTimestamp, s.Coverage.StalenessMS = describeAge(now, s.oldestAge)
 	}

@@ -80,7 +80,11 @@ func TestKnownIssueQualityOfAnotherColumnVoidsAValidZero(t *testing.T) {
 	text := expandTimes("time,kW,Quality,kVAr,Quality|@0,4,Valid,1,Valid|@1,0,Valid,,Missing|@2,8,Valid,1,Valid")
 	file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
 	require.NoError(t, err)
-	expectedfailure.Run(t, "load", func(t require.TestingT) { require.Equal(t, []float64{4, 0, 8}, file.Values, "load") })
+	expectedfailure.Run(
+		t,
+		"load",
+		func(t require.TestingT) { require.Equal(t, []float64{4, 0, 8}, file.Values, "load") },
+	)
 }
 
 func TestKnownIssueZoneAfterAnEmptyRegionIsIgnored(t *testing.T) {

@@ -45,11 +45,12 @@ func (r *regulator) sampleDevice(now Time) {
 	}
 }
 
-// isResponsePending reports whether the newest sample shows no charging, and precedes the device's response to the
-// last change of the command.
+// isResponsePending reports whether the newest sample precedes the device's full response to the last change of the
+// command.
 func (r *regulator) isResponsePending() bool {
-	return r.tracker.isSettling && r.power >= -r.tracker.getTolerance(0) &&
-		(r.tracker.wasStarting || r.sampledAt.Instant.Sub(r.tracker.changedAt) <= r.nameplate.ResponseDelay)
+	isStarting := r.tracker.wasStarting && r.power >= -r.tracker.getTolerance(0)
+	return r.tracker.isSettling &&
+		(isStarting || r.sampledAt.Instant.Sub(r.tracker.changedAt) <= r.nameplate.ResponseDelay)
 }
 
 // hasUnobservedRecharge reports whether a device with faults is unreachable, and continues a recharge at now. It is

@@ -72,19 +72,6 @@ func TestKnownIssueBlackoutWithinAnOutageIsNotFlaggedIfTheChargeHidesIt(t *testi
 	})
 }
 
-// The last sample before the outage shows a fifth of the recharge, within the device's response delay.
-func TestKnownIssueRechargeThatIsRampingIsUnderstatedInAnOutage(t *testing.T) {
-	f := newOutageFixture(t, 0)
-	f.battery.modifySample = func(s *device.Sample) { s.Power /= 5 }
-	f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
-	f.advanceTime(800 * time.Millisecond)
-	f.runOutage(2*testFloor, 30*time.Second)
-	require.Negative(t, f.getTruePower())
-	expectedfailure.Run(t, "reported power", func(t require.TestingT) {
-		require.Equal(t, f.getTruePower(), f.getStatus().Power, "reported power")
-	})
-}
-
 // The power of the checkpoint explains discharge for the whole downtime, although its command ends after CommandTimeout.
 func TestKnownIssueBlackoutWithinARestartAfterASaleIsNotFlagged(t *testing.T) {
 	f := newOutageFixture(t, 0)

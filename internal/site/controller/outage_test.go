@@ -285,3 +285,14 @@ func TestMeasuredLimitOfARechargeIsStatedInAnOutage(t *testing.T) {
 		assertEqual(t, "Power", f.getStatus().Power, measuredPower)
 	}
 }
+
+// The last sample before the outage shows a fifth of the recharge, within the device's response delay.
+func TestRechargeThatIsRampingCountsInFullInAnOutage(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.battery.modifySample = func(s *device.Sample) { s.Power /= 5 }
+	f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
+	f.advanceTime(800 * time.Millisecond)
+	f.runOutage(2*testFloor, 30*time.Second)
+	require.Negative(t, f.getTruePower())
+	require.Equal(t, f.getTruePower(), f.getStatus().Power, "reported power")
+}
