@@ -23,13 +23,17 @@ Each has an expected-to-fail test named `TestKnownIssue` plus the name given her
 - [EndedRechargeIsCountedBeyondTheLease](bugs/flaky-three-failures.md)
 - [LargeStepAtTheEdgeOfASmallSaleMakesItShort](bugs/a-m-1-short-sales-in-market-seeds.md)
 - [LastPriceBeforeAClockChangeAtMidnightIsOmitted](bugs/fixes20b-3-ordered-repeated-hour-loses-prices.md)
+- [LimitedRechargeCountsAtItsCommandInAnEarlyOutage](bugs/final22-4-limited-recharge-overstated.md)
 - [MissingSiteThatChargesHidesTheShortfallOfACall](bugs/fixes20b-6-local-charge-hides-call-shortfall.md)
 - [NodeMarksItsReceiptsFromTheStartOfACut](bugs/a-m-28-isolated-node-extends-leases.md)
 - [OperatorRefusesTheKeyOfARemovedNode](bugs/a-m-9-node-keys.md)
 - [OrderYieldsToARechargeThatEndsBeforeTheSale](bugs/market-seeds-that-miss-a-target.md)
+- [PowerOverNoReadingIsZeroDuringAnAssumedRecharge](bugs/final22-2-power-over-no-reading-is-zero.md)
 - [QualityOfAnotherColumnVoidsAValidZero](bugs/fixes20b-1-other-quality-column-voids-zeros.md)
+- [RechargeThatRampsBeyondTheResponseDelayIsUnderstatedInAnOutage](bugs/final22-1-long-ramp-understated.md)
 - [ReleaseThatReachesARechargingSiteLateMakesABriefSaleShort](bugs/market-seeds-that-miss-a-target.md)
 - [ReservesOfUnknownSitesReachTheLog](bugs/n-z-31-unknown-sites-reach-log.md)
+- [RowBySiteIsCompleteBesideASignalWhileReadingsAreMissing](bugs/final22-3-rows-by-site-complete-beside-a-signal.md)
 - [SaleFallsShortWhenALoadLeavesItsMargin](bugs/a-m-1-short-sales-in-market-seeds.md)
 - [SignalInRepeatedTimeIsNotSettledDuringAnUpgrade](bugs/fixes7b-4-step-back-during-upgrade.md)
 - [SitesThatAreCutOffJustBeforeARestartOfAllVotersAreMiscounted](bugs/lost-statements-after-a-restart-of-all-voters.md)
