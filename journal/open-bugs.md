@@ -82,6 +82,7 @@ Each has an expected-to-fail test named `TestKnownIssue` plus the name given her
 - [RestartedControllerGetsThePowerThatItsPredecessorStated](bugs/seed-3124-restart-gets-stated-power.md)
 - [RestoredCallThatIsDeliveredHasAShortfall](bugs/ops17-lead-restored-call-stalls-or-seems-short.md)
 - [RestoredSharesRetakeTheReleasedEnergyOfACall](bugs/ops17-lead-restored-call-stalls-or-seems-short.md)
+- [RowBySiteIsCompleteBesideACallWhileReadingsAreMissing](bugs/final21-4-rows-by-site-complete-beside-a-call.md)
 - [RowsBySiteAreEstimatesAfterTheRetention](bugs/n-z-26-two-steps-between-readings.md)
 - [SaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings](bugs/fixes13c-3-blackout-takes-a-sale.md)
 - [SecondaryDriverDoesNotTakeOverWhileWritesAreRefused](bugs/fixes10a-9-secondary-loses-blackout-energy.md)

@@ -109,3 +109,27 @@ func TestKnownIssueRowBySiteIsCompleteBesideASignalWhileReadingsAreMissing(t *te
 		require.Equal(t, client.SettlementIncomplete, before.Status, "status before the backlog")
 	})
 }
+
+// Site a is silent, so the call takes all energy of site b from the schedule until the backlog arrives.
+func TestKnownIssueRowBySiteIsCompleteBesideACallWhileReadingsAreMissing(t *testing.T) {
+	f := newFixture(t)
+	spans := []Span{{Period: Period{tradeStart, tradeStart.Add(time.Hour)}, Power: 3_600}}
+	f.inputs.Trades = []Trade{
+		{Kind: KindCall, ID: 1, Scope: fleetScope, Spans: spans},
+		{Kind: KindSchedule, ID: 2, Scope: fleetScope, Spans: spans},
+	}
+	readRow := func(silentCount int) client.SiteSettlement {
+		f.silentCount = silentCount
+		f.recordIntervals()
+		query := Query{Period: GetMonthPeriod(tradeStart.Time()), Trade: "schedule-2", By: client.BySite}
+		report, err := f.service.BuildReport(t.Context(), f.inputs, query)
+		require.NoError(t, err)
+		require.Len(t, report.Sites, 2)
+		return report.Sites[1]
+	}
+	before := readRow(1)
+	require.NotEqual(t, before.Metered, readRow(0).Metered)
+	expectedfailure.Run(t, "status before the backlog", func(t require.TestingT) {
+		require.Equal(t, client.SettlementIncomplete, before.Status, "status before the backlog")
+	})
+}

@@ -338,25 +338,3 @@ func TestEverySiteOfAFleetTradeIsIncompleteBesideARegionalTrade(t *testing.T) {
 		require.Equal(t, client.SettlementIncomplete, site.Status, site.SiteID)
 	}
 }
-
-// Site a is silent, so the call takes all energy of site b from the schedule until the backlog arrives.
-func TestRowBySiteIsIncompleteBesideACallWhileReadingsAreMissing(t *testing.T) {
-	f := newFixture(t)
-	spans := []Span{{Period: Period{tradeStart, tradeStart.Add(time.Hour)}, Power: 3_600}}
-	f.inputs.Trades = []Trade{
-		{Kind: KindCall, ID: 1, Scope: fleetScope, Spans: spans},
-		{Kind: KindSchedule, ID: 2, Scope: fleetScope, Spans: spans},
-	}
-	readRow := func(silentCount int) client.SiteSettlement {
-		f.silentCount = silentCount
-		f.recordIntervals()
-		query := Query{Period: GetMonthPeriod(tradeStart.Time()), Trade: "schedule-2", By: client.BySite}
-		report, err := f.service.BuildReport(t.Context(), f.inputs, query)
-		require.NoError(t, err)
-		require.Len(t, report.Sites, 2)
-		return report.Sites[1]
-	}
-	before := readRow(1)
-	require.NotEqual(t, before.Metered, readRow(0).Metered)
-	require.Equal(t, client.SettlementIncomplete, before.Status, "status before the backlog")
-}

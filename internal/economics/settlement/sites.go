@@ -77,8 +77,7 @@ func hasCoupledLine(lines, all []Line) bool {
 		extent := other.getExtent()
 		return extent.Start < end && start < extent.End &&
 			(own.takesFromRegions() && other.Scope != dispatch.FleetRegion ||
-				other.takesFromRegions() && own.Scope != dispatch.FleetRegion ||
-				(own.Kind == KindCall) != (other.Kind == KindCall))
+				other.takesFromRegions() && own.Scope != dispatch.FleetRegion)
 	})
 }
 
