@@ -13,7 +13,7 @@ const (
 	// MinWritableVersion is the lowest version for which this program can write entries.
 	MinWritableVersion ClusterVersion = 2
 	// SupportedVersion is the highest version that this program can apply.
-	SupportedVersion ClusterVersion = 5
+	SupportedVersion ClusterVersion = 6
 )
 
 // HasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
@@ -25,6 +25,12 @@ func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
 
 // HasVersion5 is HasVersion3 for cluster version 5.
 func (s *State) HasVersion5() bool { return s.ClusterVersion >= 5 }
+
+// HasCurrentVersion reports whether every voter applies the rules of SupportedVersion. A new cluster starts there.
+func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
+
+// hasVersion6 is HasVersion3 for cluster version 6. Each rule of that version has a predicate that names it.
+func (s *State) hasVersion6() bool { return s.ClusterVersion >= 6 }
 
 // IsUpgrading reports whether a voter may still run a version before 4. A new cluster starts at SupportedVersion.
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.HasVersion4() }

@@ -9,7 +9,7 @@ import (
 // ListOutdatedVoters returns the members that keep the cluster below this program's version: they run an older
 // program, or have not been reachable since this node started. A cluster that has saved nothing waits for no member.
 func (r *Engine) ListOutdatedVoters() []units.NodeID {
-	if r.State.ClusterVersion == 0 || r.State.ClusterVersion == fleet.SupportedVersion {
+	if r.State.HasCurrentVersion() {
 		return nil
 	}
 	return r.Contacts.ListVotersBelow(&r.Agreement, uint32(fleet.SupportedVersion))
