@@ -54,9 +54,10 @@ test-long-profiles:
 PROFILE := minute
 SEEDS := 100000
 TRACKING := true
+MAX_FAILURES := 20
 seeds:
 	go test ./internal/simulation/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS) \
-	  -tracking=$(TRACKING)
+	  -tracking=$(TRACKING) -max-failures $(MAX_FAILURES)
 
 # Breaks each safety rule in turn, and requires that a test fails. See docs/verification.md.
 mutations:

@@ -20,8 +20,6 @@ import (
 const (
 	defaultSeedCount = 300
 	marketSeedCount  = 16
-	// maxFailureCount ends a run of many seeds early.
-	maxFailureCount = 20
 )
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
@@ -61,11 +59,12 @@ var expectedMarketEvents = []string{
 }
 
 var (
-	profileName    = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day or market")
-	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount      = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
-	checksTracking = flag.Bool("tracking", true, "check true power against the targets in every seed")
-	isTraced       = flag.Bool("events", false, "print every fault, change, entry and envelope")
+	profileName     = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day or market")
+	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
+	checksTracking  = flag.Bool("tracking", true, "check true power against the targets in every seed")
+	isTraced        = flag.Bool("events", false, "print every fault, change, entry and envelope")
+	maxFailureCount = flag.Uint64("max-failures", 20, "number of failed seeds after which TestSeeds starts no more")
 )
 
 func TestMain(m *testing.M) {
@@ -92,7 +91,7 @@ func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			takeOffset := func() uint64 { return startedCount.Add(1) - 1 }
-			for offset := takeOffset(); offset < count && failureCount.Load() < maxFailureCount; offset = takeOffset() {
+			for offset := takeOffset(); offset < count && failureCount.Load() < *maxFailureCount; offset = takeOffset() {
 				summary, err := Run(profile, first+offset, trace)
 				if err != nil {
 					failureCount.Add(1)
