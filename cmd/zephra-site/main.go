@@ -19,18 +19,29 @@ import (
 // packedGCPercent makes collections rarer in a process with many sites, where each one delays all of them.
 const packedGCPercent = 300
 
+// addStringFlag is flag.String without a default. It refuses a second value, which would replace the first.
+func addStringFlag(name, usage string) *string {
+	var value string
+	flag.Func(name, usage, func(text string) error {
+		if value != "" && value != text {
+			return fmt.Errorf("the flag takes one value, and is already %q", value)
+		}
+		value = text
+		return nil
+	})
+	return &value
+}
+
 func main() {
-	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
+	configPath := addStringFlag("config", "path of the JSON configuration `file` (required)")
 	// Off by default, because SIGTERM then skips the pending spool writes. It saves three threads, which matters
 	// when thousands of processes share a machine. See journal/site-wakeups.md.
-	fifoPath := flag.String(
+	fifoPath := addStringFlag(
 		"reload-fifo",
-		"",
 		"handle no signals, and reload at each write to the named pipe at `path`",
 	)
-	tokenPath := flag.String(
+	tokenPath := addStringFlag(
 		"enroll",
-		"",
 		"enroll with the one-time tokens in this `file` (- for standard input), and exit",
 	)
 	flag.Parse()

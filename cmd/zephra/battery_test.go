@@ -16,8 +16,8 @@ import (
 )
 
 func TestServeBatteryAppliesItsFlags(t *testing.T) {
-	address, command, result := loopbacktest.ReserveAddress(t), newRootCommand(), make(chan error, 1)
-	command.SetArgs(
+	address, result := loopbacktest.ReserveAddress(t), make(chan error, 1)
+	command := newRootCommand(
 		[]string{
 			"serve-battery",
 			"--listen",

@@ -27,7 +27,7 @@ func (e exitError) Error() string { return e.err.Error() }
 
 func (e exitError) Unwrap() error { return e.err }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(arguments []string) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "zephra",
 		Short:         "Dispatch a battery fleet while it keeps its reserves",
@@ -36,6 +36,16 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{code: 2, err: err} })
+	root.SetArgs(arguments)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if command.DisableFlagParsing { // Shell completion passes a partial command line.
+			return nil
+		}
+		if err := checkRepeatedFlags(command, arguments); err != nil {
+			return exitError{code: 2, err: err}
+		}
+		return nil
+	}
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(cli.NewCommands()...)
 	root.AddCommand(newCenterCommand())
@@ -45,7 +55,7 @@ func newRootCommand() *cobra.Command {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	err := newRootCommand(os.Args[1:]).ExecuteContext(ctx)
 	stop()
 	if err == nil {
 		return
