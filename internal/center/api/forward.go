@@ -87,7 +87,7 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 	forwarded, err := http.NewRequestWithContext(
 		ctx,
 		request.Method,
-		"https://"+leader.APIAddress+request.URL.RequestURI(),
+		formatForwardingOrigin(leader.ID)+request.URL.RequestURI(),
 		bytes.NewReader(body),
 	)
 	if err != nil {

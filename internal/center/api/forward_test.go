@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 )
 
@@ -28,4 +29,19 @@ func TestForwardedRequestsShareHandshakes(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.LessOrEqual(t, dialCount.Load(), int64(4))
+}
+
+func TestRequestsReachALeaderOnEitherPort(t *testing.T) {
+	for name, configure := range map[string]func(*apitest.Cluster){
+		"blocked API port":             func(cluster *apitest.Cluster) { cluster.IsAPIPortBlocked = true },
+		"leader of an earlier release": func(cluster *apitest.Cluster) { cluster.IgnoresStreams = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := apitest.StartCluster(t)
+			configure(cluster)
+			follower, gateway := cluster.NewClient(t, 2), cluster.NewClient(t, apitest.GatewayID)
+			requireValue(follower.PlaceOrder(t.Context(), client.OrderRequest{}))(t)
+			require.Len(t, requireValue(gateway.ListOrders(t.Context(), 1))(t).Orders, 1)
+		})
+	}
 }

@@ -29,6 +29,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	mux := http.NewServeMux()
 	api := humago.New(mux, settings)
 	s.enablePermissions(api)
+	api.UseMiddleware(s.admitRead)
 
 	registerOperation(
 		api,

@@ -71,7 +71,9 @@ type Config struct {
 	AuditQueue *audit.Queue
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
 	ServerTLS, ClientTLS *tls.Config
-	// Dial opens a TCP connection to another node.
+	// OpenStream opens an authenticated stream to Server.ServeStream of another node, on its peer port.
+	OpenStream func(ctx context.Context, to units.NodeID) (net.Conn, error)
+	// Dial opens a TCP connection to the API of another node, if OpenStream fails.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
 	// GetCalendarTime dates audit records. It must not block, because refused requests call it too.
@@ -92,6 +94,7 @@ type Server struct {
 	sampler                  *sampling.Sampler
 	reports                  *reporting.Service
 	capabilityLimiter        capabilityLimiter
+	reads                    readAdmission
 
 	records    RecordStore
 	settlement *settlement.Service
@@ -133,24 +136,16 @@ func New(settings Config) *Server {
 		WriteTimeout:      transferTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		Protocols:         new(http.Protocols),
 		HTTP2: &http.HTTP2Config{
 			MaxReceiveBufferPerConnection: connectionWindowSize,
 		},
 		ErrorLog: slog.NewLogLogger(settings.Logger.Handler(), slog.LevelWarn),
 	}
-	s.transport = &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
-			return settings.Dial(ctx, address)
-		},
-		TLSClientConfig:     settings.ClientTLS.Clone(),
-		TLSHandshakeTimeout: requestTimeout,
-		// Without a limit, every request that waited for a new leader starts its own TLS handshake there.
-		MaxConnsPerHost:   4,
-		ForceAttemptHTTP2: true,
-		HTTP2:             &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-	}
+	s.server.Protocols.SetHTTP1(true)
+	s.server.Protocols.SetHTTP2(true)
+	s.server.Protocols.SetUnencryptedHTTP2(true) // Only ServeStream uses it, inside the peers' TLS.
+	s.transport = s.newForwardingTransport(settings)
 	s.bulkTransport = s.transport.Clone()
 	return s
 }

@@ -130,8 +130,8 @@ func (l *lowestPositions) listSorted() []sitePosition {
 func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.SitePage, error) {
 	input.Search = strings.ToLower(input.Search)
 	first, permittedSites := parsePageToken(input.PageToken), s.listPermittedSites(ctx)
-	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
+		var page client.SitePage
 		region, err := findRegion(view, input.Region)
 		if err != nil {
 			return page, err
@@ -147,6 +147,7 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 				matches.addPosition(position)
 			}
 		}
+		page.Sites = make([]client.Site, 0, min(input.Limit, len(matches.positions)))
 		for rank, position := range matches.listSorted() {
 			switch {
 			case rank < input.Limit:

@@ -32,6 +32,7 @@ import (
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/peer"
@@ -44,6 +45,7 @@ const (
 	channelIngest
 	channelFeed
 	channelPlacement
+	channelRequests
 )
 
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through
@@ -264,6 +266,9 @@ func (n *node) createOperatorAPI() {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},
+		OpenStream: func(ctx context.Context, to units.NodeID) (net.Conn, error) {
+			return n.transport.OpenStream(ctx, to, channelRequests)
+		},
 	})
 	saveRequests := func(ctx context.Context) error { return auditQueue.SaveRecords(ctx, n.readings) }
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
@@ -304,6 +309,7 @@ func (n *node) createSiteServer() error {
 		handler = n.follower.gateway
 	}
 	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
+	certifier := enrollment.Server{Issuer: n.issuer, Registry: registry, GetCalendarTime: n.plane.GetCalendarTime}
 	n.sites = siteserver.New(siteserver.Config{
 		Sessions: session.Config{
 			ClusterID: n.Node.ClusterID,
@@ -314,7 +320,7 @@ func (n *node) createSiteServer() error {
 		Logger:          n.Logger,
 		DescriptorLimit: descriptorLimit,
 		TLS:             enrollment.NewListenerConfig(n.credentials),
-		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
+		ServeEnrollment: certifier.ServeConnection,
 		Address:         n.Node.GetSiteAddress(),
 		IsGateway:       n.Node.IsGateway(),
 	})
@@ -350,6 +356,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
 	workers.Go(func() { limitHeapGrowth(ctx, n.countSites) })
 	workerResults := make(chan error, 3)
+	n.transport.HandleStream(channelRequests, n.operatorAPI.ServeStream)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
 	workers.Go(func() {
 		// Telemetry opens beside the other workers, so that its log never delays the return of control (T3).

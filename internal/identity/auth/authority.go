@@ -130,16 +130,19 @@ func (a *Authority) IssueSite(siteID string) (KeyPair, error) {
 // GenerateSelfSignedPair creates a key, and a certificate that serves only to prove possession of it in a handshake.
 func GenerateSelfSignedPair() (KeyPair, error) { return new(Authority).IssueSite("unenrolled") }
 
-// CertifySiteKey returns the PEM chain for a key that a site generated.
-func (a *Authority) CertifySiteKey(siteID string, key crypto.PublicKey) ([]byte, error) {
-	return a.signCertificate(newSiteTemplate(siteID), key)
+// CertifySiteKey returns the PEM chain for a key that a site generated. It has its full lifetime after calendarTime,
+// also if the wall clock is behind that.
+func (a *Authority) CertifySiteKey(siteID string, key crypto.PublicKey, calendarTime time.Time) ([]byte, error) {
+	template := newSiteTemplate(siteID)
+	template.NotAfter = calendarTime.Add(leafLifetime)
+	return a.signCertificate(template, key)
 }
 
-// RenewCertificate returns a PEM chain with the key, names and usages of previous, and a new validity period.
+// RenewCertificate returns a PEM chain with the key, names and usages of previous, and a longer validity period.
 func (a *Authority) RenewCertificate(previous *x509.Certificate) ([]byte, error) {
 	return a.signCertificate(&x509.Certificate{
 		Subject: previous.Subject, DNSNames: previous.DNSNames, IPAddresses: previous.IPAddresses,
-		KeyUsage: previous.KeyUsage, ExtKeyUsage: previous.ExtKeyUsage,
+		KeyUsage: previous.KeyUsage, ExtKeyUsage: previous.ExtKeyUsage, NotAfter: previous.NotAfter,
 	}, previous.PublicKey)
 }
 
@@ -163,12 +166,20 @@ func (a *Authority) issueKeyPair(templates ...*x509.Certificate) (KeyPair, error
 	return pair, nil
 }
 
+// signCertificate lets the wall clock only extend the validity period: it starts no later than the authority's own, and
+// ends no earlier than template.NotAfter. A certificate from a wrong clock therefore stays valid after its correction.
 func (a *Authority) signCertificate(template *x509.Certificate, key crypto.PublicKey) ([]byte, error) {
 	lifetime := leafLifetime
 	if template.IsCA {
 		lifetime = authorityLifetime
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	template.NotBefore = time.Now().Add(-backdating)
+	if a.certificate.NotBefore.Before(template.NotBefore) {
+		template.NotBefore = a.certificate.NotBefore
+	}
+	if expiry := time.Now().Add(lifetime); expiry.After(template.NotAfter) {
+		template.NotAfter = expiry
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key, a.key)
 	if err != nil {
 		return nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -34,9 +35,9 @@ type Renewal struct {
 // Start renews the certificate before it returns, if that is due, and from then on whenever it is due, until ctx ends.
 // Between checks it holds a timer and no goroutine.
 func (r Renewal) Start(ctx context.Context) {
-	switch {
+	switch leaf := r.Credentials.GetCertificate().Leaf; {
 	case ctx.Err() != nil:
-	case time.Until(r.Credentials.GetCertificate().Leaf.NotAfter) > renewalMargin:
+	case time.Until(leaf.NotAfter) > renewalMargin && !time.Now().Before(leaf.NotBefore):
 		r.scheduleCheck(ctx, expiryCheckInterval)
 	default:
 		r.attemptRenewal(ctx)
@@ -67,6 +68,9 @@ func (r Renewal) replaceCertificate(ctx context.Context) error {
 	certificate, err := tls.X509KeyPair(chain, r.Credentials.key)
 	if err != nil {
 		return err
+	}
+	if start := certificate.Leaf.NotBefore; start.After(time.Now()) { // A node of an earlier release has a wrong clock.
+		return fmt.Errorf("the new certificate is not valid before %s", start.Format(time.RFC3339))
 	}
 	previous, err := os.ReadFile(r.CertificateFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/identity/auth"
 )
@@ -20,8 +21,9 @@ type Registry interface {
 
 // Server issues site certificates on one node.
 type Server struct {
-	Issuer   *auth.Authority
-	Registry Registry
+	Issuer          *auth.Authority
+	Registry        Registry
+	GetCalendarTime func() time.Time
 }
 
 // NewListenerConfig returns the TLS configuration of a site listener. A connection that negotiates
@@ -68,6 +70,6 @@ func (s Server) issueCertificate(ctx context.Context, connection *tls.Conn) (cha
 	if err != nil {
 		return nil, err
 	}
-	chain, err = s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey)
+	chain, err = s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey, s.GetCalendarTime())
 	return append(chain, auth.EncodeOfflineCertificate(state)...), err
 }

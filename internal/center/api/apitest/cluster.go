@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http/httptest"
@@ -49,9 +50,13 @@ type Cluster struct {
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 	// InterceptDial, if set before the first request, runs before a node connects to another.
 	InterceptDial func()
+	// IsAPIPortBlocked makes a node's connections to another's API port fail. IgnoresStreams makes each node close
+	// the streams on its peer port, as earlier releases do. Set them before the first request.
+	IsAPIPortBlocked, IgnoresStreams bool
 	// FleetReadCount is the number of reads that needed a pass over the fleet.
 	FleetReadCount atomic.Int64
 
+	servers  []*api.Server
 	samplers []*sampling.Sampler
 	records  memoryRecords
 	// AlarmRecorders is in order of node ID. Only tests run their methods.
@@ -108,10 +113,11 @@ func StartCluster(t testing.TB) *Cluster {
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
-			Dial:    c.dialNode,
+			Dial: c.dialNode, OpenStream: c.openStream,
 			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}, settlements),
 			Settlement: settlements, AuditQueue: auditQueue, Logger: logger, GetCalendarTime: time.Now,
 		})
+		c.servers = append(c.servers, server)
 		c.samplers = append(c.samplers, sampler)
 		c.AlarmRecorders = append(c.AlarmRecorders, alarming.NewRecorder(replica, &c.records))
 		go c.saveAuditRecords(t.Context(), auditQueue)
@@ -122,10 +128,24 @@ func StartCluster(t testing.TB) *Cluster {
 }
 
 func (c *Cluster) dialNode(_ context.Context, address string) (net.Conn, error) {
+	if c.IsAPIPortBlocked {
+		return nil, errors.New("the API port is blocked")
+	}
+	return net.Dial("tcp", address)
+}
+
+func (c *Cluster) openStream(_ context.Context, to units.NodeID) (net.Conn, error) {
 	if c.InterceptDial != nil {
 		c.InterceptDial()
 	}
-	return net.Dial("tcp", address)
+	local, remote := net.Pipe()
+	go func() {
+		defer remote.Close()
+		if !c.IgnoresStreams {
+			c.servers[to-1].ServeStream(0, remote)
+		}
+	}()
+	return local, nil
 }
 
 func (c *Cluster) saveAuditRecords(ctx context.Context, queue *audit.Queue) {

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/stretchr/testify/require"
+)
+
+// stalledWriter is a client that reads nothing until ctx ends.
+type stalledWriter struct {
+	http.ResponseWriter
+	ctx context.Context
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	<-w.ctx.Done()
+	return len(data), nil
+}
+
+func TestConcurrentReadsAreBoundedByOperationAndToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startedCount atomic.Int64
+		server, mux, finished := &Server{}, http.NewServeMux(), make(chan struct{})
+		api := humago.New(mux, huma.DefaultConfig("test", "1"))
+		api.UseMiddleware(server.admitRead)
+		handle := func(context.Context, *struct{}) (int, error) {
+			startedCount.Add(1)
+			<-finished
+			return 1, nil
+		}
+		registerOperation(api, http.MethodGet, "/report", "report", "", handle)
+		registerOperation(api, http.MethodGet, "/status", "status", "", handle)
+		registerOperation(api, http.MethodPost, "/orders", "order", "", handle)
+		slotCount := getTokenSlotCount()
+		countStartedRequests := func(actor, method, path string) int64 {
+			before, ctx := startedCount.Load(), context.WithValue(t.Context(), actorKey{}, actor)
+			for range 3 * slotCount {
+				writer := stalledWriter{httptest.NewRecorder(), ctx}
+				go mux.ServeHTTP(writer, httptest.NewRequestWithContext(ctx, method, path, nil))
+			}
+			synctest.Wait()
+			return startedCount.Load() - before
+		}
+		require.Equal(t, slotCount, countStartedRequests("alice", http.MethodGet, "/report"))
+		require.Equal(t, slotCount, countStartedRequests("bob", http.MethodGet, "/report"))
+		require.Zero(t, countStartedRequests("carol", http.MethodGet, "/report"))
+		require.Equal(t, slotCount, countStartedRequests("alice", http.MethodGet, "/status"))
+		require.Equal(t, 3*slotCount, countStartedRequests("alice", http.MethodPost, "/orders"))
+
+		ctx, cancel := context.WithTimeout(context.WithValue(t.Context(), actorKey{}, "alice"), requestTimeout)
+		defer cancel()
+		response := httptest.NewRecorder()
+		mux.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "/report", nil))
+		require.Contains(t, response.Body.String(), `"code":"overloaded"`)
+
+		close(finished)
+		synctest.Wait()
+		require.Equal(t, 5*3*slotCount, startedCount.Load(), "stalled clients hold slots")
+	})
+}

@@ -1,0 +1,41 @@
+# Faults of one node that stopped the whole cluster
+
+Four cases on real processes showed these. Each passes now.
+
+## A clock that is ahead made a certificate unusable
+
+A voter that started once 150 days ahead renewed its certificate with `NotBefore` 143 days in the future, and stayed
+locked out. A node with such a clock would do the same to a site that enrolls or renews there, and a site cannot repair
+that, because its renewal needs a valid certificate.
+
+- **Rejected: no renewal while the wall clock differs from calendar time.** A node with an expired certificate must
+  renew before it can learn calendar time, and three voters with the same wrong clock agree with each other.
+- **Chosen: the wall clock can only widen the validity.** Every certificate starts with its authority. Nothing reads
+  `NotBefore` for another purpose. A node also renews a certificate that is not yet valid, which repairs old damage.
+- **A side effect, found by reasoning.** A node whose clock is years behind can now join, and would issue expired
+  certificates. So a node's renewal never shortens its certificate, and a site's lasts a year from calendar time.
+- A site refuses a certificate that is not yet valid, which a node of a6bdb883 may still send.
+
+## A leader without its API port
+
+Followers forwarded every request to the leader's API port, while Raft ran on the peer port. With only the first
+filtered, the fleet kept discharging and no order could stop it.
+
+- **Rejected: resigning on a majority's reports.** It needs a new message and a threshold, and the same firewall rule on
+  every voter would pass the leadership around forever.
+- **Rejected: the peer port as a fallback.** An established connection is found dead only after 4 s of pings.
+- **Chosen: HTTP/2 inside a peer stream.** A leader keeps its term only while that port works. The API port remains the
+  fallback, for a leader of a6bdb883, which closes the stream. One byte tells them apart, and costs one round trip for
+  each new connection. The order of the case was saved after 0.5 s.
+
+## Reads that starve Raft
+
+256 connections repeated a standby report of 90 days at `GOMAXPROCS=2`. Go shares the processors among all runnable
+goroutines, so heartbeats were late by more than the election timeout.
+
+Every read now takes a slot of its operation, and of its token within that. A list of expensive operations would miss the
+next one, and one pool for all would let reads that wait for the telemetry log block the fleet's status. The slot ends
+before the body is sent. With it the term stayed, and the slowest of 45 orders took 0.40 s, including the start of the
+command. Floods of all operations at once from several tokens were not measured.
+
+A site list also allocated its whole page before it waited. The leader's peak is now 86 MB in place of over 1.2 GB.
