@@ -70,14 +70,13 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	return rows, nil
 }
 
-// hasCoupledLine reports whether, in the time of one trade's lines, a line of all can take its energy or give it some.
+// hasCoupledLine reports whether, in the time of one trade's lines, all has a line of another trade. The division
+// between them then depends on the readings of every site.
 func hasCoupledLine(lines, all []Line) bool {
 	own, start, end := &lines[0], lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End
 	return slices.ContainsFunc(all, func(other Line) bool {
 		extent := other.getExtent()
-		return extent.Start < end && start < extent.End &&
-			(own.takesFromRegions() && other.Scope != dispatch.FleetRegion ||
-				other.takesFromRegions() && own.Scope != dispatch.FleetRegion)
+		return extent.Start < end && start < extent.End && !own.isSameTrade(&other.Trade)
 	})
 }
 

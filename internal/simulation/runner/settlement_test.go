@@ -87,8 +87,9 @@ func (f settlementFixture) runOverlappingTrades() client.SettlementReport {
 	require.NoError(t, err)
 
 	require.Equal(t, 3, f.waitForSettlement(client.SettlementIncomplete).Rows[4].MissingSiteCount)
+	// The call shares each battery with the schedule, so the south's backlog changes the rows of all sites.
 	for _, site := range f.listSites("call-1") {
-		require.Equal(t, site.Region == "south", site.Status == client.SettlementIncomplete, site.SiteID)
+		require.Equal(t, client.SettlementIncomplete, site.Status, site.SiteID)
 	}
 	require.NoError(t, undo.Run())
 	return f.waitForSettlement(client.SettlementComplete)

@@ -1,0 +1,67 @@
+package settlement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// One site charges the 3.6 kW of an order. The other charges 36 kW for its floor, which no reading states.
+func TestTradeIsSettledOnTheNetEnergyOfItsScope(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Trades[0].Spans[0].Power = -3_600
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.Net *= []units.WattHours{-1, -10}[site]
+	}
+	f.recordIntervals()
+	row := f.listRows()["order-1"]
+	require.EqualValues(t, -3_600-36_000, row.Metered)
+}
+
+func TestBacklogAfterTheRetentionLeavesTheRowIncomplete(t *testing.T) {
+	f := newFixture(t)
+	f.silentCount = 1
+	f.recordIntervals()
+	f.silentCount, f.inputs.Horizon = 0, f.inputs.Horizon.Add(telemetry.DefaultReadingRetention+time.Hour)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		if site == 1 {
+			value.IsKnown, value.IsFinal, value.IsExpired = false, false, true
+		}
+	}
+	f.recordIntervals()
+	row := f.listRows()["order-1"]
+	require.Equal(t, client.SettlementIncomplete, row.Status)
+	require.EqualValues(t, 3_600, row.Metered, "energy of the site that was in contact")
+}
+
+func TestRowsBySiteAreIncompleteAfterTheRetention(t *testing.T) {
+	f := newFixture(t)
+	f.recordIntervals()
+	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.IsKnown, value.IsFinal, value.IsExpired = false, false, true
+	}
+	f.requireResult(client.SettlementComplete, 7_200)
+	row := f.buildReport(client.BySite).Sites[0]
+	require.Equal(t, client.SettlementIncomplete, row.Status)
+	require.EqualValues(t, 3_600, row.Metered)
+}
+
+// The north delivers its sale, the call and the signal cancel each other, and the south delivers nothing of the order.
+func TestCallOutranksARegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T) {
+	period := Period{tradeStart, tradeStart.Add(time.Hour)}
+	newTrade := func(kind Kind, scope int, power units.Watts) Trade {
+		return Trade{Kind: kind, ID: 1, Scope: scope, Spans: []Span{{Period: period, Power: power}}}
+	}
+	meterings := AttributeEnergy([]Trade{
+		newTrade(KindSchedule, 0, 200), newTrade(KindOrder, fleetScope, 300),
+		newTrade(KindCall, fleetScope, 60), newTrade(KindSignal, fleetScope, -60),
+	}, period, []units.WattHours{200, 0})
+	require.EqualValues(t, 140, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
+	require.EqualValues(t, 60, sumEnergy(meterings[2].RegionEnergy), "energy of the call")
+}
