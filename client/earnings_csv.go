@@ -26,30 +26,40 @@ func (r EarningsReport) ListRows() [][]string {
 			"metered_minutes",
 			"period_minutes",
 			"data",
+			"uncertainty_kwh",
+			"billed_kwh",
+			"netted_kwh",
 		},
 	}
 	for _, site := range r.Sites {
 		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
-		labelCount := len(row)
-		for _, amount := range []float64{site.BillWithoutBattery, site.BillWithBattery, site.Savings, site.Revenue} {
-			row = append(row, units.FormatMoney(amount))
+		addAmount := func(text string) {
+			if !site.HasReadings() {
+				text = "unknown"
+			}
+			row = append(row, text)
 		}
-		for _, energy := range []WattHours{site.Sold, site.Charged, site.Discharged} {
-			row = append(row, fmt.Sprintf("%.3f", energy.KWh()))
-		}
-		if !site.HasReadings() {
-			for index := labelCount; index < len(row); index++ {
-				row[index] = "unknown"
+		addEnergies := func(energies ...WattHours) {
+			for _, energy := range energies {
+				addAmount(fmt.Sprintf("%.3f", energy.KWh()))
 			}
 		}
+		for _, amount := range []float64{site.BillWithoutBattery, site.BillWithBattery, site.Savings, site.Revenue} {
+			addAmount(units.FormatMoney(amount))
+		}
+		addEnergies(site.Sold, site.Charged, site.Discharged)
 		for _, milliseconds := range []int64{site.MeteredMS, site.PeriodMS} {
 			row = append(row, fmt.Sprintf("%.1f", (time.Duration(milliseconds)*time.Millisecond).Minutes()))
 		}
 		completeness := "incomplete"
 		if site.IsComplete {
 			completeness = "complete"
+		} else if site.IsEstimated {
+			completeness = "estimated"
 		}
-		rows = append(rows, append(row, completeness))
+		row = append(row, completeness)
+		addEnergies(site.Uncertainty, site.Billed, site.Netted)
+		rows = append(rows, row)
 	}
 	return rows
 }

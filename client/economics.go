@@ -46,7 +46,8 @@ const (
 // NoLimit is the value of an import or export limit that is not set.
 const NoLimit Watts = -1
 
-// TermsUpdate changes the commercial terms of some sites, all or none. An absent field keeps its value.
+// TermsUpdate changes the commercial terms of some sites. An absent field keeps its value. A site whose share
+// of the commitment needs its export limit is listed in Change.RefusedSites, and the other sites are saved.
 type TermsUpdate struct {
 	SiteIDs     []string `json:"site_ids,omitempty"`
 	Region      string   `json:"region,omitempty" maxLength:"64" doc:"Every present site of this region, instead of site_ids."`
@@ -77,8 +78,11 @@ type Earnings struct {
 	BillWithBattery    float64   `json:"bill_with_battery"`
 	Savings            float64   `json:"savings" doc:"The difference of the two bills."`
 	Revenue            float64   `json:"revenue" doc:"Wholesale sales less purchases. Sold energy does not count toward savings."`
-	Sold               WattHours `json:"sold_wh"`
+	Sold               WattHours `json:"sold_wh" doc:"Discharge that the market pays for."`
+	Billed             WattHours `json:"billed_wh,omitempty" doc:"Discharge that the tariff credits, so that it counts toward savings."`
+	Netted             WattHours `json:"netted_wh,omitempty" doc:"Discharge that charging in the same 5-minute interval offsets."`
 	Energy
+	Uncertainty WattHours `json:"uncertainty_wh,omitempty" doc:"Bounds the energy whose time, use or amount the readings do not show."`
 }
 
 // SiteEarnings are the earnings of one site.
@@ -87,18 +91,20 @@ type SiteEarnings struct {
 	Region string `json:"region"`
 	Tariff string `json:"tariff"`
 	Earnings
-	MeteredMS  int64 `json:"metered_ms" doc:"Time for which the site has readings."`
-	PeriodMS   int64 `json:"period_ms" doc:"Elapsed part of the month, from the fleet's first reading."`
-	IsComplete bool  `json:"complete" doc:"False if readings are missing for more than 1% of the period."`
+	MeteredMS   int64 `json:"metered_ms" doc:"Time for which the site has readings."`
+	PeriodMS    int64 `json:"period_ms" doc:"Elapsed part of the month, from the fleet's first reading."`
+	IsComplete  bool  `json:"complete" doc:"False if the earnings are estimated, or if readings are missing for more than 1% of the period."`
+	IsEstimated bool  `json:"estimated,omitempty" doc:"Some energy is uncertain, or readings are missing for over 30 s, but for at most 1% of the period."`
 }
 
 // EarningsReport covers a calendar month, or its elapsed part, in each site's time zone.
 type EarningsReport struct {
 	Month string `json:"month"`
 	Earnings
-	Closure  *ClosedMonth   `json:"closure,omitempty" doc:"Only for a closed month, whose figures no longer change."`
-	Sites    []SiteEarnings `json:"sites,omitempty"`
-	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the newest stored readings of the unretired sites."`
+	IsEstimated bool           `json:"estimated,omitempty" doc:"The earnings of some site are not complete."`
+	Closure     *ClosedMonth   `json:"closure,omitempty" doc:"Only for a closed month, whose figures no longer change."`
+	Sites       []SiteEarnings `json:"sites,omitempty"`
+	Coverage    Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the newest stored readings of the unretired sites."`
 }
 
 // EarningsQuery selects a report.

@@ -48,7 +48,7 @@ type SettlementRow struct {
 	ContractAmount  float64 `json:"contract_amount" doc:"Requested energy at the trade's or the day-ahead price."`
 	ImbalanceAmount float64 `json:"imbalance_amount" doc:"Metered less requested energy at the real-time price."`
 	Revenue         float64 `json:"revenue" doc:"The sum of both amounts."`
-	LacksPrice      bool    `json:"lacks_price" doc:"Some of the energy has no price, and the amounts omit it."`
+	LacksPrice      bool    `json:"lacks_price" doc:"Some of the energy has no price, and the amounts omit it. Or an imbalance lies in a gap of the month's real-time prices, and has the contract's price."`
 
 	Status           SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`
 	MissingSiteCount int              `json:"missing_site_count" doc:"Most sites that lack readings in one interval."`

@@ -43,13 +43,15 @@ type Energy struct {
 type EnergyInterval struct {
 	Start time.Time `json:"start"`
 	Energy
+	Gap Energy `json:"gap,omitzero" doc:"Only for a site: the part that was metered across missing readings, and may belong to earlier intervals."`
 }
 
 // EnergyHistory is the metered energy of a site or of the fleet.
 type EnergyHistory struct {
-	Intervals []EnergyInterval `json:"intervals" doc:"Intervals without energy are omitted."`
-	Lifetime  *Energy          `json:"lifetime,omitempty" doc:"Only for a site."`
-	Coverage  Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, that of each reachable site; the others add their energy when they return."`
+	Intervals      []EnergyInterval `json:"intervals" doc:"Intervals without energy are omitted."`
+	Lifetime       *Energy          `json:"lifetime,omitempty" doc:"Only for a site."`
+	AcrossRestarts Energy           `json:"across_restarts,omitzero" doc:"The part of lifetime that is estimated from the registers before and after restarts of the controller."`
+	Coverage       Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, that of each reachable site; the others add their energy when they return."`
 }
 
 // ListReadings returns one page of a site's stored readings.

@@ -48,6 +48,13 @@ func writeEarnings(output io.Writer, report client.EarningsReport) {
 	table.addRow("Savings", formatAmount(report.Savings))
 	table.addField("Revenue", "%v for %v sold", formatAmount(report.Revenue), report.Sold)
 	table.addField("Metered", "%v charged, %v discharged", report.Charged, report.Discharged)
+	if report.Billed+report.Netted > 0 {
+		table.addField("Not sold", "%v counted in savings, %v offset by charging in the same 5 minutes",
+			report.Billed, report.Netted)
+	}
+	if report.IsEstimated {
+		table.addField("Estimated", "some sites are not complete, and up to %v are uncertain", report.Uncertainty)
+	}
 	table.addRow("Readings", report.Coverage)
 	if len(report.Sites) > 0 {
 		table.addRow()

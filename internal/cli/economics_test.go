@@ -53,7 +53,7 @@ func TestTariffAndPriceWorkflow(t *testing.T) {
 	assertOutput(
 		t,
 		"earnings clinic --csv",
-		`^month,site_id,.*\n2027-07,clinic,north,office,1.11,1.00,0.11,0.00,0.000,1.500,2.500,5.0,5.0,complete\n$`,
+		`^month,site_id,.*\n2027-07,clinic,north,office,1.11,1.00,0.11,0.00,0.000,1.500,2.500,5.0,5.0,complete,0.000,1.000,1.500\n$`,
 	)
 	assertOutput(t, "earnings --month 2027-06", `Earnings +unknown`)
 	assertOutput(t, "terms set clinic --tariff= --wait 0s", `saved`)

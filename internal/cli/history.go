@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -102,12 +103,20 @@ func newEnergyCommand() *cobra.Command {
 func writeEnergy(output io.Writer, history client.EnergyHistory) {
 	table := newTable(output)
 	defer table.Flush()
+	addEnergyRow := func(label any, energy, part client.Energy, partName string) {
+		cells := []any{label, energy.Charged, energy.Discharged}
+		if part != (client.Energy{}) {
+			cells = append(cells, fmt.Sprintf("of which %s charged and %s discharged %s",
+				formatValue(part.Charged), formatValue(part.Discharged), partName))
+		}
+		table.addRow(cells...)
+	}
 	table.addRow("START", "CHARGED", "DISCHARGED")
 	for _, interval := range history.Intervals {
-		table.addRow(interval.Start, interval.Charged, interval.Discharged)
+		addEnergyRow(interval.Start, interval.Energy, interval.Gap, "in a gap since earlier readings")
 	}
 	if history.Lifetime != nil {
-		table.addRow("Lifetime", history.Lifetime.Charged, history.Lifetime.Discharged)
+		addEnergyRow("Lifetime", *history.Lifetime, history.AcrossRestarts, "across restarts")
 	}
 	table.addRow("Readings: " + formatValue(history.Coverage))
 }

@@ -50,7 +50,10 @@ func formatLimit(power client.Watts) string {
 func newSetTermsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set [SITE...]",
-		Short: "Change the given terms of sites, all or none",
+		Short: "Change the given terms of sites",
+		Long: "Change the given terms of sites. An invalid term or site changes nothing.\n\n" +
+			"A lower export limit is checked for each site: it is refused where the commitment needs that site's share, " +
+			"and the other sites are saved. The command then names the refused sites, and fails.",
 		Example: "  zephra terms set --region north --tariff commercial --time-zone America/Los_Angeles\n" +
 			"  zephra terms set north-0 --export-limit 0kW",
 	}

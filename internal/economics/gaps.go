@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	intervalMilli = int64(telemetry.TotalInterval / time.Millisecond)
-	// maxDividedGapMilli is the longest gap whose energy two months share. A longer one may cover a whole month, which
-	// has no earnings, so it belongs to the month in which it ends.
-	maxDividedGapMilli = int64(27 * 24 * time.Hour / time.Millisecond)
+	intervalMilli      = int64(telemetry.TotalInterval / time.Millisecond)
+	maxDividedGapMilli = int64(telemetry.MaxDividedGap / time.Millisecond)
 	// searchGrowthFactor is the ratio of the lengths of two successive reads of findNeighbor.
 	searchGrowthFactor = 32
 )
@@ -53,10 +51,11 @@ func (g usageGap) spreadEnergy(batteryKW []float64, start, now time.Time) {
 
 // listGaps returns, in ascending order, the gaps with energy that reach into month and begin before their last interval.
 // intervals are those of the month, and must not be empty. No usage from dependsUntil on can change the gaps.
+// next is the interval after a gap at the end of the month, or nil.
 func listGaps(
 	site units.SiteIndex, intervals []telemetry.IntervalUsage, month telemetry.TimeRange, now time.Time,
 	readUsage telemetry.UsageReader,
-) (gaps []usageGap, dependsUntil int64, _ error) {
+) (gaps []usageGap, next *telemetry.IntervalUsage, dependsUntil int64, _ error) {
 	addGap := func(before, after *telemetry.IntervalUsage) {
 		if before != nil && after != nil && after.Gap.GetNet() != 0 {
 			if gap := (usageGap{*before, *after}); gap.countEarlierReadings() > 0 {
@@ -69,7 +68,7 @@ func listGaps(
 		limit := month.FromUnixMilli - telemetry.DefaultTotalRetention.Milliseconds()
 		before, err := findNeighbor(site, month.FromUnixMilli, limit, readUsage)
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, 0, err
 		}
 		if before != nil && first.StartUnixMilli-before.StartUnixMilli > maxDividedGapMilli {
 			before.StartUnixMilli, before.Load.Count = month.FromUnixMilli-intervalMilli, readingsPerInterval
@@ -82,14 +81,14 @@ func listGaps(
 	limit := last.StartUnixMilli + maxDividedGapMilli + 1
 	endsInGap := last.StartUnixMilli+intervalMilli < month.ToUnixMilli || countMissingReadings(*last) > 0
 	if !endsInGap || limit <= month.ToUnixMilli {
-		return gaps, month.ToUnixMilli, nil
+		return gaps, nil, month.ToUnixMilli, nil
 	}
 	after, err := findNeighbor(site, month.ToUnixMilli, min(limit, max(now.UnixMilli(), month.ToUnixMilli)), readUsage)
 	if after != nil {
 		limit = after.StartUnixMilli + intervalMilli
 	}
 	addGap(last, after)
-	return gaps, limit, err
+	return gaps, after, limit, err
 }
 
 // findNeighbor returns the interval with readings that is nearest to from, on the side of limit and within it, or nil.

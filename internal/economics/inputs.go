@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
@@ -43,6 +44,8 @@ type Site struct {
 	RatedPower, Load        units.Watts
 	// FormerPower is a higher RatedPower that the site has had, or 0.
 	FormerPower units.Watts
+	// FormerRegions is that of fleet.Site.
+	FormerRegions []fleet.FormerRegion
 	// IsInactive is set for a site that is retired, or has never had a lease.
 	IsInactive bool
 	// HasStatus is false if Charge and Load are unknown, or the site is retired or out of service.
@@ -67,10 +70,11 @@ type Inputs struct {
 	Time    time.Time
 	Saved   commercial.Inputs
 	Regions []string
-	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
-	Sites        []Site
-	FleetSize    int
-	ClosedMonths commercial.ClosedMonths
+	// Sites holds the sites that have a tariff or prices. MovedSites holds the others that have changed their region.
+	// FleetSize counts all.
+	Sites, MovedSites []Site
+	FleetSize         int
+	ClosedMonths      commercial.ClosedMonths
 	// DiscardedUntil is fleet.State.TelemetryDiscardedUntil.
 	DiscardedUntil units.UnixMilli
 	// StartZones and EndZones hold, by site ID, the time zones in which the adjacent months were closed, if they were.
@@ -100,18 +104,23 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	inputs.Sites = make([]Site, 0, end-first)
 	for index := first; index < end; index++ {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]
+		list := &inputs.MovedSites
 		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
-			inputs.Sites = append(inputs.Sites, Site{
-				Index:       index,
-				ID:          state.Sites[index].ID,
-				Region:      row.Region,
-				Capacity:    view.GetCapacity(index),
-				Floor:       state.GetFloors(index).Total(),
-				Charge:      record.Status.Charge,
-				RatedPower:  state.Sites[index].RatedPower,
-				FormerPower: state.Sites[index].FormerPower,
-				IsInactive:  row.State == escrow.Retired || row.State == escrow.NeverLeased,
-				Load:        record.Status.Load,
+			list = &inputs.Sites
+		}
+		if list == &inputs.Sites || len(state.Sites[index].FormerRegions) > 0 {
+			*list = append(*list, Site{
+				FormerRegions: state.Sites[index].FormerRegions,
+				Index:         index,
+				ID:            state.Sites[index].ID,
+				Region:        row.Region,
+				Capacity:      view.GetCapacity(index),
+				Floor:         state.GetFloors(index).Total(),
+				Charge:        record.Status.Charge,
+				RatedPower:    state.Sites[index].RatedPower,
+				FormerPower:   state.Sites[index].FormerPower,
+				IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
+				Load:          record.Status.Load,
 				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
 					record.Status.Flags&wire.FlagLoadUnknown == 0 &&
 					!view.LacksMeter(index) &&
@@ -188,8 +197,7 @@ func (i *Inputs) groupSites() ([]*Group, error) {
 func (g *Group) BuildCalendar(from, to time.Time, step time.Duration) planner.Calendar {
 	slotCount := max(int((to.Sub(from)+step-1)/step), 0)
 	return planner.NewCalendar(g.Tariff, from.In(g.Location), step, slotCount, func(start time.Time) (float64, bool) {
-		perMWh, exists := g.prices.GetPrice(start, step)
-		return perMWh / 1000, exists
+		return getPricePerKWh(g.prices, start, step)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -32,12 +33,21 @@ type MeteredMonth struct {
 	DependsUntil, GapEnd units.UnixMilli
 	// GapEnergy is the net energy of that gap.
 	GapEnergy units.WattHours
+	// Uncertainty bounds the energy whose time, use or amount is unknown, up to MeteredUntil. That is the month's end if
+	// a later reading exists, and otherwise the earliest possible time of its last reading.
+	Uncertainty  units.WattHours
+	MeteredUntil units.UnixMilli
+	// Netted is the discharge that charging in the same interval offsets. BilledKWh is the discharge that the tariff
+	// credits.
+	Netted    units.WattHours
+	BilledKWh float64
 }
 
 // SettleMonth takes the calendar of a whole month. The result is valid until the next call.
 func (m *MonthSettler) SettleMonth(
 	site *Site, calendar planner.Calendar, now time.Time, readUsage telemetry.UsageReader,
 ) (month MeteredMonth, err error) {
+	readUsage = site.addEpochGaps(readUsage)
 	start := calendar.Intervals[0].Start
 	end := start.Add(time.Duration(len(calendar.Intervals)) * calendar.Step)
 	m.intervals, err = readUsage(site.Index, newTimeRange(start, end), m.intervals)
@@ -49,11 +59,17 @@ func (m *MonthSettler) SettleMonth(
 	}
 	hasPrice := func(interval planner.Interval) bool { return interval.HasPrice }
 	isTraded := calendar.Tariff == nil || slices.ContainsFunc(calendar.Intervals, hasPrice)
-	gaps, dependsUntil, err := listGaps(site.Index, m.intervals, newTimeRange(start, end), now, readUsage)
+	gaps, next, dependsUntil, err := listGaps(site.Index, m.intervals, newTimeRange(start, end), now, readUsage)
 	if err != nil {
 		return month, fmt.Errorf("read the usage of site %q around the month: %w", site.ID, err)
 	}
-	firstSlot, lastSlot := findSlot(start, m.intervals[0]), findSlot(start, m.intervals[len(m.intervals)-1])
+	last := m.intervals[len(m.intervals)-1]
+	month.Uncertainty = site.computeUncertainty(m.intervals, next, newTimeRange(start, end), now)
+	month.MeteredUntil = units.UnixMilli(end.UnixMilli())
+	if next == nil {
+		month.MeteredUntil = units.UnixMilli(last.StartUnixMilli + last.Load.Count*lease.ReportInterval.Milliseconds())
+	}
+	firstSlot, lastSlot := findSlot(start, m.intervals[0]), findSlot(start, last)
 	for _, gap := range gaps {
 		firstSlot = min(firstSlot, max(findSlot(start, gap.before), 0))
 		lastSlot = max(lastSlot, min(findSlot(start, gap.after), len(calendar.Intervals)-1))
@@ -69,6 +85,7 @@ func (m *MonthSettler) SettleMonth(
 	for index, usage := range m.intervals {
 		month.Energy.Charged += usage.Charged
 		month.Energy.Discharged += usage.Discharged
+		month.Netted += max(min(usage.Charged, usage.Discharged-max(usage.Island, 0)), 0)
 		slot := findSlot(start, usage)
 		if len(gaps) > 0 && gaps[0].after.StartUnixMilli == usage.StartUnixMilli {
 			usage.Discharged, gaps = usage.Discharged-usage.Gap.GetNet(), gaps[1:]
@@ -101,6 +118,11 @@ func (m *MonthSettler) SettleMonth(
 	month.Intervals, month.DependsUntil = m.intervals, units.UnixMilli(dependsUntil)
 	settlement := m.settler.Settle(calendar, loadKW, batteryKW)
 	month.Revenue, month.SoldKWh = settlement.Revenue, settlement.SoldKWh
+	if calendar.Tariff != nil {
+		for slot, billedKW := range settlement.BilledKW {
+			month.BilledKWh += max(loadKW[slot]-billedKW, 0) * calendar.Step.Hours()
+		}
+	}
 	month.LoadKW = series.Series{Start: start, Step: calendar.Step, Values: loadKW}
 	month.BilledKW = series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW}
 	return month, nil

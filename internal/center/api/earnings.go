@@ -32,7 +32,9 @@ func newEarningsCopier(siteID string, permittedSites []units.SiteIndex) func(*ro
 		if siteID == "" {
 			inputs := economics.CopyInputs(view, 0, 0)
 			for _, index := range permittedSites {
-				inputs.Sites = append(inputs.Sites, economics.CopyInputs(view, index, index+1).Sites...)
+				site := economics.CopyInputs(view, index, index+1)
+				inputs.Sites = append(inputs.Sites, site.Sites...)
+				inputs.MovedSites = append(inputs.MovedSites, site.MovedSites...)
 			}
 			return inputs, nil
 		}
@@ -63,12 +65,12 @@ func (s *Server) computeEarnings(ctx context.Context, input *earningsInput,
 		report, err = s.getClosedEarnings(ctx, input, closed)
 		return report, source, err
 	}
-	if len(inputs.Sites) == 0 {
-		return report, source, nil
-	}
 	month, err := time.Parse(settlement.MonthLayout, report.Month)
 	if err != nil {
 		return report, source, err
+	}
+	if inputs = inputs.AddMovedSites(month); len(inputs.Sites) == 0 {
+		return report, source, nil
 	}
 	result, err := s.reports.GetReport(ctx, inputs, month, input.SiteID == "" && permittedSites == nil)
 	if err != nil {
@@ -115,13 +117,16 @@ func newCSVOutput(rows [][]string) (*csvOutput, error) {
 }
 
 func convertEarnings(site *earnings.Earnings, completeness earnings.Completeness) client.SiteEarnings {
+	uncertainty, isCertain := site.GetUncertainty(completeness)
 	return client.SiteEarnings{
-		SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff, IsComplete: completeness.IsComplete(),
+		SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff,
+		IsComplete: completeness.IsSufficient() && isCertain, IsEstimated: completeness.IsSufficient() && !isCertain,
 		MeteredMS: completeness.Metered.Milliseconds(), PeriodMS: completeness.Period.Milliseconds(),
 		Earnings: client.Earnings{
 			BillWithoutBattery: site.BillWithoutBattery, BillWithBattery: site.BillWithBattery,
 			Savings: site.BillWithoutBattery - site.BillWithBattery,
 			Revenue: site.Revenue, Sold: site.Sold, Energy: client.Energy(site.Energy),
+			Billed: site.Billed, Netted: site.Netted, Uncertainty: uncertainty,
 		},
 	}
 }
@@ -135,6 +140,10 @@ func addEarnings(report *client.EarningsReport, row client.SiteEarnings, hasRead
 	report.Savings += row.Savings
 	report.Revenue += row.Revenue
 	report.Sold += row.Sold
+	report.Billed += row.Billed
+	report.Netted += row.Netted
+	report.Uncertainty += row.Uncertainty
+	report.IsEstimated = report.IsEstimated || !row.IsComplete
 	report.Charged += row.Charged
 	report.Discharged += row.Discharged
 	report.Coverage.SiteCount++

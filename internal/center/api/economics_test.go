@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,10 +29,34 @@ func TestEconomicsRequestsOnAFollower(t *testing.T) {
 		{pastLoad + `{}`, `"state":"saved"`},
 		{"GET /v1/sites/site-0/past-load", `{}`},
 		{"PUT /v1/sites/absent/past-load {}", "does not exist"},
-		{"GET /v1/earnings.csv", ",0.00,0.00,0.00,-2.00,1.000,1.500,2.500,5.0,5.0,complete\n"},
+		{"GET /v1/earnings.csv", ",0.00,0.00,0.00,-2.00,1.000,1.500,2.500,5.0,5.0,complete,0.000,0.000,1.500\n"},
 		{"GET /v1/earnings?month=2027-13", "query.month"},
 	} {
 		_, body := sendRequest(t, cluster, 2, cluster.Profile.Token, test.request)
 		require.Contains(t, string(body), test.expected, test.request)
+	}
+}
+
+func TestChangeOfATariffWarnsOfTheMonthsThatItReprices(t *testing.T) {
+	cluster, _ := startFleet(t, 2)
+	const setTariff = `PUT /v1/tariffs/flat {"energyratestructure": [[{"rate": %g}]]}`
+	for _, test := range []struct {
+		request  string
+		reprices bool
+	}{
+		{fmt.Sprintf(setTariff, 0.1), false},
+		{`PATCH /v1/terms {"site_ids": ["site-0"], "tariff": "flat", "time_zone": "UTC"}`, false},
+		{fmt.Sprintf(setTariff, 0.1), false},
+		{fmt.Sprintf(setTariff, 0.2), true},
+		{`PATCH /v1/terms {"site_ids": ["site-0"], "tariff": "flat", "efficiency": 0.9}`, false},
+		{`PATCH /v1/terms {"site_ids": ["site-0"], "time_zone": "Asia/Tokyo"}`, true},
+		{`PATCH /v1/terms {"region": "south", "tariff": ""}`, false},
+		{`PATCH /v1/terms {"region": "north", "tariff": ""}`, true},
+	} {
+		cluster.ReportSite(0, 400_000, 0)
+		status, body := sendRequest(t, cluster, 2, cluster.Profile.Token, test.request)
+		require.EqualValues(t, 200, status, "%s: %s", test.request, body)
+		hasWarning := strings.Contains(string(body), "past earnings of 1 of the sites in 2027-07, 2027-06 and")
+		require.Equal(t, test.reprices, hasWarning, "%s: %s", test.request, body)
 	}
 }

@@ -151,11 +151,15 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 		coverage.OldestTimestamp, coverage.StalenessMS = newest.Timestamp, newest.StalenessMS
 		coverage.ReportingCount = 1
 	}
-	return client.EnergyHistory{
+	history = client.EnergyHistory{
 		Intervals: presenter.ConvertAll(totals, convertInterval),
 		Lifetime:  new(client.Energy(summary.Lifetime)),
 		Coverage:  coverage,
-	}, nil
+	}
+	if err := s.reports.AddSiteGaps(ctx, &history, site.index, period); err != nil {
+		return history, convertBackendError(err)
+	}
+	return history, nil
 }
 
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
@@ -180,5 +184,6 @@ func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history cli
 		return history, convertBackendError(err)
 	}
 	history.Intervals = presenter.ConvertAll(totals, convertInterval)
+	s.reports.AddFleetRestarts(&history, period)
 	return history, nil
 }

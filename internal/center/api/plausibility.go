@@ -29,13 +29,15 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.EditSite != nil:
 		return bindCheck(checkSiteEdit, change)
+	case change.Economics != nil:
+		return bindCheck(checkEconomics, change)
 	case change.SetSignal != nil:
 		return bindCheck(checkSignalPower, change.SetSignal)
 	case change.StartRaise != nil:
 		return bindCheck(checkRaiseDeadline, change.StartRaise)
 	case change.SetSchedule != nil:
 		return bindCheck(checkRemovedSales, change.SetSchedule)
-	case change.RetireSite != "" || change.SetSettings != nil || change.Economics != nil || change.AcceptClockStep != nil:
+	case change.RetireSite != "" || change.SetSettings != nil || change.AcceptClockStep != nil:
 		return bindCheck(checkDuringUpgrade, change)
 	default:
 		return nil

@@ -35,6 +35,7 @@ type Telemetry interface {
 	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
 	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
 	GetUsageVersion(site units.SiteIndex) telemetry.UsageVersion
+	ListEpochGaps(site units.SiteIndex) []telemetry.EpochGap
 	settlement.Meters
 }
 
@@ -75,15 +76,15 @@ func (s *Service) RefreshReports(ctx context.Context) error {
 		return err
 	}
 	inputs, err := controllog.ReadFleet(ctx, s.backend, CopyFleetInputs)
-	if err != nil || len(inputs.Sites) == 0 {
+	if err != nil || len(inputs.Sites)+len(inputs.MovedSites) == 0 {
 		return err
 	}
 	presentTime := inputs.GetEarliestLocalTime()
 	for age := range time.Month(refreshedMonthCount) {
 		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)
-		cache, background := s.caches.selectCache(month, presentTime), *inputs
+		cache, background := s.caches.selectCache(month, presentTime), inputs.AddMovedSites(month)
 		background.IsBackground = func() bool { return cache.requestCount.Load() == 0 }
-		if err := cache.refreshReport(ctx, s.newSettleFunc(ctx, &background, month)); err != nil {
+		if err := cache.refreshReport(ctx, s.newSettleFunc(ctx, background, month)); err != nil {
 			return err
 		}
 	}

@@ -63,6 +63,11 @@ type Energy struct {
 // GetNet returns discharge less charge.
 func (e Energy) GetNet() units.WattHours { return e.Discharged - e.Charged }
 
+// GetGross returns the sum of the magnitudes of charge and discharge.
+func (e Energy) GetGross() units.WattHours {
+	return max(e.Charged, -e.Charged) + max(e.Discharged, -e.Discharged)
+}
+
 func (e Energy) add(other Energy) Energy {
 	return Energy{e.Charged + other.Charged, e.Discharged + other.Discharged}
 }

@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
+	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
+
+// MaxDividedGap is the longest gap whose energy two months share. A longer one may cover a whole month, which has no
+// earnings, so it belongs to the month in which it ends.
+const MaxDividedGap = 27 * 24 * time.Hour
 
 // LoadSamples sums the building load of distinct readings.
 type LoadSamples struct {
@@ -34,14 +38,36 @@ type IntervalUsage struct {
 	Gap Energy
 	// Island is the part of the net energy that the battery gave its building in a blackout.
 	Island units.WattHours
+
+	// The other fields describe what the readings do not show. They depend only on data that outlasts the readings.
+
+	// StoredGap is Gap before any of it is moved to an island or to other intervals.
+	StoredGap Energy
+	// Unsampled is the part of Energy that exceeds the interval's power samples by more than their error.
+	Unsampled Energy
+	// Estimated is the energy that was divided by estimate: between an island and the grid, or among the intervals of a
+	// slow register.
+	Estimated units.WattHours
+	// EpochGaps holds the changes of the meter epoch that may lie in this interval, or in the gap before it.
+	EpochGaps []EpochGap
+	// IsFirst is set for the interval of the site's first valid reading.
+	IsFirst bool
+}
+
+// FindUsage returns the index at which the ascending usage has, or would have, the interval from startUnixMilli.
+func FindUsage(usage []IntervalUsage, startUnixMilli int64) (index int, exists bool) {
+	return sort.Find(
+		len(usage),
+		func(index int) int { return cmp.Compare(startUnixMilli, usage[index].StartUnixMilli) },
+	)
 }
 
 // getAdjustmentIndex returns the site index under which the totals hold IntervalUsage.Gap of site as their energy, and
 // the battery's power in an island as their load.
 func getAdjustmentIndex(site units.SiteIndex) units.SiteIndex { return site | 1<<31 }
 
-// addAdjustments sets Gap and Island in usage, which are the intervals of site in timeRange, and redistributes the
-// updates of slow registers.
+// addAdjustments completes usage, which holds the totals of site in timeRange, and redistributes the updates of slow
+// registers.
 func (s *store) addAdjustments(
 	usage []IntervalUsage, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
 ) error {
@@ -51,24 +77,47 @@ func (s *store) addAdjustments(
 	if err := s.sumPowerSamples(samples, site, timeRange, buffered); err != nil {
 		return err
 	}
-	for index := range buffered {
-		buffered[index].totals = buffered[index].adjustments
-	}
-	err := s.sumTotals(adjustments, getAdjustmentIndex(site), timeRange, buffered)
+	err := s.sumAdjustments(adjustments, site, timeRange, buffered)
 	for index, adjustment := range matchIntervals(usage, *adjustments) {
 		u := &usage[index]
 		u.Gap = Energy{
 			units.LimitAmount(adjustment.Charged, u.Charged),
 			units.LimitAmount(adjustment.Discharged, u.Discharged),
 		}
+		if index == 0 || hasMissingReadings(&usage[index-1], u) {
+			u.StoredGap = u.Gap
+		}
 	}
+	s.copyValidRuns(site).markEpochGaps(usage)
 	redistributeUpdates(usage, *samples)
-	setIslands(usage, *adjustments, *samples, func(before, u *IntervalUsage) (units.WattHours, bool) {
+	var earlierIsland *IntervalUsage
+	if err == nil && len(usage) > 0 && usage[0].Gap.Discharged > 0 {
+		earlierIsland, err = s.findEarlierIsland(site, usage[0].StartUnixMilli, buffered)
+	}
+	setIslands(usage, earlierIsland, *adjustments, *samples, func(before, u *IntervalUsage) (units.WattHours, bool) {
 		maxEnergy, hasReadings, readErr := s.boundIslandEnergy(site, before, u, buffered)
 		err = cmp.Or(err, readErr)
 		return maxEnergy, hasReadings
 	})
 	return err
+}
+
+// findEarlierIsland returns the last interval with readings before end, without its energy, if it has an island.
+// Otherwise it returns nil.
+func (s *store) findEarlierIsland(site units.SiteIndex, end int64, buffered []siteChanges) (*IntervalUsage, error) {
+	var totals, adjustments totalList
+	err := s.sumTotals(&totals, site, TimeRange{end - MaxDividedGap.Milliseconds(), end}, buffered)
+	count, _ := totals.findInterval(computePeriod(end, TotalInterval))
+	if err != nil || count == 0 {
+		return nil, err
+	}
+	last := totals[count-1]
+	interval := getIntervalRange(last.interval)
+	err = s.sumAdjustments(&adjustments, site, interval, buffered)
+	if index, exists := adjustments.findInterval(last.interval); !exists || adjustments[index].load.Count == 0 {
+		return nil, err
+	}
+	return &IntervalUsage{IntervalTotal: IntervalTotal{StartUnixMilli: interval.FromUnixMilli}, Load: last.load}, err
 }
 
 // boundIslandEnergy returns the energy that the readings of u give an island. If they have expired, it returns all
@@ -96,20 +145,20 @@ func (s *store) boundIslandEnergy(site units.SiteIndex, before, u *IntervalUsage
 
 // setIslands sets Island in usage. The discharge in a gap beside an island's reading is the island's too, as when its
 // controller restarts, because a battery gives the grid nothing without a controller. The totals do not locate
-// discharge without samples, so it counts only up to boundEnergy.
+// discharge without samples, so it counts only up to boundEnergy. previousIsland is the interval before usage if that
+// has an island, or else nil.
 func setIslands(
-	usage []IntervalUsage, adjustments, samples totalList,
+	usage []IntervalUsage, previousIsland *IntervalUsage, adjustments, samples totalList,
 	boundEnergy func(before, u *IntervalUsage) (_ units.WattHours, hasReadings bool),
 ) {
-	var previousIsland *IntervalUsage
 	for index, adjustment := range matchIntervals(usage, adjustments) {
 		u, islandSum, hasIsland := &usage[index], adjustment.load.Sum, adjustment.load.Count > 0
-		if !hasIsland && (index == 0 || previousIsland != &usage[index-1]) {
-			continue
-		}
-		before := &IntervalUsage{IntervalTotal: u.IntervalTotal}
+		before := cmp.Or(previousIsland, &IntervalUsage{IntervalTotal: u.IntervalTotal})
 		if index > 0 {
 			before = &usage[index-1]
+		}
+		if !hasIsland && previousIsland != before {
+			continue
 		}
 		// Unless readings are missing, Gap is the update of a slow register.
 		if u.Gap.Discharged > 0 && (hasIsland && previousIsland == before || hasMissingReadings(before, u)) {
@@ -122,6 +171,9 @@ func setIslands(
 			continue
 		}
 		previousIsland = u
+		if adjustment.load.Count != u.Load.Count {
+			u.Estimated = max(u.Estimated, u.GetGross())
+		}
 		u.Island = min(max(u.Island+islandSum.For(lease.ReportInterval), min(-u.Charged, 0)), max(u.Discharged, 0))
 		position, hasSamples := samples.findInterval(adjustment.interval)
 		if adjustment.load.Count == u.Load.Count {
@@ -142,6 +194,17 @@ func setIslands(
 	}
 }
 
+// sumAdjustments is sumTotals for the gaps and islands of site.
+func (s *store) sumAdjustments(
+	sum *totalList, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
+) error {
+	adjustments := make([]siteChanges, len(buffered))
+	for index := range buffered {
+		adjustments[index].totals = buffered[index].adjustments
+	}
+	return s.sumTotals(sum, getAdjustmentIndex(site), timeRange, adjustments)
+}
+
 // sumPowerSamples is sumTotals for the power samples of site.
 func (s *store) sumPowerSamples(
 	sum *totalList, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges,
@@ -157,8 +220,7 @@ func (s *store) sumPowerSamples(
 func matchIntervals(usage []IntervalUsage, totals totalList) iter.Seq2[int, intervalEnergy] {
 	return func(yield func(int, intervalEnergy) bool) {
 		for _, total := range totals {
-			index, exists := slices.BinarySearchFunc(usage, getIntervalRange(total.interval).FromUnixMilli,
-				func(u IntervalUsage, start int64) int { return cmp.Compare(u.StartUnixMilli, start) })
+			index, exists := FindUsage(usage, getIntervalRange(total.interval).FromUnixMilli)
 			if exists && !yield(index, total) {
 				return
 			}

@@ -35,6 +35,17 @@ func (u *sampledUsage) getSampledEnergy(direction registerDirection) units.WattH
 	return units.Watts(*direction.selectRegister(&u.samples.Energy)).For(lease.ReportInterval)
 }
 
+// getUnsampledEnergy returns the metered energy in direction that the power samples do not explain, or 0 if their error
+// and the power below minLaggingPower do.
+func (u *sampledUsage) getUnsampledEnergy(direction registerDirection) units.WattHours {
+	sampled := u.getSampledEnergy(direction)
+	excess := *direction.selectRegister(&u.Energy) - sampled
+	if excess <= sampled/lagErrorDivisor+minLaggingPower.For(TotalInterval) {
+		return 0
+	}
+	return excess
+}
+
 // isLagging reports whether the battery ran in direction, with a mean of over MaxMeterGap between register updates.
 func (u *sampledUsage) isLagging(direction registerDirection) bool {
 	readingCount, updateCount := u.samples.load.Count, int64(u.samples.load.Sum)
@@ -64,6 +75,7 @@ func redistributeUpdates(usage []IntervalUsage, samples totalList) {
 					current.samples = remaining[0]
 				}
 			}
+			*direction.selectRegister(&current.Unsampled) = current.getUnsampledEnergy(direction)
 			if len(group) > 0 && current.StartUnixMilli > searchEnd {
 				redistributeGroup(group, direction)
 				group = group[:0]
@@ -98,6 +110,9 @@ func redistributeGroup(group []sampledUsage, direction registerDirection) {
 			gaps[index] = gap
 		}
 		meteredSum, sampledSum = meteredSum+metered[index], sampledSum+sampled[index]
+	}
+	if len(group) > 0 {
+		group[0].Estimated += max(meteredSum, sampledSum) + *direction.selectRegister(&group[0].Gap)
 	}
 	if sampledSum == 0 || slices.Min(metered) < 0 { // A dip and its return must cancel each other.
 		return

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -38,11 +37,11 @@ func TestUpdateAfterABlackoutIsNotSold(t *testing.T) {
 }
 
 // The month starts at 300 s, between the blackout and its update.
-func TestKnownIssueUpdateAfterTheStartOfAMonthCountsInIt(t *testing.T) {
-	energies := openBlackoutStore(t).listGridEnergies(TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli})
-	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.Zero(t, energies[0], "exported energy")
-	})
+func TestUpdateAfterTheStartOfAMonthIsUnsampled(t *testing.T) {
+	intervals, err := openBlackoutStore(t).listUsage(0, TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli}, nil)
+	require.NoError(t, err)
+	require.Equal(t, Energy{Discharged: 3_000}, intervals[0].Energy)
+	require.Equal(t, intervals[0].Energy, intervals[0].Unsampled)
 }
 
 // The battery runs at 360 kW from 420 s to 1,320 s, and reports 5% more.

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -153,14 +152,19 @@ func TestSaleBesideABlackoutOutlastsCompleteReadings(t *testing.T) {
 	require.EqualValues(t, 6_000, s.listGridEnergies(allTime)[0])
 }
 
-func TestKnownIssueSaleWithoutPowerSamplesBesideABlackoutIsLostWithItsReadings(t *testing.T) {
+// requireEstimate checks that the first interval of timeRange gives the grid expected, within an Estimated of uncertainty.
+func (s *testStore) requireEstimate(timeRange TimeRange, expected, uncertainty units.WattHours) {
+	intervals, err := s.listUsage(0, timeRange, nil)
+	require.NoError(s.t, err)
+	require.Equal(s.t, uncertainty, intervals[0].Estimated)
+	require.InDelta(s.t, int64(expected), int64(intervals[0].GetNet()-intervals[0].Island), float64(uncertainty))
+	require.Zero(s.t, intervals[len(intervals)-1].Estimated, "an interval without an island")
+}
+
+func TestSaleWithoutPowerSamplesBesideABlackoutIsUncertainOnceItsReadingsExpire(t *testing.T) {
 	s := openStoreWithSaleBetweenBlackouts(t, 101, wire.FlagMeterInvalid)
 	s.expireReadings()
-	energies := s.listGridEnergies(allTime)
-	require.NotEmpty(t, energies)
-	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.EqualValues(t, 6_000, energies[0], "exported energy")
-	})
+	s.requireEstimate(allTime, 6_000, 6_600)
 }
 
 // openStoreWithBlackoutInGap lacks the readings of gap, in seconds. The battery gives its building 360 kW in blackout.
@@ -222,12 +226,15 @@ func TestBlackoutGapAcrossTheStartOfAMonthIsNotSold(t *testing.T) {
 }
 
 // The month starts at 300 s, and has no islanded reading.
-func TestKnownIssueBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsSold(t *testing.T) {
-	s := openStoreWithBlackoutInGap(t, [2]int64{270, 330}, [2]int64{259, 319})
-	energy := s.sumGridEnergy(TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli})
-	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.EqualValues(t, 6_000, energy, "exported energy")
-	})
+func TestBlackoutThatEndsInAGapAcrossTheStartOfAMonthIsNotSold(t *testing.T) {
+	for _, gapEnd := range []int64{330, 3_030, 90_030} {
+		s := openStoreWithBlackoutInGap(t, [2]int64{270, gapEnd}, [2]int64{259, 319})
+		month := TimeRange{startUnixMilli + 300_000, allTime.ToUnixMilli}
+		require.EqualValues(t, 6_000, s.sumGridEnergy(month), "gap until %d s", gapEnd)
+		intervals, err := s.listUsage(0, month, nil)
+		require.NoError(t, err)
+		require.Equal(t, Energy{Discharged: 5_100}, intervals[0].StoredGap, "gap until %d s", gapEnd)
+	}
 }
 
 func TestBlackoutInAGapAddsNothingToASaleOfItsInterval(t *testing.T) {
@@ -236,11 +243,9 @@ func TestBlackoutInAGapAddsNothingToASaleOfItsInterval(t *testing.T) {
 }
 
 // The totals do not locate discharge without samples, so setIslands leaves a tenth of the sampled sale to the grid.
-func TestKnownIssueBlackoutInAGapAddsToASaleOnceItsReadingsExpire(t *testing.T) {
+func TestBlackoutInAGapMakesASaleUncertainOnceItsReadingsExpire(t *testing.T) {
 	s := openStoreWithBlackoutInGap(t, [2]int64{40, 100}, [2]int64{51, 89})
 	s.expireReadings()
-	energy := s.sumGridEnergy(allTime)
-	expectedfailure.Run(t, "exported energy", func(t require.TestingT) {
-		require.InDelta(t, 6_000, energy, 200, "exported energy")
-	})
+	s.requireEstimate(allTime, 6_000, 9_800)
+	require.InDelta(t, 6_000, s.sumGridEnergy(allTime), 6_000/lagErrorDivisor, "exported energy")
 }

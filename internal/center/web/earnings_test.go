@@ -29,7 +29,8 @@ func startEarningsFixture(t *testing.T) fixture {
 func TestEarningsShowRevenueAndAMonthWithoutReadings(t *testing.T) {
 	f := startEarningsFixture(t)
 	f.signIn(1, "/earnings", f.cluster.ReadOnlyToken)
-	f.WaitForText(`Trading revenue 120\.00 60 kWh sold .* site-0 north [^A-Z]* 2\.00 1 kWh Complete`)
+	f.WaitForText(`Trading revenue 120\.00 60 kWh sold 90 kWh offset by charging .* ` +
+		`site-0 north [^A-Z]* 2\.00 1 kWh 1\.5 kWh offset by charging in the same 5 minutes Complete`)
 	f.FillField("month", "2027-06")
 	f.WaitForText("Savings Open Unknown 0 of 60 sites .* site-0 north [^A-Z]*Unknown Unknown Unknown ")
 }
@@ -58,4 +59,16 @@ func TestMistypedMonthIsNotClosed(t *testing.T) {
 	f.FillField("month", "2027-6")
 	f.ClickText("Close month")
 	f.WaitForText(`^(?!.*cannot be undone).* Not sent: "2027-6" is not a month`)
+}
+
+func TestEarningsOpenAtTheMonthOfTheSites(t *testing.T) {
+	f := startEarningsFixture(t)
+	_, err := f.operator.UpdateTerms(
+		t.Context(),
+		client.TermsUpdate{Region: "north", TimeZone: new("America/Los_Angeles")},
+	)
+	require.NoError(t, err)
+	f.cluster.AdvanceTime(time.Date(2027, 8, 1, 6, 57, 0, 0, time.UTC).Sub(apitest.StartTime))
+	f.signIn(1, "/earnings", f.cluster.ReadOnlyToken)
+	f.WaitForText(`Trading revenue 120\.00 .* Up to .* uncertain .* Incomplete`)
 }

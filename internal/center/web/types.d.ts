@@ -70,7 +70,7 @@ interface SitePage { sites: Site[]; match_count: number; next_page_token?: strin
 /** The amounts are null without readings. */
 interface EarningsFigures {
   bill_without_battery: number | null; bill_with_battery: number | null; savings: number | null; revenue: number | null;
-  sold_wh: number;
+  sold_wh: number; billed_wh?: number; netted_wh?: number; uncertainty_wh?: number; estimated?: boolean;
 }
 
 interface Closure { closed_at: string; actor: string }

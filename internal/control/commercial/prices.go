@@ -100,6 +100,18 @@ func (b PriceBook) GetPrice(start time.Time, length time.Duration) (float64, boo
 	return sum / float64(count), !math.IsNaN(sum)
 }
 
+// HasPriceInMonth reports whether b has any price in the month of at, in UTC.
+func (b PriceBook) HasPriceInMonth(at time.Time) bool {
+	findMonth := func(month time.Month) int {
+		start := time.Date(at.UTC().Year(), month, 1, 0, 0, 0, 0, time.UTC)
+		index, _ := b.findDay(findPriceInterval(units.UnixMilli(start.UnixMilli())) / pricesPerDay)
+		return index
+	}
+	return slices.ContainsFunc(b[findMonth(at.UTC().Month()):findMonth(at.UTC().Month()+1)], func(day PriceDay) bool {
+		return slices.ContainsFunc(day.PerMWh, func(price float64) bool { return !math.IsNaN(price) })
+	})
+}
+
 // VisitPrices calls visit with each PriceInterval that the update names, counted from the Unix epoch, and its price.
 func (u *PriceUpdate) VisitPrices(visit func(interval int64, price float64)) {
 	first, width := findPriceInterval(u.Start), int64(u.Interval/PriceInterval)

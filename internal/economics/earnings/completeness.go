@@ -7,10 +7,12 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
-// A site's data is complete if it lacks at most 1% of the period, or at most the time that readings take to be saved.
+// A site has sufficient readings if they lack at most 1% of the period, or at most the time that they take to be saved.
 const (
 	maxMissingDivisor = 100
 	maxSavingDelay    = 30 * time.Second
@@ -19,6 +21,8 @@ const (
 // readingExtent describes the readings from which a site's month was settled.
 type readingExtent struct {
 	count int64
+	// jitter is the time by which count falls short in the intervals that lack no reading.
+	jitter time.Duration
 	// firstAt is the latest possible time of the first reading.
 	firstAt fleet.UnixMilli
 	// firstInterval is the start of the first interval, or 0.
@@ -31,6 +35,9 @@ func measureExtent(intervals []telemetry.IntervalUsage, now time.Time) readingEx
 	extent := readingExtent{checkedAt: fleet.UnixMilli(now.UnixMilli())}
 	for _, usage := range intervals {
 		extent.count += usage.Load.Count
+		if economics.MeasureMissingTime(&usage) == 0 {
+			extent.jitter += telemetry.TotalInterval - time.Duration(usage.Load.Count)*lease.ReportInterval
+		}
 	}
 	if len(intervals) > 0 {
 		extent.firstInterval = intervals[0].StartUnixMilli
@@ -45,9 +52,27 @@ type Completeness struct {
 	Metered, Period time.Duration
 }
 
-// IsComplete reports whether the site's earnings stand for the whole period.
-func (c Completeness) IsComplete() bool {
+// IsSufficient reports whether the site's earnings stand for the whole period, at least as an estimate.
+func (c Completeness) IsSufficient() bool {
 	return c.Metered > 0 && c.Period-c.Metered <= max(c.Period/maxMissingDivisor, maxSavingDelay)
+}
+
+// GetUncertainty bounds the energy whose time, use or amount is unknown. isCertain is false too if the building's load is
+// unknown for some time. completeness is the site's element of Report.ListCompleteness.
+func (e *Earnings) GetUncertainty(completeness Completeness) (_ units.WattHours, isCertain bool) {
+	if !e.HasReadings {
+		return 0, false
+	}
+	end, period := min(e.extent.checkedAt, e.monthEnd), completeness.Period
+	if e.saved.HasStart && e.saved.FromUnixMilli == e.extent.firstInterval { // The site began after the fleet.
+		period = min(period, (end - e.extent.firstAt).GetOffset())
+	}
+	missing, uncertainty := period-time.Duration(e.extent.count)*lease.ReportInterval-e.extent.jitter, e.uncertainty
+	// No register has the energy since the last reading yet.
+	if unmetered := min((end - e.meteredUntil).GetOffset(), missing); unmetered > maxSavingDelay && !e.isInactive {
+		uncertainty += e.attributes.highestPower.For(unmetered)
+	}
+	return uncertainty, uncertainty == 0 && missing <= maxSavingDelay
 }
 
 // SetFleetUsage takes the whole fleet's usage from before the report's month on. It reveals a gap at the start of
@@ -86,7 +111,7 @@ func (r Report) DescribeGap() string {
 	for index, completeness := range r.ListCompleteness() {
 		site := &r.Sites[index]
 		switch {
-		case site.lacksReadings(completeness), site.monthStart < r.discardedUntil && !completeness.IsComplete():
+		case site.lacksReadings(completeness), site.monthStart < r.discardedUntil && !completeness.IsSufficient():
 			return fmt.Sprintf("the earnings of site %q lack readings", site.SiteID)
 		case !site.unpricedAt.IsZero():
 			return fmt.Sprintf("the earnings of site %q lack a price at %s",
@@ -127,5 +152,5 @@ func (e *Earnings) lacksReadings(completeness Completeness) bool {
 		end = min(end, fleet.UnixMilli(saved.NewestUnixMilli))
 	}
 	completeness.Period = (end - start).GetOffset()
-	return completeness.Period > maxSavingDelay && !completeness.IsComplete()
+	return completeness.Period > maxSavingDelay && !completeness.IsSufficient()
 }

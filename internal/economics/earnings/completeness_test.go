@@ -37,7 +37,7 @@ func TestSiteWithMissingReadingsIsIncomplete(t *testing.T) {
 		for site, metered := range []time.Duration{27 * time.Minute, 7 * time.Minute, 7 * time.Minute, 0} {
 			actual := report.ListCompleteness()[site]
 			require.Equal(t, Completeness{Metered: metered, Period: period}, actual)
-			require.Equal(t, metered == period, actual.IsComplete())
+			require.Equal(t, metered == period, actual.IsSufficient())
 		}
 	}
 }

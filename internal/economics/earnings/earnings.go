@@ -20,12 +20,17 @@ import (
 type Earnings struct {
 	SiteID, Region, Tariff, TimeZone             string
 	BillWithoutBattery, BillWithBattery, Revenue float64
-	Sold                                         units.WattHours
-	Energy                                       telemetry.Energy
-	HasReadings                                  bool
-	extent                                       readingExtent
-	unpricedAt                                   time.Time
-	isInactive                                   bool
+	// Billed and Netted are the parts of the discharge that the tariff credits, and that charging in the same interval
+	// offsets.
+	Sold, Billed, Netted units.WattHours
+	Energy               telemetry.Energy
+	HasReadings          bool
+	extent               readingExtent
+	unpricedAt           time.Time
+	isInactive           bool
+	// uncertainty and meteredUntil are those of economics.MeteredMonth.
+	uncertainty  units.WattHours
+	meteredUntil fleet.UnixMilli
 	// saved is that of the newest UpdateReport, also in reused earnings.
 	saved telemetry.ReadingExtent
 
@@ -45,7 +50,9 @@ type Earnings struct {
 
 // siteAttributes are the inputs of a site's earnings that are not in its terms.
 type siteAttributes struct {
-	region             int
+	region int
+	// lastMove is the newest of the site's former regions, or zero.
+	lastMove           fleet.FormerRegion
 	highestPower       units.Watts
 	startZone, endZone string
 }
@@ -63,8 +70,12 @@ func getAttributes(inputs *economics.Inputs, site *economics.Site) siteAttribute
 		}
 		return defaultZone
 	}
+	var lastMove fleet.FormerRegion
+	if count := len(site.FormerRegions); count > 0 {
+		lastMove = site.FormerRegions[count-1]
+	}
 	return siteAttributes{
-		site.Region, max(site.RatedPower, site.FormerPower),
+		site.Region, lastMove, max(site.RatedPower, site.FormerPower),
 		getZone(inputs.StartZones, startZone), getZone(inputs.EndZones, zone),
 	}
 }
@@ -135,26 +146,35 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 				}
 				earlier, isCached := cached[site.Index]
 				if !isCached {
-					past, months := inputs.GetPastLoad(site), truncateMonths(getEarlierMonths(), calendar)
+					past, months := inputs.GetPastLoad(site), slices.Clone(truncateMonths(getEarlierMonths(), calendar))
+					for index := range months {
+						months[index] = inputs.ApplyFormerPrices(site, months[index])
+					}
 					earlier, err = memory.ComputeCarryovers(site, past, months, inputs.Time, readUsage)
 					if err != nil {
 						return err
 					}
 				}
 				monthStart := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
-				metered, err := memory.SettleMonth(site, calendar, inputs.Time, readUsage)
+				monthEnd := monthStart.Add(time.Duration(len(calendar.Intervals)) * calendar.Step)
+				metered, err := memory.SettleMonth(
+					site,
+					inputs.ApplyFormerPrices(site, calendar),
+					inputs.Time,
+					readUsage,
+				)
 				if err != nil {
 					return err
 				}
 				results[position] = Earnings{
 					SiteID:         site.ID,
-					Region:         inputs.Regions[site.Region],
+					Region:         inputs.Regions[site.GetRegionAt(monthEnd-1)],
 					Tariff:         inputs.Saved.GetTerms(site.Index).Tariff,
 					TimeZone:       inputs.Saved.GetTerms(site.Index).TimeZone,
 					site:           site.Index,
 					attributes:     attributes,
 					monthStart:     monthStart,
-					monthEnd:       monthStart.Add(time.Duration(len(calendar.Intervals)) * calendar.Step),
+					monthEnd:       monthEnd,
 					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()),
 					carryovers:     earlier,
 					dependsUntil:   metered.DependsUntil,
@@ -189,6 +209,8 @@ func truncateMonths(earlier []planner.Calendar, next planner.Calendar) []planner
 func (e *Earnings) setAmounts(rate *tariff.Tariff, start time.Time, month economics.MeteredMonth) {
 	e.Energy, e.Revenue, e.unpricedAt = month.Energy, month.Revenue, month.UnpricedAt
 	e.Sold = units.WattHours(math.Round(month.SoldKWh * float64(units.KilowattHour)))
+	e.Billed, e.Netted = units.WattHours(math.Round(month.BilledKWh*float64(units.KilowattHour))), month.Netted
+	e.uncertainty, e.meteredUntil = month.Uncertainty, month.MeteredUntil
 	e.HasReadings, e.usageEnd = true, fleet.UnixMilli(month.LoadKW.End().UnixMilli())
 	if rate != nil {
 		load, billed := rate.MeasureBillingMonth(start, month.LoadKW), rate.MeasureBillingMonth(start, month.BilledKW)

@@ -41,3 +41,12 @@ func TestEnergyOfAGapSetsNoDemandPeak(t *testing.T) {
 	require.Equal(t, 300*units.KilowattHour, sites[0].Energy.Charged-sites[0].Energy.Discharged)
 	require.InDelta(t, sites[0].BillWithoutBattery, sites[0].BillWithBattery, 1e-6)
 }
+
+func TestDischargeThatIsNotSoldIsBilledOrNetted(t *testing.T) {
+	f := newSiteFixture(t)
+	f.inputs.Saved.Terms[0].Tariff, f.inputs.Saved.Prices[0] = "sample", buildPriceBook(1)
+	usage := f.addUsage(july, july.Add(5*time.Minute), 10_000)
+	usage.Charged, usage.Load.Sum = 3_000, 150*60_000
+	site := f.updateReport()
+	require.Equal(t, []units.WattHours{2_000, 5_000, 3_000}, []units.WattHours{site.Sold, site.Billed, site.Netted})
+}

@@ -79,7 +79,7 @@ func TestEditsOfASiteReachItsPastEarnings(t *testing.T) {
 	f.addUsage(july, july.Add(time.Hour), 10_000)
 	require.InDelta(t, 12, f.updateReport().Revenue, 1e-9)
 	f.inputs.Sites[0].Region = 1
-	require.InDelta(t, 60, f.updateReport().Revenue, 1e-9, "a new region")
+	require.InDelta(t, 60, f.updateReport().Revenue, 1e-9, "a new region without a record of the move")
 	f.inputs.Sites[0].RatedPower, f.inputs.Sites[0].FormerPower, f.report = 50_000, 200_000, Report{}
 	require.InDelta(t, 60, f.updateReport().Revenue, 1e-9, "a lower rated power")
 }
@@ -256,7 +256,7 @@ func TestMonthWithDiscardedReadingsIsIncomplete(t *testing.T) {
 	for _, discardedUntil := range []int64{0, f.fleetStart.UnixMilli()} {
 		f.inputs.DiscardedUntil = units.UnixMilli(discardedUntil)
 		f.updateReport()
-		require.Equal(t, discardedUntil == 0, f.report.ListCompleteness()[0].IsComplete())
+		require.Equal(t, discardedUntil == 0, f.report.ListCompleteness()[0].IsSufficient())
 		require.Equal(t, discardedUntil == 0, f.report.DescribeGap() == "")
 	}
 }

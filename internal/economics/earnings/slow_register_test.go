@@ -13,7 +13,7 @@ import (
 	"zephra.example/zephra/internal/replication/peer/peertest"
 )
 
-// storeReadings returns the usage that a single telemetry voter derives from readings of July.
+// storeReadings returns the usage that a single telemetry voter derives from readings of June and July.
 func storeReadings(t *testing.T, readings []telemetry.Reading) []telemetry.IntervalUsage {
 	network, directory := peertest.NewNetwork(t, 1), t.TempDir()
 	members := []consensus.Member{{ID: 1, Address: network.GetAddress(1)}}
@@ -35,7 +35,7 @@ func storeReadings(t *testing.T, readings []telemetry.Reading) []telemetry.Inter
 	require.NoError(t, err)
 	usage, err := readUsage(
 		0,
-		telemetry.TimeRange{FromUnixMilli: july.UnixMilli(), ToUnixMilli: august.UnixMilli()},
+		telemetry.TimeRange{FromUnixMilli: july.AddDate(0, -1, 0).UnixMilli(), ToUnixMilli: august.UnixMilli()},
 		nil,
 	)
 	require.NoError(t, err)

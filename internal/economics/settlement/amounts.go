@@ -19,7 +19,7 @@ type Amounts struct {
 
 // computeAmounts prices each region's part of line. The contract price is the first that exists of the trade's own,
 // the day-ahead and the real-time price. The imbalance price is the real-time price, or else the contract price.
-// A line that is not metered earns nothing.
+// An imbalance in a gap of the month's real-time prices lacks its price. A line that is not metered earns nothing.
 func computeAmounts(line *Line, saved *commercial.Inputs) (amounts Amounts) {
 	findPrice := func(book commercial.PriceBook) (price fleet.TradePrice) {
 		if perMWh, exists := book.GetPrice(line.getIntervalStart().Time(), commercial.PriceInterval); exists {
@@ -39,11 +39,14 @@ func computeAmounts(line *Line, saved *commercial.Inputs) (amounts Amounts) {
 		}
 	}
 	for index, requested := range divideEnergy(line.Requested, bases) {
-		realTime := findPrice(saved.GetMarketPrices(firstRegion+index, commercial.RealTime))
+		realTimeBook := saved.GetMarketPrices(firstRegion+index, commercial.RealTime)
+		realTime := findPrice(realTimeBook)
 		contract := cmp.Or(line.Price, findPrice(saved.GetPrices(firstRegion+index)), realTime)
 		amounts.Contract += requested.MWh() * contract.PerMWh
 		amounts.Imbalance += (metered[index] - requested).MWh() * cmp.Or(realTime, contract).PerMWh
-		amounts.LacksPrice = amounts.LacksPrice || !contract.IsSet && (requested != 0 || metered[index] != 0)
+		amounts.LacksPrice = amounts.LacksPrice || !contract.IsSet && (requested != 0 || metered[index] != 0) ||
+			!realTime.IsSet && metered[index] != requested &&
+				realTimeBook.HasPriceInMonth(line.getIntervalStart().Time())
 	}
 	return amounts
 }

@@ -121,7 +121,8 @@ func readMeterDataBySite(ctx context.Context, api *client.Client, siteIDs []stri
 			return nil, fmt.Errorf("get energy of site %s: %w", siteID, err)
 		}
 		if energy.Lifetime != nil {
-			data.Lifetime = *energy.Lifetime
+			data.Lifetime.Charged = energy.Lifetime.Charged - energy.AcrossRestarts.Charged
+			data.Lifetime.Discharged = energy.Lifetime.Discharged - energy.AcrossRestarts.Discharged
 		}
 	}
 	return stored, nil

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
@@ -56,16 +55,6 @@ func TestOldCheckpointOfARechargeIsNotUsed(t *testing.T) {
 	reading.Power = -250_000
 	checkpoint.AppendReading(reading)
 	require.Nil(t, checkpoint.loadReading(reading.SampledAt.Add(45*time.Second)))
-}
-
-// Nothing shows that no spare controller ran, so the next boot starts a meter epoch even if none did.
-func TestKnownIssueLongDowntimeMissesTheEnergyOfARecharge(t *testing.T) {
-	checkpoint, reading := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t)), checkpointReading
-	reading.Power = -250_000
-	checkpoint.AppendReading(reading)
-	expectedfailure.Run(t, "the meter epoch ends", func(t require.TestingT) {
-		require.NotNil(t, checkpoint.loadReading(reading.SampledAt.Add(time.Minute)), "the meter epoch ends")
-	})
 }
 
 func TestCheckpointKeepsTheBalancesIfItHasAny(t *testing.T) {

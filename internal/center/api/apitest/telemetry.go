@@ -132,3 +132,5 @@ func (f fixedTelemetry) ListFleetUsage(ctx context.Context, period telemetry.Tim
 	readUsage, _ := f.OpenUsageReader(ctx)
 	return readUsage(0, period, nil)
 }
+
+func (fixedTelemetry) ListEpochGaps(units.SiteIndex) []telemetry.EpochGap { return nil }
