@@ -30,7 +30,7 @@ type Site struct {
 	// Displaced is the part of Confirmed whose charge a raised base or a sale needs. It moves if it can, and
 	// otherwise the site charges for its base.
 	Displaced units.WattHours
-	// OverdueExcess is the part of Confirmed that does not fit beside a pending base, once the wait for its replacement
+	// OverdueExcess is the part of Confirmed that keeps the site from a pending base, once the wait for its replacement
 	// has timed out. Its lowering respects only the commitment (E3).
 	OverdueExcess units.WattHours
 	// Present is the share that the present charge could confirm at once, without Buffer.
@@ -39,7 +39,8 @@ type Site struct {
 	Claimed units.WattHours
 	// Sold is the part of Claimed that schedules and calls need. Moving a share may take the rest (D1).
 	Sold units.WattHours
-	// Buffer is the further charge that lets the site add its power to a peak. Only the commitment takes it.
+	// Buffer is the further charge that lets the site add its power to a peak. Only the commitment, or a share that
+	// must move, takes it.
 	Buffer units.WattHours
 	// Overlap is the share that raises no floor. It is zero under stacked accounting.
 	Overlap units.WattHours
@@ -108,6 +109,14 @@ func (s *Site) getUnclaimedCeiling() units.WattHours { return s.getCeilingBeside
 
 // getUnsoldCeiling is getUnclaimedCeiling for Sold.
 func (s *Site) getUnsoldCeiling() units.WattHours { return s.getCeilingBeside(s.Sold) }
+
+// getReplacementCeiling is getUnsoldCeiling with Buffer, which counts as sold at a site that holds any sold charge.
+func (s *Site) getReplacementCeiling() units.WattHours {
+	if s.Sold > 0 {
+		return s.getUnsoldCeiling()
+	}
+	return s.getConfirmableCeiling()
+}
 
 func (s *Site) getCeilingBeside(kept units.WattHours) units.WattHours {
 	return s.clampShare(max(s.Present-kept, min(s.Granted, s.Present+s.Buffer)))

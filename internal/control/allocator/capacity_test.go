@@ -25,6 +25,8 @@ func TestOverdueExcessRespectsOnlyTheCommitment(t *testing.T) {
 	}
 	require.Equal(t, []Change{{Site: 0, Share: 600}}, PlanLowerings(sites, requirement, false))
 	requirement.Commitment++
+	require.Equal(t, []Change{{Site: 0, Share: 601}}, PlanLowerings(sites, requirement, false))
+	requirement.Commitment = requirement.Total
 	require.Empty(t, PlanLowerings(sites, requirement, false))
 }
 

@@ -32,7 +32,8 @@ func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 }
 
 // replaceUnheldShares raises grants for the shares that their sites must give up, as far as a bound that is met depends
-// on them. That is no new claim, so it takes the charge of orders. Only increaseForCommitment takes sold charge (D1).
+// on them. That is no new claim, so it takes the charge of orders, and then buffers. Only increaseForCommitment takes
+// sold charge (D1).
 func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 	confirmed, hasUnheldShare := make(regionSums, p.requirement.RegionCount), false
 	for index := range p.sites {
@@ -47,7 +48,7 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 	}
 	p.setBounds(getGranted, func(index int, site *Site) bounds {
 		share := min(grants[index], site.getConfirmableCeiling())
-		return bounds{share: share, ceiling: max(share, site.getUnsoldCeiling())}
+		return bounds{share: share, ceiling: max(share, site.getReplacementCeiling())}
 	})
 	p.constraints.dropUnmetBounds(p.requirement, confirmed)
 	if !p.constraints.areMetBy(p.shares) {

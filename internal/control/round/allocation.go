@@ -31,11 +31,11 @@ type allocationState struct {
 	check contactCheck
 	// checkedAt is the start of the allocator's newest check.
 	checkedAt units.Instant
-	// floorBlockedAt is the time since which View.hasFloorBlockedByShare has been true, or 0.
-	floorBlockedAt units.Instant
-	sites          []allocator.Site
-	charging       chargingState
-	call           callState
+	// blockedAt holds the time since which a site's share has kept it from a pending base.
+	blockedAt map[units.SiteIndex]units.Instant
+	sites     []allocator.Site
+	charging  chargingState
+	call      callState
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -56,7 +56,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	if !requirement.IsSplit { // No site charges for a raise that may yet be refused.
 		l.displaceWaitingShares(sites)
 	}
-	l.markOverdueExcess(view, sites)
+	l.markOverdueExcess(view, sites, requirement.IsSplit)
 	view.reviseRefills(command)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index

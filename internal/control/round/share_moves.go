@@ -14,8 +14,9 @@ import (
 // shareMoveTimeout is the longest time for which a raise waits for its sites' shares to move.
 const shareMoveTimeout = 1500 * time.Millisecond
 
-// replacementTimeout is the longest time for which a contingency keeps a pending floor from its capacity.
-const replacementTimeout = 30 * time.Second
+// replacementTimeout is the longest time for which a contingency keeps a share at a site whose pending base needs the
+// share's charge or capacity. It covers a raise, its confirmation and a contact check, each with a lost report.
+const replacementTimeout = 10 * time.Second
 
 // waitingRaise is a request whose reserves fit into their sites' charge, but not beside their shares. If it were saved
 // first, those sites would recharge until the shares have moved. A cut could then lose the acknowledgement of the start
@@ -108,21 +109,30 @@ func (l *leader) displaceWaitingShares(sites []allocator.Site) {
 	}
 }
 
-// markOverdueExcess lets the shares that have kept floors pending for replacementTimeout use the contingency (E3).
-func (l *leader) markOverdueExcess(view *View, sites []allocator.Site) {
-	state, ledger := &l.allocation, &l.State.Ledger
-	if !view.hasFloorBlockedByShare() {
-		state.floorBlockedAt = 0
-		return
-	}
-	state.floorBlockedAt = cmp.Or(state.floorBlockedAt, view.Now)
-	if view.Now.Sub(state.floorBlockedAt) < replacementTimeout {
-		return
-	}
-	for index := range sites {
-		if row := &ledger.Rows[index]; row.HasPendingBase() && row.FloorsExceedCapacity(ledger.Policy.Accounting) {
-			limit := row.Delivery.ComputeReserve(max(row.GetShareLimit(ledger.Policy.Accounting), 0))
-			sites[index].OverdueExcess = max(sites[index].Confirmed-limit, 0)
+// markOverdueExcess lets each share that has kept its site from a pending base for replacementTimeout use the
+// contingency. No site then charges against an order, or is late for a raise, to keep a contingency (D1, E3).
+func (l *leader) markOverdueExcess(view *View, sites []allocator.Site, isSplit bool) {
+	ledger, previous := &l.State.Ledger, l.allocation.blockedAt
+	l.allocation.blockedAt = map[units.SiteIndex]units.Instant{}
+	for index := range units.SiteIndex(len(sites)) {
+		row, site := &ledger.Rows[index], &sites[index]
+		if isSplit || !row.HasPendingBase() || site.State != allocator.Active {
+			continue
+		}
+		limit := row.Delivery.ComputeReserve(max(row.GetShareLimit(ledger.Policy.Accounting), 0))
+		var excess units.WattHours
+		if row.FloorsExceedCapacity(ledger.Policy.Accounting) {
+			excess = site.Confirmed - limit
+		}
+		if l.State.YieldsContingencyToPendingBase() {
+			excess = max(excess, min(view.computeDisplacedShare(index), site.Confirmed))
+		}
+		if excess <= 0 {
+			continue
+		}
+		l.allocation.blockedAt[index] = cmp.Or(previous[index], view.Now)
+		if view.Now.Sub(l.allocation.blockedAt[index]) >= replacementTimeout {
+			site.OverdueExcess = excess
 		}
 	}
 }

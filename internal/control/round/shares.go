@@ -178,21 +178,26 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 
 // getRampTime returns the time of its power that a discharging site keeps above a raised share. Nothing is ramped down
 // during a standby call, so a site then keeps only what it may have discharged since its status. Trades
-// that all end sooner need no more than their remaining time.
+// that all end sooner need no more than their remaining time, and an urgent refill ends every discharge one
+// overrideRampTime before it needs full power.
 func (v *View) getRampTime() time.Duration {
 	if v.State.Calls.GetActive() != nil {
 		return lease.ReportInterval
 	}
 	claims, remaining := v.State.GetPosition(fleet.UnixMilli(v.Time.UnixMilli())), time.Duration(0)
+	maxTime := overrideRampTime
+	if _, fullPowerAt := v.State.GetUrgentRefill(claims.Time); fullPowerAt != 0 { // See planCharging.
+		maxTime = min(max((fullPowerAt-claims.Time).GetOffset()-overrideRampTime, lease.ReportInterval), maxTime)
+	}
 	for _, claim := range claims.Claims {
 		if claim.Kind == position.KindSignal { // Its next value is unknown.
-			return overrideRampTime
+			return maxTime
 		}
 		if claim.Kind.HasPower() && claim.Start < claims.Time.Add(overrideRampTime) {
 			remaining = max(remaining, (claim.End - claims.Time).GetOffset())
 		}
 	}
-	return min(cmp.Or(remaining, overrideRampTime), overrideRampTime)
+	return min(cmp.Or(remaining, maxTime), maxTime)
 }
 
 // computePresentShares returns the stored energy that a site can hold as a share without charging: present leaves

@@ -1,0 +1,106 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// newLowChargeModel returns four regions of five equal sites under an order of 0 W. Each site has freeEnergy above its
+// floors.
+func newLowChargeModel(contingency escrow.ContingencyKind, freeEnergy units.WattHours) *energyModel {
+	m := newSeededModel(modelFleet{[]int{5, 5, 5, 5}, 0, 0.9, 0.9, 60 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: contingency}})
+	m.placeOrder(0)
+	m.runFor(time.Minute)
+	for index := range m.sites {
+		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel + freeEnergy)
+	}
+	m.runFor(5 * time.Second)
+	return m
+}
+
+// raiseFirstSite raises the reserve of site-0 by amount, and returns the new reserve.
+func (m *energyModel) raiseFirstSite(amount units.WattHours) units.WattHours {
+	reserve := m.State.Ledger.Rows[0].ClientReserve + amount
+	m.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{
+		{Site: "site-0", ClientReserve: &fleet.Amount{Energy: reserve}},
+	}})
+	return reserve
+}
+
+func TestDisplacedShareTakesTheLastPercentOfCharge(t *testing.T) {
+	m := newLowChargeModel(escrow.ContingencyNone, testCapacity*8/1000)
+	reserve := m.raiseFirstSite(40 * units.KilowattHour)
+	m.runFor(5 * time.Second)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	require.Zero(t, m.sumPower((*modelSite).getForcedPower), "recharge")
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}
+
+func TestDisplacedShareUsesTheContingencyOnlyAfterTheTimeout(t *testing.T) {
+	m := newLowChargeModel(escrow.ContingencyLargestRegion, 0)
+	reserve := m.raiseFirstSite(40 * units.KilowattHour)
+	m.runFor(replacementTimeout)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall(), "shortfall before the timeout")
+	m.runFor(8 * time.Second)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	require.Zero(t, m.sumPower((*modelSite).getForcedPower), "recharge")
+	require.Zero(t, m.State.Ledger.GetDeficit())
+	require.Less(t, m.State.Ledger.GetContingencyShortfall(), 40*units.KilowattHour)
+}
+
+func TestSuccessiveDisplacedSharesKeepTheContingency(t *testing.T) {
+	m := newLowChargeModel(escrow.ContingencyLargestRegion, 300*units.KilowattHour)
+	for index := range 15 {
+		site := &m.sites[index]
+		change := newRaiseChange(100*site.chargeWh/float64(site.Capacity)-2, m.getTime().Wall, time.Hour)
+		change.StartRaise.Sites, change.StartRaise.Region = []string{site.ID}, ""
+		m.submitChange(change)
+		m.runStep()
+		require.Zero(t, m.State.Ledger.GetContingencyShortfall(), "shortfall after raise %d", index)
+		require.Len(t, m.State.Raises.Open, index+1)
+	}
+}
+
+func TestPendingBaseTakesTheContingencyFromVersion6(t *testing.T) {
+	for version, isLowered := range map[fleet.ClusterVersion]bool{5: false, 6: true} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			m := newLowChargeModel(escrow.ContingencyLargestRegion, 0)
+			m.raiseFirstSite(40 * units.KilowattHour)
+			m.runFor(4 * time.Second)
+			share := m.State.Ledger.Rows[0].Granted
+			command := &fleet.Command{Kind: fleet.KindAllocation, EvidenceTerm: 1, Time: m.State.Calendar.Time}
+			command.Shares.Add(0, share/2)
+			m.State.ClusterVersion = version
+			m.commitCommand(command)
+			require.Equal(t, isLowered, m.State.Ledger.Rows[0].Granted < share)
+		})
+	}
+}
+
+func TestUrgentRefillTakesFreeChargeAtTheEndOfALargeCall(t *testing.T) {
+	m := newLowChargeModel(escrow.ContingencyNone, 2500)
+	order := 100 * units.Kilowatt
+	m.placeOrder(order)
+	call := m.placeCall(
+		fleet.CallRequest{Power: 3 * units.Megawatt, Duration: 8 * time.Second, RefillTime: 30 * time.Second},
+	)
+	require.NotNil(t, call)
+	m.runFor(6 * time.Second)
+	command := newCommand(fleet.KindOperator, m.GetView(m.getTime()))
+	command.Requests = []fleet.Request{{Change: fleet.Change{Key: "end", EndCall: call.ID}}}
+	m.commitCommand(command)
+	require.Nil(t, m.State.Calls.GetActive())
+	require.Greater(t, m.sumPower((*modelSite).getPower), 3*units.Megawatt, "the statuses still show the call")
+	require.Zero(t, m.GetView(m.getTime()).GetUncoveredCommitment())
+	m.runStep()
+	m.assertPowerFor(t, order, 20*time.Second)
+	require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment)
+}
