@@ -20,8 +20,6 @@ import (
 func TestConfigurationOfEachReleaseLoads(t *testing.T) {
 	runForEachArchiveWith(t, "node.yaml", func(f *fixture, _ manifest) {
 		nodeFile, siteFile := filepath.Join(f.dataDirectory, "node.yaml"), filepath.Join(f.dataDirectory, "site.json")
-		// An archive holds no certificate.
-		require.NoError(f.t, os.Link(f.node.CAFile, config.GetCAFile(f.dataDirectory)))
 		settings, err := config.LoadNode(nodeFile)
 		require.NoError(f.t, err)
 		require.Len(f.t, settings.ListVoters(), 3)
@@ -55,7 +53,9 @@ func (f *fixture) restoreBackup(path string) {
 	templateFile := config.GetNodeFile(f.clusterDirectory, 3)
 	text, err := os.ReadFile(templateFile)
 	require.NoError(f.t, err)
-	text = bytes.Replace(text, fmt.Append(nil, f.node.ClusterID), fmt.Append(nil, description.ClusterID), 1)
+	template, err := config.LoadNode(templateFile)
+	require.NoError(f.t, err)
+	text = bytes.Replace(text, fmt.Append(nil, template.ClusterID), fmt.Append(nil, description.ClusterID), 1)
 	require.NoError(f.t, os.WriteFile(templateFile, text, 0o600))
 	restored, err := backup.Restore(path, backup.Options{
 		ClusterSpec: f.spec, ClusterDirectory: f.clusterDirectory, KeptTokens: []string{"archive"},

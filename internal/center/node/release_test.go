@@ -87,6 +87,10 @@ func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 	switch expected := expected.(type) {
 	case map[string]any:
 		require.IsType(t, expected, actual, path)
+		if expected["name"] == "leader_outage" { // It is raised at the start, and lasts from the archive's newest entry.
+			delete(expected, "end")
+			delete(expected, "message")
+		}
 		for name, value := range expected {
 			if !slices.Contains(volatileFields, name) && !slices.Contains(volatileFields, path+"."+name) {
 				assertJSONSubset(t, path+"."+name, value, actual.(map[string]any)[name])
@@ -156,6 +160,13 @@ func (f *fixture) extractArchive(path string) (contents manifest) {
 	data, err := fs.ReadFile(archive, manifestName)
 	require.NoError(f.t, errors.Join(err, json.Unmarshal(data, &contents), os.CopyFS(f.dataDirectory, archive)))
 	f.token = archiveToken
+	if _, err := fs.Stat(archive, "node.yaml"); err == nil {
+		// An archive holds no certificate.
+		require.NoError(f.t, os.Link(f.node.CAFile, config.GetCAFile(f.dataDirectory)))
+		archived, err := config.LoadNode(filepath.Join(f.dataDirectory, "node.yaml"))
+		require.NoError(f.t, err)
+		f.node.ClusterID = archived.ClusterID
+	}
 	return contents
 }
 
