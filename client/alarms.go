@@ -67,6 +67,8 @@ type AlarmList struct {
 	Time     time.Time `json:"time"`
 	Alarms   []Alarm   `json:"alarms"`
 	Coverage Coverage  `json:"coverage" doc:"Site alarms other than site_offline cover reachable sites only."`
+
+	SupportedVersion uint32 `json:"supported_version" doc:"Highest cluster version of the leader's release. An earlier release omits it, and cannot raise upgrade_incomplete."`
 }
 
 // AlarmQuery selects alarms by their start. A zero field matches every alarm.

@@ -19,6 +19,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,9 @@ type Config struct {
 	CACertificate []byte
 	// MinNodeID, unless 0, refuses the certificates of nodes with a lower ID, which a recovery has removed.
 	MinNodeID uint64
-	Token     string
+	// MinRecoveryEpoch, unless 0, refuses the nodes from before the recovery with that epoch, whatever their IDs.
+	MinRecoveryEpoch uint64
+	Token            string
 	// Timeout bounds each call, retries included.
 	Timeout time.Duration
 }
@@ -76,7 +79,7 @@ func New(config Config) (*Client, error) {
 		orderSource: rand.Text(),
 		transport: &http.Transport{
 			TLSClientConfig: &tls.Config{
-				RootCAs: roots, MinVersion: tls.VersionTLS13, VerifyConnection: newNodeVerifier(config.MinNodeID),
+				RootCAs: roots, MinVersion: tls.VersionTLS13, VerifyConnection: newNodeVerifier(config),
 			},
 			DialContext:         (&net.Dialer{Timeout: DefaultTimeout}).DialContext,
 			TLSHandshakeTimeout: DefaultTimeout,
@@ -90,19 +93,18 @@ func New(config Config) (*Client, error) {
 }
 
 // newNodeVerifier checks the certificate that the authority itself has signed, because a node can issue any other.
-func newNodeVerifier(minNodeID uint64) func(tls.ConnectionState) error {
+func newNodeVerifier(config Config) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
 		for _, chain := range state.VerifiedChains {
-			name := chain[max(len(chain)-2, 0)].Subject.CommonName
+			subject := chain[max(len(chain)-2, 0)].Subject
+			epoch, _ := strconv.ParseUint(subject.SerialNumber, 10, 64)
 			var nodeID uint64
-			if _, err := fmt.Sscanf(name, "node-%d", &nodeID); err == nil && nodeID < minNodeID {
+			_, err := fmt.Sscanf(subject.CommonName, "node-%d", &nodeID)
+			if err == nil && (nodeID < config.MinNodeID || epoch < config.MinRecoveryEpoch) {
 				return &tls.CertificateVerificationError{
 					UnverifiedCertificates: state.PeerCertificates,
-					Err: fmt.Errorf(
-						"a recovery has removed node %d: min_node_id is %d",
-						nodeID,
-						minNodeID,
-					),
+					Err: fmt.Errorf("a recovery has removed node %d: min_node_id is %d, and min_recovery_epoch %d",
+						nodeID, config.MinNodeID, config.MinRecoveryEpoch),
 				}
 			}
 		}

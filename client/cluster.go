@@ -43,13 +43,19 @@ func (c *Client) AddMember(ctx context.Context, member NewMember) (ClusterStatus
 	)
 }
 
-// RemoveMember saves the removal of a replica. Repeating the call is harmless.
+// RemoveMember saves the removal of a replica, or of a gateway that the leader has seen. Repeating it is harmless.
 func (c *Client) RemoveMember(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
 	return callOperation[ClusterStatus](
 		ctx,
 		c,
 		request{method: http.MethodDelete, path: fmt.Sprint("/v1/cluster/members/", nodeID)},
 	)
+}
+
+// RemoveGateway makes every node refuse the key of a gateway, for good. Repeating the call is harmless.
+func (c *Client) RemoveGateway(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
+	path := fmt.Sprint("/v1/cluster/members/", nodeID, "?gateway=true")
+	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodDelete, path: path})
 }
 
 // TransferLeadership makes an active voter the leader of the control log.

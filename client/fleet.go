@@ -159,13 +159,17 @@ type Member struct {
 
 // ClusterStatus is one node's view of the control log's replicas.
 type ClusterStatus struct {
-	NodeID       uint64   `json:"node_id" doc:"The node that produced this status."`
-	LeaderID     uint64   `json:"leader_id" doc:"Zero while no leader is known."`
-	Term         uint64   `json:"term"`
-	HasQuorum    bool     `json:"has_quorum"`
-	CaughtUp     bool     `json:"caught_up"`
-	AppliedIndex uint64   `json:"applied_index"`
-	Members      []Member `json:"members"`
+	NodeID         uint64   `json:"node_id" doc:"The node that produced this status."`
+	LeaderID       uint64   `json:"leader_id" doc:"Zero while no leader is known."`
+	Term           uint64   `json:"term"`
+	HasQuorum      bool     `json:"has_quorum"`
+	CaughtUp       bool     `json:"caught_up"`
+	AppliedIndex   uint64   `json:"applied_index"`
+	Members        []Member `json:"members"`
+	RemovedNodeIDs []uint64 `json:"removed_node_ids,omitempty" doc:"Voters and gateways whose keys the nodes refuse."`
+
+	SupportedVersion uint32 `json:"supported_version" doc:"Highest cluster version of this node's release. An earlier release omits it."`
+	CertificateEpoch uint64 `json:"certificate_epoch,omitempty" doc:"Recovery epoch that the certificate of a new node must name."`
 	// WaitingReason is normally empty.
 	WaitingReason string `json:"waiting_reason,omitempty" doc:"Why this node or a peer cannot vote yet, and what ends the wait."`
 }

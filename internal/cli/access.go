@@ -215,8 +215,8 @@ func newRevokeCertificateCommand() *cobra.Command {
 	}
 	return bindChange(
 		command,
-		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-			return api.RevokeCertificate(ctx, arguments[0])
-		},
+		recordKeyChange(command, func(ctx context.Context, api *client.Client, sites []string) (client.Change, error) {
+			return api.RevokeCertificate(ctx, sites[0])
+		}),
 	)
 }

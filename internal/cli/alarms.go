@@ -2,21 +2,46 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
 )
 
 func newAlarmsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "alarms", Short: "List the active alarms", Args: cobra.NoArgs}
 	command.AddCommand(newAlarmHistoryCommand(), newAcknowledgeAlarmCommand())
 	list := func(ctx context.Context, api *client.Client, _ []string) (client.AlarmList, error) {
-		return api.ListAlarms(ctx)
+		active, err := api.ListAlarms(ctx)
+		return addOutdatedLeaderAlarm(active), err
 	}
 	return bindQuery(command, writeAlarms, list)
+}
+
+// describeOutdatedNode returns "" unless supportedVersion, which node has stated, is below that of this program.
+func describeOutdatedNode(node string, supportedVersion uint32) string {
+	if supportedVersion >= uint32(fleet.SupportedVersion) {
+		return ""
+	}
+	return fmt.Sprintf(
+		"%s runs an earlier release, without cluster version %d; upgrade it",
+		node,
+		fleet.SupportedVersion,
+	)
+}
+
+// addOutdatedLeaderAlarm raises upgrade_incomplete for the leader, which compares the voters only with its own release.
+func addOutdatedLeaderAlarm(list client.AlarmList) client.AlarmList {
+	if message := describeOutdatedNode("the leader", list.SupportedVersion); message != "" {
+		alarm := client.Alarm{Name: "upgrade_incomplete", Severity: "critical", Message: message}
+		list.Alarms = slices.Insert(list.Alarms, 0, alarm)
+	}
+	return list
 }
 
 func newAlarmHistoryCommand() *cobra.Command {

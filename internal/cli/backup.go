@@ -5,16 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/platform/atomicfile"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -105,12 +108,21 @@ func bindRestore(
 		nil,
 		"each `SITE` that was revoked, retired or enrolled again after the data was saved",
 	)
+	command.Flags().StringArrayVar(&options.NodeLogs, "node-log", nil,
+		"`FILE` with the earlier nodes' logs; revokes each site whose key changed after the data was saved")
+	trustsSiteKeys := command.Flags().Bool("trust-site-keys", false,
+		"state that no site was revoked, retired or enrolled again after the data was saved")
 	parseNodeFlags := addNodeFlags(command, &options.ClusterSpec, nil)
 	requireFlags(command, "cluster", "voter")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := parseNodeFlags(); err != nil {
 			return err
+		}
+		hasChoice := *trustsSiteKeys || command.Flags().Changed("revoke-site") || len(options.NodeLogs) > 0
+		if !hasChoice && isTerminal(command.ErrOrStderr()) { // A script cannot choose, and must not fail in an outage.
+			return errors.New("the data admits site keys that may have been revoked after it was saved: " +
+				"pass --node-log FILE, --revoke-site SITES or --trust-site-keys")
 		}
 		restored, err := restore(arguments[0], options)
 		if err != nil {
@@ -123,6 +135,9 @@ func bindRestore(
 		}
 		table.addRow("New profile", config.GetProfileFile(options.ClusterDirectory))
 		table.addRow("Revoked tokens", strings.Join(restored.RevokedTokens, ", "))
+		if len(restored.ChangedSites) > 0 {
+			table.addRow("Revoked by a log", strings.Join(restored.ChangedSites, ", "))
+		}
 		for _, call := range restored.OpenCalls {
 			table.addField("Open standby call", "%v: %v from %v for %v; end it if it was cancelled later",
 				call.ID, call.Power, call.Start.FormatRFC3339(), call.Duration)
@@ -139,6 +154,29 @@ func bindRestore(
 	return command
 }
 
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// recordKeyChange returns submit, followed by backup.RecordKeyChange beside the profile. Its argument is a site's ID.
+func recordKeyChange(command *cobra.Command, submit action[client.Change]) action[client.Change] {
+	return func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		change, err := submit(ctx, api, arguments)
+		if err != nil {
+			return change, err
+		}
+		directory := filepath.Dir(command.Flag("profile").Value.String())
+		if err := backup.RecordKeyChange(directory, arguments[0], lease.Version(change.Version)); err != nil {
+			change.Warnings = append(
+				change.Warnings,
+				fmt.Sprintf("take a backup, as an older one admits the key: %v", err),
+			)
+		}
+		return change, nil
+	}
+}
+
 func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
 	if len(restored.UnknownSites) > 0 {
 		fmt.Fprintf(output, "Warning: the data lacks the sites %q of --revoke-site, which must enroll if added. "+
@@ -147,9 +185,8 @@ func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
 	if restored.AdmittedSiteCount > 0 {
 		fmt.Fprintf(output, "Warning: site controllers (%d) are admitted with their keys as of control index %d, "+
 			"even if you revoked, replaced or retired them later.\n"+
-			"Before you start the nodes, look for \"site key changed\" with a higher index "+
-			"in the earlier nodes' logs, "+
-			"and repeat this command with --revoke-site for those sites.\n",
+			"Before you start the nodes, repeat this command with --node-log or --revoke-site, "+
+			"unless those already cover every such site.\n",
 			restored.AdmittedSiteCount, restored.ControlIndex)
 	}
 }

@@ -47,12 +47,25 @@ func newClusterCommand() *cobra.Command {
 			},
 		),
 		newAddGatewayCommand(),
-		newNodeCommand("remove NODE", "Remove a replica, or cancel its addition", (*client.Client).RemoveMember),
+		newRemoveNodeCommand(),
 		newNodeCommand("transfer-leadership NODE", "Make a replica the leader", (*client.Client).TransferLeadership),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newForceRecoveryCommand(),
 	)
+}
+
+func newRemoveNodeCommand() *cobra.Command {
+	var isGateway bool
+	command := newNodeCommand("remove NODE", "Remove a replica or a gateway, or cancel a replica's addition",
+		func(api *client.Client, ctx context.Context, id uint64) (client.ClusterStatus, error) {
+			if isGateway {
+				return api.RemoveGateway(ctx, id)
+			}
+			return api.RemoveMember(ctx, id)
+		})
+	command.Flags().BoolVar(&isGateway, "gateway", false, "NODE is a gateway, even if the leader has not seen it")
+	return command
 }
 
 func newNodeCommand(
@@ -129,6 +142,7 @@ func addReplica(
 	if err != nil {
 		return added, err
 	}
+	issuer.MatchCluster(added.Cluster)
 	added.NodeID, err = issuer.IssueVoter(listRemainingMembers(added.Cluster), addresses)
 	if err != nil {
 		return added, err

@@ -2,11 +2,14 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
 )
 
@@ -22,4 +25,34 @@ func TestNodeCommandsRefuseTheDirectoryOfAnotherCluster(t *testing.T) {
 		assertError(t, line, "belongs to another cluster than the profile")
 	}
 	require.NoFileExists(t, config.GetNodeFile(directory, 4))
+}
+
+func TestRecoveryAtATerminalNeedsAChoiceOfSiteKeys(t *testing.T) {
+	terminal, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer terminal.Close()
+	runRestore := func(flags ...string) error {
+		command := newRestoreCommand()
+		command.SilenceErrors, command.SilenceUsage = true, true
+		command.SetErr(terminal)
+		command.SetArgs(append(flags, "absent.zip", "--cluster", t.TempDir(), "--voter", "a.example:7410"))
+		return command.Execute()
+	}
+	require.ErrorContains(t, runRestore(), "--trust-site-keys")
+	for _, flag := range []string{"--trust-site-keys", "--revoke-site=", "--node-log=nodes.log"} {
+		require.ErrorIs(t, runRestore(flag), os.ErrNotExist, flag)
+	}
+}
+
+func TestLeaderOfAnEarlierReleaseShowsAsAnIncompleteUpgrade(t *testing.T) {
+	startCluster(t)
+	for _, line := range []string{"alarms", "cluster status"} {
+		output, err := runCommand(t, line)
+		require.NoError(t, err)
+		require.NotContains(t, output, "earlier release")
+	}
+	var output strings.Builder
+	writeAlarms(&output, addOutdatedLeaderAlarm(client.AlarmList{})) // Such a leader omits supported_version.
+	writeClusterStatus(&output, client.ClusterStatus{NodeID: 2})
+	require.Regexp(t, `(?s)critical +upgrade_incomplete.*node 2 runs an earlier release`, output.String())
 }

@@ -55,6 +55,7 @@ func addGateway(
 	if err != nil {
 		return added, err
 	}
+	issuer.MatchCluster(status)
 	added.NodeID, err = issuer.IssueGateway(listRemainingMembers(status), addresses)
 	added.NodeFile = config.GetNodeFile(directory, added.NodeID)
 	return added, err

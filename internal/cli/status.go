@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -127,6 +128,12 @@ func writeClusterStatus(output io.Writer, status client.ClusterStatus) {
 	table.addRow("Quorum", status.HasQuorum)
 	if status.WaitingReason != "" {
 		table.addField("Waiting", "%v", status.WaitingReason)
+	}
+	if message := describeOutdatedNode(fmt.Sprint("node ", status.NodeID), status.SupportedVersion); message != "" {
+		table.addRow("Upgrade", message)
+	}
+	if len(status.RemovedNodeIDs) > 0 {
+		table.addRow("Removed nodes", strings.Trim(fmt.Sprint(status.RemovedNodeIDs), "[]"))
 	}
 	table.addRow()
 	table.addRow("NODE", "API", "ROLE", "ACTIVE", "SAVED INDEX")

@@ -29,7 +29,7 @@ func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList,
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.AlarmList, error) {
 		return client.AlarmList{
 			Time: presenter.ConvertUnixMilli(view.Time.UnixMilli()), Alarms: alarming.ListActive(view),
-			Coverage: presenter.GetFleetCoverage(view),
+			Coverage: presenter.GetFleetCoverage(view), SupportedVersion: uint32(fleet.SupportedVersion),
 		}, nil
 	})
 }

@@ -91,10 +91,12 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	} else if failure == nil {
 		s.saveQueuedRecords(request.Context())
 	} else if statusByCode[failure.Code] < http.StatusInternalServerError {
-		// After a server error the client must try another node at once, and this one can rarely save anything.
 		ctx, cancel := context.WithTimeout(request.Context(), refusalAuditTimeout)
 		defer cancel()
 		s.saveQueuedRecords(ctx)
+	} else {
+		// After a server error the client must try another node at once, and this one can rarely save anything.
+		s.auditQueue.LogUnsavedRecords(s.logger)
 	}
 }
 
@@ -140,11 +142,14 @@ func (s *Server) auditMembershipChange(ctx context.Context, change func() error)
 	return nil
 }
 
-// saveQueuedRecords keeps a crash after an answer from losing its record. After an error, the node's periodic job saves it.
+// saveQueuedRecords keeps a crash after an answer from losing its record. After an error, the record is in the node's
+// log, and the periodic job saves it.
 func (s *Server) saveQueuedRecords(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, auditSaveTimeout)
 	defer cancel()
-	_ = s.auditQueue.SaveRecords(ctx, s.records)
+	if s.auditQueue.SaveRecords(ctx, s.records) != nil {
+		s.auditQueue.LogUnsavedRecords(s.logger)
+	}
 }
 
 // findPathSite returns the ID of the site that the request's path names, or "".

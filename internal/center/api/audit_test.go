@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -14,7 +16,6 @@ import (
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -46,7 +47,7 @@ func (c *countingStore) ScanRecords(
 // countRecordsAtAnswer returns the number of audit records that a crash just after the answer would leave.
 func countRecordsAtAnswer(t *testing.T, failure *client.Error) int {
 	store := &countingStore{}
-	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
+	server := newAuditServer(store)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, backupPath, nil)
 	server.auditRequest(request, "dispatcher", nil, failure)
 	return store.savedCount
@@ -92,18 +93,48 @@ func (d *deadlineStore) SaveRecords(ctx context.Context, _ recordstore.Kind, _ [
 
 func TestRefusalWaitsForItsRecordForLessThanTheClientsHedgeDelay(t *testing.T) {
 	store := &deadlineStore{}
-	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
+	server := newAuditServer(store)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orders", nil)
 	server.auditRequest(request, "alice", nil, newRefusal(client.CodeForbidden, "the role does not permit it"))
 	require.Less(t, time.Until(store.deadline), 250*time.Millisecond)
 }
 
-// A known issue: a node without a quorum can save no record, and must not delay its client's failover.
-func TestKnownIssueCrashLosesTheAuditRecordOfARequestWithoutAQuorum(t *testing.T) {
-	savedCount := countRecordsAtAnswer(t, newRefusal(client.CodeNoQuorum, "the node has no contact with a leader"))
-	expectedfailure.Run(t, "count of saved records", func(t require.TestingT) {
-		require.Equal(t, 1, savedCount, "count of saved records")
-	})
+// A node without a quorum can save no record, and a slow log none in time.
+func TestUnsavedAuditRecordIsInTheNodesLogBeforeTheAnswer(t *testing.T) {
+	for _, failure := range []*client.Error{
+		newRefusal(client.CodeNoQuorum, "the node has no contact with a leader"),
+		newRefusal(client.CodeForbidden, "the role does not permit it"),
+		nil,
+	} {
+		var output bytes.Buffer
+		server := newAuditServer(&deadlineStore{})
+		server.logger = slog.New(slog.NewJSONHandler(&output, nil))
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/orders", nil)
+		request.Header.Set(client.HeaderIdempotencyKey, "key-1")
+		for range 2 { // The retry adds no line.
+			server.auditRequest(request, "alice", []byte(`{"power_w":5}`), failure)
+			var line struct{ Record client.AuditRecord }
+			require.NoError(t, json.Unmarshal(output.Bytes(), &line), "%v", failure)
+			require.Equal(t, "alice", line.Record.Actor)
+			require.Equal(t, "key-1", line.Record.Key)
+			require.Equal(t, "power_w=5", line.Record.Detail)
+		}
+	}
+}
+
+func TestSavedAuditRecordIsNotLogged(t *testing.T) {
+	var output bytes.Buffer
+	server := newAuditServer(&countingStore{})
+	server.logger = slog.New(slog.NewJSONHandler(&output, nil))
+	server.auditRequest(httptest.NewRequestWithContext(t.Context(), http.MethodPost, backupPath, nil), "bob", nil, nil)
+	server.auditQueue.LogUnsavedRecords(server.logger)
+	require.Empty(t, output.String())
+}
+
+func newAuditServer(store RecordStore) *Server {
+	return &Server{
+		auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now, logger: slog.New(slog.DiscardHandler),
+	}
 }
 
 // The first attempt is interrupted, and two repetitions succeed.
@@ -133,7 +164,7 @@ func TestMembershipChangeIsAuditedOnceAcrossLeaders(t *testing.T) {
 }
 
 func requireOneMembershipRecord(t *testing.T, store *countingStore, changeErrs ...error) {
-	server := &Server{auditQueue: &audit.Queue{}, records: store, getCalendarTime: time.Now}
+	server := newAuditServer(store)
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, clusterPath+"/members/3", nil)
 	keys := map[recordstore.Key]bool{}
 	for _, changeErr := range changeErrs {
@@ -167,6 +198,7 @@ func TestAttemptThatItsClientCancelledHasNoRecordOfItsOwn(t *testing.T) {
 			operations:      http.NewServeMux(),
 			auditQueue:      &audit.Queue{},
 			getCalendarTime: time.Now,
+			logger:          slog.New(slog.DiscardHandler),
 		}
 		server.SetMembers(nil)
 		server.operations.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {

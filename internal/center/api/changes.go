@@ -56,24 +56,31 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ clien
 	return saved, err
 }
 
-// checkLargeSiteList keeps a large change that one unknown site refuses out of the log, which every voter decodes.
-// The refusal is not final, because another attempt may follow the site's addition.
+// checkLargeSiteList keeps a large change that unknown sites refuse in full out of the log, which every voter decodes.
+// The refusal is not final, because another attempt may follow a site's addition.
 func (s *Server) checkLargeSiteList(ctx context.Context, change *fleet.Change) error {
 	var siteIDs []string
-	if change.StartRaise != nil {
+	switch {
+	case change.StartRaise != nil:
 		siteIDs = change.StartRaise.Sites
-	} else if change.Rebalance != nil {
-		siteIDs = presenter.ConvertAll(
-			change.Rebalance.Weights,
-			func(weight fleet.SiteWeight) string { return weight.Site },
-		)
+	case change.Rebalance != nil:
+		siteIDs = presenter.ConvertAll(change.Rebalance.Weights, func(w fleet.SiteWeight) string { return w.Site })
+	case change.SetReserves != nil:
+		siteIDs = presenter.ConvertAll(change.SetReserves, func(u fleet.ReserveUpdate) string { return u.Site })
 	}
 	if len(siteIDs) <= maxUncheckedSiteCount {
 		return nil
 	}
 	_, err := readView(ctx, s.backend, func(view *round.View) (none struct{}, _ error) {
+		isKnown := func(siteID string) bool {
+			_, exists := view.State.FindSite(siteID)
+			return exists
+		}
+		if change.SetReserves != nil && slices.ContainsFunc(siteIDs, isKnown) {
+			return none, nil // Reserves are decided site by site.
+		}
 		for _, siteID := range siteIDs {
-			if _, exists := view.State.FindSite(siteID); !exists {
+			if !isKnown(siteID) {
 				return none, newRefusal(client.CodeNotFound, "site %q does not exist", siteID)
 			}
 		}

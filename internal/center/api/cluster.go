@@ -34,6 +34,10 @@ type Cluster interface {
 	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
 	ChangeMembers(ctx context.Context, target []replica.Member) error
 	TransferLeadership(ctx context.Context, target units.NodeID) error
+	// IsKnownGateway reports whether id has connected to this process with a gateway's certificate.
+	IsKnownGateway(id units.NodeID) bool
+	// RemoveGateway saves that every node refuses the key of id. It needs the control leader.
+	RemoveGateway(ctx context.Context, id units.NodeID) error
 	// WriteBackup needs a voter.
 	WriteBackup(ctx context.Context, destination io.Writer) error
 }
@@ -59,7 +63,7 @@ func (s *Server) registerClusterOperations(api huma.API) {
 		http.MethodDelete,
 		clusterPath+"/members/{node_id}",
 		"remove-member",
-		"Remove a replica",
+		"Remove a replica or a gateway",
 		s.removeMember,
 	)
 	registerOperation(
@@ -103,7 +107,31 @@ func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMe
 	})
 }
 
-func (s *Server) removeMember(ctx context.Context, input *memberInput) (client.ClusterStatus, error) {
+type removeMemberInput struct {
+	NodeID    units.NodeID `path:"node_id" minimum:"1"`
+	IsGateway bool         `query:"gateway" doc:"Needed for a gateway that has not connected to the leader."`
+}
+
+func (s *Server) removeGateway(ctx context.Context, id units.NodeID) (client.ClusterStatus, error) {
+	s.membershipMutex.Lock()
+	defer s.membershipMutex.Unlock()
+	if err := s.backend.WaitForRead(ctx); err != nil {
+		return client.ClusterStatus{}, convertBackendError(err)
+	}
+	if replica.FindMember(s.getMemberships().listMembers(), id) != nil {
+		return client.ClusterStatus{}, newFinalRefusal(client.CodeConflict, "node %d is a replica, not a gateway", id)
+	}
+	if err := s.auditMembershipChange(ctx, func() error { return s.cluster.RemoveGateway(ctx, id) }); err != nil {
+		return client.ClusterStatus{}, convertBackendError(err)
+	}
+	return s.getClusterStatus(ctx, nil)
+}
+
+func (s *Server) removeMember(ctx context.Context, input *removeMemberInput) (client.ClusterStatus, error) {
+	isMember := replica.FindMember(s.getMemberships().listMembers(), input.NodeID) != nil
+	if input.IsGateway || !isMember && s.cluster.IsKnownGateway(input.NodeID) {
+		return s.removeGateway(ctx, input.NodeID)
+	}
 	return s.changeMembers(ctx, func(current memberships) ([]replica.Member, error) {
 		return current.computeRemoval(input.NodeID, s.backend.Progress())
 	})

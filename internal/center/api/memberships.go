@@ -64,7 +64,8 @@ func (m memberships) computeRemoval(id units.NodeID, progress replica.Progress) 
 	member, state := replica.FindMember(m.control.Members, id), m.getMemberState(id)
 	switch {
 	case member == nil && !m.control.IsRemoved(id):
-		return nil, newFinalRefusal(client.CodeNotFound, "node %d is not a member", id)
+		return nil, newFinalRefusal(client.CodeNotFound,
+			"node %d is not a member; for a gateway that the leader has not seen, pass --gateway or gateway=true", id)
 	case state == client.MemberLeaving:
 		return m.control.ListTargetVoters(), nil // The request is a repetition.
 	}

@@ -71,6 +71,8 @@ type Config struct {
 	AuditQueue *audit.Queue
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
 	ServerTLS, ClientTLS *tls.Config
+	// CertificateEpoch is the recovery epoch in the node's certificate.
+	CertificateEpoch uint64
 	// OpenStream opens an authenticated stream to Server.ServeStream of another node, on its peer port.
 	OpenStream func(ctx context.Context, to units.NodeID) (net.Conn, error)
 	// Dial opens a TCP connection to the API of another node, if OpenStream fails.
@@ -100,11 +102,13 @@ type Server struct {
 	settlement *settlement.Service
 	auditQueue *audit.Queue
 	metrics    serverMetrics
+	logger     *slog.Logger
 
 	getCalendarTime func() time.Time
 
-	cluster Cluster
-	members atomic.Pointer[[]replica.Member]
+	cluster          Cluster
+	certificateEpoch uint64
+	members          atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
 	membershipMutex sync.Mutex
 	membershipAudit membershipAudit
@@ -119,6 +123,7 @@ func New(settings Config) *Server {
 		backend: settings.Backend, telemetry: settings.Telemetry, node: settings.Node, cluster: settings.Cluster,
 		records: settings.Records, auditQueue: settings.AuditQueue, getCalendarTime: settings.GetCalendarTime,
 		sampler: settings.Sampler, reports: settings.Reports, settlement: settings.Settlement,
+		logger: settings.Logger, certificateEpoch: settings.CertificateEpoch,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter = newCapabilityLimiter()

@@ -5,7 +5,9 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
@@ -23,6 +25,7 @@ func (s *Server) getRebalanceStatus(context.Context, *struct{}) (client.Rebalanc
 func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterStatus, error) {
 	status, _ := s.backend.WatchStatus()
 	progress := s.backend.Progress()
+	removed := s.getMemberships().control.Removed
 	return client.ClusterStatus{
 		NodeID:        uint64(s.node.ID),
 		LeaderID:      uint64(status.Leader),
@@ -32,5 +35,9 @@ func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterSta
 		AppliedIndex:  progress.AppliedIndex,
 		Members:       s.listMembers(progress),
 		WaitingReason: s.describeWait(progress),
+
+		RemovedNodeIDs:   presenter.ConvertAll(removed, func(id units.NodeID) uint64 { return uint64(id) }),
+		SupportedVersion: uint32(fleet.SupportedVersion),
+		CertificateEpoch: s.certificateEpoch,
 	}, nil
 }

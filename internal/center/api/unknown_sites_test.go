@@ -11,7 +11,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -44,8 +43,7 @@ func TestLargeRequestForUnknownSitesStaysOutOfTheLog(t *testing.T) {
 	require.False(t, isSubmitted.Load(), "the request reached the log")
 }
 
-// A known issue: the log decides a list of reserves site by site.
-func TestKnownIssueReservesOfUnknownSitesReachTheLog(t *testing.T) {
+func TestLargeListOfReservesReachesTheLogOnlyWithAKnownSite(t *testing.T) {
 	operator, isSubmitted := startObservedFleet(t)
 	var reserves []client.ClientReserve
 	for index := range 20_000 {
@@ -53,7 +51,10 @@ func TestKnownIssueReservesOfUnknownSitesReachTheLog(t *testing.T) {
 	}
 	_, err := operator.SetClientReserves(t.Context(), reserves)
 	require.ErrorContains(t, err, "unknown-0")
-	expectedfailure.Run(t, "the request reached the log", func(t require.TestingT) {
-		require.False(t, isSubmitted.Load(), "the request reached the log")
-	})
+	require.False(t, isSubmitted.Load(), "the request reached the log")
+
+	reserves = append(reserves, client.ClientReserve{SiteID: "site-0", Reserve: 200_000})
+	change, err := operator.SetClientReserves(t.Context(), reserves)
+	require.NoError(t, err)
+	require.Len(t, change.RefusedSites, 20_000)
 }

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"context"
+	"encoding/json"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 
@@ -27,6 +29,8 @@ type Queue struct {
 	// records is keyed by the fields that all retries of one request share.
 	records  map[client.AuditRecord][]recordstore.Item
 	limiters map[string]*rate.Limiter
+	// unlogged holds the keys of records that LogUnsavedRecords has not seen.
+	unlogged map[client.AuditRecord]bool
 	// writeSlot admits one SaveRecords at a time, so that concurrent requests do not each write the whole queue.
 	writeSlot chan struct{}
 }
@@ -42,6 +46,7 @@ func (q *Queue) AddOutcome(record client.AuditRecord, getRequest func() Request)
 	defer q.mutex.Unlock()
 	if q.records == nil {
 		q.records, q.limiters = map[client.AuditRecord][]recordstore.Item{}, map[string]*rate.Limiter{}
+		q.unlogged = map[client.AuditRecord]bool{}
 	}
 	identity := client.AuditRecord{
 		Actor:     record.Actor,
@@ -60,8 +65,20 @@ func (q *Queue) AddOutcome(record client.AuditRecord, getRequest func() Request)
 		record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
 		return false
 	}
-	q.records[identity] = getRequest().EncodeRecords(record.Outcome)
+	q.records[identity], q.unlogged[identity] = getRequest().EncodeRecords(record.Outcome), true
 	return true
+}
+
+// LogUnsavedRecords writes each queued record to logger once. That needs no quorum, and survives a crash of the node.
+func (q *Queue) LogUnsavedRecords(logger *slog.Logger) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for identity := range q.unlogged {
+		for _, item := range q.records[identity] {
+			logger.Warn("audit record not yet saved", "record", json.RawMessage(item.Value))
+		}
+	}
+	clear(q.unlogged)
 }
 
 // Request is an audited request whose records have the same keys under any outcome, so that one can replace another.
@@ -111,6 +128,7 @@ func (q *Queue) SaveRecords(ctx context.Context, store recordstore.Writer) error
 	defer q.mutex.Unlock()
 	for _, identity := range identities {
 		delete(q.records, identity)
+		delete(q.unlogged, identity)
 	}
 	return nil
 }

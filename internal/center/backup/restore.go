@@ -36,6 +36,9 @@ type Options struct {
 	KeptTokens []string
 	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
 	RevokedSites []string
+	// NodeLogs are files with the earlier nodes' logs. Each site whose key they show as changed after the data was
+	// saved is revoked too. The cluster directory's own log of such changes is always read.
+	NodeLogs []string
 	// DiscardsTelemetry makes ForceRecovery start with empty telemetry, for a survivor whose copy is unreadable.
 	DiscardsTelemetry bool
 }
@@ -53,6 +56,8 @@ type Restored struct {
 	// ControlIndex is the last entry that is not lost.
 	AdmittedSiteCount int
 	ControlIndex      uint64
+	// ChangedSites lists the sites that were revoked because of a log.
+	ChangedSites []string
 	// UnknownSites lists the elements of Options.RevokedSites that the data lacks.
 	UnknownSites []string
 	// OpenCalls holds the standby calls that were open in the data. They stay open.
@@ -182,7 +187,16 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err != nil {
 		return restored, err
 	}
-	restored.UnknownSites, restored.OpenCalls = state.RevokeSiteKeys(options.RevokedSites), state.Calls.ListOpen()
+	restored.ChangedSites, err = listChangedSites(
+		options,
+		lease.Version{Epoch: state.Version.Epoch, Index: controlIndex},
+	)
+	if err != nil {
+		return restored, err
+	}
+	restored.UnknownSites = state.RevokeSiteKeys(options.RevokedSites)
+	state.RevokeSiteKeys(restored.ChangedSites)
+	restored.OpenCalls = state.Calls.ListOpen()
 	restored.AdmittedSiteCount, restored.ControlIndex = state.CountAdmittedSites(), controlIndex
 	readings, err := data.stageTelemetry(workDirectory)
 	if err == nil {

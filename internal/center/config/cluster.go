@@ -74,7 +74,7 @@ func InitCluster(directory string, spec ClusterSpec) error {
 			LastNodeID:    units.NodeID(len(nodes)),
 			RecoveryEpoch: lease.FirstEpoch,
 		}.saveFile(directory),
-		secrets.writeProfiles(directory, nodes[0].Members, 0),
+		secrets.writeProfiles(directory, nodes[0].Members, 0, 0),
 	)
 }
 
@@ -87,13 +87,18 @@ func generateProfileTokens(nameSuffix string) (profileSecrets, []Token) {
 	return profileSecrets{operatorSecret, readOnlySecret}, []Token{operatorToken, readOnlyToken}
 }
 
-func (s profileSecrets) writeProfiles(directory string, members []Member, minNodeID units.NodeID) error {
+func (s profileSecrets) writeProfiles(
+	directory string,
+	members []Member,
+	minNodeID units.NodeID,
+	minEpoch uint64,
+) error {
 	writeProfile := func(path, secret string) error {
 		return writeYAML(
 			path,
 			profile{
 				Version: formatVersion, Endpoints: listEndpoints(members), CAFile: caFileName, Token: secret,
-				MinNodeID: uint64(minNodeID),
+				MinNodeID: uint64(minNodeID), MinRecoveryEpoch: minEpoch,
 			},
 		)
 	}

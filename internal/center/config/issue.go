@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/units"
@@ -30,15 +31,22 @@ func (r issuedRecord) saveFile(directory string) error {
 	return writeYAML(filepath.Join(directory, issuedFileName), r)
 }
 
+// IsClusterDirectory reports whether directory is from InitCluster.
+func IsClusterDirectory(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, issuedFileName))
+	return err == nil
+}
+
 // NodeIssuer writes further node directories into the directory from InitCluster, which it locks until Close.
 type NodeIssuer struct {
 	io.Closer
 	// Template is the node.yaml with the highest ID. New nodes copy its cluster ID, tokens and retention.
 	Template Node
 
-	directory string
-	authority *auth.Authority
-	issued    issuedRecord
+	directory    string
+	authority    *auth.Authority
+	issued       issuedRecord
+	removedNodes []uint64
 }
 
 // OpenNodeIssuer opens a cluster directory that holds the CA key and at least one node.yaml.
@@ -102,6 +110,12 @@ func (i *NodeIssuer) IssueEpoch(previous uint64, now time.Time) (uint64, error) 
 	return i.issued.RecoveryEpoch, i.issued.saveFile(i.directory)
 }
 
+// MatchCluster makes the next voter or gateway fit the running cluster, also if this directory is an outdated copy.
+func (i *NodeIssuer) MatchCluster(status client.ClusterStatus) {
+	i.authority.RecoveryEpoch = status.CertificateEpoch
+	i.removedNodes = status.RemovedNodeIDs
+}
+
 // IssueVoter writes the directory of a voter that joins members. Its data directory is empty.
 func (i *NodeIssuer) IssueVoter(members []Member, addresses Addresses) (units.NodeID, error) {
 	node := i.buildNode(members, addresses)
@@ -129,6 +143,9 @@ func (i *NodeIssuer) buildNode(members []Member, addresses Addresses) Node {
 	for _, member := range members {
 		node.ID = max(node.ID, member.ID+1)
 	}
+	for slices.Contains(i.removedNodes, uint64(node.ID)) {
+		node.ID++
+	}
 	return node
 }
 
@@ -151,6 +168,7 @@ func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
 // last result of IssueEpoch. Of the template's tokens only keptTokens remain. formatData fills the voters' data
 // directories concurrently.
 func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
+	i.authority.RecoveryEpoch = i.issued.RecoveryEpoch
 	template := i.Template
 	template.PublicSiteAddress = ""
 	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
@@ -163,7 +181,7 @@ func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatD
 	if err != nil {
 		return nil, err
 	}
-	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members, nodes[0].ID)
+	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members, nodes[0].ID, i.issued.RecoveryEpoch)
 }
 
 // writeNodes writes all of nodes or, after an error, none.

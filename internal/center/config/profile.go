@@ -19,6 +19,8 @@ type profile struct {
 	Token     string   `yaml:"token"`
 	// MinNodeID is the lowest node ID of the newest recovery, or 0.
 	MinNodeID uint64 `yaml:"min_node_id,omitempty"`
+	// MinRecoveryEpoch is the epoch of that recovery, or 0.
+	MinRecoveryEpoch uint64 `yaml:"min_recovery_epoch,omitempty"`
 }
 
 // LoadProfile reads the operator profile at path and the CA certificate that it names.
@@ -37,6 +39,7 @@ func LoadProfile(path string) (client.Config, error) {
 	}
 	return client.Config{
 		Endpoints: content.Endpoints, CACertificate: certificate, Token: content.Token, MinNodeID: content.MinNodeID,
+		MinRecoveryEpoch: content.MinRecoveryEpoch,
 	}, nil
 }
 

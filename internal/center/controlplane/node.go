@@ -51,6 +51,8 @@ type Node struct {
 	Sessions *session.Table
 	// Publisher serves the gateways. The caller passes it their requests and the status of the control log.
 	Publisher *feed.Publisher
+	// CertificateEpoch is the recovery epoch in this node's certificate. The nodes of earlier epochs are removed.
+	CertificateEpoch uint64
 
 	// A change of State holds stateMutex too. Sessions take only that, so they never wait for a pass over the fleet.
 	stateMutex sync.RWMutex
@@ -123,7 +125,8 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 	})
 	for _, site := range effect.Revoked {
 		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
-		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index)
+		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index,
+			"epoch", n.State.Version.Epoch)
 	}
 	n.host.RequestPlan()
 	n.hashStateIfDue(command)

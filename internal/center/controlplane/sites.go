@@ -44,7 +44,8 @@ func (n *Node) checkAccess(access credential.SiteAccess, key auth.SiteKey) (sess
 		return site, errRetired
 	case !access.Key.AdmitsKey(key.Hash):
 		return site, errKeyRefused
-	case access.Key.KeyHash == "" && key.Issuer != 0 && n.host.IsNodeRemoved(key.Issuer):
+	case access.Key.KeyHash == "" && key.Issuer != 0 &&
+		(key.IssuerEpoch < n.CertificateEpoch || n.host.IsNodeRemoved(key.Issuer)):
 		return site, fmt.Errorf(
 			"the key is not enrolled, and its issuer, node %d, was removed: %w",
 			key.Issuer,

@@ -136,8 +136,11 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 		}
 		s.resignIfUnready(ctx)
 		control, readings := s.GetMemberships()
-		if !s.readings.Group().Status().IsLeader ||
-			consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
+		if !s.readings.Group().Status().IsLeader {
+			continue
+		}
+		if consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
+			s.copyGatewayRemovals(ctx, control, readings)
 			continue
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, handoverTimeout)
@@ -148,6 +151,21 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 		cancel()
 		if err != nil {
 			s.logger.Warn("telemetry membership not changed; retrying", "error", err)
+		}
+	}
+}
+
+// copyGatewayRemovals makes the telemetry log refuse the readings of the gateways that the control log has removed.
+func (s *supervisor) copyGatewayRemovals(ctx context.Context, control, readings consensus.Membership) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	for _, id := range control.Removed {
+		if readings.IsRemoved(id) || replica.FindMember(readings.Members, id) != nil {
+			continue
+		}
+		if err := s.readings.Group().RemoveNonMember(ctx, id); err != nil {
+			s.logger.Warn("gateway not removed from the telemetry log; retrying", "gateway_id", id, "error", err)
+			return
 		}
 	}
 }
@@ -214,6 +232,14 @@ func (s *supervisor) ListAwaitedTelemetryVoters() []units.NodeID {
 // ChangeMembers implements api.Cluster.
 func (s *supervisor) ChangeMembers(ctx context.Context, target []consensus.Member) error {
 	return s.log.group.ChangeMembers(ctx, target)
+}
+
+// IsKnownGateway implements api.Cluster.
+func (s *supervisor) IsKnownGateway(id units.NodeID) bool { return s.exchange.transport.IsGateway(id) }
+
+// RemoveGateway implements api.Cluster.
+func (s *supervisor) RemoveGateway(ctx context.Context, id units.NodeID) error {
+	return s.log.group.RemoveNonMember(ctx, id)
 }
 
 // TransferLeadership implements api.Cluster.

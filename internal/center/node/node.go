@@ -168,6 +168,7 @@ func runNode(ctx context.Context, options Options) error {
 		n.host,
 		n.Logger,
 	)
+	n.plane.CertificateEpoch = credentials.GetEpoch()
 	n.exchange = &statusExchange{
 		plane: n.plane, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 		monitor: &n.watchdog.publishing,
@@ -261,8 +262,9 @@ func (n *node) createOperatorAPI() {
 	n.operatorAPI = api.New(api.Config{
 		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
 		Sampler: sampler, Reports: reports, Settlement: settlements, AuditQueue: auditQueue, Logger: n.Logger,
-		GetCalendarTime: n.backend.plane.GetCalendarTime,
-		ServerTLS:       n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
+		GetCalendarTime:  n.backend.plane.GetCalendarTime,
+		CertificateEpoch: n.credentials.GetEpoch(),
+		ServerTLS:        n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},

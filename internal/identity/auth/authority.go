@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -30,8 +31,10 @@ type KeyPair struct {
 // Authority issues the certificates of one cluster. It is safe for concurrent use.
 type Authority struct {
 	KeyPair
-	certificate *x509.Certificate
-	key         crypto.PrivateKey
+	// RecoveryEpoch, unless 0, is named in the certificates of new nodes. Set it before any concurrent use.
+	RecoveryEpoch uint64
+	certificate   *x509.Certificate
+	key           crypto.PrivateKey
 	// chain follows each issued certificate. It is empty for the root, and the issuer's own certificate on a node.
 	chain []byte
 }
@@ -82,6 +85,10 @@ func (a *Authority) IssueGateway(node units.NodeID, hosts []string) (KeyPair, er
 func (a *Authority) issueNodeKeyPair(node units.NodeID, hosts, organization []string) (KeyPair, error) {
 	subject, issuer := newSubject(kindNode, FormatNodeName(node)), newSubject(kindIssuer, FormatNodeName(node))
 	subject.Organization, issuer.Organization = organization, organization
+	if a.RecoveryEpoch != 0 {
+		subject.SerialNumber = strconv.FormatUint(a.RecoveryEpoch, 10)
+		issuer.SerialNumber = subject.SerialNumber
+	}
 	template := &x509.Certificate{
 		Subject:     subject,
 		DNSNames:    []string{NodeServerName},

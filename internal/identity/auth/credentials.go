@@ -53,9 +53,10 @@ func LoadCredentials(authorityPath, certificatePath, keyPath string) (*Credentia
 // NewClientConfig returns the TLS configuration with which a site or a node connects to any node.
 func (c *Credentials) NewClientConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    c.Roots,
-		ServerName: NodeServerName,
+		MinVersion:       tls.VersionTLS13,
+		RootCAs:          c.Roots,
+		ServerName:       NodeServerName,
+		VerifyConnection: c.CheckEpoch,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return c.GetCertificate(), nil
 		},

@@ -14,6 +14,8 @@ type SiteKey struct {
 	Hash string
 	// Issuer is the node that certified the key. It is zero if the root authority has certified it.
 	Issuer units.NodeID
+	// IssuerEpoch is the recovery epoch in the certificate of Issuer.
+	IssuerEpoch uint64
 }
 
 // GetSiteKey returns the key of a peer for which GetSiteID has succeeded.
@@ -22,6 +24,7 @@ func GetSiteKey(state tls.ConnectionState) SiteKey {
 	key := SiteKey{Hash: HashPublicKey(leaf)}
 	if findOfflineCertificate(state) == nil {
 		key.Issuer, _ = parseNodeName(leaf.Issuer.CommonName) // Every intermediate authority has a node's name.
+		key.IssuerEpoch = parseEpoch(getRootSignedCertificate(state))
 	}
 	return key
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/identity/enrollment"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteruntime"
 )
@@ -190,8 +190,8 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 	}
 }
 
-// A known issue: the node has the same disk as if there had been no revocation, and must then show its status.
-func TestKnownIssueNodeWithoutQuorumRefusesATokenWhoseRevocationItMissed(t *testing.T) {
+// The node has the same disk as if there had been no revocation, and must then show its status.
+func TestNodeWithoutQuorumShowsOnlyItsStatusToATokenWhoseRevocationItMissed(t *testing.T) {
 	c := initCluster(t).startFleet()
 	c.stopNode[0]()
 	c.requireCommand("tokens revoke read-only")
@@ -201,9 +201,23 @@ func TestKnownIssueNodeWithoutQuorumRefusesATokenWhoseRevocationItMissed(t *test
 	c.startNode(0)
 	outdated := c.newClient(filepath.Join(c.directory, "read-only.yaml"), 0)
 	c.waitForSuccess(func() error { return outdated.Connect(t.Context()) })
-	_, statusErr := outdated.GetClusterStatus(t.Context())
-	expectedfailure.Run(t, "the token is revoked", func(t require.TestingT) {
-		require.Error(t, statusErr, "the token is revoked")
+	_, err := outdated.GetClusterStatus(t.Context())
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err = outdated.GetFleetStatus(ctx)
+	require.Error(t, err)
+
+	c.startNode(1)
+	c.startNode(2)
+	c.waitForSuccess(func() error {
+		if _, err := outdated.GetClusterStatus(
+			t.Context(),
+		); err == nil ||
+			!strings.Contains(err.Error(), "is revoked") {
+			return errors.Join(errors.New("expected a revocation"), err)
+		}
+		return nil
 	})
 }
 

@@ -2,7 +2,6 @@ package enrollment_test
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -114,11 +113,14 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	c.waitForLogLines(fmt.Sprintf("node %d was removed from the cluster", earlierGateway.ID), 1)
 }
 
-func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
+func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	t.Parallel()
 	c := initCluster(t).startFleet()
 	c.addSite("revoked")
+	c.addSite("renewed")
 	revoked, backupPath := c.enrollNewKey("revoked"), filepath.Join(t.TempDir(), "backup.zip")
+	c.requireCommand("sites revoke-certificate renewed")
+	renewed := c.enrollNewKey("renewed")
 	c.requireCommand("cluster backup " + backupPath)
 	c.requireCommand("sites revoke-certificate revoked")
 	c.stopAllNodes()
@@ -131,21 +133,9 @@ func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	for index := range nodeCount {
 		c.startNode(index)
 	}
-	c.waitForSuccess(func() error { return c.newClient(config.GetProfileFile(c.directory), 0).Connect(t.Context()) })
-	isAdmitted := false
-	c.waitForSuccess(func() error {
-		connection := c.dialNode(revoked, 0, wire.NewHello("revoked"))
-		message, err := connection.reader.ReadFrame(connection.stream)
-		_, isAdmitted = message.(*wire.Welcome)
-		refusal, isRefusal := message.(*wire.Refusal)
-		if isAdmitted || isRefusal && strings.Contains(refusal.Reason, "revoked or replaced") {
-			return nil
-		}
-		return errors.Join(err, fmt.Errorf("the first message is %+v, expected Welcome or a revocation", message))
-	})
-	expectedfailure.Run(t, "the revoked key is admitted", func(t require.TestingT) {
-		require.False(t, isAdmitted, "the revoked key is admitted")
-	})
+	c.waitUntilCaughtUp(0, true)
+	c.waitForWelcome(renewed, 0)
+	c.requireRevocation(c.dialNode(revoked, 0, wire.NewHello("revoked")))
 }
 
 // requestStatusFromNodeKey sends an operator's request to a test server that has the certificate of node.

@@ -29,9 +29,24 @@ func HaveSameIDs(first, second []Member) bool {
 // copy the state to the new members, promote them and remove the others, as far as SetConstraints allows.
 // After an error the outcome is unknown.
 func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
-	for term := g.Status().Term; !HaveSameIDs(g.Membership().ListTargetVoters(), target); {
+	return g.proposeUntilSaved(ctx,
+		func(term uint64) error { return g.replica.ChangeMembers(term, target) },
+		func(saved Membership) bool { return HaveSameIDs(saved.ListTargetVoters(), target) })
+}
+
+// RemoveNonMember, on the leader, saves that every member refuses the node id. After an error the outcome is unknown.
+func (g *Group) RemoveNonMember(ctx context.Context, id units.NodeID) error {
+	return g.proposeUntilSaved(ctx,
+		func(term uint64) error { return g.replica.RemoveNonMember(term, id) },
+		func(saved Membership) bool { return saved.IsRemoved(id) })
+}
+
+func (g *Group) proposeUntilSaved(
+	ctx context.Context, propose func(term uint64) error, isSaved func(Membership) bool,
+) error {
+	for term := g.Status().Term; !isSaved(g.Membership()); {
 		err := ErrStopped
-		g.runReplica(func() { err = g.replica.ChangeMembers(term, target) })
+		g.runReplica(func() { err = propose(term) })
 		if err != nil && !errors.Is(err, ErrOverloaded) {
 			// Wrapping ErrNotLeader would claim that no earlier proposal can be applied.
 			return errors.New("the membership change was interrupted: " + err.Error())

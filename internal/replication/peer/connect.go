@@ -40,7 +40,7 @@ func (t *Transport) dialNode(ctx context.Context, key linkKey, mode byte) (net.C
 	}
 	config := t.config.Credentials.NewClientConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		node, err := auth.GetNodeID(state)
+		node, err := t.identifyPeer(state)
 		if err == nil && node != key.node {
 			return fmt.Errorf("address %s belongs to node %d, expected node %d", address, node, key.node)
 		}
@@ -56,6 +56,14 @@ func (t *Transport) dialNode(ctx context.Context, key linkKey, mode byte) (net.C
 		return nil, err
 	}
 	return abortingConn{connection}, nil
+}
+
+func (t *Transport) identifyPeer(state tls.ConnectionState) (units.NodeID, error) {
+	node, err := auth.GetNodeID(state)
+	if err != nil {
+		return 0, err
+	}
+	return node, t.config.Credentials.CheckEpoch(state)
 }
 
 // abortingConn closes without the TLS closure alert, whose write can block on a cut connection.
@@ -94,7 +102,7 @@ func (t *Transport) serveConnection(connection abortingConn, markAuthenticated f
 		return err
 	}
 	_ = connection.SetDeadline(time.Time{})
-	node, err := auth.GetNodeID(connection.ConnectionState())
+	node, err := t.identifyPeer(connection.ConnectionState())
 	if err != nil {
 		return err
 	}

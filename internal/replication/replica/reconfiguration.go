@@ -61,16 +61,27 @@ func (r *Replica) ChangeMembers(term uint64, target []Member) error {
 	return r.proposeMembers(change, members)
 }
 
+// RemoveNonMember proposes to add id, which is no member, to Membership.Removed, if this replica leads term.
+func (r *Replica) RemoveNonMember(term uint64, id units.NodeID) error {
+	switch {
+	case !r.canPropose(term) || r.applying.Term != term:
+		return ErrNotLeader
+	case FindMember(r.membership.Members, id) != nil:
+		return fmt.Errorf("node %d is a member", id)
+	case r.membership.IsRemoved(id):
+		return nil
+	}
+	defer r.processReady()
+	return r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}, r.membership.Members, id)
+}
+
 // proposeMembers allows one unapplied change at a time. Each changes at most one voter, so the
 // majorities before and after it intersect.
-func (r *Replica) proposeMembers(change *raftpb.ConfChange, members []Member) error {
+func (r *Replica) proposeMembers(change *raftpb.ConfChange, members []Member, removed ...units.NodeID) error {
 	if r.reconfiguringTerm == r.getTerm() || r.appliedIndex < r.reconfigurationBarrier {
 		return ErrOverloaded
 	}
-	next := Membership{Members: members, Removed: slices.Clip(r.membership.Removed)}
-	if change.GetType() == raftpb.ConfChangeRemoveNode {
-		next.Removed = append(next.Removed, units.NodeID(change.GetNodeId()))
-	}
+	next := Membership{Members: members, Removed: slices.Concat(r.membership.Removed, removed)}
 	change.Context = next.encodeJSON()
 	if r.node.ProposeConfChange(change) != nil {
 		return ErrOverloaded
@@ -134,6 +145,7 @@ func (r *Replica) removeMember(id units.NodeID) {
 		_ = r.proposeMembers(
 			&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))},
 			members,
+			id,
 		)
 	}
 }

@@ -245,6 +245,8 @@ type fixedMembership struct {
 
 func (fixedMembership) ListAwaitedTelemetryVoters() []units.NodeID { return nil }
 
+func (fixedMembership) IsKnownGateway(units.NodeID) bool { return false }
+
 func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {
 	return replica.Membership{Members: f.members}, replica.Membership{Members: f.members}
 }
