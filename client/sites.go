@@ -64,6 +64,7 @@ type Site struct {
 	RegisteredCapacity WattHours `json:"registered_capacity_wh" doc:"capacity_wh is less if less is installed."`
 
 	Service        ServiceState `json:"service" enum:"in_service,draining,out_of_service"`
+	DrainCause     DrainCause   `json:"drain_cause,omitempty" enum:"holds_share,no_contact,old_release,not_at_rest"`
 	RegularReserve WattHours    `json:"regular_reserve_wh" doc:"client_reserve_wh without temporary raises."`
 
 	Conditions []SiteCondition `json:"conditions,omitempty" doc:"Why the site needs attention, as of its reading."`

@@ -30,9 +30,23 @@ func newEditSiteCommand() *cobra.Command {
 	return bindChange(command, submit)
 }
 
+var drainExplanations = map[client.DrainCause]string{
+	client.DrainHoldsShare: "its share has yet to move",
+	client.DrainNoContact:  "it is out of contact, so its battery may be running",
+	client.DrainOldRelease: "its controller or a voter runs an earlier release, so its battery may start",
+	client.DrainNotAtRest:  "its controller has not confirmed a measured rest",
+}
+
+func formatService(site client.Site) string {
+	if site.DrainCause == "" {
+		return string(site.Service)
+	}
+	return fmt.Sprintf("%s: %s", site.Service, drainExplanations[site.DrainCause])
+}
+
 func newSetServiceCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set-service SITE in|out", Short: "Take a site out of service, or return it; it keeps its floors",
+		Use: "set-service SITE in|out", Short: "Take a site out of service, which stops its battery, or return it",
 		Args: cobra.ExactArgs(2), Example: "  zephra sites set-service clinic-7 out --wait 1m",
 	}
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {

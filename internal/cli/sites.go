@@ -124,7 +124,7 @@ func writeSite(output io.Writer, site client.Site) {
 		table.addField("Enrollment token", "unused, valid until %v", expiresAt)
 	}
 	table.addField("Lease", "%v, saved version %v", site.Lease, site.Version)
-	table.addRow("Service", site.Service)
+	table.addRow("Service", formatService(site))
 	table.addRow("Conditions", formatConditions(site))
 	table.addRow("Maker minimum", site.MakerMinimum)
 	table.addField("Client reserve", "%v, %v", site.ClientReserve, site.ReserveState)

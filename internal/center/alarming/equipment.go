@@ -1,12 +1,14 @@
 package alarming
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -39,6 +41,20 @@ func isReserveExportBlocked(view *round.View, site units.SiteIndex) bool {
 	ledger, limit := &view.State.Ledger, view.State.Economics.GetTerms(site).Export
 	return limit.IsSet && limit.Power == 0 && ledger.Policy.Commitment > 0 &&
 		ledger.Rows[site].Service == escrow.InService
+}
+
+// isStoppedBelowFloor includes a pending floor, which a stopped battery does not approach (S5).
+func isStoppedBelowFloor(view *round.View, site units.SiteIndex) bool {
+	status := &view.Records[site].Status
+	return status.HasStop() && status.Flags&wire.FlagChargeInvalid == 0 &&
+		status.Charge < view.State.Ledger.Rows[site].GetBase()
+}
+
+// runsOutOfService reports whether a battery that should be stopped has a measured power.
+func runsOutOfService(view *round.View, site units.SiteIndex) bool {
+	status := &view.Records[site].Status
+	return view.State.Ledger.Rows[site].Service == escrow.OutOfService && view.GetDrainCause(site) != "" &&
+		!lease.IsAtRest(cmp.Or(status.Power, status.BackupPower), view.State.Sites[site].RatedPower)
 }
 
 func hasBatteryMismatch(view *round.View, site units.SiteIndex) bool {

@@ -98,19 +98,6 @@ func TestLateRaiseHasAnAlarmWhoseHistoryKeepsLaterMessages(t *testing.T) {
 	)
 }
 
-func TestSiteIsDrainingUntilItHasDroppedItsSetpoint(t *testing.T) {
-	f := startAlarmFixture(t)
-	f.runSeconds(1)
-	requireValue(f.operator.SetSiteService(t.Context(), "site-0", false))(t)
-	for setpoint, expected := range map[units.Watts]client.SiteCondition{214_000: "draining", 0: "out_of_service"} {
-		f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Setpoint = setpoint })
-		sites := requireValue(f.operator.ListSites(t.Context(), client.SiteQuery{Condition: expected}))(t).Sites
-		require.Len(t, sites, 1)
-		require.Equal(t, []client.SiteCondition{expected}, sites[0].Conditions)
-		require.EqualValues(t, expected, sites[0].Service)
-	}
-}
-
 func TestChargeLevelRefersToTheInstalledBattery(t *testing.T) {
 	f := startAlarmFixture(t)
 	f.cluster.ReportSite(0, 600_000, 0)

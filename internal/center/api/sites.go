@@ -117,6 +117,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		Lease:          getLeaseState(view, index),
 		ReserveState:   getReserveState(view, index),
 		Service:        serviceStates[view.GetService(index)],
+		DrainCause:     client.DrainCause(view.GetDrainCause(index)),
 		RegularReserve: view.State.GetRegularReserve(index),
 		ActiveBase:     row.ActiveBase,
 		GrantedShare:   row.Granted,

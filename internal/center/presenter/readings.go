@@ -32,6 +32,8 @@ var (
 		wire.LimitDevice:        "device",
 		wire.LimitUnknownLoad:   "unknown_load",
 		wire.LimitIsland:        "island",
+		wire.LimitStopping:      "stopping",
+		wire.LimitStopped:       "stopped",
 		"other",
 	}
 	flagNames = []struct {

@@ -167,7 +167,7 @@ func TestNewestUnnumberedChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.
 	f.confirmChange("Take out of service", "Unknown")
 	f.failNextRequest("GET", "/v1/changes/")
 	f.confirmChange("Take out of service", `Version \d`)
-	f.WaitForText("Out of service Region")
+	f.WaitForText("Draining Region")
 }
 
 func TestSiteLeavesServiceAgainAfterALostOutcome(t *testing.T) {
@@ -179,7 +179,7 @@ func TestSiteLeavesServiceAgainAfterALostOutcome(t *testing.T) {
 	f.cluster.SetLeader(1)
 	f.confirmChange("Return to service", `Version \d`)
 	f.confirmChange("Take out of service", `Version \d`)
-	f.WaitForText("Out of service Region")
+	f.WaitForText("Draining Region")
 }
 
 func TestDialogClosesWithItsPage(t *testing.T) {

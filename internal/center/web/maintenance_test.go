@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func (f *fixture) saveChange(buttonText, expectedPattern string) {
@@ -18,10 +21,14 @@ func (f *fixture) saveChange(buttonText, expectedPattern string) {
 
 func TestSiteIsTakenOutOfServiceAndEdited(t *testing.T) {
 	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
 	sites, err := f.operator.SelectSites(t.Context(), "", false)
 	require.NoError(t, err)
 	f.signIn(apitest.GatewayID, "/sites/detail?id="+sites.SiteIDs[0], f.cluster.Profile.Token)
 	f.saveChange("Take out of service", "Its share moves to other sites first")
+	f.WaitForText("Do not start work. Its controller has not confirmed a measured rest")
+	f.cluster.ReportSite(0, 400_000, 0)
+	f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Limit = wire.LimitStopped })
 	f.WaitForText("Out of service Region")
 	f.typeField("capacity_kwh", "1.5MWh")
 	f.typeField("power_kw", "150")

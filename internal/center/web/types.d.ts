@@ -55,7 +55,7 @@ interface Site {
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
   reading?: Reading & Equipment & { mode: string; limit: string; level?: ChargeLevel };
-  conditions?: string[]; service: string; regular_reserve_wh: number;
+  conditions?: string[]; service: string; drain_cause?: string; regular_reserve_wh: number;
 }
 
 interface ReserveRaise {

@@ -94,6 +94,7 @@ func (t *transaction) setService(update *ServiceUpdate, evidence *Evidence, resu
 	case update.IsInService:
 		t.Ledger.ReturnToService(index)
 		t.DrainingSites = slices.DeleteFunc(t.DrainingSites, func(site units.SiteIndex) bool { return site == index })
+		t.updateStop(index)
 	case t.Ledger.Rows[index].Service == escrow.InService:
 		refusal = t.startDraining(index, evidence)
 	}
@@ -123,9 +124,34 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 
 // finishDraining takes a site out of service once its share has moved and the active calls have no released energy left
 // there (D5). It reports whether it did.
-func (s *State) finishDraining(site units.SiteIndex) bool {
-	holdsRelease := s.HasVersion5() && s.getMaxSiteRelease(site) > 0
-	return !holdsRelease && s.Ledger.FinishDraining(site)
+func (t *transaction) finishDraining(site units.SiteIndex) bool {
+	holdsRelease := t.HasVersion5() && t.getMaxSiteRelease(site) > 0
+	if holdsRelease || !t.Ledger.FinishDraining(site) {
+		return false
+	}
+	t.updateStop(site)
+	return true
+}
+
+// StopsSitesOutOfService reports whether the envelope of a site that is out of service is a stop (S5).
+func (s *State) StopsSitesOutOfService() bool { return s.hasVersion6() }
+
+// HasStop reports whether the site's newest envelope is a stop.
+func (s *Site) HasStop() bool { return s.StopVersion != lease.Version{} }
+
+// updateStop makes a site's envelope follow its service state. A renewal calls it too, for a site that left service
+// before the cluster was upgraded.
+func (t *transaction) updateStop(index units.SiteIndex) {
+	site := &t.Sites[index]
+	needsStop := t.Ledger.Rows[index].Service == escrow.OutOfService && t.StopsSitesOutOfService()
+	if needsStop == site.HasStop() {
+		return
+	}
+	site.StopVersion = lease.Version{}
+	if needsStop {
+		site.StopVersion = t.Version
+	}
+	t.issueEnvelope(index)
 }
 
 // getRemovedSite returns the ID of the site that the change retires or takes out of service, or "".

@@ -53,6 +53,8 @@ type Site struct {
 	ShareBeforeCalls units.WattHours
 	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.
 	IsIslandLossSaved bool
+	// StopVersion is that of the first of the present run of envelopes that are stops (S5), or else zero.
+	StopVersion lease.Version
 	// InstalledCapacity is that of the newest renewal if it was below the registered one, and otherwise zero.
 	// It and the next two fields are zero before cluster version 4.
 	InstalledCapacity units.WattHours
@@ -184,6 +186,9 @@ func (s *State) GetFloors(index units.SiteIndex) lease.Floors {
 func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lease.Envelope, bool) {
 	site := &s.Sites[index]
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
+	if site.HasStop() {
+		rated = lease.PowerRange{} // See lease.Envelope.IsStop.
+	}
 	timetable := lease.NewTimetable(site.Setpoint, site.Changes, site.AnchorTime.GetOffset())
 	floors := s.GetFloors(index)
 	floors.Raise = site.EnvelopeRaise

@@ -47,16 +47,6 @@ func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Prog
 	}
 }
 
-// GetService returns the service state that operators see. Work on a site starts when it is out of service, so it is
-// draining until its share has moved and it has also dropped its setpoint.
-func (v *View) GetService(site units.SiteIndex) escrow.ServiceState {
-	service, record := v.State.Ledger.Rows[site].Service, &v.Records[site]
-	if service == escrow.OutOfService && record.HasLease(v.Now) && record.Status.Setpoint != 0 {
-		return escrow.Draining
-	}
-	return service
-}
-
 // GetProgress returns the stage of a saved change.
 func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Order != 0 {

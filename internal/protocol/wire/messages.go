@@ -39,6 +39,10 @@ const (
 	LimitDevice
 	LimitUnknownLoad
 	LimitIsland
+	// LimitStopping means that the site is out of service, and commands no power (S5). It becomes LimitStopped while
+	// the battery is at rest by measurement, and the stop would outlast a restart.
+	LimitStopping
+	LimitStopped
 )
 
 // Flags mark the quality of a reading and the condition of its site.
@@ -155,6 +159,9 @@ type Statement struct {
 
 // HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.
 func (s *Status) HasLastingChargeFault() bool { return s.Flags&FlagChargeInvalid != 0 && s.Held == 0 }
+
+// HasStop reports whether the site enforces the stop of a site that is out of service.
+func (s *Status) HasStop() bool { return s.Limit == LimitStopping || s.Limit == LimitStopped }
 
 // Hello is the first message from a site. SiteID must equal the identity in its certificate.
 type Hello struct {

@@ -32,7 +32,9 @@ func (n *node) completeReads(sequence uint64) {
 				n.reads[0].minIndex,
 			)
 		}
-		n.sim.checkProgress(n.control.GetView(n.ReadClocks()))
+		view := n.control.GetView(n.ReadClocks())
+		n.sim.checkProgress(view)
+		n.sim.checkShownService(view)
 	}
 }
 

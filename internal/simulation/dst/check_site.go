@@ -67,6 +67,9 @@ func (h *siteHost) checkFloor() {
 	if state.IsIslanded {
 		h.activeFloorWh = min(h.activeFloorWh, floorWh)
 	}
+	if h.applied.IsStop { // Nothing replaces self-discharge, and checkStop permits no other (S5).
+		h.activeFloorWh = min(h.activeFloorWh, reachedWh)
+	}
 	if state.ChargeWh < h.activeFloorWh-floatErrorWh {
 		reportViolation(
 			"P1",
@@ -84,6 +87,7 @@ func (h *siteHost) checkFloor() {
 // checkBatteryChange runs before next replaces the battery's trajectory.
 func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
+	h.checkStop(next)
 	h.sim.checkReserve()
 	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
 		reportViolation(

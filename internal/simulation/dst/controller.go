@@ -30,6 +30,7 @@ type siteHost struct {
 	batteryEvents []siteconfig.BatteryEvent
 	// spool holds the unconfirmed readings on the site's disk, and spoolBackup an old copy of that disk.
 	spool, spoolBackup []wire.Reading
+	stopMarker         stopMarker
 	// controller is the newest process, which may have stopped.
 	controller *siteProcess
 	boots      map[lease.BootID]*siteProcess
@@ -63,7 +64,9 @@ func (h *siteHost) startController() {
 	c.callSite(func(now controller.Time) {
 		c.logic = controller.New(
 			now,
-			controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord},
+			controller.Config{
+				BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord, StopMarker: &h.stopMarker,
+			},
 		)
 		c.dialer = dialer.New(now.Instant, dialer.Config{
 			SiteID: h.definition.ID, NodeCount: len(s.machines), HasSpare: true, Site: c.logic, Network: c,

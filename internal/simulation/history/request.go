@@ -119,6 +119,8 @@ type Read struct {
 	Commitment    *units.WattHours `json:"commitment_wh,omitempty"`
 	// ActiveCommitment is the part of Commitment that the center shows as no longer pending.
 	ActiveCommitment *units.WattHours `json:"active_commitment_wh,omitempty"`
+	// IsOutOfService is true if the reply showed the site as safe to work on.
+	IsOutOfService bool `json:"out_of_service,omitempty"`
 	// Shown lists the readings in the reply. For ReadFleet they are the oldest inputs of the fleet and of each region.
 	Shown []ShownReading `json:"shown,omitempty"`
 }

@@ -57,6 +57,8 @@ type Apply struct {
 	ImportLimit    units.Watts `json:"import_limit_w,omitempty"`
 	// IsIslandLossSaved is true if the center counts no share for the island that the site has reported.
 	IsIslandLossSaved bool `json:"island_loss_saved,omitempty"`
+	// IsStop is true if the site is out of service. It then runs at no power, whatever its floors.
+	IsStop bool `json:"stop,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
 }

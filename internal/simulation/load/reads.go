@@ -34,7 +34,7 @@ func (o *Operator) RecordSites(sentAt units.Instant, sites []client.Site) {
 }
 
 func describeSite(read *history.Read, site *client.Site) {
-	read.ClientReserve = &site.RegularReserve
+	read.ClientReserve, read.IsOutOfService = &site.RegularReserve, site.Service == client.ServiceOut
 	if site.Reading != nil {
 		read.Shown = append(read.Shown, newShownReading(site.Reading.Timestamp, site.Reading.StalenessMS))
 	}

@@ -154,6 +154,17 @@ var siteMutants = []mutant{
 			{"site/controller/controller.go", "hasFloor: c.mode != wire.ModeHold", "hasFloor: true"},
 		},
 	},
+	{"S5 site recharges while it is out of service", expectViolation("S5: "), []replacement{
+		{"site/controller/controller.go", "isStop: c.hasStop,", "isStop: c.hasStop && c.regulator.rechargePower == 0,"},
+	}},
+	{
+		"S5 site forgets its stop in a restart",
+		detector{"site/controller", "TestNothingStartsAStoppedBattery", "true power is"},
+		[]replacement{{"site/controller/controller.go", "config.StopMarker.WasSet()", "false"}},
+	},
+	{"S5 site is shown out of service without a rest", expectViolation("S5: .* shows as"), []replacement{
+		{"control/round/service.go", `v.GetDrainCause(site) != ""`, "false"},
+	}},
 	{
 		"T1 site discards a dropped reading",
 		expectViolation("T1: "),

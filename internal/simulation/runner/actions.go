@@ -149,6 +149,9 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		s.raiseReserves(ctx, event)
 	case scenario.DrainSites:
 		s.setService(ctx, event, event.scheduledAt, false)
+		for _, index := range event.siteIndexes {
+			s.running.Go(func() { s.recordStop(ctx, s.plan.Sites[index].ID) })
+		}
 		sendInitial = func() { s.setService(ctx, event, clock.Now(), true) }
 	case scenario.RetireSites, scenario.RevokeSites:
 		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
@@ -199,16 +202,34 @@ func (s *scheduler) setService(ctx context.Context, event *firing, scheduledAt u
 	})
 }
 
+// drainTimeout bounds the wait for a site that is draining.
+const drainTimeout = 30 * time.Second
+
+// recordStop records the first read in which a site is no longer draining. The checker holds its battery to that (S5).
+func (s *scheduler) recordStop(ctx context.Context, id string) {
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	_ = waitUntil(ctx, func() error {
+		sentAt := clock.Now()
+		site, err := s.operator.Client.GetSite(ctx, id)
+		if err == nil && site.Service == client.ServiceDraining {
+			return fmt.Errorf("site %s is draining: %s", id, site.DrainCause)
+		} else if err == nil {
+			s.operator.RecordSites(sentAt, []client.Site{site})
+		}
+		return err
+	})
+}
+
 // drainSite takes a site out of service, because a retirement is refused while a met contingency needs its share (E3).
 // It waits for at most drainTimeout. The history then shows the outcome of the retirement.
 func (s *scheduler) drainSite(ctx context.Context, scheduledAt units.Instant, id string) {
-	const drainTimeout = 30 * time.Second
 	s.operator.SetService(ctx, scheduledAt, history.ServiceChange{Site: id})
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	_ = waitUntil(ctx, func() error {
 		site, err := s.operator.Client.GetSite(ctx, id)
-		if err == nil && site.Service == client.ServiceDraining {
+		if err == nil && site.DrainCause == client.DrainHoldsShare {
 			return fmt.Errorf("site %s is draining", id)
 		}
 		return err

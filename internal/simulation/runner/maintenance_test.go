@@ -63,13 +63,14 @@ func TestDeadControllersLeaveServiceAndASiteIsEdited(t *testing.T) {
 	expired, err := api.ListSites(ctx, client.SiteQuery{Lease: client.LeaseExpired})
 	require.NoError(t, err)
 	for _, site := range expired.Sites {
-		f.requireOutput(0, "sites set-service "+site.ID+" out --wait 30s", "State +enforced")
+		f.requireOutput(0, "sites set-service "+site.ID+" out", "State +pending")
+		f.waitForOutput("sites show "+site.ID, "Service +draining: it is out of contact")
 		actual, err := api.GetSite(ctx, site.ID)
 		require.NoError(t, err)
 		require.Equal(t, site.Floor, actual.Floor)
 	}
 	f.requireOutput(0, "reserve set --region south 6% --wait 30s", `Sites lowered +20\nState +enforced`)
-	f.requireOutput(0, "sites list --condition out_of_service", "5 of 5 matching")
+	f.requireOutput(0, "sites list --condition draining", "5 of 5 matching")
 	f.waitUntil(func(t *assert.CollectT) {
 		alarms, err := api.ListAlarms(ctx)
 		require.NoError(t, err)

@@ -67,6 +67,9 @@ func (f *floorTracker) updateFloors(segmentIndex int, current *state, span inter
 	switch {
 	case part.isInjected || part.isFailed:
 		f.activeFloor, reached = min(f.activeFloor, lowest), lowest
+	case current.IsStop && part.power == 0: // Nothing replaces self-discharge (S5).
+		reached = part.getCharge(span.end) - gap
+		f.activeFloor = min(f.activeFloor, reached)
 	case part.power > 0 && part.start < current.start:
 		// A command that preceded the envelope cannot have respected its floors.
 		reached = lowest

@@ -109,6 +109,7 @@ func (s *site) isRaisedEarly(t units.Instant) bool {
 
 // checkMaintenance checks that drains and raises take effect in time, and that raises end.
 func (a *analysis) checkMaintenance() {
+	a.checkShownRests()
 	splits := a.possibleSplits
 	isUndisturbed := func(s *site, window interval) bool {
 		return window.end <= a.run.SettledAt && !s.isDisturbed(window, nil) && !a.disruptions.overlaps(window)
@@ -140,6 +141,36 @@ func (a *analysis) checkMaintenance() {
 			if end := (interval{r.Raise.Until, r.Raise.Until.Add(maintenanceTimeout)}); isUndisturbed(s, end) &&
 				!splits.overlaps(end) {
 				a.checkRaiseEnded(s, end)
+			}
+		}
+	}
+}
+
+// checkShownRests checks that a battery has no power from a read that shows it out of service until a request for its
+// return (S5).
+func (a *analysis) checkShownRests() {
+	for _, r := range a.requests {
+		if r.Read == nil || !r.Read.IsOutOfService {
+			continue
+		}
+		s, rest := a.sitesByID[r.Read.Site], interval{r.repliedAt, endOfTime}
+		for _, change := range s.serviceChanges {
+			isEarlier := change.Outcome == history.Saved && change.repliedAt < r.SentAt
+			if change.Service.IsInService && change.Outcome != history.Refused && !isEarlier {
+				rest.end = min(rest.end, change.SentAt)
+			}
+		}
+		rest = interval{rest.start.Add(s.clockError), rest.end.Add(-s.clockError)}
+		for index := s.battery.findIndex(rest.start); index < len(s.battery); index++ {
+			part := &s.battery[index]
+			at := max(part.start, rest.start)
+			if at >= rest.end {
+				break
+			}
+			if a.countCheck(Maintenance, part.power != 0) {
+				a.addViolation(Maintenance, at, "site %s runs at %d W after a read showed it out of service",
+					s.id, part.power)
+				break
 			}
 		}
 	}

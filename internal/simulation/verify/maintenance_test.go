@@ -18,6 +18,24 @@ func TestMaintenance(t *testing.T) {
 			f.advanceTo(50)
 		}
 	}
+	// A read shows the site as out of service at 13 s, and it charges from 16 s, after a return if isReturned.
+	chargeAfterRead := func(isReturned bool) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			f.advanceTo(12)
+			f.sendRequest(history.Saved, history.Request{Service: &history.ServiceChange{Site: s.id}})
+			f.advanceTo(13)
+			s.readSite(history.Read{IsOutOfService: true})
+			f.advanceTo(15)
+			if isReturned {
+				change := history.ServiceChange{Site: s.id, IsInService: true}
+				f.sendRequest(history.Saved, history.Request{Service: &change})
+			}
+			f.advanceTo(16)
+			deliverPower([]*scriptedSite{s}, -units.Kilowatt)
+			f.advanceTo(17)
+			deliverPower([]*scriptedSite{s}, 0)
+		}
+	}
 	// The raise is to 400 kWh from 12 s to 25 s. The site has reserve from the request until seconds.
 	raiseUntil := func(reserve units.WattHours, seconds float64) func(*scriptedFleet, *scriptedSite) {
 		return func(f *scriptedFleet, s *scriptedSite) {
@@ -47,6 +65,12 @@ func TestMaintenance(t *testing.T) {
 	}
 	runCases(t, []historyCase{
 		{"drained in time", "", drainAt(40)},
+		{
+			"runs while shown out of service",
+			"maintenance: after a read showed it out of service",
+			chargeAfterRead(false),
+		},
+		{"runs after its return", "", chargeAfterRead(true)},
 		{"drained late", "maintenance: still has a share", drainAt(44)},
 		{"charging for a raise that is due", "", chargeForRaise(time.Hour)},
 		{"charging for a raise long before", "tracking: imported", chargeForRaise(18 * time.Hour)},

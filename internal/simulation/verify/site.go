@@ -34,6 +34,7 @@ type state struct {
 	// anchorSequence serves only the text of a violation.
 	anchorSequence                                 uint32
 	Overlapping, HasImportLimit, IsIslandLossSaved bool
+	IsStop                                         bool
 	mode                                           mode
 }
 
@@ -42,7 +43,7 @@ func newLeasedState(t units.Instant, apply *history.Apply) state {
 		start: t, mode: modeLeased, Version: apply.Version, anchorSequence: uint32(apply.AnchorSequence),
 		MakerMinimum: apply.MakerMinimum, ClientReserve: apply.ClientReserve, Share: apply.Share,
 		Overlapping: apply.Overlapping, Setpoint: apply.Setpoint, IsIslandLossSaved: apply.IsIslandLossSaved,
-		HasImportLimit: apply.HasImportLimit, ImportLimit: apply.ImportLimit,
+		HasImportLimit: apply.HasImportLimit, ImportLimit: apply.ImportLimit, IsStop: apply.IsStop,
 	}
 }
 

@@ -33,7 +33,7 @@ type sentReading struct {
 	sentAt units.Instant
 }
 
-// controller applies envelopes (L1, L2, L5). It stores nothing, so every boot starts in wire.ModeHold (S3).
+// controller applies envelopes (L1, L2, L5). It stores no floor, so every boot starts in wire.ModeHold (S3).
 type controller struct {
 	regulator *regulator
 	bootID    lease.BootID
@@ -51,6 +51,10 @@ type controller struct {
 	readingSequence uint64
 	// appliedAt is the time at which envelope was applied.
 	appliedAt units.Instant
+
+	// hasStop is lease.Envelope.IsStop of the newest envelope, which may be that of an earlier boot (S5).
+	hasStop, isStopDurable bool
+	stopMarker             StopMarker
 }
 
 func newController(now Time, config Config) *controller {
@@ -58,6 +62,7 @@ func newController(now Time, config Config) *controller {
 		regulator: newRegulator(config.Battery, config.BootID, now.Instant),
 		bootID:    config.BootID,
 		record:    config.Record,
+		hasStop:   config.StopMarker != nil && config.StopMarker.WasSet(), stopMarker: config.StopMarker,
 	}
 	if config.PreviousReading != nil {
 		c.regulator.resumeMeter(config.PreviousReading, config.Balances, false)
@@ -76,7 +81,7 @@ func (c *controller) getGoal(now units.Instant) goal {
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
-		floors: c.envelope.Floors, appliedAt: c.appliedAt,
+		floors: c.envelope.Floors, appliedAt: c.appliedAt, isStop: c.hasStop,
 	}
 }
 
@@ -88,6 +93,7 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
+	c.isStopDurable = c.stopMarker != nil && c.stopMarker.Save(c.hasStop) && c.hasStop
 }
 
 // recordReport notes the time to which the next Receipt extends the lease.
@@ -143,7 +149,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		c.reportedEnd = max(c.reportedEnd, leaseEnd)
 		c.contactEnd = c.reportedEnd
 	}
-	c.mode, c.envelope, c.appliedAt = wire.ModeLeased, envelope, now.Instant
+	c.mode, c.envelope, c.appliedAt, c.hasStop = wire.ModeLeased, envelope, now.Instant, envelope.IsStop()
 	if envelope.IsIslandLossSaved {
 		c.regulator.island.recordSavedLoss(c.reports[index].sentAt)
 	}
@@ -159,7 +165,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
 		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
 		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
-		IsIslandLossSaved: envelope.IsIslandLossSaved,
+		IsIslandLossSaved: envelope.IsIslandLossSaved, IsStop: c.hasStop,
 	}})
 }
 
@@ -222,7 +228,9 @@ func (c *controller) addAnchor(reading wire.Reading) {
 func (c *controller) getStatus() wire.Status {
 	r, report := c.regulator, c.reports[len(c.reports)-1]
 	now, limit := r.sampledAt.Instant, r.limit
-	if c.timetable.hasLapsed(now) {
+	if c.hasStop {
+		limit = c.getStopLimit()
+	} else if c.timetable.hasLapsed(now) {
 		limit = wire.LimitNoContact
 	}
 	status := wire.Status{

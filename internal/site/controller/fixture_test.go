@@ -134,6 +134,9 @@ type fixture struct {
 	version    lease.Version
 	// driver, if set, is between the site and battery.
 	driver device.Device
+	// inverterAddress is that of the server that driver uses.
+	inverterAddress string
+	stopMarker      memoryStopMarker
 	// isNodeSilent suppresses the Receipt that otherwise follows each timer.
 	isNodeSilent bool
 }
@@ -171,7 +174,10 @@ func (f *fixture) restartSite() {
 	bootID := lease.BootID(f.bootCount * 0x9e3779b97f4a7c15)
 	f.site = New(
 		f.getTime(),
-		Config{BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append},
+		Config{
+			BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append,
+			StopMarker: &f.stopMarker,
+		},
 	)
 	f.connectSite(testClusterID)
 }

@@ -19,6 +19,7 @@ func (r *regulator) sampleDevice(now Time) {
 	isCommandKnown := now.Instant.Sub(r.sampledAt.Instant) <= lease.ReportInterval+samplingDelay &&
 		r.refusedSince == 0 && !r.hasInheritedRecharge && !r.command.IsBackup
 	sample, err := r.device.ReadSample()
+	r.hasSample = err == nil
 	if err != nil {
 		sample = device.Sample{Faults: sample.Faults}
 		if r.isResponsePending() && r.rechargePower > 0 && r.getExpectedPower(now.Instant) < 0 {
@@ -126,7 +127,8 @@ func (r *regulator) limitDeadline(deadline units.Instant) units.Instant {
 	if r.isExtendable { // Once the command has ended, no other starts within the deadband.
 		deadline = min(deadline, r.command.IssuedAt.Add(min(r.command.Timeout/2, settlingInterval)))
 	}
-	isTesting := r.getFaults()&wire.FaultsWithoutPower == wire.FaultTimerUntested && !r.island.isActive()
+	isTesting := r.getFaults()&wire.FaultsWithoutPower == wire.FaultTimerUntested && !r.island.isActive() &&
+		!r.command.IsStop
 	if r.tracker.isSettling || isTesting {
 		deadline = min(deadline, r.sampledAt.Instant.Add(settlingInterval))
 	}

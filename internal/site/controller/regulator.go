@@ -39,6 +39,8 @@ type goal struct {
 	appliedAt units.Instant
 	// isTransition is true if floor is not yet applied. It then limits discharge, but starts no recharge.
 	isTransition bool
+	// isStop overrides every other field: the site is out of service (S5).
+	isStop bool
 	// setpoint and power apply before leaseEnd.
 	setpoint units.Watts
 	power    lease.PowerRange
@@ -97,6 +99,10 @@ type regulator struct {
 	// chargePower, which is negative or zero, and chargeEnd are the same bounds for charging.
 	chargePower units.Watts
 	chargeEnd   units.Instant
+	// hasSample is false if the newest read of the device failed.
+	hasSample bool
+	// restSince is the start of the present rest under a stop, or zero.
+	restSince units.Instant
 
 	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
 	restLevel units.WattHours
@@ -130,7 +136,8 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	r.sampleDevice(now)
 	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not
 	// know.
-	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10
+	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && !target.isStop &&
+		r.power < -r.nameplate.RatedPower*9/10
 	if r.hasInheritedRecharge {
 		// The battery has charged throughout the downtime, so no self-discharge is left to replace.
 		r.holdLevel, r.holdMarginAt = max(r.holdLevel, r.getCharge()), math.MaxInt64
@@ -149,17 +156,21 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.isExtendable = r.command.Power > 0 && command.Timeout <
 			min(r.computeTimeout(now.Instant, command.Power, false), target.getMaxTimeout(now.Instant, false))
 	}
+	r.updateRest(now.Instant, target.isStop)
 }
 
 // planCommand returns the next command, and the power that the device should deliver under it.
 func (r *regulator) planCommand(now units.Instant, target goal) (device.Command, units.Watts) {
+	power, isForced := r.selectPower(now, target)
+	if target.isStop { // It has no MinimumReserve, because a device may charge by itself toward a higher one.
+		return device.Command{IssuedAt: now, Timeout: CommandTimeout, IsStop: true}, 0
+	}
 	command := device.Command{IssuedAt: now, IsBackup: r.island.isActive()}
 	if target.hasFloor {
 		// The device compares this with its own measurement, and in an island it is the only protection (S4).
 		command.MinimumReserve, command.AllowsHigherReserve = target.floor+r.guardBand, target.floor == 0
 	}
 	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
-	power, isForced := r.selectPower(now, target)
 	command.Power = safeRange.Clamp(cmp.Or(r.tracker.computeCommand(now, power), r.selectRecoveryProbe(now, target)))
 	if command.IsBackup {
 		command.Power, target.leaseEnd = safeRange.Max, 0 // Backup needs no lease.
@@ -233,6 +244,10 @@ func (r *regulator) appendBatteryLimits(constraints []constraint, now units.Inst
 
 // selectPower returns the power that the grid should see. isForced is true if recharge overrides the setpoint.
 func (r *regulator) selectPower(now units.Instant, target goal) (power units.Watts, isForced bool) {
+	if target.isStop {
+		r.available, r.limit, r.refillLevel = lease.PowerRange{}, wire.LimitStopping, 0
+		return 0, false
+	}
 	if r.island.isActive() {
 		r.available, r.limit = lease.PowerRange{}, wire.LimitIsland
 		return 0, false
@@ -345,7 +360,8 @@ func (r *regulator) isCommandReusable(next device.Command) bool {
 	isRecent := next.IssuedAt.Sub(r.command.IssuedAt) < lease.ReportInterval
 	hasSameLimit := next.GetEnd() == r.command.GetEnd() ||
 		next.Timeout == r.command.Timeout && next.Timeout >= CommandTimeout
-	return isRecent && hasSameLimit && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
+	return isRecent && hasSameLimit && next.Power == r.command.Power && next.IsStop == r.command.IsStop &&
+		next.MinimumReserve == r.command.MinimumReserve
 }
 
 func (r *regulator) writeCommand(command device.Command, expectedPower units.Watts) {

@@ -26,6 +26,8 @@ type Config struct {
 	BootID  lease.BootID
 	Battery device.Device
 	Spool   Spool
+	// StopMarker may be nil. The site then never reports wire.LimitStopped.
+	StopMarker StopMarker
 	// Record sets the Time and Site of a record, and saves it before it returns.
 	Record func(history.Record)
 	// HasUnreadInput, if set, reports whether data of the session has arrived that the process has yet to read.

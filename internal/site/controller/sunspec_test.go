@@ -28,17 +28,23 @@ func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16
 	stop, err := sunspec.StartServer(address, inverter)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stop()) })
+	f.inverterAddress, f.records = address, nil
+	f.restartDriver(t)
+	f.advanceTime(3 * time.Second) // The driver tests the reversion timer.
+	return f, inverter
+}
+
+// restartDriver restarts the site with a new driver.
+func (f *fixture) restartDriver(t *testing.T) {
 	driver, err := sunspec.Open(
-		siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)},
-		getNow,
+		siteconfig.SunSpec{Address: f.inverterAddress, SoCErrorPercent: new(0.0)},
+		func() units.Instant { return f.now },
 		slog.New(slog.DiscardHandler),
 	)
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
-	f.driver, f.records = driver, nil
+	f.driver = driver
 	f.restartSite()
-	f.advanceTime(3 * time.Second) // The driver tests the reversion timer.
-	return f, inverter
 }
 
 func TestSunSpecKeepsTheFloorAtEachResolution(t *testing.T) {

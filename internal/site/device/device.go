@@ -96,6 +96,8 @@ type Command struct {
 	// IsBackup makes Power the limit up to which an islanded device supplies the building. Such a command moves no
 	// power on the grid, and no other command moves power in an island.
 	IsBackup bool
+	// IsStop accompanies a Power of zero while people may work on the device. A driver then starts no power of its own.
+	IsStop bool
 	// Timeout counts from IssuedAt, on the controller's clock. A driver subtracts the time that has
 	// passed since, and rounds down, so that a paused controller cannot extend a command.
 	IssuedAt units.Instant

@@ -87,6 +87,7 @@ func startRunner(
 
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput = r.hasUnreadInput
+	config.StopMarker = openStopMarker(settings.DataDirectory, r.logger, r.spool.addOperation)
 	if err := r.openDevice(&config); err != nil {
 		r.releaseLocks()
 		return nil, err

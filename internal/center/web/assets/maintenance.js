@@ -53,13 +53,21 @@ async function proposeEdit(fields, site, path, regions) {
   });
 }
 
+/** @type {Record<string, string>} */
+const DRAIN_EXPLANATIONS = {
+  holds_share: "Its share has yet to move.",
+  no_contact: "It is out of contact, so its battery may be running.",
+  old_release: "Its controller or a voter runs an earlier release, so its battery may start.",
+  not_at_rest: "Its controller has not confirmed a measured rest.",
+};
+
 /** @param {Site} site @param {string} path @returns {void} */
 function proposeService(site, path) {
   const isReturning = site.service !== "in_service";
   proposeChange({
     title: isReturning ? `Return ${site.id} to service` : `Take ${site.id} out of service`,
     method: "PUT", path: `${path}/service`, body: { in_service: isReturning },
-    details: [!isReturning && "Its share moves to other sites first. It keeps its floors and then follows no order.",
+    details: [!isReturning && "Its share moves to other sites first. Its battery then stops, and gives no backup.",
       !isReturning && "Start work on it only when it has changed from Draining to Out of service."],
   });
 }
@@ -81,7 +89,9 @@ export function createMaintenanceCard(site, path, fleet) {
     element: createCard("Maintenance", service, form),
     render() {
       const label = site.value?.service === "in_service" ? "Take out of service" : "Return to service";
-      updateChildren(service, createButton(label, () => site.value && proposeService(site.value, path)));
+      const cause = site.value?.drain_cause;
+      updateChildren(service, createButton(label, () => site.value && proposeService(site.value, path)),
+        cause && createHtml("p", {}, `Do not start work. ${DRAIN_EXPLANATIONS[cause]}`));
     },
   };
 }

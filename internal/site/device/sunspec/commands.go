@@ -49,6 +49,9 @@ func (d *Driver) applySetpoint(command device.Command) error {
 	d.updateMeterRole()
 	d.detectConflict(d.blocks[modelControls], d.controls, points...)
 	switch {
+	case command.IsStop:
+		d.timerTest.startedAt = 0
+		return d.writeControls(0, d.selectIdleTimeout())
 	case d.timerTest.fault != 0 && command.Power != 0:
 		return fmt.Errorf("power is %d W, expected 0 until the reversion timer has passed its test", command.Power)
 	case d.timerTest.fault != 0:

@@ -43,6 +43,8 @@ const LIMIT_EXPLANATIONS = {
   device: "The inverter's settings or a fault limit the power",
   unknown_load: "Without its meter the site cannot hold a limit",
   island: "No setpoint without the grid",
+  stopping: "Commands no power, but has not confirmed a rest",
+  stopped: "Held at rest until it returns to service",
 };
 
 /** @param {Site} site @param {import("../readings.js").Source} source @returns {HTMLElement[]} */
