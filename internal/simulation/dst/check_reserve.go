@@ -47,15 +47,15 @@ func (h *siteHost) getExportLimit() lease.MeterLimit {
 	return h.sim.reserve.economics.GetTerms(h.index).Export
 }
 
-// computeDeliverable returns the energy that reaches the grid from storedWh within the contract's call duration (E8).
+// computeDeliverable returns the energy that reaches the grid from storedWh within callDuration (E8).
 // The building's load is not certain, so it adds nothing to an export limit.
-func (h *siteHost) computeDeliverable(storedWh float64) float64 {
+func (h *siteHost) computeDeliverable(storedWh float64, callDuration time.Duration) float64 {
 	power := h.definition.RatedPower
 	if limit := h.getExportLimit(); limit.IsSet {
 		power = min(power, limit.Power)
 	}
 	return min(storedWh*h.sim.reserve.economics.GetTerms(h.index).Efficiency,
-		float64(power)*fleet.DefaultCallDuration.Hours())
+		float64(power)*callDuration.Hours())
 }
 
 // computeHeldShare returns the part of the protected energy that is not promised to the client (P6).
@@ -94,7 +94,7 @@ func (s *simulation) checkReserve() {
 				confirmed,
 			)
 		}
-		totalWh += h.computeDeliverable(heldWh)
+		totalWh += h.computeDeliverable(heldWh, fleet.DefaultCallDuration)
 		isAnyLossUnreported = isAnyLossUnreported || h.isLossUnreported && !h.isRetired
 	}
 	if !isAnyLossUnreported && ledger.Confirmed >= ledger.ActiveCommitment {

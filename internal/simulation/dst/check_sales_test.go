@@ -2,11 +2,15 @@ package dst
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func TestReturnToServiceIsADisruptionOnlyUnderARaise(t *testing.T) {
@@ -31,4 +35,40 @@ func TestReturnToServiceIsADisruptionOnlyUnderARaise(t *testing.T) {
 		observer := saleObserver{sim: &simulation{requests: []*request{raise, service}}, firstFaultAt: tracking.Never}
 		assert.Equal(t, test.isDisruption, observer.hasDisruption(tracking.Interval{Start: 2, End: 4}), name)
 	}
+}
+
+// A raise forces sites 0 and 1 to charge at 1 MW each, and site 2 offsets 300 kW. The schedules sum to -1,090 kW.
+// Settlement, the alarm and the check give the whole error to the sale of site 0, and none to that of the fleet.
+func TestCheckGivesTheRechargeOfARegionToTheSaleThatIsSettledShort(t *testing.T) {
+	configure := func(h *siteHost, battery *siteconfig.Battery) {
+		if h.definition.ID == "site-2" {
+			battery.InitialCharge, h.definition.RatedPower = 950*units.KilowattHour, 300*units.Kilowatt
+		}
+	}
+	var sales []tracking.SaleOutcome
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder, r := s.startTracking(), startSaleRun(s, 3, configure)
+		observer, now := s.startSaleObserver(), r.getTime()
+		start := now.Add(10 * time.Second)
+		newInterval := func(power units.Watts) fleet.ScheduleInterval {
+			return fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: power}
+		}
+		r.submitSale(t, "purchase", "", newInterval(-1200*units.Kilowatt))
+		r.submitSale(t, "fleet sale", "", newInterval(100*units.Kilowatt))
+		r.submitSale(t, "regional sale", "site-0", newInterval(10*units.Kilowatt))
+		r.readMeters(start.Add(5 * time.Second))
+		r.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+			Reserve: fleet.Amount{Percent: 75}, ReadyBy: now, Until: start.Add(20 * time.Second),
+		}})
+		r.readMeters(start.Add(65 * time.Second))
+		tracked, result := recorder.checkTracking()
+		sales = result.Sales
+		settledWh, _ := observer.settleSales(recorder, tracked)
+		require.InEpsilon(t, sales[1].NetWh, settledWh[2], 0.01, "settled energy of the fleet's sale")
+		require.Negative(t, settledWh[3], "settled energy of the regional sale")
+		require.Equal(t, map[fleet.ScheduleID]bool{3: true}, observer.isNamed)
+	})
+	require.NoError(t, err)
+	require.NoError(t, sales[1].CheckDelivery(true, false), "the fleet's sale")
+	require.ErrorContains(t, sales[2].CheckDelivery(true, false), "no alarm named schedule 3")
 }

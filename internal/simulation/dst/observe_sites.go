@@ -88,7 +88,22 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	}
 	// What one command can still discharge does not count (E1).
 	outstandingWh := float64(o.definition.RatedPower.For(commandTimeout)) / minEfficiency
-	return o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh))
+	storedWh := o.computeHeadroom(battery, 0) - outstandingWh
+	if saved, isDeferred := o.getDeferredFloors(); isDeferred && saved.Accounting == lease.Stacked {
+		storedWh = min(storedWh, float64(o.definition.Capacity-saved.Base())) // No share can take more.
+	}
+	contract := &o.center.newestVoter.control.State.Standby
+	return o.computeDeliverable(max(0, storedWh), max(contract.ActiveCallDuration, contract.GetCallDuration()))
+}
+
+// getDeferredFloors returns the site's saved floors, and whether a call keeps a part of them out of its envelopes.
+func (o *siteObserver) getDeferredFloors() (saved lease.Floors, isDeferred bool) {
+	if !o.isRegistered() {
+		return saved, false
+	}
+	ledger := &o.sim.reserve.published
+	row := &ledger.Rows[o.index]
+	return row.GetFloors(ledger.Policy.Accounting), row.Deferral.IsActive
 }
 
 // ignoreDrift keeps the limits of the previous sample while they are right within the resolution. Self-discharge would

@@ -20,6 +20,9 @@ type SiteState struct {
 	Range PowerRange
 	// DeliverableWh is the energy that it can give to the grid above those floors, and FreeCapacityWh what it can take.
 	DeliverableWh, FreeCapacityWh float64
+	// CallOnlyPower is the part of Range.High that only a call may use, while the site's change to stacked is deferred.
+	// DeliverableWh then leaves out the charge that only a call may spend.
+	CallOnlyPower units.Watts
 	// Setpoint is that of the site's newest envelope.
 	Setpoint units.Watts
 	IsLeased bool
@@ -51,6 +54,8 @@ type limits struct {
 	permitted PowerRange
 	// reachable also holds the silent sites.
 	reachable PowerRange
+	// tradable is reachable without the unused power that only a call may use.
+	tradable PowerRange
 	// correctable holds every silent site at its power, so only the sites in contact can change it.
 	correctable PowerRange
 	// These bound the errors that silent sites, hidden stops and steps in doubt add to the reachable power.
@@ -64,14 +69,15 @@ type limits struct {
 	silentSince units.Instant
 }
 
-func (l *limits) listBounds() [4]*PowerRange {
-	return [...]*PowerRange{&l.feasible, &l.permitted, &l.reachable, &l.correctable}
+func (l *limits) listBounds() [5]*PowerRange {
+	return [...]*PowerRange{&l.feasible, &l.permitted, &l.reachable, &l.tradable, &l.correctable}
 }
 
 func (l *limits) add(other limits) {
 	l.feasible = l.feasible.add(other.feasible)
 	l.permitted = l.permitted.add(other.permitted)
 	l.reachable = l.reachable.add(other.reachable)
+	l.tradable = l.tradable.add(other.tradable)
 	l.correctable = l.correctable.add(other.correctable)
 	l.silentError = l.silentError.add(other.silentError)
 	l.stopError = l.stopError.add(other.stopError)
@@ -153,7 +159,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		if possible.mayBeIdle || len(possible.powers) > 1 {
 			target = Target{Power: region.getPower(t)}
 		}
-		regional := f.computeLimits(region, t, age)
+		regional := f.computeRegionalLimits(region, limitsQuery{t, age}, possible.getHull())
 		for index, bound := range regional.listBounds() {
 			sum := withoutAddition.listBounds()[index]
 			*sum = sum.add(newPoint(bound.clamp(target.Power)))
@@ -162,7 +168,11 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
-	others := f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions)
+	sums := f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions)
+	others := sums.active
+	if scope.FindTarget(t).Kind == Ending {
+		others = sums.ending
+	}
 	if len(heldRegions) > 0 {
 		// The regions together carry the addition once, and more only as far as a call would otherwise lack its power.
 		call := f.getRequested(t)[fleetIndex][Call]
@@ -176,6 +186,20 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 	}
 	total.add(others)
 	return total
+}
+
+// computeRegionalLimits returns the limits of a region whose sites may know any target in possible. If its target has
+// ended, they may rest or still follow one of those.
+func (f *Fleet) computeRegionalLimits(region *Scope, query limitsQuery, possible PowerRange) limits {
+	sums := f.sumSiteLimits(region, query, nil)
+	if region.FindTarget(query.time).Kind != Ending {
+		return sums.active
+	}
+	followed := possible.clamp(region.getPower(query.time))
+	for index, bound := range sums.ending.listBounds() {
+		*bound = bound.include(sums.active.listBounds()[index].clamp(followed))
+	}
+	return sums.ending
 }
 
 // leaseDuration is the longest time for which a silent site follows its timetable.
@@ -205,7 +229,10 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 		}
 	}
 	if state.SilentSince == 0 {
-		l.hasContact = l.feasible != actual
+		l.hasContact, l.tradable = l.feasible != actual, l.reachable
+		if state.CallOnlyPower > 0 {
+			l.tradable.High = l.reachable.clamp(max(state.Range.High-state.CallOnlyPower, state.Power))
+		}
 		return l
 	}
 
@@ -213,7 +240,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	before := s.GetState(state.SilentSince - 1)
 	assigned := newPoint(before.Power)
 	l.correctable = actual
-	isNew := age.requestedAt > state.SilentSince.Add(-f.ResponseTime)
+	// A returning site gets its lease one round before its setpoints, so every target is new to it until then.
+	informedAt := state.SilentSince.Add(-f.ResponseTime)
+	isNew := age.requestedAt > informedAt || state.IsLeased && !s.GetState(informedAt).IsLeased
 	isInTimetable := age.scheduledAt > state.SilentSince.Add(-transitionTime)
 	if isInTimetable {
 		assigned = before.Range.include(before.Power)
@@ -260,6 +289,7 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	if state.UnobservedError != (PowerRange{}) {
 		l.reachable, l.stopError = actual, state.UnobservedError
 	}
+	l.tradable = l.reachable
 	return l
 }
 

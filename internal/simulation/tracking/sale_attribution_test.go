@@ -21,3 +21,24 @@ func TestDisplacedRegionalChargeIsNoShortfallOfAFleetSale(t *testing.T) {
 		require.Equal(t, isShort, sale.MissingWh > 0, "southPower %d W", southPower)
 	}
 }
+
+// The fleet's sales charge 1,000 W together, and the north sells 100 W. The north may carry that charge, but only as far
+// as the south leaves it. A charge that the north does not explain is a shortfall of the fleet's sale.
+func TestRegionCarriesTheFleetsChargeOnlyAsFarAsTheFleetLacksIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		northPower, southPower      units.Watts
+		isFleetShort, isRegionShort bool
+	}{
+		"the north carries what the fleet lacks": {-400, -500, false, false},
+		"the north charges beyond that":          {-700, -500, false, true},
+		"the south charges too much":             {100, -1300, true, false},
+		"both charge too much":                   {-100, -1300, true, true},
+	} {
+		claims := []Claim{
+			newClaim("north", Sale, 100, 1, 11), newClaim("", Sale, 500, 1, 11), newClaim("", Sale, -1500, 1, 11),
+		}
+		sales := newRegionalFleet(claims, c.northPower, c.southPower).Evaluate().Sales
+		require.Equal(t, c.isRegionShort, sales[0].IsShort(), "%s: the north's sale", name)
+		require.Equal(t, c.isFleetShort, sales[1].IsShort(), "%s: the fleet's sale", name)
+	}
+}

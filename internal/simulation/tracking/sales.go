@@ -99,10 +99,18 @@ func (f *Fleet) addSaleSample(
 		outcome.OverrunWh += soldWh
 	}
 	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
-	if s == nil || !s.isOff || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
+	if s == nil || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
 	}
-	shortfall := s.getShortfall()
+	shortfall, excess := s.getShortfall(), f.computeCarriedExcess(scope, spans, t)
+	switch {
+	case scope.index == fleetIndex && s.isOff:
+		shortfall += excess
+	case excess != 0:
+		s, shortfall = findSpan(spans[fleetIndex], t), -excess
+	case !s.isOff:
+		return false
+	}
 	hasOverrun := slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool { return t >= call.End.Start })
 	for index := fleetIndex + 1; scope.index == fleetIndex && index < len(spans); index++ {
 		// A region that is off its target carries none of the fleet's power, which the regions share only once.
@@ -131,6 +139,38 @@ func (f *Fleet) addSaleSample(
 		}
 	}
 	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
+}
+
+// computeCarriedExcess returns the part of the fleet's error at t that the regions within scope deliver beyond their own
+// trades, although they are within the ranges of their targets. As in settlement, the fleet's claims get such power only
+// as far as they lack it, and the rest is those regions' error. An order or a call of the fleet takes that rest instead.
+func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Instant) units.Watts {
+	fleet := findSpan(spans[fleetIndex], t)
+	if fleet == nil || !fleet.isOff || t.Sub(fleet.period.Start) < f.ResponseTime ||
+		!f.getRequested(t)[fleetIndex][Order].mayBeIdle || len(f.listOpenCalls(t)) > 0 {
+		return 0
+	}
+	var carried, carriedInScope units.Watts
+	excess := -fleet.getShortfall()
+	direction := excess
+	for _, region := range f.Scopes[fleetIndex+1:] {
+		s := findSpan(spans[region.index], t)
+		if s == nil || s.period.target.Kind != Active {
+			continue
+		}
+		if surplus := s.power - s.period.target.Power; s.getShortfall() != 0 {
+			excess -= units.LimitAmount(surplus, excess)
+		} else if units.LimitAmount(surplus, direction) != 0 {
+			carried += surplus
+			if scope.includes(region.Region) {
+				carriedInScope += surplus
+			}
+		}
+	}
+	if carriedInScope == 0 {
+		return 0
+	}
+	return units.Watts(float64(units.LimitAmount(excess, carried)) * float64(carriedInScope) / float64(carried))
 }
 
 // sumSales returns the summed power of the scope's own sales at t that have the sign of power.

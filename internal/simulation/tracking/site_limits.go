@@ -38,7 +38,7 @@ func (f *Fleet) addSiteLimits(sum *summedLimits, site Site, query limitsQuery) {
 	sum.active.add(l)
 	// Without a target, no site offsets the power that another cannot stop.
 	l.permitted, l.reachable = newPoint(l.permitted.clamp(0)), newPoint(l.reachable.clamp(0))
-	l.correctable = newPoint(l.correctable.clamp(0))
+	l.tradable, l.correctable = l.reachable, newPoint(l.correctable.clamp(0))
 	sum.ending.add(l)
 }
 
@@ -48,17 +48,13 @@ func (s *summedLimits) add(other *summedLimits) {
 }
 
 // sumSiteLimits sums the limits of the scope's sites outside excludedRegions.
-func (f *Fleet) sumSiteLimits(scope *Scope, query limitsQuery, excludedRegions map[string]bool) limits {
-	var total summedLimits
+func (f *Fleet) sumSiteLimits(scope *Scope, query limitsQuery, excludedRegions map[string]bool) (total summedLimits) {
 	for index, part := range f.Scopes {
 		if scope.includes(part.Region) && !excludedRegions[part.Region] {
 			total.add(new(f.listSiteLimits()[index].GetSum(query)))
 		}
 	}
-	if scope.FindTarget(query.time).Kind == Ending {
-		return total.ending
-	}
-	return total.active
+	return total
 }
 
 func (f *Fleet) prepareLimits(scope *Scope, queries []limitsQuery) {

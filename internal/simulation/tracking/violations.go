@@ -123,7 +123,7 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 			return HigherClaim
 		}
 	}
-	if f.isNeededByFleet(scope, s) {
+	if f.isNeededByFleet(scope, s) || f.lacksTradablePower(scope, s, target, l) {
 		return HigherClaim
 	}
 	// A call that runs on also goes on suspending a region's charging, so that region does not offset its recharges.
@@ -132,6 +132,17 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 		return CallBehind
 	}
 	return ""
+}
+
+// lacksTradablePower reports whether the trades beside a call lack only power that no trade may use (D1).
+func (f *Fleet) lacksTradablePower(scope *Scope, s *span, target PowerRange, l limits) bool {
+	if l.tradable == l.reachable {
+		return false
+	}
+	if scope.index == fleetIndex {
+		l.tradable = l.tradable.include(l.reachable.clamp(f.getRequested(s.Start)[fleetIndex][Call].getHull().High))
+	}
+	return s.isBetween(scope, target, l.tradable, l.sumErrors())
 }
 
 func (l *limits) sumErrors() PowerRange { return l.silentError.add(l.stopError).add(l.doubt) }

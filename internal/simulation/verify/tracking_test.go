@@ -1,14 +1,13 @@
 package verify
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
@@ -149,21 +148,34 @@ func TestReportListsExcusedIntervals(t *testing.T) {
 	assert.InDelta(t, 10.3, report.Windows[0].Tracking.LongestOffTargetS, 1e-9)
 }
 
-// After fleet.MaxCommitmentWait, a raised commitment may charge against an order (D1). The check knows no such time.
-func TestKnownIssueCheckRejectsTheChargingOfAnOverdueCommitment(t *testing.T) {
-	report := checkScript(t, scriptHeldOrder(func(f *scriptedFleet) {
-		raisedAt := f.now.Add(-fleet.MaxCommitmentWait - time.Minute)
-		f.records = append(f.records, history.Record{Time: raisedAt, Request: &history.Request{
-			ScheduledAt: raisedAt, SentAt: raisedAt, Outcome: history.Saved, Version: history.Version{1, 1},
-			Commitment: new(42_000 * kWh),
-		}})
-		f.setShares(f.sites, 700*kWh)
-		f.holdPower(12, -5*megawatt, -10*megawatt)
-		f.sendRequest(history.Saved, history.Request{Commitment: new(f.run.Commitment)})
-		deliverPower(f.sites, 0)
-		f.setShares(f.sites, initialShare)
-	}))
-	expectedfailure.Run(t, "charged for a pending commitment", func(t require.TestingT) {
-		require.Empty(t, report.Violations)
+// A raised commitment may charge against an order once it has been pending for fleet.MaxCommitmentWait (D1).
+func TestTrackingWithAnOverdueCommitment(t *testing.T) {
+	const overdue, violation = fleet.MaxCommitmentWait + time.Minute, "tracking: charged for a pending"
+	const uncovered = 42_000 * kWh
+	// Each raise is saved at its age, and the fleet charges for 7 s.
+	chargeAfterRaises := func(ages []time.Duration, commitments ...units.WattHours) func(*scriptedFleet, *scriptedSite) {
+		return scriptHeldOrder(func(f *scriptedFleet) {
+			for index, age := range ages {
+				raisedAt := f.now.Add(-age)
+				f.records = append(f.records, history.Record{Time: raisedAt, Request: &history.Request{
+					ScheduledAt: raisedAt, SentAt: raisedAt, Outcome: history.Saved,
+					Version: history.Version{1, uint64(1 + index)}, Commitment: new(cmp.Or(commitments[index], f.run.Commitment)),
+				}})
+			}
+			f.setShares(f.sites, 700*kWh)
+			f.holdPower(12, -5*megawatt, -10*megawatt)
+			f.sendRequest(history.Saved, history.Request{Commitment: new(f.run.Commitment)})
+			deliverPower(f.sites, 0)
+			f.setShares(f.sites, initialShare)
+		})
+	}
+	runCases(t, []historyCase{
+		{"overdue", "", chargeAfterRaises([]time.Duration{overdue}, uncovered)},
+		{"overdue in 5 s", violation, chargeAfterRaises([]time.Duration{fleet.MaxCommitmentWait - 5*time.Second}, uncovered)},
+		{
+			"withdrawn and raised again", violation,
+			chargeAfterRaises([]time.Duration{overdue, 2 * time.Hour, time.Hour}, uncovered, 0, uncovered),
+		},
+		{"after an earlier raise that is covered", violation, chargeAfterRaises([]time.Duration{overdue, time.Hour}, 0, uncovered)},
 	})
 }
