@@ -19,29 +19,6 @@ func (r *marketRun) submitSale(t *testing.T, reference, region string, interval 
 	require.Nil(t, r.submitSchedule(fleet.ScheduleRequest{Reference: reference, Region: region, Intervals: intervals}))
 }
 
-// The release of the raise reaches the recharging site about 0.1 s after the other site has stopped offsetting it.
-func TestKnownIssueReleaseThatReachesARechargingSiteLateMakesABriefSaleShort(t *testing.T) {
-	configure := func(h *siteHost, _ *siteconfig.Battery) {
-		if h.definition.ID == "site-1" {
-			h.definition.RatedPower, h.latency = 2*units.Megawatt, 5*time.Millisecond
-		}
-	}
-	var fraction float64
-	runSaleScript(t, 2, configure, func(r *marketRun) {
-		start := r.getTime().Add(10 * time.Second)
-		sale := fleet.ScheduleInterval{Start: start, End: start.Add(8 * time.Second), Power: 500 * units.Kilowatt}
-		r.raiseFirstSite(start.Add(4 * time.Second))
-		r.runFor(2 * time.Second)
-		r.submitSale(t, "sale", "", sale)
-		sale.Start, sale.End = sale.Start.Add(time.Second), sale.End.Add(-time.Second)
-		fraction, _ = r.measureSale(sale)
-	})
-	require.Greater(t, fraction, 0.95)
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.Greater(t, fraction, 0.99, "delivered fraction")
-	})
-}
-
 // The forecast lets the recharge of site 0 last for 10 s after its raise, into the sale. So site 1 withholds the energy
 // to offset that from the order, although the release ends the recharge before the sale.
 func TestKnownIssueOrderYieldsToARechargeThatEndsBeforeTheSale(t *testing.T) {

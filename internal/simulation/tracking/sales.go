@@ -23,6 +23,8 @@ type SaleOutcome struct {
 	OverrunWh float64
 	// DisplacedWh is what an order of its scope or a call replaced, and MissingWh what is lacking of the rest.
 	DisplacedWh, MissingWh float64
+	// TimingWh is the part of MissingWh that steps of power explain, whose times are uncertain by half a round trip.
+	TimingWh float64
 	// EvidentTime is the time for which the center could see that the sale was displaced or short.
 	EvidentTime time.Duration
 	// HasHigherClaim is true if a call came after the sale, or a trade that it could rely on was displaced or
@@ -31,7 +33,7 @@ type SaleOutcome struct {
 }
 
 // IsShort reports whether the sale lacks more than the tolerance, besides what was displaced.
-func (o *SaleOutcome) IsShort() bool { return o.MissingWh > targetTolerance*o.SoldWh }
+func (o *SaleOutcome) IsShort() bool { return o.MissingWh > targetTolerance*o.SoldWh+o.TimingWh }
 
 // NeedsAlarm reports whether the center saw for over MaxOffTarget that the sale would not be delivered.
 func (o *SaleOutcome) NeedsAlarm() bool {
@@ -134,11 +136,26 @@ func (f *Fleet) addSaleSample(
 	}
 	if fraction := min(float64(shortfall)/float64(sold), 1); fraction > 0 {
 		outcome.MissingWh += fraction * soldWh
+		outcome.TimingWh += min(fraction, float64(f.measureNearStep(scope, s.period, t))/float64(sold.Abs())) * soldWh
 		if s.isEvident() && !f.LacksQuorum(t) {
 			outcome.EvidentTime += window.getDuration()
 		}
 	}
 	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
+}
+
+// measureNearStep returns the size of the steps within half a round trip of t that sites must time alike: the end of p,
+// and the start or end of a recharge. No one can measure a one-way delay, so each site may be off by that time.
+func (f *Fleet) measureNearStep(scope *Scope, p *period, t units.Instant) units.Watts {
+	before, after := t.Add(-f.RoundTrip/2), t.Add(f.RoundTrip/2)
+	getRecharge := func(at units.Instant) units.Watts {
+		return f.sumSiteLimits(scope, limitsQuery{time: at}, nil).active.recharge
+	}
+	step := (getRecharge(after) - getRecharge(before)).Abs()
+	if after > p.End {
+		step += (scope.getPower(p.End.Add(f.RoundTrip/2)) - p.target.Power).Abs()
+	}
+	return step
 }
 
 // computeCarriedExcess returns the part of the fleet's error at t that the regions within scope deliver beyond their own
