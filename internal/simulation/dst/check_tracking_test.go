@@ -106,8 +106,12 @@ func TestReturningSiteNeedsATimetableOnlyAfterItsFirstSetpoints(t *testing.T) {
 		return func(r *deliveryRun) {
 			r.cutAffectedSites(time.Minute, time.Minute)
 			r.runFor(50 * time.Second)
-			r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 2500 * units.Kilowatt, Duration: time.Minute}})
-			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: 20 * time.Second}})
+			r.submitChange(
+				fleet.Change{PlaceCall: &fleet.CallRequest{Power: 2500 * units.Kilowatt, Duration: time.Minute}},
+			)
+			r.submitChange(
+				fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: 20 * time.Second}},
+			)
 			for deadline := r.now.Add(18 * time.Second); !r.affected[0].isLeased && r.now < deadline; {
 				r.runFor(time.Millisecond)
 			}
@@ -130,7 +134,9 @@ func TestCallCountsASilentSiteAtZeroOnlyIfItWouldDependOnIt(t *testing.T) {
 			r.scheduleAfter(nil, 5*time.Second, r.cutBothWays)
 			r.scheduleAfter(nil, orderDuration, func() { r.setOrder(0) })
 			r.runFor(callDelay)
-			r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 300 * units.Kilowatt, Duration: time.Minute}})
+			r.submitChange(
+				fleet.Change{PlaceCall: &fleet.CallRequest{Power: 300 * units.Kilowatt, Duration: time.Minute}},
+			)
 			r.runFor(30 * time.Second)
 		}
 	}

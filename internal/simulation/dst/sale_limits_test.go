@@ -48,7 +48,13 @@ func TestLateReleaseCostsASaleAtMostTheRechargeForHalfARoundTrip(t *testing.T) {
 			sale.Start, sale.End = sale.Start.Add(time.Second), sale.End.Add(-time.Second)
 			fraction, _ := r.measureSale(sale)
 			missingWh := (1 - fraction) * float64(sale.GetEnergy())
-			require.LessOrEqual(t, missingWh, float64(units.Megawatt)*(2*latency).Hours(), "at a latency of %v", latency)
+			require.LessOrEqual(
+				t,
+				missingWh,
+				float64(units.Megawatt)*(2*latency).Hours(),
+				"at a latency of %v",
+				latency,
+			)
 			require.Less(t, fraction, 1.01, "at a latency of %v", latency)
 		})
 	}
@@ -70,7 +76,14 @@ func TestSaleLacksOnlyTheFallOfALoadBeyondItsMargin(t *testing.T) {
 			sale := r.sellUpTo(units.Megawatt, time.Minute)
 			require.LessOrEqual(t, sale.Power, forecast*90/100)
 			fraction, alarmTime := r.measureSale(sale)
-			require.InDelta(t, min(float64(load)/float64(sale.Power), 1), fraction, 0.01, "at %d%% of the load", percent)
+			require.InDelta(
+				t,
+				min(float64(load)/float64(sale.Power), 1),
+				fraction,
+				0.01,
+				"at %d%% of the load",
+				percent,
+			)
 			expectedAlarmTime := saleDuration
 			if percent > 90 {
 				expectedAlarmTime = 0

@@ -104,12 +104,12 @@ func (f *Fleet) addSaleSample(
 	if s == nil || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
 	}
-	shortfall, excess := s.getShortfall(), f.computeCarriedExcess(scope, spans, t)
+	shortfall, excess, offScope := s.getShortfall(), f.computeCarriedExcess(scope, spans, t), scope
 	switch {
 	case scope.index == fleetIndex && s.isOff:
 		shortfall += excess
 	case excess != 0:
-		s, shortfall = findSpan(spans[fleetIndex], t), -excess
+		offScope, s, shortfall = f.Scopes[fleetIndex], findSpan(spans[fleetIndex], t), -excess
 	case !s.isOff:
 		return false
 	}
@@ -136,7 +136,8 @@ func (f *Fleet) addSaleSample(
 	}
 	if fraction := min(float64(shortfall)/float64(sold), 1); fraction > 0 {
 		outcome.MissingWh += fraction * soldWh
-		outcome.TimingWh += min(fraction, float64(f.measureNearStep(scope, s.period, t))/float64(sold.Abs())) * soldWh
+		step := f.measureNearStep(offScope, s.period, t)
+		outcome.TimingWh += min(fraction, float64(step)/float64(sold.Abs())) * soldWh
 		if s.isEvident() && !f.LacksQuorum(t) {
 			outcome.EvidentTime += window.getDuration()
 		}
@@ -161,9 +162,10 @@ func (f *Fleet) measureNearStep(scope *Scope, p *period, t units.Instant) units.
 // computeCarriedExcess returns the part of the fleet's error at t that the regions within scope deliver beyond their own
 // trades, although they are within the ranges of their targets. As in settlement, the fleet's claims get such power only
 // as far as they lack it, and the rest is those regions' error. An order or a call of the fleet takes that rest instead.
+// Settlement divides energies, so an error within ResponseTime, of sites that move their power, reaches no region.
 func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Instant) units.Watts {
-	fleet := findSpan(spans[fleetIndex], t)
-	if fleet == nil || !fleet.isOff || t.Sub(fleet.period.Start) < f.ResponseTime ||
+	fleet, earlier := findSpan(spans[fleetIndex], t), findSpan(spans[fleetIndex], t.Add(-f.ResponseTime))
+	if fleet == nil || earlier == nil || !fleet.isOff || !earlier.isOff || earlier.period != fleet.period ||
 		!f.getRequested(t)[fleetIndex][Order].mayBeIdle || len(f.listOpenCalls(t)) > 0 {
 		return 0
 	}

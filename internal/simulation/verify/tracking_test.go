@@ -158,8 +158,14 @@ func TestTrackingWithAnOverdueCommitment(t *testing.T) {
 			for index, age := range ages {
 				raisedAt := f.now.Add(-age)
 				f.records = append(f.records, history.Record{Time: raisedAt, Request: &history.Request{
-					ScheduledAt: raisedAt, SentAt: raisedAt, Outcome: history.Saved,
-					Version: history.Version{1, uint64(1 + index)}, Commitment: new(cmp.Or(commitments[index], f.run.Commitment)),
+					ScheduledAt: raisedAt,
+					SentAt:      raisedAt,
+					Outcome:     history.Saved,
+					Version: history.Version{
+						1,
+						uint64(1 + index),
+					},
+					Commitment: new(cmp.Or(commitments[index], f.run.Commitment)),
 				}})
 			}
 			f.setShares(f.sites, 700*kWh)
@@ -171,11 +177,19 @@ func TestTrackingWithAnOverdueCommitment(t *testing.T) {
 	}
 	runCases(t, []historyCase{
 		{"overdue", "", chargeAfterRaises([]time.Duration{overdue}, uncovered)},
-		{"overdue in 5 s", violation, chargeAfterRaises([]time.Duration{fleet.MaxCommitmentWait - 5*time.Second}, uncovered)},
+		{
+			"overdue in 5 s",
+			violation,
+			chargeAfterRaises([]time.Duration{fleet.MaxCommitmentWait - 5*time.Second}, uncovered),
+		},
 		{
 			"withdrawn and raised again", violation,
 			chargeAfterRaises([]time.Duration{overdue, 2 * time.Hour, time.Hour}, uncovered, 0, uncovered),
 		},
-		{"after an earlier raise that is covered", violation, chargeAfterRaises([]time.Duration{overdue, time.Hour}, 0, uncovered)},
+		{
+			"after an earlier raise that is covered",
+			violation,
+			chargeAfterRaises([]time.Duration{overdue, time.Hour}, 0, uncovered),
+		},
 	})
 }
