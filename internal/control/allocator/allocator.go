@@ -39,6 +39,8 @@ type Site struct {
 	Claimed units.WattHours
 	// Sold is the part of Claimed that schedules and calls need. Moving a share may take the rest (D1).
 	Sold units.WattHours
+	// Ordered is the part of Claimed that is energy for an order of the fleet, which any other site could supply.
+	Ordered units.WattHours
 	// Buffer is the further charge that lets the site add its power to a peak. Only the commitment, or a share that
 	// must move, takes it.
 	Buffer units.WattHours
@@ -109,6 +111,11 @@ func (s *Site) getUnclaimedCeiling() units.WattHours { return s.getCeilingBeside
 
 // getUnsoldCeiling is getUnclaimedCeiling for Sold.
 func (s *Site) getUnsoldCeiling() units.WattHours { return s.getCeilingBeside(s.Sold) }
+
+// getMoveCeiling is getUnclaimedCeiling with Ordered.
+func (s *Site) getMoveCeiling() units.WattHours {
+	return s.getCeilingBeside(max(s.Claimed-s.Ordered, s.Sold))
+}
 
 // getReplacementCeiling is getUnsoldCeiling with Buffer, which counts as sold at a site that holds any sold charge.
 func (s *Site) getReplacementCeiling() units.WattHours {

@@ -21,14 +21,36 @@ func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 		grantFirstShares(sites, r, grants)
 	}
 	p := newPlacement(sites, r)
-	p.increaseWithinCharge(grants, !rebalancing && !r.IsSplit)
+	allowsMoves := !rebalancing && !r.IsSplit
+	p.increaseWithinCharge(grants, allowsMoves)
 	if p.constraints.reducedCount > 0 {
 		increaseForCommitment(sites, r, grants)
+	} else if allowsMoves {
+		p.moveOntoOrderedCharge(grants)
 	}
 	if !r.IsSplit {
 		p.replaceUnheldShares(grants)
 	}
 	return listChanges(sites, grants)
+}
+
+// moveOntoOrderedCharge raises the regions whose Ordered charge would let PlanLowerings reduce the total. The order
+// then gets more charge back than it gives (E6).
+func (p *placement) moveOntoOrderedCharge(grants []units.WattHours) {
+	if !slices.ContainsFunc(p.sites, func(site Site) bool { return site.Ordered > 0 }) {
+		return
+	}
+	p.setBounds(getGranted, func(index int, site *Site) bounds {
+		share := min(grants[index], site.getConfirmableCeiling())
+		if ceiling := site.getMoveCeiling(); !site.isLastResort() && ceiling-share >= site.getMinimumHeadroom() {
+			return bounds{share: share, ceiling: ceiling}
+		}
+		return bounds{share: share, ceiling: share}
+	})
+	if p.computeMoveSaving() > p.requirement.getHysteresis() {
+		p.fill(grantTiers, getHalfStep)
+		p.increaseGrants(grants)
+	}
 }
 
 // replaceUnheldShares raises grants for the shares that their sites must give up, as far as a bound that is met depends

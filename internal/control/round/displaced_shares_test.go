@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -103,4 +105,57 @@ func TestUrgentRefillTakesFreeChargeAtTheEndOfALargeCall(t *testing.T) {
 	m.runStep()
 	m.assertPowerFor(t, order, 20*time.Second)
 	require.Equal(t, m.State.Ledger.Policy.Commitment, m.State.Ledger.ActiveCommitment)
+}
+
+// liftExportLimitUnderOrder returns a fleet in which region-0 may export again while order runs, and the reserve from
+// before its limit.
+func liftExportLimitUnderOrder(t *testing.T, order fleet.OrderRequest) (*energyModel, units.WattHours) {
+	t.Helper()
+	m := newSeededModel(modelFleet{[]int{10, 10, 10, 10}, 0.5, 0.5, 0.75, 100 * units.KilowattHour})
+	m.runFor(time.Minute)
+	least := m.State.Ledger.Confirmed
+	setLimit := func(limit lease.MeterLimit) {
+		m.submitChange(newTermsChange(commercial.TermsUpdate{Region: "region-0", Export: &limit}))
+		m.runFor(time.Minute)
+	}
+	setLimit(lease.MeterLimit{IsSet: true, Power: 10 * units.Kilowatt})
+	require.Greater(t, m.State.Ledger.Confirmed, least*108/100)
+	m.submitChange(fleet.Change{PlaceOrder: &order})
+	m.runFor(5 * time.Second)
+	setLimit(lease.MeterLimit{})
+	return m, least
+}
+
+func TestLiftedExportLimitReleasesTheSurplusUnderAFleetOrder(t *testing.T) {
+	order := 6 * units.Megawatt
+	m, least := liftExportLimitUnderOrder(t, fleet.OrderRequest{Power: order})
+	require.Less(t, m.State.Ledger.Confirmed, least*102/100)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	m.assertPowerFor(t, order, time.Minute)
+}
+
+func TestSmallerTotalTakesNoChargeOfARegionalOrder(t *testing.T) {
+	m, least := liftExportLimitUnderOrder(t, fleet.OrderRequest{Region: "region-0", Power: 2 * units.Megawatt})
+	require.Greater(t, m.State.Ledger.Confirmed, least*108/100)
+}
+
+func TestSitesChargeFromOthersAfterACallOnlyForTheirLastPercent(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{4, 3, 3}, 0.5, 0.42, 0.45, 100 * units.KilowattHour})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.runFor(time.Hour)
+	order := 170 * units.Kilowatt
+	m.placeOrder(order)
+	m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: time.Minute})
+	m.runFor(time.Minute + 2*time.Second)
+	highestCharges := make([]float64, len(m.sites))
+	for index := range m.sites {
+		site := &m.sites[index]
+		highestCharges[index] = max(site.chargeWh, float64(site.status.RestLevel+site.Capacity*11/1000))
+	}
+	for range 3 * time.Minute / modelStep {
+		m.assertPowerFor(t, order, modelStep)
+		for index := range m.sites {
+			require.LessOrEqual(t, m.sites[index].chargeWh, highestCharges[index], "charge of site %d", index)
+		}
+	}
 }

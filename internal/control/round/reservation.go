@@ -72,6 +72,9 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
 		site.Sold, site.Claimed = holding.Sold, site.Claimed+holding.Claimed
+		if holdTimes[site.Region] == 0 {
+			site.Ordered = max(holding.Claimed-holding.Sold, 0)
+		}
 		delivery := l.State.GetDelivery(holding.Site)
 		maxShare := site.Overlap + delivery.SubtractLoss(holding.MaxShare)
 		if needsCapacity {
