@@ -115,6 +115,8 @@ type ScheduleFile struct {
 	CSV              []byte `json:"csv_base64"`
 	TimeZone         string `json:"time_zone,omitempty" maxLength:"64" doc:"For timestamps without a UTC offset."`
 	Column           string `json:"column,omitempty" maxLength:"128" doc:"Name or number of the power column."`
+	TimeColumn       string `json:"time_column,omitempty" maxLength:"128" doc:"Name or number of the time column."`
+	IntervalEnding   bool   `json:"interval_ending,omitempty" doc:"The times are the ends of intervals."`
 	Unit             string `json:"unit,omitempty" maxLength:"16"`
 	DateOrder        string `json:"date_order,omitempty" enum:"mdy,dmy"`
 	DecimalSeparator string `json:"decimal_separator,omitempty" enum:"point,comma"`

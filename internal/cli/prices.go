@@ -70,10 +70,13 @@ func newSetPricesCommand() *cobra.Command {
 	var options series.Options
 	AddPriceFlags(command.Flags(), &options)
 	getMarket := addMarketFlag(command)
-	return bindChange(
+	acceptsAnyMarket := command.Flags().Bool("any-market", false,
+		"save real-time prices as day-ahead prices, or with --real-time the reverse")
+	return bindFileChange(
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 			options.IsRealTime = getMarket() == client.RealTime
+			options.ChecksMarket = !*acceptsAnyMarket
 			file, err := series.ReadPriceFile(arguments[1], options)
 			if err != nil {
 				return client.Change{}, err
@@ -85,9 +88,12 @@ func newSetPricesCommand() *cobra.Command {
 				file.Start.Format(time.RFC3339),
 				file.End().Format(time.RFC3339),
 			)
-			writeNotes(command, append(file.Notes, summary))
+			writeNotes(command, slices.Concat(file.Notes, file.Summary, []string{summary}))
 			prices := ConvertPrices(file.Series)
 			prices.Market = getMarket()
+			if err := previewIfDryRun(command, writePrices, prices); err != nil {
+				return client.Change{}, err
+			}
 			return api.SetPrices(ctx, arguments[0], prices)
 		},
 	)

@@ -46,6 +46,8 @@ func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	addTradePriceFlag(command, &values.request.PricePerMWh)
 	flags.StringVar(&values.file.TimeZone, "schedule-time-zone", "", "time `zone` of timestamps without a UTC offset")
 	flags.StringVar(&values.file.Column, "schedule-column", "", "`name` or number of the column with the power")
+	flags.StringVar(&values.file.TimeColumn, "schedule-time-column", "", "`name` or number of the column with the times")
+	flags.BoolVar(&values.file.IntervalEnding, "schedule-interval-ending", false, "the times are the ends of intervals")
 	flags.StringVar(&values.file.Unit, "schedule-unit", "", "MW, kW, MWh or kWh; by default the file's")
 	flags.StringVar(&values.file.DateOrder, "schedule-date-order", "", "mdy or dmy, for dates such as 01/02/2027")
 	flags.StringVar(&values.file.DecimalSeparator, "schedule-decimal-separator", "",
@@ -57,7 +59,8 @@ func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 var scheduleFlagNames = strings.NewReplacer(
 	"the field time_zone", "--schedule-time-zone", "the field column", "--schedule-column",
 	"the field unit", "--schedule-unit", "the field date_order", "--schedule-date-order",
-	"the field decimal_separator", "--schedule-decimal-separator")
+	"the field decimal_separator", "--schedule-decimal-separator",
+	"the field time_column", "--schedule-time-column", "the field interval_ending", "--schedule-interval-ending")
 
 // readRequest reads a file with the API's JSON body, or a CSV file. The flags override the file.
 func (f *scheduleFlags) readRequest(
@@ -106,9 +109,12 @@ func newSubmitScheduleCommand() *cobra.Command {
 			return client.Change{}, fmt.Errorf("%s names the region %q; set --region %[2]s, or remove that column",
 				arguments[0], flags.fileRegion)
 		}
+		if err := previewIfDryRun(command, writeScheduleIntervals, request); err != nil {
+			return client.Change{}, err
+		}
 		return api.SubmitSchedule(ctx, request)
 	}
-	return bindChange(command, submit)
+	return bindFileChange(command, submit)
 }
 
 func newAmendScheduleCommand() *cobra.Command {
@@ -124,9 +130,12 @@ func newAmendScheduleCommand() *cobra.Command {
 		if err := flags.checkAmendedRegion(ctx, api, scheduleID); err != nil {
 			return client.Change{}, err
 		}
+		if err := previewIfDryRun(command, writeScheduleIntervals, request); err != nil {
+			return client.Change{}, err
+		}
 		return api.AmendSchedule(ctx, scheduleID, request)
 	}
-	return bindChange(command, bindID("schedule", amendSchedule))
+	return bindFileChange(command, bindID("schedule", amendSchedule))
 }
 
 // checkAmendedRegion returns an error if f.fileRegion is set and differs from the region of schedule scheduleID.
@@ -165,11 +174,15 @@ func newShowScheduleCommand() *cobra.Command {
 
 func writeSchedule(output io.Writer, schedule client.Schedule) {
 	writeSchedules(output, client.ScheduleList{Schedules: []client.Schedule{schedule}})
+	fmt.Fprintln(output)
+	writeScheduleIntervals(output, client.ScheduleRequest{Intervals: schedule.Intervals})
+}
+
+func writeScheduleIntervals(output io.Writer, request client.ScheduleRequest) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow()
 	table.addRow("START", "END", "POWER")
-	for _, interval := range schedule.Intervals {
+	for _, interval := range request.Intervals {
 		table.addRow(interval.Start, interval.End, interval.Power)
 	}
 }

@@ -125,3 +125,10 @@ func TestZoneColumnIsTheScopeIfTheRegionColumnNamesNoRegion(t *testing.T) {
 		require.Equal(t, "north", parsed.Region, "region %q", region)
 	}
 }
+
+func TestScheduleFileThatNamesTwoRegionsIsRefused(t *testing.T) {
+	f := startDeliveryFixture(t)
+	const csv = "region,zone,start,end,kW\nnorth,south,2027-07-15T17:00Z,2027-07-15T18:00Z,1\n"
+	_, err := f.operator.ParseScheduleFile(t.Context(), client.ScheduleFile{CSV: []byte(csv)})
+	require.ErrorContains(t, err, `the regions "north" and "south"`)
+}

@@ -2,10 +2,10 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,16 +57,21 @@ func (s *Server) parseScheduleFile(
 	parsed.Notes = append(presenter.ConvertAll(file.Notes, renameFlags), fmt.Sprintf(
 		"read %d intervals from %s to %s, with %s", len(parsed.Intervals),
 		start.Format(time.RFC3339), end.Format(time.RFC3339), describeEnergyFrom(parsed.Intervals, start)))
+	var regions []string
 	s.backend.ReadApplied(func(view *round.View) {
 		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
-		parsed.Region = cmp.Or(
-			matchRegion(view.State.Regions, file.Scope), matchRegion(view.State.Regions, file.FallbackScope))
+		regions = slices.Clone(view.State.Regions)
 	})
-	if scope := cmp.Or(file.Scope, file.FallbackScope); scope != "" && parsed.Region == "" {
-		parsed.Notes = append(
-			parsed.Notes,
-			fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope),
-		)
+	for _, scope := range file.Scopes {
+		switch region := matchRegion(regions, scope); {
+		case region == "":
+			parsed.Notes = append(parsed.Notes, fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope))
+		case parsed.Region != "" && parsed.Region != region:
+			return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
+				"the rows name the regions %q and %q; a schedule has one scope, so remove a column", parsed.Region, region)
+		default:
+			parsed.Region = region
+		}
 	}
 	return parsed, nil
 }
@@ -108,7 +113,7 @@ func readScheduleFile(body client.ScheduleFile) (file series.Schedule, err error
 	}
 	options := series.Options{
 		ValueColumn: body.Column, Unit: body.Unit, DateOrder: series.DateOrder(body.DateOrder),
-		DecimalSeparator: body.DecimalSeparator,
+		DecimalSeparator: body.DecimalSeparator, TimeColumn: body.TimeColumn, IsEnding: body.IntervalEnding,
 	}
 	if body.TimeZone != "" {
 		options.Location, err = time.LoadLocation(body.TimeZone)

@@ -11,7 +11,13 @@ import (
 
 // formatFirstSale returns the local start, the length and the kW of the first sale of text, or else the error.
 func formatFirstSale(text, unit string) string {
-	schedule, err := readChicagoSchedule(text, unit)
+	options := chicagoOptions
+	options.Unit = unit
+	return formatFirstSaleWith(text, options)
+}
+
+func formatFirstSaleWith(text string, options Options) string {
+	schedule, err := ReadSchedule(strings.NewReader(expandSchedule(text)), options)
 	if err != nil {
 		return err.Error()
 	}
@@ -45,8 +51,9 @@ func TestZoneInATitleIsAppliedIgnoredOrRefused(t *testing.T) {
 			"Published 8 Jan 2027, UTC time zone", "Created 2027-01-08, UTC time", "Exported 2027-01-08, UTC intervals",
 			"Created 2027-01-08 UTC+1 delivery times", "Updated 2027-01-08. UTC is used throughout",
 			"From @ 10:00 UTC to @ 12:00 UTC", "Schedule for @ 10:00 UTC", "Valid @ 10:00 Eastern Time",
-			"Updated 2027-01-08 14:00, Eastern Time is used throughout", "Time of export,14:00,Zone,UTC",
+			"Updated 2027-01-08 14:00, Eastern Time is used throughout",
 		},
+		"is not known to hold the starts": {"Time of export,14:00,Zone,UTC"},
 	} {
 		for _, title := range titles {
 			assert.Contains(t, formatFirstSale(title+"|time,kW|@ 17:00,1|@ 18:00,2", ""), expected, title)
@@ -74,8 +81,10 @@ func TestUnitOfPowerIsReadOrRefused(t *testing.T) {
 		"may state a multiplier": {"Volume (0.1 MW)", "Lots (100 kW)", "kW ('000)", "MW x 10", "Blocks of 5 MW"},
 	} {
 		for _, heading := range headings {
-			assert.Contains(t, formatFirstSale("start,"+heading+rows, ""), expected, heading)
-			assert.Equal(t, "17:00 15m0s 1", formatFirstSale("start,"+heading+rows, "kW"), heading)
+			options := Options{Location: chicagoOptions.Location, ValueColumn: "2"}
+			assert.Contains(t, formatFirstSaleWith("start,"+heading+rows, options), expected, heading)
+			options.Unit = "kW"
+			assert.Equal(t, "17:00 15m0s 1", formatFirstSaleWith("start,"+heading+rows, options), heading)
 		}
 	}
 	assert.Contains(t, formatFirstSale("Values in thousands|start,kW"+rows, ""), "may state a multiplier")
@@ -110,7 +119,7 @@ func TestPriceWithAnUnknownSubunitOrAFactorIsRefused(t *testing.T) {
 	for _, heading := range []string{
 		"Price per kWh (pesewas)", "price_per_kwh_p", "Price per kWh in c", "Price (€/100 kWh)", "Price (0.01 EUR/kWh)",
 		"Price ($/MWh) for 100 kWh lots", "Price per kWh (USD) CT", "Price (dollars/kWh) CT", "Price (EUR) GR per kWh",
-		"Price (kEUR/MWh)",
+		"Price (kEUR/MWh)", "Price per kWh (EUR) Germany", "Zone 10 EUR/MWh",
 	} {
 		texts = append(texts, "utc,"+heading+"|@0,12.5|@1,25")
 	}
@@ -128,10 +137,10 @@ func TestPriceWithAnUnknownSubunitOrAFactorIsRefused(t *testing.T) {
 
 func TestHarmlessWordDoesNotChangeThePriceUnit(t *testing.T) {
 	for heading, expected := range map[string]float64{
-		"Price (NOK/MWh) Møre og Romsdal": 5, "Prix récent (EUR/MWh)": 5, "Zone 10 EUR/MWh": 5,
-		"Price per kWh (net)": 5000, "Agile price per kWh": 5000, "Price per kWh (EUR) Germany": 5000,
+		"Price (NOK/MWh) Møre og Romsdal": 5, "Prix récent (EUR/MWh)": 5, "Zone 10 (EUR/MWh)": 5,
+		"Price per kWh (net)": 5000, "Agile price per kWh": 5000,
 	} {
-		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{})
+		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{ValueColumn: "2"})
 		require.NoError(t, err, heading)
 		assert.Equal(t, []float64{expected, expected}, file.Values, heading)
 	}
@@ -146,7 +155,7 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export kWh after cap": true, "Export within limit kWh": true, "Export kWh (price zone A)": true,
 		"Export kWh account 2": true, "Gas usage kWh": false, "Export meter serial": false, "Usage cost": false,
 		"Export (70% cap)": true, "Export (70% limit)": true, "Export (€0.08 tariff)": true, "Export (%)": false,
-		"Export 70% cap": true, "Export - 70% limit": true, "Export @ $0.08": true, "Export cost @ $0.08": false,
+		"Export 70% cap": true, "Export - 70% limit": true, "Export @ $0.08": true, "Export cost @ $0.08": true,
 		"Export @ 0.08 EUR": true, "Export @ USD 0.08": true, "Export @ $.08": true, "Export kWh @ $0.08/kWh": true,
 		"Export 8c/kWh": true, "Export (0.08 EUR/kWh)": true, "Export at spot price": true, "Fixed price export": true,
 		"Export kWh (paid per kWh)": true, "Export (5 kVA limit)": true, "Gas CHP export kWh": true,
@@ -154,7 +163,7 @@ func TestColumnThatIsNoMeteredFlowIsIgnoredOrRefused(t *testing.T) {
 		"Export kW (gas site)": true, "Export kWh (no reactive)": true, "Export / kWh": true, "Export (p/kWh)": false,
 		"Export price (c/kWh)": false, "Feed-in tariff (p/kWh)": false, "Export rate (EUR per MWh)": false,
 		"Export kVArh": false, "Channel 4 export (kVArh)": false, "Export kVA": false, "Export power factor": false,
-		"Return air temp (°F)": false, "Global solar radiation (Wh/m²)": false, "Usage cost (20% VAT)": false,
+		"Return air temp (°F)": false, "Global solar radiation (Wh/m²)": false, "Usage cost (20% VAT)": true,
 		"Export price incl. VAT": false,
 	} {
 		text := expandTimes("time,Usage kWh," + heading + "|@0,1,3|@1,2,3")

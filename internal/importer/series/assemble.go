@@ -23,6 +23,8 @@ type File struct {
 	Series
 	// Notes state what the reader assumed or repaired. Show them to the user.
 	Notes []string
+	// Summary states how prices were read. Show it to the user before saving them.
+	Summary []string
 	// IsZoneUnknown marks a load in local times, for which neither the file nor the options state a time zone.
 	IsZoneUnknown bool
 }
@@ -89,7 +91,7 @@ func (f *File) detectEnding(data table.Table, columns layout, samples []sample) 
 		return true
 	}
 	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
-	isStart := samples[0].length != 0 || columns.isStart
+	isStart := samples[0].length != 0 || columns.isStart || columns.market.name == "MISO"
 	step, _ := findStep(samples)
 	if isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
 		return false

@@ -78,7 +78,7 @@ var (
 // readCaptionZone applies the UTC offset of a caption that is certainly about the rows, and ignores the zone of an event
 // such as the export. Any other zone must agree with the location, which checkZoneLabels verifies.
 func (l *layout) readCaptionZone(row table.Row) {
-	caption := strings.TrimSpace(strings.Join(row.Cells, " "))
+	caption := joinCells(row)
 	text := offsetFieldPattern.ReplaceAllString(zoneNameAliases.Replace(caption), "time zone UTC$1")
 	text = removeNames(removeEventTimes(text, row.Cells))
 	if match := rowStatementPattern.FindStringSubmatch(text); match != nil && otherSubjectPattern.MatchString(text) {
@@ -99,8 +99,8 @@ func (l *layout) readCaptionZone(row table.Row) {
 	case name != "":
 		l.zoneLabels = append(l.zoneLabels, name)
 	case hasOffset && isAboutRows:
-		l.zone, l.zoneCaption = zone, text
-		l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, caption))
+		l.zoneCaption = text
+		l.applyCaptionZone(row, zone)
 	case hasOffset:
 		l.ambiguousOffsets = append(l.ambiguousOffsets, captionOffset{row.Line, caption, zone})
 	case zone.label != "" && (certainZonePattern.MatchString(text) || utcWordPattern.MatchString(text) ||
@@ -108,6 +108,11 @@ func (l *layout) readCaptionZone(row table.Row) {
 		namesTimes && (!clockInTextPattern.MatchString(text) || zoneStatementPattern.MatchString(text))):
 		l.zoneLabels = append(l.zoneLabels, zone.label)
 	}
+}
+
+func (l *layout) applyCaptionZone(row table.Row, zone statedZone) {
+	l.zone, l.appliedLines = zone, append(l.appliedLines, row.Line)
+	l.notes = append(l.notes, fmt.Sprintf("the time zone of line %d, %.60q, was applied", row.Line, joinCells(row)))
 }
 
 // removeEventTimes removes from caption each date or time of day whose zone says nothing about the rows: it is

@@ -39,30 +39,6 @@ var directionPatterns = []struct {
 }
 
 var (
-	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|` +
-		`\b(gas|id|number|serial|account|duration|irradiance|irradiation)\b`)
-	otherMeterPattern = regexp.MustCompile(`reactive|apparent|\bgas\b`)
-	// otherUnitPattern matches a unit of money, temperature or proportion. In brackets, a quantity such as "70% cap"
-	// may only describe a flow, so isCertainlyUnrelated first removes the matches of bracketedNumberPattern.
-	otherUnitPattern       = regexp.MustCompile(`[%°$€£]|[(\[](usd|eur|gbp|aud)[)\]]`)
-	bracketedNumberPattern = regexp.MustCompile(`[(\[][^)\]]*\d[^)\]]*[)\]]`)
-	// percentageOrPricePattern matches an amount that may only describe a flow, as in "Export @ $0.08".
-	percentageOrPricePattern = regexp.MustCompile(`\d\s*[%$€£]|[$€£]\s*\d`)
-	// boundPattern matches the name of a limit. In brackets, it may only describe a flow.
-	boundPattern = regexp.MustCompile(`\b(limit|cap|capacity|rating|headroom)\b`)
-	// unitlessColumnPattern matches a name that is unrelated unless it states a unit of power or energy.
-	unitlessColumnPattern = regexp.MustCompile(
-		`%|°|\b(credits?|earnings|income|temp|co2|emissions)\b|\b(rate|tariff)\W*$`,
-	)
-	// qualifiedFlowPattern matches a power or an energy that may not have been metered.
-	qualifiedFlowPattern = regexp.MustCompile(
-		`\b(credits?|target|setpoint|budget|planned|expected|potential|curtail\w*)\b`,
-	)
-	// flowWordPattern matches a word that may accompany a direction in the name of a metered flow.
-	flowWordPattern = regexp.MustCompile(
-		`^(to|from|the|grid|network|utility|feed|in|total|active|real|energy|power|electric\w*|` +
-			`load|demand|values?|meter|register|reading|interval|site|building|t|tariff?|ht|nt|[be])$`,
-	)
 	extremePattern = regexp.MustCompile(`\b(max|maximum|min|minimum|peak|contract(ed)?)\b`)
 	// tariffRegisterPattern matches the part in which the names of one meter's time-of-use registers differ.
 	tariffRegisterPattern = regexp.MustCompile(`\b(t\d|tariff? ?\d|ht|nt)\b`)
@@ -114,12 +90,13 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 		return requireLoadColumns(data, options)
 	}
 	names, directions := make([]string, countColumns(data)), make([]direction, countColumns(data))
-	var candidates []int
-	for _, column := range columns.findNumericColumns(data) {
+	candidates, err := findFlowColumns(data, columns, options.Unit)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, column := range candidates {
 		names[column] = splitWords(columns.getHeading(data, column))
-		if !isUnrelatedColumn(names[column]) {
-			candidates, directions[column] = append(candidates, column), parseDirection(names[column])
-		}
+		directions[column] = parseDirection(names[column])
 	}
 	inflow, outflow, hasOutflow := pairDirections(directions)
 	for _, column := range candidates {
@@ -132,94 +109,19 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 	}
 	imports, exports = columns.narrowColumns(data, names, imports), columns.narrowColumns(data, names, exports)
 	if len(imports) == 0 {
-		return nil, nil, fmt.Errorf("no numeric column of the header %s names an electric load or import; "+
-			"set --load-column", listNames(data.Header.Cells))
+		err := fmt.Errorf("no numeric column of the header %s names an electric load or import; set --load-column",
+			listNames(data.Header.Cells))
+		return nil, nil, choiceError{err, listColumnChoices(data, "--load-column", columns.findNumericColumns(data))}
 	}
-	if !isOneChannel(names, imports) {
-		return nil, nil, newColumnError(data.Header, imports, "--load-column")
+	if !isOneChannel(names, imports) || !isOneChannel(names, exports) {
+		err := fmt.Errorf("%d columns of the header %s could hold the load; set --load-column, and --export-column if "+
+			"there is one", len(imports)+len(exports), listNames(data.Header.Cells))
+		return nil, nil, choiceError{err, listLoadChoices(data, slices.Concat(imports, exports))}
 	}
-	if !isOneChannel(names, exports) {
-		return nil, nil, newColumnError(data.Header, exports, "--load-column and --export-column")
-	}
-	column := max(
-		findUncertainFlow(names, candidates, slices.Concat(imports, exports)),
-		findOmittedFlow(names, directions),
-	)
-	if column >= 0 {
-		return nil, nil, fmt.Errorf("column %d, %.60q, may not be a metered import or export; set --load-column, "+
-			"and --export-column if there is one", column+1, data.Header.GetCell(column))
-	}
-	if len(candidates) > 1 || slices.ContainsFunc(names, func(name string) bool {
-		return isUnrelatedColumn(name) && parseDirection(name).isOutflow()
-	}) {
+	if len(columns.findNumericColumns(data)) > 1 {
 		f.addNote("the load is %s", formatSum(data.Header, imports, exports))
 	}
 	return imports, exports, nil
-}
-
-// isUnrelatedColumn reports whether name, a result of splitWords, is that of something other than a flow of energy.
-func isUnrelatedColumn(name string) bool {
-	stated := parseLoadUnit(name)
-	return unrelatedColumnPattern.MatchString(name) || stated.quantity == unrelated ||
-		boundPattern.MatchString(bracketsPattern.ReplaceAllString(name, "")) ||
-		stated == unit{} && (moneyPattern.MatchString(name) || unitlessColumnPattern.MatchString(name))
-}
-
-// isCertainlyUnrelated takes a name that satisfies isUnrelatedColumn. It is false if the word that makes it so may only
-// describe a flow, as in "Export kWh after cap" or "Export (standard rate)".
-func isCertainlyUnrelated(name string) bool {
-	stated, subject := parseLoadUnit(name), bracketsPattern.ReplaceAllString(name, "")
-	switch {
-	case (parseDirection(name).isOutflow() || rateMentionPattern.MatchString(name)) && !namesOnlyOtherQuantity(name):
-		return false
-	case stated.quantity == unrelated || otherMeterPattern.MatchString(name):
-		return true
-	case stated == unit{} && percentageOrPricePattern.MatchString(subject):
-		subject = percentageOrPricePattern.ReplaceAllString(subject, "")
-		return unrelatedColumnPattern.MatchString(subject) || moneyPattern.MatchString(subject)
-	case stated == unit{} && (otherUnitPattern.MatchString(bracketedNumberPattern.ReplaceAllString(name, "")) ||
-		unrelatedColumnPattern.MatchString(subject) || moneyPattern.MatchString(subject)):
-		return true
-	case tariffRegisterPattern.MatchString(name),
-		stated != unit{} && !moneyPattern.MatchString(name) && (stated.quantity != power || !boundPattern.MatchString(name)):
-		return false
-	}
-	return isUnrelatedColumn(subject) && !slices.ContainsFunc(listWords(subject), isUnknownQuantityWord)
-}
-
-func isUnknownWord(word string) bool {
-	return parseDirection(word) == unstated && !flowWordPattern.MatchString(word)
-}
-
-// findOmittedFlow returns a column that isUnrelatedColumn omits but that may be part of the load, or -1. directions are
-// those of the other columns.
-func findOmittedFlow(names []string, directions []direction) int {
-	return slices.IndexFunc(names, func(name string) bool {
-		actual := parseDirection(name)
-		inflow, outflow, hasOutflow := pairDirections(append(slices.Clone(directions), actual))
-		return actual != unstated && (actual == inflow || hasOutflow && actual == outflow) &&
-			isUnrelatedColumn(name) && !isCertainlyUnrelated(name)
-	})
-}
-
-// findUncertainFlow returns one of selected that has a direction but may measure something else, or -1. That matters
-// only if another of candidates is certainly a flow.
-func findUncertainFlow(names []string, candidates, selected []int) int {
-	isCertain := func(column int) bool {
-		name := names[column]
-		if parseLoadUnit(name) == (unit{}) {
-			return parseDirection(name) != unstated && !slices.ContainsFunc(listWords(name), isUnknownWord)
-		}
-		return !limitPattern.MatchString(name) && !moneyPattern.MatchString(name) &&
-			!qualifiedFlowPattern.MatchString(name)
-	}
-	hasCertainFlow := slices.ContainsFunc(candidates, isCertain)
-	for _, column := range selected {
-		if parseDirection(names[column]) != unstated && !isCertain(column) && hasCertainFlow {
-			return column
-		}
-	}
-	return -1
 }
 
 func requireLoadColumns(data table.Table, options LoadOptions) (imports, exports []int, _ error) {
@@ -239,7 +141,6 @@ func (l layout) narrowColumns(data table.Table, names []string, columns []int) [
 	has := func(expected quantity) func(int) bool {
 		return func(column int) bool { return parseLoadUnit(names[column]).quantity == expected }
 	}
-	columns = preferNames(data.Header, columns, `^electricityfacility`)
 	columns = prefer(columns, func(column int) bool {
 		return !has(power)(column) || !extremePattern.MatchString(names[column])
 	})

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ func TestUnrelatedTimestampColumnIsRefused(t *testing.T) {
 	for _, header := range []string{
 		"Delivery start,Trade time (UTC)", "Delivery start,Gate closure (UTC)", "time,created_at_utc",
 		"Interval end,Published (UTC)", "Published,time", "Delivery start,Timestamp (UTC)",
+		"Delivery start,Auction start (UTC)",
 	} {
 		_, err := ReadSchedule(strings.NewReader(header+",MW"+rows), chicagoOptions)
 		assert.ErrorContains(t, err, refusal, header)
@@ -39,17 +41,29 @@ func TestSameTimeInTwoZonesIsRead(t *testing.T) {
 	}
 }
 
-func TestPriceColumnOfTheOtherMarketIsRefused(t *testing.T) {
-	for header, isRealTimeFirst := range map[string]bool{
-		"Day-ahead price ($/MWh),Real-time price ($/MWh)": false, "Spot price ($/MWh),Imbalance price ($/MWh)": false,
-		"Price ($/MWh),RT ($/MWh)": false, "total_lmp_rt,da_price": true,
+func TestOfTwoPriceColumnsOnlyThatOfTheRequestedMarketIsRead(t *testing.T) {
+	const refused = 0
+	for header, expected := range map[string][2]float64{ // The first day-ahead price, and the first real-time price.
+		"Day-ahead price ($/MWh),Real-time price ($/MWh)":  {50, 200},
+		"Spot price ($/MWh),Imbalance price ($/MWh)":       {50, 200},
+		"Day-ahead price (£/MWh),SBP (£/MWh)":              {50, 200},
+		"Day-ahead price ($/MWh),System Buy Price ($/MWh)": {50, 200},
+		"Price ($/MWh),RT ($/MWh)":                         {refused, 200},
+		"total_lmp_rt,da_price_per_mwh":                    {200, 50},
+		"Day-ahead price ($/MWh),Price ($/MWh)":            {50, refused},
+		"Day-ahead price ($/MWh),Regulating price ($/MWh)": {refused, refused},
+		"Day-ahead price ($/MWh),RTLMP":                    {refused, refused},
+		"Price ($/MWh),ID price ($/MWh)":                   {refused, refused},
 	} {
-		text := expandTimes("utc," + header + "|@0,50,200|@1,51,201")
-		_, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: !isRealTimeFirst})
-		assert.ErrorContains(t, err, "set --price-column", header)
-		file, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: isRealTimeFirst})
-		assert.NoError(t, err, header)
-		assert.Equal(t, []float64{50, 51}, file.Values, header)
+		for index, expectedPrice := range expected {
+			text := expandTimes("utc," + header + "|@0,50,200|@1,51,201")
+			file, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: index == 1})
+			if expectedPrice == refused {
+				assert.ErrorContains(t, err, "set --price-column", header)
+			} else if assert.NoError(t, err, header) {
+				assert.Equal(t, []float64{expectedPrice, expectedPrice + 1}, file.Values, header)
+			}
+		}
 	}
 }
 
@@ -71,19 +85,12 @@ func TestStatedEndsThatFitBothDateOrdersAreRefused(t *testing.T) {
 func TestVolumeOfAMarketIsNoPriceColumn(t *testing.T) {
 	for heading, isRealTime := range map[string]bool{
 		"Day-ahead volume (MWh)": false, "Day-ahead load forecast (MW)": false, "Net imbalance (MW)": true,
+		"day_ahead_volume_mwh": false, "Day-ahead volume MWh": false, "Price cap (EUR/MWh)": true,
 	} {
 		text := expandTimes("utc,Price (EUR/MWh)," + heading + "|@0,50,200|@1,51,201")
 		file, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: isRealTime})
 		assert.NoError(t, err, heading)
 		assert.Equal(t, []float64{50, 51}, file.Values, heading)
-	}
-}
-
-func TestDayAheadPriceBesideAnotherIsNoRealTimePrice(t *testing.T) {
-	for _, heading := range []string{"System Buy Price ($/MWh)", "Regulating price ($/MWh)", "RTLMP"} {
-		text := expandTimes("utc,Day-ahead price ($/MWh)," + heading + "|@0,50,200|@1,51,201")
-		_, err := ReadPrices(strings.NewReader(text), Options{IsRealTime: true})
-		assert.ErrorContains(t, err, "set --price-column", heading)
 	}
 }
 
@@ -114,7 +121,37 @@ func TestRegionColumnAfterAZoneColumnIsTheScope(t *testing.T) {
 	const text = "zone,start,region,MW|DE-LU,@ 17:00,north,1|DE-LU,@ 18:00,"
 	schedule, err := readChicagoSchedule(text+"north,2", "")
 	require.NoError(t, err)
-	assert.Equal(t, "north", schedule.Scope)
+	assert.Equal(t, []string{"DE-LU", "north"}, schedule.Scopes)
 	_, err = readChicagoSchedule(text+"south,2", "")
 	assert.ErrorContains(t, err, "one scope")
+}
+
+func TestScopeAfterAnEmptyRegionIsReturned(t *testing.T) {
+	schedule, err := readChicagoSchedule("region,start,MW,zone|,@ 17:00,1,north|,@ 18:00,1,north", "")
+	require.NoError(t, err)
+	assert.Equal(t, []string{"north"}, schedule.Scopes)
+}
+
+func TestTimeColumnOfAScheduleIsSelectedByItsOption(t *testing.T) {
+	const text = "Delivery start,Auction start (UTC),kW|@ 17:00,@ 10:00,1|@ 18:00,@ 11:00,2"
+	options := Options{Location: chicagoOptions.Location, TimeColumn: "Delivery start"}
+	assert.Equal(t, "17:00 1h0m0s 1", formatFirstSaleWith(text, options))
+}
+
+func TestColumnThatAgreesWithTheTimesNeedsNoOption(t *testing.T) {
+	const prices = "Timestamp (UTC),Price (EUR/MWh),Delivery hour ending\n2026-01-01T10:00:00Z,50,2026-01-01T06:00:00\n" +
+		"2026-01-01T11:00:00Z,51,2026-01-01T07:00:00"
+	file, err := ReadPrices(strings.NewReader(prices), Options{Location: mustLoadLocation("America/Panama")})
+	require.NoError(t, err)
+	assert.Equal(t, "10:00 [50 51]", fmt.Sprint(file.Start.UTC().Format("15:04 "), file.Values))
+	for header, cells := range map[string]string{
+		"Consumption time,Interval kWh,Date": "",
+		"Consumption time,kWh,Date,Weekend":  ",no",
+		"recorded_at,kWh,date,tariff_period": ",peak",
+	} {
+		text := header + "\n2026-01-01T10:00:00Z,10,2026-01-01" + cells + "\n2026-01-01T11:00:00Z,10,2026-01-01" + cells
+		file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
+		require.NoError(t, err, header)
+		assert.Equal(t, "10:00 [10 10]", fmt.Sprint(file.Start.UTC().Format("15:04 "), file.Values), header)
+	}
 }

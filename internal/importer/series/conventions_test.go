@@ -67,32 +67,11 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 	for _, text := range []string{
 		"utc,Prix (centimes/kWh)|@0,12.5|@1,25",
 		"utc,Preis (ct. €/kWh)|@0,12.5|@1,25",
-		"utc,Price cts USD/kWh|@0,12.5|@1,25",
-		"utc,Zone (C) price CHF/kWh|@0,0.125|@1,0.25",
+		"utc,Price (c€/kWh)|@0,12.5|@1,25",
+		"utc,Price (c€/MWh)|@0,12500|@1,25000",
 		"utc,Price GBp/kWh|@0,12.5|@1,25",
-		"utc,Price per kWh (p)|@0,12.5|@1,25",
-		"utc,Price USc per kWh|@0,12.5|@1,25",
-		"utc,Price CT ($/MWh)|@0,125|@1,250",
-		"utc,Price CT ($/kWh)|@0,0.125|@1,0.25",
-		"utc,lmp ct $/MWh|@0,125|@1,250",
 		"utc,Price (ppkWh)|@0,12.5|@1,25",
-		"utc,Mills substation $/kWh|@0,0.125|@1,0.25",
-		"utc,Paper mill price per kWh|@0,0.125|@1,0.25",
-		"utc,Zone (C) price per kWh|@0,0.125|@1,0.25",
-		"utc,Price per kWh in zone (C)|@0,0.125|@1,0.25",
 		"utc,Price (C$/kWh)|@0,0.125|@1,0.25",
-		"utc,Price per kWh (mills)|@0,125|@1,250",
-		"utc,Price (c) per kWh|@0,12.5|@1,25",
-		"utc,Price per kWh (p) inc VAT|@0,12.5|@1,25",
-		"utc,Price per kWh (c) excl GST|@0,12.5|@1,25",
-		"utc,Unit rate (p) kWh|@0,12.5|@1,25",
-		"utc,Price (mills per kilowatt-hour)|@0,125|@1,250",
-		"utc,Price (mill per kWh)|@0,125|@1,250",
-		"utc,Price per kWh (US mills)|@0,125|@1,250",
-		"utc,Price per kWh in mills excl tax|@0,125|@1,250",
-		"utc,Owings Mills $/MWh|@0,125|@1,250",
-		"utc,Mid-C per MWh|@0,125|@1,250",
-		"utc,Price (mills/kWh)|@0,125|@1,250",
 	} {
 		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
 		require.NoError(t, err, text)
@@ -103,18 +82,49 @@ func TestPriceInASubunitIsConvertedOrRefused(t *testing.T) {
 		"utc,Pris (\xf8re/kWh)|@0,12.5|@1,25":                  "is not UTF-8",
 		"utc,Price per kWh,Currency|@0,12.5,cents|@1,25,cents": `"cents" may state a fraction`,
 		"All prices in cents|utc,Price per kWh|@0,12.5|@1,25":  `"All prices in cents" may state a fraction`,
-		"utc,Price per kWh (p) daytime|@0,12.5|@1,25":          "may state a fraction",
-		"utc,Block (p) per kWh|@0,12.5|@1,25":                  "may state a fraction",
-		"utc,Owings Mills per kWh|@0,12.5|@1,25":               "may state a fraction",
-		"Mills for each kWh|utc,USD|@0,12.5|@1,25":             "may state a fraction",
-		"utc,Pris (ore/MWh)|@0,12.5|@1,25":                     "may state a fraction",
-		"utc,Price (stotinki/kWh)|@0,12.5|@1,25":               "may state a fraction",
+		"utc,Price per kWh (p) daytime|@0,12.5|@1,25":          "set --price-unit",
+		"utc,Block (p) per kWh|@0,12.5|@1,25":                  "set --price-unit",
+		"utc,Owings Mills per kWh|@0,12.5|@1,25":               "set --price-unit",
+		"Mills for each kWh|utc,USD|@0,12.5|@1,25":             "set --price-unit",
+		"utc,Pris (ore/MWh)|@0,12.5|@1,25":                     "set --price-unit",
+		"utc,Price (stotinki/kWh)|@0,12.5|@1,25":               "set --price-unit",
 	} {
 		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
 		require.ErrorContains(t, err, expected, text)
 		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{Unit: "cents/kWh"})
 		require.NoError(t, err, text)
 		require.Equal(t, []float64{125, 250}, file.Values, text)
+	}
+}
+
+func TestPriceUnitInUnknownWordsIsReadWithThePrintedFlags(t *testing.T) {
+	rowsByUnit := map[string]string{"cents/kWh": "|@0,12.5|@1,25", "kWh": "|@0,0.125|@1,0.25", "MWh": "|@0,125|@1,250"}
+	for unit, headings := range map[string][]string{
+		"cents/kWh": {
+			"Price cts USD/kWh", "Price per kWh (p)", "Price USc per kWh",
+			"Price (c) per kWh", "Price per kWh (p) inc VAT", "Price per kWh (c) excl GST",
+			"Unit rate (p) kWh",
+		},
+		"kWh": {
+			"Zone (C) price CHF/kWh", "Price CT ($/kWh)", "Mills substation $/kWh",
+			"Paper mill price per kWh", "Zone (C) price per kWh", "Price per kWh in zone (C)",
+		},
+		"MWh": {
+			"Price CT ($/MWh)", "lmp ct $/MWh", "Price per kWh (mills)",
+			"Price (mills per kilowatt-hour)", "Price (mill per kWh)", "Price per kWh (US mills)",
+			"Price per kWh in mills excl tax", "Owings Mills $/MWh", "Mid-C per MWh",
+			"Price (mills/kWh)",
+		},
+	} {
+		for _, heading := range headings {
+			text := expandTimes("utc," + heading + rowsByUnit[unit])
+			_, err := ReadPrices(strings.NewReader(text), Options{})
+			require.ErrorContains(t, err, "the file loads with", heading)
+			sets := prefer(listPrintedFlags(err), func(flags string) bool { return strings.HasSuffix(flags, " "+unit) })
+			file, err := ReadPrices(strings.NewReader(text), applyPrintedFlags(t, sets[0], LoadOptions{}).Options)
+			require.NoError(t, err, heading)
+			require.Equal(t, []float64{125, 250}, file.Values, heading)
+		}
 	}
 }
 

@@ -18,15 +18,6 @@ const (
 )
 
 var (
-	// endingPattern matches a normalized name without its brackets and time zone.
-	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
-		`^(he|settlementdate|(time|date|valid|period|delivery)?(to|until|stop)(time|date|utc|local)?|bis|fin)$`)
-	endingWordPattern = regexp.MustCompile(
-		`\b(end|ends|ending|(intervall|perioden|stunden|liefer)?ende|until|till|stop|bis|fin)\b|` +
-			`^(date|time|stamp|hour|interval|period|\W)+\b(he|eo[ip]|ended|finish)\b`,
-	)
-	startingWordPattern = regexp.MustCompile(`\b(start|begin|beginning|from|von)\b`)
-	bracketsPattern     = regexp.MustCompile(`[(\[].*?[)\]]`)
 	// endMentionPattern has a group for the text after the mention.
 	endMentionPattern = regexp.MustCompile(
 		`\b(?:` + intervalNames + `[- ]end(?:s|ing)?|` + endOf + `(?:hour|interval)s?|` +
@@ -57,14 +48,6 @@ var (
 	meridiemCellPattern = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
 )
 
-// isEndingName reports whether the name of a column says that it holds the ends of intervals.
-func isEndingName(name string) bool {
-	words := splitWords(name)
-	name = table.NormalizeName(removeZone(bracketsPattern.ReplaceAllString(name, "")))
-	return (endingPattern.MatchString(name) || endingWordPattern.MatchString(words)) &&
-		!startingWordPattern.MatchString(words)
-}
-
 // applyEndingCaption takes the timestamps for ends if a caption says so, and the rows state no other time. It refuses
 // a caption that mentions an end with an unknown meaning.
 func (l *layout) applyEndingCaption(data table.Table) error {
@@ -75,7 +58,7 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 	}
 	var ambiguity error
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
-		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		text := joinCells(row)
 		words := removeZone(splitWords(text))
 		if match := endMentionPattern.FindStringSubmatch(words); match != nil {
 			words = strings.TrimSuffix(words, match[1]) + lengthPattern.ReplaceAllString(match[1], "length")
@@ -87,15 +70,17 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 		isStated := mention != nil && (endingTermPattern.MatchString(words) ||
 			endingStatementPattern.MatchString(words) && !datePartPattern.MatchString(mention[1]))
 		if isStated && !contradictionPattern.MatchString(words) && !levelPattern.MatchString(words) {
-			l.isEnding = true
+			l.isEnding, l.appliedLines = true, append(l.appliedLines, row.Line)
 			l.notes = append(
 				l.notes,
 				fmt.Sprintf("the timestamps were read as interval ends, as line %d says", row.Line),
 			)
 			return nil
 		}
-		ambiguity = fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; name their column `+
-			`"Start" or "End", or remove that line`, row.Line, text)
+		flag := "--" + l.fileKind + "-interval-ending"
+		ambiguity = choiceError{fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; set %s if they `+
+			`are, and otherwise name their column "Start" or remove that line`, row.Line, text, flag),
+			[]flagSet{{{name: flag}}}}
 	}
 	return ambiguity
 }

@@ -15,7 +15,7 @@ func (l layout) getFirstHourNumber(hasEndingPrefix bool) int {
 		return 1
 	case l.isStart:
 		return 0
-	case l.quarter >= 0 || l.dateOrder != "":
+	case l.quarter >= 0 || l.market.name != "":
 		return 1
 	default:
 		return -1

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,40 +25,45 @@ type Options struct {
 	Unit             string // The unit of the values, such as kWh or cents/kWh.
 	DecimalSeparator string // "point" or "comma".
 	IsRealTime       bool   // The caller expects real-time prices, and otherwise day-ahead prices.
+	ChecksMarket     bool   // Refuses prices that the file attributes to the other market.
 }
 
 // layout holds the column indexes of a table, -1 where absent.
 type layout struct {
-	time        int // A timestamp, a date, or a range "start - end".
-	end         int // The end timestamp or date, beside a start.
-	clock       int // The time of day or the hour number, beside a date.
-	endClock    int // The time of day at which the interval ends.
-	duration    int // The length of the interval.
-	quarter     int // The quarter of the hour, from 1.
-	marker      int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
-	isEnding    bool
-	isStart     bool           // The header says that the times are starts.
-	isExact     bool           // Times keep their seconds, and an end is never an interval's last minute.
-	location    *time.Location // Nil if it is unknown.
-	zone        statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
-	zoneCaption string         // The caption, or the name of a zone, that states a fixed offset.
-	zoneLabels  []string       // The names of a local time zone in the headings or captions.
+	time           int // A timestamp, a date, or a range "start - end".
+	end            int // The end timestamp or date, beside a start.
+	clock          int // The time of day or the hour number, beside a date.
+	endClock       int // The time of day at which the interval ends.
+	duration       int // The length of the interval.
+	quarter        int // The quarter of the hour, from 1.
+	period         int // The number of a settlement period, beside a date.
+	marker         int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
+	isEnding       bool
+	isStart        bool           // The header says that the times are starts.
+	isTimeSelected bool           // An option names the column of the times.
+	isLocal        bool           // The heading of the times says that they are local.
+	isExact        bool           // Times keep their seconds, and an end is never an interval's last minute.
+	location       *time.Location // Nil if it is unknown.
+	zone           statedZone     // The fixed UTC offset of the timestamps that state none, if there is one.
+	zoneCaption    string         // The caption, or the name of a zone, that states a fixed offset.
+	zoneLabels     []string       // The names of a local time zone in the headings or captions.
 	// ambiguousOffsets must equal the offset of location at each local timestamp.
 	ambiguousOffsets []captionOffset
 	notes            []string // What was taken from the captions.
+	appliedLines     []int    // The lines of those captions.
 	unitRow          table.Row
 	step             time.Duration // Zero until the timestamps of a load are parsed.
 	captions         []table.Row   // The rows above the header and below the data.
 	cellUnits        map[cellPosition]string
-	fileKind         string    // "load", "price" or "schedule", as in the names of flags.
-	dateOrder        DateOrder // The market's convention, which applies where the dates allow both orders.
+	fileKind         string // "load", "price" or "schedule", as in the names of flags.
+	market           marketLayout
 }
 
 // These patterns match the normalized names of columns.
 const (
 	startPattern      = `start|begin|^(hb|from|von)`
 	deliveryPattern   = `^(delivery|flow)(date|day)`
-	zoneColumnPattern = `^(timezone|tz|(utc|gmt|tz|timezone)offset)$`
+	zoneColumnPattern = `^(timezone|zeitzone(von)?|tz|(utc|gmt|tz|timezone)offset)$`
 )
 
 // maxTitleRowCount bounds the search for a unit or for interval columns.
@@ -159,26 +165,30 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	}
 	cellUnits := cutCellUnits(data.Rows)
 	edgeCount := min(len(data.Rows), maxTitleRowCount)
-	edgeRows := slices.Concat(data.Rows[:edgeCount], data.Rows[len(data.Rows)-edgeCount:])
+	edgeRows := slices.Concat(data.Rows[:edgeCount], data.Rows[max(len(data.Rows)-edgeCount, edgeCount):])
 	unitRow, err := splitHeader(data)
 	if err != nil {
 		return layout{}, err
 	}
-	columns, err := findTimeColumns(*data, unitRow, options)
+	columns, selected := layout{unitRow: unitRow, cellUnits: cellUnits, fileKind: fileKind}, -1
+	if columns.isTimeSelected = options.TimeColumn != ""; columns.isTimeSelected {
+		selected, err = requireColumn(*data, options.TimeColumn)
+	}
 	if err := cmp.Or(err, checkMeridiemColumn(*data)); err != nil {
 		return layout{}, err
 	}
-	columns.cellUnits, columns.fileKind = cellUnits, fileKind
-	columns.location = options.Location
-	if err := columns.checkTimeColumn(*data); err != nil && options.TimeColumn == "" {
-		return layout{}, err
-	}
+	columns.market = findMarket(*data, options.Location, fileKind)
+	columns.location = cmp.Or(options.Location, columns.market.location)
+	columns.findTimeColumns(*data, selected, options.IsEnding)
 	firstLine, lastLine := cmp.Or(data.Header.Line, data.Rows[0].Line), data.Rows[len(data.Rows)-1].Line
 	columns.captions = slices.DeleteFunc(edgeRows, func(row table.Row) bool {
 		return row.Line >= firstLine && row.Line <= lastLine
 	})
 	columns.findZones(*data)
-	err = columns.applyEndingCaption(*data)
+	columns.applyFixedZone()
+	if columns.period < 0 {
+		err = columns.applyEndingCaption(*data)
+	}
 	return columns, err
 }
 
@@ -245,12 +255,12 @@ func qualifiesTimes(row, dataRow table.Row) bool {
 	const maxWordCount = 2 // A longer text is read as a caption.
 	name := row.GetCell(slices.IndexFunc(dataRow.Cells, isTimestamp))
 	return isEndingName(name) ||
-		len(listWords(splitWords(name))) <= maxWordCount && parseStatedZone(splitWords(name)) != statedZone{}
+		len(listWords(name)) <= maxWordCount && parseStatedZone(splitWords(name)) != statedZone{}
 }
 
 // isOutflowName reports whether cell names an export or a generation, and nothing else.
 func isOutflowName(cell string) bool {
-	return parseDirection(cell).isOutflow() && !slices.ContainsFunc(listWords(splitWords(cell)), isUnknownWord)
+	return parseDirection(cell).isOutflow() && isFlowName(cell)
 }
 
 // isTitleValue reports whether cell is a number or has a date or a time of day, which a column's name does not.
@@ -287,101 +297,27 @@ func isFooter(row table.Row) bool {
 		(!hasValue(row) || findColumn(row, `total|^sum$|^average$`) >= 0)
 }
 
-// findTimeColumns prefers start to end timestamps, and UTC to local ones.
-func findTimeColumns(data table.Table, unitRow table.Row, options Options) (layout, error) {
-	header, first := data.Header, data.Rows[0]
-	isEnding := func(column int) bool { return isEndingName(header.GetCell(column)) }
-	startColumns := findColumns(header, startPattern)
-	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1, duration: -1, unitRow: unitRow}
-	namedColumns, deliveryColumns := findColumns(header, `date|time|start`), findColumns(header, deliveryPattern)
-	bestScore := 0
-	for column, cell := range first.Cells {
-		score := 1
-		isPreferred := slices.Contains(startColumns, column) || slices.Contains(deliveryColumns, column)
-		for weight, isMet := range []bool{isPreferred, !isEnding(column), columns.getColumnOffset(data, column).hasOffset} {
-			if isMet {
-				score += 1 << weight
-			}
-		}
-		if score > bestScore &&
-			(isTimestamp(cell) || slices.Contains(namedColumns, column) && canParseTimestamp(cell)) {
-			columns.time, bestScore = column, score
-		}
-	}
-	if options.TimeColumn != "" {
-		var err error
-		columns.time, err = requireColumn(data, options.TimeColumn)
-		if err != nil {
-			return layout{}, err
-		}
-	}
-	hasTimeOfDay := slices.ContainsFunc(data.Rows, func(row table.Row) bool {
-		return strings.Contains(row.GetCell(columns.time), ":") &&
-			!midnightPattern.MatchString(row.GetCell(columns.time))
-	})
-	if !hasTimeOfDay {
-		columns.clock = findClockColumn(data, isEnding)
-		columns.quarter = findColumn(header, `^deliveryinterval$`)
-	}
-	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
-	columns.isStart = slices.Contains(startColumns, columns.clock) ||
-		columns.clock < 0 && slices.Contains(startColumns, columns.time)
-	columns.zone = cmp.Or(columns.getColumnOffset(data, columns.clock), columns.getColumnOffset(data, columns.time))
-	columns.marker = -1
-	if !columns.zone.hasOffset {
-		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag)$|`+zoneColumnPattern)
-	}
-	for column := range header.Cells {
-		index := slices.IndexFunc(data.Rows, func(row table.Row) bool { return row.GetCell(column) != "" })
-		cell := data.Rows[max(index, 0)].GetCell(column)
-		isOtherZone := columns.getColumnOffset(data, column) != columns.zone
-		switch {
-		case columns.isEnding || !isEnding(column):
-		case isClock(cell) && !isOtherZone:
-			columns.endClock = column
-		case isTimestamp(cell) && (!isOtherZone || columns.clock >= 0 && !strings.Contains(cell, ":")):
-			columns.end = column
-		case table.IsNumber(cell) && !isOtherZone && canParseTimestamp(cell):
-			columns.end = column
-		}
-	}
-	return columns, nil
-}
-
-// isClock reports whether cell is one time of day.
-func isClock(cell string) bool {
-	_, end := cutRange(cell)
-	return end == "" && clockPattern.MatchString(cell)
-}
-
-// findClockColumn returns the column with the time of day or the hour number, or -1. It prefers starts to ends.
-func findClockColumn(data table.Table, isEnding func(column int) bool) int {
-	var clockColumns []int
-	for column, cell := range data.Rows[0].Cells {
-		if clockPattern.MatchString(cell) {
-			clockColumns = append(clockColumns, column)
-		}
-	}
-	header := table.Row{Cells: make([]string, len(data.Header.Cells))}
-	for column, name := range data.Header.Cells {
-		header.Cells[column] = removeZone(name)
-	}
-	hourColumns := findColumns(header,
-		`^(hour|hr)end|^he$`, `^(delivery|opr|start)?(hour|hr)(beginning|begin|starting|start)?$|^hb$`)
-	clockColumns = prefer(clockColumns, func(column int) bool { return !isEnding(column) })
-	return append(preferNames(data.Header, slices.Concat(hourColumns, clockColumns), startPattern), -1)[0]
+func (l layout) isTimeColumn(column int) bool {
+	return slices.Contains([]int{l.time, l.end, l.clock, l.endClock, l.quarter, l.period, l.duration, l.marker}, column)
 }
 
 // findNumericColumns returns the columns that have a number and are no part of the time.
 func (l layout) findNumericColumns(data table.Table) (columns []int) {
 	for column := range countColumns(data) {
 		hasNumber := func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) }
-		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter, l.duration, l.marker}, column)
-		if !isTime && slices.ContainsFunc(data.Rows, hasNumber) {
+		if !l.isTimeColumn(column) && slices.ContainsFunc(data.Rows, hasNumber) {
 			columns = append(columns, column)
 		}
 	}
-	return columns
+	return prefer(columns, func(column int) bool { return !isRowIndex(data, column) })
+}
+
+// isRowIndex reports whether column is the unnamed first one with which a data frame numbers its rows from 0 or 1.
+func isRowIndex(data table.Table, column int) bool {
+	first := parseInteger(data.Rows[0].GetCell(column))
+	isUnnamed := slices.Contains([]string{"", "unnamed0", "index"}, table.NormalizeName(data.Header.GetCell(column)))
+	return column == 0 && isUnnamed && first <= 1 && len(data.Rows) > 1 &&
+		data.Rows[len(data.Rows)-1].GetCell(column) == strconv.Itoa(first+len(data.Rows)-1)
 }
 
 // preferNames returns those of columns that match the first of patterns with a match, or else all of them.
@@ -395,55 +331,10 @@ func preferNames(header table.Row, columns []int, patterns ...string) []int {
 	return columns
 }
 
-func newColumnError(header table.Row, candidates []int, flag string) error {
-	return fmt.Errorf("%d columns could hold the values; set %s to a name of the header %s, or to a column number",
-		len(candidates), flag, listNames(header.Cells))
+func newColumnError(data table.Table, candidates []int, flag string) error {
+	err := fmt.Errorf("%d columns could hold the values; set %s to a name of the header %s, or to a column number",
+		len(candidates), flag, listNames(data.Header.Cells))
+	return choiceError{err, listColumnChoices(data, flag, candidates)}
 }
 
-// selectZone keeps the rows of options.Zone. Without that option the file must have one zone only.
-func selectZone(data *table.Table, options Options) error {
-	column := findColumn(
-		data.Header,
-		`^(settlementpoint|settlementlocation|pnode|location|node|zone)name$`,
-		`^(settlementpoint|settlementlocation|location|node|name)$`,
-		`^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`,
-	)
-	if options.ZoneColumn != "" {
-		var err error
-		column, err = requireColumn(*data, options.ZoneColumn)
-		if err != nil {
-			return err
-		}
-	}
-	var zones []string
-	for _, row := range data.Rows {
-		zones = append(zones, strings.ToUpper(row.GetCell(column)))
-	}
-	slices.Sort(zones)
-	zones = slices.Compact(zones)
-	if options.Zone == "" {
-		if len(zones) > 1 {
-			return fmt.Errorf(
-				"column %q has %d zones; set --zone to one of %s",
-				data.Header.GetCell(column),
-				len(zones),
-				listNames(zones),
-			)
-		}
-		return nil
-	}
-	if data.Header.FindColumn("BZN|"+options.Zone) >= 0 {
-		return nil // ENTSO-E names the file's only zone in the header.
-	}
-	isZone := func(cell string) bool {
-		return strings.EqualFold(cell, options.Zone) || strings.EqualFold(cell, "BZN|"+options.Zone)
-	}
-	useColumn := options.ZoneColumn != "" || slices.ContainsFunc(zones, isZone)
-	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool {
-		return !isZone(row.GetCell(column)) && (useColumn || !slices.ContainsFunc(row.Cells, isZone))
-	})
-	if len(data.Rows) == 0 {
-		return fmt.Errorf("no row has zone %q; the zones are %s", options.Zone, listNames(zones))
-	}
-	return nil
-}
+func joinCells(row table.Row) string { return strings.TrimSpace(strings.Join(row.Cells, " ")) }

@@ -44,6 +44,10 @@ func ReadLoadFile(path string, options LoadOptions) (File, error) {
 // ReadLoad reads a building's load in kW, without gaps. The input is a table with timestamps, one column
 // for a whole year, a NEM12 file, or a REopt scenario in JSON.
 func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
+	return readOrListFlags(input, options, readLoad)
+}
+
+func readLoad(input io.Reader, options LoadOptions) (File, error) {
 	if options.Year != 0 && (options.Year < minYear || options.Year > maxYear) {
 		return File{}, fmt.Errorf("year %d is not from %d to %d", options.Year, minYear, maxYear)
 	}
@@ -186,7 +190,10 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 }
 
 func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) (File, error) {
-	rowSamples, err := parseSamples(data, columns, options.DateOrder, options.Year)
+	rowSamples, err := parseCheckedSamples(data, columns, options.DateOrder, options.Year)
+	if err == nil && columns.location != nil && options.Clock == "" {
+		err = columns.checkStandardLabels(rowSamples)
+	}
 	if err != nil {
 		return File{}, err
 	}
@@ -200,9 +207,6 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	}
 	columns.step = step
 	file := File{Notes: slices.Clone(columns.notes)}
-	if err := file.checkZoneLabels(data, columns, rowSamples); err != nil {
-		return File{}, err
-	}
 	parsed, err := file.parseReadings(data, columns, options)
 	if err != nil {
 		return File{}, err

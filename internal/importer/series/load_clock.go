@@ -119,7 +119,6 @@ func (f *File) resolveClock(plain Series, location *time.Location, clock Clock) 
 
 // moveToStandardTime takes a series of wall clock times without daylight saving.
 func (s Series) moveToStandardTime(location *time.Location) Series {
-	january := time.Date(s.Start.Year(), time.January, 1, 0, 0, 0, 0, location)
-	s.Start = s.Start.Add(-min(getOffset(january), getOffset(january.AddDate(0, 6, 0)))).In(location)
+	s.Start = s.Start.Add(-getStandardOffset(location, s.Start.Year())).In(location)
 	return s
 }

@@ -29,6 +29,8 @@ var equivalentLoads = map[string]string{
 	"several unit columns":    "time,Usage,Usage Unit,Reactive,Reactive Unit|@0,1,kWh,9,kVARh|@1,2,kWh,9,kVARh",
 	"rows of other units":     "time,value,uom|@0,1,KWH|@0,7,KVARH|@0,9,KW|@1,2,KWH|@1,7,KVARH|@1,9,KW",
 	"maximum and price":       "time,Max demand (kW),Usage (kWh),Rate ($/kWh)|@0,9,1,3|@1,9,2,3",
+	"money in the cells":      "time,Import kWh,Export kWh,Export credit (=A+B)|@0,2,1,-$0.10|@1,2,0,0",
+	"row index":               ",time,kWh|0,@0,1|1,@1,2",
 	"net column":              "time,Import kWh,Export kWh,Net usage kWh|@0,3,2,1|@1,2,0,2",
 	"export column":           "time;Bezug (kWh);Einspeisung (Wh)|@0;1,5;500|@1;2;",
 	"negative exports":        "time,Consumption kWh,Feed-in|@0,2,-1|@1,3,1-",
@@ -180,7 +182,6 @@ func TestReadPricesFindsTheUnit(t *testing.T) {
 		"utc,price|@0,12.5|@1,25":                          "cents/kWh",
 		"utc,Price (cents/MWh)|@0,12500|@1,25000":          "",
 		"utc,Price (p/kWh)|@0,12.5|@1,25":                  "",
-		"utc,Zone C price ($/kWh)|@0,0.125|@1,0.25":        "",
 		"Recent prices per kWh|" + withoutUnit:             "",
 		"utc,LMP|@0,125|@1,250":                            "",
 		withoutUnit:                                        "kWh",
@@ -261,6 +262,7 @@ func TestZeroMarkedAsActualIgnoresTheQualityOfAnotherColumn(t *testing.T) {
 	for text, expectedKW := range map[string]float64{
 		"time,kW,Quality,kVAr,Quality|@0,4,Actual,1,Actual|@1,0,Actual,,Missing|@2,8,Actual,1,Actual":  0,
 		"time,kW,Quality,kVAr,Quality|@0,4,Actual,1,Actual|@1,0,Missing,1,Actual|@2,8,Actual,1,Actual": 6,
+		"time,kW,Quality,kVAr,Quality|@0,4,Valid,1,Valid|@1,0,Valid,,Missing|@2,8,Valid,1,Valid":       0,
 		"time,Quality,kW,Quality,kVAr|@0,Actual,4,Actual,1|@1,Missing,0,Actual,1|@2,Actual,8,Actual,1": 6,
 	} {
 		file, err := ReadLoad(strings.NewReader(expandTimes(text)), LoadOptions{})

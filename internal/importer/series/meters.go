@@ -56,8 +56,10 @@ func selectMeterRows(data table.Table, column int, meter string) (rows []table.R
 	}
 	if meter == "" || len(rows) == 0 {
 		slices.Sort(meters)
-		return nil, fmt.Errorf("column %.60q identifies the meters %s; set --load-meter to one of them",
-			data.Header.GetCell(column), listNames(slices.Compact(meters)))
+		meters = slices.Compact(meters)
+		err := fmt.Errorf("column %.60q identifies the meters %s; set --load-meter to one of them",
+			data.Header.GetCell(column), listNames(meters))
+		return nil, choiceError{err, listChoices("--load-meter", meters...)}
 	}
 	return rows, nil
 }

@@ -62,15 +62,13 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 	var file File
 	file.dropUnusedImports(days)
 	nullExportCount := 0
-	var step time.Duration
+	step := time.Hour // The interval may differ between channels, and change from one day to the next.
+	for _, samples := range days {
+		step = findCommonDivisor(step, samples[0].length)
+	}
 	byStart := map[int64]*sample{}
 	for _, key := range slices.Sorted(maps.Keys(days)) {
-		for _, next := range days[key] {
-			step = cmp.Or(step, next.length)
-			if next.length != step {
-				return File{}, fmt.Errorf("the NEM12 file has intervals of %s and %s; split the file",
-					step, next.length)
-			}
+		for _, next := range divideSamples(days[key], step) {
 			if key[0] == 'B' && math.IsNaN(next.value) {
 				next.value = 0
 				nullExportCount++
@@ -94,6 +92,18 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 		file.addNote("%d intervals of export channels have null data, and count as zero", nullExportCount)
 	}
 	return file, err
+}
+
+// divideSamples gives the power of each of samples to all of its intervals of length step.
+func divideSamples(samples []sample, step time.Duration) (parts []sample) {
+	for _, whole := range samples {
+		for elapsed := time.Duration(0); elapsed < whole.length; elapsed += step {
+			part := whole
+			part.wall, part.length = whole.wall.Add(elapsed), step
+			parts = append(parts, part)
+		}
+	}
+	return parts
 }
 
 // dropUnusedImports removes from days each import channel without any value, other than the main channel E1.

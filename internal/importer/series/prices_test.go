@@ -212,3 +212,11 @@ func TestOrderOfRowsResolvesARepeatedHour(t *testing.T) {
 		require.Equal(t, expected, fmt.Sprint(file.Values), text)
 	}
 }
+
+// The clock changes from 01:00 to 00:00 after the last row, so its end has a second meaning an hour later.
+func TestLastPriceBeforeAClockChangeFollowsTheRowsBeforeIt(t *testing.T) {
+	const text = "End,LMP\n2026-10-24 22:00,1\n2026-10-24 23:00,2\n2026-10-25 00:00,3"
+	file, err := ReadPrices(strings.NewReader(text), Options{Location: mustLoadLocation("Atlantic/Azores")})
+	require.NoError(t, err)
+	require.Equal(t, []float64{1, 2, 3}, file.Values)
+}

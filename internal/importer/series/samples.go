@@ -32,7 +32,7 @@ var (
 	hourNumberPattern = regexp.MustCompile(`(?i)^(HE ?)?(\d\d?)(?:\.0+)?([X*]?)$`)
 	meridiemPattern   = regexp.MustCompile(`(?i)\d *[AP]M\b`)
 	yearFirstPattern  = regexp.MustCompile(`^[12]\d{3}[-/]\d+[-/]`)
-	midnightPattern   = regexp.MustCompile(`(?i)[ T](0?0:00(:00)?|12:00(:00)? AM)$`)
+	midnightPattern   = regexp.MustCompile(`(?i)[ T](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$`)
 )
 
 // parseSamples reads the time of every row. Without an order it takes the only valid one, or else the one that
@@ -65,8 +65,8 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 	case comparison > 0:
 		return dayFirst, nil
 	}
-	if columns.dateOrder != "" {
-		return parseRows(data, columns, columns.dateOrder, defaultYear)
+	if columns.market.dateOrder != "" {
+		return parseRows(data, columns, columns.market.dateOrder, defaultYear)
 	}
 	return nil, fmt.Errorf("line %d: date %q may start with the month or the day; set --%s-date-order to %s or %s",
 		data.Rows[0].Line, data.Rows[0].GetCell(columns.time), columns.fileKind, MonthFirst, DayFirst)
@@ -114,6 +114,10 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	if err != nil {
 		return parsed, err
 	}
+	if columns.period >= 0 {
+		err = parsed.applyPeriod(row, columns.period)
+		return parsed, err
+	}
 	endsEarlier := row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:")
 	if endsEarlier && !columns.isExact {
 		// Smart Meter Texas starts the repeated hour at the time before the clock change.
@@ -139,18 +143,18 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	}
 	for _, stamp := range []*timestamp{&parsed.timestamp, &parsed.end} {
 		if !stamp.hasOffset && marker != "" {
-			stamp.offset, stamp.hasOffset = parseMarkerOffset(marker)
+			stamp.offset, stamp.hasOffset = parseMarkerOffset(marker, columns.location)
 		}
 	}
 	return parsed, err
 }
 
 // parseMarkerOffset reads the cell of a column with time zones. Other markers have no offset.
-func parseMarkerOffset(marker string) (time.Duration, bool) {
+func parseMarkerOffset(marker string, location *time.Location) (time.Duration, bool) {
 	if offset, isKnown := parseOffset(marker); isKnown || len(marker) < len("-5") || mayBeMinutes(marker) {
 		return offset, isKnown
 	}
-	zone := parseStatedZone(marker)
+	zone := cmp.Or(parseStandardTime(marker, location), parseStatedZone(marker))
 	return zone.offset, zone.hasOffset
 }
 
@@ -233,6 +237,9 @@ func measureLength(start, end timestamp, location *time.Location) time.Duration 
 // readTimedTable reads a table whose rows must have timestamps.
 func readTimedTable(input io.Reader, options Options, fileKind string) (table.Table, layout, error) {
 	data, err := table.Read(input, nil)
+	if err == nil && fileKind == "price" {
+		err = extractAEMOPrices(&data)
+	}
 	if err != nil {
 		return data, layout{}, err
 	}
@@ -244,13 +251,37 @@ func readTimedTable(input io.Reader, options Options, fileKind string) (table.Ta
 	return data, columns, err
 }
 
-// parseZonedSamples is parseSamples for a file whose rows or options must state the time zone.
-func parseZonedSamples(data table.Table, columns layout, options Options) ([]sample, error) {
-	samples, err := parseSamples(data, columns, options.DateOrder, 0)
-	index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset })
-	if err == nil && index >= 0 && options.Location == nil {
-		err = fmt.Errorf("line %d: the timestamp has no UTC offset; set --%s-time-zone",
-			samples[index].line, columns.fileKind)
+// parseCheckedSamples is parseSamples for a file whose other columns must not contradict the times.
+func parseCheckedSamples(data table.Table, columns layout, order DateOrder, defaultYear int) ([]sample, error) {
+	if _, period := findPeriodColumns(data); period >= 0 && columns.period < 0 && columns.clock < 0 &&
+		!hasTimeOfDay(data, columns.time) {
+		return nil, fmt.Errorf("column %.60q is read only as the half hours of Great Britain, with %s Europe/London; "+
+			`for another market, add a column "Start"`, data.Header.GetCell(period), columns.getZoneFlag())
 	}
-	return samples, err
+	samples, err := parseSamples(data, columns, order, defaultYear)
+	switch {
+	case err != nil:
+		return nil, err
+	case columns.period >= 0:
+		return samples, columns.checkPeriodTimes(data, samples)
+	default:
+		return samples, cmp.Or(columns.checkTimeColumns(data), columns.checkZoneLabels(data, samples))
+	}
+}
+
+// parseZonedSamples is parseCheckedSamples for a file whose rows or options must state the time zone.
+func parseZonedSamples(data table.Table, columns layout, options Options) ([]sample, error) {
+	samples, err := parseCheckedSamples(data, columns, options.DateOrder, 0)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset })
+	switch {
+	case index < 0:
+		return samples, nil
+	case columns.location == nil:
+		return nil, fmt.Errorf("line %d: the timestamp has no UTC offset; set %s", samples[index].line, columns.getZoneFlag())
+	default:
+		return samples, cmp.Or(columns.checkStandardLabels(samples), columns.checkMarketZone(data, samples))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 )
@@ -20,10 +21,8 @@ type Sale struct {
 type Schedule struct {
 	// Sales are in ascending order and do not overlap. There is at least one.
 	Sales []Sale
-	// Scope is the value of every row in a column such as "region", or "".
-	Scope string
-	// FallbackScope is that of the first such column, which may be "zone". It applies if Scope names no region.
-	FallbackScope string
+	// Scopes are the nonempty values of columns such as "region" or "zone", each of which is the same in every row.
+	Scopes []string
 	// Notes state what the reader assumed. Show them to the user.
 	Notes []string
 }
@@ -31,6 +30,12 @@ type Schedule struct {
 // ReadSchedule reads sold power from a trader's CSV. A sale is a contract, so it has exactly the times that its
 // row states, and a file with two possible meanings is an error.
 func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
+	return readOrListFlags(input, LoadOptions{Options: options}, func(input io.Reader, options LoadOptions) (Schedule, error) {
+		return readSchedule(input, options.Options)
+	})
+}
+
+func readSchedule(input io.Reader, options Options) (Schedule, error) {
 	data, columns, err := readTimedTable(input, options, "schedule")
 	if err != nil {
 		return Schedule{}, err
@@ -41,16 +46,12 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 		return Schedule{}, err
 	}
 	file := File{Notes: columns.notes}
-	err = cmp.Or(file.checkZoneLabels(data, columns, samples), checkScheduleColumns(data, columns, samples))
-	if err != nil {
+	if err := checkScheduleColumns(data, columns, samples); err != nil {
 		return Schedule{}, err
 	}
 	valueColumns, err := findValueColumns(data, columns, options.ValueColumn)
 	if err != nil {
 		return Schedule{}, err
-	}
-	if len(columns.findNumericColumns(data)) > 1 && options.ValueColumn == "" {
-		file.addNote("the sales were read from column %.60q", data.Header.GetCell(valueColumns[0]))
 	}
 	if text := findMultiplier(data, columns, valueColumns[:1]); text != "" && options.Unit == "" {
 		return Schedule{}, fmt.Errorf("%.60q may state a multiplier; apply it to the values and remove it, or set %s "+
@@ -65,11 +66,12 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	}
 	if err := cmp.Or(
 		checkStatuses(data, valueColumns[0], samples),
+		checkProducts(data, samples),
 		parseDurations(data, columns, samples),
 	); err != nil {
 		return Schedule{}, err
 	}
-	sales, err := file.resolveSales(samples, cmp.Or(options.Location, time.UTC), columns.isEnding)
+	sales, err := file.resolveSales(samples, cmp.Or(columns.location, time.UTC), columns.isEnding)
 	if err != nil {
 		return Schedule{}, err
 	}
@@ -86,9 +88,17 @@ func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	if err == nil && len(valueColumns) > 1 {
 		err = checkEnergies(data, columns, valueColumns, options, sales)
 	}
-	scope := data.Rows[0].GetCell(findScopeColumn(data.Header))
-	fallbackScope := data.Rows[0].GetCell(findColumn(data.Header, scopeColumnPattern))
-	return Schedule{Sales: sales, Scope: scope, FallbackScope: fallbackScope, Notes: file.Notes}, err
+	if err != nil {
+		return Schedule{}, err
+	}
+	first, direction := sales[0], "discharge"
+	if first.PowerKW < 0 {
+		direction = "charge"
+	}
+	value := fmt.Sprintf("a %s of %.10g kW from column %.60q",
+		direction, math.Abs(first.PowerKW), data.Header.GetCell(valueColumns[0]))
+	summary := columns.describeReading(data, valueColumns[0], samples[0], first.Start, first.End, value, parseLoadUnit)
+	return Schedule{Sales: sales, Scopes: listScopes(data), Notes: append(file.Notes, summary...)}, nil
 }
 
 // sortSales refuses an overlap, and adds a note about gaps.

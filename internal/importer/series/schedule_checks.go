@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -12,13 +11,20 @@ import (
 // scopeColumnPattern matches the normalized name of a column that says where the power is sold.
 const scopeColumnPattern = `^(region|zone|site|siteid)$`
 
-// findScopeColumn prefers the column "region" to one such as "zone", which may name a market. It returns -1 for none.
-func findScopeColumn(header table.Row) int { return findColumn(header, `^region$`, scopeColumnPattern) }
+// listScopes returns the nonempty cells of the first row that say where the power is sold.
+func listScopes(data table.Table) (scopes []string) {
+	for _, column := range findColumns(data.Header, scopeColumnPattern) {
+		if scope := data.Rows[0].GetCell(column); scope != "" {
+			scopes = append(scopes, scope)
+		}
+	}
+	return scopes
+}
 
 // checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
 func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
 	first := data.Rows[0]
-	for _, region := range []int{findColumn(data.Header, scopeColumnPattern), findScopeColumn(data.Header)} {
+	for _, region := range findColumns(data.Header, scopeColumnPattern) {
 		for _, row := range data.Rows {
 			if row.GetCell(region) != first.GetCell(region) {
 				return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
@@ -32,8 +38,9 @@ func checkScheduleColumns(data table.Table, columns layout, samples []sample) er
 	}
 	if !columns.isEnding && columns.duration < 0 && new(File).detectEnding(data, columns, samples) {
 		last := data.Rows[len(data.Rows)-1]
-		return fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
+		err := fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
 			last.Line, joinDateAndClock(last.GetCell(columns.time), last.GetCell(columns.clock)))
+		return choiceError{err, []flagSet{{{name: "--schedule-interval-ending"}}}}
 	}
 	return checkDeliveryDates(columns, samples)
 }
@@ -47,7 +54,6 @@ func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) in
 	header, first := data.Header, data.Rows[0]
 	startColumns := findColumns(header, startPattern)
 	subdivisions := findColumns(header, `^(min|minute|quarter|quarterhour|qh|interval|period)$`)
-	isDateCertain := slices.Contains(findColumns(header, startPattern+`|`+deliveryPattern), columns.time)
 	headingZone := cmp.Or(columns.getColumnOffset(data, columns.clock), columns.getColumnOffset(data, columns.time))
 	for column, cell := range first.Cells {
 		isEnd := isEndingName(header.GetCell(column))
@@ -58,8 +64,7 @@ func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) in
 		case isEnd && !columns.isEnding,
 			slices.Contains(startColumns, column) && (table.IsNumber(cell) || isTime && columns.isEnding),
 			slices.Contains(subdivisions, column) && samples[0].hourNumber >= 0,
-			isTime && isSameZone && strings.Contains(cell, ":"),
-			isTime && isSameZone && !isDateCertain && !strings.HasPrefix(first.GetCell(columns.time), cell):
+			clockPattern.MatchString(cell) && isSameZone:
 			return column
 		}
 	}

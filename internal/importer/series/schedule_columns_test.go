@@ -27,27 +27,27 @@ func TestScheduleWithAnUnreadMeaningIsRefused(t *testing.T) {
 		"start,Charge (MW)|@ 17:00,0.2|@ 18:00,0.3":                             `"Charge \(MW\)" may hold a charge`,
 		"start,MW (+ = charge)|@ 17:00,0.2|@ 18:00,-0.3":                        `may hold a charge`,
 		"Positive values are purchases|start,MW|@ 17:00,0.2|@ 18:00,0.3":        `line 1: .* a positive value is a charge`,
-		"start,Sold (MWh),Awarded (MWh)|@ 17:00,0.2,0.1|@ 18:00,0.3,0.1":        `2 columns .*--schedule-column`,
+		"start,Sold (MWh),Awarded (MWh)|@ 17:00,0.2,0.1|@ 18:00,0.3,0.1":        `(2 columns|unknown word).*--schedule-column`,
 		"start,Power (MW),Energy (MWh)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":         `"Power \(MW\)" and "Energy \(MWh\)" state different`,
-		"start,Volume,Plant (MW)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":               `2 columns .*--schedule-column`,
-		"start,Awarded capacity (kW),Offered kW|@ 17:00,3,5|@ 18:00,4,5":        `2 columns .*--schedule-column`,
-		"start,Cleared kW (15 min),Bid kW|@ 17:00,3,5|@ 18:00,4,5":              `2 columns .*--schedule-column`,
-		"start,Sold kW at market price,Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":  `2 columns .*--schedule-column`,
-		"start,Capacity (kW),Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":            `2 columns .*--schedule-column`,
-		"start,Contracted capacity kW,Battery size kW|@ 17:00,3,5|@ 18:00,4,5":  `2 columns .*--schedule-column`,
-		"start,Forecast kW,Battery losses kW|@ 17:00,3,5|@ 18:00,4,5":           `2 columns .*--schedule-column`,
-		"start,Net kW (SoC adjusted),Site load kW|@ 17:00,3,5|@ 18:00,4,5":      `2 columns .*--schedule-column`,
-		"start,Sold kWh (SoC adjusted),Load kWh|@ 17:00,3,5|@ 18:00,4,5":        `2 columns .*--schedule-column`,
-		"start,Sell kW,Buy|@ 17:00,3,0.5|@ 18:00,0,5":                           `2 columns .*--schedule-column`,
+		"start,Volume,Plant (MW)|@ 17:00,0.2,0.9|@ 18:00,0.3,0.9":               `(2 columns|unknown word).*--schedule-column`,
+		"start,Awarded capacity (kW),Offered kW|@ 17:00,3,5|@ 18:00,4,5":        `(2 columns|unknown word).*--schedule-column`,
+		"start,Cleared kW (15 min),Bid kW|@ 17:00,3,5|@ 18:00,4,5":              `(2 columns|unknown word).*--schedule-column`,
+		"start,Sold kW at market price,Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":  `(2 columns|unknown word).*--schedule-column`,
+		"start,Capacity (kW),Site load (kW)|@ 17:00,3,5|@ 18:00,4,5":            `(2 columns|unknown word).*--schedule-column`,
+		"start,Contracted capacity kW,Battery size kW|@ 17:00,3,5|@ 18:00,4,5":  `(2 columns|unknown word).*--schedule-column`,
+		"start,Forecast kW,Battery losses kW|@ 17:00,3,5|@ 18:00,4,5":           `(2 columns|unknown word).*--schedule-column`,
+		"start,Net kW (SoC adjusted),Site load kW|@ 17:00,3,5|@ 18:00,4,5":      `(2 columns|unknown word).*--schedule-column`,
+		"start,Sold kWh (SoC adjusted),Load kWh|@ 17:00,3,5|@ 18:00,4,5":        `(2 columns|unknown word).*--schedule-column`,
+		"start,Sell kW,Buy|@ 17:00,3,0.5|@ 18:00,0,5":                           `(2 columns|unknown word).*--schedule-column`,
 		"start,Trade size kW,Battery kWh|@ 17:00,3,5|@ 18:00,4,5":               `state different sales`,
-		"start,Forecast kW,Battery kWh|@ 17:00,3,5|@ 18:00,4,5":                 `state different sales`,
+		"start,Forecast kW,Battery kWh|@ 17:00,3,5|@ 18:00,4,5":                 `"Forecast kW", has an unknown word`,
 		"start,Price (MWh)|@ 17:00,30|@ 18:00,40":                               `0 columns .*--schedule-column`,
 		"start,Charge (+) Discharge (-) kW|@ 17:00,3|@ 18:00,-4":                `may hold a charge`,
 		"start,kW (+charge -discharge)|@ 17:00,3|@ 18:00,-4":                    `may hold a charge`,
 		"start,is_buy,kW|@ 17:00,true,3|@ 18:00,false,4":                        `"is_buy", gives a direction`,
 		"start,Kauf/Verkauf,kW|@ 17:00,K,3|@ 18:00,V,4":                         `"Kauf/Verkauf", gives a direction`,
 		"start (Etc/GMT+5),kW|@ 17:00,1|@ 18:00,1":                              `time zone "Etc/GMT\+5"`,
-		"start,Committed capacity (kW),Site power (kW)|@ 17:00,3,5|@ 18:00,4,5": `2 columns .*--schedule-column`,
+		"start,Committed capacity (kW),Site power (kW)|@ 17:00,3,5|@ 18:00,4,5": `(2 columns|unknown word).*--schedule-column`,
 		"Date,Time,AM/PM,kW|@,5:00,PM,1|@,6:00,PM,1":                            `"PM" in column 3, "AM/PM"`,
 		"start,Duration (min),kW|@ 17:00,1:30,2":                                `"1:30" is not a duration`,
 		"Delivery Date,Hour Ending,kW|@,17:00,1|@,18:00,1|@,00:00,1":            `line 4: 00:00 may be on the day after`,
@@ -79,9 +79,9 @@ func TestEquivalentSchedulesSellTheSame(t *testing.T) {
 		"Period end date: 2027-07-31|time,kW|@ 22:00,300|@ 23:00,-400":                            "",
 		"Target SoC at end of period: 50%|time,kW|@ 22:00,300|@ 23:00,-400":                       "",
 		"Interval ending (UTC-05:00)|time,kW|@ 23:00,300|2027-07-16 00:00,-400":                   "",
-		"start,Forecast kW,Battery level kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
+		"start,Net kW,Battery level kWh|@ 22:00,300,9|@ 23:00,-400,8":                             "",
 		"start,Battery (kW),Limit kW|@ 22:00,300,900|@ 23:00,-400,900":                            "",
-		"start,Forecast kW,Scheduled SoC kWh|@ 22:00,300,9|@ 23:00,-400,8":                        "",
+		"start,Net kW,Scheduled SoC kWh|@ 22:00,300,9|@ 23:00,-400,8":                             "",
 		"start,kW,SoC after dispatch kWh|@ 22:00,300,9|@ 23:00,-400,8":                            "",
 		"start,Trade size kW,Trade ID|@ 22:00,300,9|@ 23:00,-400,8":                               "",
 		"Time (HE),kW|@ 23:00,300|2027-07-16 00:00,-400":                                          "",
@@ -209,11 +209,9 @@ func TestUnknownIntervalConventionIsRefusedByName(t *testing.T) {
 func TestHarmlessTitlesAndHeadingsChangeNoSale(t *testing.T) {
 	for format, texts := range map[string][]string{
 		"time,%s": {
-			"Scheduled power (+/-) kW", "kW (DA+ID)", "Solar + storage kW", "Load reduction kW", "Base load kW",
-			"Power in kW", "aFRR positive kW", "kW (sell-buy)", "kW (positive = delivery)", "kW (+ output)",
-			"Up/down kW", "Volume kW (positive or negative)", "kW (+ve = export)", "kW (+)", "kW to/from grid",
-			"Charge-discharge power (kW)", "kW (+ = output; - = input)", "Output kW (+)",
-			"kW (+ gen / - load)", "kW (+ dis / - chg)",
+			"Scheduled power (+/-) kW",
+			"Power in kW", "kW (sell-buy)", "kW (positive = delivery)", "kW (+ output)", "Volume kW (positive or negative)", "kW (+ve = export)", "kW (+)",
+			"Charge-discharge power (kW)", "Output kW (+)",
 		},
 		"%s|time,kW": {
 			"Negative price hours", "--- End of report ---", "Comment: -", "A+ Energy", "Negative values are allowed",
@@ -249,7 +247,7 @@ func TestRowThatMayNotBeSoldIsRefused(t *testing.T) {
 		{"is_cancelled", "false", "true"}:          true,
 		{"Status", "Confirmed", "Final"}:           false,
 		{"Status", "Submitted", "Submitted"}:       false,
-		{"Curtailment", "Inactive", "Inactive"}:    false,
+		{"Comment", "Inactive", "Inactive"}:        false,
 		{"Status", "Inactive", "Inactive"}:         true,
 		{"Status", "OK", ""}:                       false,
 		{"State", "Idle", "Discharging"}:           false,
@@ -287,4 +285,48 @@ func TestStatusIsIgnoredOnlyIfItCannotChangeASale(t *testing.T) {
 			assert.NoError(t, err, text)
 		}
 	}
+}
+
+// "Ładowanie" is Polish for "charging".
+func TestScheduleWithAnUnknownWordNeedsItsColumn(t *testing.T) {
+	options := Options{Location: chicagoOptions.Location, ValueColumn: "2"}
+	for _, heading := range []string{
+		"Ładowanie (kW)", "kW (DA+ID)", "Solar + storage kW", "Load reduction kW", "Base load kW", "Up/down kW",
+		"kW to/from grid", "kW (+ = output; - = input)", "kW (+ gen / - load)", "kW (+ dis / - chg)", "Forecast kW",
+		"kW,Curtailment", "kW,ID kW",
+	} {
+		text := "time," + heading + "|@ 17:00,1,7|@ 18:00,2,7"
+		if !strings.Contains(heading, ",") {
+			text = strings.ReplaceAll(text, ",7", "")
+		}
+		assert.Contains(t, formatFirstSale(text, ""), "the file loads with\n     --schedule-column ", heading)
+		assert.Equal(t, "17:00 1h0m0s 1", formatFirstSaleWith(text, options), heading)
+	}
+}
+
+func TestReserveCapacityIsNotSoldAsEnergy(t *testing.T) {
+	for _, text := range []string{
+		"start,Regulation capacity MW|@ 17:00,1|@ 18:00,1",
+		"start,aFRR positive kW|@ 17:00,1|@ 18:00,1",
+		"start,product,MW|@ 17:00,Non-Spin,1|@ 18:00,Non-Spin,1",
+		"start,product,MW|@ 17:00,Energy,1|@ 18:00,RegUp,1",
+		"start,Comment,MW|@ 17:00,FCR award,1|@ 18:00,,1",
+		"Capacity auction results|start,MW|@ 17:00,1|@ 18:00,1",
+	} {
+		_, err := readChicagoSchedule(text, "")
+		require.ErrorContains(t, err, "reserve capacity", text)
+		assert.Empty(t, listPrintedFlags(err), text)
+	}
+	assert.Contains(t, formatFirstSale("start,Service,MW|@ 17:00,DCL,1|@ 18:00,DCL,1", ""), "not known to describe a sale")
+	assert.Equal(t, "17:00 1h0m0s 1", formatFirstSale("start,product,kW|@ 17:00,Energy,1|@ 18:00,H19,1", ""))
+}
+
+func TestScheduleNotesStateTheIgnoredTitleTheZoneAndTheFirstInterval(t *testing.T) {
+	schedule, err := readChicagoSchedule("Schedule Moscow|Unit: kW|start,end,power|@ 17:00,@ 18:00,-1.5", "")
+	require.NoError(t, err)
+	assert.Equal(t, []string{
+		`the title or footer in line 1, "Schedule Moscow", was ignored`,
+		"the times were read in time zone America/Chicago",
+		`the first interval is Thursday 15 July 2027, 17:00:00 to 18:00:00 CDT, with a charge of 1.5 kW from column "power"`,
+	}, schedule.Notes)
 }

@@ -43,10 +43,6 @@ var (
 	// oppositeSignPattern matches the name of a convention in which a positive value is a charge.
 	oppositeSignPattern = regexp.MustCompile(`\b(load|consumer|passive|motor) (sign )?convention|\bnegated\b|` +
 		`\bsigns?\W+(is |are )?(revers|invert|flipp)ed|\b(opposite|reversed?|inverted|flipped) sign|\(inverted\)`)
-	// intakeNamePattern matches words that name a purchase only in the heading of the values.
-	intakeNamePattern = regexp.MustCompile(`(^|[^/])\b(from (the )?grid|down(ward)?)\b([^/]|$)|` +
-		`^(\W|\b(net|power|energy|battery|[km]?wh?)\b)*(load|demand|input|inflow|intake|draw|pump(ing)?|dec|in\W*$)` +
-		`(\W|\b(power|energy|in|[km]?wh?)\b)*$`)
 	// explicitSignPattern tells a sign from the punctuation of "Solar + storage" or "Comment: -".
 	explicitSignPattern = regexp.MustCompile(
 		`\b(positi[vf]|n[eé]gati[vf]|(pos|neg)\b)|[-+]ve\b|\([-+−–][)/]|(^|[(;,] ?)\+ ?[:\pL]|[<>]=? ?0`)
@@ -77,8 +73,7 @@ var (
 // checkDirection refuses a file that may state a purchase or a charge in another way than by a negative value.
 func checkDirection(data table.Table, columns layout, valueColumn int) error {
 	heading := columns.getHeading(data, valueColumn)
-	isIntake := intakeNamePattern.MatchString(splitWords(heading)) && keepRunes(markConventions(heading), "S⊕⊖") == ""
-	if isIntake || meansPositiveCharge(heading) {
+	if meansPositiveCharge(heading) {
 		return fmt.Errorf(
 			"column %.60q may hold a charge as a positive value; rename it, and %s",
 			heading,
@@ -86,7 +81,7 @@ func checkDirection(data table.Table, columns layout, valueColumn int) error {
 		)
 	}
 	for _, row := range columns.captions {
-		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		text := joinCells(row)
 		if isUnknownSentence(text) {
 			return fmt.Errorf("line %d: %.60q is not understood, and may state a convention; remove it, name the "+
 				`times "start" or "end", and %s`, row.Line, text, directionAdvice)

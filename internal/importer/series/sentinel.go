@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -18,16 +17,16 @@ var sentinelPattern = regexp.MustCompile(`^(-1|(-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,
 const qualityColumnPattern = `^(data|read|reading|value|interval|meter|load|usage|consumption|import)?` +
 	`(quality|status|flag)(flag|code)?$`
 
-// removeMissingZeros replaces by NaN each zero of values whose row in data has the quality "Missing", unless the
-// quality column after valueColumn says "Actual". If the first quality column precedes firstValueColumn, that one may
-// belong to the next quantity, and is no exception.
+// removeMissingZeros replaces by NaN each zero of values whose row in data has the quality "Missing". Of several quality
+// columns, the one adjacent to valueColumn applies: before it if the first one precedes firstValueColumn, else after it.
 func removeMissingZeros(data table.Table, valueColumn, firstValueColumn int, values []float64) {
-	qualityColumns := findColumns(data.Header, qualityColumnPattern)
-	hasOwnQuality := slices.Contains(qualityColumns, valueColumn+1) && slices.Min(qualityColumns) > firstValueColumn
-	for _, column := range qualityColumns {
+	qualityColumns, adjacent := findColumns(data.Header, qualityColumnPattern), valueColumn+1
+	if len(qualityColumns) > 0 && qualityColumns[0] < firstValueColumn {
+		adjacent = valueColumn - 1
+	}
+	for _, column := range prefer(qualityColumns, func(column int) bool { return column == adjacent }) {
 		for index, row := range data.Rows {
-			isActual := hasOwnQuality && strings.EqualFold(row.GetCell(valueColumn+1), "actual")
-			if values[index] == 0 && !isActual && strings.EqualFold(row.GetCell(column), "missing") {
+			if values[index] == 0 && strings.EqualFold(row.GetCell(column), "missing") {
 				values[index] = math.NaN()
 			}
 		}
@@ -70,8 +69,9 @@ func checkSentinels(values []float64) error {
 			continue // A column of exports may have no other value.
 		}
 		if value < 2*lowest || value > 2*highest {
-			return fmt.Errorf("%.10[1]g may mark a missing value, because the other values are from %[2]g to %[3]g; "+
+			err := fmt.Errorf("%.10[1]g may mark a missing value, because the other values are from %[2]g to %[3]g; "+
 				"set --missing-value to %.10[1]g or none", value, lowest, highest)
+			return choiceError{err, listChoices("--missing-value", fmt.Sprintf("%.10g", value), "none")}
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -28,7 +29,6 @@ const (
 )
 
 var (
-	wordBoundaryPattern = regexp.MustCompile(`([a-z]{2}|W[Hh]|[kKM]W)([A-Z][a-z]{2}|[kKM]W|\d)`)
 	// wattPattern has a group for the prefix and a group for the hours. A bare W must end the text or a bracket.
 	wattPattern = regexp.MustCompile(
 		`(k ?|kilo-?|\bm ?|mega-?|\b)(?:watts?|w)([ ·*-]?(?:hours?|hrs?|stunden?|h))?\b`)
@@ -44,11 +44,6 @@ var (
 	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
 )
-
-// splitWords returns text in lower case, with spaces between the words of names such as loadKW or load_kw.
-func splitWords(text string) string {
-	return strings.ToLower(strings.ReplaceAll(wordBoundaryPattern.ReplaceAllString(text, "$1 $2"), "_", " "))
-}
 
 // findWattUnits returns the units of power or energy in words.
 func findWattUnits(words string) (units []unit) {
@@ -129,13 +124,8 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 	}
 	heading := l.getHeading(data, column)
 	caption := l.findUnitCaption(rules.parse)
-	headingUnit, captionUnit, isAmbiguous := rules.parse(
-		heading,
-	), rules.parse(
-		caption,
-	), memoizeLabels(
-		rules.isAmbiguous,
-	)
+	headingUnit, captionUnit := rules.parse(heading), rules.parse(caption)
+	isAmbiguous := memoizeLabels(rules.isAmbiguous)
 	parseCell := memoizeLabels(rules.parse)
 	unitColumn := findUnitColumn(data, column, memoizeLabels(func(cell string) bool {
 		stated := rules.parse(cell)
@@ -174,6 +164,9 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 }
 
 func newAmbiguousUnitError(text, hint string) error {
+	if strings.ContainsRune(text, utf8.RuneError) {
+		return fmt.Errorf("%.60q is not UTF-8, so its unit is unknown; save the file as CSV UTF-8, or set %s", text, hint)
+	}
 	return fmt.Errorf("%.60q may state another unit or a multiple of one; leave only the unit of the values, or set %s",
 		text, hint)
 }
@@ -204,7 +197,7 @@ func findUnitColumn(data table.Table, valueColumn int, statesUnit func(string) b
 func (l layout) findUnitCaption(parseUnit func(string) unit) string {
 	var captions []string
 	for _, row := range l.captions {
-		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		text := joinCells(row)
 		stated := parseUnit(text)
 		if stated == (unit{}) || amountPattern.MatchString(text) {
 			continue

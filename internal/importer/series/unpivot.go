@@ -74,13 +74,17 @@ func unpivotDays(data *table.Table, zone string, keepsEmpty bool) error {
 				len(rows),
 			)
 		}
+		date := titleDate
+		if slices.ContainsFunc(row.Cells[:from], isTimestamp) {
+			date = ""
+		}
 		for offset, clock := range clocks {
 			if value := row.GetCell(from + offset); value != "" || keepsEmpty && isClock(clock) {
 				rows = append(
 					rows,
 					table.Row{
 						Line:  row.Line,
-						Cells: slices.Concat(row.Cells[:from], []string{titleDate, clock, value}),
+						Cells: slices.Concat(row.Cells[:from], []string{date, clock, value}),
 					},
 				)
 			}

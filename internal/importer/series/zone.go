@@ -132,6 +132,11 @@ func (l layout) getColumnOffset(data table.Table, column int) statedZone {
 
 // findZones sets the zone of the timestamps from the headings of the time columns, or else from a caption.
 func (l *layout) findZones(data table.Table) {
+	heading := l.getHeading(data, l.time) + " " + l.getHeading(data, l.clock)
+	if zone := parseStandardTime(heading, l.location); zone.hasOffset && !l.zone.hasOffset {
+		l.zone = zone
+		return
+	}
 	for _, column := range []int{l.time, l.clock, l.end, l.endClock} {
 		if label := parseStatedZone(l.getHeading(data, column)).label; label != "" {
 			l.zoneLabels = append(l.zoneLabels, label)
@@ -143,17 +148,41 @@ func (l *layout) findZones(data table.Table) {
 			l.zoneCaption = text
 		}
 	}
-	isLocal := strings.Contains(splitWords(l.getHeading(data, l.time)+" "+l.getHeading(data, l.clock)), "local")
+	l.isLocal = strings.Contains(splitWords(heading), "local")
 	hasMarker := hasCell(data, []int{l.marker}, func(cell string) bool { return cell != "" })
-	if l.zone.hasOffset || len(l.zoneLabels) > 0 || hasMarker || isLocal {
+	if l.zone.hasOffset || len(l.zoneLabels) > 0 || hasMarker {
+		return
+	}
+	if l.isLocal {
+		l.readStandardTimeCaptions()
 		return
 	}
 	if len(l.unitRow.Cells) > 0 { // The header may be a title, and the row of units the header.
 		l.requireHeaderZones(data)
 	}
+	l.readStandardTimeCaptions()
 	for _, row := range l.captions {
-		l.readCaptionZone(row)
+		if !slices.Contains(l.appliedLines, row.Line) {
+			l.readCaptionZone(row)
+		}
 	}
+}
+
+// findZoneColumn returns the column that is named for time zones, or else one whose every cell is one, or -1.
+func findZoneColumn(data table.Table) int {
+	if column := findColumn(data.Header, zoneColumnPattern); column >= 0 {
+		return column
+	}
+	isZone := memoizeLabels(func(cell string) bool {
+		return (certainZonePattern.MatchString(cell) || utcWordPattern.MatchString(cell)) &&
+			strings.Trim(removeZone(strings.ReplaceAll(cell, "_", "")), "/ ") == ""
+	})
+	for column, first := range data.Rows[0].Cells {
+		if isZone(first) && !hasCell(data, []int{column}, func(cell string) bool { return !isZone(cell) }) {
+			return column
+		}
+	}
+	return -1
 }
 
 // requireHeaderZones makes checkZoneLabels verify each zone that the header names above a column without times.
@@ -203,32 +232,27 @@ func checkOffsetColumn(data table.Table, location *time.Location, first sample) 
 }
 
 // checkZoneLabels refuses local timestamps for which the file names another zone than the location in use.
-func (f *File) checkZoneLabels(data table.Table, columns layout, samples []sample) error {
-	if columns.location == nil {
+func (l layout) checkZoneLabels(data table.Table, samples []sample) error {
+	if l.location == nil {
 		return nil
 	}
-	err := cmp.Or(columns.checkCaptionOffset(samples), columns.checkAmbiguousOffsets(samples),
-		checkOffsetColumn(data, columns.location, samples[0]))
+	err := cmp.Or(l.checkCaptionOffset(samples), l.checkAmbiguousOffsets(samples),
+		checkOffsetColumn(data, l.location, samples[0]))
 	if err != nil {
 		return err
 	}
-	zoneColumn, isChecked := findColumn(data.Header, zoneColumnPattern), map[string]bool{"": true}
+	zoneColumn, isChecked := findZoneColumn(data), map[string]bool{"": true}
 	for index, row := range samples {
 		if row.hasOffset {
 			continue
 		}
 		cell := data.Rows[index].GetCell(zoneColumn)
-		for _, label := range slices.Concat([]string{cell}, columns.zoneLabels) {
-			if !isChecked[label] && !isZoneLabel(label, columns.location, row.wall) {
+		for _, label := range slices.Concat([]string{cell}, l.zoneLabels) {
+			if !isChecked[label] && !isZoneLabel(label, l.location, row.wall) {
 				return fmt.Errorf("line %d: time zone %.60q is not %s; correct %s, or give a UTC offset",
-					row.line, label, columns.location, columns.getZoneFlag())
+					row.line, label, l.location, l.getZoneFlag())
 			}
 			isChecked[label] = true
-		}
-	}
-	for _, label := range columns.zoneLabels {
-		if f.noteSeasonalLabel(label, columns.location, samples) {
-			break
 		}
 	}
 	return nil
@@ -262,19 +286,6 @@ func (l layout) getZoneFlag() string {
 		return "--time-zone"
 	}
 	return "--" + l.fileKind + "-time-zone"
-}
-
-// noteSeasonalLabel adds a note if label is the abbreviation of standard time, and a sample is in daylight saving time.
-func (f *File) noteSeasonalLabel(label string, location *time.Location, samples []sample) bool {
-	label = strings.ToUpper(label)
-	isStandard := slices.Contains([]string{"EST", "CST", "MST", "PST", "AEST"}, label)
-	if isStandard && slices.ContainsFunc(samples, func(row sample) bool {
-		return !row.hasOffset && row.wall.In(location).IsDST()
-	}) {
-		f.addNote("%s was read as the local time of %s, with daylight saving", label, location)
-		return true
-	}
-	return false
 }
 
 // isZoneLabel reports whether text names location, or a zone with the same clock in some season.

@@ -54,7 +54,7 @@ func TestOtherZoneOrSeasonIsAppliedOrRefused(t *testing.T) {
 		},
 		"is not America/New_York": {
 			"Start (UTC+1/+2)", "Start (UTC-4/-3)", "Time (SGT)", "Time (WEST)", "All times are Pacific|Time", "Time (Central)",
-			"Times in Mountain Standard Time|Time", "Pacific Time (US & Canada)|Time", "Time zone: Pacific|Time",
+			"Pacific Time (US & Canada)|Time", "Time zone: Pacific|Time",
 			"Time,UTC offset,kW|@0,-480,1|@1,-480,2", "time_pacific", "Times in Central European Time|Time",
 			"Time zone: U.S. Central|Time", "Time zone: Central US|Time", "Time zone: Canada/Pacific|Time",
 			"All times listed are Pacific|Time", "Times reported in Pacific|Time", "Times Are Pacific Unless Noted|Time",
@@ -64,13 +64,23 @@ func TestOtherZoneOrSeasonIsAppliedOrRefused(t *testing.T) {
 			"Run date: 2026-08-01 UTC timestamps|Time", "Generation date 2026-08-01 (UTC)|Time",
 			"Local times converted to UTC|Time", "Export date 2026-08-01 UTC; delivery hours in CET|Time",
 		},
+		"03:00":                  {"Times in Mountain Standard Time|Time"},
+		"may mean standard time": {"Time (EST)", "Times in EST|Time"},
+		"00:00": {
+			"Report generated 01/08/2027 2:00 PM Eastern Standard Time|Time",
+			"Times are Eastern Standard Time, adjusted for daylight saving|Time",
+		},
 		"20:00": {
 			"Central Maine Power; times in UTC|Time", "Times in UTC (export date 2026-08-01 UTC)|Time",
+			"Time,Fuseau,kW|@0,UTC,1|@1,UTC,2",
 			"Times in UTC; not local|Time", "Exported 2026-08-01; times in UTC|Time", "Export for 2026-08-01 (UTC)|Time",
 		},
 		"01:00": {
 			"Trading time (UTC-5)", "Starting time (UTC-5)",
 			"Start time (GMT-5)", "Trading date (UTC/GMT-5)", "Time EST (UTC-5)", "Local standard time (UTC-5)",
+			"Start (Eastern Standard Time)", "All times are Eastern Standard Time (EST)|Time", "Local standard time",
+			"Times are in standard time|Local time", "Eastern Standard Time, no daylight saving|Time",
+			"Time,Time zone,kW|@0,Eastern Standard Time,1|@1,Eastern Standard Time,2",
 		},
 	} {
 		for _, text := range texts {

@@ -20,7 +20,7 @@ async function encodeFile(file) {
 /** The labels of the fields that say how to read a file, by their names in the API. @type {Record<string, string>} */
 const FILE_FIELD_LABELS = {
   time_zone: "Time zone of the file", date_order: "Dates", column: "Power column", unit: "Unit",
-  decimal_separator: "Decimal separator",
+  decimal_separator: "Decimal separator", time_column: "Time column", interval_ending: "Times are ends",
 };
 
 /** @typedef {{intervals: ScheduleInterval[], region?: string, notes: string[]}} ParsedSchedule */
@@ -29,6 +29,7 @@ const FILE_FIELD_LABELS = {
 async function parseFile(fields, file) {
   const options = Object.keys(FILE_FIELD_LABELS).map((name) => [name, fields[name] || undefined]);
   const body = { csv_base64: await encodeFile(file), ...Object.fromEntries(options) };
+  body.interval_ending &&= true;
   return /** @type {Promise<ParsedSchedule>} */ (sendRequest("POST", "/v1/schedule-files", { body })).catch((error) => {
     throw new FieldError(describeCause(describeError(error)).replace(/the field (\w+)/g,
       (text, name) => (Object.hasOwn(FILE_FIELD_LABELS, name) ? `"${FILE_FIELD_LABELS[name]}"` : text)));
@@ -52,6 +53,8 @@ function createFileForm(onSubmit, buttonLabel, ...tradeFields) {
     createInput(FILE_FIELD_LABELS.time_zone, { name: "time_zone", placeholder: "America/Chicago" }),
     createOptionSelect("date_order", ["mdy", "Month first (mdy)"], ["dmy", "Day first (dmy)"]),
     createInput(FILE_FIELD_LABELS.column, { name: "column", maxlength: 128, placeholder: "Detect" }),
+    createInput(FILE_FIELD_LABELS.time_column, { name: "time_column", maxlength: 128, placeholder: "Detect" }),
+    createOptionSelect("interval_ending", ["true", "Yes"]),
     createOptionSelect("unit", ...["MW", "kW", "MWh", "kWh"].map((unit) => [unit, unit])),
     createOptionSelect("decimal_separator", ["point", "Point"], ["comma", "Comma"]),
     createHtml("button", { class: "primary" }, buttonLabel));

@@ -1,0 +1,165 @@
+package series
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+const (
+	scheduleColumnAdvice = "set --schedule-column only if that column is energy to deliver, not reserve capacity, and " +
+		"a positive value is a discharge"
+	tradedWords = `sold sell sale sales scheduled awarded award cleared traded contracted committed nominated accepted`
+	amountWords = tradedWords + ` power energy volume vol quantity qty amount position setpoint dispatch nomination size
+		output discharge export menge leistung energie verkauf`
+	saleWords = amountWords + ` value net total schedule delivery trade firm active battery bess fleet fahrplan`
+	// signWords are those whose combination meansPositiveCharge checks.
+	signWords = `charge buy import positive negative ve is or 0`
+	// nonSaleWords name a quantity that is not the sale.
+	nonSaleWords = `soc soe state stored level cumulative % max maximum min minimum limit cap rated rating available
+		availability headroom`
+	// labelWords name a column of text that cannot change the meaning of a sale.
+	labelWords = identifierWords + ` name trader user counterparty book portfolio desk comment comments note notes remark
+		remarks description bemerkung region regionid zone site area node hub location asset resource duid bm bmu unit units uom
+		currency transaction order deal bid invoice status state result accepted cancelled weekday tz offset`
+)
+
+var (
+	saleHeadingWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, signWords)
+	tradedNameWords  = newWordSet(tradedWords)
+	amountNameWords  = newWordSet(amountWords)
+	moneyNameWords   = newWordSet(moneyWords, currencyWords)
+	nonSaleNameWords = newWordSet(nonSaleWords)
+	labelNameWords   = newWordSet(labelWords)
+	// scheduleFileWords may head a column that is ignored.
+	scheduleFileWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, moneyWords,
+		currencyWords, nonSaleWords, labelWords, `charge after target settlement`)
+	// energyLabelWords may be the cells of any other column of text.
+	energyLabelWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, currencyWords,
+		`id ida q qh hh he pt m min block base peak off idle hold discharging confirmed final yes true`)
+	// reserveWords name a product that is paid for availability.
+	reserveWords = newWordSet(`regulation reg regup regdown regdn spin spinning nonspin nspin rrs ecrs fcr frr afrr mfrr
+		ffr fcas stor ancillary regelleistung`)
+)
+
+// findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
+func findValueColumns(data table.Table, columns layout, name string) ([]int, error) {
+	if name != "" {
+		column, err := requireColumn(data, name)
+		return []int{column}, err
+	}
+	var candidates, unknownColumns []int
+	numericColumns := columns.findNumericColumns(data)
+	for _, column := range numericColumns {
+		switch heading := columns.getHeading(data, column); {
+		case isOtherScheduleQuantity(heading):
+		case isSaleName(heading):
+			candidates = append(candidates, column)
+		default:
+			unknownColumns = append(unknownColumns, column)
+		}
+	}
+	// A column of money or of reserve capacity is not offered as a choice.
+	listSaleChoices := func(indexes []int) []flagSet {
+		return listColumnChoices(data, "--schedule-column", slices.DeleteFunc(slices.Clone(indexes), func(column int) bool {
+			heading := columns.getHeading(data, column)
+			return namesReserve(heading) || isOtherScheduleQuantity(heading) && moneyNameWords.containsAny(listWords(heading))
+		}))
+	}
+	for _, row := range columns.captions {
+		if namesReserve(joinCells(row)) {
+			return nil, fmt.Errorf("line %d, %.60q, may name a reserve product; %s",
+				row.Line, joinCells(row), scheduleColumnAdvice)
+		}
+	}
+	getQuantity := func(column int) quantity { return parseLoadUnit(columns.getHeading(data, column)).quantity }
+	choices := listSaleChoices(prefer(slices.Concat(candidates, unknownColumns), func(column int) bool {
+		return slices.Contains(candidates, column) || getQuantity(column) != 0
+	}))
+	if doubt := describeUnknownContent(data, columns, numericColumns, unknownColumns); doubt != "" {
+		return nil, choiceError{fmt.Errorf("%s; %s", doubt, scheduleColumnAdvice), choices}
+	}
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(getQuantity(a), getQuantity(b)) })
+	if len(candidates) == 1 ||
+		len(candidates) == 2 && getQuantity(candidates[0]) == power && getQuantity(candidates[1]) == energy {
+		return candidates, nil
+	}
+	if len(candidates) == 0 {
+		choices = listSaleChoices(numericColumns)
+	}
+	return nil, choiceError{fmt.Errorf("%d columns of %s may hold the power; %s",
+		len(candidates), listNames(data.Header.Cells), scheduleColumnAdvice), choices}
+}
+
+// isSaleName reports whether every word of heading is known to describe a sale. A last word "in" is a direction.
+func isSaleName(heading string) bool {
+	words := listWords(heading)
+	return saleHeadingWords.containsAll(words) && (len(words) == 0 || words[len(words)-1] != "in")
+}
+
+// isOtherScheduleQuantity reports whether heading is known to name a price, a limit, a level or an identifier.
+func isOtherScheduleQuantity(heading string) bool {
+	words, stated := listWords(heading), parseLoadUnit(heading).quantity
+	switch {
+	case !scheduleFileWords.containsAll(words):
+		return false
+	case stated != power && stated != energy:
+		isLabel := labelNameWords.containsAny(words) || len(words) > 0 && isTimeName(heading)
+		return moneyNameWords.containsAny(words) || nonSaleNameWords.containsAny(words) ||
+			isLabel && !amountNameWords.containsAny(words)
+	case tradedNameWords.containsAny(words):
+		return stated == energy && levelPattern.MatchString(splitWords(heading))
+	default:
+		return moneyPattern.MatchString(splitWords(heading)) || nonSaleNameWords.containsAny(words)
+	}
+}
+
+// describeUnknownContent returns "" unless a heading or a cell may change the meaning of the values.
+func describeUnknownContent(data table.Table, columns layout, numericColumns, unknownColumns []int) string {
+	if len(unknownColumns) > 0 {
+		return fmt.Sprintf("column %d, %.60q, has an unknown word", unknownColumns[0]+1,
+			columns.getHeading(data, unknownColumns[0]))
+	}
+	for column := range countColumns(data) {
+		if slices.Contains(numericColumns, column) || columns.isTimeColumn(column) {
+			continue
+		}
+		words := listWords(data.Header.GetCell(column))
+		if scheduleFileWords.containsAll(words) && labelNameWords.containsAny(words) {
+			continue
+		}
+		for _, row := range listDistinctRows(data, column, func(int) bool { return true }) {
+			cell := row.GetCell(column)
+			isKnown := energyLabelWords.containsAll(removeNumbers(listWords(cell))) || canParseTimestamp(cell) ||
+				missingPattern.MatchString(cell)
+			if !isKnown {
+				return fmt.Sprintf("line %d: %.60q in column %d, %.60q, is not known to describe a sale of energy",
+					row.Line, cell, column+1, data.Header.GetCell(column))
+			}
+		}
+	}
+	return ""
+}
+
+// checkProducts refuses a row with a value if one of its cells names a reserve product.
+func checkProducts(data table.Table, samples []sample) error {
+	for column := range countColumns(data) {
+		for _, row := range listDistinctRows(data, column, func(index int) bool { return !math.IsNaN(samples[index].value) }) {
+			if cell := row.GetCell(column); namesReserve(cell) {
+				return fmt.Errorf("line %d: %.60q in column %d, %.60q, may be reserve capacity, and a schedule sells energy; "+
+					"remove the row, or else the column", row.Line, cell, column+1, data.Header.GetCell(column))
+			}
+		}
+	}
+	return nil
+}
+
+func namesReserve(text string) bool {
+	words := listWords(text)
+	has := func(word string) bool { return slices.Contains(words, word) }
+	return reserveWords.containsAny(words) || (has("capacity") || has("reserve")) &&
+		(len(words) == 1 || has("award") || has("awards") || has("awarded") || has("market") || has("auction"))
+}

@@ -1,0 +1,110 @@
+package series
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// Great Britain numbers the half hours of a local day from 1, so the day of a clock change has 46 or 50.
+const (
+	settlementPeriodLength   = 30 * time.Minute
+	maxSettlementPeriodCount = 50
+)
+
+// findPeriodColumns returns the columns with the date and the number of a settlement period. period is -1 for none.
+func findPeriodColumns(data table.Table) (date, period int) {
+	date = data.Header.FindColumn("Settlement Date", "Settlement Day", "Sett Date")
+	period = data.Header.FindColumn("Settlement Period", "Sett Period", "SP")
+	if date < 0 {
+		date = data.Header.FindColumn("Delivery Date", "Date")
+	} else if period < 0 {
+		period = data.Header.FindColumn("Period")
+	}
+	if date < 0 || hasTimeOfDay(data, date) || !table.IsNumber(data.Rows[0].GetCell(period)) {
+		return date, -1
+	}
+	return date, period
+}
+
+// isElexon reports whether data has the settlement periods of Great Britain. Other markets use the same names, so
+// neither location, a currency nor a period's number may contradict that.
+func isElexon(data table.Table, location *time.Location) bool {
+	date, period := findPeriodColumns(data)
+	if period < 0 {
+		return false
+	}
+	words := listWords(strings.Join(data.Header.Cells, " "))
+	isSterling := slices.Contains(words, "gbp") || slices.Contains(words, "£")
+	isLondon := location.String() == elexonLayout.location.String() || location.String() == "GB"
+	isNamed := isSterling || strings.HasPrefix(table.NormalizeName(data.Header.GetCell(date)), "sett")
+	return (isLondon || location.String() == "UTC" && isNamed) && (isSterling || !currencies.containsAny(words)) &&
+		!hasCell(data, []int{period}, func(cell string) bool { return parseInteger(cell) > maxSettlementPeriodCount })
+}
+
+// applyPeriod moves s from the date in row to its settlement period.
+func (s *sample) applyPeriod(row table.Row, column int) error {
+	number, _ := table.DecimalPoint.Parse(row.GetCell(column)) // Other text is 0, which is refused.
+	midnight := time.Date(s.wall.Year(), s.wall.Month(), s.wall.Day(), 0, 0, 0, 0, elexonLayout.location)
+	periodCount := int(midnight.AddDate(0, 0, 1).Sub(midnight) / settlementPeriodLength)
+	if number < 1 || number > float64(periodCount) || number != float64(int(number)) {
+		return fmt.Errorf("settlement period %.20q is not from 1 to %d on %s",
+			row.GetCell(column), periodCount, midnight.Format(time.DateOnly))
+	}
+	start := midnight.Add(time.Duration(number-1) * settlementPeriodLength)
+	s.timestamp, s.length = convertInstant(start), settlementPeriodLength
+	s.end = convertInstant(start.Add(settlementPeriodLength))
+	return nil
+}
+
+func convertInstant(instant time.Time) timestamp {
+	return timestamp{wall: getWallTime(instant), offset: getOffset(instant), hasOffset: true}
+}
+
+// checkPeriodTimes refuses a start or an end that is not that of its row's settlement period, in local time or in UTC.
+func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
+	for column := range data.Header.Cells {
+		heading := data.Header.GetCell(column)
+		if !isTimeName(heading) || column == l.time {
+			continue
+		}
+		isEnd := isEndingName(heading)
+		for index, row := range data.Rows {
+			cell, _ := cutRange(row.GetCell(column))
+			expected := samples[index].timestamp
+			if isEnd {
+				expected = samples[index].end
+			}
+			if strings.Contains(cell, ":") && !statesInstant(cell, expected) {
+				flag := "--" + l.fileKind + "-time-column"
+				err := fmt.Errorf("line %d: %.60q in column %.60q does not fit settlement period %s from %s; correct "+
+					"one, or set %s", row.Line, cell, heading, row.GetCell(l.period),
+					samples[index].wall.Format("15:04"), flag)
+				return choiceError{err, listColumnChoices(data, flag, append(findColumns(data.Header, startPattern), column)[:1])}
+			}
+		}
+	}
+	return nil
+}
+
+// statesInstant reports whether cell, a timestamp or a time of day, shows expected in its own offset or in UTC.
+func statesInstant(cell string, expected timestamp) bool {
+	instant := expected.wall.Add(-expected.offset)
+	before := instant.Add(getOffset(instant.Add(-time.Second).In(elexonLayout.location))) // At a clock change.
+	if isClock(cell) {
+		cell = expected.wall.Format(time.DateOnly) + " " + cell
+	}
+	actual, err := parseTimestamp(cell, DayFirst, 0)
+	if err != nil {
+		actual, err = parseTimestamp(cell, MonthFirst, 0)
+	}
+	if actual.hasOffset {
+		return actual.wall.Add(-actual.offset).Equal(instant)
+	}
+	return err == nil && slices.ContainsFunc([]time.Time{expected.wall, instant, before}, func(wall time.Time) bool {
+		return actual.wall.Sub(wall)%day == 0
+	})
+}
