@@ -20,15 +20,19 @@ func TestRepeatedFlagIsAUsageError(t *testing.T) {
 	assert.EqualError(t, exit, `--region takes one value, but is repeated with "north" and "south"`)
 }
 
-func TestOnlyAListFlagTakesSeveralValues(t *testing.T) {
+func TestNoRepeatedValueIsDroppedSilently(t *testing.T) {
 	for commands := []*cobra.Command{newRootCommand(nil)}; len(commands) > 0; {
 		command := commands[0]
 		commands = slices.Concat(commands[1:], command.Commands())
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
 			first, second := "--"+flag.Name+"=1", "--"+flag.Name+"=2"
 			assert.NoError(t, checkRepeatedFlags(command, []string{first, first}))
-			err := checkRepeatedFlags(command, []string{first, second})
-			assert.Equal(t, strings.HasSuffix(flag.Value.Type(), "Slice"), err == nil, command.CommandPath(), flag.Name)
+			var notes strings.Builder
+			command.SetErr(&notes)
+			err, isOverridable := checkRepeatedFlags(command, []string{first, second}), slices.Contains(overridableFlags, flag.Name)
+			name := command.CommandPath() + " --" + flag.Name
+			assert.Equal(t, isOverridable || strings.HasSuffix(flag.Value.Type(), "Slice"), err == nil, name)
+			assert.Equal(t, isOverridable, strings.Contains(notes.String(), `"2" replaces "1"`), name)
 		})
 	}
 }

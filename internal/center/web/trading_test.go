@@ -66,6 +66,21 @@ func TestScheduleFileForARegionIsNotSoldInTheFleet(t *testing.T) {
 	f.WaitForText("Not sent: The file names the region north, but the sale is for the whole fleet")
 }
 
+func TestScheduleFileWithAnUnknownTimeHeadingNeedsItsFields(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(1, "/trading", f.cluster.Profile.Token)
+	f.FillField("reference", "DA")
+	path := filepath.Join(t.TempDir(), "schedule.csv")
+	const content = "Desk Warsaw\nKoniec,kW\n2027-07-14T21:00:00Z,1\n2027-07-14T22:00:00Z,1"
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	webtest.RunAction(f.Browser, chromedp.SetUploadFiles(chromedp.CSS("[name=file]"), []string{path}))
+	f.ClickText("Submit schedule")
+	f.WaitForText(`Not sent: .* or "Time column" Koniec "Times are ends"`)
+	f.FillField("time_column", "Koniec")
+	f.FillField("interval_ending", "true")
+	f.requireProposal("Submit schedule", `"Desk Warsaw", was ignored.* Wednesday 14 July 2027, 20:00:00 to 21:00:00 UTC`)
+}
+
 func TestSignalDialogFollowsTheValueUntilItExpires(t *testing.T) {
 	f := startFixture(t)
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
