@@ -29,9 +29,16 @@ func TestNoRepeatedValueIsDroppedSilently(t *testing.T) {
 			assert.NoError(t, checkRepeatedFlags(command, []string{first, first}))
 			var notes strings.Builder
 			command.SetErr(&notes)
-			err, isOverridable := checkRepeatedFlags(command, []string{first, second}), slices.Contains(overridableFlags, flag.Name)
+			err, isOverridable := checkRepeatedFlags(
+				command,
+				[]string{first, second},
+			), slices.Contains(
+				overridableFlags,
+				flag.Name,
+			)
 			name := command.CommandPath() + " --" + flag.Name
-			assert.Equal(t, isOverridable || strings.HasSuffix(flag.Value.Type(), "Slice"), err == nil, name)
+			_, isList := flag.Value.(pflag.SliceValue)
+			assert.Equal(t, isOverridable || isList, err == nil, name)
 			assert.Equal(t, isOverridable, strings.Contains(notes.String(), `"2" replaces "1"`), name)
 		})
 	}

@@ -35,7 +35,12 @@ func previewIfDryRun[Preview any](command *cobra.Command, writeText func(io.Writ
 		return err
 	}
 	useJSON, err := command.Flags().GetBool("json")
-	if err := writeResult(invocation{output: command.OutOrStdout(), useJSON: useJSON}, writeText, preview, err); err != nil {
+	if err := writeResult(
+		invocation{output: command.OutOrStdout(), useJSON: useJSON},
+		writeText,
+		preview,
+		err,
+	); err != nil {
 		return err
 	}
 	return errDryRun

@@ -46,7 +46,12 @@ func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	addTradePriceFlag(command, &values.request.PricePerMWh)
 	flags.StringVar(&values.file.TimeZone, "schedule-time-zone", "", "time `zone` of timestamps without a UTC offset")
 	flags.StringVar(&values.file.Column, "schedule-column", "", "`name` or number of the column with the power")
-	flags.StringVar(&values.file.TimeColumn, "schedule-time-column", "", "`name` or number of the column with the times")
+	flags.StringVar(
+		&values.file.TimeColumn,
+		"schedule-time-column",
+		"",
+		"`name` or number of the column with the times",
+	)
 	flags.BoolVar(&values.file.IntervalEnding, "schedule-interval-ending", false, "the times are the ends of intervals")
 	flags.StringVar(&values.file.Unit, "schedule-unit", "", "MW, kW, MWh or kWh; by default the file's")
 	flags.StringVar(&values.file.DateOrder, "schedule-date-order", "", "mdy or dmy, for dates such as 01/02/2027")

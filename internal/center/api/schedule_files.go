@@ -65,10 +65,17 @@ func (s *Server) parseScheduleFile(
 	for _, scope := range file.Scopes {
 		switch region := matchRegion(regions, scope); {
 		case region == "":
-			parsed.Notes = append(parsed.Notes, fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope))
+			parsed.Notes = append(
+				parsed.Notes,
+				fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope),
+			)
 		case parsed.Region != "" && parsed.Region != region:
-			return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
-				"the rows name the regions %q and %q; a schedule has one scope, so remove a column", parsed.Region, region)
+			return client.ParsedSchedule{}, newFinalRefusal(
+				client.CodeInvalid,
+				"the rows name the regions %q and %q; a schedule has one scope, so remove a column",
+				parsed.Region,
+				region,
+			)
 		default:
 			parsed.Region = region
 		}

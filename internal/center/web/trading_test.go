@@ -78,7 +78,8 @@ func TestScheduleFileWithAnUnknownTimeHeadingNeedsItsFields(t *testing.T) {
 	f.WaitForText(`Not sent: .* or "Time column" Koniec "Times are ends"`)
 	f.FillField("time_column", "Koniec")
 	f.FillField("interval_ending", "true")
-	f.requireProposal("Submit schedule", `"Desk Warsaw", was ignored.* Wednesday 14 July 2027, 20:00:00 to 21:00:00 UTC`)
+	f.ClickText("Submit schedule")
+	f.WaitForText(`"Desk Warsaw", was ignored.* Wednesday 14 July 2027, 20:00:00 to 21:00:00 UTC`)
 }
 
 func TestSignalDialogFollowsTheValueUntilItExpires(t *testing.T) {

@@ -78,9 +78,11 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 			return nil
 		}
 		flag := "--" + l.fileKind + "-interval-ending"
-		ambiguity = choiceError{fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; set %s if they `+
-			`are, and otherwise name their column "Start" or remove that line`, row.Line, text, flag),
-			[]flagSet{{{name: flag}}}}
+		ambiguity = choiceError{
+			fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; set %s if they `+
+				`are, and otherwise name their column "Start" or remove that line`, row.Line, text, flag),
+			[]flagSet{{{name: flag}}},
+		}
 	}
 	return ambiguity
 }

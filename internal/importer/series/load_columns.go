@@ -97,8 +97,12 @@ func findFlowColumns(data table.Table, columns layout, unitOption string) ([]int
 		return flowColumns, nil
 	}
 	return nil, choiceError{
-		fmt.Errorf("column %d, %.60q, may not be a metered import or export; set --load-column, and --export-column if "+
-			"there is one", uncertainColumns[0]+1, data.Header.GetCell(uncertainColumns[0])),
+		fmt.Errorf(
+			"column %d, %.60q, may not be a metered import or export; set --load-column, and --export-column if "+
+				"there is one",
+			uncertainColumns[0]+1,
+			data.Header.GetCell(uncertainColumns[0]),
+		),
 		listLoadChoices(data, slices.Concat(flowColumns, uncertainColumns)),
 	}
 }
@@ -113,7 +117,10 @@ func listLoadChoices(data table.Table, candidates []int) (choices []flagSet) {
 		load := flagValue{"--load-column", formatColumnArgument(data, column)}
 		choices = append(choices, flagSet{load})
 		for _, other := range candidates {
-			if flow := parseDirection(data.Header.GetCell(other)); other != column && (flow == unstated || flow.isOutflow()) {
+			if flow := parseDirection(
+				data.Header.GetCell(other),
+			); other != column &&
+				(flow == unstated || flow.isOutflow()) {
 				choices = append(choices, flagSet{load, {"--export-column", formatColumnArgument(data, other)}})
 			}
 		}

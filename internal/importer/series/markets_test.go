@@ -107,12 +107,20 @@ func TestReportsOfAEMO(t *testing.T) {
 		}
 	}
 	const converted = "SETTLEMENTDATE,RRP|2027/01/15 00:05:00,1|2027/01/15 00:10:00,2"
-	assert.Contains(t, formatPrices(converted, "UTC", Options{}), "layout of AEMO, whose times are in Australia/Brisbane")
+	assert.Contains(
+		t,
+		formatPrices(converted, "UTC", Options{}),
+		"layout of AEMO, whose times are in Australia/Brisbane",
+	)
 	assert.Equal(t, "01-15 00:00 5m0s [1 2]", formatPrices(converted, "UTC", Options{TimeColumn: "1"}))
 	assert.Equal(t, "01-15 00:00 5m0s [1 2]", formatPrices("Times in UTC|"+converted, "", Options{}))
 	assert.Equal(t, "01-14 13:00 5m0s [1 2]", formatPrices("Times in AEDT|"+converted, "Australia/Sydney", Options{}))
 	const schedule = "SETTLEMENTDATE,REGIONID,kW|2027/01/15 17:05:00,NSW1,1|2027/01/15 17:10:00,NSW1,1"
-	assert.Equal(t, "18:00 5m0s 1", formatFirstSaleWith(schedule, Options{Location: mustLoadLocation("Australia/Sydney")}))
+	assert.Equal(
+		t,
+		"18:00 5m0s 1",
+		formatFirstSaleWith(schedule, Options{Location: mustLoadLocation("Australia/Sydney")}),
+	)
 }
 
 func TestReportsOfMISO(t *testing.T) {
@@ -162,7 +170,12 @@ func TestPricesOfTheOtherMarketAreRefused(t *testing.T) {
 		"DeliveryDate,DeliveryHour,DeliveryInterval,SettlementPointPrice|1/2/2027,1,1,1|1/2/2027,1,2,2": true,
 	} {
 		assert.Contains(t, formatPrices(text, "", Options{ChecksMarket: true, IsRealTime: isRealTime}), "[1 2]", text)
-		assert.Contains(t, formatPrices(text, "", Options{ChecksMarket: true, IsRealTime: !isRealTime}), "--any-market", text)
+		assert.Contains(
+			t,
+			formatPrices(text, "", Options{ChecksMarket: true, IsRealTime: !isRealTime}),
+			"--any-market",
+			text,
+		)
 		assert.Contains(t, formatPrices(text, "", Options{IsRealTime: !isRealTime}), "[1 2]", text)
 	}
 	both := "utc,market,lmp" + fmt.Sprintf(rows, "DAM,") + fmt.Sprintf(rows, "RTM,3")

@@ -66,9 +66,29 @@ func TestIntervalOfNEM12MayChange(t *testing.T) {
 		return fmt.Sprintf("200,NMI1,E1B1,%s,%[1]s,N1,M1,kWh,%d,\n300,202601%02d,%sA\n",
 			suffix, minutes, dayOfMonth, strings.Repeat(energyKWh+",", 24*60/minutes))
 	}
-	text := "100,NEM12\n" + formatChannel("E1", 1, 30, "3") + formatChannel("E1", 2, 5, "1") + formatChannel("B1", 2, 15, "1")
+	text := "100,NEM12\n" + formatChannel(
+		"E1",
+		1,
+		30,
+		"3",
+	) + formatChannel(
+		"E1",
+		2,
+		5,
+		"1",
+	) + formatChannel(
+		"B1",
+		2,
+		15,
+		"1",
+	)
 	file, err := ReadLoad(strings.NewReader(text), LoadOptions{})
 	require.NoError(t, err)
-	assert.InDeltaSlice(t, slices.Concat(slices.Repeat([]float64{6}, 288), slices.Repeat([]float64{8}, 288)), file.Values, 1e-9)
+	assert.InDeltaSlice(
+		t,
+		slices.Concat(slices.Repeat([]float64{6}, 288), slices.Repeat([]float64{8}, 288)),
+		file.Values,
+		1e-9,
+	)
 	assert.Equal(t, "5m0s", file.Step.String())
 }

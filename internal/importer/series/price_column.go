@@ -21,8 +21,16 @@ const (
 )
 
 var (
-	priceWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, currencyWords, centsWords, priceNames,
-		priceQualifiers)
+	priceWords = newWordSet(
+		connectiveWords,
+		wattWords,
+		intervalWords,
+		marketWords,
+		currencyWords,
+		centsWords,
+		priceNames,
+		priceQualifiers,
+	)
 	priceFileWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, currencyWords, centsWords,
 		priceNames, priceQualifiers, nonPriceWords, identifierWords, `forecast actual traded location wind solar c f`)
 	priceNameWords      = newWordSet(priceNames, currencyWords, centsWords)
@@ -95,14 +103,18 @@ func findPriceColumn(data table.Table, columns layout, options Options) (int, er
 	matches := prefer(candidates, func(column int) bool {
 		heading := columns.getHeading(data, column)
 		stated := parseMarket(heading, false)
-		return stated == options.getMarket() || stated == "" && !options.IsRealTime && slices.Contains(listWords(heading), "spot")
+		return stated == options.getMarket() ||
+			stated == "" && !options.IsRealTime && slices.Contains(listWords(heading), "spot")
 	})
 	if len(matches) == 0 {
 		return 0, newColumnError(data, numericColumns, "--price-column")
 	}
 	// A market with a single imbalance price still publishes it for both directions.
 	for _, column := range matches[1:] {
-		if slices.ContainsFunc(data.Rows, func(row table.Row) bool { return row.GetCell(column) != row.GetCell(matches[0]) }) {
+		if slices.ContainsFunc(
+			data.Rows,
+			func(row table.Row) bool { return row.GetCell(column) != row.GetCell(matches[0]) },
+		) {
 			return 0, newColumnError(data, matches, "--price-column")
 		}
 	}
@@ -117,7 +129,8 @@ func classifyPriceColumns(data table.Table, columns layout, numericColumns []int
 		isPrice := priceNameWords.containsAny(words)
 		isVolume := !isPrice && slices.Contains([]quantity{power, energy}, parseLoadUnit(heading).quantity)
 		isIndex := len(words) > 0 && isTimeName(heading) && !slices.Contains(words, "energy")
-		isOther := isVolume || nonPriceNameWords.containsAny(words) || !isPrice && identifierNameWords.containsAny(words)
+		isOther := isVolume || nonPriceNameWords.containsAny(words) ||
+			!isPrice && identifierNameWords.containsAny(words)
 		switch {
 		case isIndex || isOther && priceFileWords.containsAll(words):
 		case priceWords.containsAll(words):
@@ -143,7 +156,11 @@ func findMarketColumn(data table.Table) int {
 
 // selectMarketRows keeps the rows of market in a file that has rows of both.
 func (f *File) selectMarketRows(data *table.Table, market priceMarket) {
-	column, parseCell := findMarketColumn(*data), memoizeLabels(func(cell string) priceMarket { return parseMarket(cell, false) })
+	column, parseCell := findMarketColumn(
+		*data,
+	), memoizeLabels(
+		func(cell string) priceMarket { return parseMarket(cell, false) },
+	)
 	if column >= 0 {
 		f.preferRows(data, "are not "+string(market)+" prices", func(row table.Row) bool {
 			return parseCell(row.GetCell(column)) == market
@@ -172,8 +189,11 @@ func checkMarket(data table.Table, columns layout, column int, options Options) 
 	case !options.ChecksMarket || stated == "" || stated == options.getMarket():
 		return nil
 	case stated == realTime:
-		return choiceError{fmt.Errorf("the file has real-time prices, as %.60q shows; set --real-time, or --any-market to "+
-			"save them as day-ahead prices", source), []flagSet{{{name: "--real-time"}}}}
+		return choiceError{
+			fmt.Errorf("the file has real-time prices, as %.60q shows; set --real-time, or --any-market to "+
+				"save them as day-ahead prices", source),
+			[]flagSet{{{name: "--real-time"}}},
+		}
 	default:
 		return choiceError{fmt.Errorf("the file has day-ahead prices, as %.60q shows; omit --real-time, or set "+
 			"--any-market to save them as real-time prices", source), []flagSet{{{name: "--any-market"}}}}

@@ -19,9 +19,13 @@ func ReadPriceFile(path string, options Options) (File, error) {
 
 // ReadPrices reads wholesale prices per MWh from a market's CSV. Intervals without a price are NaN.
 func ReadPrices(input io.Reader, options Options) (File, error) {
-	return readOrListFlags(input, LoadOptions{Options: options}, func(input io.Reader, options LoadOptions) (File, error) {
-		return readPrices(input, options.Options)
-	})
+	return readOrListFlags(
+		input,
+		LoadOptions{Options: options},
+		func(input io.Reader, options LoadOptions) (File, error) {
+			return readPrices(input, options.Options)
+		},
+	)
 }
 
 func readPrices(input io.Reader, options Options) (File, error) {

@@ -114,7 +114,8 @@ func formatColumnArgument(data table.Table, column int) string {
 	const maxNameLength = 60
 	name := data.Header.GetCell(column)
 	found, err := requireColumn(data, name)
-	if err != nil || found != column || name == "" || len(name) > maxNameLength || strconv.Quote(name) != `"`+name+`"` ||
+	if err != nil || found != column || name == "" || len(name) > maxNameLength ||
+		strconv.Quote(name) != `"`+name+`"` ||
 		strings.ContainsAny(name, "'\uFFFD") {
 		return strconv.Itoa(column + 1)
 	}

@@ -42,6 +42,10 @@ func TestRefusalListsEveryFlagThatTheFileNeeds(t *testing.T) {
 
 func TestRefusalThatNoFlagResolvesListsNone(t *testing.T) {
 	_, err := readChicagoSchedule("start,Side,MW|@ 17:00,x,1|@ 18:00,y,2", "")
-	assert.ErrorContains(t, err, `with --schedule-column MW, the file is still refused: column 2, "Side", gives a direction`)
+	assert.ErrorContains(
+		t,
+		err,
+		`with --schedule-column MW, the file is still refused: column 2, "Side", gives a direction`,
+	)
 	assert.Empty(t, listPrintedFlags(err))
 }

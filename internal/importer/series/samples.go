@@ -280,7 +280,11 @@ func parseZonedSamples(data table.Table, columns layout, options Options) ([]sam
 	case index < 0:
 		return samples, nil
 	case columns.location == nil:
-		return nil, fmt.Errorf("line %d: the timestamp has no UTC offset; set %s", samples[index].line, columns.getZoneFlag())
+		return nil, fmt.Errorf(
+			"line %d: the timestamp has no UTC offset; set %s",
+			samples[index].line,
+			columns.getZoneFlag(),
+		)
 	default:
 		return samples, cmp.Or(columns.checkStandardLabels(samples), columns.checkMarketZone(data, samples))
 	}

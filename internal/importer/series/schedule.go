@@ -30,9 +30,13 @@ type Schedule struct {
 // ReadSchedule reads sold power from a trader's CSV. A sale is a contract, so it has exactly the times that its
 // row states, and a file with two possible meanings is an error.
 func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
-	return readOrListFlags(input, LoadOptions{Options: options}, func(input io.Reader, options LoadOptions) (Schedule, error) {
-		return readSchedule(input, options.Options)
-	})
+	return readOrListFlags(
+		input,
+		LoadOptions{Options: options},
+		func(input io.Reader, options LoadOptions) (Schedule, error) {
+			return readSchedule(input, options.Options)
+		},
+	)
 }
 
 func readSchedule(input io.Reader, options Options) (Schedule, error) {

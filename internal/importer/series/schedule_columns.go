@@ -64,10 +64,15 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 	}
 	// A column of money or of reserve capacity is not offered as a choice.
 	listSaleChoices := func(indexes []int) []flagSet {
-		return listColumnChoices(data, "--schedule-column", slices.DeleteFunc(slices.Clone(indexes), func(column int) bool {
-			heading := columns.getHeading(data, column)
-			return namesReserve(heading) || isOtherScheduleQuantity(heading) && moneyNameWords.containsAny(listWords(heading))
-		}))
+		return listColumnChoices(
+			data,
+			"--schedule-column",
+			slices.DeleteFunc(slices.Clone(indexes), func(column int) bool {
+				heading := columns.getHeading(data, column)
+				return namesReserve(heading) ||
+					isOtherScheduleQuantity(heading) && moneyNameWords.containsAny(listWords(heading))
+			}),
+		)
 	}
 	for _, row := range columns.captions {
 		if namesReserve(joinCells(row)) {
@@ -149,8 +154,14 @@ func checkProducts(data table.Table, samples []sample) error {
 	for column := range countColumns(data) {
 		for _, row := range listDistinctRows(data, column, func(index int) bool { return !math.IsNaN(samples[index].value) }) {
 			if cell := row.GetCell(column); namesReserve(cell) {
-				return fmt.Errorf("line %d: %.60q in column %d, %.60q, may be reserve capacity, and a schedule sells energy; "+
-					"remove the row, or else the column", row.Line, cell, column+1, data.Header.GetCell(column))
+				return fmt.Errorf(
+					"line %d: %.60q in column %d, %.60q, may be reserve capacity, and a schedule sells energy; "+
+						"remove the row, or else the column",
+					row.Line,
+					cell,
+					column+1,
+					data.Header.GetCell(column),
+				)
 			}
 		}
 	}

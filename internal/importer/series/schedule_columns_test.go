@@ -317,7 +317,11 @@ func TestReserveCapacityIsNotSoldAsEnergy(t *testing.T) {
 		require.ErrorContains(t, err, "reserve capacity", text)
 		assert.Empty(t, listPrintedFlags(err), text)
 	}
-	assert.Contains(t, formatFirstSale("start,Service,MW|@ 17:00,DCL,1|@ 18:00,DCL,1", ""), "not known to describe a sale")
+	assert.Contains(
+		t,
+		formatFirstSale("start,Service,MW|@ 17:00,DCL,1|@ 18:00,DCL,1", ""),
+		"not known to describe a sale",
+	)
 	assert.Equal(t, "17:00 1h0m0s 1", formatFirstSale("start,product,kW|@ 17:00,Energy,1|@ 18:00,H19,1", ""))
 }
 

@@ -83,7 +83,10 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 				err := fmt.Errorf("line %d: %.60q in column %.60q does not fit settlement period %s from %s; correct "+
 					"one, or set %s", row.Line, cell, heading, row.GetCell(l.period),
 					samples[index].wall.Format("15:04"), flag)
-				return choiceError{err, listColumnChoices(data, flag, append(findColumns(data.Header, startPattern), column)[:1])}
+				return choiceError{
+					err,
+					listColumnChoices(data, flag, append(findColumns(data.Header, startPattern), column)[:1]),
+				}
 			}
 		}
 	}

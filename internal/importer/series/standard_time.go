@@ -65,7 +65,10 @@ func getStandardOffset(location *time.Location, year int) time.Duration {
 // checkStandardLabels refuses a label such as EST above a time with daylight saving, because people write it both for
 // standard time and for local time.
 func (l layout) checkStandardLabels(samples []sample) error {
-	index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset && row.wall.In(l.location).IsDST() })
+	index := slices.IndexFunc(
+		samples,
+		func(row sample) bool { return !row.hasOffset && row.wall.In(l.location).IsDST() },
+	)
 	for _, label := range l.zoneLabels {
 		if index < 0 || !standardAbbreviations[strings.ToLower(label)] {
 			continue

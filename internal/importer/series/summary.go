@@ -16,11 +16,15 @@ func (l layout) describeReading(data table.Table, valueColumn int, first sample,
 	const maxTitleCount = 5
 	hasOwnUnit := parseUnit(l.getHeading(data, valueColumn)) != unit{}
 	ignored := slices.DeleteFunc(slices.Clone(l.captions), func(row table.Row) bool {
-		return slices.Contains(l.appliedLines, row.Line) || !hasOwnUnit && joinCells(row) == l.findUnitCaption(parseUnit) ||
+		return slices.Contains(l.appliedLines, row.Line) ||
+			!hasOwnUnit && joinCells(row) == l.findUnitCaption(parseUnit) ||
 			joinCells(row) == data.Rows[0].GetCell(l.time)
 	})
 	for _, row := range ignored[:min(len(ignored), maxTitleCount)] {
-		lines = append(lines, fmt.Sprintf("the title or footer in line %d, %.80q, was ignored", row.Line, joinCells(row)))
+		lines = append(
+			lines,
+			fmt.Sprintf("the title or footer in line %d, %.80q, was ignored", row.Line, joinCells(row)),
+		)
 	}
 	if len(ignored) > maxTitleCount {
 		lines = append(lines, fmt.Sprintf("%d more titles or footers were ignored", len(ignored)-maxTitleCount))
@@ -30,7 +34,10 @@ func (l layout) describeReading(data table.Table, valueColumn int, first sample,
 	}
 	switch {
 	case l.period >= 0:
-		lines = append(lines, "the settlement periods were read as half hours from midnight in "+l.market.location.String())
+		lines = append(
+			lines,
+			"the settlement periods were read as half hours from midnight in "+l.market.location.String(),
+		)
 	case first.hasOffset:
 		offset := first.wall.In(time.FixedZone("", int(first.offset.Seconds()))).Format("-07:00")
 		lines = append(lines, "the times were read with the file's own time zone, starting with UTC"+offset)

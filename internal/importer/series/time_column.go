@@ -85,7 +85,10 @@ func (l layout) selectTimeColumn(data table.Table) int {
 // findTimeColumns sets the columns that state the time of a row. selected is that of Options.TimeColumn, or -1.
 func (l *layout) findTimeColumns(data table.Table, selected int, isEnding bool) {
 	l.time, l.end, l.clock, l.endClock, l.quarter, l.period, l.duration, l.marker = selected, -1, -1, -1, -1, -1, -1, -1
-	if date, period := findPeriodColumns(data); l.market.name == elexonLayout.name && (selected < 0 || selected == date) {
+	if date, period := findPeriodColumns(
+		data,
+	); l.market.name == elexonLayout.name &&
+		(selected < 0 || selected == date) {
 		l.time, l.period, l.isStart = date, period, true
 		return
 	}
@@ -159,8 +162,15 @@ func (l layout) checkTimeColumns(data table.Table) error {
 	for _, column := range listTimestampColumns(data) {
 		if column != l.time && column != l.end && !l.agreesWithColumn(data, column) {
 			first := data.Rows[0]
-			err := fmt.Errorf("line %d: %q in column %d, %.60q, or column %.60q may hold the time of the interval; set %s",
-				first.Line, first.GetCell(column), column+1, data.Header.GetCell(column), data.Header.GetCell(l.time), flag)
+			err := fmt.Errorf(
+				"line %d: %q in column %d, %.60q, or column %.60q may hold the time of the interval; set %s",
+				first.Line,
+				first.GetCell(column),
+				column+1,
+				data.Header.GetCell(column),
+				data.Header.GetCell(l.time),
+				flag,
+			)
 			return choiceError{err, listColumnChoices(data, flag, []int{l.time, column})}
 		}
 	}
@@ -175,8 +185,11 @@ func (l layout) checkTimeColumns(data table.Table) error {
 		if _, end := cutRange(data.Rows[0].GetCell(column)); end == "" && l.end < 0 && l.endClock < 0 && !l.isEnding {
 			choices = append(choices, flagSet{choices[0][0], {name: endingFlag}})
 		}
-		return choiceError{fmt.Errorf("column %d, %.60q, is not known to hold the starts or the ends of intervals; set "+
-			"%s, and for ends also %s", column+1, heading, flag, endingFlag), choices}
+		return choiceError{
+			fmt.Errorf("column %d, %.60q, is not known to hold the starts or the ends of intervals; set "+
+				"%s, and for ends also %s", column+1, heading, flag, endingFlag),
+			choices,
+		}
 	}
 	return nil
 }
@@ -218,7 +231,11 @@ func (l layout) agreesWithColumn(data table.Table, column int) bool {
 }
 
 // listStarts returns the possible starts of each row, and the first row's sample. starts is nil after an error.
-func (l layout) listStarts(data table.Table, order DateOrder, location *time.Location) (starts [][]time.Time, _ sample) {
+func (l layout) listStarts(
+	data table.Table,
+	order DateOrder,
+	location *time.Location,
+) (starts [][]time.Time, _ sample) {
 	samples, err := parseRows(data, l, order, 2000)
 	if err != nil {
 		return nil, sample{}

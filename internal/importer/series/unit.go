@@ -165,7 +165,11 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 
 func newAmbiguousUnitError(text, hint string) error {
 	if strings.ContainsRune(text, utf8.RuneError) {
-		return fmt.Errorf("%.60q is not UTF-8, so its unit is unknown; save the file as CSV UTF-8, or set %s", text, hint)
+		return fmt.Errorf(
+			"%.60q is not UTF-8, so its unit is unknown; save the file as CSV UTF-8, or set %s",
+			text,
+			hint,
+		)
 	}
 	return fmt.Errorf("%.60q may state another unit or a multiple of one; leave only the unit of the values, or set %s",
 		text, hint)
