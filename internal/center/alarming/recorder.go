@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,8 +19,10 @@ import (
 )
 
 const (
-	// JobInterval is the period of the methods of Recorder.
+	// JobInterval is the longest period of the methods of Recorder.
 	JobInterval = time.Second
+	// MinEvaluationInterval is the shortest period of SaveTransitionsAfterJitter.
+	MinEvaluationInterval = JobInterval * 3 / 4
 	// recoveryDelay is the time for which a recovery must last, so that a failover or a flapping condition neither
 	// splits an alarm nor drops its acknowledgement.
 	recoveryDelay = 10 * time.Second
@@ -42,6 +45,7 @@ type Recorder struct {
 	// settlementFailure is the message for the newest argument of ObserveSettlement. It is nil until this node has
 	// settled as the leader.
 	settlementFailure atomic.Pointer[string]
+	nextEvaluation    time.Time
 }
 
 // pendingTransition is a difference from the saved alarms that the leader of term has seen without interruption.
@@ -86,6 +90,18 @@ func (r *Recorder) describeSettlementFailure(view *round.View) string {
 		return open.GetNewestRevision().Message
 	}
 	return ""
+}
+
+// SaveTransitionsAfterJitter calls SaveTransitions from MinEvaluationInterval to JobInterval after its previous call.
+// A fixed period could sample each of a client's periodic orders while it is in flight, and see a lasting miss.
+func (r *Recorder) SaveTransitionsAfterJitter(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(time.Until(r.nextEvaluation)):
+	}
+	r.nextEvaluation = time.Now().Add(MinEvaluationInterval + rand.N(JobInterval-MinEvaluationInterval))
+	return r.SaveTransitions(ctx)
 }
 
 // SaveTransitions evaluates every rule, and saves the transitions that have lasted for their delay.
@@ -154,7 +170,10 @@ func (r *Recorder) selectRevisions(
 			newest = queue.revisions[count-1].Message
 		}
 		isReplaced := alarms.ClassifyCondition(condition) == alarmlog.Raised
-		if !isReplaced && condition.Message != "" && condition.Message != newest {
+		// The history must have the peak deficit that the standby report shows (A7).
+		isChanged := condition.Message != newest &&
+			(condition.Name == reserveDeficitName || isRevision(newest, condition.Message))
+		if !isReplaced && condition.Message != "" && isChanged {
 			condition.Scope = alarmlog.Scope{} // A revision keeps only the message.
 			queue.revisions = append(queue.revisions, alarmlog.Observation{AlarmCondition: condition, Since: now})
 		}

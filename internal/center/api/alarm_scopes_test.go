@@ -45,6 +45,18 @@ func TestBriefMessageIsInTheAlarmHistory(t *testing.T) {
 	require.Equal(t, alarm.Message, alarm.Revisions[1].Message)
 }
 
+func TestNoiseOfAQuantityAddsNoRevision(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.addMissedCall(fleet.SupportedVersion, 1)
+	for step := range units.WattHours(50) {
+		f.cluster.UpdateView(func(view *round.View) { view.State.Calls[0].Metering.Energy = 500 - step })
+		f.runSeconds(1)
+	}
+	revisions := f.searchHistory("standby_call_missed")[0].Revisions
+	require.Len(t, revisions, 1)
+	require.Regexp(t, `0\.53[01] kWh short`, revisions[0].Message)
+}
+
 func TestSecondMissedCallRaisesANewAlarmFromVersion4(t *testing.T) {
 	for version, expectedCount := range map[fleet.ClusterVersion]int{3: 1, 4: 2} {
 		f := startAlarmFixture(t)

@@ -41,14 +41,23 @@ type acceptClockStepInput struct {
 }
 
 func (s *Server) acceptClockStep(ctx context.Context, input *acceptClockStepInput) (client.Change, error) {
+	step := time.Duration(input.Body.StepMS) * time.Millisecond
+	change := fleet.Change{Key: input.Key, AcceptClockStep: &step}
+	change.Actor, _ = ctx.Value(actorKey{}).(string)
 	var isSupported bool
-	s.backend.ReadApplied(func(view *round.View) { isSupported = view.State.HasVersion3() })
+	var refusal *fleet.Refusal
+	s.backend.ReadApplied(func(view *round.View) {
+		isSupported = view.State.HasVersion3()
+		refusal = view.State.CheckStepBack(&change, fleet.UnixMilli(view.Time.UnixMilli()))
+	})
 	if !isSupported {
 		return client.Change{}, newRefusal(
 			client.CodeConflict,
 			"accepting a clock step needs every voter to be upgraded",
 		)
 	}
-	step := time.Duration(input.Body.StepMS) * time.Millisecond
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcceptClockStep: &step})
+	if refusal != nil { // A later attempt may succeed.
+		return client.Change{}, newRefusal(client.Code(refusal.Code), "%s", refusal.Reason)
+	}
+	return s.submitChange(ctx, change)
 }

@@ -44,7 +44,31 @@ func TestStepIntoAClosedMonthIsRefusedDuringAnUpgrade(t *testing.T) {
 		return err
 	}
 	require.ErrorContains(t, acceptStep(-20*24*time.Hour), "the closed month 2027-06")
-	require.NoError(t, acceptStep(-time.Hour))
+	require.ErrorContains(t, acceptStep(-time.Hour), "a step back is refused until every voter is upgraded")
+	require.NoError(t, acceptStep(time.Hour))
+}
+
+func TestSecondStepBackWaitsUntilTheRepeatedTimeIsSettled(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	acceptStep := func(key string, step time.Duration) error {
+		cluster.UpdateView(func(view *round.View) { view.HeldStep = step })
+		_, err := operator.AcceptClockStep(client.WithIdempotencyKey(t.Context(), key), step)
+		return err
+	}
+	require.NoError(t, acceptStep("first", -time.Minute))
+	applyStep := func(view *round.View) {
+		calendar := &view.State.Calendar
+		calendar.NewestStepBack.At = fleet.UnixMilli(view.Time.Add(time.Minute).UnixMilli())
+		calendar.Steps.Accepted = calendar.AcceptedSteps
+	}
+	cluster.UpdateView(applyStep)
+	require.NoError(t, acceptStep("first", -time.Minute), "a repeated request")
+	cluster.UpdateView(applyStep) // The fixture's entries include no accepted step.
+	cluster.AdvanceTime(7*time.Minute - time.Second)
+	require.ErrorContains(t, acceptStep("second", -time.Minute), "once calendar time has passed 2027-07-14T16:07:00")
+	cluster.AdvanceTime(time.Second)
+	require.NoError(t, acceptStep("second", -time.Minute))
 }
 
 func TestAlarmKeepsItsAcknowledgementAtTheUpgrade(t *testing.T) {

@@ -219,7 +219,9 @@ func (n *node) createControlParts() {
 		waiters:         map[changeIdentity]*waiter{},
 		auditedSequence: &auditLog.savedSequence,
 	}
-	standbyLog := &standbyRecorder{plane: replica, log: log, store: n.readings, nodeID: n.Node.ID}
+	standbyLog := &standbyRecorder{
+		plane: replica, log: log, store: n.readings, nodeID: n.Node.ID, saveLock: make(chan struct{}, 1),
+	}
 	reads := readreplica.New(replica.ReadView)
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, plane: replica, barrier: statusBarrier{plane: replica, log: log},
@@ -260,11 +262,20 @@ func (n *node) createOperatorAPI() {
 	sampler := sampling.NewSampler(n.backend, n.Logger)
 	reports := reporting.NewService(n.backend, n.readings, settlements)
 	n.operatorAPI = api.New(api.Config{
-		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
-		Sampler: sampler, Reports: reports, Settlement: settlements, AuditQueue: auditQueue, Logger: n.Logger,
+		Node:             n.Node,
+		Backend:          n.backend,
+		Cluster:          n.supervisor,
+		Telemetry:        n.readings,
+		Records:          recordStore{n.readings, n},
+		Sampler:          sampler,
+		Reports:          reports,
+		Settlement:       settlements,
+		AuditQueue:       auditQueue,
+		Logger:           n.Logger,
 		GetCalendarTime:  n.backend.plane.GetCalendarTime,
 		CertificateEpoch: n.credentials.GetEpoch(),
-		ServerTLS:        n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
+		ServerTLS:        n.credentials.NewAPIServerConfig(),
+		ClientTLS:        n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},
@@ -278,18 +289,24 @@ func (n *node) createOperatorAPI() {
 		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
 		alarms := n.host.standby.alarms
 		trades := settling.NewRecorder(n.backend, settlements, alarms.ObserveSettlement)
-		n.jobs = append(n.jobs,
+		n.jobs = append(
+			n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
 			periodicJob{salesPollInterval, n.plane.RunSalesTask, "schedules were not checked"},
-			periodicJob{alarming.JobInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
+			periodicJob{
+				alarming.MinEvaluationInterval,
+				alarms.SaveTransitionsAfterJitter,
+				"alarms not saved; retrying",
+			},
 			periodicJob{alarming.JobInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
 			periodicJob{openadr.JobInterval, utility.PollServer, "OpenADR events not saved; retrying"},
 			periodicJob{openadr.JobInterval, utility.ReconcileCalls, "OpenADR call not saved; retrying"},
 			periodicJob{settling.JobInterval, trades.RecordSettlement, "trades not settled; retrying"},
 			periodicJob{settling.MeteringInterval, trades.MeterCalls, "standby calls not metered; retrying"},
 			periodicJob{sampling.Interval, sampler.RecordSample, "the fleet series has a gap"},
-			periodicJob{reporting.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
+			periodicJob{reporting.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"},
+		)
 	}
 }
 

@@ -66,6 +66,8 @@ type standbyRecorder struct {
 	tracker standby.Tracker
 	outbox  standby.Outbox
 	alarms  *alarming.Recorder
+	// saveLock is a semaphore, which keeps an older state of a span from being saved after a newer one.
+	saveLock chan struct{}
 }
 
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
@@ -86,8 +88,21 @@ func (r *standbyRecorder) endTerm() {
 
 // saveRecords also saves what this node observed in a term that has ended.
 func (r *standbyRecorder) saveRecords(ctx context.Context) error {
+	select {
+	case r.saveLock <- struct{}{}:
+		defer func() { <-r.saveLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	err := r.confirmSpans(ctx)
 	return errors.Join(err, r.outbox.SaveRecords(ctx, r.store))
+}
+
+// hasDeficit reports whether a span that can still change has a deficit.
+func (r *standbyRecorder) hasDeficit() bool {
+	r.plane.RLock()
+	defer r.plane.RUnlock()
+	return slices.ContainsFunc(r.tracker.Spans, func(span standby.Span) bool { return span.MaxDeficit > 0 })
 }
 
 // confirmSpans moves the observations to the outbox. It does nothing unless this node leads.
@@ -111,4 +126,22 @@ func (r *standbyRecorder) confirmSpans(ctx context.Context) error {
 		r.tracker.RemoveSpans(spans)
 	}
 	return nil
+}
+
+// recordStore gives the API the stored records.
+type recordStore struct {
+	*telemetry.Service
+	node *node
+}
+
+// ScanRecords first saves an observed deficit, so that a standby report has each one whose alarm a client has seen.
+func (s recordStore) ScanRecords(
+	ctx context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
+	if kind == recordstore.Standby && !s.node.Node.IsGateway() && s.node.host.standby.hasDeficit() {
+		if err := s.node.host.standby.saveRecords(ctx); err != nil {
+			return err
+		}
+	}
+	return s.Service.ScanRecords(ctx, kind, from, to, visit)
 }

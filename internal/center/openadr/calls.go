@@ -26,6 +26,10 @@ const (
 	maxPlacedCallCount = 150
 )
 
+var errMayRepeat = errors.New(
+	"its call may repeat one from before the recovery, because it starts on receipt and the backup lacks it; " +
+		"if it does, end the call")
+
 // callRefusal is the reason why a call was not placed while the calls had the given version.
 type callRefusal struct {
 	reason  error
@@ -156,26 +160,6 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 
 func compareCallClaims(a, b claim) int {
 	return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
-}
-
-// findOutrankedEvents returns the events that request power only at times at which other events prevail.
-func findOutrankedEvents(events []*savedEvent) map[*savedEvent]bool {
-	isOutranked := map[*savedEvent]bool{}
-	var claims []claim
-	for _, current := range events {
-		for _, part := range current.segments[client.OpenADRStandbyCall] {
-			if !current.IsDeleted {
-				claims = append(claims, claim{segment: part, source: current})
-				isOutranked[current] = isOutranked[current] || part.requestsPower()
-			}
-		}
-	}
-	for _, current := range resolveOverlaps(claims, compareCallClaims) {
-		if current.selected.requestsPower() {
-			delete(isOutranked, current.selected.source)
-		}
-	}
-	return isOutranked
 }
 
 // skipDeliveredTime returns the span without the future time that a closed call of its interval has delivered before
@@ -343,6 +327,9 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 	for _, current := range events {
 		if problem := s.findMissedCall(current); problem != nil && !isOutranked[current] {
 			problems[current.ID] = problem
+		}
+		if current.MayRepeat && !current.IsDeleted && s.now < current.end {
+			problems[current.ID] = cmp.Or(problems[current.ID], errMayRepeat)
 		}
 	}
 	return problems

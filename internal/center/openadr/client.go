@@ -57,7 +57,10 @@ type snapshot struct {
 	economics   commercial.Inputs
 	hasVersion3 bool
 	hasVersion4 bool
-	isRecovered bool
+	// savesEventHistory is fleet.State.SavesOpenADRHistory.
+	savesEventHistory bool
+	// recoveryEpoch is 0 unless the cluster has been recovered.
+	recoveryEpoch uint64
 	// endedCalls holds the client's calls that an operator ended or cancelled.
 	endedCalls fleet.CallLog
 }
@@ -77,7 +80,10 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.Add(-pendingStep).UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
 			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(),
-			hasVersion4: view.State.HasVersion4(), isRecovered: view.State.Version.Epoch > lease.FirstEpoch,
+			hasVersion4: view.State.HasVersion4(), savesEventHistory: view.State.SavesOpenADRHistory(),
+		}
+		if view.State.Version.Epoch > lease.FirstEpoch {
+			state.recoveryEpoch = view.State.Version.Epoch
 		}
 		for _, call := range state.calls {
 			if call.Actor != actor || call.IsOpen() || call.State == fleet.CallCompleted || call.EndedBy == actor {

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // startFixtureWithoutActiveEvents has a server whose filter for active events omits every event.
@@ -189,8 +188,7 @@ func TestEventThatEndsInAnOutageIsReportedAsMissedBesideAnotherCall(t *testing.T
 	f.requireProblem("short", "without a call")
 }
 
-// A known issue: a deleted event's priority is not kept, so nothing shows that it prevailed.
-func TestKnownIssueCancellationMakesAnOutrankedCallMissed(t *testing.T) {
+func TestOutrankedCallIsNotMissedAfterACancellation(t *testing.T) {
 	for name, deletedKW := range map[string]float64{"lower power": -4, "higher power": -6} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
@@ -203,9 +201,9 @@ func TestKnownIssueCancellationMakesAnOutrankedCallMissed(t *testing.T) {
 				f.pollAfter(time.Minute)
 			}
 			events := fmt.Sprint(f.pollAfter(time.Second).Events)
-			expectedfailure.Run(t, "the outranked event is reported as missed", func(t require.TestingT) {
-				require.NotContains(t, events, "without a call", "the outranked event is reported as missed")
-			})
+			require.NotContains(t, events, "without a call")
+			f.setValue("low", setpoint, 0, "PT90S", -5, 5)
+			f.requireProblem("low", "without a call")
 		})
 	}
 }

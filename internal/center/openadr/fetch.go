@@ -248,9 +248,10 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 			return false
 		}
 		if decodeHeader([]byte(saved.JSON)) == decodeHeader([]byte(received.JSON)) {
-			received.ReceivedAt = saved.ReceivedAt
+			received.ReceivedAt, received.MayRepeat = saved.ReceivedAt, saved.MayRepeat
 		}
 		received.ReceiptShift = saved.ReceiptShift // The references of all versions must be comparable.
+		received.OutrankedUntil = saved.OutrankedUntil
 		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
 		received.MissedUntil, received.AwaitsProgram = saved.MissedUntil, saved.AwaitsProgram || saved.IsDeleted
 		earlier, _ = parseEvent(*saved, c.settings.Mappings, progress.ProgramUnits...)

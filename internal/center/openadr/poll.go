@@ -36,10 +36,16 @@ func (c *Client) PollServer(ctx context.Context) error {
 	} else if (state.now - c.polledAt).GetOffset().Abs() < time.Duration(state.Settings.PollSeconds)*time.Second {
 		return nil
 	}
-	c.polledAt, c.connection.isRecovered = state.now, state.isRecovered
+	c.polledAt, c.connection.isRecovered = state.now, state.recoveryEpoch != 0
 	progress := state.Progress
-	progress.Events = slices.Clone(progress.Events)
+	progress.Events = state.markOutrankedEvents()
 	isListed, failure := c.connection.fetchEvents(ctx, &progress, state.now)
+	if state.savesEventHistory && progress.ListedEpoch != state.recoveryEpoch {
+		state.markPossibleRepetitions(progress.Events)
+		if isListed != nil {
+			progress.ListedEpoch = state.recoveryEpoch
+		}
+	}
 	state, err := c.saveProgress(ctx, state, progress)
 	if err != nil {
 		return err
@@ -50,7 +56,9 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return err
 	}
 	failure = cmp.Or(failure, err)
-	progress = openadrstate.Progress{HasPolled: true, ProgramUnits: state.Progress.ProgramUnits}
+	progress = openadrstate.Progress{
+		HasPolled: true, ProgramUnits: state.Progress.ProgramUnits, ListedEpoch: state.Progress.ListedEpoch,
+	}
 	callProblems := state.findCallProblems(events, *c.refusals.Load())
 	deletedByteCount := 0
 	for index, current := range events {
@@ -88,6 +96,17 @@ func (c *Client) PollServer(ctx context.Context) error {
 		c.connection.requestScanPage(ctx, state.now, failure)
 	}
 	return err
+}
+
+// markPossibleRepetitions takes the events of the first list after a recovery. A new one that starts on receipt, and that
+// has no report, may have run in the time that the recovery has lost.
+func (s *snapshot) markPossibleRepetitions(events []openadrstate.Event) {
+	for index := len(s.Progress.Events); index < len(events); index++ {
+		event := &events[index]
+		parsed, _ := parseEvent(*event, s.Settings.Mappings) // PollServer reports the error.
+		event.MayRepeat = event.StartsOnReceipt && event.ReceivedAt == s.now && !event.IsReported &&
+			slices.ContainsFunc(parsed.segments[client.OpenADRStandbyCall], segment.requestsPower)
+	}
 }
 
 // savedEvent is a saved event and its content under the present mappings.

@@ -1,6 +1,7 @@
 package openadr_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -38,17 +38,38 @@ func TestRecoveryRepeatsNoReportedEvent(t *testing.T) {
 	f.requireCallsAfter(time.Second, "active 6kW 60s")
 }
 
-func TestKnownIssueRecoveryRepeatsAnUnreportedEvent(t *testing.T) {
+func TestEventThatMayRepeatAfterARecoveryRunsWithAWarning(t *testing.T) {
 	f := startFixture(t)
 	f.runAndLoseEvent()
 	f.UpdateState(func(state *openadrtest.State) { state.Reports = nil })
-	f.pollAfter(time.Second)
-	expectedfailure.Run(t, "the event ran again", func(t require.TestingT) {
-		require.Empty(t, f.listCalls(), "the event ran again")
-	})
+	f.requireCallsAfter(time.Second, "active 5kW 60s")
+	f.requireProblem("a", "may repeat one from before the recovery")
+	f.pollAfter(2 * time.Minute)
+	f.SetCall("b", startNow, "PT1M", 6)
+	require.NotContains(t, fmt.Sprint(f.pollAfter(time.Second).Events), "may repeat", "an ended and a later event")
 }
 
-// The server and the recovered state are those of TestKnownIssueRecoveryRepeatsAnUnreportedEvent.
+func TestClusterVersion5SavesNoHistoryOfEvents(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.UpdateView(func(view *round.View) {
+		view.State.ClusterVersion, view.State.Version.Epoch = 5, lease.FirstEpoch+1
+	})
+	f.SetCall("a", startNow, "PT1M", 1)
+	f.setValue("high", setpoint, 0, "PT10M", -5, 0)
+	f.setValue("low", setpoint, 0, "PT1M", -4, 5)
+	for _, elapsed := range []time.Duration{0, 2 * time.Minute} {
+		f.pollAfter(elapsed)
+		f.cluster.UpdateView(func(view *round.View) {
+			require.Zero(t, view.State.OpenADR.Progress.ListedEpoch)
+			require.Len(t, view.State.OpenADR.Progress.Events, 3)
+			for _, event := range view.State.OpenADR.Progress.Events {
+				require.False(t, event.MayRepeat || event.OutrankedUntil != 0, event.ID)
+			}
+		})
+	}
+}
+
+// The server and the recovered state are those of TestEventThatMayRepeatAfterARecoveryRunsWithAWarning.
 func TestRecoveryRunsAnEventThatArrivedDuringTheOutage(t *testing.T) {
 	f := startFixture(t)
 	f.SetCall("a", startNow, "PT1M", 5)

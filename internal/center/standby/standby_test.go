@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -155,6 +157,13 @@ func TestCalledEnergyIsNoDeficit(t *testing.T) {
 	state := f.view.State
 	state.Ledger.Policy.Commitment, state.Refill.Commitment = 150, 150
 	state.Ledger.SpendCommitment(120)
+	call := fleet.Call{
+		ID:    1,
+		State: fleet.CallActive,
+		End:   fleet.UnixMilli(startTime.Add(30 * time.Second).UnixMilli()),
+	}
+	call.Power, call.Start = 14_400, fleet.UnixMilli(startTime.UnixMilli())
+	state.Calls = fleet.CallLog{call}
 	state.Ledger.Enforced = 80
 	f.observeRepeatedly(59, time.Second)
 	end := startTime.Add(time.Minute)
@@ -174,4 +183,77 @@ func TestCommitmentThatRestsOnExpiredSitesIsUncertain(t *testing.T) {
 	require.EqualValues(t, "uncertain", row.Status)
 	require.EqualValues(t, 50, row.Reserve.MaxPossibleDeficit)
 	require.Zero(t, row.Reserve.MaxDeficit)
+}
+
+// recoverFleet starts the first term of a recovery. Each site has a saved share of 100 Wh.
+func (f *fixture) recoverFleet(commitment units.WattHours) {
+	ledger := &f.view.State.Ledger
+	for index := range ledger.Rows {
+		ledger.Rows[index] = escrow.Row{Granted: 100}
+	}
+	ledger.ActiveCommitment, ledger.Enforced, ledger.Confirmed = commitment, 0, 0
+	f.view.State.Version.Epoch = lease.FirstEpoch + 1
+	f.DiscardSpans()
+	f.ObserveView(&f.view)
+}
+
+func (f *fixture) acknowledgeShare(site int, share units.WattHours) {
+	ledger := &f.view.State.Ledger
+	row := &ledger.Rows[site]
+	row.Acknowledged.Version, row.Confirmed, row.Counted = f.view.State.Version, share, true
+	ledger.Enforced, ledger.Confirmed = ledger.Enforced+share, ledger.Confirmed+share
+}
+
+func TestSharesAreUnobservedUntilTheirSitesReturnAfterARecovery(t *testing.T) {
+	for name, test := range map[string]struct {
+		commitment   units.WattHours
+		shares       []units.WattHours
+		expectedRow  string
+		expectedKind client.StandbyStatus
+	}{
+		"all return":          {150, []units.WattHours{100, 100}, "6000,150,200,200,0", client.StandbyMetWhileObserved},
+		"one stays silent":    {150, []units.WattHours{100}, "30000,150,150,100,0", client.StandbyUncertain},
+		"one has lost charge": {150, []units.WattHours{10}, "6000,150,110,10,40", client.StandbyDeficit},
+		"an earlier deficit":  {250, []units.WattHours{100, 100}, "0,250,200,0,50", client.StandbyDeficit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(2)
+			f.recoverFleet(test.commitment)
+			f.observeRepeatedly(5, time.Second)
+			for site, share := range test.shares {
+				f.acknowledgeShare(site, share)
+			}
+			f.observeRepeatedly(55, time.Second)
+			f.Spans = f.Spans[:1]
+			f.requireRows(t, test.expectedRow)
+			period := Period{From: startTime, To: f.view.Time, Interval: time.Minute, Now: f.view.Time}
+			require.Equal(t, test.expectedKind, BuildReport(f.Spans, period).Intervals[0].Status)
+		})
+	}
+}
+
+// An earlier call has left 20 Wh to refill. The next one is for 100 Wh in 100 s, and ends after 10 s.
+func TestCalledEnergyIsWhatCallsHaveDelivered(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		f := newFixture(2)
+		state := f.view.State
+		state.Refill.Commitment, state.Ledger.Policy.Commitment, state.Ledger.ActiveCommitment = 150, 150, 130
+		f.DiscardSpans()
+		f.ObserveView(&f.view)
+		start := fleet.UnixMilli(startTime.UnixMilli())
+		call := fleet.Call{ID: 1, State: fleet.CallActive, HasSpent: true, End: start.Add(100 * time.Second)}
+		call.Power, call.Start, call.Duration = 3_600, start, 100*time.Second
+		state.Calls, state.Ledger.ActiveCommitment = fleet.CallLog{call}, 30
+		f.observeRepeatedly(5, time.Second)
+		if changesLeader {
+			f.DiscardSpans()
+		}
+		f.observeRepeatedly(5, time.Second)
+		state.Calls[0].State, state.Calls[0].End = fleet.CallEndedEarly, start.Add(10*time.Second)
+		f.observeRepeatedly(5, time.Second)
+		require.EqualValues(t, 30, f.Spans[0].MaxCalled, "changesLeader %v", changesLeader)
+		state.Ledger.ActiveCommitment = 145
+		f.observeRepeatedly(50, time.Second)
+		require.EqualValues(t, 5, f.Spans[1].MaxCalled, "changesLeader %v", changesLeader)
+	}
 }

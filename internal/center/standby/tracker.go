@@ -8,7 +8,10 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -57,11 +60,16 @@ type Tracker struct {
 	doubtful []units.SiteIndex
 	isListed []bool
 	sweep    round.Sweep
+	spending spendingMeter
+	// waitStart is the time of the term's first observation. hasHeardAll is set once sumUnheardReserve has found none.
+	waitStart   units.Instant
+	isWaiting   bool
+	hasHeardAll bool
 }
 
 // DiscardSpans drops the observations of a term that has ended.
 func (t *Tracker) DiscardSpans() {
-	t.Spans, t.doubtful, t.isListed, t.sweep = nil, nil, nil, round.Sweep{}
+	*t = Tracker{spanCount: t.spanCount}
 }
 
 // VisitSites makes the next observation read the leases of sites. Call it for those that an entry renews, because a
@@ -94,11 +102,39 @@ func (t *Tracker) sumLeasedShares(view *round.View) units.WattHours {
 	return sum
 }
 
-func (t *Tracker) measureReserve(view *round.View) client.StandbyReserve {
+// sumUnheardReserve returns the saved shares of the sites that have acknowledged nothing since a recovery. The ledger
+// omits them, although the sites keep their floors.
+func (t *Tracker) sumUnheardReserve(state *fleet.State) (sum units.WattHours) {
+	if t.hasHeardAll || state.Version.Epoch <= lease.FirstEpoch || state.Ledger.GetDeficit() == 0 {
+		return 0
+	}
+	for index := range state.Ledger.Rows {
+		if row := &state.Ledger.Rows[index]; row.Acknowledged.Version == (lease.Version{}) &&
+			row.State != escrow.Retired {
+			sum += row.Delivery.ComputeReserve(row.Granted)
+		}
+	}
+	t.hasHeardAll = sum == 0
+	return sum
+}
+
+// awaitsSites reports whether the term's observations have yet to begin, because sites that hold unheard may reconnect.
+func (t *Tracker) awaitsSites(view *round.View, unheard units.WattHours) bool {
+	if !t.isWaiting {
+		t.isWaiting, t.waitStart = true, view.Now
+	}
+	return len(t.Spans) == 0 && unheard >= view.State.Ledger.GetDeficit() && unheard > 0 &&
+		view.Now.Sub(t.waitStart) < lease.Duration
+}
+
+// measureReserve counts unheard like the shares of expired sites, as far as the commitment needs it.
+func (t *Tracker) measureReserve(view *round.View, unheard units.WattHours) client.StandbyReserve {
 	ledger := &view.State.Ledger
+	unheard = min(unheard, ledger.GetDeficit())
 	return client.StandbyReserve{
 		MinCommitment: ledger.ActiveCommitment, MaxCommitment: ledger.ActiveCommitment,
-		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(), MaxCalled: view.State.GetCalledEnergy(),
+		MinEnforced: ledger.Enforced + unheard, MaxDeficit: ledger.GetDeficit() - unheard,
+		MaxCalled: t.spending.measureSpending(view.State, fleet.UnixMilli(view.Time.UnixMilli())),
 		MinLeased: t.sumLeasedShares(view), MaxPossibleDeficit: ledger.GetPossibleDeficit(),
 	}
 }
@@ -115,7 +151,11 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 // ObserveView records the present reserve. Call it periodically, and after each log entry that can change a
 // share or renew a lease, so that a decrease is observed before the entry that reverses it.
 func (t *Tracker) ObserveView(view *round.View) {
-	reserve, now := t.measureReserve(view), view.Time.UnixMilli()
+	unheard := t.sumUnheardReserve(view.State)
+	if t.awaitsSites(view, unheard) {
+		return
+	}
+	reserve, now := t.measureReserve(view, unheard), view.Time.UnixMilli()
 	isContinuous := len(t.Spans) > 0 && view.Now.Sub(t.observedAt) <= maxObservationGap &&
 		view.Time.Sub(time.UnixMilli(t.Spans[len(t.Spans)-1].EndUnixMilli)).Abs() <= maxObservationGap
 	if isContinuous {

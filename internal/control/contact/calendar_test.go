@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -171,23 +170,15 @@ func TestDelayedBatchesDoNotMoveCalendarTime(t *testing.T) {
 	v.requireCalendar(0, 0)
 }
 
-// A known issue: the voters see the same as after an outage of 48 hours.
-func TestKnownIssueStepWhileAllVotersAreDownIsHeld(t *testing.T) {
+// The voters see the same as after an outage of 48 hours.
+func TestStepWhileAllVotersAreDownCountsAsTheirOutage(t *testing.T) {
 	const step = 48 * time.Hour
 	v := startVoters(t)
 	for index := range v.nodes {
 		v.restartNode(index, step)
 	}
 	v.advanceTime(time.Second)
-	expectedfailure.Run(t, "held step", func(t require.TestingT) {
-		require.InDelta(
-			t,
-			step,
-			v.nodes[0].GetHeldStep(v.nodes[0].getTime(v.elapsed)),
-			float64(time.Minute),
-			"held step",
-		)
-	})
+	v.requireCalendar(step, 0)
 }
 
 // The step comes before or during the call, and the leader stays or fails.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/contact"
 )
 
@@ -99,6 +100,18 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 		t.Calendar.RepeatedUntil = max(t.Calendar.RepeatedUntil, t.command.Time.Add(maxStepDelay))
 	}
 	return nil
+}
+
+// CheckStepBack refuses a new change that accepts a step back before the time that the previous one repeated is settled.
+// Settlement needs NewestStepBack until then. It changes nothing.
+func (s *State) CheckStepBack(change *Change, now UnixMilli) *Refusal {
+	previous, isPending := s.Calendar.NewestStepBack.At, s.Calendar.AcceptedSteps != s.Calendar.Steps.Accepted
+	settledAt := previous.Add(commercial.PriceInterval + maxStepDelay)
+	if *change.AcceptClockStep >= 0 || previous == 0 || now >= settledAt || isPending || s.FindResult(change) != nil {
+		return nil
+	}
+	return newRefusal(RefusedConflict, "the time that the previous step back repeated is not settled yet; "+
+		"accept this step once calendar time has passed %s", settledAt.FormatRFC3339())
 }
 
 // checkStepTarget refuses a step to a time in a closed month, whose further trades and earnings would appear in no

@@ -53,6 +53,9 @@ func (s *State) shiftEvents(step time.Duration) {
 	s.Calls.ListOpen().sortCalls()
 }
 
+// SavesOpenADRHistory reports whether a poll may save that an event was outranked, or may repeat one.
+func (s *State) SavesOpenADRHistory() bool { return s.hasVersion6() }
+
 // applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.
 func (t *transaction) applyOpenADRProgress(change *Change) {
 	failure, problems := t.OpenADR.SaveProgress(change.UpdateOpenADR)

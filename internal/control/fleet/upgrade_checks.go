@@ -15,15 +15,26 @@ func (s *State) CheckDuringUpgrade(change *Change, now UnixMilli) *Refusal {
 		return nil
 	}
 	if change.AcceptClockStep != nil {
-		return s.checkStepTarget(now.Add(*change.AcceptClockStep))
+		if refusal := s.checkStepTarget(now.Add(*change.AcceptClockStep)); refusal != nil {
+			return refusal
+		}
 	}
 	if subject := cmp.Or(
+		describeStepBack(change),
 		s.describeUncheckedLowering(change),
 		s.describeUnrecordedEdit(change.EditSite),
 	); subject != "" {
 		return newRefusal(RefusedConflict, "%s is refused until every voter is upgraded", subject)
 	}
 	return nil
+}
+
+// describeStepBack returns "" unless change repeats calendar time, whose signals only cluster version 4 keeps.
+func describeStepBack(change *Change) string {
+	if change.AcceptClockStep != nil && *change.AcceptClockStep < 0 {
+		return "a step back"
+	}
+	return ""
 }
 
 // describeUncheckedLowering returns "" unless cluster version 4 checks change more strictly than the present one.

@@ -38,7 +38,7 @@ type Event struct {
 	// Problem is the reason why a part of the event is not followed.
 	Problem string
 
-	// The remaining fields need cluster version 4. AwaitsReport keeps the event's calls in the call log.
+	// The next fields need cluster version 4. AwaitsReport keeps the event's calls in the call log.
 	AwaitsReport bool `json:",omitempty"`
 	// ReportSentAt is the time of a report request whose outcome is unknown.
 	ReportSentAt units.UnixMilli `json:",omitempty"`
@@ -49,6 +49,12 @@ type Event struct {
 	// StartsOnReceipt makes ReceivedAt follow the accepted clock steps, and ReceiptShift is their sum.
 	StartsOnReceipt bool          `json:",omitempty"`
 	ReceiptShift    time.Duration `json:",omitempty"`
+
+	// The remaining fields need cluster version 6. OutrankedUntil is the event's end, if other events had prevailed at all
+	// of its calls by then.
+	OutrankedUntil units.UnixMilli `json:",omitempty"`
+	// MayRepeat is set if the event may have run in the time that a recovery has lost.
+	MayRepeat bool `json:",omitempty"`
 }
 
 // PayloadUnits are the units that a descriptor states for a payload type.
@@ -67,6 +73,8 @@ type Progress struct {
 	ProgramUnits []PayloadUnits `json:",omitempty"`
 	// PricedMappings, unless nil, are the earlier mappings from which the saved prices were derived.
 	PricedMappings []Mapping `json:",omitempty"`
+	// ListedEpoch is the newest recovery epoch in which the server has listed its events, or 0. It needs cluster version 6.
+	ListedEpoch uint64 `json:",omitempty"`
 }
 
 // ConvertToVersion3 returns p without the fields that cluster version 3 cannot decode.
@@ -82,7 +90,8 @@ func (p Progress) ConvertToVersion3() Progress {
 
 // HasSameContent reports whether p and other differ at most in Revision.
 func (p Progress) HasSameContent(other Progress) bool {
-	return p.Failure == other.Failure && p.HasPolled == other.HasPolled && slices.Equal(p.Events, other.Events) &&
+	return p.Failure == other.Failure && p.HasPolled == other.HasPolled && p.ListedEpoch == other.ListedEpoch &&
+		slices.Equal(p.Events, other.Events) &&
 		slices.Equal(p.ProgramUnits, other.ProgramUnits) && slices.Equal(p.PricedMappings, other.PricedMappings)
 }
 
