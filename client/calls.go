@@ -48,7 +48,7 @@ type StandbyCall struct {
 	Uncertainty  WattHours `json:"uncertainty_wh,omitempty" doc:"By how much missing readings may change delivered_wh."`
 	DeliveredAt  time.Time `json:"delivered_at,omitzero"`
 	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which only the meters cover."`
-	Shortfall    WattHours `json:"shortfall_wh" doc:"Energy that was not delivered or, as far as is known, will not be."`
+	Shortfall    WattHours `json:"shortfall_wh" doc:"Least energy that was not delivered or, as far as is known, will not be."`
 
 	SuspendsOrders bool     `json:"suspends_orders" doc:"The call leaves no energy or power for orders."`
 	Obstacle       string   `json:"obstacle,omitempty" doc:"Why an open call can release no share now."`

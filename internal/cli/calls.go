@@ -83,6 +83,8 @@ func listCallNotes(call *client.StandbyCall) (notes []string) {
 	}
 	addNote(call.State == client.CallActive,
 		fmt.Sprintf("delivered until %s; readings: %s", formatValue(call.DeliveredAt), formatValue(call.Coverage)))
+	addNote(!call.IsMetered && (call.State == client.CallCompleted || call.State == client.CallEndedEarly),
+		"the figures are provisional until every site's meter is read")
 	addNote(call.Obstacle != "", "no share can be released, because "+call.Obstacle)
 	addNote(call.SuspendsOrders, "orders are suspended")
 	addNote(

@@ -40,7 +40,7 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 
 func findSchedulesAtRisk(view *round.View) (subjects []subjectMessage) {
 	book := &view.State.Schedules
-	for index, message := range presenter.DescribeRisks(book, book.Risks) {
+	for index, message := range presenter.DescribeRisks(view.State, book.Risks) {
 		subjects = append(subjects, subjectMessage{book.Risks[index].Schedule, message})
 	}
 	return subjects

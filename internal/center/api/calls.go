@@ -99,7 +99,7 @@ func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
 		converted := convertCall(&call)
 		if forecast, exists := forecasts[call.ID]; exists {
 			converted.Shortfall, converted.Obstacle = forecast.Shortfall, forecast.Obstacle
-			converted.Coverage = coverage
+			converted.Coverage, converted.Uncertainty = coverage, forecast.Uncertainty
 		}
 		return converted
 	})

@@ -64,7 +64,7 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 		mayAffectSchedules = len(book.Open) > 0 &&
 			(mayAffectSchedules || change.SetReserves != nil && !view.KeepsSoldEnergy(result.Sites))
 		if change.SetSignal != nil { // Its later values are unknown, so nothing can be computed ahead.
-			warnings = presenter.DescribeRisks(book, book.Risks)
+			warnings = presenter.DescribeRisks(view.State, book.Risks)
 		}
 		if change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil {
 			warnings = presenter.DescribeDisplacements(view, func(found position.Displacement) bool {
@@ -98,7 +98,7 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 	}
 	risks := inputs.ListRisks()
 	s.backend.ReadApplied(func(view *round.View) {
-		warnings = slices.Concat(warnings, presenter.DescribeRisks(&view.State.Schedules, risks))
+		warnings = slices.Concat(warnings, presenter.DescribeRisks(view.State, risks))
 	})
 	return warnings
 }

@@ -86,11 +86,16 @@ func DescribeOffset(view *round.View, kind position.Kind, id uint64) string {
 	return ""
 }
 
-// DescribeRisks returns a message for each of risks, which concern schedules of book.
-func DescribeRisks(book *fleet.ScheduleBook, risks []fleet.ScheduleRisk) []string {
+// DescribeRisks returns a message for each of risks, which concern schedules of state. A share that moves for a new call
+// duration counts at both of its sites, so a risk is then only an upper bound.
+func DescribeRisks(state *fleet.State, risks []fleet.ScheduleRisk) []string {
+	format := "%s is expected to fall %.3f MW short from %s"
+	if state.Standby.HasPendingCallDuration() {
+		format = "%s may fall up to %.3f MW short from %s while shares move for the new call duration"
+	}
 	return ConvertAll(risks, func(risk fleet.ScheduleRisk) string {
-		return fmt.Sprintf("%s is expected to fall %.3f MW short from %s",
-			nameSchedule(book, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
+		return fmt.Sprintf(format,
+			nameSchedule(&state.Schedules, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
 	})
 }
 
@@ -114,12 +119,23 @@ func ConvertRefill(state *fleet.State) *client.Refill {
 
 // DescribeForecast returns "" unless forecast expects call to miss its energy.
 func DescribeForecast(call *fleet.Call, forecast round.CallForecast) string {
-	if forecast.Shortfall == 0 {
+	if forecast.MaxShortfall == 0 {
 		return ""
 	}
 	message := fmt.Sprintf("standby call %d will be %.3f kWh short of its %.3f kWh",
 		call.ID, forecast.Shortfall.KWh(), call.GetEnergy().KWh())
-	if call.State == fleet.CallScheduled {
+	if forecast.Shortfall < forecast.MaxShortfall {
+		message = fmt.Sprintf(
+			"standby call %d will be %.3f to %.3f kWh short of its %.3f kWh; the meters decide after its end",
+			call.ID,
+			forecast.Shortfall.KWh(),
+			forecast.MaxShortfall.KWh(),
+			call.GetEnergy().KWh(),
+		)
+	}
+	if forecast.IncludesCharging {
+		message += ", although the sites charge for it as far as they can"
+	} else if call.State == fleet.CallScheduled {
 		message += " at the fleet's present charge"
 	}
 	if forecast.Obstacle != "" {

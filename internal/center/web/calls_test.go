@@ -49,3 +49,20 @@ func TestRefillBannerNamesThePartThatIsDueOrOverdue(t *testing.T) {
 	setFirstDeadline(now.Add(-time.Minute))
 	f.WaitForText("111 kWh is overdue since 2027-07-14 15:59:00")
 }
+
+func TestResultOfACallIsProvisionalUntilItIsMetered(t *testing.T) {
+	f, now := startFixture(t), fleet.UnixMilli(apitest.StartTime.UnixMilli())
+	f.cluster.UpdateView(func(view *round.View) {
+		view.State.Calls = fleet.CallLog{{
+			CallRequest: fleet.CallRequest{Power: 6_000_000, Duration: time.Hour, Start: now.Add(-2 * time.Minute)},
+			ID:          1, State: fleet.CallEndedEarly, End: now,
+			Run: fleet.OrderRun{SampledUntil: now, Observed: time.Minute, WattSeconds: 60 * 6_000_000},
+		}}
+	})
+	f.signIn(apitest.GatewayID, "/calls", f.cluster.Profile.Token)
+	f.WaitForText("100 kWh Provisional 0 kWh Provisional .* uncertain by 100 kWh")
+	f.cluster.UpdateView(func(view *round.View) {
+		view.State.Calls[0].Metering = fleet.CallMetering{Energy: 135_000, Count: 1}
+	})
+	f.WaitForText("^(?!.*uncertain by).*135 kWh Metered 63.33 kWh Metered")
+}

@@ -104,7 +104,7 @@ interface AuditPage {
 interface StandbyCall {
   id: number; state: string; reference?: string; power_w: number; duration_ms: number; end: string;
   called_wh: number; released_wh: number; delivered_wh: number; shortfall_wh: number; unobserved_ms: number;
-  suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
+  metered: boolean; uncertainty_wh?: number; suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
 }
 
 interface Refill { missing_wh: number; due_wh?: number; overrides_orders_at?: string; deadline?: string }

@@ -24,3 +24,15 @@ func TestRetirementKeepsCapacityForCommitment(t *testing.T) {
 	l.assertError(l.SetPolicy(newPolicy(1780), 0, l.advanceVersion()), nil)
 	l.assertError(l.Retire(0), nil)
 }
+
+func TestShareBesideAPendingBaseRespectsOnlyTheActiveCommitment(t *testing.T) {
+	l := newTestLedger(t, newPolicy(1400))
+	l.confirmShares(500)
+	l.assertError(l.SetPolicy(newPolicy(2000), 0, l.advanceVersion()), nil)
+	l.assertError(l.SetBase(0, 50, 600, l.advanceVersion()), nil)
+	l.Activate(l.SumBlockingReserve())
+	l.assertError(l.SetShareBesideBase(0, 399, l.advanceVersion()), ErrCommitment)
+	l.assertError(l.SetShareBesideBase(1, 400, l.advanceVersion()), ErrCommitment)
+	l.assertError(l.SetShare(0, 400, l.advanceVersion()), ErrCommitment)
+	l.assertError(l.SetShareBesideBase(0, 400, l.advanceVersion()), nil)
+}

@@ -36,14 +36,14 @@ func TestStackedAccountingWaitsForTheEndOfADeferral(t *testing.T) {
 	l := newDeferredLedger(t, 400)
 	l.assertError(l.SetPolicy(newPolicy(100), 0, l.advanceVersion()), nil)
 	l.assertError(l.SetBase(0, 50, 100, l.advanceVersion()), nil)
-	l.Activate()
+	l.Activate(0)
 	l.requireEnvelopesCoverLedger()
 	l.assertError(l.SetShare(0, 200, l.advanceVersion()), nil)
 	l.requireEnvelopesCoverLedger()
 
 	// The envelope has protected 200 Wh, of which 100 Wh are the client's.
 	require.True(t, l.EndDeferral(0))
-	l.Activate()
+	l.Activate(0)
 	require.Equal(t, lease.Stacked, l.ActiveAccounting)
 	l.assertTotals(100, 100)
 }

@@ -35,7 +35,7 @@ func (l *testLedger) advanceVersion() lease.Version {
 
 func (l *testLedger) acknowledgeHeld(site units.SiteIndex, held units.WattHours) {
 	l.Acknowledge(site, Acknowledgement{Version: l.advanceVersion(), Held: held})
-	l.Activate()
+	l.Activate(0)
 }
 
 func (l *testLedger) confirmShares(share units.WattHours) {

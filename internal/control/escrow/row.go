@@ -88,6 +88,14 @@ func (r *Row) FloorsExceedCapacity(accounting lease.Accounting) bool {
 	return r.Confirmed > max(GetUsableCapacity(r.Capacity)-accounting.GetShareOffset(r.GetBase()), 0)
 }
 
+// GetExcessReserve returns the part of the row's reserve that no longer fits beside the base.
+func (r *Row) GetExcessReserve(accounting lease.Accounting) units.WattHours {
+	if !r.FloorsExceedCapacity(accounting) {
+		return 0
+	}
+	return r.GetReserve() - r.Delivery.ComputeReserve(max(r.GetShareLimit(accounting), 0))
+}
+
 // HasPendingBase reports whether the site has yet to acknowledge the charge for a raised base.
 func (r *Row) HasPendingBase() bool { return r.ActiveBase < r.GetBase() }
 

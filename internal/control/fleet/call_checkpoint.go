@@ -54,15 +54,20 @@ func (s *CallSamples) AddPower(power, calledPower units.Watts, duration time.Dur
 
 // AddCommand counts the power sample of command as the active calls will, and must precede that.
 func (s *CallSamples) AddCommand(command *Command, active CallLog) {
-	call := active.GetActive()
-	gap := max(command.Time-max(call.Run.SampledUntil, call.Start), 0).GetOffset()
+	gap, isObserved := active.GetActive().GetSampleGap(command.Time)
 	var power units.Watts
-	if gap <= maxCallSampleGap {
+	if isObserved {
 		power = command.SumRegionPower()
 	}
 	s.AddPower(power, active.GetActivePower(), gap)
 	s.SilentCharged += convertToWattSeconds(command.SilentCharging, gap)
 	s.Sampled, s.Shortfall = s.Sampled+command.CallCorrection, max(s.Shortfall-command.CallCorrection, 0)
+}
+
+// GetSampleGap returns the time from the call's newest sample to one at now, and whether that sample stands for it.
+func (c *Call) GetSampleGap(now UnixMilli) (gap time.Duration, isObserved bool) {
+	gap = max(now-max(c.Run.SampledUntil, c.Start), 0).GetOffset()
+	return gap, gap <= maxCallSampleGap
 }
 
 func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {

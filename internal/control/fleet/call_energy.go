@@ -81,6 +81,31 @@ func (s *State) sumUnreleasedEnergy(now UnixMilli) (energy units.WattHours) {
 	return energy
 }
 
+// ReleasesBesideExpiredShares reports whether a call may release the commitment that it has spent although leases have
+// expired since.
+func (s *State) ReleasesBesideExpiredShares() bool { return s.hasVersion6() }
+
+// GetPermittedCallDeficit returns what the confirmed reserve may lack of the uncalled commitment after a release.
+// An expired site still enforces its share (E4), so its expiry withholds nothing that the active calls have spent.
+// A lost share does, because the commitment outranks a call (D1).
+func (s *State) GetPermittedCallDeficit() units.WattHours {
+	ledger := &s.Ledger
+	if !s.ReleasesBesideExpiredShares() || ledger.Enforced == ledger.Confirmed {
+		return ledger.CallDeficit
+	}
+	var unreleased units.WattHours
+	for _, call := range s.Calls.ListActive() {
+		if call.HasSpent {
+			unreleased += max(call.GetEnergy()-call.Excess-call.Unspent-call.Released, 0)
+		}
+	}
+	releasable := min(unreleased, ledger.Enforced+ledger.EnforcedCallDeficit-ledger.ActiveCommitment)
+	if releasable <= 0 {
+		return ledger.CallDeficit
+	}
+	return max(ledger.CallDeficit, ledger.GetUncalledCommitment()-ledger.Confirmed+releasable)
+}
+
 // recordCallPower divides the command's power among the active calls, and extends each that would end short.
 func (t *transaction) recordCallPower() {
 	active, now := t.Calls.ListActive(), t.command.Time
@@ -176,6 +201,7 @@ func (t *transaction) applyCallRound() {
 		}
 	}
 	confirmed := t.Ledger.Confirmed
+	extraDeficit = max(extraDeficit, t.GetPermittedCallDeficit()-t.Ledger.CallDeficit)
 	t.Ledger.CallDeficit += extraDeficit
 	t.applyAllocation()
 	t.Ledger.CallDeficit -= extraDeficit

@@ -122,6 +122,7 @@ func (t *transaction) updateRefill() {
 	switch refill := &t.Refill; {
 	case t.Calls.GetActive() != nil:
 		t.addOverlappedRefills()
+		t.returnDueRefills()
 	case t.Ledger.Policy.IsCalled:
 		deadline, uncalled := t.command.Time.Add(refill.Time), t.Ledger.Policy.Uncalled
 		t.Ledger.RestoreCommitment()
@@ -148,14 +149,31 @@ func (t *transaction) scheduleRefill(deadline UnixMilli, fullPowerTime time.Dura
 	}
 }
 
-// addOverlappedRefills adds a part for each closed call whose own deadline arrives while other calls are active (D5).
+// addOverlappedRefills adds a part for each closed call whose own deadline nears while other calls are active (D5).
 func (t *transaction) addOverlappedRefills() {
+	var lead time.Duration
+	if t.RefillsDuringCalls() {
+		lead = refillRampTime
+	}
 	closed := t.Calls.ListPredecessors()
 	for index := 0; t.HasVersion4() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
 		call := &closed[index]
 		call.RefillDeadline = cmp.Or(call.RefillDeadline, call.End.Add(call.RefillTime))
-		if call.lacksRefillPart() && t.command.Time >= call.RefillDeadline {
-			t.addRefillPart(call, t.Ledger.Policy.Uncalled)
+		if call.lacksRefillPart() && t.command.Time.Add(lead) >= call.RefillDeadline {
+			t.addRefillPart(call, t.Ledger.Policy.Uncalled, lead)
+		}
+	}
+}
+
+// RefillsDuringCalls reports whether a refill that is due takes the charge that no active call needs.
+func (s *State) RefillsDuringCalls() bool { return s.hasVersion6() }
+
+// returnDueRefills makes the parts that would override orders a pending raise, although calls are active. Until then the
+// contingency stays available to replace their released energy (E6).
+func (t *transaction) returnDueRefills() {
+	for _, part := range t.Refill.Earlier {
+		if t.RefillsDuringCalls() && t.Ledger.Policy.IsCalled && part.OverridesAt <= t.command.Time {
+			t.Ledger.ReturnCommitment(max(part.Commitment-t.Ledger.Policy.Uncalled, 0))
 		}
 	}
 }
@@ -169,7 +187,7 @@ func (t *transaction) addPrecedingRefills(lastDeadline UnixMilli, uncalled units
 	closed, isAdded := t.Calls.listLastJoined(), false
 	for index := range closed {
 		if call := &closed[index]; call.lacksRefillPart() && call.RefillDeadline < lastDeadline {
-			t.addRefillPart(call, uncalled)
+			t.addRefillPart(call, uncalled, 0)
 			isAdded = true
 		}
 	}
@@ -193,9 +211,9 @@ func (c *Call) lacksRefillPart() bool {
 }
 
 // addRefillPart adds the call's delivered energy to Refill.Earlier, on top of commitment and of the parts that are due
-// before it. All times of the new part are its deadline.
-func (t *transaction) addRefillPart(call *Call, commitment units.WattHours) {
-	deadline := call.RefillDeadline
+// before it. The new part needs full power from lead before its deadline.
+func (t *transaction) addRefillPart(call *Call, commitment units.WattHours, lead time.Duration) {
+	deadline, dueAt := call.RefillDeadline, call.RefillDeadline.Add(-lead)
 	energy := units.LimitAmount(call.Run.GetEnergy(), max(call.GetEnergy()-call.Excess-call.Unspent-call.Returned, 0))
 	for index := range t.Refill.Earlier {
 		if part := &t.Refill.Earlier[index]; part.Deadline > deadline {
@@ -205,7 +223,7 @@ func (t *transaction) addRefillPart(call *Call, commitment units.WattHours) {
 		}
 	}
 	call.HasRefillPart = true
-	t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, deadline, deadline, deadline})
+	t.Refill.Earlier = append(t.Refill.Earlier, RefillPart{commitment + energy, dueAt, dueAt, deadline})
 	slices.SortStableFunc(
 		t.Refill.Earlier,
 		func(a, b RefillPart) int { return cmp.Compare(a.Commitment, b.Commitment) },

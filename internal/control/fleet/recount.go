@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
 
 // HasPendingRecount reports whether a saved call duration or accounting mode has yet to change how shares count.
 func (s *State) HasPendingRecount() bool {
@@ -17,11 +21,19 @@ func (t *transaction) permitsRecount() bool {
 		slices.ContainsFunc(t.command.Requests, hasEvidence)
 }
 
+// MovesSharesBesidePendingCommitment reports whether a share that keeps its site from a pending base is replaced and
+// lowered against the active commitment. Before version 6 it stayed until a pending commitment was complete.
+func (s *State) MovesSharesBesidePendingCommitment() bool { return s.hasVersion6() }
+
 // activateLedger advances the pending commitment and, with evidence, the pending accounting mode.
 func (t *transaction) activateLedger() {
+	var withheld units.WattHours
+	if t.MovesSharesBesidePendingCommitment() {
+		withheld = t.Ledger.SumBlockingReserve()
+	}
 	if t.permitsRecount() {
-		t.Ledger.Activate()
+		t.Ledger.Activate(withheld)
 	} else {
-		t.Ledger.ActivateCommitment()
+		t.Ledger.ActivateCommitment(withheld)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/dispatch"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -76,11 +75,12 @@ func TestListIntervalsDividesAtEveryStartAndEnd(t *testing.T) {
 	}, New(10, 1, []Claim{second, first, {ID: 3, Start: 1, End: 10}}).ListIntervals())
 }
 
-func TestKnownIssueCallSuspendsASaleBesideALargerPurchase(t *testing.T) {
-	targets := ComputeTargets([]Claim{
-		newClaim(KindCall, fleet, 100), newClaim(KindSchedule, fleet, 200), newClaim(KindSchedule, fleet, -300),
-	})
-	expectedfailure.Run(t, "fleet power", func(t require.TestingT) {
-		require.Equal(t, units.Watts(300), targets[0].Power, "fleet power")
-	})
+// Suspending only the purchase would turn a sale that was bought back into a discharge, for which no energy is set aside.
+func TestCallJudgesTheSchedulesOfAScopeByTheirSum(t *testing.T) {
+	for purchase, expected := range map[units.Watts]units.Watts{-300: 100, -150: 150} {
+		targets := ComputeTargets([]Claim{
+			newClaim(KindCall, fleet, 100), newClaim(KindSchedule, fleet, 200), newClaim(KindSchedule, fleet, purchase),
+		})
+		require.Equal(t, expected, targets[0].Power, "fleet power beside a purchase of %d W", purchase)
+	}
 }

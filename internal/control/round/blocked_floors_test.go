@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -42,15 +41,6 @@ func TestRaisedFloorChargesNoPendingCommitmentAgainstAnOrder(t *testing.T) {
 	require.Less(t, m.State.Ledger.ActiveCommitment, 900*units.KilowattHour)
 }
 
-func TestKnownIssueOrderKeepsAFloorPendingBesideAPendingCommitment(t *testing.T) {
-	m := startPendingCommitmentUnderOrder()
-	reserve := m.raiseFullSite()
-	m.runFor(time.Hour)
-	expectedfailure.Run(t, "active base", func(t require.TestingT) {
-		require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
-	})
-}
-
 func TestRaisedFloorUsesAContingencyThatFreeChargeCannotKeep(t *testing.T) {
 	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.9, 0.9, 50 * units.KilowattHour})
 	m.placeOrder(0)
@@ -77,4 +67,24 @@ func TestRaisedFloorDoesNotWaitForAFailedBattery(t *testing.T) {
 	reserve := m.raiseFullSite()
 	m.runFor(5 * time.Minute)
 	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+}
+
+func TestOrderYieldsToAShareThatAFloorDisplacesBesideAPendingCommitment(t *testing.T) {
+	m := startPendingCommitmentUnderOrder()
+	reserve := m.raiseFullSite()
+	m.runFor(time.Hour)
+	require.Equal(t, reserve, m.State.Ledger.Rows[0].ActiveBase, "active base")
+	require.Zero(t, m.State.Ledger.GetDeficit())
+	require.Zero(t, m.sumPower((*modelSite).getPower), "the order resumes")
+}
+
+func TestBlockingShareActivatesTheCommitmentInClusterVersion5(t *testing.T) {
+	m := startPendingCommitmentUnderOrder()
+	m.raiseFullSite()
+	m.runFor(2 * time.Minute)
+	ledger := &m.State.Ledger
+	require.Less(t, ledger.ActiveCommitment, ledger.Confirmed)
+	m.State.ClusterVersion = 5
+	m.commitCommand(&fleet.Command{Time: fleet.UnixMilli(m.getTime().Wall.UnixMilli())})
+	require.Equal(t, ledger.Confirmed, ledger.ActiveCommitment)
 }

@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -19,12 +20,38 @@ const callCheckpointInterval = 30 * time.Second
 func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited, m.checkpointAt = view.State.CallCheckpoint, view.Now.Add(callCheckpointInterval)
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
+	gap, isObserved := view.State.Calls.GetActive().GetSampleGap(command.Time)
+	if !isObserved {
+		m.unobservedTime = gap
+	}
+	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-gap), command.Time)
 	m.served = math.Inf(1) // The checkpoint does not hold it.
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
 }
 
-// measureInheritedExcess returns the energy beyond the samples that the registers prove for the time from the inherited
-// checkpoint to startedAt. It is negative if they prove that the samples were too high.
+// sumStatedCharge returns the watt-seconds that the saved statements of silent sites charge from start to end.
+func sumStatedCharge(state *fleet.State, start, end fleet.UnixMilli) (energy float64) {
+	for index := range state.Sites {
+		saved := state.Sites[index].Statement
+		if saved == nil {
+			continue
+		}
+		timetable, duration := lease.NewTimetable(
+			saved.Power,
+			saved.Changes,
+			start.GetOffset(),
+		), (end - start).GetOffset()
+		for offset := time.Duration(0); offset < duration; offset = timetable.GetNextChange(offset) {
+			elapsed := min(timetable.GetNextChange(offset), duration) - offset
+			energy += float64(max(-timetable.GetPower(offset), 0)) * elapsed.Seconds()
+		}
+	}
+	return energy
+}
+
+// measureInheritedExcess returns the energy beyond the calls' samples that the registers prove for the time from the
+// inherited checkpoint to startedAt. It is negative if they prove that the samples were too high. It sets
+// callDoubt.meteredTime.
 func (m *callMeters) measureInheritedExcess(view *View) float64 {
 	samples, saved := &m.inherited.Samples, m.inherited.Registers
 	seconds := (samples.Duration + contact.MaxClockStep).Seconds() // Calendar time can lose that much in an outage.
@@ -42,9 +69,14 @@ func (m *callMeters) measureInheritedExcess(view *View) float64 {
 	}
 	excess -= float64(samples.Sampled)
 	if unknownDischarge > 0 {
-		unknownCharge = max(unknownCharge, float64(samples.SilentCharged))
+		unknownCharge = max(unknownCharge, float64(samples.SilentCharged)+m.gapCharge)
 	}
-	return min(max(0, excess-unknownCharge), excess+unknownDischarge)
+	unknownSeconds := min(unknownDischarge/float64(view.State.Calls.GetActivePower()), m.unobservedTime.Seconds())
+	m.doubt.meteredTime = m.unobservedTime - time.Duration(unknownSeconds*float64(time.Second))
+	if gain := excess - unknownCharge; gain > 0 {
+		return gain
+	}
+	return min(0, excess+unknownDischarge)
 }
 
 // takeCheckpoint returns the registers at readAt. Those of silent sites include the energy at which they were counted.

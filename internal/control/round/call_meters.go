@@ -3,6 +3,7 @@ package round
 import (
 	"math"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
@@ -28,6 +29,19 @@ type callMeters struct {
 	inherited       fleet.CallCheckpoint
 	inheritedExcess float64
 	checkpointAt    units.Instant
+	// In the time without a leader, silent sites have stated to charge gapCharge. unobservedTime is
+	// that time if no sample stands for it.
+	gapCharge      float64
+	unobservedTime time.Duration
+	doubt          callDoubt
+}
+
+// callDoubt is what the leader knows of the error of the active calls' delivered energy.
+type callDoubt struct {
+	// meteredTime is the part of their unobserved time whose energy the registers have shown.
+	meteredTime time.Duration
+	// assumedCharge is what silent sites have taken from the calls according to their statements, unless they have stopped.
+	assumedCharge units.WattHours
 }
 
 // siteEnergy is the energy of one battery. If hasOffset, it is the register of epoch less offset.
@@ -37,6 +51,8 @@ type siteEnergy struct {
 	hasOffset      bool
 	// isOffsetStated is set if the site was silent at the start, so that offset rests on its statement.
 	isOffsetStated bool
+	// assumedCharge is the charge that energy includes for the time since the site's newest status.
+	assumedCharge float64
 }
 
 // correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
@@ -97,9 +113,10 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 // readRegisters returns the fleet's energy. A site without a usable register is counted at its statement.
 func (m *callMeters) readRegisters(view *View) (total float64) {
 	m.sites = append(m.sites, make([]siteEnergy, len(view.Records)-len(m.sites))...)
+	var assumedCharge float64
 	for index := range units.SiteIndex(len(m.sites)) {
 		site, record := &m.sites[index], &view.Records[index]
-		isValid := record.Meter.IsValid && !view.isRecordOutdated(index)
+		previous, isValid := site.energy, record.Meter.IsValid && !view.isRecordOutdated(index)
 		isUsable := isValid && m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
 		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
 			register := record.GetStatedWattSeconds(view.Now)
@@ -119,8 +136,16 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 				site.epoch, site.hasOffset, site.isOffsetStated = record.Meter.Epoch, true, !isUsable
 			}
 		}
+		if record.ReceivedAt > m.readAt {
+			site.assumedCharge = 0
+		} else {
+			site.assumedCharge += max(previous-site.energy, 0)
+		}
+		if !record.IsReachable(view.Now) {
+			assumedCharge += site.assumedCharge
+		}
 		total += site.energy
 	}
-	m.readAt = view.Now
+	m.readAt, m.doubt.assumedCharge = view.Now, units.WattHours(assumedCharge/time.Hour.Seconds())
 	return total
 }

@@ -112,13 +112,21 @@ func admitSchedule(
 ) (admission fleet.Admission, needsEarlyCharge bool) {
 	sale := capability.Sale{ID: request.ID, Intervals: request.Intervals}
 	var revision uint64
+	var hasRaises bool
 	read(func(view *View) {
-		revision = view.State.Schedules.Revision
+		revision, hasRaises = view.State.Schedules.Revision, len(view.State.Raises.Open) > 0
 		sale.Scope, admission.Refusal = view.State.CheckSchedule(request, fleet.UnixMilli(view.Time.UnixMilli()))
 	})
 	if admission.Refusal == nil {
 		inputs, reading := readCapability(read, false, unanswered)
 		admission = inputs.AdmitSchedule(sale)
+		if admission.Refusal == nil && reading.needsSilentShares && hasRaises {
+			// Only a deficit takes the charge of a near raise, so the return of the silent sites can be the worse case.
+			returned, _ := readCapability(read, true, unanswered)
+			if verdict := returned.AdmitSchedule(sale); verdict.Refusal != nil {
+				admission = verdict
+			}
+		}
 		if admission.Refusal == nil && reading.needsSilentShares {
 			chargedAt := inputs.Position.Time.Add(maxExpiryDelay + inputs.EstimatePendingChargeTime())
 			for _, interval := range request.Intervals {

@@ -103,7 +103,8 @@ const (
 // getRaiseYield returns yieldNothing unless the commitment fits beside the targets of the temporary raises. A later
 // change can take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for
 // them. A deficit or a pending floor needs the charge at once, whereas the raise has the time to charge again (D1).
-// A deficit also takes the unclaimed capacity if the charge that fits beside the targets is too little.
+// A deficit also takes the unclaimed capacity if the charge that fits beside the targets is too little, but can be
+// completed before the raises are due. No share leaves without its replacement (E3), so a raise would otherwise be late.
 func (v *View) getRaiseYield() raiseYield {
 	ledger := &v.State.Ledger
 	if len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() < ledger.Policy.Commitment {
@@ -116,15 +117,39 @@ func (v *View) getRaiseYield() raiseYield {
 		}
 		return yieldCapacityAndCharge
 	}
-	rampTime := v.getRampTime()
+	rampTime, chargingTime := v.getRampTime(), v.getTimeUntilNextRaise()
+	var chargeable units.WattHours
 	for index := range units.SiteIndex(len(v.Records)) {
 		site := v.describeShare(index, yieldCapacity, rampTime)
 		deficit -= site.GetCoverage()
+		if site.State == allocator.Active && v.canHoldShare(index) {
+			chargeable += max(min(v.predictChargedShare(index, chargingTime), site.Limit)-site.GetCoverage(), 0)
+		}
 	}
-	if deficit > 0 {
+	if 0 < deficit && deficit <= chargeable {
 		return yieldClaimedCapacity
 	}
 	return yieldCapacity
+}
+
+// getTimeUntilNextRaise returns the time until the next temporary raise forces its floors.
+func (v *View) getTimeUntilNextRaise() time.Duration {
+	remaining := fleet.ScheduleHorizon
+	for _, raise := range v.State.Raises.Open {
+		if until := raise.ReadyBy.Time().Sub(v.Time); !raise.HasEnded && until > 0 {
+			remaining = min(remaining, max(until-forcedChargeMargin, 0))
+		}
+	}
+	return remaining
+}
+
+// predictChargedShare returns the share, after losses, that a site's charge holds beside the target of its raises once
+// it has charged at full power for duration.
+func (v *View) predictChargedShare(index units.SiteIndex, duration time.Duration) units.WattHours {
+	row, delivery := &v.State.Ledger.Rows[index], v.State.GetDelivery(index)
+	offset := v.State.Ledger.Policy.Accounting.GetShareOffset(max(row.GetBase(), v.State.Sites[index].RaiseTarget))
+	charge := v.Records[index].Status.Charge + delivery.SubtractLoss(v.getMaxChargePower(index).For(duration))
+	return delivery.SubtractLoss(max(charge-offset, 0))
 }
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).

@@ -72,31 +72,6 @@ func TestKnownIssueStarvedGatewayLosesItsSessions(t *testing.T) {
 	expectedfailure.Run(t, "lost sessions", func(t require.TestingT) { require.Zero(t, lostCount, "lost sessions") })
 }
 
-// The new leader has no register that it could compare with the saved ones.
-func TestKnownIssueCallRunsOnAfterMetersResetInAnOutage(t *testing.T) {
-	var excessTime time.Duration
-	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		r := startDeliveryRun(s)
-		power := r.order
-		r.setOrder(0)
-		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: time.Minute}})
-		metered := s.meterFor(10 * time.Second)
-		for _, v := range s.voters {
-			s.stopNode(v.node, true)
-			s.scheduleAfter(nil, 20*time.Second, func() { s.startNode(v) })
-		}
-		for _, h := range s.sites {
-			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionResetMeter})
-		}
-		metered += s.meterFor(time.Minute)
-		excessTime = time.Duration(float64(metered)/float64(power)*float64(time.Hour)) - time.Minute
-	})
-	require.NoError(t, err)
-	expectedfailure.Run(t, "excess time", func(t require.TestingT) {
-		require.LessOrEqual(t, excessTime, tracking.MaxOffTarget, "excess time")
-	})
-}
-
 // Dispatch does not prefer fast inverters.
 func TestKnownIssueSlowInvertersDelayAnOrderThatFastOnesCouldMeet(t *testing.T) {
 	var missedTime time.Duration

@@ -55,6 +55,15 @@ var callMutants = []mutant{
 			},
 		},
 	},
+	{"D1 a call releases the replacement of a lost share",
+		detector{"control/round", "TestExpiryPermitsNoReleaseOfTheReplacementOfALostShare", "releasable energy"},
+		[]replacement{{
+			"control/fleet/call_energy.go",
+			"min(unreleased, ledger.Enforced+ledger.EnforcedCallDeficit-ledger.ActiveCommitment)", "unreleased",
+		}}},
+	{"E3 a share beside a pending base leaves the active commitment",
+		detector{"control/escrow", "TestShareBesideAPendingBaseRespectsOnlyTheActiveCommitment", "actual <nil>"},
+		[]replacement{{"control/escrow/ledger.go", " && l.Confirmed-decrease >= l.GetUncalledCommitment()", ""}}},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
 		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
 	}},

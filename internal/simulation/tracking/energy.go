@@ -392,8 +392,8 @@ func (f *Fleet) getDischargeBesideCall(t units.Instant) units.Watts {
 }
 
 // MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. The running calls get
-// the fleet's discharge first, in proportion to their power. What exceeds the fleet's target goes to those that may run
-// on, and else to the running ones.
+// the fleet's discharge first, in proportion to their power. What exceeds both the fleet's target and the sum of the
+// regions' goes to those that may run on, and else to the running ones. Settlement gives the rest to the trades (P6).
 func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Instant) (energyWh float64) {
 	fleet := f.Scopes[fleetIndex]
 	for start := run.Start; start < t; {
@@ -414,6 +414,12 @@ func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Insta
 		}
 		runningPower := max(f.getRequested(start)[fleetIndex][Call].getHull().High, ownPower, 1)
 		target := max(fleet.FindTarget(start).Power, ownPower, f.getDischargeBesideCall(start))
+		var regionalDischarge units.Watts
+		for _, region := range f.Scopes[fleetIndex+1:] {
+			regionalDischarge += max(region.FindTarget(start).Power, 0)
+			window.End = min(window.End, region.findNextChange(start))
+		}
+		target = max(target, regionalDischarge)
 		for part, actual := range fleet.IteratePower(window) {
 			credit := float64(ownPower)*float64(PowerRange{0, runningPower}.clamp(actual))/float64(runningPower) +
 				surplusFraction*float64(max(actual-target, 0))

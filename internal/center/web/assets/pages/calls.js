@@ -50,7 +50,7 @@ async function proposeCall(fields, fleet) {
 function proposeEnd(call) {
   proposeChange({
     title: `End standby call #${call.id}`, method: "DELETE", path: `/v1/standby-calls/${call.id}`,
-    details: [`It asks for ${describeCall(call)}, and has delivered ${formatEnergy(call.delivered_wh)}.`],
+    details: [`It asks for ${describeCall(call)}, and has provisionally delivered ${formatEnergy(call.delivered_wh)}.`],
   });
 }
 
@@ -68,12 +68,20 @@ function isOpen({ state }) {
   return state === "active" || state === "scheduled";
 }
 
+/** @param {StandbyCall} call @param {number} energy One of its results. @returns {Child} */
+function createResultCell(call, energy) {
+  if (call.state === "scheduled" || call.state === "cancelled") return formatEnergy(energy);
+  return createHtml("div", {}, formatEnergy(energy), createNote(call.metered ? "Metered" : "Provisional"));
+}
+
 /** @param {StandbyCall} call @param {import("../readings.js").Source} source @returns {Child} */
 function createDetailCell(call, source) {
+  const uncertainty = call.uncertainty_wh ?? 0;
   const warnings = [
     call.obstacle && `No share can be released, because ${call.obstacle}`,
     call.suspends_orders && "Orders are suspended",
     call.unobserved_ms > 0 && `The center did not observe ${formatDuration(call.unobserved_ms)}`,
+    uncertainty > 0 && `The delivered energy and the shortfall are uncertain by ${formatEnergy(uncertainty)}`,
   ];
   return createHtml("div", {}, createNote(call.reference),
     createNote(`${isOpen(call) ? "Ends" : "Ended"} ${formatDateTime(call.end)}`),
@@ -122,8 +130,8 @@ export function createCallsPage({ fleet, signal }) {
           ["Request", describeCall],
           ["Called", (call) => formatEnergy(call.called_wh), "number"],
           ["Released", (call) => formatEnergy(call.released_wh), "number"],
-          ["Delivered", (call) => formatEnergy(call.delivered_wh), "number"],
-          ["Shortfall", (call) => formatEnergy(call.shortfall_wh), "number"],
+          ["Delivered", (call) => createResultCell(call, call.delivered_wh), "number"],
+          ["Shortfall", (call) => createResultCell(call, call.shortfall_wh), "number"],
           ["Details", (call) => createDetailCell(call, list), "wrap"],
           ["", (call) => isOpen(call) && isPermitted("end-standby-call")
             && createButton("End", () => proposeEnd(call)), "number"],
