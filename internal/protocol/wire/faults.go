@@ -25,6 +25,8 @@ const (
 	FaultPowerUnknown
 	// FaultSharedInverter accompanies FaultConflict.
 	FaultSharedInverter
+	// FaultLocalControl accompanies FaultStopped if the inverter is not also off, and so may run at any power.
+	FaultLocalControl
 )
 
 const (
@@ -57,6 +59,7 @@ var faultDescriptions = []FaultDescription{
 	{"meter_unresponsive", "the meter does not follow the battery: it is stuck, slow, reversed or not the grid's"},
 	{"power_unknown", "the inverter reports no value for its power"},
 	{"shared_inverter", "a second controller or another client keeps commanding the inverter"},
+	{"local_control", "its power is set at the inverter itself"},
 }
 
 // ListDescriptions describes each member of f. It omits members that only a newer release defines.

@@ -162,9 +162,13 @@ var siteMutants = []mutant{
 		detector{"site/controller", "TestNothingStartsAStoppedBattery", "true power is"},
 		[]replacement{{"site/controller/controller.go", "config.StopMarker.WasSet()", "false"}},
 	},
-	{"S5 site is shown out of service without a rest", expectViolation("S5: .* shows as"), []replacement{
-		{"control/round/service.go", `v.GetDrainCause(site) != ""`, "false"},
-	}},
+	{
+		"S5 site is shown out of service without a rest",
+		detector{"simulation/dst", "TestChargingSiteStopsBeforeItIsShownOutOfService", "S5: .* shows as"},
+		[]replacement{
+			{"control/round/service.go", `v.GetDrainCause(site) != ""`, "false"},
+		},
+	},
 	{
 		"T1 site discards a dropped reading",
 		expectViolation("T1: "),

@@ -165,6 +165,25 @@ func TestTwoHostsOnOneInverterCountTheEnergyOfABlackoutOnce(t *testing.T) {
 	}
 }
 
+func TestHostThatStartsInASharedBlackoutCountsNoEnergyTwice(t *testing.T) {
+	for delay := time.Minute; delay < time.Minute+6*time.Second; delay += 350 * time.Millisecond {
+		first, second := startSecondHost(t, 0, delay)
+		metered := first.startSharedBlackout()
+		runHosts(0, time.Minute, first, second)
+		counted := first.sumDischarged() + second.sumDischarged()
+		assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(3*time.Second), *metered)
+	}
+}
+
+func TestOnlyHostThatStartsInABlackoutCountsAllEnergy(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	metered := f.startSharedBlackout()
+	f.records = nil
+	f.restartDriver(t)
+	runHosts(0, time.Minute, f)
+	assertInRange(t, "energy", f.sumDischarged(), *metered-islandLoad.For(3*time.Second), *metered)
+}
+
 func TestOlderOfTwoHostsReportsTheEnergy(t *testing.T) {
 	for pause := time.Duration(0); pause < 8*time.Second; pause += time.Second {
 		first, second := startSecondHost(t, 0, time.Minute+pause/4)

@@ -13,6 +13,9 @@ import (
 // settlingInterval is the period of steps, and so of statuses, while the device's power or self-test settles.
 const settlingInterval = 500 * time.Millisecond
 
+// maxLocalDuration is the time for which the power of a device under local control counts without a newer status.
+const maxLocalDuration = 5 * time.Minute
+
 // sampleDevice reads the device, and compares its power with the command in effect.
 func (r *regulator) sampleDevice(now Time) {
 	// After a longer gap, a device whose timer rounds down may have stopped before the end of its command.
@@ -32,6 +35,7 @@ func (r *regulator) sampleDevice(now Time) {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
 	r.addSample(now, sample, r.getCommandedRange())
+	r.updateLocalPower()
 	sample.Power = r.power
 	approachedPower := sample.Power
 	if r.tracker.isSettling || err != nil || !r.hasPower() {
@@ -43,6 +47,17 @@ func (r *regulator) sampleDevice(now Time) {
 		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant), sample.IsStarting)
 	} else {
 		r.tracker.resetDeviation()
+	}
+}
+
+// updateLocalPower ignores a change within the noise of a measurement, because each one moves other sites' setpoints.
+func (r *regulator) updateLocalPower() {
+	rated := r.nameplate.RatedPower
+	switch {
+	case r.deviceFaults&wire.FaultLocalControl == 0 || !r.hasPower() || lease.IsAtRest(r.power, rated):
+		r.localPower = 0
+	case (r.power - r.localPower).Abs() > r.tracker.getTolerance(r.power):
+		r.localPower = min(max(r.power, -rated), rated)
 	}
 }
 
@@ -188,5 +203,12 @@ func (r *regulator) describeDevice(status *wire.Status) {
 	}
 	if r.hasUnobservedRecharge(r.sampledAt.Instant, r.deviceFaults) {
 		status.Available = createPointRange(r.power)
+	} else if r.localPower != 0 { // Dispatch counts a site within this range, so the others make up for that power.
+		status.Available = createPointRange(r.localPower)
+		status.Statement = wire.Statement{
+			Power:          lease.Timetable{Initial: r.localPower},
+			CommandTimeout: maxLocalDuration,
+		}
+		status.Statement.Power.SetPowerFrom(maxLocalDuration, 0)
 	}
 }

@@ -384,3 +384,23 @@ func TestChangingLoadNeverStopsASaturatedBattery(t *testing.T) {
 		}
 	}
 }
+
+// Until the probe goes unanswered, a stuck meter gives the same readings as a constant load.
+func TestStuckMeterPassesALimitForABoundedTime(t *testing.T) {
+	const load = 80 * units.Kilowatt
+	f := newMeterFixture(t, siteconfig.Battery{Load: load})
+	var noise units.Watts
+	f.replaceGridReading(func(grid units.Watts) units.Watts {
+		noise = 100 - noise
+		return grid + noise
+	})
+	f.setpoint, f.limits = testPower, lease.MeterLimits{Export: createLimit(0)}
+	f.observePower(time.Minute)
+	f.replaceGridReading(func(units.Watts) units.Watts { return 0 }) // The load may fall now.
+	for elapsed := time.Duration(0); elapsed < 2*testMeterDelay+4*lease.ReportInterval; elapsed += time.Second {
+		f.observePower(time.Second)
+		assertInRange(t, "true power", f.getTruePower(), 0, load+2*testPower/meterProbeDivisor)
+	}
+	assertEqual(t, "true power", f.getTruePower(), 0)
+	assertEqual(t, "meter_lost", f.getStatus().Faults&wire.FaultMeterLost, wire.FaultMeterLost)
+}

@@ -46,6 +46,10 @@ type measurements struct {
 	hasMissedIsland bool
 	// previousReading is the reading that resumeMeter received, or nil.
 	previousReading *wire.Reading
+	// continuesEpoch is true if the previous boot reported the registers too recently for a takeover.
+	continuesEpoch bool
+	// hasDischargeCommand is true from the first such command of this boot.
+	hasDischargeCommand bool
 	// hasRegisterHistory is false until the first valid registers, unless the meter epoch of a previous boot continues.
 	hasRegisterHistory bool
 	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
@@ -76,7 +80,7 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 func (m *measurements) resumeMeter(previous *wire.Reading, balances *MeterBalances, isExpired bool) {
 	m.previousReading = previous
 	if !isExpired {
-		m.localEpoch, m.hasRegisterHistory = previous.MeterEpoch, true
+		m.localEpoch, m.hasRegisterHistory, m.continuesEpoch = previous.MeterEpoch, true, true
 	}
 	m.meter.accepted = observation[device.Meter]{
 		device.Meter{Charged: previous.Charged, Discharged: previous.Discharged},
@@ -113,7 +117,8 @@ func (m *measurements) getBalances() MeterBalances { return MeterBalances{m.char
 func (m *measurements) addEnergy(powers lease.PowerRange, duration time.Duration) {
 	m.charged.addPower(-powers.Min, duration)
 	m.discharged.addPower(powers.Max, duration)
-	m.explainedDischarge.addPower(powers.Max, duration)
+	// A discharge command can follow the previous sample by one tick, and then ends by itself.
+	m.explainedDischarge.addPower(powers.Max, min(duration, lease.ReportInterval+CommandTimeout))
 }
 
 // computeDrain returns an upper bound on the charge that power takes from the battery in duration.
@@ -155,7 +160,15 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
 	m.isMeterValid = false
-	if sample.IsMeterReportedElsewhere {
+	m.hasDischargeCommand = m.hasDischargeCommand || commanded.Max > 0
+	awaitsElection := m.awaitsElection(sample)
+	if awaitsElection && !m.hasRegisterHistory && m.handover.time == 0 {
+		m.meter.accepted = observation[device.Meter]{} // The handover starts with this boot.
+		if sample.HasMeter {
+			m.meter.accepted = observation[device.Meter]{sample.Meter, measuredAt}
+		}
+	}
+	if sample.IsMeterReportedElsewhere || awaitsElection {
 		m.updateHandover(measuredAt, sample)
 		m.meter.accepted.time = 0 // The next valid registers start a meter epoch.
 	} else if sample.HasMeter && m.hasPower() && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
@@ -168,25 +181,30 @@ func (m *measurements) hasGapWithIsland(now units.Instant, sample device.Sample)
 	if m.sampledAt.Instant == 0 {
 		// The previous boot may have written a command after previousReading.
 		return m.previousReading != nil && m.hasRegisterHistory &&
-			m.hasUnexplainedDischarge(sample, m.previousReading.Charge, lease.ReportInterval+CommandTimeout)
+			m.hasUnexplainedDischarge(sample, lease.ReportInterval+CommandTimeout)
 	}
 	hasGap := m.deviceFaults&wire.FaultUnreachable != 0 || now.Sub(m.sampledAt.Instant) > CommandTimeout
-	return hasGap && m.hasUnexplainedDischarge(sample, m.getCharge(), lease.ReportInterval)
+	return hasGap && m.hasUnexplainedDischarge(sample, lease.ReportInterval)
 }
 
-// hasUnexplainedDischarge reports whether both the register and the charge of sample show a discharge that neither a
-// command nor a measured power explains. Only an island discharges without a command. Rated power for tolerance
-// counts as explained.
-func (m *measurements) hasUnexplainedDischarge(
-	sample device.Sample, previousCharge units.WattHours, tolerance time.Duration,
-) bool {
+// hasUnexplainedDischarge reports whether the register of sample shows a discharge that neither a command nor a measured
+// power explains, which must not be sold. The charge proves nothing: it may be coarse, or have been replaced since.
+// Rated power for tolerance counts as explained.
+func (m *measurements) hasUnexplainedDischarge(sample device.Sample, tolerance time.Duration) bool {
 	accepted := m.meter.accepted
-	if !sample.HasMeter || !sample.HasCharge || sample.IsMeterReportedElsewhere || accepted.time == 0 {
+	if !sample.HasMeter || sample.IsMeterReportedElsewhere || accepted.time == 0 {
 		return false
 	}
 	excess := sample.Meter.Discharged - accepted.value.Discharged - m.explainedDischarge.getMaxRise()
 	// A register never leads the truth, so only the lag of the accepted value adds to excess.
-	return excess > m.computeMaxChange(tolerance, 0)+m.nameplate.MeterError && previousCharge-sample.Charge > excess/2
+	return excess > m.computeMaxChange(tolerance, 0)+m.nameplate.MeterError
+}
+
+// awaitsElection reports whether a new boot withholds its registers, because another controller may be reporting a
+// discharge that this one has not commanded (P6). If there is none, the handover recovers that energy.
+func (m *measurements) awaitsElection(sample device.Sample) bool {
+	isForeign := !m.hasDischargeCommand && !lease.IsAtRest(max(m.power, 0), m.nameplate.RatedPower)
+	return sample.IsElectionPending && !m.continuesEpoch && (sample.IsIslanded || isForeign || m.handover.time != 0)
 }
 
 // updateHandover takes a sample whose registers another controller is to report.

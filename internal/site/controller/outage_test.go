@@ -190,11 +190,35 @@ func TestBlackoutWithinAnOutageFlagsTheNextReading(t *testing.T) {
 	f.runOutage(0, 45*time.Second)
 	f.offset += 2_000
 	f.renewLease(0, 0, 10*time.Second)
-	require.Zero(t, f.countIslandedReadings(), "after a rise of the register alone")
+	require.Equal(t, 1, f.countIslandedReadings(), "after a rise of the register alone, which must not be sold either")
+	f = newOutageFixture(t, 0)
 	f.runOutage(0, 45*time.Second)
 	f.backupEnergy = 2_000
 	f.renewLease(0, 0, 10*time.Second)
 	require.Equal(t, 1, f.countIslandedReadings())
+}
+
+// The inverter states its charge in steps that exceed the energy of the blackout, or has recharged since.
+func TestBlackoutWithinAnOutageIsFlaggedIfTheChargeHidesIt(t *testing.T) {
+	for _, chargeRise := range []units.WattHours{0, 500} {
+		f := newOutageFixture(t, 0)
+		f.runOutage(0, 45*time.Second)
+		modifySample := f.battery.modifySample
+		f.backupEnergy, f.battery.modifySample = 1_000, func(s *device.Sample) {
+			modifySample(s)
+			s.Charge += f.backupEnergy + chargeRise
+		}
+		f.renewLease(0, 0, 10*time.Second)
+		require.Equal(t, 1, f.countIslandedReadings(), "islanded readings")
+	}
+}
+
+// The command of the checkpoint ends after CommandTimeout, so it explains no discharge for the rest of the downtime.
+func TestBlackoutWithinARestartAfterASaleIsFlagged(t *testing.T) {
+	f := newOutageFixture(t, 0)
+	f.renewLease(0, testPower, 10*time.Second)
+	f.backupEnergy = 1_500
+	require.Equal(t, 1, f.countIslandedAfterDowntime(true, f.saveCheckpoint(checkpointRecent)), "islanded readings")
 }
 
 func TestRechargeThatNoSampleHasShownIsStatedInAnOutage(t *testing.T) {

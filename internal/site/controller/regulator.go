@@ -99,6 +99,8 @@ type regulator struct {
 	// chargePower, which is negative or zero, and chargeEnd are the same bounds for charging.
 	chargePower units.Watts
 	chargeEnd   units.Instant
+	// localPower is the measured power of a device under local control, or zero.
+	localPower units.Watts
 	// hasSample is false if the newest read of the device failed.
 	hasSample bool
 	// restSince is the start of the present rest under a stop, or zero.

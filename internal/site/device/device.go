@@ -77,6 +77,8 @@ type Sample struct {
 	// IsOtherControllerActive is true, with IsMeterReportedElsewhere, if that controller may have reported the
 	// registers of the previous sample.
 	IsOtherControllerActive bool
+	// IsElectionPending is true while a new driver may have yet to find another controller that reports Meter.
+	IsElectionPending bool
 	// HasMeter is false if the device reports Meter as unavailable.
 	HasMeter bool
 	Meter    Meter

@@ -70,7 +70,11 @@ func (d *Driver) selectIdleTimeout() time.Duration {
 	if d.isSecondary() {
 		return advanceIdleTimeout(present-secondaryTimeoutOffset) + secondaryTimeoutOffset
 	}
-	return advanceIdleTimeout(present)
+	next := advanceIdleTimeout(present)
+	if next == d.getExcludedTimeout() {
+		return advanceIdleTimeout(next)
+	}
+	return next
 }
 
 func advanceIdleTimeout(present time.Duration) time.Duration {
@@ -144,21 +148,33 @@ func (d *Driver) writeControls(power units.Watts, timeout time.Duration) error {
 	if err := expected.setValue(pointSetpoint, float64(power), math.Trunc); err != nil {
 		return err
 	}
-	actual, err := d.connection.writePoints(expected, listControlWrites(current, power, timeout)...)
-	if err != nil {
+	if err := d.connection.writePoints(expected, listControlWrites(current, power, timeout)...); err != nil {
 		return err
 	}
-	d.blocks[modelControls] = actual
-	if err := actual.comparePoints(expected, listControlPoints()...); err != nil {
+	actual, err := d.connection.verifyWrite(modelControls, func(actual block, elapsed time.Duration) error {
+		return checkControls(actual, expected, elapsed)
+	})
+	if actual != nil {
+		d.blocks[modelControls] = actual
+	}
+	if err != nil {
 		return fmt.Errorf("read back: %w", err)
 	}
-	seconds := timeout.Seconds()
-	remaining, isImplemented := actual.getValue(pointReversionRemaining)
-	if isImplemented && (remaining > seconds || remaining < seconds-1) {
-		return fmt.Errorf("read back: %s is %g, expected %g or %g",
-			pointReversionRemaining.name, remaining, seconds-1, seconds)
-	}
 	d.controls = actual
+	return nil
+}
+
+// checkControls compares a read of the controls with their write, which was answered elapsed earlier.
+func checkControls(actual, expected block, elapsed time.Duration) error {
+	if err := actual.comparePoints(expected, listControlPoints()...); err != nil {
+		return err
+	}
+	highest := getReversionTimeout(expected).Seconds()
+	lowest := highest - 1 - math.Floor(elapsed.Seconds())
+	remaining, isImplemented := actual.getValue(pointReversionRemaining)
+	if isImplemented && (remaining > highest || remaining < lowest) {
+		return fmt.Errorf("%s is %g, expected %g to %g", pointReversionRemaining.name, remaining, lowest, highest)
+	}
 	return nil
 }
 

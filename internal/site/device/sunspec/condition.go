@@ -20,6 +20,9 @@ const (
 	modeGridForming   = 1 << 1
 )
 
+// valueLocalControl is LOCAL in LocRemCtl.
+const valueLocalControl = 1
+
 // faultyStates lists the enumerated values that are faults. An inverter that sleeps or starts needs only a command.
 var faultyStates = []struct {
 	model  uint16
@@ -32,7 +35,6 @@ var faultyStates = []struct {
 	{modelMeasurement, pointInverterState, []float64{6}, wire.FaultTripped},       // FAULT
 	{modelStorage, pointStorageStatus, []float64{1}, wire.FaultWarning},           // WARNING
 	{modelStorage, pointStorageStatus, []float64{2}, wire.FaultTripped},           // ERROR
-	{modelBattery, pointControlMode, []float64{1}, wire.FaultStopped},             // LOCAL
 	{modelBattery, pointBatteryState, []float64{1, 2, 6}, wire.FaultDisconnected}, // and INITIALIZING, SUSPENDING
 	{modelBattery, pointBatteryState, []float64{99}, wire.FaultTripped},           // FAULT
 }
@@ -60,11 +62,18 @@ func decodeCondition(blocks modelBlocks) (c condition) {
 	alarms := measurement.getBitfield(pointAlarms)
 	c.addFault(wire.FaultTripped, alarms&alarmsTripped != 0)
 	c.addFault(wire.FaultStopped, alarms&alarmManualShutdown != 0)
+	if mode, _ := blocks[modelBattery].getValue(pointControlMode); mode == valueLocalControl {
+		c.addFault(wire.FaultLocalControl, !c.preventsSetpoints())
+		c.faults |= wire.FaultStopped
+	}
 	connection, hasConnectionState := measurement.getValue(pointConnectionState)
 	isOffGrid := hasConnectionState && connection == 0 || alarms&alarmsDisconnected != 0
 	c.isIslanded = isOffGrid && measurement.getBitfield(pointOperatingMode)&modeGridForming != 0 &&
 		!c.preventsSetpoints()
 	c.addFault(wire.FaultDisconnected, isOffGrid && !c.isIslanded)
+	if isOffGrid {
+		c.faults &^= wire.FaultLocalControl
+	}
 	if c.isIslanded {
 		alarms &^= alarmsGridQuality
 	}

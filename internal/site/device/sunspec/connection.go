@@ -22,8 +22,8 @@ const (
 	maxModelCount = 100
 )
 
-// connection is one unit on a Modbus TCP connection. The first unanswered request closes it, so that no write is
-// queued behind that request.
+// connection is one unit on a Modbus TCP connection. An unanswered write or a second unanswered read closes it, so
+// that no write is queued behind that request.
 type connection struct {
 	client *modbus.ModbusClient
 	unitID uint8
@@ -37,6 +37,8 @@ type connection struct {
 	sharesSocket bool
 	// busyUntil is set from a timeout of another unit on this socket until the next answer.
 	busyUntil time.Time
+	// unverifiedAt holds, by model, the end of the newest wait for a write that the device never showed.
+	unverifiedAt map[uint16]time.Time
 }
 
 type chainEntry struct {
@@ -60,7 +62,12 @@ func openConnection(endpoint siteconfig.Endpoint, checkDevice func(*connection) 
 	if err := client.Open(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: client, unitID: endpoint.UnitID, models: map[uint16]registerRange{}}
+	c := &connection{
+		client:       client,
+		unitID:       endpoint.UnitID,
+		models:       map[uint16]registerRange{},
+		unverifiedAt: map[uint16]time.Time{},
+	}
 	err = c.discoverModels()
 	if err == nil {
 		err = checkDevice(c)
@@ -82,10 +89,15 @@ func (c *connection) readRange(address, count uint16) ([]uint16, error) {
 	if err := c.client.SetUnitId(c.unitID); err != nil {
 		return nil, err
 	}
-	for {
+	// A lost answer interrupts the battery only at the inverter, and each timeout of another unit delays a command.
+	for mayRepeat := !c.sharesSocket; ; mayRepeat = false {
+		var registers []uint16
 		// The library skips the late answers to earlier requests. Every write follows an answered read.
-		registers, err := c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
-		if !errors.Is(err, modbus.ErrRequestTimedOut) || !c.isBusy() {
+		err := retryRequest(maxReadRetryDuration, func() (err error) {
+			registers, err = c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
+			return err
+		})
+		if !errors.Is(err, modbus.ErrRequestTimedOut) || !c.isBusy() && !mayRepeat {
 			c.busyUntil = time.Time{}
 			return registers, err
 		}
@@ -96,12 +108,8 @@ func (c *connection) isBusy() bool { return time.Now().Before(c.busyUntil) }
 
 // isException reports whether the device answered a request with a refusal.
 func isException(err error) bool {
-	return slices.ContainsFunc([]error{
-		modbus.ErrIllegalFunction,
-		modbus.ErrIllegalDataAddress,
-		modbus.ErrIllegalDataValue,
-		modbus.ErrServerDeviceFailure,
-	}, func(exception error) bool { return errors.Is(err, exception) })
+	return isAnyError(err, modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue,
+		modbus.ErrServerDeviceFailure)
 }
 
 func (c *connection) closeUnlessAnswered(err error) {
@@ -223,18 +231,26 @@ func (c *connection) readBlocks(blocks modelBlocks, ids ...uint16) error {
 // pointRange is the registers of consecutive points.
 type pointRange struct{ first, last point }
 
-// writePoints writes each range of source in one request, and then reads the model back.
-func (c *connection) writePoints(source block, ranges ...pointRange) (block, error) {
-	id := source[0]
+// writePoints writes each range of source in one request. No request is repeated later than requestTimeout from now,
+// because a timer in source was computed for that.
+func (c *connection) writePoints(source block, ranges ...pointRange) error {
+	id, deadline := source[0], time.Now().Add(requestTimeout)
 	if err := c.client.SetUnitId(c.unitID); err != nil {
-		return nil, err
+		return err
 	}
 	for _, points := range ranges {
 		values := source[points.first.offset : points.last.offset+points.last.size]
-		if err := c.client.WriteRegisters(c.models[id].address+points.first.offset, values); err != nil {
+		err := retryRequest(time.Until(deadline), func() error {
+			err := c.client.WriteRegisters(c.models[id].address+points.first.offset, values)
+			if errors.Is(err, modbus.ErrAcknowledge) {
+				return nil // The device is still executing the write, which the read-back awaits.
+			}
+			return err
+		})
+		if err != nil {
 			c.closeUnlessAnswered(err)
-			return nil, fmt.Errorf("write model %d from %s: %w", id, points.first.name, err)
+			return fmt.Errorf("write model %d from %s: %w", id, points.first.name, err)
 		}
 	}
-	return c.readRegisters(id, maxBlockSize)
+	return nil
 }

@@ -53,6 +53,8 @@ type Driver struct {
 	otherSecondaryUntil units.Instant
 	// timeoutBeforeGap is the inverter's timer before the gap that made the driver secondary. It is zero after a write.
 	timeoutBeforeGap time.Duration
+	// formerPrimaryTimeout is the timer of the other controller's newest write if that was primary, or else zero.
+	formerPrimaryTimeout time.Duration
 	// discoveryAt is the time of the next search for an absent modelBattery.
 	discoveryAt units.Instant
 	// hasAgedBase is true if SoCRsvMin is in percent of WHRtg × SoH. It is false unless hasKnownBase.

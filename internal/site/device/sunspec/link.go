@@ -26,7 +26,7 @@ type link struct {
 	endpoint   siteconfig.Endpoint
 	logger     *slog.Logger
 	failureLog rate.Sometimes
-	// checkDevice accepts or refuses each new connection. It runs in the background.
+	// checkDevice accepts or refuses each new connection. It may run in the background.
 	checkDevice func(*connection) error
 
 	// connection is nil from a failed request until reconnected delivers the next one.
@@ -53,6 +53,12 @@ func (l *link) useConnection(operation func() error) error {
 		}
 	}
 	err := operation()
+	if isDropped(err) { // The device is up, so a new connection saves the running command.
+		if opened, openErr := openConnection(l.endpoint, l.checkDevice); openErr == nil {
+			l.connection = opened
+			err = operation()
+		}
+	}
 	if err != nil {
 		l.failureLog.Do(func() { l.logger.Error("device operation failed", "error", err) })
 	}

@@ -12,6 +12,8 @@ const (
 	// maxElectionDelay bounds the time for which a controller stays primary in a new conflict. That time is its
 	// uptime, so that the one that was there first keeps reporting.
 	maxElectionDelay = 10 * time.Second
+	// maxDetectionDelay is the uptime by which a new controller has found its conflict with another.
+	maxDetectionDelay = 10 * time.Second
 	// handoverDuration covers the two readings after a takeover, whose energy counts for an island.
 	handoverDuration = 5 * time.Second
 	// minTakeoverGap is less than any time without a sample in which a secondary controller can take over.
@@ -36,6 +38,9 @@ func (d *Driver) setMeterRole(sample *device.Sample) {
 		d.secondaryUntil = sample.MeasuredAt.Add(conflictDuration)
 	}
 	sample.IsMeterReportedElsewhere, d.sampledAt = d.isSecondary(), sample.MeasuredAt
+	detectedBy := d.openedAt.Add(maxDetectionDelay)
+	sample.IsElectionPending = sample.MeasuredAt < detectedBy || d.conflictStart != 0 && d.conflictStart < detectedBy &&
+		sample.MeasuredAt < d.conflictStart.Add(maxElectionDelay+maxIdleTimeout)
 }
 
 // checkAssumedTakeover follows a write that the inverter has answered. No controller takes over while writes are refused,
@@ -46,6 +51,16 @@ func (d *Driver) checkAssumedTakeover() {
 		d.secondaryUntil = 0
 	}
 	d.timeoutBeforeGap = 0
+}
+
+// getExcludedTimeout returns the idle timer that a primary controller skips, or zero. One that has taken over never
+// restores its predecessor's last timer, so that checkAssumedTakeover sees each takeover. That timer is therefore never
+// idleTimeout, which setpoints use too.
+func (d *Driver) getExcludedTimeout() time.Duration {
+	if d.now() < d.otherSecondaryUntil {
+		return idleTimeout
+	}
+	return d.formerPrimaryTimeout
 }
 
 func isSecondaryTimeout(timeout time.Duration) bool {
@@ -68,12 +83,15 @@ func (d *Driver) updateMeterRole() {
 	isElecting := electionAt <= d.now() && d.now() < d.conflictEnd
 	// A write of the other controller just before a takeover is seen only after it.
 	wasSecondary := d.secondaryUntil != 0 && d.now() < d.secondaryUntil.Add(idleTimeout)
+	if present != written {
+		d.formerPrimaryTimeout = 0
+	}
 	switch {
 	case !isElecting && !wasSecondary, present == written, setpoint != 0,
 		actual.comparePoints(d.controls, pointEnable, pointMode, pointReversionSetpoint, pointReversionEnable) != nil:
 	case present == advanceIdleTimeout(written),
 		wasSecondary && written > maxIdleTimeout && idleTimeout <= present && present <= maxIdleTimeout:
-		d.secondaryUntil = d.now().Add(conflictDuration)
+		d.secondaryUntil, d.formerPrimaryTimeout = d.now().Add(conflictDuration), present
 	case isSecondaryTimeout(present):
 		d.secondaryUntil, d.otherSecondaryUntil = 0, d.now().Add(conflictDuration)
 	}

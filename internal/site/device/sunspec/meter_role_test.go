@@ -8,7 +8,6 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/device/sunspec"
@@ -76,27 +75,34 @@ func TestPrimaryDriverResumesAfterAGapWhileWritesAreRefused(t *testing.T) {
 	require.Equal(t, 1, f.countReportingDrivers(f.driver, secondary))
 }
 
-// The other driver takes over in the primary one's pause, and its last write leaves each of the three idle timers.
-func TestKnownIssueBothDriversReportIfWritesAreRefusedAfterATakeover(t *testing.T) {
-	maxCount := 0
-	for writeCount := range 3 {
-		f, secondary := startSharedInverter(t)
-		require.Equal(t, 1, f.countReportingDrivers(secondary))
-		for range writeCount {
-			require.NoError(t, secondary.WriteCommand(device.Command{}))
+// The primary driver pauses after any of its idle timers. The other takes over, and its last write leaves any of its own
+// timers, or that of a setpoint.
+func TestOneDriverReportsIfWritesAreRefusedAfterATakeover(t *testing.T) {
+	for primaryWriteCount := range 3 {
+		for writeCount := range 4 {
+			f, secondary := startSharedInverter(t)
+			for range primaryWriteCount {
+				require.NoError(t, f.driver.WriteCommand(device.Command{}))
+			}
+			require.Equal(t, 1, f.countReportingDrivers(secondary))
+			for range writeCount {
+				require.NoError(t, secondary.WriteCommand(device.Command{}))
+			}
+			if writeCount == 3 {
+				require.NoError(t, secondary.WriteCommand(f.createCommand(testPower)))
+			}
+			f.refuseWrites()
+			require.Equal(t, 1, f.countReportingDrivers(f.driver, secondary), "%d, %d", primaryWriteCount, writeCount)
 		}
-		f.refuseWrites()
-		maxCount = max(maxCount, f.countReportingDrivers(f.driver, secondary))
 	}
-	expectedfailure.Run(t, "reporting drivers", func(t require.TestingT) {
-		require.Equal(t, 1, maxCount, "reporting drivers")
-	})
 }
 
-func TestKnownIssueSecondaryDriverDoesNotTakeOverWhileWritesAreRefused(t *testing.T) {
+// Without writes, a secondary driver cannot tell whether the other still reports. It keeps its readings invalid.
+func TestSecondaryDriverTakesOverOnceWritesAreAccepted(t *testing.T) {
 	f, secondary := startSharedReadOnlyInverter(t)
-	count := f.countReportingDrivers(secondary)
-	expectedfailure.Run(t, "reporting drivers", func(t require.TestingT) {
-		require.Equal(t, 1, count, "reporting drivers")
-	})
+	require.Zero(t, f.countReportingDrivers(secondary))
+	f.SetInterceptor(f.ForwardRequest)
+	f.driver = secondary
+	require.True(t, f.runSteps(25*time.Second).IsMeterReportedElsewhere)
+	require.False(t, f.runSteps(6*time.Second).IsMeterReportedElsewhere)
 }

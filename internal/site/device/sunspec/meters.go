@@ -2,6 +2,7 @@ package sunspec
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -187,6 +188,9 @@ func (d *Driver) readMeters(sample *device.Sample) {
 		case !d.isShared(reader) || !reader.hasFailed:
 			var err error
 			power, err = reader.readPower()
+			if errors.Is(err, errGatewayBusy) {
+				return 0, false // For at most maxGatewayTimeout the value is unknown, but the unit is not lost.
+			}
 			isValid = err == nil
 		}
 		if !isValid {

@@ -11,7 +11,6 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -235,8 +234,8 @@ func TestSilentSolarInverterFailsNoReadOfTheMeter(t *testing.T) {
 	require.True(t, isSolarAsked.Load())
 }
 
-// A sample must neither wait for the gateway's timeout of 4 s nor lose the meter. Any timing gives one of the two.
-func TestKnownIssueSilentSolarInverterBlocksASample(t *testing.T) {
+// A sample must neither wait for the gateway's timeout of 4 s nor lose the meter.
+func TestSilentSolarInverterBlocksNoSample(t *testing.T) {
 	var hasGatewayTimedOut atomic.Bool
 	f := newGatewayFixture(t, func() {
 		time.Sleep(4 * time.Second)
@@ -248,8 +247,12 @@ func TestKnownIssueSilentSolarInverterBlocksASample(t *testing.T) {
 		faults |= sample.Faults
 	}
 	require.NotZero(t, faults&wire.FaultSolarLost)
-	expectedfailure.Run(t, "blocked gateway", func(t require.TestingT) {
-		require.False(t, hasGatewayTimedOut.Load(), "the sample waited for the blocked gateway")
-		require.Zero(t, faults&wire.FaultMeterLost, "faults at a blocked gateway")
-	})
+	require.False(t, hasGatewayTimedOut.Load(), "the sample waited for the blocked gateway")
+	require.Zero(t, faults&wire.FaultMeterLost, "faults at a blocked gateway")
+	sample, _ := f.driver.ReadSample()
+	require.False(t, sample.HasLoad, "an old value is shown as the load")
+	require.Eventually(t, func() bool {
+		sample, _ := f.driver.ReadSample()
+		return sample.HasLoad
+	}, time.Minute, 10*time.Millisecond)
 }

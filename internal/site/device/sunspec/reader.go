@@ -19,7 +19,11 @@ const retryDelayFactor = 20
 // optionalRetryDelay replaces that delay for a silent optional unit that can block the inverter's gateway.
 const optionalRetryDelay = 5 * time.Minute
 
-var errRetryPending = errors.New("unit failed recently")
+var (
+	errRetryPending = errors.New("unit failed recently")
+	// errGatewayBusy is no failure of the unit: its gateway may still be waiting for another one.
+	errGatewayBusy = errors.New("gateway is busy")
+)
 
 // modelSelector chooses the model that a powerReader reads.
 type modelSelector func(*connection) (chainEntry, error)
@@ -58,13 +62,21 @@ func (r *powerReader) readPower() (power units.Watts, err error) {
 	linkErr := r.link.useConnection(func() error {
 		owner := r.link.connection
 		power, err = r.readUnit(owner)
-		if err != nil && r.ownsLink {
+		switch isTimeout := errors.Is(err, modbus.ErrRequestTimedOut); {
+		case err == nil:
+			owner.busyUntil = time.Time{}
+		case isTimeout && owner.isBusy():
+			err = errGatewayBusy
+		case r.ownsLink:
 			owner.closeSocket()
-		} else if errors.Is(err, modbus.ErrRequestTimedOut) {
+		case isTimeout:
 			owner.busyUntil = time.Now().Add(maxGatewayTimeout)
 		}
 		return nil
 	})
+	if errors.Is(err, errGatewayBusy) {
+		return 0, err
+	}
 	r.hasFailed = err != nil
 	if err != nil {
 		r.failureLog.Do(func() { r.logger.Error("device operation failed", "error", err) })
@@ -76,18 +88,17 @@ func (r *powerReader) readPower() (power units.Watts, err error) {
 	return power, errors.Join(linkErr, err)
 }
 
-func (r *powerReader) readUnit(owner *connection) (power units.Watts, err error) {
+func (r *powerReader) readUnit(owner *connection) (units.Watts, error) {
 	if r.unit == nil || r.unit.client != owner.client {
-		r.unit, err = owner.openSharedConnection(r.unitID)
+		unit, err := owner.openSharedConnection(r.unitID)
 		if err != nil {
 			return 0, err
 		}
-		r.model, err = r.selectModel(r.unit)
+		r.model, err = r.selectModel(unit)
 		if err != nil {
 			return 0, err
 		}
+		r.unit = unit
 	}
-	// The owner of a link waits for a gateway that another unit has blocked.
-	r.unit.busyUntil, owner.busyUntil = owner.busyUntil, time.Time{}
 	return allSources.findSource(r.model.id).readPower(r.unit, r.model)
 }

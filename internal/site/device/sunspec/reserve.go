@@ -1,6 +1,7 @@
 package sunspec
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,11 @@ import (
 
 // discoveryInterval is the period of the search for modelBattery, which a starting inverter may list late.
 const discoveryInterval = 10 * time.Second
+
+var (
+	reserveRange = pointRange{pointMinimumReserve, pointMinimumReserve}
+	errUnchanged = errors.New("point is unchanged")
+)
 
 func (d *Driver) hasMinimumReserve() bool {
 	return d.blocks[modelBattery] != nil && d.blocks[modelBattery].requirePoints(pointMinimumReserve) == nil
@@ -46,13 +52,15 @@ func (d *Driver) applyReserve(command device.Command) error {
 	}
 	d.clampedReserve, d.reserveLowerBound = nil, 0
 	if !slices.Equal(actual, expected) {
-		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
-		if err != nil {
+		if err := d.connection.writePoints(expected, reserveRange); err != nil {
 			return err
 		}
-	}
-	if err := actual.comparePoints(expected, pointMinimumReserve); err != nil {
-		return fmt.Errorf("read back: %w", err)
+		actual, err = d.connection.verifyWrite(modelBattery, func(actual block, _ time.Duration) error {
+			return actual.comparePoints(expected, pointMinimumReserve)
+		})
+		if err != nil {
+			return fmt.Errorf("read back: %w", err)
+		}
 	}
 	d.reserve = actual
 	return nil
@@ -69,7 +77,7 @@ func (d *Driver) lowerReserve(target block, isIslanded bool) error {
 	if target[offset] < d.reserveLowerBound && d.reserveLowerBound < actual[offset] {
 		target[offset] = d.reserveLowerBound + (actual[offset]-d.reserveLowerBound)/2
 	}
-	retained, err := d.connection.writePoints(target, pointRange{pointMinimumReserve, pointMinimumReserve})
+	retained, err := d.tryReserve(target)
 	if d.connection.isClosed || err == nil && retained[offset] <= target[offset] {
 		return err
 	}
@@ -81,6 +89,24 @@ func (d *Driver) lowerReserve(target block, isIslanded bool) error {
 		return err
 	}
 	return nil
+}
+
+// tryReserve writes the reserve of target, and returns the model once that point has changed or can no longer change.
+func (d *Driver) tryReserve(target block) (block, error) {
+	if err := d.connection.writePoints(target, reserveRange); err != nil {
+		return nil, err
+	}
+	previous := d.blocks[modelBattery]
+	retained, err := d.connection.readBack(modelBattery, maxReadBackDelay, func(actual block, _ time.Duration) error {
+		if actual.comparePoints(previous, pointMinimumReserve) == nil {
+			return errUnchanged
+		}
+		return nil
+	})
+	if errors.Is(err, errUnchanged) {
+		return retained, nil
+	}
+	return retained, err
 }
 
 // computeReserveBase returns the watt-hours at a SoCRsvMin of 100%. Model 802 defines that point and its own SoC in

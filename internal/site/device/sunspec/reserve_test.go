@@ -112,8 +112,8 @@ func TestMinimumReserveFallsToTheLowestValueThatTheDeviceAccepts(t *testing.T) {
 		failureCount  int64
 		deviceMinimum uint16
 	}{
-		"one failure":                {modbus.ErrServerDeviceFailure, 1, 0},
-		"failures for a minute":      {modbus.ErrServerDeviceFailure, 30, 0},
+		"a failure and its retry":    {modbus.ErrServerDeviceFailure, 2, 0},
+		"failures for a minute":      {modbus.ErrServerDeviceFailure, 60, 0},
 		"one ignored write":          {nil, 1, 0},
 		"refusal below 5%":           {modbus.ErrIllegalDataValue, 0, 500},
 		"ignored writes below 5%":    {nil, 0, 500},

@@ -1,0 +1,36 @@
+# A site that is out of service stops its battery
+
+## The problem
+
+The manual tells a technician to start work at `out_of_service`. That state needed only a setpoint of zero, and a floor
+overrides any setpoint. On `zephra demo --sites 60`, a site that charged for a raise was `out_of_service`, and the change
+`enforced`, while it ran at -194.8 kW in all three reads over 8 s. With the fix the same steps show 0 W.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who stops it | The center could lower the floors. That leaves demand limits, backup, probes and a restarted controller's hold. | The controller. One branch precedes every source of power. |
+| How the stop travels | A new envelope field is dropped by a gateway of a6bdb883, so a move to one would restart the battery. | An empty power range, which every release relays. An old controller then at least drops setpoints and demand limits. |
+| How it is acknowledged | A new status field would change the batch coder between nodes. | Two values of `Limit`, which old nodes relay and show as `other`. An old controller never sends them, so it stays `draining` (`old_release`). |
+| A restart | S3 stores nothing, and a controller without floors replaces self-discharge. The SunSpec driver also tests its timer with a charge at each start. | A marker file. The stop is confirmed only once that is synced, and the driver postpones its test. |
+| A silent site | Keeping its last state is wrong after a restart on a lost disk, and for a dead controller that is only cut off. | `draining` (`no_contact`). A dead controller therefore never becomes `out_of_service`, which breaks `--wait` for it. |
+| A new state for "unconfirmed" | A program that waits until the site is no longer `draining` would take it for the signal. | `draining`, with `drain_cause`. |
+| A blackout | Backup would start the battery under a technician's hands. | No backup. A grid-forming inverter needs no command, so an island never counts as a rest, and `stopped_site_running` reports its power. |
+| The inverter's own minimum reserve | A raised one may make the device charge. | It is not written during a stop. |
+| Out, in and out again | A status of the first stop says nothing while the return is in flight. | The state saves the version of the stop. |
+| A restore from before the stop | Its first envelope would start the battery. | The recovered cluster adopts the stop with the floors. |
+
+A rest is at most 1% of rated power, because an idle inverter has its own consumption. The tracker's 0.2% was the first
+guess. It must last for the response delay plus the update interval of `W`, 6 s for SunSpec, with no command outstanding.
+
+## What remains
+
+A controller that restarts without its data directory and without contact replaces self-discharge again. The site is then
+shown as `draining`. Software is no isolation, and the manual says so.
+
+## Checks
+
+`dst` fails any command under a stop, and any read that shows a running site as out of service. `verify` fails any power between
+such a read and the return. Three mutants cover them. Random seeds found the recharging mutant at seed 4. They had not found the
+mutant that shows the state too early after 5 minutes, because few reads fall in that round trip, so a script detects it.
