@@ -105,6 +105,12 @@ func (o *centerObserver) getOwedCommitment() units.WattHours {
 	return min(owed, policy.Commitment)
 }
 
+// getCallDuration returns the longer of the active and the saved call duration.
+func (o *centerObserver) getCallDuration() time.Duration {
+	contract := &o.newestVoter.control.State.Standby
+	return max(contract.ActiveCallDuration, contract.GetCallDuration())
+}
+
 // canReach reports whether a new envelope would reach the controller, even if no answer can return.
 func (o *centerObserver) canReach(c *siteProcess) bool {
 	s, link := o.sim, c.getSession()

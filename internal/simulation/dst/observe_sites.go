@@ -82,6 +82,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureUnobservedError(&state)
 	o.measureRange(&state, battery)
 	o.ignoreDrift(&state)
+	state.UnreturnableWh = o.computeUnreturnableEnergy(state.DeliverableWh)
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
@@ -90,12 +91,21 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	}
 	// What one command can still discharge does not count (E1).
 	outstandingWh := float64(o.definition.RatedPower.For(commandTimeout)) / minEfficiency
-	storedWh := o.computeHeadroom(battery, 0) - outstandingWh
-	if saved, isDeferred := o.getDeferredFloors(); isDeferred && saved.Accounting == lease.Stacked {
-		storedWh = min(storedWh, float64(o.definition.Capacity-saved.Base())) // No share can take more.
+	return o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh), o.center.getCallDuration())
+}
+
+// computeUnreturnableEnergy returns the part of deliverableWh beyond the largest share that fits beside the site's saved
+// floors, and that it can deliver within the call duration.
+func (o *siteObserver) computeUnreturnableEnergy(deliverableWh float64) float64 {
+	if !o.isRegistered() {
+		return 0
 	}
-	contract := &o.center.newestVoter.control.State.Standby
-	return o.computeDeliverable(max(0, storedWh), max(contract.ActiveCallDuration, contract.GetCallDuration()))
+	saved, _ := o.getDeferredFloors()
+	getReserve := func(share units.WattHours) float64 {
+		return o.computeDeliverable(float64(share), o.center.getCallDuration())
+	}
+	maxShare := o.definition.Capacity - saved.Accounting.GetShareOffset(saved.Base())
+	return max(deliverableWh-max(getReserve(maxShare)-getReserve(o.applied.Share), 0), 0)
 }
 
 // getDeferredFloors returns the site's saved floors, and whether a call keeps a part of them out of its envelopes.

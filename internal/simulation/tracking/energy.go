@@ -82,6 +82,8 @@ type supply struct {
 	presentWh, rechargedWh, fullWh float64
 	// totalWh is presentWh without the limit of power.
 	totalWh float64
+	// unreturnableWh is the part of totalWh that no share could take.
+	unreturnableWh float64
 }
 
 // balance compares the claims in one direction with the supply. Both sides include the center's margin.
@@ -123,15 +125,35 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 			sum.rechargedWh += part[index].rechargedWh
 			sum.fullWh += part[index].fullWh
 			sum.totalWh += part[index].totalWh
+			sum.unreturnableWh += part[index].unreturnableWh
 		}
 		sum.rechargedWh = max(min(sum.rechargedWh+opposedWh, sum.fullWh), sum.rechargedWh)
 		neededWh += float64(next.power) * next.duration.Hours() / SellableFraction
 		result.isClaimed = result.isClaimed || neededWh > min(sum.presentWh, spareWh) ||
 			index == len(blocks)-1 && SellableFraction*neededWh+tradedWh > min(sum.totalWh, spareWh)
+		if index == 0 && sign > 0 && sum.unreturnableWh > 0 && scope.index == fleetIndex {
+			// Trades also stop before they take released energy that the rest could not return to the shares (D5).
+			releasedWh := f.sumUndeliveredRelease(t) / SellableFraction
+			result.isClaimed = result.isClaimed ||
+				releasedWh > 0 && releasedWh+tradedWh > sum.totalWh-sum.unreturnableWh
+		}
 		result.lackingWh = max(result.lackingWh, min(neededWh, sum.fullWh)-sum.rechargedWh,
 			neededWh-spareWh-(sum.rechargedWh-sum.presentWh))
 	}
 	return result
+}
+
+// sumUndeliveredRelease bounds the commitment that the calls open at t have released and not delivered.
+func (f *Fleet) sumUndeliveredRelease(t units.Instant) (energyWh float64) {
+	if f.GetCommitment == nil {
+		return 0
+	}
+	for _, call := range f.listOpenCalls(t) {
+		run := Interval{call.Start.Start, call.End.Start}
+		calledWh := float64(call.Power) * (run.getDuration() + callExtension).Hours()
+		energyWh += max(min(calledWh, float64(f.GetCommitment(t)))-f.getCallEnergy(call, run, t), 0)
+	}
+	return energyWh
 }
 
 // sumRefills returns the energy of the calls that run at t, and after which a sale of scope discharges. The commitment
@@ -235,6 +257,7 @@ func sumSupplies(
 			supplies[index].presentWh += min(max(energyWh, lowestWh), highestWh)
 			supplies[index].rechargedWh += min(max(rechargedWh, lowestWh), highestWh)
 			supplies[index].totalWh += max(energyWh, lowestWh)
+			supplies[index].unreturnableWh += state.UnreturnableWh
 			supplies[index].fullWh += min(float64(fullPower)*hours, fullWh)
 		}
 	}
@@ -321,7 +344,7 @@ func (f *Fleet) isNeededByFleet(scope *Scope, s *span) bool {
 // computeCallOverrun returns the time for which call may have to run on, by what it has missed up to t.
 func (f *Fleet) computeCallOverrun(call *Claim, t units.Instant) time.Duration {
 	run := Interval{call.Start.Start, call.End.Start}
-	maxOverrun := GetMaxCallOverrun(run.getDuration())
+	maxOverrun := callExtension + GetMaxCallOverrun(run.getDuration())
 	switch {
 	case t <= run.Start || t > call.End.End.Add(maxOverrun):
 		return 0

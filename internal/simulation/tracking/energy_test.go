@@ -232,3 +232,44 @@ func TestOrderYieldsToNoRechargeThatAPurchaseOrTheTimeAfterItCovers(t *testing.T
 		assert.Equal(t, test.isViolation, len(result.Violations) > 0, name)
 	}
 }
+
+// A call of 3,600 W lacks 6 Wh of its release until 7 s, so 7 Wh stay undelivered at its end. The order takes 1 Wh in
+// MaxOffTarget, and the site has 100 Wh.
+func TestOrderYieldsToAReleaseOnlyIfTheSharesCouldNotTakeItBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		commitment     units.WattHours
+		unreturnableWh float64
+		isViolation    bool
+	}{
+		"shares can take 5 Wh":  {1000, 95, false},
+		"shares can take 15 Wh": {1000, 85, true},
+		"nothing was released":  {0, 95, true},
+	} {
+		claims := []Claim{newClaim("", Call, 3600, 1, 11), newClaim("", Order, 1200, 7, 11)}
+		fleet := newFleet(claims, [][2]float64{{7, 3600}, {11, 0}}...)
+		fleet.GetCommitment = func(units.Instant) units.WattHours { return c.commitment }
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			if t < getInstant(7) {
+				state.Range.High = 0
+			}
+			state.DeliverableWh, state.UnreturnableWh = 100, c.unreturnableWh
+		})
+		assert.Equal(t, c.isViolation, len(result.Violations) > 0, name)
+	}
+}
+
+// A call of 1,800 W gets nothing until 8 s, so it runs on for 6.15 s, which takes 3.1 Wh. The order takes 6 Wh in
+// MaxOffTarget.
+func TestOrderYieldsToTheWholeOverrunOfACallThatIsBehind(t *testing.T) {
+	claims := []Claim{newClaim("", Call, 1800, 1, 16), newClaim("", Order, 7200, 8, 16)}
+	for restWh, isViolation := range map[float64]bool{8.9: false, 9.3: true} {
+		fleet := newFleet(claims, [][2]float64{{8, 1800}, {16, 0}}...)
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			if t < getInstant(8) {
+				state.Range.High = 0
+			}
+			state.DeliverableWh = restWh + 1800*max(getInstant(16).Sub(t), 0).Hours()
+		})
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.1f Wh beyond the call's duration", restWh)
+	}
+}

@@ -20,6 +20,8 @@ type SiteState struct {
 	Range PowerRange
 	// DeliverableWh is the energy that it can give to the grid above those floors, and FreeCapacityWh what it can take.
 	DeliverableWh, FreeCapacityWh float64
+	// UnreturnableWh is the part of DeliverableWh that the site's share could not take, because of its limit (E7, E8).
+	UnreturnableWh float64
 	// CallOnlyPower is the part of Range.High that only a call may use, while the site's change to stacked is deferred.
 	// DeliverableWh then leaves out the charge that only a call may spend.
 	CallOnlyPower units.Watts
