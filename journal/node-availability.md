@@ -39,3 +39,11 @@ before the body is sent. With it the term stayed, and the slowest of 45 orders t
 command. Floods of all operations at once from several tokens were not measured.
 
 A site list also allocated its whole page before it waited. The leader's peak is now 86 MB in place of over 1.2 GB.
+
+## Related: what a node cannot save or see
+
+- **An audit record without a quorum.** Waiting for it would delay every failover, and a file of its own would need a
+  format and a replay. The node's log needs neither, so a record that is unsaved at the answer goes there, once.
+- **An old leader hid an incomplete upgrade.** Asking every voter needs a path to each API port. It is enough that the
+  leader's answer states its version: a new leader raises the alarm for the others, and the command line raises it for an old
+  one. That was checked in a rolling upgrade from a6bdb883 with the leader last. The console and the metrics of an old leader still show nothing.

@@ -1,0 +1,40 @@
+# Keys and reserves that a recovery's data cannot show
+
+## A site key that was revoked after the backup
+
+A backup that a revocation followed and one that none followed are the same file, so the command needs other evidence.
+
+- **Rejected: revoking every key.** The fleet would stop until each site is enrolled by hand.
+- **Rejected: refusing every recovery without a flag.** Many reproductions of earlier bugs run `cluster restore`
+  without one, as users' scripts may, and an outage is the worst time to find that out.
+- **A wrong guess: refusing only if the data has enrolled keys.** Most of those scripts use certificates from
+  `sites issue-certificate`, but one enrolls its sites. Both kinds of key can be revoked alike, too.
+- **Not built: the other sites as witnesses.** Each envelope could carry the version of the newest key change. The revoked
+  key would still be admitted until an honest site connects, and the version does not say whose key it was.
+- **Chosen: use all evidence that exists.** `sites revoke-certificate` and `sites retire` note the change in the cluster
+  directory if their profile is there, and each recovery reads that. `--node-log` reads the nodes' logs, in place of a `jq`
+  recipe. A person at a terminal must choose a flag. A script still gets only the warning.
+
+A revocation through the console, and a script without flags, therefore still admit the key. That is in the limits.
+The log's index alone was not enough: after a recovery the indexes of the lost entries are used again, so lines now
+state the epoch.
+
+## A node ID that is issued twice
+
+An outdated `issued.yaml` gives a new node the ID of an earlier one, whose key was then accepted by peers, by operators,
+and as the issuer of sites' certificates.
+
+- **Rejected: IDs from the clock.** Operators type IDs, and scripts expect the next ones.
+- **Rejected: the highest ID in the data.** It lacks gateways, and every node that was added later.
+- **Chosen: the recovery epoch in the certificate.** It is at least the Unix time, so no copy of the directory repeats it.
+  Only the certificate that the root signed counts, because a node renews the other one itself.
+
+`cluster add` takes the epoch from the running cluster, and not from its directory. A cluster that a6bdb883 recovered has
+an epoch that its certificates do not name, and a new node with that epoch would refuse all others.
+
+## A gateway's key
+
+The membership already lists removed IDs, and every path checks that list. `cluster remove` now adds a gateway's ID to it,
+in an entry that changes no voter. The entry carries the whole membership as before, so it needs no cluster version. The
+telemetry log has its own list, which its leader copies. The cluster keeps no list of gateways, so an ID that the leader has
+not seen needs `--gateway`: a typing error would otherwise look like a successful removal.
