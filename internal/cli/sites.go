@@ -202,8 +202,8 @@ func newRetireSiteCommand() *cobra.Command {
 	}
 	return bindChange(
 		command,
-		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-			return api.RetireSite(ctx, arguments[0])
-		},
+		recordKeyChange(command, func(ctx context.Context, api *client.Client, sites []string) (client.Change, error) {
+			return api.RetireSite(ctx, sites[0])
+		}),
 	)
 }

@@ -97,12 +97,7 @@ var alarmRules = []alarmRule{
 		siteCondition: "a tariff or an import limit has no building meter"},
 	{name: "site_islanded", severity: "warning", affectsSite: presenter.MatchFlags(wire.FlagIslanded),
 		siteCondition: "the grid has failed and the battery supplies the building"},
-	{name: "awaits_commitment", severity: "warning", describeFleet: func(view *round.View) string {
-		if !view.State.AwaitsCommitment {
-			return ""
-		}
-		return "the cluster was recovered, and lowers no share until the commitment is set again"
-	}},
+	{name: "awaits_commitment", severity: "warning", findCondition: findUnfinishedRecovery},
 	{name: "clock_step", severity: "critical", describeFleet: describeHeldStep},
 	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
 	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},

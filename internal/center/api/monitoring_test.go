@@ -56,6 +56,8 @@ func TestAlarmsFollowTheirConditions(t *testing.T) {
 	cluster.AdvanceTime(contact.Timeout)
 	cluster.UpdateView(func(view *round.View) { view.State.AwaitsCommitment = true })
 	requireAlarms("split", "awaits_commitment")
+	cluster.UpdateView(func(view *round.View) { view.State.Sites[1].HasAdoptedReserve = true })
+	requireAlarms("split", "awaits_commitment", "site-1")
 }
 
 func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {

@@ -61,6 +61,7 @@ func (t *transaction) applyAdoptions() {
 func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, heldBase units.WattHours) {
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
 	saved, regular, savedRaise := *row, t.GetRegularReserve(index), t.describeRaises(index)
+	savedRegular := regular
 	if t.HasVersion5() && t.Calls.GetActive() != nil {
 		// A lost entry may have released the share, and the site would charge for it against the call.
 		t.Ledger.DiscardSavedShare(index)
@@ -92,10 +93,16 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	if raise.Until != 0 && raise.RegularReserve < regular {
 		site.RecoveredRaise = raise
 	}
+	if t.MarksAdoptedReserves() && regular > savedRegular && site.RecoveredRaise.Until == 0 {
+		site.HasAdoptedReserve = true
+	}
 	if raise.Until != 0 && raise.Until <= t.command.Time && t.HasVersion5() {
 		t.markEndedRaiseHeld(index)
 	}
 }
+
+// MarksAdoptedReserves reports whether a recovery sets Site.HasAdoptedReserve.
+func (s *State) MarksAdoptedReserves() bool { return s.hasVersion6() }
 
 // getRaiseEnd returns the latest end of the active raises that account for a site's reserve: those that already claim
 // more than regular, and the first that is due with such a target, as a slow site starts early. Without any, all count.

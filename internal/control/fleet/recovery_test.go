@@ -49,3 +49,17 @@ func TestUnobservedCallIsShortOnlyBeyondItsUncertainty(t *testing.T) {
 		require.EqualValues(t, 3_100, observed.GetFinalShortfall())
 	}
 }
+
+func TestAdoptedReserveIsMarkedFromVersion6(t *testing.T) {
+	for version, expected := range map[ClusterVersion]bool{5: false, 6: true} {
+		s := tradingState{NewState(), t}
+		site := SiteDefinition{ID: "a", Region: "north", Capacity: 1000, ClientReserve: 100, RatedPower: 1}
+		s.applyChange(1, Change{AddSites: []SiteDefinition{site}})
+		s.Ledger.StartEpoch(s.Version)
+		command := &Command{ClusterVersion: version}
+		command.Adoptions.Add(0, lease.Floors{ClientReserve: 500})
+		s.Apply(2, 1, command)
+		require.EqualValues(t, 500, s.GetRegularReserve(0))
+		require.Equal(t, expected, s.Sites[0].HasAdoptedReserve)
+	}
+}

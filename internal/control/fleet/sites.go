@@ -215,7 +215,7 @@ func (t *transaction) setReserve(
 	*missing += loss - max(previousCapacity-t.Ledger.ShareCapacity, 0)
 	t.Sites[index].TemporaryReserve = floors.temporaryReserve
 	if update.ClientReserve != nil {
-		t.Sites[index].RecoveredRaise = lease.TemporaryRaise{}
+		t.Sites[index].RecoveredRaise, t.Sites[index].HasAdoptedReserve = lease.TemporaryRaise{}, false
 	}
 	t.updateEnvelopeRaise(index)
 	if floors.isLowering && t.keepsHistory() {

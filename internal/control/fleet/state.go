@@ -49,6 +49,9 @@ type Site struct {
 	// HoldsEndedRaise is set while the client reserve may be that of an ended raise, and exceeds what the active ones
 	// claim so far. It is false before cluster version 4.
 	HoldsEndedRaise bool
+	// HasAdoptedReserve is set if a recovery raised the regular reserve to the one that the site reported,
+	// without an end, and no operator has set it since. It is false before cluster version 6.
+	HasAdoptedReserve bool
 	// ShareBeforeCalls is the confirmed share that standby calls have lowered. It is zero from the refill on.
 	ShareBeforeCalls units.WattHours
 	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.

@@ -11,21 +11,6 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestKnownIssueEarlierControllerLosesARegularReserveAtTheLevelOfARaise(t *testing.T) {
-	f := newTestFleet(t)
-	raise := f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Hour), "").Raise
-	f.advanceTime(5 * time.Second)
-	snapshot := f.State.EncodeSnapshot()
-	f.assertOutcome(newReserveChange(70, "site-0"), "")
-	f.State.Sites[0].EnvelopeRaise.RegularReserve = 0 // That controller does not decode it.
-	f.recoverFrom(snapshot)
-	f.assertOutcome(fleet.Change{EndRaise: raise}, "")
-	f.confirmCommitment()
-	expectedfailure.Run(t, "client reserve of site 0", func(t require.TestingT) {
-		require.Equal(t, testCapacity*70/100, f.State.Ledger.Rows[0].ClientReserve, "client reserve of site 0")
-	})
-}
-
 func TestKnownIssueNoSiteCompensatesAnInverterUnderLocalControl(t *testing.T) {
 	const orderedPower = 100 * units.Kilowatt
 	f := newTestFleet(t)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -147,4 +148,31 @@ func TestSecondRecoveryKeepsARegularReserveThatReplacedARecoveredRaise(t *testin
 	f.confirmCommitment()
 	f.advanceTime(time.Minute)
 	f.assertReservePercents(70, 20)
+}
+
+// An earlier controller reports only the level, whether it is regular, that of a saved raise or that of a lost one.
+func TestRecoveryKeepsAndMarksTheReserveOfAnEarlierController(t *testing.T) {
+	for name, isRaiseSaved := range map[string]bool{"regular at a saved raise's level": true, "lost raise": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			snapshot := f.State.EncodeSnapshot()
+			f.assertOutcome(newRaiseChange(70, f.getTime().Wall, time.Minute), "")
+			f.advanceTime(5 * time.Second)
+			if isRaiseSaved {
+				snapshot = f.State.EncodeSnapshot()
+				f.assertOutcome(newReserveChange(70, "site-0"), "")
+			}
+			f.State.Sites[0].EnvelopeRaise = lease.TemporaryRaise{} // That controller does not decode it.
+			f.recoverFrom(snapshot)
+			for index, site := range f.State.Sites {
+				require.Equal(t, index == 0, site.HasAdoptedReserve, "site %d", index)
+			}
+			f.confirmCommitment()
+			f.advanceTime(time.Minute)
+			f.assertReservePercents(70, 20)
+
+			f.assertOutcome(newReserveChange(20, "site-0"), "")
+			require.False(t, f.State.Sites[0].HasAdoptedReserve)
+		})
+	}
 }

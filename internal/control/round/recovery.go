@@ -59,7 +59,11 @@ func (l *leader) getEnforcedFloors(row *escrow.Row, status *wire.Status) lease.F
 	case status.Mode == wire.ModeHold:
 		return row.GetFloors(accounting)
 	default:
-		return status.InheritedFloors
+		floors := status.InheritedFloors
+		if floors.Raise == (lease.TemporaryRaise{}) { // An earlier controller states none. In doubt, no raise ends it.
+			floors.Raise.RegularReserve = floors.ClientReserve
+		}
+		return floors
 	}
 }
 
