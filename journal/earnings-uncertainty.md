@@ -35,7 +35,8 @@ pass. The prototype also missed a first controller that resumes its epoch after 
 
 Wrong guess: registers order two runs that begin in the same interval. After a reset they do not, and seed 13 of
 `TestEpochGapsRecoverTheEnergyOfRandomDowntimes` hid the reset. Such a pair is now a gap of unknown energy. In that test's
-400 histories, each without a reset is exact, and none with one is too high.
+400 histories, each without a reset is exact, and none with one is too high. On real processes, with a downtime
+of 50 s in a recharge, 4,573 of 4,574 Wh were counted, and 1,041 of 4,587 Wh before.
 
 ## Moves and prices
 

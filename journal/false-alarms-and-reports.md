@@ -13,7 +13,8 @@ flight, so 30 evaluations in a row saw a miss.
 | A random period from 0.75 to 1 s | Chosen. No evaluation is later than before, and there are 14% more of them. |
 
 The fixed period had hidden a race: the standby report's records are saved every 500 ms on the same ticks, so a deficit
-was nearly always in the report before its alarm. A read of the report now saves an observed deficit first.
+was nearly always in the report before its alarm. A read of the report now saves an observed deficit first. A client that
+reads the report as soon as it sees the alarm missed the deficit in 1 of 4 runs on real processes without that, and in 0 of 4 with it.
 
 ## 21 revisions of one alarm
 
@@ -39,6 +40,9 @@ fetches, because the same poll can bring the deletion. An extension of the event
 
 An event without a report may have run before a recovery, or have arrived in the outage. It runs, with a warning. The state
 has no time of the recovery, so the warning is for the events of the first list in a recovery epoch.
+
+A client that waited 10 list requests, about 7 s, for a call's report sometimes missed it. The report was right, and took 5.4 to
+7.4 s in 4 runs: the readings' delay, up to 2 s until the next metering, and a poll. Calls are now checked for metering every 500 ms.
 
 ## Steps back
 
