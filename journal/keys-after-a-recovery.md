@@ -38,3 +38,11 @@ The membership already lists removed IDs, and every path checks that list. `clus
 in an entry that changes no voter. The entry carries the whole membership as before, so it needs no cluster version. The
 telemetry log has its own list, which its leader copies. The cluster keeps no list of gateways, so an ID that the leader has
 not seen needs `--gateway`: a typing error would otherwise look like a successful removal.
+
+## The reserve of an earlier controller
+
+A controller of 3c86fe0 reports only a level. If a saved raise has that level, it is either the raise's or a regular
+reserve that was set later. The recovery took it for the raise's, and lost the reserve in the second case. It now keeps
+the level, so a running raise becomes permanent at those sites until an operator lowers it. That costs only tradable
+energy, and `awaits_commitment` names the sites. The leader fills in the regular reserve before it proposes the floors,
+because only it can tell such a report from a restarted site, whose floors state no raise either.

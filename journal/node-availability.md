@@ -47,3 +47,5 @@ A site list also allocated its whole page before it waited. The leader's peak is
 - **An old leader hid an incomplete upgrade.** Asking every voter needs a path to each API port. It is enough that the
   leader's answer states its version: a new leader raises the alarm for the others, and the command line raises it for an old
   one. That was checked in a rolling upgrade from a6bdb883 with the leader last. The console and the metrics of an old leader still show nothing.
+- **A starved gateway** stays a limit. The first guess was that sessions survive stalls of up to 3 s, the site's own timeout.
+  They end sooner: in the simulation, stalls of 0.6 s lost no session, 0.8 s lost 9, and 1.6 s lost 16.

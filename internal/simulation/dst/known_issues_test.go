@@ -47,31 +47,6 @@ func TestKnownIssueRechargeBehindAnUplinkCutIsNotOffset(t *testing.T) {
 	expectMissedOrder(t, 1, raiseThroughUplinkCut(25*time.Second))
 }
 
-func TestKnownIssueStarvedGatewayLosesItsSessions(t *testing.T) {
-	var lostCount int
-	_, err := runScript(Hour, 0, nil, func(s *simulation) {
-		s.addGateways()
-		startDeliveryRun(s)
-		s.runFor(time.Minute) // The sites move to the gateways.
-		sessions := map[*siteHost]*connection{}
-		for _, h := range s.sites {
-			sessions[h] = h.controller.getSession()
-			for _, v := range s.voters { // They stand for voters that have no capacity for these sites.
-				h.cutUntil[v.address] = s.now.Add(time.Minute)
-			}
-		}
-		s.stallGateways(5*time.Second, 4)
-		s.runFor(20 * time.Second)
-		for _, h := range s.sites {
-			if session := sessions[h]; session.node.isGateway && h.controller.getSession() != session {
-				lostCount++
-			}
-		}
-	})
-	require.NoError(t, err)
-	expectedfailure.Run(t, "lost sessions", func(t require.TestingT) { require.Zero(t, lostCount, "lost sessions") })
-}
-
 // Dispatch does not prefer fast inverters.
 func TestKnownIssueSlowInvertersDelayAnOrderThatFastOnesCouldMeet(t *testing.T) {
 	var missedTime time.Duration

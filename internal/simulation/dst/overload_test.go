@@ -50,6 +50,41 @@ func TestSlowGatewaysCauseNoRefusal(t *testing.T) {
 	}
 }
 
+// Nothing tells a stalled node from a lost one. Stalls of 0.6 s keep every session, and those of 4 s do not.
+func TestStarvedGatewayLosesItsSessionsOnlyInLongStalls(t *testing.T) {
+	for period, expectsLoss := range map[time.Duration]bool{750 * time.Millisecond: false, 5 * time.Second: true} {
+		_, err := runScript(Hour, 0, nil, func(s *simulation) {
+			s.addGateways()
+			startDeliveryRun(s)
+			s.runFor(time.Minute) // The sites move to the gateways.
+			sessions := map[*siteHost]*connection{}
+			for _, h := range s.sites {
+				if session := h.controller.getSession(); session.node.isGateway {
+					sessions[h] = session
+				}
+				for _, v := range s.voters { // They stand for voters that have no capacity for these sites.
+					h.cutUntil[v.address] = s.now.Add(time.Minute)
+				}
+			}
+			require.NotEmpty(t, sessions)
+			s.stallGateways(period, 4)
+			s.runFor(4 * period)
+			lostCount := 0
+			for h, session := range sessions {
+				if h.controller.getSession() != session {
+					lostCount++
+				}
+			}
+			require.Equal(t, expectsLoss, lostCount > 0, "period %v: %d lost sessions", period, lostCount)
+			s.runFor(15 * time.Second)
+			for _, h := range s.sites {
+				require.NotNil(t, h.controller.getSession(), "period %v: site %d", period, h.index)
+			}
+		})
+		require.NoError(t, err)
+	}
+}
+
 func TestOrderReachesTheFleetIfAllGatewaysAreLate(t *testing.T) {
 	for seed := range uint64(4) {
 		_, err := runScript(Hour, seed, nil, func(s *simulation) {
