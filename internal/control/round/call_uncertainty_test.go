@@ -62,3 +62,15 @@ func TestRestoredCallShowsItsLostTimeAsUncertainty(t *testing.T) {
 	require.InEpsilon(t, lost.KWh(), forecast.MaxShortfall.KWh(), 0.05, "greatest shortfall")
 	require.InEpsilon(t, lost.KWh(), forecast.Uncertainty.KWh(), 0.01, "uncertainty")
 }
+
+func TestOutageIsUncertainBeforeTheFirstSampleAfterIt(t *testing.T) {
+	const power, outage = callTestPower / 2, time.Minute
+	m := newCallModel(t, escrow.ContingencyNone)
+	id := m.placeCall(fleet.CallRequest{Power: power, Duration: callTestDuration}).ID
+	m.runFor(10 * time.Second)
+	view := m.GetView(m.getTime())
+	view.Time = view.Time.Add(outage)
+	forecast := view.ForecastCalls()[id]
+	require.Zero(t, forecast.Shortfall, "least shortfall")
+	require.InEpsilon(t, power.For(outage).KWh(), forecast.Uncertainty.KWh(), 0.03, "uncertainty")
+}
