@@ -203,11 +203,12 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	for first > 0 && findTimestampColumn(first-1) == findTimestampColumn(first) {
 		first-- // A leading row without a value.
 	}
-	if first < 0 {
-		first = slices.IndexFunc(
-			data.Rows,
-			func(row table.Row) bool { return slices.ContainsFunc(row.Cells, table.IsNumber) },
-		)
+	for _, marksData := range []func(string) bool{isClock, table.IsNumber} { // The dates may be numbers.
+		if first < 0 {
+			first = slices.IndexFunc(data.Rows, func(row table.Row) bool {
+				return slices.ContainsFunc(row.Cells, table.IsNumber) && slices.ContainsFunc(row.Cells, marksData)
+			})
+		}
 	}
 	if first < 0 {
 		return unitRow, errors.New("the file has no row with a number")

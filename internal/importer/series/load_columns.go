@@ -12,7 +12,7 @@ const (
 	flowWords = `load loads demand power energy electric electricity facility usage use used consumption consumed value
 		values quantity volume amount total net real active average avg mean actual metered measured estimated max maximum
 		min minimum peak off contract contracted meter register reading readings read cumulative running lifetime counter
-		totalizer index channel site building floor main mains grid utility network to from import imports imported
+		totalizer index channel site home profile hh building floor main mains grid utility network to from import imports imported
 		delivered del purchased offtake forward export exports exported received rec feed surplus return returned sold
 		reverse injection generation generated production produced solar pv t ht nt e b a p time wert verbrauch leistung
 		wirkleistung wirkarbeit energie menge last lastgang bezug netzbezug einspeisung zählerstand valeur puissance

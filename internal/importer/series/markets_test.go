@@ -32,6 +32,10 @@ func TestReportsOfElexon(t *testing.T) {
 		header + "2027-10-31,4,1|2027-10-31,5,2":                         "10-31 00:30 30m0s [1 2]",
 		header + "2027-10-31T00:00:00,50,1|2027-11-01T00:00:00,1,2":      "10-31 23:30 30m0s [1 2]",
 		header + "2027-03-28,47,1":                                       `period "47" is not from 1 to 46`,
+		header + "2027-03-26,24,1|2027-03-27,24,1": "only as the half hours of Great Britain",
+		"Date,Period,Price (£/MWh)|2027-01-15,47,1|2027-01-15,48,2": "01-15 23:00 30m0s [1 2]",
+		header + "2027-07-15T00:00:00Z,1,1": "07-14 23:00 30m0s [1]",
+		"Times in UTC|" + header + "2027-07-15,1,1": "states another time zone",
 		header + "2027-03-27,51,1":                                       "only as the half hours of Great Britain",
 		system + "2027-07-15,2,2027-07-14T23:30:00Z,2027-07-16,6,6,0,-9": "07-14 23:00 30m0s [5 6]",
 		system + "2027-07-15,2,2027-07-14T23:30:00Z,2027-07-16,6,7,0,-9": "or --price-column SystemBuyPrice",
@@ -84,7 +88,7 @@ func TestReportsOfAEMO(t *testing.T) {
 		first + "I,TRADING,PRICE,3,SETTLEMENTDATE,RUNNO,REGIONID,PERIODID,RRP,PRICE_STATUS|" +
 			"D,TRADING,PRICE,3,2027/01/15 23:55:00,1,SA1,287,1,FIRM" + last + "|" + first +
 			"I,TRADING,PRICE,3,SETTLEMENTDATE,RUNNO,REGIONID,PERIODID,RRP,PRICE_STATUS|" +
-			"D,TRADING,PRICE,3,2027/01/16 00:00:00,1,SA1,288,2,FIRM" + last: "01-15 13:50 5m0s [1 2]",
+			"D,TRADING,PRICE,3,2027/01/16 00:00:00,1,SA1,288,2,FIRM" + last + "|Total,3": "01-15 13:50 5m0s [1 2]",
 		first + "I,DREGION,,2,SETTLEMENTDATE,REGIONID,RRP|D,DREGION,,2,2027/01/15 04:05:00,SA1,1|" +
 			"D,DREGION,,2,2027/01/15 04:10:00,SA1,2|I,DREGION,,3,SETTLEMENTDATE,RUNNO,REGIONID,RRP|" +
 			"D,DREGION,,3,2027/01/15 04:05:00,1,SA1,1|D,DREGION,,3,2027/01/15 04:10:00,1,SA1,2|" +
@@ -98,6 +102,7 @@ func TestReportsOfAEMO(t *testing.T) {
 			"D,P5MIN,REGIONSOLUTION,9,2027/01/15 04:05:00,2027/01/15 04:10:00,SA1,2" + last: "01-14 18:00 5m0s [1 2]",
 		first + "I,DISPATCH,UNIT_SCADA,1,SETTLEMENTDATE,DUID,SCADAVALUE|D,DISPATCH,UNIT_SCADA,1,2027/01/15 04:05:00,SA1,1" +
 			last: "has no rows with a column RRP",
+		"REGION,SETTLEMENTDATE,RRP,PERIODTYPE|SA1,2021/10/01 00:00:00,1,TRADE|SA1,2021/10/01 00:05:00,2,TRADE": "09-30 13:30 5m0s [1 1 1 1 1 1 2]",
 		// Adelaide and Sydney skip 02:00 on this day, and the market does not.
 		"REGION,SETTLEMENTDATE,TOTALDEMAND,RRP,PERIODTYPE|SA1,2027/10/03 02:30:00,900,1,TRADE|" +
 			"SA1,2027/10/03 03:00:00,900,2,TRADE": "10-02 16:00 30m0s [1 2]",
@@ -148,6 +153,8 @@ func TestZoneInACellAppliesUnderAnyHeading(t *testing.T) {
 		"Datum;Zeitzone;von;bis;Einheit;reBAP unterdeckt;reBAP ueberdeckt|15.07.2027;UTC;23:45;00:00;EUR/MWh;1,5;1,5": "07-15 23:45 15m0s [1.5]",
 		"Datum;von;Zeitzone von;bis;Zeitzone bis;Spotmarktpreis in ct/kWh|31.10.2027;02:45;CEST;02:00;CET;0,5|" +
 			"31.10.2027;02:00;CET;02:15;CET;1,5": "10-31 00:45 15m0s [5 15]",
+		"Datum;Zeitzone;von;bis;EUR/MWh|31.10.2027;MESZ;02:45;02:00;1|31.10.2027;MEZ;02:00;02:15;2": "10-31 00:45 15m0s [1 2]",
+		"Time,tz,DSTFlag,EUR/MWh|2027-07-15 12:00,UTC,N,1|2027-07-15 13:00,UTC,N,2": "07-15 12:00 1h0m0s [1 2]",
 		"Time,Huso,EUR/MWh|2027-07-15 12:00,UTC,1|2027-07-15 13:00,UTC,2":                     "07-15 12:00 1h0m0s [1 2]",
 		"Time,Huso,EUR/MWh|2027-07-15 12:00,Europe/London,1|2027-07-15 13:00,Europe/London,2": "is not Europe/Berlin",
 	} {
@@ -182,4 +189,12 @@ func TestPricesOfTheOtherMarketAreRefused(t *testing.T) {
 	assert.Contains(t, formatPrices(both, "", Options{ChecksMarket: true, IsRealTime: true}), "[31 32]")
 	unnamed := "Hoover Dam|utc,LMP" + fmt.Sprintf(rows, "")
 	assert.Contains(t, formatPrices(unnamed, "", Options{ChecksMarket: true, IsRealTime: true}), "[1 2]")
+}
+
+func TestAbbreviationOfStandardTimeInSummerNeedsAFixedZone(t *testing.T) {
+	const text = "Time (EST),LMP|2027-07-15 12:00,1|2027-07-15 13:00,2"
+	for _, zone := range []string{"", "America/New_York"} {
+		assert.Regexp(t, `loads with\s+--price-time-zone Etc/GMT\+5$`, formatPrices(text, zone, Options{}))
+	}
+	assert.Equal(t, "07-15 17:00 1h0m0s [1 2]", formatPrices(text, "Etc/GMT+5", Options{}))
 }

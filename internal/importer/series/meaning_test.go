@@ -31,6 +31,8 @@ var equivalentLoads = map[string]string{
 	"maximum and price":       "time,Max demand (kW),Usage (kWh),Rate ($/kWh)|@0,9,1,3|@1,9,2,3",
 	"money in the cells":      "time,Import kWh,Export kWh,Export credit (=A+B)|@0,2,1,-$0.10|@1,2,0,0",
 	"row index":               ",time,kWh|0,@0,1|1,@1,2",
+	"serial dates below a title": "Account,12345|Date,Start time,kWh|45797,00:00,1|45797,00:15,2",
+	"date of revision": "USAGE_DATE,REVISION_DATE,USAGE_START_TIME,USAGE_KWH|05/20/2025,@9,00:00,1|05/20/2025,@9,00:15,2",
 	"net column":              "time,Import kWh,Export kWh,Net usage kWh|@0,3,2,1|@1,2,0,2",
 	"export column":           "time;Bezug (kWh);Einspeisung (Wh)|@0;1,5;500|@1;2;",
 	"negative exports":        "time,Consumption kWh,Feed-in|@0,2,-1|@1,3,1-",

@@ -16,7 +16,7 @@ const (
 		settlement point clearing system sell buy imbalance balancing zonal nodal hub zone area regional netto brutto vat
 		gst tax incl excl inc exc ex including excluding unterdeckt ueberdeckt überdeckt ` + "\uFFFD"
 	// nonPriceWords name a quantity that is not the total price of energy.
-	nonPriceWords = `volume volumes quantity demand load generation cap floor congestion loss losses component mcc mlc mec
+	nonPriceWords = `volume volumes quantity demand load generation cap floor congestion loss losses component mcc mlc mec ghg
 		temperature temp % ° year month week weekday pnode node ptid`
 )
 

@@ -6,13 +6,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"zephra.example/zephra/internal/importer/table"
 )
-
-const aemoIntervalLength = 5 * time.Minute
 
 var (
 	offHourPattern    = regexp.MustCompile(`[ T]\d+:(\d5|[1-5]0)`)

@@ -44,11 +44,7 @@ func readPrices(input io.Reader, options Options) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	if columns.market.name == aemoLayout.name && measureSpan(samples) == 0 {
-		for index := range samples {
-			samples[index].length = aemoIntervalLength // A report of one interval.
-		}
-	}
+	columns.applyAEMOLengths(data, samples)
 	column, err := findPriceColumn(data, columns, options)
 	if err != nil {
 		return File{}, err
@@ -123,7 +119,7 @@ func endsWithoutGap(byStart map[int64]*sample, starts []int64, step time.Duratio
 // parsePrices sets the value of each of samples, which correspond to the rows of data.
 func (f *File) parsePrices(data table.Table, columns layout, column int, options Options, samples []sample) error {
 	words := listPriceWords(data.Header.GetCell(column))
-	isKnownMarket := !subunitWords.containsAny(words) &&
+	isKnownMarket := !subunitWords.containsAny(words) && !subunitAbbreviations.containsAny(words) &&
 		(columns.market.name != "" || perMWhNames.containsAny(words) && priceWords.containsAll(words))
 	format, err := findNumberFormat(data, []int{column}, options.DecimalSeparator)
 	if err != nil {

@@ -170,6 +170,8 @@ func FuzzReadPrices(f *testing.F) {
 	for _, market := range marketFiles {
 		f.Add(market.text, market.options.Zone)
 	}
+	f.Add("Settlement Date,Settlement Period,Start Time,Price (GBP/MWh)\n2027-10-31,5,01:00,1", "")
+	f.Add("C,X\nI,DISPATCH,PRICE,5,SETTLEMENTDATE,REGIONID,RRP\nD,DISPATCH,PRICE,5,2027/01/15 00:05:00,SA1,1", "SA1")
 	f.Fuzz(func(t *testing.T, text, zone string) {
 		if file, err := ReadPrices(strings.NewReader(text), Options{Zone: zone}); err == nil {
 			require.Zero(t, time.Hour%file.Step)

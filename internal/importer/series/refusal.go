@@ -41,7 +41,7 @@ var (
 	// valuesByFlag has the choices of a refusal that is no choiceError, by the name of a flag in its message.
 	valuesByFlag = map[string]string{
 		"date-order": "mdy dmy", "decimal-separator": "point comma", "values": "interval cumulative",
-		"missing-imports": "zero gap", "clock": "standard local", "time-zone": zonePlaceholder,
+		"missing-imports": "zero gap", "clock": "standard local",
 		"--load-unit": "kW kWh W Wh MW MWh", "--price-unit": "MWh kWh cents/kWh", "--schedule-unit": "MW kW MWh kWh",
 	}
 )
@@ -84,8 +84,10 @@ func (s flagSet) apply(options *LoadOptions) bool {
 			options.IsRealTime = true
 		case name == "any-market" && options.ChecksMarket:
 			options.ChecksMarket = false
-		case name == "time-zone" && options.Location == nil:
+		case name == "time-zone" && flag.value == zonePlaceholder && options.Location == nil:
 			options.Location = time.UTC
+		case name == "time-zone" && flag.value != zonePlaceholder: // This flag may be overridden.
+			options.Location = mustLoadLocation(flag.value)
 		case texts[name] != nil && *texts[name] == "" && flag.value != "":
 			*texts[name] = flag.value
 		default:
@@ -97,7 +99,7 @@ func (s flagSet) apply(options *LoadOptions) bool {
 
 // String quotes the values for a POSIX shell.
 func (s flagSet) String() string {
-	const plainCharacters = "abcdefghijklmnopqrstuvwxyz0123456789_./-"
+	const plainCharacters = "abcdefghijklmnopqrstuvwxyz0123456789_./+-"
 	var arguments []string
 	for _, flag := range s {
 		value := flag.value
@@ -149,7 +151,8 @@ func (s *flagSearch) resolve(refusal error, options LoadOptions, flags flagSet, 
 	}
 	for _, choice := range choices {
 		nextOptions, nextFlags := options, slices.Concat(flags, choice)
-		if s.remainingCount == 0 || len(s.sets) == maxFlagSetCount || !choice.apply(&nextOptions) {
+		isRepeated := slices.ContainsFunc(flags, func(flag flagValue) bool { return flag.name == choice[0].name })
+		if isRepeated || s.remainingCount == 0 || len(s.sets) == maxFlagSetCount || !choice.apply(&nextOptions) {
 			continue
 		}
 		s.remainingCount--

@@ -50,7 +50,7 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 		return monthFirst, monthFirstErr
 	}
 	dayFirst, dayFirstErr := parseRows(data, columns, DayFirst, defaultYear)
-	if len(dayFirst) > len(monthFirst) {
+	if len(dayFirst) > len(monthFirst) || len(dayFirst) == len(monthFirst) && errors.Is(monthFirstErr, errInvalidDate) {
 		return dayFirst, dayFirstErr
 	}
 	hasEqualTimes := func(a, b sample) bool { return a.wall.Equal(b.wall) && a.end.wall.Equal(b.end.wall) }
@@ -280,11 +280,8 @@ func parseZonedSamples(data table.Table, columns layout, options Options) ([]sam
 	case index < 0:
 		return samples, nil
 	case columns.location == nil:
-		return nil, fmt.Errorf(
-			"line %d: the timestamp has no UTC offset; set %s",
-			samples[index].line,
-			columns.getZoneFlag(),
-		)
+		err := fmt.Errorf("line %d: the timestamp has no UTC offset; set %s", samples[index].line, columns.getZoneFlag())
+		return nil, choiceError{err, columns.listZoneChoices(columns.zoneLabels, samples[index].wall)}
 	default:
 		return samples, cmp.Or(columns.checkStandardLabels(samples), columns.checkMarketZone(data, samples))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -26,7 +27,7 @@ func checkScheduleColumns(data table.Table, columns layout, samples []sample) er
 	first := data.Rows[0]
 	for _, region := range findColumns(data.Header, scopeColumnPattern) {
 		for _, row := range data.Rows {
-			if row.GetCell(region) != first.GetCell(region) {
+			if !strings.EqualFold(row.GetCell(region), first.GetCell(region)) {
 				return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
 					row.Line, row.GetCell(region), first.GetCell(region), first.Line)
 			}

@@ -42,7 +42,10 @@ var (
 		`id ida q qh hh he pt m min block base peak off idle hold discharging confirmed final yes true`)
 	// reserveWords name a product that is paid for availability.
 	reserveWords = newWordSet(`regulation reg regup regdown regdn spin spinning nonspin nspin rrs ecrs fcr frr afrr mfrr
-		ffr fcas stor ancillary regelleistung`)
+		ffr fcas containment stor ancillary regelleistung`)
+	// reserveQualifiers make a reserve or a capacity such a product, and not a property of the battery.
+	reserveQualifiers = newWordSet(`award awards awarded market auction schedule responsive operating primary secondary
+		tertiary replacement balancing`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -111,6 +114,8 @@ func isOtherScheduleQuantity(heading string) bool {
 	switch {
 	case !scheduleFileWords.containsAll(words):
 		return false
+	case stated == unrelated && findWattUnit(splitWords(heading)).quantity == power:
+		return false // A price per MW is that of a reserve.
 	case stated != power && stated != energy:
 		isLabel := labelNameWords.containsAny(words) || len(words) > 0 && isTimeName(heading)
 		return moneyNameWords.containsAny(words) || nonSaleNameWords.containsAny(words) ||
@@ -170,7 +175,6 @@ func checkProducts(data table.Table, samples []sample) error {
 
 func namesReserve(text string) bool {
 	words := listWords(text)
-	has := func(word string) bool { return slices.Contains(words, word) }
-	return reserveWords.containsAny(words) || (has("capacity") || has("reserve")) &&
-		(len(words) == 1 || has("award") || has("awards") || has("awarded") || has("market") || has("auction"))
+	hasCapacity := slices.ContainsFunc(words, func(word string) bool { return word == "capacity" || word == "reserve" })
+	return reserveWords.containsAny(words) || hasCapacity && (len(words) == 1 || reserveQualifiers.containsAny(words))
 }

@@ -293,7 +293,7 @@ func TestScheduleWithAnUnknownWordNeedsItsColumn(t *testing.T) {
 	for _, heading := range []string{
 		"Ładowanie (kW)", "kW (DA+ID)", "Solar + storage kW", "Load reduction kW", "Base load kW", "Up/down kW",
 		"kW to/from grid", "kW (+ = output; - = input)", "kW (+ gen / - load)", "kW (+ dis / - chg)", "Forecast kW",
-		"kW,Curtailment", "kW,ID kW",
+		"kW,Curtailment", "kW,ID kW", "kW,Price ($/MW/h)",
 	} {
 		text := "time," + heading + "|@ 17:00,1,7|@ 18:00,2,7"
 		if !strings.Contains(heading, ",") {
@@ -311,6 +311,7 @@ func TestReserveCapacityIsNotSoldAsEnergy(t *testing.T) {
 		"start,product,MW|@ 17:00,Non-Spin,1|@ 18:00,Non-Spin,1",
 		"start,product,MW|@ 17:00,Energy,1|@ 18:00,RegUp,1",
 		"start,Comment,MW|@ 17:00,FCR award,1|@ 18:00,,1",
+		"Responsive reserve schedule|start,MW|@ 17:00,1|@ 18:00,1",
 		"Capacity auction results|start,MW|@ 17:00,1|@ 18:00,1",
 	} {
 		_, err := readChicagoSchedule(text, "")

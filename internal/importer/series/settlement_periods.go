@@ -1,7 +1,9 @@
 package series
 
 import (
-	"fmt"
+	"cmp"
+"fmt"
+"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,14 +26,32 @@ func findPeriodColumns(data table.Table) (date, period int) {
 	} else if period < 0 {
 		period = data.Header.FindColumn("Period")
 	}
-	if date < 0 || hasTimeOfDay(data, date) || !table.IsNumber(data.Rows[0].GetCell(period)) {
+	other := data.Header.FindColumn("Period", "Half Hour")
+	if period < 0 && other >= 0 && slices.Contains([]int{46, 48, 50}, slices.Max(listLastPeriods(data, date, other))) {
+		period = other
+	}
+	hasClock := hasCell(data, []int{date}, func(cell string) bool {
+		wall, _, _ := strings.Cut(strings.TrimSuffix(cell, "Z"), "+")
+		return strings.Contains(wall, ":") && !midnightPattern.MatchString(wall)
+	})
+	if date < 0 || hasClock || !table.IsNumber(data.Rows[0].GetCell(period)) {
 		return date, -1
 	}
 	return date, period
 }
 
+// listLastPeriods returns the highest number in column period for each text in column date.
+func listLastPeriods(data table.Table, date, period int) []int {
+	lastByDate := map[string]int{}
+	for _, row := range data.Rows {
+		number, _ := table.DecimalPoint.Parse(row.GetCell(period)) // applyPeriod refuses other text.
+		lastByDate[row.GetCell(date)] = max(lastByDate[row.GetCell(date)], int(number))
+	}
+	return slices.Collect(maps.Values(lastByDate))
+}
+
 // isElexon reports whether data has the settlement periods of Great Britain. Other markets use the same names, so
-// neither location, a currency nor a period's number may contradict that.
+// neither location, a currency nor the number of periods in a day may contradict that.
 func isElexon(data table.Table, location *time.Location) bool {
 	date, period := findPeriodColumns(data)
 	if period < 0 {
@@ -41,8 +61,10 @@ func isElexon(data table.Table, location *time.Location) bool {
 	isSterling := slices.Contains(words, "gbp") || slices.Contains(words, "£")
 	isLondon := location.String() == elexonLayout.location.String() || location.String() == "GB"
 	isNamed := isSterling || strings.HasPrefix(table.NormalizeName(data.Header.GetCell(date)), "sett")
+	lastPeriods := listLastPeriods(data, date, period)
+	isHourly := len(lastPeriods) > 1 && slices.Min(lastPeriods) >= 23 && slices.Max(lastPeriods) <= 25
 	return (isLondon || location.String() == "UTC" && isNamed) && (isSterling || !currencies.containsAny(words)) &&
-		!hasCell(data, []int{period}, func(cell string) bool { return parseInteger(cell) > maxSettlementPeriodCount })
+		!isHourly && slices.Max(lastPeriods) <= maxSettlementPeriodCount
 }
 
 // applyPeriod moves s from the date in row to its settlement period.
@@ -65,7 +87,9 @@ func convertInstant(instant time.Time) timestamp {
 }
 
 // checkPeriodTimes refuses a start or an end that is not that of its row's settlement period, in local time or in UTC.
+// Without such times, a stated UTC offset must be that of the periods.
 func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
+	hasTimes := false
 	for column := range data.Header.Cells {
 		heading := data.Header.GetCell(column)
 		if !isTimeName(heading) || column == l.time {
@@ -78,6 +102,7 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 			if isEnd {
 				expected = samples[index].end
 			}
+			hasTimes = hasTimes || strings.Contains(cell, ":")
 			if strings.Contains(cell, ":") && !statesInstant(cell, expected) {
 				flag := "--" + l.fileKind + "-time-column"
 				err := fmt.Errorf("line %d: %.60q in column %.60q does not fit settlement period %s from %s; correct "+
@@ -89,6 +114,12 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 				}
 			}
 		}
+	}
+	stated := cmp.Or(l.zone, parseStatedZone(data.Rows[0].GetCell(findZoneColumn(data))))
+	index := slices.IndexFunc(samples, func(row sample) bool { return row.offset != stated.offset })
+	if !hasTimes && stated.hasOffset && index >= 0 {
+		return fmt.Errorf("line %d: settlement periods count from midnight in %s, but the file states another time "+
+			`zone; remove that statement, or add a column "Start"`, samples[index].line, l.market.location)
 	}
 	return nil
 }

@@ -73,13 +73,13 @@ func (l layout) checkStandardLabels(samples []sample) error {
 		if index < 0 || !standardAbbreviations[strings.ToLower(label)] {
 			continue
 		}
-		hours := int(getStandardOffset(l.location, samples[index].wall.Year()).Hours())
-		advice := fmt.Sprintf("change %s to Etc/GMT%+d for standard time, or remove the label", l.getZoneFlag(), -hours)
+		cause := fmt.Sprintf("line %d: %s may mean standard time, or the local time of %s with daylight saving",
+			samples[index].line, label, l.location)
 		if l.fileKind == "load" {
-			advice = fmt.Sprintf("set --load-clock to %s or %s", StandardClock, LocalClock)
+			return fmt.Errorf("%s; set --load-clock to %s or %s", cause, StandardClock, LocalClock)
 		}
-		return fmt.Errorf("line %d: %s may mean standard time, or the local time of %s with daylight saving; %s",
-			samples[index].line, label, l.location, advice)
+		err := fmt.Errorf("%s; set %s to a fixed zone, or for local time remove the label", cause, l.getZoneFlag())
+		return choiceError{err, l.listZoneChoices([]string{label}, samples[index].wall)[:1]}
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ const (
 		iso unix epoch ms s dst standard prevailing market nem delivery flow settlement trading operating opr dispatch
 		valid schedule usage consumption energy meter read reading recorded measurement delivered received title yyyy yy
 		mm dd hh ss datum zeit uhrzeit zeitstempel zeitpunkt zeitraum intervall liefer tag perioden stunde stunden heure
-		horodate horodatage période tijd fecha hora`
+		horodate horodatage période tijd tijdstip fecha hora`
 )
 
 var (
@@ -111,7 +111,11 @@ func (l *layout) findTimeColumns(data table.Table, selected int, isEnding bool) 
 	l.isStart = isStart(l.clock) || l.clock < 0 && isStart(l.time)
 	l.zone = cmp.Or(l.getColumnOffset(data, l.clock), l.getColumnOffset(data, l.time))
 	if !l.zone.hasOffset {
-		l.marker = max(findZoneColumn(data), findColumn(header, `^(dstflag|repeatedhourflag)$`))
+		l.marker = findZoneColumn(data)
+		_, hasOffset := parseMarkerOffset(strings.ToUpper(data.Rows[0].GetCell(l.marker)), l.location)
+		if flagColumn := findColumn(header, `^(dstflag|repeatedhourflag)$`); flagColumn >= 0 && !hasOffset {
+			l.marker = flagColumn
+		}
 	}
 	for column, name := range header.Cells {
 		if l.isEnding || !isEnd(column) || !isTimeName(name) {
@@ -160,7 +164,8 @@ func (l layout) checkTimeColumns(data table.Table) error {
 	}
 	flag := "--" + l.fileKind + "-time-column"
 	for _, column := range listTimestampColumns(data) {
-		if column != l.time && column != l.end && !l.agreesWithColumn(data, column) {
+		isRevision := column == data.Header.FindColumn("REVISION_DATE") // Of Smart Meter Texas.
+		if column != l.time && column != l.end && !isRevision && !l.agreesWithColumn(data, column) {
 			first := data.Rows[0]
 			err := fmt.Errorf(
 				"line %d: %q in column %d, %.60q, or column %.60q may hold the time of the interval; set %s",

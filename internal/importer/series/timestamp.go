@@ -1,7 +1,8 @@
 package series
 
 import (
-	"fmt"
+	"errors"
+"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -25,6 +26,8 @@ const (
 	day              = 24 * time.Hour
 	minYear, maxYear = 1970, 2200
 )
+
+var errInvalidDate = errors.New("is not a valid date and time")
 
 // timestamp is a parsed cell.
 type timestamp struct {
@@ -56,6 +59,8 @@ var (
 		"BST":  1,
 		"CET":  1,
 		"CEST": 2,
+		"MEZ": 1,
+		"MESZ": 2,
 		"EET":  2,
 		"EEST": 3,
 		"AEST": 10,
@@ -103,12 +108,7 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	date := time.Date(year, time.Month(month), dayOfMonth, 0, 0, 0, 0, time.UTC)
 	isClockValid := minute < 60 && seconds < 60 && (hour < 24 || hour == 24 && minute == 0)
 	if year < minYear || year > maxYear || int(date.Month()) != month || date.Day() != dayOfMonth || !isClockValid {
-		return timestamp{}, fmt.Errorf(
-			"timestamp %q is not a valid date and time from %d to %d",
-			text,
-			minYear,
-			maxYear,
-		)
+		return timestamp{}, fmt.Errorf("timestamp %q %w from %d to %d", text, errInvalidDate, minYear, maxYear)
 	}
 	switch match[5] {
 	case "AM":

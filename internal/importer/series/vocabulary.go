@@ -22,7 +22,7 @@ func newWordSet(lists ...string) wordSet {
 // Lists that several roles share.
 const (
 	connectiveWords = `the of in per for and pro je en par de du`
-	wattWords       = `w kw mw wh kwh mwh kwhr mwhr watt watts kilo mega kilowatt kilowatts megawatt megawatts watthour
+	wattWords       = `k w kw mw wh kwh mwh kwhr mwhr watt watts kilo mega kilowatt kilowatts megawatt megawatts watthour
 		watthours kilowattstunden h hr hrs hour hours`
 	intervalWords   = `interval intervals period hourly half quarter halfhourly viertelstunde slot mtu isp ptu`
 	marketWords     = `market day ahead dayahead da dam intraday real time realtime rt rtm spot auction wholesale epex`

@@ -281,6 +281,24 @@ func (l layout) checkCaptionOffset(samples []sample) error {
 	return nil
 }
 
+// listZoneChoices returns the common time zones that fit the first of labels at date, or else the placeholder.
+func (l layout) listZoneChoices(labels []string, date time.Time) []flagSet {
+	if len(labels) == 0 {
+		return listChoices(l.getZoneFlag(), zonePlaceholder)
+	}
+	var names []string
+	label := labels[0]
+	if standardAbbreviations[strings.ToLower(label)] {
+		names = append(names, fmt.Sprintf("Etc/GMT%+d", -int(offsetHours[strings.ToUpper(label)])))
+	}
+	for _, location := range loadDaylightSavingZones() {
+		if isZoneLabel(label, location, date) {
+			names = append(names, location.String())
+		}
+	}
+	return listChoices(l.getZoneFlag(), names...)
+}
+
 func (l layout) getZoneFlag() string {
 	if l.fileKind == "load" {
 		return "--time-zone"
