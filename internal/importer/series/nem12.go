@@ -81,6 +81,9 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 		}
 	}
 	hasImports := findImportDates(days)
+	if len(hasImports) == 0 {
+		return File{}, errors.New("the NEM12 file has no value of an import channel, such as E1")
+	}
 	for _, total := range byStart {
 		if !hasImports[total.wall.Truncate(day)] {
 			total.value = math.NaN()
