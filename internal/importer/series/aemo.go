@@ -18,7 +18,8 @@ var aemoTransition = time.Date(2021, time.October, 1, 0, 0, 0, 0, time.UTC)
 func (l *layout) applyAEMOLengths(data table.Table, samples []sample) {
 	isTrading := data.Header.FindColumn("PERIODID", "PERIODTYPE") >= 0
 	isLong := func(row sample) bool { return isTrading && !row.wall.After(aemoTransition) }
-	spansTransition := isLong(slices.MinFunc(samples, compareWallTimes)) && !isLong(slices.MaxFunc(samples, compareWallTimes))
+	spansTransition := isLong(slices.MinFunc(samples, compareWallTimes)) &&
+		!isLong(slices.MaxFunc(samples, compareWallTimes))
 	if l.market.name != aemoLayout.name || !l.isEnding || measureSpan(samples) > 0 && !spansTransition {
 		return
 	}

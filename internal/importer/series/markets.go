@@ -137,4 +137,3 @@ func (l layout) checkMarketZone(data table.Table, samples []sample) error {
 	}
 	return nil
 }
-

@@ -32,10 +32,10 @@ func TestReportsOfElexon(t *testing.T) {
 		header + "2027-10-31,4,1|2027-10-31,5,2":                         "10-31 00:30 30m0s [1 2]",
 		header + "2027-10-31T00:00:00,50,1|2027-11-01T00:00:00,1,2":      "10-31 23:30 30m0s [1 2]",
 		header + "2027-03-28,47,1":                                       `period "47" is not from 1 to 46`,
-		header + "2027-03-26,24,1|2027-03-27,24,1": "only as the half hours of Great Britain",
-		"Date,Period,Price (£/MWh)|2027-01-15,47,1|2027-01-15,48,2": "01-15 23:00 30m0s [1 2]",
-		header + "2027-07-15T00:00:00Z,1,1": "07-14 23:00 30m0s [1]",
-		"Times in UTC|" + header + "2027-07-15,1,1": "states another time zone",
+		header + "2027-03-26,24,1|2027-03-27,24,1":                       "only as the half hours of Great Britain",
+		"Date,Period,Price (£/MWh)|2027-01-15,47,1|2027-01-15,48,2":      "01-15 23:00 30m0s [1 2]",
+		header + "2027-07-15T00:00:00Z,1,1":                              "07-14 23:00 30m0s [1]",
+		"Times in UTC|" + header + "2027-07-15,1,1":                      "states another time zone",
 		header + "2027-03-27,51,1":                                       "only as the half hours of Great Britain",
 		system + "2027-07-15,2,2027-07-14T23:30:00Z,2027-07-16,6,6,0,-9": "07-14 23:00 30m0s [5 6]",
 		system + "2027-07-15,2,2027-07-14T23:30:00Z,2027-07-16,6,7,0,-9": "or --price-column SystemBuyPrice",
@@ -154,9 +154,9 @@ func TestZoneInACellAppliesUnderAnyHeading(t *testing.T) {
 		"Datum;von;Zeitzone von;bis;Zeitzone bis;Spotmarktpreis in ct/kWh|31.10.2027;02:45;CEST;02:00;CET;0,5|" +
 			"31.10.2027;02:00;CET;02:15;CET;1,5": "10-31 00:45 15m0s [5 15]",
 		"Datum;Zeitzone;von;bis;EUR/MWh|31.10.2027;MESZ;02:45;02:00;1|31.10.2027;MEZ;02:00;02:15;2": "10-31 00:45 15m0s [1 2]",
-		"Time,tz,DSTFlag,EUR/MWh|2027-07-15 12:00,UTC,N,1|2027-07-15 13:00,UTC,N,2": "07-15 12:00 1h0m0s [1 2]",
-		"Time,Huso,EUR/MWh|2027-07-15 12:00,UTC,1|2027-07-15 13:00,UTC,2":                     "07-15 12:00 1h0m0s [1 2]",
-		"Time,Huso,EUR/MWh|2027-07-15 12:00,Europe/London,1|2027-07-15 13:00,Europe/London,2": "is not Europe/Berlin",
+		"Time,tz,DSTFlag,EUR/MWh|2027-07-15 12:00,UTC,N,1|2027-07-15 13:00,UTC,N,2":                 "07-15 12:00 1h0m0s [1 2]",
+		"Time,Huso,EUR/MWh|2027-07-15 12:00,UTC,1|2027-07-15 13:00,UTC,2":                           "07-15 12:00 1h0m0s [1 2]",
+		"Time,Huso,EUR/MWh|2027-07-15 12:00,Europe/London,1|2027-07-15 13:00,Europe/London,2":       "is not Europe/Berlin",
 	} {
 		assert.Contains(t, formatPrices(text, "Europe/Berlin", Options{}), expected, text)
 	}

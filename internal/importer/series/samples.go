@@ -280,7 +280,11 @@ func parseZonedSamples(data table.Table, columns layout, options Options) ([]sam
 	case index < 0:
 		return samples, nil
 	case columns.location == nil:
-		err := fmt.Errorf("line %d: the timestamp has no UTC offset; set %s", samples[index].line, columns.getZoneFlag())
+		err := fmt.Errorf(
+			"line %d: the timestamp has no UTC offset; set %s",
+			samples[index].line,
+			columns.getZoneFlag(),
+		)
 		return nil, choiceError{err, columns.listZoneChoices(columns.zoneLabels, samples[index].wall)}
 	default:
 		return samples, cmp.Or(columns.checkStandardLabels(samples), columns.checkMarketZone(data, samples))

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-"strings"
+	"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )

@@ -2,8 +2,8 @@ package series
 
 import (
 	"cmp"
-"fmt"
-"maps"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"

@@ -2,7 +2,7 @@ package series
 
 import (
 	"errors"
-"fmt"
+	"fmt"
 	"math"
 	"regexp"
 	"slices"
@@ -59,7 +59,7 @@ var (
 		"BST":  1,
 		"CET":  1,
 		"CEST": 2,
-		"MEZ": 1,
+		"MEZ":  1,
 		"MESZ": 2,
 		"EET":  2,
 		"EEST": 3,

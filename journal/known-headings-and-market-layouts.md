@@ -1,0 +1,56 @@
+# Known headings and market layouts
+
+## The problem
+
+The readers chose a column by default, and refused it only if its heading matched a list of harmful words. Each list was
+open-ended. `Ładowanie (kW)`, Polish for charging, was sold as a discharge, and so were `Regulation capacity MW` and rows with
+the product `Non-Spin`. `Auction start (UTC)` replaced `Delivery start`. AEMO's rule that `SETTLEMENTDATE` is an end was applied to
+a British schedule, which was then sold 30 minutes early. Real-time prices were saved as day-ahead prices. Meanwhile the lists
+refused ordinary files: MISO's daily report, AEMO's dispatch report, and PG&E's download with an export credit.
+
+## The decision
+
+- **An allowlist for each role** (`vocabulary.go`). A column is selected, or ignored beside the selected one, only if all its
+  words are known. A second column of times must give the same starts for the first 50 rows.
+- **A refusal reads the file again with each candidate flag** (`refusal.go`), follows further refusals, and prints only the sets
+  with which it loaded. So a printed set cannot fail, except through the placeholder `ZONE`. The search stops at 16 sets, 64
+  attempts or 16 MiB. It prints the cause behind each flag, because `--schedule-column` is a statement about the sign.
+- **Named layouts** (`markets.go`, `settlement_periods.go`, `aemo.go`) hold a market's zone, date order, price column and
+  interval convention. No convention hangs on a heading alone.
+- **Titles keep their checks**, and ignored ones are printed. `Schedule Moscow` has the form of a company's name, so no list
+  can tell them apart.
+
+| Without tests, in `internal/importer` | a6bdb883 | Now |
+| --- | --- | --- |
+| Lines | 6,360 | 7,486 |
+| Compiled regular expressions | 195 | 149 |
+
+The code grew, because the layouts, the search and the summary are new. The patterns for signs, statuses and multipliers
+stay. Without them, the printed `--schedule-column` would load a file of `Buy` and `Sell` rows.
+
+## Options and wrong guesses
+
+- **Printing one guessed set of flags** invites pasting a wrong unit. All alternatives are printed instead.
+- **Leaving loads alone** would read an export with an unknown name as consumption, so they got the allowlist too. It
+  replaced `other_quantity.go`. It also refused Smart Meter Texas's `REVISION_DATE`, which is now the one exempt column.
+- **A note about the other market** is easy to miss, and `--price-column` as the override would have been added by the
+  search for unrelated reasons. So `prices set` refuses, and `--any-market` overrides. Backtests take either market. AEMO has only one.
+- **`EST` as a fixed offset** is right for MISO and wrong for people who mean Eastern time. Outside a layout it is refused above
+  summer dates. The spelled-out `Standard Time` is fixed.
+- **Identifiers as ignorable words** dropped `ID kW`, an intraday volume. A heading with a unit of power is now ignored only for
+  a limit, a level or money.
+- **`12.5` under `Prix (centimes/kWh)`** was a date, because the heading contains "time". A numeric date now needs five digits and a known heading.
+- **Refusing every repeated flag** broke scripts that set `--schedule-time-zone` and then override it. Four flags for which two
+  values cannot mean both print a note instead.
+- **Settlement periods** are half hours only in Great Britain. Another currency, another zone, a number above 50, or several days
+  that end at 23 to 25 rule the layout out. A single day with periods 1 to 24 is read as its first 12 hours.
+
+## Checks
+
+The fixtures are invented, after excerpts of the markets' files in public repositories. No whole download of Elexon, AEMO or MISO
+was read. Of the 94 NEM12 test files in `aguinane/nem-reader`, a6bdb883 refused 19, and 10 are now refused, none of which has an
+import channel. 83 give the energy of an independent sum, and one differs by its interpolated gap.
+
+12 samples of schedules, prices, loads and a site list were saved again in 685 ways. None was silently misread. A footer
+below an AEMO report, serial dates below a title and the letter case of a region were refused, and now load. A MISO report with
+reversed columns, and a NEM12 file with decimal commas or a first line `sep=`, are still refused.
