@@ -91,7 +91,7 @@ func (f *File) detectEnding(data table.Table, columns layout, samples []sample) 
 		return true
 	}
 	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
-	isStart := samples[0].length != 0 || columns.isStart || columns.market.name == "MISO"
+	isStart := samples[0].length != 0 || columns.isStart
 	step, _ := findStep(samples)
 	if isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
 		return false
