@@ -44,6 +44,8 @@ operator's step for each moved inverter. Both double counts had a cause at the s
 - **A takeover before refused writes** was invisible if the last timer equalled the old one. The successor now skips that value, and a
   primary controller beside a secondary one skips 3 s, which setpoints use.
 
-A second controller that starts while the inverter refuses writes still cannot see the first, and counts the rest of that blackout
-again. Withholding until a write succeeds would hide the whole blackout of every only controller that starts in one. A serial number
-at the center would help in that case.
+- **A host that starts while the inverter refuses writes** cannot see the first until the grid returns. It withholds the whole blackout,
+  and its age in the election counts from then. Counted from its start, it could win, and hand over the blackout again.
+
+The cost: an only controller that starts in such a blackout, after over 30 s of downtime, reports that energy only at its end. A serial
+number at the center could shorten that delay.

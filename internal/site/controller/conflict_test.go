@@ -3,12 +3,13 @@ package controller
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -21,18 +22,18 @@ import (
 func startSecondHost(t *testing.T, setpoint units.Watts, delay time.Duration) (first, second *fixture) {
 	first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
 	runHosts(setpoint, delay, first)
-	address := loopbacktest.ReserveAddress(t)
-	stop, err := sunspec.StartServer(address, inverter)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, stop()) })
-	driver, err := sunspec.Open(siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)},
+	return first, startOtherHost(t, first, inverter)
+}
+
+func startOtherHost(t *testing.T, first *fixture, inverter modbus.RequestHandler) *fixture {
+	driver, err := sunspec.Open(siteconfig.SunSpec{Address: serveInverter(t, inverter), SoCErrorPercent: new(0.0)},
 		func() units.Instant { return first.now }, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
-	second = &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100, driver: driver}
+	second := &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100, driver: driver}
 	second.battery = first.battery
 	second.restartSite()
-	return first, second
+	return second
 }
 
 // runHosts gives all hosts equal envelopes, once in each second of the shared virtual time.
@@ -172,6 +173,54 @@ func TestHostThatStartsInASharedBlackoutCountsNoEnergyTwice(t *testing.T) {
 		runHosts(0, time.Minute, first, second)
 		counted := first.sumDischarged() + second.sumDischarged()
 		assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(3*time.Second), *metered)
+	}
+}
+
+// gridFormingInverter is islanded, and refuses every write, while isIslanded is set.
+type gridFormingInverter struct {
+	*sunspec.Inverter
+	isIslanded atomic.Bool
+}
+
+func (g *gridFormingInverter) HandleHoldingRegisters(request *modbus.HoldingRegistersRequest) ([]uint16, error) {
+	const measurementAddress, connectionState, operatingMode = 40070, 5, 8
+	if request.IsWrite && g.isIslanded.Load() {
+		return nil, modbus.ErrIllegalFunction
+	}
+	registers, err := g.Inverter.HandleHoldingRegisters(request)
+	if request.Addr == measurementAddress && len(registers) > operatingMode && g.isIslanded.Load() {
+		registers[connectionState], registers[operatingMode], registers[operatingMode+1] = 0, 0, 2
+	}
+	return registers, err
+}
+
+// The controllers cannot see each other until the grid returns, so the new one reports nothing until then.
+func TestHostThatStartsWhileWritesAreRefusedCountsABlackoutOnce(t *testing.T) {
+	for _, isShared := range []bool{true, false} {
+		for delay := time.Minute; delay < time.Minute+4*time.Second; delay += 350 * time.Millisecond {
+			first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
+			gridForming := &gridFormingInverter{Inverter: inverter}
+			first.inverterAddress = serveInverter(t, gridForming)
+			first.restartDriver(t)
+			runHosts(0, delay, first)
+			gridForming.isIslanded.Store(true)
+			metered := first.startSharedBlackout()
+			hosts := []*fixture{first}
+			if isShared {
+				hosts = append(hosts, startOtherHost(t, first, gridForming))
+			} else {
+				first.restartDriver(t)
+			}
+			runHosts(0, 2*time.Minute, hosts...)
+			gridForming.isIslanded.Store(false)
+			first.battery.modifySample = func(s *device.Sample) { s.Meter.Discharged += *metered }
+			runHosts(0, time.Minute, hosts...)
+			var counted units.WattHours
+			for _, host := range hosts {
+				counted += host.sumDischarged()
+			}
+			assertInRange(t, "counted energy", counted, *metered-1, *metered)
+		}
 	}
 }
 

@@ -266,20 +266,23 @@ func (m *measurements) hasPower() bool { return m.deviceFaults&wire.FaultPowerUn
 
 func (m *measurements) isChargeValid() bool { return m.chargeInvalidSince == 0 }
 
-// takeMeter returns the registers for the next reading. The first valid reading after a takeover has the discharge
-// register of the handover, so that the meter epoch includes the energy since. isHandover is then true.
+// takeMeter returns the registers for the next reading. The first valid reading after a takeover has the
+// registers of the handover, so that the meter epoch includes the energy since. isHandover is then true.
 func (m *measurements) takeMeter() (_ device.Meter, isHandover bool) {
 	handover, meter := m.handover, m.getMeter()
 	if !m.isMeterValid || handover.time == 0 {
 		return meter, false
 	}
 	m.handover.time = 0
-	discharged := meter.Discharged - handover.value.Discharged
+	charged, discharged := meter.Charged-handover.value.Charged, meter.Discharged-handover.value.Discharged
 	maxRise := m.computeMaxChange(m.meter.accepted.time.Sub(handover.time), m.nameplate.MeterError)
 	if discharged <= 0 || discharged > maxRise {
 		return meter, false
 	}
 	meter.Discharged = handover.value.Discharged
+	if charged > 0 && charged <= maxRise { // The refill after an island starts before the election ends.
+		meter.Charged = handover.value.Charged
+	}
 	return meter, true
 }
 

@@ -21,17 +21,22 @@ import (
 
 // newSunSpecFixture returns a site that reaches its battery over Modbus TCP, on virtual time.
 func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16) (*fixture, *sunspec.Inverter) {
-	f, address := newFixture(t, charge), loopbacktest.ReserveAddress(t)
+	f := newFixture(t, charge)
 	getNow := func() units.Instant { return f.now }
 	inverter, err := sunspec.NewInverter(f.battery, getNow, sunspec.ScaleFactors{Percent: percentFactor})
 	require.NoError(t, err)
-	stop, err := sunspec.StartServer(address, inverter)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, stop()) })
-	f.inverterAddress, f.records = address, nil
+	f.inverterAddress, f.records = serveInverter(t, inverter), nil
 	f.restartDriver(t)
 	f.advanceTime(3 * time.Second) // The driver tests the reversion timer.
 	return f, inverter
+}
+
+func serveInverter(t *testing.T, inverter modbus.RequestHandler) (address string) {
+	address = loopbacktest.ReserveAddress(t)
+	stop, err := sunspec.StartServer(address, inverter)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stop()) })
+	return address
 }
 
 // restartDriver restarts the site with a new driver.

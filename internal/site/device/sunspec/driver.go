@@ -27,7 +27,6 @@ type Driver struct {
 	cancel    context.CancelFunc
 	settings  siteconfig.SunSpec
 	now       func() units.Instant
-	openedAt  units.Instant
 	ratings   ratings
 	nameplate device.Nameplate
 	// isReplaced is true if the newest reconnection found another device.
@@ -45,6 +44,8 @@ type Driver struct {
 	reversionAt units.Instant
 	// conflictStart and conflictEnd bound the newest wire.FaultConflict.
 	conflictStart, conflictEnd units.Instant
+	// candidateSince is the time from which another controller can have seen this one's writes.
+	candidateSince units.Instant
 	// secondaryUntil is the time from which the driver reports the energy registers again.
 	secondaryUntil units.Instant
 	// sampledSecondaryUntil is secondaryUntil at sampledAt, the time of the newest sample.
@@ -67,7 +68,7 @@ type Driver struct {
 // Open connects to an inverter and reads its nameplate. now is the clock of device.Command.IssuedAt.
 func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Logger) (*Driver, error) {
 	settings = settings.WithDefaults()
-	d := &Driver{settings: settings, now: now, openedAt: now()}
+	d := &Driver{settings: settings, now: now, candidateSince: now()}
 	opened, err := openConnection(settings.GetEndpoint(), func(c *connection) (err error) {
 		d.blocks, d.ratings, err = c.readRatings()
 		return err

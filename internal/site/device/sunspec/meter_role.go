@@ -12,7 +12,7 @@ const (
 	// maxElectionDelay bounds the time for which a controller stays primary in a new conflict. That time is its
 	// uptime, so that the one that was there first keeps reporting.
 	maxElectionDelay = 10 * time.Second
-	// maxDetectionDelay is the uptime by which a new controller has found its conflict with another.
+	// maxDetectionDelay is the time from its first write by which a new controller has found its conflict with another.
 	maxDetectionDelay = 10 * time.Second
 	// handoverDuration covers the two readings after a takeover, whose energy counts for an island.
 	handoverDuration = 5 * time.Second
@@ -37,8 +37,11 @@ func (d *Driver) setMeterRole(sample *device.Sample) {
 		}
 		d.secondaryUntil = sample.MeasuredAt.Add(conflictDuration)
 	}
+	if sample.IsIslanded && d.controls == nil && d.sampledAt < d.candidateSince.Add(maxDetectionDelay) {
+		d.candidateSince = sample.MeasuredAt // A grid-forming inverter may refuse every write.
+	}
 	sample.IsMeterReportedElsewhere, d.sampledAt = d.isSecondary(), sample.MeasuredAt
-	detectedBy := d.openedAt.Add(maxDetectionDelay)
+	detectedBy := d.candidateSince.Add(maxDetectionDelay)
 	sample.IsElectionPending = sample.MeasuredAt < detectedBy || d.conflictStart != 0 && d.conflictStart < detectedBy &&
 		sample.MeasuredAt < d.conflictStart.Add(maxElectionDelay+maxIdleTimeout)
 }
@@ -79,7 +82,7 @@ func (d *Driver) updateMeterRole() {
 	actual := d.blocks[modelControls]
 	written, present := getReversionTimeout(d.controls), getReversionTimeout(actual)
 	setpoint, _ := actual.getValue(pointSetpoint)
-	electionAt := d.conflictStart.Add(min(d.conflictStart.Sub(d.openedAt), maxElectionDelay))
+	electionAt := d.conflictStart.Add(min(d.conflictStart.Sub(d.candidateSince), maxElectionDelay))
 	isElecting := electionAt <= d.now() && d.now() < d.conflictEnd
 	// A write of the other controller just before a takeover is seen only after it.
 	wasSecondary := d.secondaryUntil != 0 && d.now() < d.secondaryUntil.Add(idleTimeout)
