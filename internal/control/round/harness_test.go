@@ -111,8 +111,12 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	}
 	status.Statement = newLeaseStatement(status)
 	if power := f.sites[index].localPower; power != 0 {
-		status.Power, status.Available, status.Statement = power, lease.PowerRange{}, wire.Statement{}
-		status.Flags, status.Faults = wire.FlagDeviceFault, wire.FaultStopped
+		status.Power, status.Available, status.Statement = power, lease.PowerRange{
+			Min: power,
+			Max: power,
+		}, wire.Statement{}
+		status.Statement.Power.Initial = power
+		status.Flags, status.Faults = wire.FlagDeviceFault, wire.FaultStopped|wire.FaultLocalControl
 	}
 	record := contact.StatusRecord{
 		Site: index, Status: *status, Node: 1,
