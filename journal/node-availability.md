@@ -36,7 +36,8 @@ goroutines, so heartbeats were late by more than the election timeout.
 Every read now takes a slot of its operation, and of its token within that. A list of expensive operations would miss the
 next one, and one pool for all would let reads that wait for the telemetry log block the fleet's status. The slot ends
 before the body is sent. With it the term stayed, and the slowest of 45 orders took 0.40 s, including the start of the
-command. Floods of all operations at once from several tokens were not measured.
+command. With twelve kinds of read from four tokens on 384 connections, the term stayed too, and the slowest of 21 orders
+took 1.0 s on a busy machine.
 
 A site list also allocated its whole page before it waited. The leader's peak is now 86 MB in place of over 1.2 GB.
 
