@@ -94,6 +94,8 @@ type SettingsUpdate struct {
 
 	CallDurationMS     *int64 `json:"call_duration_ms,omitempty" minimum:"10000" maximum:"604800000"`
 	StandbyCallInSplit *bool  `json:"standby_call_in_split,omitempty"`
+
+	ExpectedCommitment *WattHours `json:"expected_commitment_wh,omitempty" minimum:"0" doc:"The change is a conflict unless the commitment has this value."`
 }
 
 // ContingencyStatus compares the reserve beyond the commitment with what the setting requires (E6).

@@ -54,6 +54,16 @@ type Schedule struct {
 
 	Displacements []Displacement `json:"displacements,omitempty" doc:"The first 100, past and future."`
 	Displaced     WattHours      `json:"displaced_wh,omitempty" doc:"Sold energy that orders and calls displace."`
+
+	Withdrawn *WithdrawnSale `json:"withdrawn,omitempty" doc:"What had been sold for the time after the withdrawal."`
+}
+
+// WithdrawnSale sums the intervals that a withdrawal removed.
+type WithdrawnSale struct {
+	Start     time.Time `json:"start"`
+	End       time.Time `json:"end"`
+	Discharge WattHours `json:"discharge_wh"`
+	Charge    WattHours `json:"charge_wh"`
 }
 
 // Displacement is a time in which an order or a standby call keeps a schedule from being delivered.

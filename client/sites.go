@@ -145,6 +145,8 @@ type ClientReserve struct {
 	SiteID       string     `json:"site_id" maxLength:"64"`
 	Reserve      WattHours  `json:"client_reserve_wh" minimum:"0"`
 	MakerMinimum *WattHours `json:"maker_minimum_wh,omitempty" minimum:"0" doc:"Unchanged if absent."`
+
+	ExpectedReserve *WattHours `json:"expected_reserve_wh,omitempty" minimum:"0" doc:"The whole change is a conflict unless regular_reserve_wh has this value."`
 }
 
 // ClientReservesRequest is the body of Client.SetClientReserves.

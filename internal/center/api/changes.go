@@ -116,6 +116,9 @@ func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Ch
 	markAudited(ctx)
 	warnings := describeInterruption(result.Interruption)
 	if result.Refusal == nil {
+		if result.Operation == fleet.OperationSetReserves || result.Operation == fleet.OperationStartRaise {
+			s.backend.ReadApplied(func(view *round.View) { warnings = listReserveWarnings(view, result) })
+		}
 		warnings = append(warnings, s.listSaleWarnings(ctx, &change, result)...)
 	}
 	return convertResult(result, round.ProgressSaved, warnings)
@@ -206,6 +209,7 @@ func (s *Server) setClientReserves(
 ) (client.Change, error) {
 	updates := presenter.ConvertAll(input.Body.Reserves, func(reserve client.ClientReserve) fleet.ReserveUpdate {
 		update := fleet.ReserveUpdate{Site: reserve.SiteID, ClientReserve: &fleet.Amount{Energy: reserve.Reserve}}
+		update.ExpectedReserve = reserve.ExpectedReserve
 		if reserve.MakerMinimum != nil {
 			update.MakerMinimum = &fleet.Amount{Energy: *reserve.MakerMinimum}
 		}
@@ -216,13 +220,13 @@ func (s *Server) setClientReserves(
 
 func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.SettingsUpdate]) (client.Change, error) {
 	body := input.Body
-	if body == (client.SettingsUpdate{}) {
+	if body == (client.SettingsUpdate{ExpectedCommitment: body.ExpectedCommitment}) {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the body names no setting")
 	}
 	update := &fleet.SettingsUpdate{
 		Commitment: body.Commitment, ChurnMarginPercent: body.ChurnMarginPercent,
 		SplitFleetPercent: body.SplitFleetPercent, SplitRegionPercent: body.SplitRegionPercent,
-		AllowsCallInSplit: body.StandbyCallInSplit,
+		AllowsCallInSplit: body.StandbyCallInSplit, ExpectedCommitment: body.ExpectedCommitment,
 	}
 	if body.CallDurationMS != nil {
 		update.CallDuration = new(time.Duration(*body.CallDurationMS) * time.Millisecond)

@@ -25,6 +25,8 @@ type plausibilityCheck func(*round.View) (warnings []string, _ error)
 // selectPlausibilityCheck returns nil for a kind of change that has no check.
 func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	switch {
+	case change.HasExpectedValue():
+		return bindCheck(checkExpectedValueSupport, change)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.EditSite != nil:
@@ -47,6 +49,17 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 func checkDuringUpgrade(view *round.View, change *fleet.Change) ([]string, error) {
 	if refusal := view.State.CheckDuringUpgrade(change, fleet.UnixMilli(view.Time.UnixMilli())); refusal != nil {
 		return nil, newFinalRefusal(client.Code(refusal.Code), "%s", refusal.Reason)
+	}
+	return nil, nil
+}
+
+func checkExpectedValueSupport(view *round.View, change *fleet.Change) ([]string, error) {
+	if !view.State.ChecksExpectedValues() {
+		return nil, newFinalRefusal(
+			client.CodeConflict,
+			"a change with an expected value is refused until every voter "+
+				"is upgraded; omit that value, as the command line does",
+		)
 	}
 	return nil, nil
 }

@@ -168,12 +168,14 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 		Actor: schedule.Actor, Version: client.Version(schedule.Version),
 	}
 	converted.PricePerMWh = presenter.ConvertTradePrice(schedule.Price)
-	if len(schedule.Intervals) > 0 {
-		converted.Start, converted.End = schedule.Intervals[0].Start.Time(), schedule.GetEnd().Time()
+	if owed := fleet.SummarizeIntervals(schedule.Intervals); owed.End != 0 {
+		converted.Start, converted.End = owed.Start.Time(), owed.End.Time()
+		converted.Discharge, converted.Charge = owed.Discharge, owed.Charge
 	}
-	for _, interval := range schedule.Intervals {
-		converted.Discharge += max(interval.GetEnergy(), 0)
-		converted.Charge += max(-interval.GetEnergy(), 0)
+	if sold := schedule.Withdrawn; sold.End != 0 {
+		converted.Withdrawn = &client.WithdrawnSale{
+			Start: sold.Start.Time(), End: sold.End.Time(), Discharge: sold.Discharge, Charge: sold.Charge,
+		}
 	}
 	for index, displacement := range view.State.ListDisplacements(&schedule) {
 		converted.Displaced += displacement.Energy

@@ -122,9 +122,12 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		ActiveBase:     row.ActiveBase,
 		GrantedShare:   row.Granted,
 		ConfirmedShare: row.Confirmed,
-		Floor:          view.State.GetFloors(index).Total(),
-		Setpoint:       view.GetSetpoint(index),
-		Conditions:     presenter.ListSiteConditions(view, index, client.ConditionAny),
-		Reading:        presenter.ConvertLiveReading(view, index),
+		Floor: min(
+			view.State.GetFloors(index).Total(),
+			view.GetCapacity(index),
+		), // A share may have yet to move.
+		Setpoint:   view.GetSetpoint(index),
+		Conditions: presenter.ListSiteConditions(view, index, client.ConditionAny),
+		Reading:    presenter.ConvertLiveReading(view, index),
 	}
 }

@@ -159,6 +159,7 @@ interface Schedule {
   version: Change["version"]; start?: string; end?: string; discharge_wh: number; charge_wh: number;
   risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[];
   displaced_wh?: number; displacements?: { kind: string; id: number }[];
+  withdrawn?: { start: string; end: string; discharge_wh: number; charge_wh: number };
 }
 
 interface Signal {

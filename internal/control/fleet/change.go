@@ -87,6 +87,8 @@ type ReserveUpdate struct {
 	Site          string
 	ClientReserve *Amount `json:",omitempty"`
 	MakerMinimum  *Amount `json:",omitempty"`
+	// ExpectedReserve is the regular client reserve that the sender saw. It needs State.ChecksExpectedValues.
+	ExpectedReserve *units.WattHours `json:",omitempty"`
 }
 
 // SettingsUpdate changes fleet settings. A nil field keeps its value.
@@ -99,6 +101,8 @@ type SettingsUpdate struct {
 	SplitRegionPercent *float64            `json:",omitempty"`
 	CallDuration       *time.Duration      `json:",omitempty"`
 	AllowsCallInSplit  *bool               `json:",omitempty"`
+	// ExpectedCommitment is the commitment that the sender saw. It needs State.ChecksExpectedValues.
+	ExpectedCommitment *units.WattHours `json:",omitempty"`
 }
 
 // RebalanceStart sets the allocation weights of the named sites, if any, and starts a rebalance.

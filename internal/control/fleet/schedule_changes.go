@@ -174,6 +174,9 @@ func (t *transaction) withdrawSchedule(change *Change, result *Result) *Refusal 
 		return refusal
 	}
 	schedule.IsWithdrawn, result.Schedule = true, schedule.ID
+	if start := max(t.command.Time, schedule.DeliveredUntil); t.KeepsWithdrawnSales() {
+		schedule.Withdrawn = SummarizeIntervals(clipIntervals(schedule.Intervals, start, math.MaxInt64))
+	}
 	t.replaceRemainder(schedule, nil, change.Actor)
 	return nil
 }

@@ -46,9 +46,30 @@ type Schedule struct {
 	Version     lease.Version
 	SavedAt     UnixMilli
 	IsWithdrawn bool
+	// Withdrawn sums what the withdrawal removed. It is zero without State.KeepsWithdrawnSales.
+	Withdrawn ScheduleSummary
 	// DeliveredUntil is the calendar time that the schedule had reached before an accepted step back, or 0 (R6).
 	DeliveredUntil UnixMilli
 }
+
+// ScheduleSummary is the time span and the energy of some intervals. Charge is not negative.
+type ScheduleSummary struct {
+	Start, End        UnixMilli
+	Discharge, Charge units.WattHours
+}
+
+// SummarizeIntervals returns the zero value for no intervals.
+func SummarizeIntervals(intervals []ScheduleInterval) (summary ScheduleSummary) {
+	for _, interval := range intervals {
+		summary.Start, summary.End = intervals[0].Start, interval.End
+		summary.Discharge += max(interval.GetEnergy(), 0)
+		summary.Charge += max(-interval.GetEnergy(), 0)
+	}
+	return summary
+}
+
+// KeepsWithdrawnSales reports whether a withdrawal saves what it removes.
+func (s *State) KeepsWithdrawnSales() bool { return s.hasVersion6() }
 
 // GetEnd returns the end of the last interval, or 0 for a schedule that was withdrawn before its start.
 func (s *Schedule) GetEnd() UnixMilli {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -28,6 +30,10 @@ const (
 	saleEnergyDivisor = 200
 	// riskHoldTime is the time after its shortfall for which a sale stays at risk, so that the alarms see it.
 	riskHoldTime = 2 * time.Second
+	// A shortfall that is forecast during a cut, and over distantRiskTime ahead, is a risk only once it has lasted for
+	// cutRiskDelay. Sites lose contact all the time, and most return within their leases.
+	distantRiskTime = time.Hour
+	cutRiskDelay    = 2 * lease.Duration
 )
 
 // riskState holds the two sources of the risks of schedules: the reservation's forecast, and the power that the sites
@@ -40,6 +46,8 @@ type riskState struct {
 	sampledAt, changedAt fleet.UnixMilli
 	// shortSales holds the open schedules that have been short.
 	shortSales map[fleet.ScheduleID]*shortSale
+	// dueTimes holds the time from which each forecast risk is saved.
+	dueTimes map[fleet.ScheduleID]units.Instant
 }
 
 // shortSale is what the reported power has lacked of one schedule.
@@ -61,7 +69,7 @@ func (l *leader) planRisks(view *View) *fleet.Command {
 		return command
 	}
 	state.isOutdated = false
-	risks := slices.Clone(l.sales.reservation.Risks)
+	risks := l.listDueRisks(view)
 	for _, short := range state.shortSales {
 		if short.atRiskUntil != 0 {
 			risks = append(risks, short.ScheduleRisk)
@@ -73,6 +81,33 @@ func (l *leader) planRisks(view *View) *fleet.Command {
 		command.SetsRisks, command.Risks = true, risks
 	}
 	return command
+}
+
+// listDueRisks returns the reservation's risks, without the distant ones that a brief cut explains.
+func (l *leader) listDueRisks(view *View) (risks []fleet.ScheduleRisk) {
+	state, previous := &l.sales.risks, l.sales.risks.dueTimes
+	state.dueTimes = map[fleet.ScheduleID]units.Instant{}
+	for _, risk := range l.sales.reservation.Risks {
+		dueAt, isKnown := previous[risk.Schedule]
+		if !isKnown && l.State.Schedules.FindRisk(risk.Schedule) == nil && l.hasSilentLease() {
+			dueAt = view.Now.Add(cutRiskDelay)
+		}
+		state.dueTimes[risk.Schedule] = dueAt
+		if view.Now >= dueAt || risk.At.Time().Sub(view.Time) <= distantRiskTime {
+			risks = append(risks, risk)
+		}
+	}
+	return risks
+}
+
+// hasSilentLease reports whether a site that holds a lease is unresponsive.
+func (l *leader) hasSilentLease() bool {
+	for site := range units.SiteIndex(len(l.State.Sites)) {
+		if l.State.Ledger.Rows[site].State == escrow.Leased && !l.dispatch.isResponsive(site) {
+			return true
+		}
+	}
+	return false
 }
 
 func isSameRisk(saved, found fleet.ScheduleRisk) bool {

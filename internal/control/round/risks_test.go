@@ -39,6 +39,24 @@ func TestSaleIsAtRiskOnceBriefShortfallsAddUp(t *testing.T) {
 	}
 }
 
+func TestBriefCutPutsOnlyANearSaleAtRisk(t *testing.T) {
+	for delay, isNear := range map[time.Duration]bool{10 * time.Minute: true, 20 * time.Hour: false} {
+		f := newTestFleet(t)
+		f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(delay), time.Minute, 35*testRatedPower), "")
+		f.advanceTime(5 * time.Second)
+		hasRisk := false
+		f.beforeCommit = func(command *fleet.Command) { hasRisk = hasRisk || len(command.Risks) > 0 }
+		f.setCut(testRegionSize, true)
+		f.advanceTime(15 * time.Second)
+		f.setCut(testRegionSize, false)
+		f.advanceTime(cutRiskDelay)
+		require.Equal(t, isNear, hasRisk, "risk of a sale in %v", delay)
+		f.setCut(testRegionSize, true)
+		f.advanceTime(cutRiskDelay + 20*time.Second)
+		require.Len(t, f.State.Schedules.Risks, 1, "risk of a sale in %v after a long cut", delay)
+	}
+}
+
 // deliverPercent makes every site report a part of its setpoint for the given time.
 func (f *testFleet) deliverPercent(percent units.Watts, duration time.Duration) {
 	for range duration / testStep {

@@ -165,8 +165,8 @@ export function proposeChange({ title, method, path, body, numbering, details = 
       earlier = await sendRequest("GET", `/v1/changes/${request.key}`);
     } catch (error) {
       const { code, reason, final } = describeError(error);
-      // If the first attempt was saved, a repetition would return its result and leave the later request in effect.
-      if (hasLaterRequest && code !== "not_found" && !final) {
+      // If the first attempt was saved, a repetition would return its result even if that is no longer in effect.
+      if (code !== "not_found" && !final) {
         showState("unknown", `${code}: ${reason}. Nothing was sent, because the outcome of an equal change `
           + "could not be read. Make the change again.");
         return enableButtons("Close");

@@ -1,5 +1,6 @@
 // The form that places an order, and what its confirmation says.
 
+import { describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
 import { formatEnergy, formatPower, HOUR_MS } from "./format.js";
@@ -54,6 +55,31 @@ function listTimeWarnings(order, status) {
   ];
 }
 
+/** Names the sales that order displaces. @param {OrderRequest} order @param {FleetStatus} status */
+async function listDisplacementWarnings(order, status) {
+  const startMs = Date.parse(order.start ?? status.time);
+  const endMs = order.duration_ms ? startMs + order.duration_ms : Infinity;
+  /** @type {(span: {start?: string, end?: string}) => number} */
+  const getOverlapMs = ({ start = "", end = "" }) =>
+    Math.max(Math.min(Date.parse(end), endMs) - Math.max(Date.parse(start), startMs, Date.parse(status.time)), 0);
+  /** @param {Schedule} listed @returns {Promise<Child>} */
+  async function describeDisplacement({ id, reference }) {
+    /** @type {Schedule} */
+    const { intervals = [] } = await sendRequest("GET", `/v1/schedules/${id}`);
+    const energy = intervals.reduce((sum, interval) => sum + Math.abs(interval.power_w) * getOverlapMs(interval), 0);
+    return energy > 0 && `This displaces ${formatEnergy(energy / HOUR_MS)} of schedule #${id} (${reference}), `
+      + "which will not be delivered.";
+  }
+  try {
+    /** @type {{schedules: Schedule[]}} */
+    const { schedules } = await sendRequest("GET", "/v1/schedules");
+    return await Promise.all(schedules.filter((schedule) => (schedule.region ?? "") === order.region
+      && getOverlapMs(schedule) > 0).map(describeDisplacement));
+  } catch (error) {
+    return [`The schedules that this may displace could not be read: ${describeError(error).reason}.`];
+  }
+}
+
 /** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
 async function proposeOrder(fields, fleet) {
   const { direction, power_mw: power, region, minutes, start, price } = fields;
@@ -64,11 +90,12 @@ async function proposeOrder(fields, fleet) {
     region, price_per_mwh: price ? Number(price) : undefined,
     take_sold_energy: fields.take_sold_energy ? true : undefined,
   };
+  const displacements = await listDisplacementWarnings(body, fleet.value);
   sequence += 1;
   proposeChange({
     title: describeOrder({ ...body, requested_w: body.power_w }),
     method: "POST", path: "/v1/orders", body, numbering: { source, sequence },
-    warnings: [...listLimitWarnings(body, fleet.value), ...listTimeWarnings(body, fleet.value)],
+    warnings: [...listLimitWarnings(body, fleet.value), ...listTimeWarnings(body, fleet.value), ...displacements],
   });
 }
 

@@ -137,9 +137,11 @@ function proposeWithdrawal(schedule) {
 
 /** @param {Schedule} schedule @param {import("./readings.js").Source} source @returns {Child} */
 function createStateCell(schedule, source) {
-  const { state, risk, displaced_wh: displaced = 0, displacements = [] } = schedule;
+  const { state, risk, displaced_wh: displaced = 0, displacements = [], withdrawn } = schedule;
   const displacers = [...new Set(displacements.map(formatClaimName))].join(", ");
   return createHtml("div", {}, createBadge(isOpen(schedule) ? getCurrentState(state, source) : state),
+    withdrawn && createNote(`Had sold ${formatEnergy(withdrawn.discharge_wh)} of discharge and `
+      + `${formatEnergy(withdrawn.charge_wh)} of charge, ${formatDateTime(withdrawn.start)} to ${formatDateTime(withdrawn.end)}`),
     risk && createHtml("p", { class: "note critical" },
       `At risk: ${formatPower(risk.shortfall_w)} short from ${formatDateTime(risk.at)}`),
     displacers && createHtml("p", { class: "note warning" }, `${formatEnergy(displaced)} displaced by ${displacers}`));

@@ -18,6 +18,7 @@ async function proposeCommitment(text, fleet) {
   proposeChange({
     title: `Set the commitment to ${formatExactQuantity(commitment, "Wh")}`,
     method: "PATCH", path: "/v1/settings", body: { commitment_wh: commitment },
+    numbering: { expected_commitment_wh: settings.commitment_wh },
     ...describeReserveChange("commitment", settings.commitment_wh, commitment,
       commitment > capacity && `This exceeds the ${formatEnergy(capacity)} that the sites can hold.`),
   });

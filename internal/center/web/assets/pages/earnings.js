@@ -59,7 +59,7 @@ export function createEarningsPage({ signal, query }) {
     render() {
       const { value, error } = report;
       form.querySelector("input")?.setAttribute("value", getMonth());
-      updateChildren(content, createErrorBanner("the earnings", error ?? download.error),
+      updateChildren(content, createErrorBanner("the earnings", error ?? download.getError(report)),
         value && createTotals(value, report),
         createRowCard("Sites", createButton("Download CSV", saveCsv), report.selectRows(({ sites }) => sites ?? []), [
           ["Site", (site) => createSiteLink(site.site_id)],

@@ -64,7 +64,7 @@ export function createSettlementPage({ fleet, signal, query }) {
       closingForm.hidden = !isPermitted("close-month") || trade !== undefined || report.value?.closure !== undefined;
       const rows = report.selectRows((value) => value.rows.toReversed());
       if (details) details.element.hidden = rows === null;
-      updateChildren(tables, createErrorBanner("the settlement", report.error ?? download.error),
+      updateChildren(tables, createErrorBanner("the settlement", report.error ?? download.getError(report)),
         report.value && createTotals(report.value),
         createRowCard("Trades, newest first", createDownloadButton("trade"), rows, [
           ["Trade", createTradeLink],

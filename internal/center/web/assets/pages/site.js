@@ -93,7 +93,12 @@ async function proposeReserve(text, site) {
   proposeChange({
     title: `Set the client reserve of ${site.id} to ${formatExactQuantity(reserve, "Wh")}`,
     method: "POST", path: "/v1/client-reserves", body: { reserves: [{ site_id: site.id, client_reserve_wh: reserve }] },
-    ...describeReserveChange("client reserve", site.regular_reserve_wh, reserve, excess),
+    numbering: {
+      reserves: [{ site_id: site.id, client_reserve_wh: reserve, expected_reserve_wh: site.regular_reserve_wh }],
+    },
+    ...describeReserveChange("client reserve", site.regular_reserve_wh, reserve, excess,
+      reserve < site.client_reserve_wh && site.regular_reserve_wh < site.client_reserve_wh
+        && `It applies later: a temporary raise keeps ${formatEnergy(site.client_reserve_wh)} until it ends.`),
   });
 }
 

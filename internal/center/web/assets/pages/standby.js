@@ -1,8 +1,8 @@
 // The standby report of one UTC day.
 
-import { buildPath, describeError, requestRender, Resource } from "../api.js";
+import { buildPath, Resource } from "../api.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { downloadCsv } from "../download.js";
+import { Download } from "../download.js";
 import { formatDateTime, formatDuration, formatEnergy, formatTime } from "../format.js";
 import {
   createBadge, createCard, createErrorBanner, createForm, createGroup, createInput, createNote, createTable, readFields,
@@ -31,22 +31,17 @@ function buildDayPath(path, day) {
 /** @param {PageContext} context @returns {Page} */
 export function createStandbyPage({ fleet, signal }) {
   let day = fleet.value.time.slice(0, 10);
-  /** @type {ErrorBody | undefined} */
-  let downloadError;
+  let download = new Download();
   /** @type {Resource<{intervals: StandbyInterval[], note?: string}>} */
   const report = new Resource(() => buildDayPath("/v1/standby-report", day), { intervalMs: 5_000, signal });
-  const form = createForm("standby-form", async () => {
-    const requestedDay = day;
-    const path = buildDayPath("/v1/standby-report.csv", day);
-    const error = await downloadCsv(path, `standby-${day}.csv`).then(() => undefined, describeError);
-    if (day === requestedDay) downloadError = error;
-    requestRender();
-  }, createInput("Day (UTC)",
+  const form = createForm("standby-form", () => download.saveFile(
+    buildDayPath("/v1/standby-report.csv", day), `standby-${day}.csv`,
+  ), createInput("Day (UTC)",
     { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),
   createHtml("button", {}, "Download CSV"));
   form.oninput = () => {
     if (form.checkValidity()) day = readFields(form).day;
-    downloadError = undefined;
+    download = new Download();
     report.resetValue();
   };
   const table = createGroup("stack");
@@ -57,7 +52,7 @@ export function createStandbyPage({ fleet, signal }) {
       if (!form.checkValidity()) return updateChildren(table, createNote("Choose a day from the year 2000 on."));
       const { note = "" } = report.value ?? {};
       const intervals = note ? [] : report.selectRows((value) => listRows(value.intervals));
-      updateChildren(table, createErrorBanner("the report", report.error ?? downloadError),
+      updateChildren(table, createErrorBanner("the report", report.error ?? download.getError(report)),
         createCard("Newest first", createNote(EXPLANATION), createTable(intervals, note, [
           ["Interval", ({ start, end }) => `${formatDateTime(start)} to ${formatTime(end)}`],
           ["Status", (interval) => createBadge(interval.status)],
