@@ -27,12 +27,29 @@ type SettlementStatus string
 const (
 	// SettlementIncomplete means that readings are missing. It clears when they arrive.
 	SettlementIncomplete SettlementStatus = "incomplete"
-	// SettlementInProgress means that the row is complete so far, and that its time has not ended.
+	// SettlementInProgress means that no reading is missing so far, and that the row's time has not ended, or ended
+	// within about 20 s.
 	SettlementInProgress SettlementStatus = "in_progress"
-	// SettlementEstimated is final. A site took no readings at a start or an end, so some energy is interpolated.
+	// SettlementEstimated means that no reading is awaited, and that the readings leave a site's energy in doubt.
 	SettlementEstimated SettlementStatus = "estimated"
-	SettlementComplete  SettlementStatus = "complete"
+	// SettlementComplete means that the meters determine the energy within a narrow range. The row no longer changes.
+	SettlementComplete SettlementStatus = "complete"
 )
+
+// MeteredRange contains the true energy of a row. Both ends are nil if a part of the row has yet to be metered, or was
+// settled by a release without ranges.
+type MeteredRange struct {
+	MeteredLow  *WattHours `json:"metered_low_wh,omitempty" doc:"The least that the true energy can be. Absent if unknown."`
+	MeteredHigh *WattHours `json:"metered_high_wh,omitempty" doc:"The most that the true energy can be. Absent if unknown."`
+}
+
+// listCells returns both ends in kWh, or empty cells.
+func (r MeteredRange) listCells() []string {
+	if r.MeteredLow == nil || r.MeteredHigh == nil {
+		return []string{"", ""}
+	}
+	return []string{formatKWh(*r.MeteredLow), formatKWh(*r.MeteredHigh)}
+}
 
 // SettlementRow compares requested with metered energy. Energy is net, and positive for discharge.
 type SettlementRow struct {
@@ -53,7 +70,8 @@ type SettlementRow struct {
 	Status           SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`
 	MissingSiteCount int              `json:"missing_site_count" doc:"Most sites that lack readings in one interval."`
 
-	Uncertainty WattHours `json:"uncertainty_wh,omitempty" doc:"Bounds the error of the interpolated energy."`
+	Uncertainty WattHours `json:"uncertainty_wh,omitempty" doc:"Distance to the farther end of the range. 0 if complete."`
+	MeteredRange
 }
 
 // SiteSettlement is one site's part of a trade.
@@ -63,6 +81,7 @@ type SiteSettlement struct {
 	Battery WattHours        `json:"battery_wh" doc:"All that the battery metered while the trade applied."`
 	Metered WattHours        `json:"metered_wh" doc:"The part of battery_wh that belongs to this trade."`
 	Status  SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`
+	MeteredRange
 }
 
 // SettlementReport covers the trades of a period.
@@ -129,10 +148,11 @@ func (c *Client) ListClosedMonths(ctx context.Context) (ClosedMonthList, error) 
 
 // ListRows returns the CSV form of the report's sites if it has any, and else of its rows, with a header.
 func (r SettlementReport) ListRows() [][]string {
-	formatKWh := func(energy WattHours) string { return fmt.Sprintf("%.3f", energy.KWh()) }
 	formatAmount := units.FormatMoney
 	if len(r.Sites) > 0 {
-		rows := [][]string{{"site_id", "region", "battery_kwh", "metered_kwh", "status"}}
+		rows := [][]string{
+			{"site_id", "region", "battery_kwh", "metered_kwh", "status", "metered_low_kwh", "metered_high_kwh"},
+		}
 		for _, site := range r.Sites {
 			row := []string{
 				site.SiteID,
@@ -141,17 +161,17 @@ func (r SettlementReport) ListRows() [][]string {
 				formatKWh(site.Metered),
 				string(site.Status),
 			}
-			rows = append(rows, row)
+			rows = append(rows, append(row, site.listCells()...))
 		}
 		return rows
 	}
 	rows := [][]string{{
 		"trade", "reference", "region", "start", "end", "requested_kwh", "metered_kwh", "displaced_kwh",
 		"contract_amount", "imbalance_amount", "revenue", "lacks_price", "missing_site_count", "status",
-		"uncertainty_kwh",
+		"uncertainty_kwh", "metered_low_kwh", "metered_high_kwh",
 	}}
 	for _, row := range r.Rows {
-		rows = append(rows, []string{
+		rows = append(rows, append([]string{
 			row.Trade,
 			escapeFormula(row.Reference),
 			row.Region,
@@ -163,16 +183,16 @@ func (r SettlementReport) ListRows() [][]string {
 			formatAmount(row.ContractAmount),
 			formatAmount(row.ImbalanceAmount),
 			formatAmount(row.Revenue),
-			fmt.Sprint(
-				row.LacksPrice,
-			),
+			fmt.Sprint(row.LacksPrice),
 			fmt.Sprint(row.MissingSiteCount),
 			string(row.Status),
 			formatKWh(row.Uncertainty),
-		})
+		}, row.listCells()...))
 	}
 	return rows
 }
+
+func formatKWh(energy WattHours) string { return fmt.Sprintf("%.3f", energy.KWh()) }
 
 // escapeFormula puts an apostrophe before a user's text that a spreadsheet would evaluate.
 func escapeFormula(text string) string {

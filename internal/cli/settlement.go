@@ -55,6 +55,7 @@ func writeSettlement(output io.Writer, report client.SettlementReport) {
 		"END",
 		"REQUESTED",
 		"METERED",
+		"RANGE",
 		"DISPLACED",
 		"REVENUE",
 		"STATUS",
@@ -70,14 +71,32 @@ func writeSettlement(output io.Writer, report client.SettlementReport) {
 		if row.LacksPrice {
 			status += ", lacks a price"
 		}
-		table.addRow(row.Trade, cmp.Or(row.Reference, "-"), cmp.Or(row.Region, "(fleet)"), row.Start, row.End,
-			row.Requested, row.Metered, row.Displaced, formatAmount(row.Revenue), status)
+		table.addRow(
+			row.Trade,
+			cmp.Or(row.Reference, "-"),
+			cmp.Or(row.Region, "(fleet)"),
+			row.Start,
+			row.End,
+			row.Requested,
+			row.Metered,
+			formatMeteredRange(row.MeteredRange),
+			row.Displaced,
+			formatAmount(row.Revenue),
+			status,
+		)
 	}
 	_ = table.Flush()
 	if len(report.Sites) > 0 {
 		fmt.Fprintln(output)
 		writeRows(output, report.ListRows())
 	}
+}
+
+func formatMeteredRange(bounds client.MeteredRange) string {
+	if bounds.MeteredLow == nil || bounds.MeteredHigh == nil {
+		return "-"
+	}
+	return formatValue(*bounds.MeteredLow) + " to " + formatValue(*bounds.MeteredHigh)
 }
 
 // addClosure adds nothing for an open month.

@@ -87,7 +87,7 @@ func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthR
 	if err != nil {
 		return closure, convertSettlementError(err)
 	}
-	monthRecord.Lines, monthRecord.Pages = trades.Lines, trades.Pages
+	monthRecord.Lines, monthRecord.Pages, monthRecord.Sites = trades.Lines, trades.Pages, trades.Sites
 	if gap := cmp.Or(trades.Gap, source.DescribeGap()); gap != "" && !request.AllowsIncomplete {
 		return closure, newRefusal(client.CodeConflict, // Another attempt may find the missing data.
 			"month %s is incomplete: %s; wait for the data, or allow an incomplete month record", request.Month, gap)

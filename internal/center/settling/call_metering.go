@@ -8,9 +8,11 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 const (
@@ -25,7 +27,12 @@ const (
 func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
 	hasRun := !call.IsOpen() && call.Start < call.End
 	end := call.GetExtent().End
-	return hasRun && !call.IsMetered() && end <= horizon && horizon < end.Add(maxMeteringAge) &&
+	if call.IsMetered() { // A metering within the lookahead is provisional, and is repeated once.
+		finalAt := end.Add(telemetry.MeterLookahead + lease.ReportInterval)
+		return settlement.GetHorizon(call.Metering.At) < finalAt &&
+			finalAt <= horizon && horizon < finalAt.Add(telemetry.TotalInterval)
+	}
+	return hasRun && end <= horizon && horizon < end.Add(maxMeteringAge) &&
 		call.Metering.At.Add(JobInterval<<call.Metering.Count/4) <= horizon
 }
 
@@ -74,7 +81,7 @@ func (r *Recorder) MeterCalls(ctx context.Context) error {
 		}
 		row := report.Rows[0]
 		isUnmetered := row.Status == client.SettlementIncomplete && row.MissingSiteCount == 0
-		if isUnmetered || row.Status == client.SettlementInProgress {
+		if isUnmetered || inputs.Horizon < call.GetExtent().End {
 			continue // The leader has yet to record some of its intervals.
 		}
 		update := &fleet.CallMeteringUpdate{ID: call.ID, CallMetering: convertRow(&call, &row)}

@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -22,6 +21,15 @@ func TestReportedPowerDoesNotOutrankTheMeters(t *testing.T) {
 	call.Metering.Count = 1
 	require.Equal(t, []units.WattHours{3_200, 800, 900},
 		[]units.WattHours{call.GetDeliveredEnergy(), call.GetFinalShortfall(), call.Metering.Uncertainty})
+}
+
+func TestProvisionalMeteringOfACallIsRepeatedOnce(t *testing.T) {
+	call := fleet.Call{State: fleet.CallCompleted, End: 20_000, Metering: fleet.CallMetering{At: 26_000, Count: 1}}
+	call.Duration = 20 * time.Second
+	require.False(t, isMeteringDue(&call, 30_000))
+	require.True(t, isMeteringDue(&call, 37_000))
+	call.Metering.At = 42_000
+	require.False(t, isMeteringDue(&call, 39_000))
 }
 
 func TestRetentionHoldFollowsSettlement(t *testing.T) {
@@ -60,13 +68,13 @@ func TestEnergyAroundAClockStepIsUncertainAndNoShortfall(t *testing.T) {
 }
 
 // A site charges above 110% of its rating under local control, so its readings are invalid and Metered omits it.
-func TestKnownIssueMissingSiteThatChargesHidesTheShortfallOfACall(t *testing.T) {
+// The row's uncertainty has the site's 100 kW in both directions.
+func TestMissingSiteThatChargesMakesACallUncertain(t *testing.T) {
 	call := fleet.Call{State: fleet.CallCompleted, End: 20_000}
 	call.Power, call.Duration = 100_000, 20*time.Second
 	call.Run = fleet.OrderRun{WattSeconds: 64 * 3_600, Observed: call.Duration}
-	call.Metering = convertRow(&call, &client.SettlementRow{Metered: 699, MissingSiteCount: 1})
+	call.Metering = convertRow(&call, &client.SettlementRow{Metered: 699, MissingSiteCount: 1, Uncertainty: 612})
 	call.Metering.Count = 1
-	expectedfailure.Run(t, "shortfall or uncertainty", func(t require.TestingT) {
-		require.Positive(t, call.GetFinalShortfall()+call.GetUncertainty(), "shortfall or uncertainty")
-	})
+	require.EqualValues(t, 612, call.GetUncertainty())
+	require.False(t, call.IsMetered())
 }

@@ -56,6 +56,7 @@ func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	horizon = horizon.Add(-telemetry.MeterLookahead) // The metering of a later time is provisional.
 	progress, err := r.settlement.RecordIntervals(recordingContext, horizon, r.readInputs)
 	update.StoredUntil, update.Awaited = progress.StoredUntil, fleet.RunPeriod(progress.Awaited)
 	return errors.Join(err, r.saveProgress(ctx, &update))

@@ -200,7 +200,10 @@ func BenchmarkMeterInterval(b *testing.B) {
 	load.applyReports(70 * time.Minute)
 	start := startUnixMilli + time.Hour.Milliseconds()
 	for site := units.SiteIndex(0); b.Loop(); site++ {
-		values, err := load.readMeter(site%siteCount, []int64{start, start + TotalInterval.Milliseconds()})
-		requireEqual(b, "completeness", true, err == nil && values[1].IsCompleteSince(values[0]))
+		end := start + TotalInterval.Milliseconds()
+		values, err := load.readMeter(site%siteCount, []int64{start, end})
+		requireEqual(b, "finality", true, err == nil && values[1].IsFinal)
+		ranges, err := load.readRanges(RangeQuery{Site: site % siteCount, Periods: []TimeRange{{start, end}}})
+		requireEqual(b, "completeness", true, err == nil && !ranges[0].LacksReadings)
 	}
 }

@@ -20,58 +20,23 @@ const (
 	maxNeighborDayCount = 93
 )
 
-// MeterValue is a site's net register, discharge less charge, at one time.
+// MeterValue estimates a site's net register, discharge less charge, at one time. An EnergyRange bounds its error.
 // Only the differences between the values of one call of a MeterReader have a meaning. They leave out what the battery
 // gave its building in an island, within each TotalInterval that holds one of the times.
 type MeterValue struct {
 	Net units.WattHours
-	// IsKnown is false if readings around the time are missing or have expired, so that Net is an estimate.
+	// IsKnown is false if readings around the time are missing or have expired.
 	IsKnown bool
-	// IsFinal is set if no reading that has yet to arrive can change Net.
+	// IsFinal is set if no reading around the time has yet to arrive.
 	IsFinal bool
 	// IsExpired is set if Net is an estimate because retention has deleted readings.
 	IsExpired bool
 	// IsBeforeReadings is set if the site has no valid reading before the time.
 	IsBeforeReadings bool
-	// IsAfterReadings is set if the site has no valid reading at or after the time, in its newest pass.
-	IsAfterReadings bool
 	// HasIsland is set if energy is left out within the TotalInterval of this time.
 	HasIsland bool
-	// HasGap is set if a MeterGap overlaps the TotalInterval of this time.
-	HasGap bool
-	// Gap is zero unless the time lies in one, or slow registers lag at that time.
-	Gap MeterGap
-	// Unsampled is zero unless such an update follows the time within meterSearchMargin.
-	Unsampled UnsampledUpdate
-	// epoch is nil outside the site's readings. isAtReset is set between the last reading of an epoch and the next.
-	epoch     *uint64
-	isAtReset bool
-}
-
-// MeterGap is a period of more than MaxMeterGap between two readings with different registers.
-type MeterGap struct {
-	StartUnixMilli int64
-	// Energy bounds the error of an estimate. In a gap it is the sum of the charge and the discharge.
-	Energy units.WattHours
-}
-
-// UnsampledUpdate is a change of the registers after a reading of an idle battery, which the power of the next reading
-// does not explain. Either the battery ran briefly between them, or earlier, while the device refreshed neither its
-// power nor its registers.
-type UnsampledUpdate struct {
-	MeterGap
-	// MinPower is a lower bound on the power of a run between the two readings.
-	MinPower units.Watts
-}
-
-// IsCompleteSince reports whether the difference of the two values is all that the meter counted between them.
-func (v MeterValue) IsCompleteSince(earlier MeterValue) bool {
-	return v.IsKnown && earlier.IsKnown && !v.HasResetSince(earlier)
-}
-
-// HasResetSince reports whether the meter started a new epoch between the two values, which loses some energy.
-func (v MeterValue) HasResetSince(earlier MeterValue) bool {
-	return v.isAtReset || earlier.isAtReset || v.epoch != nil && earlier.epoch != nil && *v.epoch != *earlier.epoch
+	// isBetweenReadings is set if the site has readings on both sides of the time.
+	isBetweenReadings bool
 }
 
 // MeterReader returns a site's register at each of the ascending times, in Unix milliseconds. It interpolates
@@ -111,9 +76,8 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 	if len(times) == 0 {
 		return nil, nil
 	}
-	query := meterQuery{store: s, site: site, curve: meterCurvePool.Get().(*meterCurve)}
+	query := s.newMeterQuery(site)
 	defer meterCurvePool.Put(query.curve)
-	query.runs, query.extent = s.copyRuns(site)
 	values, period := make([]MeterValue, 0, len(times)), TimeRange{times[0], times[len(times)-1]}
 	err := s.readSite(site, period, func(buffered []siteChanges) error {
 		query.buffered = buffered
@@ -157,7 +121,7 @@ func (q *meterQuery) readValues(values []MeterValue, times []int64) ([]MeterValu
 	return values, nil
 }
 
-// meterQuery is one call of readMeter.
+// meterQuery is one call of readMeter or readRanges.
 type meterQuery struct {
 	store    *store
 	site     units.SiteIndex
@@ -170,6 +134,13 @@ type meterQuery struct {
 	firstInterval TimeRange
 	// hasLag is set once an interval may have a slow register. searchesLags then loads lagSearchMargin around each.
 	hasLag, searchesLags bool
+}
+
+// newMeterQuery takes the query's curve from meterCurvePool.
+func (s *store) newMeterQuery(site units.SiteIndex) meterQuery {
+	query := meterQuery{store: s, site: site, curve: meterCurvePool.Get().(*meterCurve)}
+	query.runs, query.extent = s.copyRuns(site)
+	return query
 }
 
 func getIntervalRange(interval int64) TimeRange {
@@ -185,7 +156,7 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 	}
 	isExpired = isExpired || total != nil && curve.countPoints(interval) < max(total.load.Count, 1) ||
 		total == nil && interval.FromUnixMilli == q.extent.FromUnixMilli
-	islandEnergy, hasGap := curve.inspectInterval(interval)
+	islandEnergy, _ := curve.inspectInterval(interval)
 	q.netAtEnd -= islandEnergy
 	hasEarlierPoint := curve.countPoints(TimeRange{math.MinInt64, interval.ToUnixMilli}) > 0
 	awaitedPasses := curve.listAwaitedPasses(interval, q.runs)
@@ -196,19 +167,17 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 			value.Net -= total.GetNet() * units.WattHours(interval.ToUnixMilli-at) /
 				units.WattHours(TotalInterval.Milliseconds())
 		}
-		if value.epoch == nil && !isExpired {
+		if !value.isBetweenReadings && !isExpired {
 			value.IsBeforeReadings = interval.FromUnixMilli <= q.extent.FromUnixMilli &&
 				curve.countPoints(TimeRange{math.MinInt64, at}) == 0
 			value.IsKnown = q.extent.HasStart && value.IsBeforeReadings
-			value.IsAfterReadings = interval.ToUnixMilli >= q.extent.ToUnixMilli &&
-				curve.countPoints(TimeRange{at, math.MaxInt64}) == 0
 		}
 		if slices.ContainsFunc(awaitedPasses, func(awaited TimeRange) bool { return awaited.contains(at) }) {
-			value.IsKnown, value.IsFinal, value.IsAfterReadings = false, false, true
+			value.IsKnown, value.IsFinal = false, false
 		}
 		value.IsExpired = isExpired && !value.IsKnown
 		value.IsFinal = value.IsKnown || value.IsFinal && !isExpired
-		value.HasIsland, value.HasGap = islandEnergy != 0, hasGap
+		value.HasIsland = islandEnergy != 0
 		values = append(values, value)
 	}
 	return values, nil
@@ -234,10 +203,10 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 		lacksLater := curve.countPoints(TimeRange{times.ToUnixMilli, math.MaxInt64}) == 0
 		number := computePeriod(interval.FromUnixMilli, TotalInterval)
 		if err == nil && lacksEarlier {
-			isExpired, err = q.loadNeighbor(number, -1)
+			_, isExpired, err = q.loadNeighbor(number, -1)
 		}
 		if err == nil && lacksLater {
-			_, err = q.loadNeighbor(number, 1)
+			_, _, err = q.loadNeighbor(number, 1)
 		}
 	}
 	// A remainder that the first interval's window does not reveal would count as energy in a later interval.
@@ -248,15 +217,16 @@ func (q *meterQuery) loadCurve(interval, times TimeRange) (isExpired bool, _ err
 }
 
 // loadNeighbor loads the nearest interval with readings before (direction -1) or after (1) the given one. If they have
-// expired, the end of a run stands for an earlier one. It reports whether nothing does.
-func (q *meterQuery) loadNeighbor(interval, direction int64) (isExpired bool, _ error) {
+// expired, the end of a run stands for an earlier one. It returns that interval, or zero, and reports whether nothing
+// stands for it.
+func (q *meterQuery) loadNeighbor(interval, direction int64) (_ TimeRange, isExpired bool, _ error) {
 	neighbor, exists, err := q.findNeighbor(interval, direction)
 	if !exists { // The totals have expired too, unless the site's readings begin in this interval.
-		return direction < 0 && getIntervalRange(interval).FromUnixMilli > q.extent.FromUnixMilli, err
+		return TimeRange{}, direction < 0 && getIntervalRange(interval).FromUnixMilli > q.extent.FromUnixMilli, err
 	}
 	curve, window := q.curve, getIntervalRange(neighbor)
 	if err := q.store.loadPoints(curve, q.site, window, q.buffered); err != nil || curve.countPoints(window) > 0 {
-		return false, err
+		return window, false, err
 	}
 	for _, r := range q.runs {
 		if direction < 0 && r.tail.isValid && r.tail.interval == neighbor {
@@ -266,7 +236,7 @@ func (q *meterQuery) loadNeighbor(interval, direction int64) (isExpired bool, _ 
 			})
 		}
 	}
-	return curve.countPoints(window) == 0, nil
+	return window, curve.countPoints(window) == 0, nil
 }
 
 // findNeighbor searches the totals one day at a time, for at most maxNeighborDayCount days.

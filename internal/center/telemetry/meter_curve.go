@@ -24,17 +24,14 @@ type curvePoint struct {
 	power             units.Watts
 	net, islandEnergy units.WattHours
 	isIslanded        bool
+	isTimeEstimated   bool
 	// lag is the estimated energy that slow registers have yet to show. net includes it.
 	lag Energy
-	// maxRemainder is the energy that the registers with a lag can hold below their resolution.
-	maxRemainder units.WattHours
-	// lowCharging bounds the energy of a charging power below minLaggingPower that the register has yet to show.
-	lowCharging units.WattHours
 	// batteryPower is power, but includes what an island takes.
 	batteryPower units.Watts
 }
 
-// meterPass holds successive points whose times ascend. Only hasSlowRegister, estimateLags and boundLowCharging
+// meterPass holds successive points whose times ascend. Only hasSlowRegister, estimateLags and sumEnergies
 // accept steps back.
 type meterPass []curvePoint
 
@@ -59,6 +56,7 @@ func (s *store) loadPoints(curve *meterCurve, site units.SiteIndex, window TimeR
 				point.bootID, point.sequence = lease.BootID(r[columnBootID]), uint64(r[columnSequence])
 				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
 				point.batteryPower = point.power
+				point.isTimeEstimated = wire.Flags(r[columnFlags])&wire.FlagTimeEstimated != 0
 				if wire.Flags(r[columnFlags])&wire.FlagIslanded != 0 {
 					point.isIslanded, point.power = true, 0
 				}
@@ -108,7 +106,6 @@ func (c *meterCurve) buildPasses(lagSearchEnd int64) (mayHaveLag bool) {
 	if hasSlowRegister { // An update stays pending across a step back.
 		meterPass(c.points).estimateLags(lagSearchEnd)
 	}
-	hasLowCharging := meterPass(c.points).boundLowCharging()
 	c.passes = c.passes[:0]
 	for first, end := 0, 1; first < len(c.points); first, end = end, end+1 {
 		for end < len(c.points) && c.points[end].time >= c.points[end-1].time {
@@ -124,7 +121,7 @@ func (c *meterCurve) buildPasses(lagSearchEnd int64) (mayHaveLag bool) {
 		pass.sumEnergies()
 		c.passes = append(c.passes, pass)
 	}
-	return hasSlowRegister || hasLowCharging || slices.ContainsFunc(c.passes, meterPass.mayHaveLag)
+	return hasSlowRegister || slices.ContainsFunc(c.passes, meterPass.mayHaveLag)
 }
 
 func (p meterPass) sumEnergies() {
@@ -188,13 +185,12 @@ func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue
 			continue
 		}
 		before, after := &pass[index-1], &pass[index]
-		if value.epoch == nil {
-			value.IsKnown, value.IsFinal, value.epoch = true, true, new(before.epoch)
+		if !value.isBetweenReadings {
+			value.IsKnown, value.IsFinal, value.isBetweenReadings = true, true, true
 		}
 		energy := estimateEnergy(*before, *after, at)
 		if before.epoch != after.epoch {
-			value.IsKnown, value.isAtReset = false, true
-			value.IsFinal = value.IsFinal && runs.isFinalGap(before, after)
+			value.IsKnown, value.IsFinal = false, value.IsFinal && runs.isFinalGap(before, after)
 			energy = 0
 		} else if after.time-before.time > MaxMeterGap.Milliseconds() {
 			change := after.registers.subtract(before.registers)
@@ -202,14 +198,7 @@ func (c *meterCurve) computeValue(at, end int64, runs runList) (value MeterValue
 			energy = min(max(energy, -charged), discharged)
 			if isGap(before, after) {
 				value.IsKnown, value.IsFinal = false, value.IsFinal && runs.isFinalGap(before, after)
-				value.Gap = MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + charged + discharged}
 			}
-		}
-		if lagError := pass.boundLagError(index); lagError > 0 {
-			value.IsKnown, value.Gap = false, MeterGap{StartUnixMilli: before.time, Energy: value.Gap.Energy + lagError}
-		}
-		if update := pass.findUnsampledUpdate(index, at); update.MinPower > value.Unsampled.MinPower {
-			value.Unsampled = update
 		}
 		value.Net += before.net + energy
 	}

@@ -42,7 +42,7 @@ func (s *testStore) readValue(offset time.Duration) MeterValue {
 func TestIdleOutageOfDaysIsKnownOnceTheSiteReturns(t *testing.T) {
 	s, site := openTestStore(t, vfs.NewMem(), "store", shortRetention), newScriptedSite()
 	s.applyReadings(0, Live, site.takeReadings(10, 360_000)...)
-	require.Equal(t, MeterValue{Net: 1_800, IsAfterReadings: true}, s.readValue(time.Minute))
+	require.Equal(t, MeterValue{Net: 1_800}, s.readValue(time.Minute))
 	s.writeCheckpoint()
 	site.advanceTime(72 * time.Hour)
 	site.BootID, site.Sequence = 2, 0
@@ -67,7 +67,8 @@ func TestRegistersBoundAGapWithoutReadings(t *testing.T) {
 	require.False(t, s.readValue(10*time.Minute).IsFinal, "the spool may hold readings of the earlier boot")
 	s.applyReadings(0, Backlog, readings[0])
 	value := s.readValue(10 * time.Minute)
-	require.Equal(t, []any{false, true, units.WattHours(500)}, []any{value.IsKnown, value.IsFinal, value.Gap.Energy})
+	require.Equal(t, []bool{false, true}, []bool{value.IsKnown, value.IsFinal})
+	s.requireRange(60_000, 600_000, 500, 1_600, false) // The last command may have run for 8 s more.
 	energy, _ := s.readEnergy(startUnixMilli+20_000, startUnixMilli+600_000)
 	require.EqualValues(t, 500, energy)
 }
@@ -98,7 +99,9 @@ func TestRepeatedTimeKeepsTheEnergyOfItsFirstPass(t *testing.T) {
 	for period, expected := range map[[2]int64]units.WattHours{{60, 100}: 0, {100, 111}: 1_100, {90, 130}: 2_000} {
 		energy, isComplete := s.readEnergy(startUnixMilli+1000*period[0], startUnixMilli+1000*period[1])
 		require.Equal(t, expected, energy, "from %d s to %d s", period[0], period[1])
-		require.True(t, isComplete)
+		require.False(t, isComplete)
+		bounds := s.readRange(startUnixMilli+1000*period[0], startUnixMilli+1000*period[1])
+		require.True(t, bounds.Low <= expected && expected <= bounds.High, "%+v", bounds)
 	}
 }
 

@@ -14,10 +14,21 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
+const testRatedPower = 360 * units.Kilowatt
+
+func (s *testStore) readRange(from, to int64) EnergyRange {
+	ranges, err := s.readRanges(RangeQuery{RatedPower: testRatedPower, Periods: []TimeRange{{from, to}}})
+	require.NoError(s.t, err)
+	return ranges[0]
+}
+
+// readEnergy returns the difference of two MeterValues, and whether the period is exact and final.
 func (s *testStore) readEnergy(from, to int64) (energy units.WattHours, isComplete bool) {
 	values, err := s.readMeter(0, []int64{from, to})
 	require.NoError(s.t, err)
-	return values[1].Net - values[0].Net, values[1].IsCompleteSince(values[0])
+	bounds := s.readRange(from, to)
+	return values[1].Net - values[0].Net, bounds.IsExact && !bounds.LacksReadings && values[0].IsFinal &&
+		values[1].IsFinal
 }
 
 func getNetRegister(reading Reading) units.WattHours { return reading.Discharged - reading.Charged }
@@ -90,7 +101,7 @@ func TestMeterFlagsEachEstimate(t *testing.T) {
 	require.False(t, isComplete(10, 200), "a silent site")
 	s.applyReadings(0, Live, readings[300:]...)
 	require.False(t, isComplete(10, 200), "an end inside a gap")
-	require.True(t, isComplete(10, 350), "the registers cover a gap")
+	require.False(t, isComplete(10, 350), "the backlog of a gap may show an island")
 	s.applyReadings(0, Backlog, readings[100:300]...)
 	require.True(t, isComplete(10, 200), "after the backlog")
 	require.False(t, isComplete(350, 420), "a meter reset")

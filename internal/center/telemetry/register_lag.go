@@ -1,7 +1,6 @@
 package telemetry
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -33,7 +32,7 @@ func (d registerDirection) selectRegister(energy *Energy) *units.WattHours {
 	return &energy.Discharged
 }
 
-// getPower omits a charging power that may be idle consumption. boundLowCharging covers that.
+// getPower omits a charging power that may be idle consumption.
 func (d registerDirection) getPower(point *curvePoint) units.Watts {
 	if power := point.batteryPower * units.Watts(d); power >= minLaggingPower || d > 0 && power >= minMeasuredPower {
 		return power
@@ -88,45 +87,8 @@ func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	return energyWh > float64(registerResolution)
 }
 
-// hasSlowRegister reports whether a register kept its value while the battery ran. A discharge below minLaggingPower
-// that an exact register omits is the power sensor's offset, unless it is over twice the lowest idle power in p.
+// hasSlowRegister reports whether a register kept its value while the measured power was in its direction.
 func (p meterPass) hasSlowRegister() bool {
-	if !p.hasStalledRegister() {
-		return false
-	}
-	if !p.hasExactDischargeRegister() {
-		return true
-	}
-	offset := minLaggingPower
-	for index := range p {
-		if power := p[index].batteryPower; power > -minLaggingPower {
-			offset = min(offset, max(power, 0))
-		}
-	}
-	corrected := slices.Clone(p)
-	for index := range corrected {
-		if corrected[index].batteryPower.Abs() < min(2*offset+minMeasuredPower, minLaggingPower) {
-			corrected[index].batteryPower = 0
-		}
-	}
-	return corrected.hasStalledRegister()
-}
-
-// hasExactDischargeRegister reports whether that register counts single Wh, and rose at successive readings.
-func (p meterPass) hasExactDischargeRegister() bool {
-	const direction, minUpdateCount = registerDirection(1), 3
-	updateCount := 0
-	for index := 1; index < len(p) && updateCount < minUpdateCount; index++ {
-		updateCount++
-		if update, _ := p.getUpdate(direction, index); update <= 0 || p.getSampledDuration(index) == 0 {
-			updateCount = 0
-		}
-	}
-	return updateCount == minUpdateCount && p.inferResolution(direction) == 1
-}
-
-// hasStalledRegister reports whether a register kept its value while the measured power was in its direction.
-func (p meterPass) hasStalledRegister() bool {
 	for _, direction := range registerDirections {
 		var count int
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {
@@ -205,12 +167,10 @@ func (p meterPass) computeUnexplained(direction registerDirection, searchEnd int
 func (p meterPass) estimateLags(searchEnd int64) {
 	for _, direction := range registerDirections {
 		var count int
-		var maxRemainder, maxExcess units.WattHours
-		if p.countUnchanged(direction) < len(p) {
-			maxRemainder = p.inferResolution(direction) - 1
-		}
-		if maxRemainder == maxRegisterResolution-1 { // A few updates often suggest a finer resolution by chance.
-			maxExcess = maxRemainder
+		var maxExcess units.WattHours
+		// A few updates often suggest a finer resolution by chance.
+		if p.countUnchanged(direction) < len(p) && p.inferResolution(direction) == maxRegisterResolution {
+			maxExcess = maxRegisterResolution - 1
 		}
 		energyWh := p.estimateRemainder(direction, searchEnd)
 		for remaining := p; len(remaining) > 0; remaining = remaining[count:] {
@@ -224,9 +184,6 @@ func (p meterPass) estimateLags(searchEnd int64) {
 					energyWh = min(energyWh, float64(max(update, 0)+maxExcess))
 				}
 				*direction.selectRegister(&remaining[index].lag) = units.WattHours(energyWh)
-				if energyWh >= 1 {
-					remaining[index].maxRemainder += maxRemainder
-				}
 			}
 			if !hasUpdate || update < 0 {
 				energyWh = 0
@@ -237,69 +194,4 @@ func (p meterPass) estimateLags(searchEnd int64) {
 			energyWh = min(max(energyWh, 0), float64(maxExcess)+remaining.integrateLeastPower(direction, count))
 		}
 	}
-}
-
-// boundLowCharging sets each point's lowCharging, and reports whether one is positive. A charging power below
-// minLaggingPower may be a trade or idle consumption, so it is no lag. It counts here if it is over twice the lowest
-// consumption in p.
-func (p meterPass) boundLowCharging() (hasLowCharging bool) {
-	idlePower := minLaggingPower
-	for index := range p {
-		if power := p[index].batteryPower; power < minMeasuredPower {
-			idlePower = min(idlePower, max(-power, 0))
-		}
-	}
-	var energyWh float64
-	for index := 1; index < len(p); index++ {
-		if p[index].registers.Charged != p[index-1].registers.Charged {
-			energyWh = 0
-			continue
-		}
-		if power := -p[index].batteryPower; 2*idlePower+minMeasuredPower <= power && power < minLaggingPower {
-			energyWh += float64(power) * p.getSampledDuration(index).Hours()
-		}
-		if energyWh > float64(registerResolution) {
-			p[index].lowCharging, hasLowCharging = units.WattHours(energyWh)+registerResolution, true
-		}
-	}
-	return hasLowCharging
-}
-
-// boundLagError returns the uncertainty that lags give a time just before the point at index. Besides the error of the
-// power, a step may lie anywhere between two readings, and a register's remainder may have any value.
-func (p meterPass) boundLagError(index int) units.WattHours {
-	lag := p[index-1].lag.computeMax(p[index].lag)
-	lowCharging := max(p[index-1].lowCharging, p[index].lowCharging)
-	if lag == (Energy{}) {
-		return lowCharging
-	}
-	peakPower, maxRemainder := p[index].batteryPower.Abs(), max(p[index-1].maxRemainder, p[index].maxRemainder)
-	for index--; index >= 0 && p[index].lag != (Energy{}); index-- {
-		peakPower = max(peakPower, p[index].batteryPower.Abs())
-	}
-	return (lag.Charged+lag.Discharged)/lagErrorDivisor + peakPower.For(lease.ReportInterval) + maxRemainder +
-		lowCharging + 1
-}
-
-// findUnsampledUpdate takes a time just before the point at index. It returns the next change of the registers if that is
-// an UnsampledUpdate within meterSearchMargin, and otherwise zero. MinPower is negative for a change within rounding.
-func (p meterPass) findUnsampledUpdate(index int, at int64) UnsampledUpdate {
-	// samplingTolerance covers the age of a register's value at a reading.
-	const samplingTolerance = time.Second
-	for ; index < len(p) && p[index].time < at+meterSearchMargin.Milliseconds(); index++ {
-		before, after := &p[index-1], &p[index]
-		if before.batteryPower.Abs() >= minLaggingPower || before.epoch != after.epoch {
-			break
-		}
-		if before.registers != after.registers {
-			energy := max(after.net-before.net, before.net-after.net)
-			duration := max(p.getDuration(index), lease.ReportInterval) + samplingTolerance
-			minPower := units.Watts(float64(energy-registerResolution) / duration.Hours())
-			if power := after.batteryPower.Abs(); power >= minLaggingPower && power >= minPower {
-				break // A run that began between the two readings explains the update.
-			}
-			return UnsampledUpdate{MeterGap{before.time, energy}, minPower}
-		}
-	}
-	return UnsampledUpdate{}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -57,10 +56,12 @@ func TestSlowRegisterIsSettledAtTheTimeOfItsPower(t *testing.T) {
 					updateSeconds,
 				)
 				require.True(t, start.IsFinal && end.IsFinal)
-				require.Equal(t, start.Gap.Energy+end.Gap.Energy == 0, end.IsCompleteSince(start))
+				bounds := s.readRange(startUnixMilli+1000*period[0], startUnixMilli+1000*period[1])
+				require.True(t, int64(bounds.Low) <= sign*expected && sign*expected <= int64(bounds.High),
+					"%+v in %v s, updated every %d s", bounds, period, updateSeconds)
 			}
 			_, isComplete := s.readEnergy(startUnixMilli+221_000, startUnixMilli+251_000)
-			require.Equal(t, updateSeconds == 2, isComplete)
+			require.Equal(t, updateSeconds <= 10, isComplete, "updated every %d s", updateSeconds)
 		}
 	}
 }
@@ -137,10 +138,14 @@ func requireBoundedRun(t *testing.T, startSeconds, runSeconds, updateSeconds, re
 	start := startUnixMilli + 1000*startSeconds
 	values, err := s.readMeter(0, []int64{start, start + 1000*runSeconds})
 	require.NoError(t, err)
-	energyError := int64(values[1].Net - values[0].Net - power.For(time.Duration(runSeconds)*time.Second))
-	bound := max(values[0].Gap.Energy+values[1].Gap.Energy, power.For(lease.ReportInterval))
-	require.InDelta(t, 0, energyError, float64(bound), "%d s from %d s, updated every %d s, remainder of %d Wh",
-		runSeconds, startSeconds, updateSeconds, remainder)
+	expected, bounds := power.For(time.Duration(runSeconds)*time.Second), s.readRange(start, start+1000*runSeconds)
+	require.True(t, bounds.Low <= expected && expected <= bounds.High,
+		"%+v for %d s from %d s, updated every %d s, remainder of %d Wh",
+		bounds, runSeconds, startSeconds, updateSeconds, remainder)
+	energyError := int64(values[1].Net - values[0].Net - expected)
+	if bounds.IsExact {
+		energyError = int64(bounds.Estimate - expected)
+	}
 	return energyError
 }
 
@@ -167,10 +172,9 @@ func TestCoarseAndSlowRegisterIsSettledWithinItsUncertainty(t *testing.T) {
 	}
 }
 
-// readRunEnergy runs a battery at power from 221 s to endSeconds. It reports idlePower otherwise, which its registers
-// omit. They are updated once in each updateSeconds. It returns the settled energy of the run, and its uncertainty.
-func readRunEnergy(t *testing.T, power, idlePower units.Watts, endSeconds, updateSeconds int64,
-) (energy, uncertainty units.WattHours) {
+// readRun runs a battery at power from 221 s to endSeconds. It reports idlePower otherwise, which its registers
+// omit. They are updated once in each updateSeconds. It requires that the returned range contains the run's energy.
+func readRun(t *testing.T, power, idlePower units.Watts, endSeconds, updateSeconds int64) EnergyRange {
 	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
 		reading.Power = idlePower
 		if 221 < second && second < endSeconds {
@@ -179,115 +183,62 @@ func readRunEnergy(t *testing.T, power, idlePower units.Watts, endSeconds, updat
 		elapsed := time.Duration(units.LimitAmount(second-second%updateSeconds-221, endSeconds-221)) * time.Second
 		reading.Charged, reading.Discharged = max(-power, 0).For(elapsed), max(power, 0).For(elapsed)
 	})
-	values, err := s.readMeter(0, []int64{startUnixMilli + 221_000, startUnixMilli + 1000*endSeconds})
-	require.NoError(t, err)
-	uncertainty = values[0].Gap.Energy + values[1].Gap.Energy
-	require.Equal(t, uncertainty == 0, values[1].IsCompleteSince(values[0]))
-	return values[1].Net - values[0].Net, uncertainty
+	bounds := s.readRange(startUnixMilli+221_000, startUnixMilli+1000*endSeconds)
+	energy := power.For(time.Duration(endSeconds-221) * time.Second)
+	require.True(
+		t,
+		bounds.Low <= energy && energy <= bounds.High,
+		"%+v at %d W, idle at %d W",
+		bounds,
+		power,
+		idlePower,
+	)
+	return bounds
 }
 
-func TestLowPowerBetweenTwoUpdatesIsSettledWithinItsUncertainty(t *testing.T) {
+func TestLowPowerBetweenTwoUpdatesIsWithinItsRange(t *testing.T) {
 	for _, idlePower := range []units.Watts{0, -60} {
-		energy, _ := readRunEnergy(t, 900, idlePower, 281, 180)
-		require.InDelta(t, 15, int64(energy), 1)
-		energy, uncertainty := readRunEnergy(t, -900, idlePower, 281, 180)
-		require.InDelta(t, -15, int64(energy), float64(uncertainty))
-		require.Less(t, int64(uncertainty), int64(20))
-	}
-}
-
-func TestIdleConsumptionLeavesAFastRegisterComplete(t *testing.T) {
-	for _, power := range []units.Watts{-360_000, -900, 900, 360_000} {
-		energy, uncertainty := readRunEnergy(t, power, -300, 281, 2)
-		require.InDelta(t, int64(power/60), int64(energy), 1)
-		require.Zero(t, uncertainty, "%d W", power)
+		for _, power := range []units.Watts{-900, 900} {
+			bounds := readRun(t, power, idlePower, 281, 180)
+			require.Less(t, int64(bounds.High-bounds.Low), int64(20))
+		}
 	}
 }
 
 func TestRunWithOneReadingBetweenTwoUpdatesIsSettled(t *testing.T) {
 	for _, power := range []units.Watts{-360_000, 360_000} {
-		energy, uncertainty := readRunEnergy(t, power, 0, 223, 60)
-		require.EqualValues(t, power.For(2*time.Second), energy)
-		require.Positive(t, uncertainty)
+		require.Equal(t, power.For(2*time.Second), readRun(t, power, 0, 223, 60).Estimate)
 	}
 }
 
-func TestPositivePowerOffsetLeavesAFastRegisterComplete(t *testing.T) {
-	for _, offset := range []units.Watts{100, 200, 500} {
-		energy, uncertainty := readRunEnergy(t, 200_000, offset, 281, 2)
-		require.InDelta(t, 3_333, int64(energy), 1, "%d W", offset)
-		require.Zero(t, uncertainty, "%d W", offset)
-		energy, _ = readRunEnergy(t, -200_000, offset, 281, 2)
-		require.InDelta(t, -3_333, int64(energy), 1, "charge, %d W", offset)
-	}
-}
-
-// readLowDischarge runs a battery at idlePower, at power from 181 s to 191 s, and at 900 W from 191 s to 221 s. Its
-// registers are updated once 20 Wh are pending, so they omit the 7.5 Wh of the last run. It returns the settled energy
-// of that run, and whether it is complete.
-func readLowDischarge(t *testing.T, power, idlePower units.Watts) (energy units.WattHours, isComplete bool) {
-	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
-		switch {
-		case second < 181 || second > 221:
-			reading.Power = idlePower
-		case second < 191:
-			reading.Power = power
-		default:
-			reading.Power = 900
+func TestPowerOffsetLeavesAFastRegisterExact(t *testing.T) {
+	for _, power := range []units.Watts{-360_000, -200_000, -900, 900, 200_000, 360_000} {
+		for _, offset := range []units.Watts{-300, 100, 200, 500} {
+			bounds := readRun(t, power, offset, 281, 2)
+			require.True(t, bounds.IsExact, "%d W, idle at %d W", power, offset)
+			require.InDelta(t, int64(power/60), int64(bounds.Estimate), 1, "%d W, idle at %d W", power, offset)
 		}
-		elapsed := time.Duration(units.LimitAmount(second-181, 10)) * time.Second
-		reading.Charged, reading.Discharged = max(-power, 0).For(elapsed), max(power, 0).For(elapsed)
-	})
-	return s.readEnergy(startUnixMilli+193_000, startUnixMilli+221_000)
+	}
 }
 
-func TestLowDischargeAfterARunIsNoPowerOffset(t *testing.T) {
+// The battery runs at power from 181 s to 191 s, and at 900 W from 191 s to 221 s. Its registers are updated once 20 Wh
+// are pending, so they omit the last run. With an idle power of 900 W, the readings equal those of a power offset.
+func TestLowDischargeThatNoRegisterShowsIsWithinItsRange(t *testing.T) {
 	for _, power := range []units.Watts{-200_000, 200_000} {
-		for _, idlePower := range []units.Watts{-300, 0, 200} {
-			energy, isComplete := readLowDischarge(t, power, idlePower)
-			require.InDelta(t, 7, int64(energy), 1, "%d W, idle at %d W", power, idlePower)
-			require.False(t, isComplete, "%d W, idle at %d W", power, idlePower)
+		for _, idlePower := range []units.Watts{-300, 0, 200, 900} {
+			s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
+				switch {
+				case second < 181 || second > 221:
+					reading.Power = idlePower
+				case second < 191:
+					reading.Power = power
+				default:
+					reading.Power = 900
+				}
+				elapsed := time.Duration(units.LimitAmount(second-181, 10)) * time.Second
+				reading.Charged, reading.Discharged = max(-power, 0).For(elapsed), max(power, 0).For(elapsed)
+			})
+			s.requireRange(193_000, 221_000, 7, 12, true)
 		}
-	}
-	_, isComplete := readLowDischarge(t, -200_000, 900)
-	require.False(t, isComplete, "the charge register does not show that the discharge register is exact")
-}
-
-// The registers rise by 402 Wh at 232 s, with a run of 360 kW from 400 s to 410 s as the only power that is sampled.
-func TestUpdateOfAnIdleBatteryIsUnsampled(t *testing.T) {
-	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
-		if 400 < second && second < 410 {
-			reading.Power = 360_000
-		}
-		if second >= 232 {
-			reading.Discharged = units.WattHours(402 + 100*units.LimitAmount(second-401, 8))
-		}
-	})
-	update := UnsampledUpdate{MeterGap{startUnixMilli + 230_000, 402}, 480_000}
-	for second, expected := range map[int64]UnsampledUpdate{
-		201: {}, 203: update, 225: update, 231: update, 233: {}, 395: {}, 401: {}, 409: {},
-	} {
-		values, err := s.readMeter(0, []int64{startUnixMilli + 1000*second})
-		require.NoError(t, err)
-		require.Equal(t, expected.MeterGap, values[0].Unsampled.MeterGap, "%d s", second)
-		require.InDelta(t, int64(expected.MinPower), int64(values[0].Unsampled.MinPower), 1, "%d s", second)
-	}
-}
-
-// An order of 240 kW runs from 225 s to 231 s. The power and the registers are refreshed at 231 s and 239 s.
-func TestUpdateThatExceedsTheFirstPowerOfATradeIsUnsampled(t *testing.T) {
-	s := openSlowRegisterStore(t, 0, 0, 2, func(second int64, reading *Reading) {
-		if second > 231 {
-			reading.Discharged = 401
-		}
-		if 231 < second && second < 239 {
-			reading.Power = 240_000
-		}
-	})
-	values, err := s.readMeter(0, []int64{startUnixMilli + 225_000, startUnixMilli + 231_000})
-	require.NoError(t, err)
-	for _, value := range values {
-		require.Greater(t, value.Unsampled.MinPower, 250*units.Kilowatt, "unsampled update")
-		require.EqualValues(t, 401, value.Unsampled.Energy)
 	}
 }

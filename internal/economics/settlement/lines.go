@@ -52,16 +52,20 @@ type Line struct {
 type Metering struct {
 	// RegionEnergy is the trade's metered energy by region index.
 	RegionEnergy []units.WattHours
-	Displaced    units.WattHours `json:",omitempty"`
+	// Range contains the true sum of RegionEnergy. It is nil in the lines of earlier releases.
+	Range     *EnergyRange    `json:",omitempty"`
+	Displaced units.WattHours `json:",omitempty"`
 	// Applied lists the periods in which no other trade replaced or suspended this one.
 	Applied          []Period
 	MissingSiteCount int `json:",omitempty"`
-	// IslandedGroups has the bit of getSiteGroup set for each site that supplied an island in the interval.
-	// A list of the sites could exceed the size of a record.
+	// IslandedGroups has the bit of getSiteGroup set for each site that supplied an island in the interval, or
+	// had irregular readings. A list of the sites could exceed the size of a record.
 	IslandedGroups uint64 `json:",omitempty"`
-	// Uncertainty is the energy of the gaps in which a span starts or ends. It bounds the error of the estimates.
+	// Uncertainty bounds the error of RegionEnergy. It is zero if the readings of every site are exact.
 	Uncertainty units.WattHours `json:",omitempty"`
-	// HasGap is set if any site has a gap in the interval. Its backlog may reveal an island.
+	// IsProvisional is set if the line was metered within telemetry.MeterLookahead of its end, and may yet change.
+	IsProvisional bool `json:",omitempty"`
+	// HasGap is set by earlier releases, if any site has a gap in the interval. Its backlog may reveal an island.
 	HasGap bool `json:",omitempty"`
 	// Awaited is the first gap that a site may yet fill, or nil.
 	Awaited *AwaitedReadings `json:",omitempty"`

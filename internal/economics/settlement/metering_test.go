@@ -27,6 +27,17 @@ func (f fixture) listRows() map[string]client.SettlementRow {
 	return rows
 }
 
+// storeEditedLines records the intervals, and replaces each stored line with the result of edit.
+func (f fixture) storeEditedLines(edit func(line *Line)) {
+	f.recordIntervals()
+	lines, err := f.service.ListLines(f.t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time()))
+	require.NoError(f.t, err)
+	for index := range lines {
+		edit(&lines[index])
+	}
+	require.NoError(f.t, f.service.saveLines(f.t.Context(), f.inputs, lines))
+}
+
 // The signal has 3,000 spans, and the schedule applies in 1,500 periods between the orders.
 func TestLinesBeyondOneRecordAreStored(t *testing.T) {
 	f := newFixture(t)
@@ -82,16 +93,14 @@ func TestFailedIntervalDoesNotBlockOlderOnes(t *testing.T) {
 
 // The site returns hours later, so no fingerprint of the trade's intervals changes.
 func TestGapWithoutReadingsBecomesFinal(t *testing.T) {
-	for expectedStatus, gapEnergy := range map[client.SettlementStatus]units.WattHours{
-		client.SettlementComplete: 0, client.SettlementEstimated: 50,
+	for expectedStatus, uncertainty := range map[client.SettlementStatus]units.WattHours{
+		client.SettlementComplete: 0, client.SettlementEstimated: 150,
 	} {
 		f, hasReturned := newFixture(t), false
+		f.inputs.Sites[0].RatedPower = 600
 		f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
 			if site == 0 {
-				*value = telemetry.MeterValue{IsKnown: hasReturned && gapEnergy == 0, IsFinal: hasReturned}
-			}
-			if site == 0 && hasReturned {
-				value.Gap.Energy = gapEnergy
+				*value = telemetry.MeterValue{IsKnown: hasReturned && uncertainty == 0, IsFinal: hasReturned}
 			}
 		}
 		require.Equal(t, Period{tradeStart, tradeStart.Add(time.Hour)}, f.recordIntervals().Awaited)
@@ -99,7 +108,7 @@ func TestGapWithoutReadingsBecomesFinal(t *testing.T) {
 		hasReturned = true
 		require.Zero(t, f.recordIntervals().Awaited)
 		f.requireResult(expectedStatus, 3_600)
-		require.Equal(t, gapEnergy, f.buildReport(client.ByInterval).Rows[0].Uncertainty/3)
+		require.Equal(t, uncertainty, f.buildReport(client.ByInterval).Rows[0].Uncertainty)
 		require.Equal(t, expectedStatus, f.buildReport(client.BySite).Sites[0].Status)
 	}
 }
@@ -108,7 +117,7 @@ func TestOnlyAnInactiveSiteNeedsNoReadings(t *testing.T) {
 	f := newFixture(t)
 	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
 		if site == 0 {
-			*value = telemetry.MeterValue{IsAfterReadings: true}
+			*value = telemetry.MeterValue{}
 		}
 	}
 	f.recordIntervals()
@@ -118,12 +127,11 @@ func TestOnlyAnInactiveSiteNeedsNoReadings(t *testing.T) {
 	f.requireResult(client.SettlementComplete, 3_600)
 }
 
-func TestBacklogOfAnInnerGapIsMeteredAgain(t *testing.T) {
+func TestLineOfAnEarlierReleaseWithAnInnerGapIsMeteredAgain(t *testing.T) {
 	f := newFixture(t)
-	f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) { value.HasGap = true }
-	f.recordIntervals()
+	f.storeEditedLines(func(line *Line) { line.HasGap = true })
 	f.requireResult(client.SettlementComplete, 7_200)
-	f.island, f.editValue = Period{tradeStart, tradeStart + intervalLength}, nil
+	f.island = Period{tradeStart, tradeStart + intervalLength}
 	f.silentCount = -1 // This changes only the fingerprints.
 	f.recordIntervals()
 	f.requireResult(client.SettlementComplete, 6_900)
@@ -212,18 +220,9 @@ func TestIncompleteLinesOfAnEarlierReleaseAreMeteredAgain(t *testing.T) {
 	for _, age := range []time.Duration{0, 2 * polledAge} {
 		f, month := newFixture(t), GetMonthPeriod(tradeStart.Time())
 		f.silentCount = 1
-		f.recordIntervals()
-		lines, err := f.service.ListLines(t.Context(), f.inputs, month)
-		require.NoError(t, err)
-		for index := range lines {
-			lines[index].Awaited = nil
-		}
-		require.NoError(t, f.service.saveLines(t.Context(), f.inputs, lines))
+		f.storeEditedLines(func(line *Line) { line.Awaited = nil })
 		f.service, f.inputs.Horizon = NewService(f.fakeStore, f.fakeStore), f.inputs.Horizon.Add(age)
 		f.inputs.Sites[0].IsInactive = true
-		f.editValue = func(_ units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
-			value.IsAfterReadings = !value.IsKnown
-		}
 		f.recordIntervals()
 		if age > polledAge {
 			require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, month))
@@ -264,24 +263,6 @@ func TestLargestLinesOfAnUpgradeFitInOneRecord(t *testing.T) {
 	}
 }
 
-func TestUnsampledUpdateAboveTheRatedPowerMakesARowEstimated(t *testing.T) {
-	for minPower, expected := range map[units.Watts]client.SettlementStatus{
-		5_000: client.SettlementComplete, 5_001: client.SettlementEstimated,
-	} {
-		f := newFixture(t)
-		f.inputs.Sites[0].RatedPower = 5_000
-		f.editValue = func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
-			if site == 0 && at == tradeStart.Add(time.Hour) {
-				value.Unsampled.MinPower, value.Unsampled.Energy = minPower, 7
-			}
-		}
-		f.recordIntervals()
-		f.requireResult(expected, 7_200)
-		require.Equal(t, expected, f.buildReport(client.BySite).Sites[0].Status)
-		require.Equal(t, expected == client.SettlementEstimated, f.buildReport(client.ByTrade).Rows[0].Uncertainty == 7)
-	}
-}
-
 // The south's site is silent. Unless the fleet's trade is an order, it takes what it lacks from the north's order.
 func TestRegionalTradeIsIncompleteWhileAFleetTradeLacksReadings(t *testing.T) {
 	for kind, expected := range map[Kind]client.SettlementStatus{
@@ -306,18 +287,6 @@ func TestRegionalTradeIsIncompleteWhileAFleetTradeLacksReadings(t *testing.T) {
 		f.silentCount = 0
 		requireStatus(client.SettlementComplete)
 	}
-}
-
-func TestUnsampledUpdateAddsToTheUncertaintyOfALag(t *testing.T) {
-	f := newFixture(t)
-	f.editValue = func(site units.SiteIndex, at fleet.UnixMilli, value *telemetry.MeterValue) {
-		if site == 0 && at == tradeStart.Add(time.Hour) {
-			value.IsKnown, value.Gap.Energy = false, 3
-			value.Unsampled.MinPower, value.Unsampled.Energy = 1, 400
-		}
-	}
-	f.recordIntervals()
-	require.EqualValues(t, 403, f.listRows()["order-1"].Uncertainty)
 }
 
 // The south's site is silent, so the fleet's schedule takes the energy of the north's order until its backlog arrives.

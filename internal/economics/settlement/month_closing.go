@@ -25,6 +25,7 @@ const (
 type MonthLines struct {
 	Lines []Line
 	Pages []LinePage
+	Sites ClosedSites
 	// Gap names the first readings or price that are missing, if any.
 	Gap string
 }
@@ -123,6 +124,9 @@ func (s *Service) collectLines(ctx context.Context, inputs *Inputs, period Perio
 			return err
 		}
 		return s.collectLines(ctx, inputs, Period{middle, period.End}, closing)
+	}
+	if err == nil {
+		err = s.addClosedGaps(ctx, inputs, lines, &result.Sites)
 	}
 	result.Gap = cmp.Or(result.Gap, describeGap(inputs, lines))
 	if err != nil || period == closing.period || result.Gap != "" && !closing.allowsIncomplete {

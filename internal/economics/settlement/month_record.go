@@ -38,6 +38,8 @@ type MonthRecord struct {
 	Earnings client.EarningsReport
 	// TimeZones holds the time zone of each site of Earnings by its ID. Records of earlier releases have none.
 	TimeZones map[string]string `json:",omitempty"`
+	// Sites is zero in the records of earlier releases.
+	Sites ClosedSites `json:",omitzero"`
 
 	digest string
 }

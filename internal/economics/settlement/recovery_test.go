@@ -23,7 +23,7 @@ func TestTradeWithDiscardedReadingsIsIncomplete(t *testing.T) {
 			f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
 				if site == 0 {
 					*value = telemetry.MeterValue{
-						IsKnown: !isRetired, IsFinal: !isRetired, IsBeforeReadings: true, IsAfterReadings: isRetired,
+						IsKnown: !isRetired, IsFinal: !isRetired, IsBeforeReadings: true,
 					}
 				}
 			}

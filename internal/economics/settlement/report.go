@@ -71,12 +71,17 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 		}
 		addLine(&rows[indexes[key]], line)
 	}
+	for index := range rows {
+		if row := &rows[index]; row.MeteredLow != nil && row.Uncertainty > 0 {
+			row.Uncertainty = max(EnergyRange{*row.MeteredLow, *row.MeteredHigh}.getMaxError(row.Metered), 1)
+		}
+	}
 	for index := range inputs.Trades {
 		trade := &inputs.Trades[index]
 		rowIndex, exists := indexes[buildKey(trade, inputs.Horizon)]
 		continues := min(trade.getExtent().End, query.Period.End) > inputs.Horizon
-		if exists && continues && rows[rowIndex].Status != client.SettlementIncomplete {
-			rows[rowIndex].Status = client.SettlementInProgress
+		if exists && continues {
+			rows[rowIndex].Status = selectWorseStatus(rows[rowIndex].Status, client.SettlementInProgress)
 		}
 	}
 	slices.SortFunc(rows, func(a, b client.SettlementRow) int {
@@ -87,9 +92,10 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 
 func newRow(inputs *Inputs, first *Line) client.SettlementRow {
 	row := client.SettlementRow{
-		Trade:  inputs.formatName(&first.Trade),
-		Start:  first.getExtent().Start.Time(),
-		Status: client.SettlementComplete,
+		Trade:        inputs.formatName(&first.Trade),
+		Start:        first.getExtent().Start.Time(),
+		Status:       client.SettlementComplete,
+		MeteredRange: EnergyRange{}.export(),
 	}
 	if first.Scope != dispatch.FleetRegion {
 		row.Region = inputs.Regions[first.Scope]
@@ -108,9 +114,31 @@ func addLine(row *client.SettlementRow, line *Line) {
 	row.LacksPrice = row.LacksPrice || line.Amounts.LacksPrice
 	row.MissingSiteCount = max(row.MissingSiteCount, line.MissingSiteCount)
 	row.Uncertainty += line.Uncertainty
-	if !line.isComplete() {
-		row.Status = client.SettlementIncomplete
-	} else if line.Uncertainty > 0 && row.Status == client.SettlementComplete {
-		row.Status = client.SettlementEstimated
+	if line.Range == nil || row.MeteredLow == nil {
+		row.MeteredRange = client.MeteredRange{}
+	} else {
+		row.MeteredRange = line.Range.add(EnergyRange{*row.MeteredLow, *row.MeteredHigh}).export()
 	}
+	row.Status = selectWorseStatus(row.Status, line.getStatus())
+}
+
+func (r EnergyRange) export() client.MeteredRange {
+	return client.MeteredRange{MeteredLow: &r.Low, MeteredHigh: &r.High}
+}
+
+func (l *Line) getStatus() client.SettlementStatus {
+	return getStatus(!l.isComplete(), l.IsProvisional, l.Uncertainty > 0)
+}
+
+func getStatus(isIncomplete, isInProgress, isEstimated bool) client.SettlementStatus {
+	return statusOrder[slices.Index([]bool{isIncomplete, isInProgress, isEstimated, true}, true)]
+}
+
+// statusOrder has the status that takes precedence first.
+var statusOrder = []client.SettlementStatus{
+	client.SettlementIncomplete, client.SettlementInProgress, client.SettlementEstimated, client.SettlementComplete,
+}
+
+func selectWorseStatus(a, b client.SettlementStatus) client.SettlementStatus {
+	return statusOrder[min(slices.Index(statusOrder, a), slices.Index(statusOrder, b))]
 }

@@ -14,7 +14,6 @@ import (
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -29,6 +28,7 @@ const (
 // Meters is the part of telemetry.Service that settlement reads.
 type Meters interface {
 	OpenMeterReader(ctx context.Context) (telemetry.MeterReader, error)
+	OpenRangeReader(ctx context.Context) (telemetry.RangeReader, error)
 	ListFleetUsage(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalUsage, error)
 }
 
@@ -103,7 +103,7 @@ func listAwaited(lines []Line) (list []AwaitedReadings) {
 // changeDetector finds the intervals whose metering could change.
 type changeDetector struct {
 	fingerprints fingerprints
-	readMeter    telemetry.MeterReader
+	readers      meterReaders
 	// reclassifyFrom is the time from which the incomplete lines of earlier releases are outdated.
 	reclassifyFrom fleet.UnixMilli
 }
@@ -113,7 +113,7 @@ func (s *Service) newChangeDetector(ctx context.Context, period Period, horizon 
 	detector.reclassifyFrom = horizon.Add(-polledAge)
 	detector.fingerprints, err = s.readFingerprints(ctx, period, horizon)
 	if err == nil {
-		detector.readMeter, err = s.meters.OpenMeterReader(ctx)
+		detector.readers, err = s.openReaders(ctx)
 	}
 	return detector, err
 }
@@ -125,8 +125,9 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 		if awaited.Site >= len(inputs.Sites) {
 			return false
 		}
-		values, err := d.readMeter(units.SiteIndex(awaited.Site), []int64{int64(awaited.Start), int64(awaited.End)})
-		return err != nil || inputs.Sites[awaited.Site].classifyData(values[0], values[1]) != qualityAwaited
+		site := placement{Site: &inputs.Sites[awaited.Site], Period: awaited.Period, siteIndex: awaited.Site}
+		meter, err := d.readers.readSite(&site, newMeterRequest([]Period{awaited.Period}), inputs.Horizon)
+		return err != nil || meter.measurements[0].quality != qualityAwaited
 	})
 }
 
@@ -137,7 +138,7 @@ func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines 
 		mayLackPass := line.Pass > 0 && start < inputs.RepeatedUntil
 		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap || mayLackPass
 		isUnclassified := line.MissingSiteCount > 0 && line.Awaited == nil && !line.IsFinal
-		return line.Version == 0 || isInexact && line.Fingerprint != d.fingerprints[start] ||
+		return line.Version == 0 || line.IsProvisional || isInexact && line.Fingerprint != d.fingerprints[start] ||
 			isUnclassified && start >= d.reclassifyFrom
 	}) || d.hasArrived(inputs, listAwaited(lines))
 }
@@ -151,7 +152,7 @@ func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line,
 	if isExpired && !slices.ContainsFunc(lines, func(line Line) bool { return line.Version == 0 }) {
 		updated = lines
 		for index := range updated {
-			updated[index].Awaited = nil
+			updated[index].Awaited, updated[index].IsProvisional = nil, false
 		}
 	}
 	for index := range updated {

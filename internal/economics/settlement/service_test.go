@@ -61,6 +61,36 @@ func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, err
 	}, nil
 }
 
+// OpenRangeReader is exact between two known values. Otherwise the site may have run at its rated power.
+func (f *fakeStore) OpenRangeReader(ctx context.Context) (telemetry.RangeReader, error) {
+	readMeter, err := f.OpenMeterReader(ctx)
+	return func(query telemetry.RangeQuery) (ranges []telemetry.EnergyRange, _ error) {
+		all, err := readMeter(query.Site, query.Times)
+		if err != nil {
+			return nil, err
+		}
+		for _, period := range query.Periods {
+			first, _ := slices.BinarySearch(query.Times, period.FromUnixMilli)
+			last, _ := slices.BinarySearch(query.Times, period.ToUnixMilli)
+			values := []telemetry.MeterValue{all[first], all[last]}
+			energy, end := values[1].Net-values[0].Net, period.ToUnixMilli
+			if query.IsInactive {
+				end = min(end, query.InactiveFromUnixMilli)
+			}
+			bounds := telemetry.EnergyRange{Low: energy, High: energy, Estimate: energy, IsExact: true}
+			if duration := units.UnixMilli(
+				end - period.FromUnixMilli,
+			); duration > 0 &&
+				(!values[0].IsKnown || !values[1].IsKnown) {
+				maxError := query.RatedPower.For(duration.GetOffset())
+				bounds = telemetry.EnergyRange{Low: energy - maxError, High: energy + maxError}
+			}
+			ranges = append(ranges, bounds)
+		}
+		return ranges, nil
+	}, err
+}
+
 func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]telemetry.IntervalUsage, error) {
 	intervals := make([]telemetry.IntervalUsage, 12)
 	for index := range intervals {
@@ -132,6 +162,13 @@ func (f fixture) requireResult(expectedStatus client.SettlementStatus, expectedE
 	require.EqualValues(f.t, 8_000, row.Requested)
 }
 
+func newExactSiteRow(id string, energy units.WattHours) client.SiteSettlement {
+	return client.SiteSettlement{
+		SiteID: id, Region: "north", Battery: energy, Metered: energy, Status: client.SettlementComplete,
+		MeteredRange: EnergyRange{energy, energy}.export(),
+	}
+}
+
 func buildPrices(perMWh float64) []commercial.PriceBook {
 	day := int64(tradeStart.GetOffset() / (24 * time.Hour))
 	return []commercial.PriceBook{{{Day: day, PerMWh: slices.Repeat([]float64{perMWh}, 288)}}}
@@ -144,8 +181,8 @@ func TestBacklogCompletesATradeThatTheStateHasDropped(t *testing.T) {
 	f.inputs.Trades = nil
 	f.requireResult(client.SettlementIncomplete, 3_600)
 	require.Equal(t, []client.SiteSettlement{
-		{SiteID: "a", Region: "north", Status: client.SettlementIncomplete},
-		{SiteID: "b", Region: "north", Battery: 3_600, Metered: 3_600, Status: client.SettlementComplete},
+		{SiteID: "a", Region: "north", Status: client.SettlementIncomplete, MeteredRange: EnergyRange{}.export()},
+		newExactSiteRow("b", 3_600),
 	}, f.buildReport(client.BySite).Sites)
 	f.silentCount = 0
 	f.recordIntervals()
@@ -157,10 +194,11 @@ func TestReportBySiteLeavesOutAnIslandWithinTheTrade(t *testing.T) {
 	f.island = Period{tradeStart.Add(20 * time.Minute), tradeStart.Add(40 * time.Minute)}
 	f.recordIntervals()
 	f.requireResult(client.SettlementComplete, 6_000)
-	require.Equal(t, []client.SiteSettlement{
-		{SiteID: "a", Region: "north", Battery: 2_400, Metered: 2_400, Status: client.SettlementComplete},
-		{SiteID: "b", Region: "north", Battery: 3_600, Metered: 3_600, Status: client.SettlementComplete},
-	}, f.buildReport(client.BySite).Sites)
+	require.Equal(
+		t,
+		[]client.SiteSettlement{newExactSiteRow("a", 2_400), newExactSiteRow("b", 3_600)},
+		f.buildReport(client.BySite).Sites,
+	)
 }
 
 func TestExpiredReadingsDoNotChangeStoredLines(t *testing.T) {

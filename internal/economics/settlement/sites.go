@@ -6,9 +6,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/dispatch"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -18,7 +16,7 @@ const maxMeterReadCount = 200_000
 // ErrTooFragmented means that a report by site would exceed maxMeterReadCount.
 var ErrTooFragmented = fmt.Errorf(
 	"the site count times the number of 5-minute intervals in which the trade starts or stops, or which have a "+
-		"blackout, exceeds %d", maxMeterReadCount)
+		"blackout or irregular readings, exceeds %d", maxMeterReadCount)
 
 // maxOverlapReadCount bounds the same product for the intervals that a trade shares with others. In further shared
 // intervals, the trade is taken to have the same fraction of each battery's energy.
@@ -27,47 +25,64 @@ const maxOverlapReadCount = 40_000
 // divideAmongSites divides the energy that the lines of one trade have in each region among the region's sites, by
 // what each battery metered while the trade applied, less what the other trades of all took.
 func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, all []Line,
-	status client.SettlementStatus,
+	tradeStatus client.SettlementStatus,
 ) ([]client.SiteSettlement, error) {
-	regionEnergy, isMetered := make([]units.WattHours, len(inputs.Regions)), true
+	extent := Period{lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End}
+	inputs, err := s.restoreClosedSites(ctx, inputs, extent)
+	if err != nil {
+		return nil, err
+	}
+	regionEnergy, isMetered, hasRange := make([]units.WattHours, len(inputs.Regions)), true, true
 	for _, line := range lines {
 		for region, energy := range line.RegionEnergy {
 			regionEnergy[region] += energy
 		}
-		isMetered = isMetered && line.Version != 0
+		isMetered, hasRange = isMetered && line.Version != 0, hasRange && line.Range != nil
 	}
-	tradeStatus := status
-	if (status == client.SettlementIncomplete || status == client.SettlementEstimated) && isMetered {
-		status = client.SettlementComplete // Only the sites that lack readings are incomplete.
-		if lines[len(lines)-1].getExtent().End == inputs.Horizon {
-			status = client.SettlementInProgress
-		}
-	}
-	sites := inputs.listPlacements(Period{lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End})
-	rows, err := s.meterSites(ctx, inputs, sites, lines, status)
+	sites := inputs.listPlacements(extent)
+	batteries, err := s.meterSites(ctx, inputs, sites, lines)
 	if err != nil {
 		return nil, err
 	}
-	energies := make([]units.WattHours, len(rows))
-	for index, row := range rows {
-		energies[index] = row.Battery
+	isCoupled := hasCoupledLine(lines, all) || lines[0].Kind == KindCall // A call takes no charge of the fleet.
+	energies, isInexact := make([]units.WattHours, len(sites)), make([]bool, len(sites))
+	explainsStatus := false
+	for index, battery := range batteries {
+		energies[index], isInexact[index] = battery.energy, battery.quality != qualityExact && !isCoupled
+		explainsStatus = explainsStatus || selectWorseStatus(battery.getStatus(), tradeStatus) == battery.getStatus()
+	}
+	minStatus := getStatus(!isMetered, extent.End == inputs.Horizon && tradeStatus != client.SettlementComplete, false)
+	if isCoupled || !explainsStatus { // The readings of other sites or times then affect every part.
+		minStatus = selectWorseStatus(minStatus, tradeStatus)
 	}
 	if err := s.subtractOverlaps(ctx, inputs, sites, lines, all, energies); err != nil {
 		return nil, err
 	}
-	for index, part := range divideByRegion(sites, regionEnergy, energies) {
-		rows[index].Metered = part
-	}
-	rows = slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" })
-	isInexact := func(row client.SiteSettlement) bool { return row.Status != status }
-	if lines[0].Scope != dispatch.FleetRegion && !slices.ContainsFunc(rows, isInexact) || hasCoupledLine(lines, all) {
-		for index := range rows { // The readings of another region may be inexact, which affects every part.
-			if !isInexact(rows[index]) {
-				rows[index].Status = tradeStatus
-			}
+	var rows []client.SiteSettlement
+	for index, part := range divideByRegion(sites, regionEnergy, energies, isInexact) {
+		site, battery := &sites[index], batteries[index]
+		if !site.isInScope(lines[0].Scope) {
+			continue
 		}
+		row := client.SiteSettlement{
+			SiteID: site.ID, Region: inputs.Regions[site.region], Battery: battery.energy, Metered: part,
+			Status: selectWorseStatus(battery.getStatus(), minStatus),
+		}
+		if isCoupled {
+			battery.EnergyRange = battery.shift(part - battery.energy)
+		} else if extent.overlapsAny(site.closedGaps) {
+			row.Battery = part // It includes what the site had sent of the gap's intervals.
+		}
+		if hasRange {
+			row.MeteredRange = battery.include(part).export()
+		}
+		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+func (m *measurement) getStatus() client.SettlementStatus {
+	return getStatus(m.quality > qualityEstimated, m.isProvisional, m.quality == qualityEstimated)
 }
 
 // hasCoupledLine reports whether, in the time of one trade's lines, all has a line of another trade. The division
@@ -83,36 +98,45 @@ func hasCoupledLine(lines, all []Line) bool {
 // takesFromRegions reports whether the line takes what it lacks from the regions' trades. See separateRegions.
 func (l *Line) takesFromRegions() bool { return l.Scope == dispatch.FleetRegion && l.Kind != KindOrder }
 
-// listReadTimes returns the start and the end of each period in which lines applied, for the sites of one group, and
-// the number of intervals with such a time. A meter leaves out an island only in those, so a period starts in each
-// interval that may have one.
-func listReadTimes(lines []Line, group int) (times []int64, intervalCount int) {
-	var periods []Period
-	for _, line := range lines {
+// newSiteRequest returns a request for the periods in which lines applied, for a site of group. Only the readings around
+// the ends of a long period are read, so it adds each line that may have an island or irregular readings. A period ends
+// where one of closedGaps starts or ends.
+func newSiteRequest(lines []Line, group int, closedGaps []Period) meterRequest {
+	var periods, inspected []Period
+	for index := range lines {
+		line := &lines[index]
+		if line.IslandedGroups&(1<<group) != 0 {
+			inspected = append(inspected, line.Applied...)
+		}
 		for _, period := range line.Applied {
-			if line.IslandedGroups&(1<<group) != 0 {
+			if len(periods) > 0 && periods[len(periods)-1].overlapsAny(closedGaps) != period.overlapsAny(closedGaps) {
 				periods = append(periods, period)
 			} else {
 				periods = appendPeriod(periods, period)
 			}
 		}
 	}
-	isRead := map[fleet.UnixMilli]bool{}
-	for _, period := range periods {
-		times = append(times, int64(period.Start), int64(period.End))
-		isRead[period.Start/intervalLength], isRead[period.End/intervalLength] = true, true
-	}
-	return times, len(isRead)
+	return newMeterRequest(periods, inspected...)
 }
 
-// meterSites returns what each of sites metered while the lines of one trade applied. The rows outside its scope are
-// zero.
+// countIntervals returns the number of intervals in which the request decodes readings.
+func (r meterRequest) countIntervals() int {
+	return len(slices.CompactFunc(slices.Clone(r.times), func(a, b int64) bool {
+		return a/int64(intervalLength) == b/int64(intervalLength)
+	}))
+}
+
+// meterSites returns what each of sites metered while the lines of one trade applied. It is zero outside their scope.
 func (s *Service) meterSites(
-	ctx context.Context, inputs *Inputs, sites []placement, lines []Line, status client.SettlementStatus,
-) ([]client.SiteSettlement, error) {
-	times, intervalCounts, readCount := make([][]int64, siteGroupCount), make([]int, siteGroupCount), 0
-	for group := range times {
-		times[group], intervalCounts[group] = listReadTimes(lines, group)
+	ctx context.Context,
+	inputs *Inputs,
+	sites []placement,
+	lines []Line,
+) ([]measurement, error) {
+	requests, intervalCounts, readCount := make([]meterRequest, siteGroupCount), make([]int, siteGroupCount), 0
+	for group := range requests {
+		requests[group] = newSiteRequest(lines, group, nil)
+		intervalCounts[group] = requests[group].countIntervals()
 	}
 	for index := range inputs.Sites {
 		readCount += intervalCounts[getSiteGroup(index)]
@@ -120,39 +144,46 @@ func (s *Service) meterSites(
 	if readCount > max(maxMeterReadCount, 2*len(inputs.Sites)) {
 		return nil, ErrTooFragmented
 	}
-	rows := make([]client.SiteSettlement, len(sites))
-	err := s.readMeters(ctx, sites, lines[0].Scope, times, func(index int, values []telemetry.MeterValue) {
-		site, row := &sites[index], &rows[index]
-		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.region], Status: status}
-		siteTimes := times[getSiteGroup(site.siteIndex)]
-		for first := 0; first < len(values); first += 2 {
-			if !site.overlaps(Period{fleet.UnixMilli(siteTimes[first]), fleet.UnixMilli(siteTimes[first+1])}) {
-				continue
-			}
-			pair := values[first : first+2]
-			row.Battery += pair[1].Net - pair[0].Net
-			switch quality := site.classifyData(pair[0], pair[1]); {
-			case quality > qualityEstimated:
-				row.Status = client.SettlementIncomplete
-			case quality == qualityEstimated && row.Status != client.SettlementIncomplete:
-				row.Status = client.SettlementEstimated
-			}
+	getRequest := func(site *placement) meterRequest {
+		if len(site.closedGaps) > 0 {
+			return newSiteRequest(lines, getSiteGroup(site.siteIndex), site.closedGaps)
+		}
+		return requests[getSiteGroup(site.siteIndex)]
+	}
+	sums := make([]measurement, len(sites))
+	err := s.readMeters(ctx, inputs, sites, lines[0].Scope, getRequest, func(index int, meter siteMeter) {
+		sum := &sums[index]
+		for _, m := range meter.measurements {
+			sum.energy, sum.EnergyRange = sum.energy+m.energy, sum.add(m.EnergyRange)
+			sum.quality, sum.isProvisional = max(sum.quality, m.quality), sum.isProvisional || m.isProvisional
 		}
 	})
-	return rows, err
+	return sums, err
 }
 
-// divideByRegion divides each region's total among its sites with divideEnergy. bases and the result are like sites.
-func divideByRegion(sites []placement, totals, bases []units.WattHours) []units.WattHours {
-	parts, result := make([][]units.WattHours, len(totals)), make([]units.WattHours, len(sites))
-	for index, site := range sites {
-		parts[site.region] = append(parts[site.region], bases[index])
+// divideByRegion divides each region's total among its sites with divideEnergy. In a region with an inexact site, the
+// others keep their bases. bases, the result and isInexact, unless it is nil, are like sites.
+func divideByRegion(sites []placement, totals, bases []units.WattHours, isInexact []bool) []units.WattHours {
+	hasInexact, members := make([]bool, len(totals)), make([][]int, len(totals))
+	for index, value := range isInexact {
+		hasInexact[sites[index].region] = hasInexact[sites[index].region] || value
 	}
-	for region := range parts {
-		parts[region] = divideEnergy(totals[region], parts[region])
-	}
+	result, totals := slices.Clone(bases), slices.Clone(totals)
 	for index, site := range sites {
-		result[index], parts[site.region] = parts[site.region][0], parts[site.region][1:]
+		if hasInexact[site.region] && !isInexact[index] {
+			totals[site.region] -= bases[index]
+		} else {
+			members[site.region] = append(members[site.region], index)
+		}
+	}
+	for region, indexes := range members {
+		parts := make([]units.WattHours, len(indexes))
+		for position, index := range indexes {
+			parts[position] = bases[index]
+		}
+		for position, part := range divideEnergy(totals[region], parts) {
+			result[indexes[position]] = part
+		}
 	}
 	return result
 }
@@ -171,14 +202,15 @@ func (s *Service) subtractOverlaps(
 			continue
 		}
 		readCount += len(inputs.Sites)
-		times, segments := listSegments(lines)
+		_, segments := listSegments(lines)
 		pools := slices.Collect(slices.Chunk(make([]units.WattHours, len(segments)*len(energies)), len(energies)))
-		addSite := func(siteIndex int, values []telemetry.MeterValue) {
+		addSite := func(siteIndex int, meter siteMeter) {
 			for index, pool := range pools {
-				pool[siteIndex] = values[index+1].Net - values[index].Net
+				pool[siteIndex] = meter.measurements[index].energy
 			}
 		}
-		if err := s.readMeters(ctx, sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
+		getRequest := newMeterRequest(segments).getForSite
+		if err := s.readMeters(ctx, inputs, sites, dispatch.FleetRegion, getRequest, addSite); err != nil {
 			return err
 		}
 		for index, segment := range segments {
@@ -217,7 +249,7 @@ func computeSiteParts(
 		if len(line.Applied) == 0 {
 			continue
 		}
-		parts = divideByRegion(sites, line.RegionEnergy, remaining)
+		parts = divideByRegion(sites, line.RegionEnergy, remaining, nil)
 		for index, site := range sites {
 			if line.RegionEnergy[site.region] == 0 {
 				parts[index] = 0

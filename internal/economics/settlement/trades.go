@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -87,12 +88,20 @@ type Site struct {
 	ID         string
 	Region     int
 	RatedPower units.Watts
+	// FormerPower is a higher RatedPower that the site has had, or 0.
+	FormerPower units.Watts
 	// IsInactive is set for a site that is retired, or has never had a lease.
-	IsInactive    bool
+	IsInactive bool
+	// InactiveFrom is the time up to which an inactive site may have run without sending its readings.
+	InactiveFrom  fleet.UnixMilli
 	FormerRegions []fleet.FormerRegion
 	// DiscardedUntil is the time up to which a recovery may have discarded readings of the site, or 0.
 	DiscardedUntil fleet.UnixMilli
+	// closedGaps holds the site's ClosedSites.Gaps, in a report by site.
+	closedGaps []Period
 }
+
+func (s *Site) getMaxPower() units.Watts { return max(s.RatedPower, s.FormerPower) }
 
 // Inputs is a copy of the control state that settlement needs.
 type Inputs struct {
@@ -128,10 +137,11 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		inputs.Sites[index] = Site{
 			ID: state.Sites[index].ID, Region: row.Region, RatedPower: state.Sites[index].RatedPower,
 			IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
-			FormerRegions: state.Sites[index].FormerRegions,
+			FormerRegions: state.Sites[index].FormerRegions, FormerPower: state.Sites[index].FormerPower,
 		}
 		if row.State != escrow.NeverLeased {
 			inputs.Sites[index].DiscardedUntil = state.TelemetryDiscardedUntil
+			inputs.Sites[index].InactiveFrom = state.Sites[index].AnchorTime.Add(lease.Duration)
 		}
 	}
 	for _, closed := range state.ClosedMonths {

@@ -21,6 +21,12 @@ type Settlement struct {
 	Trades       []SettledTrade `json:"trades,omitempty"`
 }
 
+// EnergyRange holds the least and the most net energy of a trade.
+type EnergyRange struct {
+	Low  units.WattHours `json:"low_wh"`
+	High units.WattHours `json:"high_wh"`
+}
+
 // SettledTrade is the net energy of one trade.
 type SettledTrade struct {
 	// Name is such as "order-12", "schedule-3", "call-1" or "signal-north".
@@ -30,6 +36,8 @@ type SettledTrade struct {
 	Displaced units.WattHours `json:"displaced_wh,omitempty"`
 	// Uncertainty is the center's bound on the error of Metered. It is positive for an estimate.
 	Uncertainty units.WattHours `json:"uncertainty_wh,omitempty"`
+	// Range is the center's bound on the true energy. It is nil if the center states none.
+	Range *EnergyRange `json:"range,omitempty"`
 	// IsIncomplete is true if the center lacks readings for the trade.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 }

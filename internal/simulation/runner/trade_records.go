@@ -64,10 +64,14 @@ func recordSettlement(ctx context.Context, operator *load.Operator, run *history
 	}
 	settlement := &history.Settlement{MeteredUntil: run.Start.Add(report.MeteredUntil.Sub(start))}
 	for _, row := range report.Rows {
-		settlement.Trades = append(settlement.Trades, history.SettledTrade{
+		trade := history.SettledTrade{
 			Name: row.Trade, Requested: row.Requested, Metered: row.Metered, Displaced: row.Displaced,
 			Uncertainty: row.Uncertainty, IsIncomplete: row.Status == client.SettlementIncomplete,
-		})
+		}
+		if row.MeteredLow != nil && row.MeteredHigh != nil {
+			trade.Range = &history.EnergyRange{Low: *row.MeteredLow, High: *row.MeteredHigh}
+		}
+		settlement.Trades = append(settlement.Trades, trade)
 	}
 	operator.Recorder.Append(history.Record{Time: clock.Now(), Settlement: settlement})
 	return nil

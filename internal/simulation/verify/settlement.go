@@ -95,12 +95,13 @@ func (a *analysis) boundCalendarError() (bound time.Duration) {
 }
 
 // checkSettlement requires that the trades together are settled at the energy that the batteries metered under them,
-// within the uncertainty that the settlement states.
+// within the uncertainty and the ranges that the settlement states. A trade must be complete unless a site stopped.
 func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 	if a.settlement == nil || !slices.ContainsFunc(a.requests, request.isTrade) {
 		return
 	}
 	report := &SettlementReport{Unchecked: a.findUncheckedReason()}
+	isDetermined := report.Unchecked == ""
 	var settledWh, uncertaintyWh float64
 	for _, trade := range a.settlement.Trades {
 		settledWh, uncertaintyWh = settledWh+float64(trade.Metered), uncertaintyWh+float64(trade.Uncertainty)
@@ -116,6 +117,9 @@ func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 		}
 	}
 	batteryWh, toleranceWh := a.measureTradedEnergy(fleet)
+	if isDetermined {
+		a.checkRanges(batteryWh, toleranceWh)
+	}
 	toleranceWh += a.boundIslandError() + uncertaintyWh
 	report.SettledMWh, report.BatteryMWh = convertToMWh(settledWh), convertToMWh(batteryWh)
 	report.ToleranceMWh, a.report.Settlement = convertToMWh(toleranceWh), report
@@ -128,6 +132,27 @@ func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 			batteryWh,
 			toleranceWh,
 		)
+	}
+}
+
+// checkRanges requires that each trade's range contains its metered energy, and that their sum contains batteryWh, also
+// while readings are missing. toleranceWh bounds the error of batteryWh.
+func (a *analysis) checkRanges(batteryWh, toleranceWh float64) {
+	var sum history.EnergyRange
+	for _, trade := range a.settlement.Trades {
+		if trade.Range == nil { // The trade has yet to be metered, or the center runs an earlier release.
+			return
+		}
+		if a.countCheck(Settlement, trade.Metered < trade.Range.Low || trade.Metered > trade.Range.High) {
+			a.addViolation(Settlement, a.run.SettledAt, "%s has %d Wh, outside its range of %d to %d Wh",
+				trade.Name, trade.Metered, trade.Range.Low, trade.Range.High)
+		}
+		sum.Low, sum.High = sum.Low+trade.Range.Low, sum.High+trade.Range.High
+	}
+	if a.countCheck(Settlement, batteryWh < float64(sum.Low)-toleranceWh || batteryWh > float64(sum.High)+toleranceWh) {
+		a.addViolation(Settlement, a.run.SettledAt,
+			"the ranges of the trades add up to %d to %d Wh, expected to contain %.0f Wh within %.0f Wh",
+			sum.Low, sum.High, batteryWh, toleranceWh)
 	}
 }
 

@@ -71,6 +71,30 @@ func TestSettlement(t *testing.T) {
 	})
 }
 
+func TestRangesContainTheEnergyOfTheBatteries(t *testing.T) {
+	runSale := func(low, metered, high units.WattHours, isIncomplete bool) func(*scriptedFleet, *scriptedSite) {
+		trades := listTrades(metered, 10*kWh)
+		trades[0].Range, trades[1].Range = &history.EnergyRange{
+			Low:  low,
+			High: high,
+		}, &history.EnergyRange{
+			Low:  10 * kWh,
+			High: 10 * kWh,
+		}
+		trades[0].Uncertainty, trades[0].IsIncomplete = 20*kWh, isIncomplete
+		return func(f *scriptedFleet, s *scriptedSite) {
+			saleScript{trades: trades}.run(f, s)
+			f.startFault(history.Fault{Action: history.PauseSites}, s)()
+		}
+	}
+	runCases(t, []historyCase{
+		{"contained", "", runSale(29*kWh, 36*kWh, 37*kWh, false)},
+		{"too high", "settlement: the ranges", runSale(35*kWh, 36*kWh, 56*kWh, false)},
+		{"too low while incomplete", "settlement: the ranges", runSale(0, 20*kWh, 25*kWh, true)},
+		{"estimate outside", "settlement: outside its range", runSale(29*kWh, 36*kWh, 31*kWh, false)},
+	})
+}
+
 func TestAlarmOnADisplacedSale(t *testing.T) {
 	trades := append(listTrades(20*kWh, 10*kWh), history.SettledTrade{Name: "order-1", Metered: 10 * kWh})
 	runCases(t, []historyCase{

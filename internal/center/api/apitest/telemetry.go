@@ -121,9 +121,23 @@ func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
 func (fixedTelemetry) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
 	return func(_ units.SiteIndex, times []int64) (values []telemetry.MeterValue, _ error) {
 		for _, at := range times {
-			values = append(values, telemetry.MeterValue{Net: units.WattHours(at / 1000), IsKnown: true})
+			values = append(values, telemetry.MeterValue{Net: units.WattHours(at / 1000), IsKnown: true, IsFinal: true})
 		}
 		return values, nil
+	}, nil
+}
+
+// OpenRangeReader knows the energy of OpenMeterReader within 1 Wh.
+func (fixedTelemetry) OpenRangeReader(context.Context) (telemetry.RangeReader, error) {
+	return func(query telemetry.RangeQuery) (ranges []telemetry.EnergyRange, _ error) {
+		for _, period := range query.Periods {
+			energy := units.WattHours(period.ToUnixMilli/1000 - period.FromUnixMilli/1000)
+			ranges = append(
+				ranges,
+				telemetry.EnergyRange{Low: energy - 1, High: energy + 1, Estimate: energy, IsExact: true},
+			)
+		}
+		return ranges, nil
 	}, nil
 }
 

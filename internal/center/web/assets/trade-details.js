@@ -22,12 +22,21 @@ function createStatusCell(row) {
     lacksPrice && createNote("Lacks a price"));
 }
 
+/**
+ * @param {{metered_wh: number, metered_low_wh?: number, metered_high_wh?: number}} row
+ * @returns {HTMLElement}
+ */
+function createMeteredCell({ metered_wh: metered, metered_low_wh: low, metered_high_wh: high }) {
+  return createHtml("div", {}, formatEnergy(metered),
+    low !== undefined && high !== undefined && createNote(`${formatEnergy(low)} to ${formatEnergy(high)}`));
+}
+
 /** @type {import("./widgets.js").Column<SettlementRow>[]} */
 export const SETTLEMENT_COLUMNS = [
   ["Start", (row) => formatDateTime(row.start)],
   ["End", (row) => formatDateTime(row.end)],
   ["Requested", (row) => formatEnergy(row.requested_wh), "number"],
-  ["Metered", (row) => formatEnergy(row.metered_wh), "number"],
+  ["Metered", createMeteredCell, "number"],
   ["Displaced", (row) => formatEnergy(row.displaced_wh), "number"],
   ["Revenue", (row) => formatMoney(row.revenue), "number"],
   ["Status", createStatusCell],
@@ -98,7 +107,7 @@ export function createTradeDetails(query, options, createDownloadButton) {
             ["Site", (site) => site.site_id],
             ["Region", (site) => site.region],
             ["Battery", (site) => formatEnergy(site.battery_wh), "number"],
-            ["For this trade", (site) => formatEnergy(site.metered_wh), "number"],
+            ["For this trade", createMeteredCell, "number"],
             ["Status", (site) => createBadge(site.status)],
           ]));
     },

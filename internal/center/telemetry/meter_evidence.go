@@ -1,0 +1,234 @@
+package telemetry
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// maxNeighborCount bounds the intervals that a search for a dated reading loads in each direction.
+const maxNeighborCount = 12
+
+// meterEvidence holds the dated readings around the periods of one RangeQuery, in the order in which they were taken.
+type meterEvidence struct {
+	points meterPass
+	// states has an element for each point.
+	states []pointState
+	// passStarts has the index of the first point, and of each point after a step back.
+	passStarts []int
+	// hasStart is set if the site took no valid reading before the points.
+	hasStart bool
+	// isHeadFinal and isTailFinal are set if no reading can arrive that precedes, or follows, all points.
+	isHeadFinal, isTailFinal bool
+}
+
+// pointState describes a point and the pair that it forms with its predecessor.
+type pointState struct {
+	// isSkipped is set if the pair's readings in between are saved, but were not loaded.
+	isSkipped bool
+	// changeIndex is that of the newest point up to this one whose registers differ from its predecessor's, or 0.
+	changeIndex int
+	// The remaining fields are sums from the first point on.
+	elapsed time.Duration
+	// sampled bounds the energy that the power samples show, in W·ms, for each of registerDirections.
+	sampled [len(registerDirections)]int64
+	// awaitedCount counts the pairs between which a reading may yet arrive.
+	awaitedCount int
+	// runningCount counts the points with at least minLaggingPower.
+	runningCount int
+}
+
+// evidenceLoader collects the points of a meterEvidence in its curve.
+type evidenceLoader struct {
+	meterQuery
+	// loaded lists the times whose readings are all in the curve.
+	loaded []TimeRange
+	// isCutEarlier and isCutLater are set if the search before, or after, all times ended at maxNeighborCount or at
+	// expired readings.
+	isCutEarlier, isCutLater bool
+}
+
+// loadEvidence loads the readings around the ascending times, and between those that are at most an interval apart.
+// It modifies times.
+func (l *evidenceLoader) loadEvidence(times []int64) (*meterEvidence, error) {
+	l.curve.points = l.curve.points[:0]
+	margin := meterSearchMargin.Milliseconds()
+	if times[0]-margin >= l.extent.ToUnixMilli || times[len(times)-1] < l.extent.FromUnixMilli {
+		return &meterEvidence{hasStart: l.extent.HasStart && times[0] < l.extent.FromUnixMilli}, nil
+	}
+	for index, at := range times {
+		times[index] = min(max(at, l.extent.FromUnixMilli), l.extent.ToUnixMilli)
+	}
+	from := times[0]
+	for index, to := range times {
+		next := times[min(index+1, len(times)-1)]
+		if index+1 < len(times) && next-to <= TotalInterval.Milliseconds() {
+			continue
+		}
+		if err := l.loadSurroundings(from, to); err != nil {
+			return nil, err
+		}
+		from = next
+	}
+	return l.buildEvidence(), nil
+}
+
+// loadSurroundings loads the readings from the register's last change before from, to the lookahead after to.
+func (l *evidenceLoader) loadSurroundings(from, to int64) error {
+	margin := meterSearchMargin.Milliseconds()
+	window := TimeRange{from - margin, to + margin}
+	if l.extent.ToUnixMilli <= window.ToUnixMilli+TotalInterval.Milliseconds() {
+		window.ToUnixMilli = max(window.ToUnixMilli, l.extent.ToUnixMilli) // This saves the search for a neighbor.
+	}
+	err := l.store.loadPoints(l.curve, l.site, window, l.buffered)
+	earliest := from - maxDatingError.Milliseconds()
+	if err == nil && !l.hasChange(TimeRange{window.FromUnixMilli, earliest}) {
+		earliest -= (lagSearchMargin + MaxMeterGap).Milliseconds()
+		history := TimeRange{earliest - margin, window.FromUnixMilli}
+		window.FromUnixMilli, err = history.FromUnixMilli, l.store.loadPoints(l.curve, l.site, history, l.buffered)
+	}
+	for count := 0; err == nil && window.FromUnixMilli > l.extent.FromUnixMilli &&
+		l.findDatedTime(TimeRange{window.FromUnixMilli, earliest}) == math.MaxInt64; count++ {
+		var neighbor TimeRange
+		neighbor, _, err = l.loadNeighbor(computePeriod(window.FromUnixMilli-1, TotalInterval)+1, -1)
+		if count == maxNeighborCount || neighbor == (TimeRange{}) {
+			l.isCutEarlier = l.isCutEarlier || len(l.loaded) == 0
+			break
+		}
+		window.FromUnixMilli = neighbor.FromUnixMilli
+	}
+	l.isCutLater = false
+	for count := 0; err == nil && window.ToUnixMilli < l.extent.ToUnixMilli &&
+		!l.hasLookahead(TimeRange{to, window.ToUnixMilli}); count++ {
+		var neighbor TimeRange
+		neighbor, _, err = l.loadNeighbor(computePeriod(window.ToUnixMilli, TotalInterval)-1, 1)
+		if count == maxNeighborCount || neighbor == (TimeRange{}) {
+			l.isCutLater = true
+			break
+		}
+		window.ToUnixMilli = neighbor.ToUnixMilli
+	}
+	l.loaded = append(l.loaded, window)
+	return err
+}
+
+// findDatedTime returns the earliest time of a dated point in window, or math.MaxInt64.
+func (l *evidenceLoader) findDatedTime(window TimeRange) int64 {
+	earliest := int64(math.MaxInt64)
+	for index := range l.curve.points {
+		if point := &l.curve.points[index]; !point.isTimeEstimated && window.contains(point.time) {
+			earliest = min(earliest, point.time)
+		}
+	}
+	return earliest
+}
+
+// hasLookahead reports whether the dated points in window span changeSearchTime.
+func (l *evidenceLoader) hasLookahead(window TimeRange) bool {
+	next := l.findDatedTime(window)
+	return next != math.MaxInt64 &&
+		l.findDatedTime(TimeRange{next + changeSearchTime.Milliseconds(), window.ToUnixMilli}) != math.MaxInt64
+}
+
+// hasChange reports whether the dated points in window have different registers.
+func (l *evidenceLoader) hasChange(window TimeRange) bool {
+	var first *curvePoint
+	for index := range l.curve.points {
+		if point := &l.curve.points[index]; !point.isTimeEstimated && window.contains(point.time) {
+			if first = cmp.Or(first, point); first.registers != point.registers {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isLoaded reports whether the curve has every saved reading between the two times.
+func (l *evidenceLoader) isLoaded(from, to int64) bool {
+	return slices.ContainsFunc(l.loaded, func(window TimeRange) bool {
+		return window.contains(from) && window.contains(to)
+	})
+}
+
+func (l *evidenceLoader) buildEvidence() *meterEvidence {
+	curve := l.curve
+	curve.sortPoints()
+	e := &meterEvidence{isTailFinal: l.isCutLater, isHeadFinal: l.isCutEarlier || l.extent.HasStart}
+	e.hasStart = l.extent.HasStart && l.loaded[0].FromUnixMilli <= l.extent.FromUnixMilli &&
+		len(curve.points) > 0 && !curve.points[0].isTimeEstimated
+	curve.points = slices.DeleteFunc(curve.points, func(point curvePoint) bool { return point.isTimeEstimated })
+	curve.sortPoints() // An estimated time must not decide the order of two boots.
+	e.points, e.states = curve.points, make([]pointState, len(curve.points))
+	if len(e.points) == 0 {
+		return e
+	}
+	e.passStarts = []int{0}
+	for index := 1; index < len(e.points); index++ {
+		before, after := &e.points[index-1], &e.points[index]
+		if before.time-after.time > maxDatingError.Milliseconds() {
+			e.passStarts = append(e.passStarts, index)
+		} else {
+			after.time = max(after.time, before.time) // A timestamp is a lower bound.
+		}
+		isAdjacent := before.bootID == after.bootID && before.sequence+1 == after.sequence
+		isAwaited := !isAdjacent && !l.runs.isFinalGap(before, after)
+		e.addPair(index, isAwaited, !isAdjacent && !isAwaited && !l.isLoaded(before.time, after.time))
+	}
+	e.points.sumEnergies()
+	return e
+}
+
+// addPair computes the state of the point at index from that of its predecessor.
+func (e *meterEvidence) addPair(index int, isAwaited, isSkipped bool) {
+	before, after, state := &e.points[index-1], &e.points[index], e.states[index-1]
+	duration := e.points.getDuration(index)
+	state.isSkipped, state.elapsed = isSkipped, state.elapsed+duration
+	if before.registers != after.registers {
+		state.changeIndex = index
+	}
+	if isAwaited {
+		state.awaitedCount++
+	}
+	if after.batteryPower.Abs() >= minLaggingPower {
+		state.runningCount++
+	}
+	for number, direction := range registerDirections {
+		// A command times out without its controller, so the earlier power does not last through a gap.
+		state.sampled[number] += max(0,
+			int64(before.batteryPower)*int64(direction)*min(duration, maxRefreshTime).Milliseconds(),
+			int64(after.batteryPower)*int64(direction)*min(duration, lagSearchMargin).Milliseconds())
+	}
+	e.states[index] = state
+}
+
+// isReset reports whether the registers of the point at index do not continue those of its predecessor.
+func (e *meterEvidence) isReset(index int) bool {
+	before, after := &e.points[index-1], &e.points[index]
+	return before.epoch != after.epoch && before.registers != after.registers
+}
+
+// isGap reports whether the site took no valid, dated reading for over MaxMeterGap before the point at index.
+func (e *meterEvidence) isGap(index int) bool {
+	return e.points.getDuration(index) > MaxMeterGap && !e.states[index].isSkipped
+}
+
+// getFall returns the energy by which the registers of one epoch fell at the point at index.
+func (e *meterEvidence) getFall(index int) Energy {
+	if e.isReset(index) {
+		return Energy{}
+	}
+	return e.points[index-1].registers.subtract(e.points[index].registers).computeMax(Energy{})
+}
+
+// isIrregular reports whether the registers changed at the point at index in a way that no time can be assigned to.
+func (e *meterEvidence) isIrregular(index int) bool {
+	return e.states[index].changeIndex == index && (e.isGap(index) || e.isReset(index) || e.getFall(index) != Energy{})
+}
+
+// findElapsed returns the index of the first point at least offset after the one at index, or the count of points.
+func (e *meterEvidence) findElapsed(index int, offset time.Duration) int {
+	found, _ := slices.BinarySearchFunc(e.states, e.states[index].elapsed+offset,
+		func(state pointState, elapsed time.Duration) int { return cmp.Compare(state.elapsed, elapsed) })
+	return found
+}

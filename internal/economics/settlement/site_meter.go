@@ -1,0 +1,199 @@
+package settlement
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
+var meterWorkers = make(chan struct{}, economics.ComputeWorkerCount())
+
+// dataQuality says how well the readings of a site determine its energy in a period.
+type dataQuality int
+
+// Values of dataQuality.
+const (
+	qualityExact dataQuality = iota
+	// qualityEstimated means that the site's readings are final, and leave the range wide or irregular.
+	qualityEstimated
+	// qualityLost means that readings have expired or were discarded, or that their month was closed without them.
+	qualityLost
+	// qualityAwaited means that the site may have readings that have yet to arrive.
+	qualityAwaited
+)
+
+// EnergyRange contains a true energy.
+type EnergyRange struct{ Low, High units.WattHours }
+
+func (r EnergyRange) add(other EnergyRange) EnergyRange {
+	return EnergyRange{r.Low + other.Low, r.High + other.High}
+}
+
+func (r EnergyRange) shift(energy units.WattHours) EnergyRange {
+	return r.add(EnergyRange{energy, energy})
+}
+
+func (r EnergyRange) include(energy units.WattHours) EnergyRange {
+	return EnergyRange{min(r.Low, energy), max(r.High, energy)}
+}
+
+// getMaxError returns the distance from estimate to the farther end.
+func (r EnergyRange) getMaxError(estimate units.WattHours) units.WattHours {
+	return max(estimate-r.Low, r.High-estimate)
+}
+
+// measurement is the net energy of one site in one period.
+type measurement struct {
+	energy units.WattHours
+	EnergyRange
+	quality dataQuality
+	// isProvisional is set if the period ended so recently that the site has yet to take readings that can change it.
+	isProvisional bool
+	// isIrregular is set if a longer period cannot be measured without the readings of this one.
+	isIrregular bool
+}
+
+// meterRequest selects what is read of a site.
+type meterRequest struct {
+	// times ascend.
+	times []int64
+	// periods holds the indexes in times of each period's start and end.
+	periods [][2]int
+}
+
+// newMeterRequest returns a request for periods that also reads the times in and around each of inspected.
+func newMeterRequest(periods []Period, inspected ...Period) (request meterRequest) {
+	for _, period := range slices.Concat(periods, inspected) {
+		request.times = append(request.times, int64(period.Start), int64(period.End))
+	}
+	slices.Sort(request.times)
+	request.times = slices.Compact(request.times)
+	for _, period := range periods {
+		start, _ := slices.BinarySearch(request.times, int64(period.Start))
+		end, _ := slices.BinarySearch(request.times, int64(period.End))
+		request.periods = append(request.periods, [2]int{start, end})
+	}
+	return request
+}
+
+// getForSite returns the same request for every site.
+func (r meterRequest) getForSite(*placement) meterRequest { return r }
+
+// siteMeter holds a value for each time, and a measurement for each period, of a meterRequest.
+type siteMeter struct {
+	values       []telemetry.MeterValue
+	measurements []measurement
+}
+
+// meterReaders sees the readings that were saved before it was opened.
+type meterReaders struct {
+	readMeter  telemetry.MeterReader
+	readRanges telemetry.RangeReader
+}
+
+func (s *Service) openReaders(ctx context.Context) (readers meterReaders, err error) {
+	if readers.readMeter, err = s.meters.OpenMeterReader(ctx); err == nil {
+		readers.readRanges, err = s.meters.OpenRangeReader(ctx)
+	}
+	return readers, err
+}
+
+// readMeters passes the meter of each of sites in scope to visit, one at a time. getRequest is called concurrently.
+func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placement, scope int,
+	getRequest func(site *placement) meterRequest, visit func(index int, meter siteMeter),
+) error {
+	readers, err := s.openReaders(ctx)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	tasks, ctx := errgroup.WithContext(ctx)
+	for first := 0; first < len(sites); first += economics.SitesPerTask {
+		meterWorkers <- struct{}{}
+		tasks.Go(func() error {
+			defer func() { <-meterWorkers }()
+			for index := first; index < min(first+economics.SitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
+				site := &sites[index]
+				if !site.isInScope(scope) {
+					continue
+				}
+				meter, err := readers.readSite(site, getRequest(site), inputs.Horizon)
+				if err != nil {
+					return fmt.Errorf("read the meter of site %q: %w", site.ID, err)
+				}
+				mutex.Lock()
+				visit(index, meter)
+				mutex.Unlock()
+			}
+			return ctx.Err()
+		})
+	}
+	return tasks.Wait()
+}
+
+// readSite measures the part of each period in which site had its region. A period outside that time is exactly zero.
+func (r meterReaders) readSite(site *placement, request meterRequest, horizon fleet.UnixMilli) (siteMeter, error) {
+	times := site.clampTimes(request.times)
+	query := telemetry.RangeQuery{
+		Site: units.SiteIndex(site.siteIndex), RatedPower: site.getMaxPower(),
+		Times: times, Periods: make([]telemetry.TimeRange, len(request.periods)),
+		IsInactive: site.IsInactive, InactiveFromUnixMilli: int64(site.InactiveFrom),
+	}
+	for index, period := range request.periods {
+		query.Periods[index] = telemetry.TimeRange{FromUnixMilli: times[period[0]], ToUnixMilli: times[period[1]]}
+	}
+	// The values are read last, so that they include every reading that made a range final.
+	ranges, err := r.readRanges(query)
+	if err != nil {
+		return siteMeter{}, err
+	}
+	meter := siteMeter{measurements: make([]measurement, len(ranges))}
+	if meter.values, err = r.readMeter(query.Site, times); err != nil {
+		return siteMeter{}, err
+	}
+	for index, ends := range request.periods {
+		if period := (Period{fleet.UnixMilli(times[ends[0]]), fleet.UnixMilli(times[ends[1]])}); !period.isEmpty() {
+			start, end := meter.values[ends[0]], meter.values[ends[1]]
+			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
+		}
+	}
+	return meter, nil
+}
+
+// measurePeriod takes the site's values at the start and the end of period. Their estimate never decides the quality.
+func (s *Site) measurePeriod(
+	period Period, start, end telemetry.MeterValue, bounds telemetry.EnergyRange, horizon fleet.UnixMilli,
+) measurement {
+	maxEnergy := telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End - period.Start).GetOffset())
+	lost := measurement{EnergyRange: EnergyRange{-maxEnergy, maxEnergy}, quality: qualityLost}
+	if period.overlapsAny(s.closedGaps) {
+		return lost
+	}
+	if start.IsExpired || end.IsExpired || start.IsBeforeReadings && period.Start < s.DiscardedUntil {
+		lost.energy = end.Net - start.Net
+		lost.EnergyRange = lost.include(lost.energy)
+		return lost
+	}
+	m := measurement{energy: bounds.Estimate, EnergyRange: EnergyRange{bounds.Low, bounds.High}}
+	if !bounds.IsExact || bounds.LacksReadings {
+		m.energy, m.quality = min(max(end.Net-start.Net, m.Low), m.High), qualityEstimated
+	}
+	m.EnergyRange, m.isIrregular = m.include(m.energy), bounds.IsIrregular || bounds.HasIsland
+	switch isRecent := period.End.Add(telemetry.MeterLookahead) > horizon; {
+	case s.IsInactive: // It sends no further reading.
+	case !start.IsFinal || !end.IsFinal || bounds.LacksReadings || bounds.LacksLookahead && !isRecent:
+		m.quality, m.isIrregular = qualityAwaited, bounds.HasIsland
+	default:
+		m.isProvisional = bounds.LacksLookahead
+	}
+	return m
+}
