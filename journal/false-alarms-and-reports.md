@@ -42,7 +42,8 @@ An event without a report may have run before a recovery, or have arrived in the
 has no time of the recovery, so the warning is for the events of the first list in a recovery epoch.
 
 A client that waited 10 list requests, about 7 s, for a call's report sometimes missed it. The report was right, and took 5.4 to
-7.4 s in 4 runs: the readings' delay, up to 2 s until the next metering, and a poll. Calls are now checked for metering every 500 ms.
+7.4 s in 10 runs: the readings' delay, up to 2 s until the next metering, and a poll. Metering every 500 ms was tried and undone: the
+release tests then see an archive's unmetered call change from 61 to 62 Wh before they compare it.
 
 ## Steps back
 

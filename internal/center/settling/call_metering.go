@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// MeteringInterval is the period of Recorder.MeterCalls. It adds to the delay of the utility's report.
-	MeteringInterval = 500 * time.Millisecond
+	// MeteringInterval is the period of Recorder.MeterCalls.
+	MeteringInterval = 2 * time.Second
 	// maxMeteringAge is the time after its end for which a call is metered.
 	maxMeteringAge = 7 * 24 * time.Hour
 )
