@@ -50,3 +50,6 @@ A site list also allocated its whole page before it waited. The leader's peak is
   one. That was checked in a rolling upgrade from a6bdb883 with the leader last. The console and the metrics of an old leader still show nothing.
 - **A starved gateway** stays a limit. The first guess was that sessions survive stalls of up to 3 s, the site's own timeout.
   They end sooner: in the simulation, stalls of 0.6 s lost no session, 0.8 s lost 9, and 1.6 s lost 16.
+- **A voter that dies during a cluster's first second** can leave the telemetry log waiting for it, as after a reboot. With
+  a saturated core that happened in 5 of 8 starts of a6bdb883, and 7 of 8 of this release. `cluster replace` then timed out
+  and blamed the dead endpoint. It now names the awaited voter.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -152,8 +153,11 @@ func (s *Server) changeMembers(
 	if err := s.backend.WaitForRead(ctx); err != nil {
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
-	if err := s.cluster.WaitForTelemetryMembership(ctx); err != nil {
-		return client.ClusterStatus{}, newRefusal(client.CodeNoQuorum, "the telemetry log did not answer: %v", err)
+	readContext, cancel := context.WithTimeout(ctx, noQuorumReadTimeout)
+	defer cancel()
+	if err := s.cluster.WaitForTelemetryMembership(readContext); err != nil {
+		cause := cmp.Or(s.describeWait(s.backend.Progress()), err.Error())
+		return client.ClusterStatus{}, newRefusal(client.CodeNoQuorum, "the telemetry log did not answer: %s", cause)
 	}
 	target, err := computeTarget(s.getMemberships())
 	if err == nil && (len(target) < minVoterCount || len(target) > maxVoterCount) {
