@@ -48,3 +48,9 @@ Tariffs have no history, and replacing a mistaken one must correct the past, so 
 
 `terms set` saves a lower export limit site by site, as `reserve set` does, and its output and exit code said so. Only its
 help promised "all or none". Making it atomic would change how an entry is applied, for no gain.
+
+## The first interval
+
+On real processes, a site that had been silent for 45 s was still `complete` in the fleet's first 5 minutes: the totals do not
+say where in an interval the readings lie, and the period assumed the latest start. The time of the newest reading now bounds
+that start. A gap inside the first interval shows only by energy that the power samples do not explain.

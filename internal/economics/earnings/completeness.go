@@ -47,6 +47,15 @@ func measureExtent(intervals []telemetry.IntervalUsage, now time.Time) readingEx
 	return extent
 }
 
+// applyNewestReading takes the time of the site's newest reading. If that lies in the first interval, it shows how long
+// the site has been silent.
+func (e *readingExtent) applyNewestReading(newestUnixMilli int64) {
+	if offset := newestUnixMilli - e.firstInterval; 0 <= offset && offset < telemetry.TotalInterval.Milliseconds() {
+		firstAt := newestUnixMilli - (e.count-1)*lease.ReportInterval.Milliseconds()
+		e.firstAt = min(e.firstAt, fleet.UnixMilli(max(firstAt, e.firstInterval)))
+	}
+}
+
 // Completeness compares the time for which a site has readings with the period of its report.
 type Completeness struct {
 	Metered, Period time.Duration

@@ -81,6 +81,7 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 		results[index].usageVersion = report.Sites[position].usageVersion
 		results[index].isInactive = changed.Sites[index].IsInactive
 		results[index].saved = results[index].usageVersion.Extent
+		results[index].extent.applyNewestReading(results[index].saved.NewestUnixMilli)
 		report.Sites[position] = results[index]
 	}
 	return report, err

@@ -130,3 +130,14 @@ func TestEnergyAcrossARestartIsBoughtAndNotSold(t *testing.T) {
 	require.InDelta(t, 0.1, site.Revenue, 1e-9)
 	require.EqualValues(t, 7_000+11_000, uncertainty, "the gap, and the 110 s that the newest interval lacks")
 }
+
+// The fleet's only site has readings from 40 s to 58 s, and the report is that of 120 s.
+func TestSiteThatFallsSilentInItsFirstIntervalIsUncertain(t *testing.T) {
+	f := newSiteFixture(t)
+	f.addUsage(july, july.Add(5*time.Minute), 0).Load.Count = 10
+	f.version.Extent.NewestUnixMilli = july.Add(58 * time.Second).UnixMilli()
+	f.fleetStart, f.inputs.Time = july, july.Add(2*time.Minute)
+	site := f.updateReport()
+	uncertainty, _ := site.GetUncertainty(f.report.ListCompleteness()[0])
+	require.Equal(t, f.inputs.Sites[0].RatedPower.For(time.Minute), uncertainty)
+}
