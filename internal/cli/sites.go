@@ -198,7 +198,9 @@ func newRetireSiteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire SITE",
 		Short: "Remove a site from every total, permanently; it keeps its floors",
-		Args:  cobra.ExactArgs(1),
+		Long: "Remove a site from every total, permanently. It keeps its floors. Readings that it has yet to send are\n" +
+			"refused, so let a site that was cut off reconnect first. Otherwise the trades of that time stay estimated.",
+		Args: cobra.ExactArgs(1),
 	}
 	return bindChange(
 		command,

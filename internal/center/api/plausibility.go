@@ -39,11 +39,26 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkRaiseDeadline, change.StartRaise)
 	case change.SetSchedule != nil:
 		return bindCheck(checkRemovedSales, change.SetSchedule)
-	case change.RetireSite != "" || change.SetSettings != nil || change.AcceptClockStep != nil:
+	case change.RetireSite != "":
+		return bindCheck(checkRetirement, change)
+	case change.SetSettings != nil || change.AcceptClockStep != nil:
 		return bindCheck(checkDuringUpgrade, change)
 	default:
 		return nil
 	}
+}
+
+// checkRetirement warns for every site that has had a lease, because even one in contact may hold a backlog.
+func checkRetirement(view *round.View, change *fleet.Change) (warnings []string, _ error) {
+	if index, exists := view.State.FindSite(change.RetireSite); exists {
+		if state := view.State.Ledger.Rows[index].State; state != escrow.NeverLeased && state != escrow.Retired {
+			warnings = append(warnings, fmt.Sprintf(
+				"any backlog of readings that site %q still holds is refused for good, and the trades of that time "+
+					"stay estimated", change.RetireSite))
+		}
+	}
+	_, err := checkDuringUpgrade(view, change)
+	return warnings, err
 }
 
 func checkDuringUpgrade(view *round.View, change *fleet.Change) ([]string, error) {

@@ -13,6 +13,23 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+func TestRetirementWarnsOfARefusedBacklog(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.runSeconds(1)
+	_, err := f.operator.AddSites(t.Context(), []client.SiteSpec{
+		{ID: "added", Region: "north", Capacity: 500_000, RatedPower: 250_000},
+	})
+	require.NoError(t, err)
+	for id, expectedCount := range map[string]int{"added": 0, "site-0": 1} {
+		change, err := f.operator.RetireSite(t.Context(), id)
+		require.NoError(t, err)
+		require.Len(t, change.Warnings, expectedCount, id)
+		for _, warning := range change.Warnings {
+			require.Contains(t, warning, `backlog of readings that site "site-0" still holds is refused`)
+		}
+	}
+}
+
 func TestImplausibleValuesAreSavedWithAWarning(t *testing.T) {
 	f := startAlarmFixture(t)
 	api, ctx := f.operator, t.Context()

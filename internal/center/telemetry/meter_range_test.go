@@ -142,6 +142,7 @@ func TestReadingsWithAnEstimatedTimeBoundNoPeriod(t *testing.T) {
 	}
 	site.BootID, site.Sequence = 2, 0
 	s.applyReadings(0, Backlog, slices.Concat(readings, site.takeReadings(30, 0))...)
+	s.requireRange(74_000, 80_000, 600, 700, false)
 	s.requireRange(60_000, 80_000, 2_000, 2_002, false)
 	s.requireRange(20_000, 45_000, 0, 0, true)
 	s.requireRange(105_000, 130_000, 0, 0, true)

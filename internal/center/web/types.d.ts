@@ -194,14 +194,16 @@ interface SitePlan {
   }[];
 }
 
-interface SettlementRow {
+interface MeteredEnergy { metered_wh: number; metered_low_wh?: number; metered_high_wh?: number }
+
+interface SettlementRow extends MeteredEnergy {
   trade: string; reference?: string; region?: string; start: string; end: string; status: string;
-  requested_wh: number; metered_wh: number; displaced_wh: number; revenue: number;
+  requested_wh: number; displaced_wh: number; revenue: number;
   lacks_price: boolean; missing_site_count: number; uncertainty_wh?: number;
 }
 
 interface SettlementReport {
   metered_until: string; requested_wh: number; metered_wh: number; revenue: number; rows: SettlementRow[];
-  sites?: { site_id: string; region: string; battery_wh: number; metered_wh: number; status: string }[];
+  sites?: (MeteredEnergy & { site_id: string; region: string; battery_wh: number; status: string })[];
   closure?: Closure;
 }

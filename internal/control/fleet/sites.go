@@ -127,9 +127,15 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		}
 		return refusal
 	}
+	if t.DatesRetirements() {
+		t.Sites[index].RetiredAt = t.command.Time
+	}
 	t.effect.Revoked = append(t.effect.Revoked, index)
 	return nil
 }
+
+// DatesRetirements reports whether a retirement sets Site.RetiredAt, up to which settlement doubts missing readings.
+func (s *State) DatesRetirements() bool { return s.hasVersion6() }
 
 func (a *Amount) resolveEnergy(capacity, current units.WattHours) units.WattHours {
 	switch {

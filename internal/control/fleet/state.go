@@ -23,7 +23,9 @@ type Site struct {
 	// FormerRegions holds the newest regions that the site has left, oldest first. It is never modified in place, and
 	// is empty before cluster version 4.
 	FormerRegions []FormerRegion
-	Weight        float64
+	// RetiredAt is zero unless the site was retired while DatesRetirements held.
+	RetiredAt UnixMilli
+	Weight    float64
 	// Goal is the site's share at the end of the newest rebalance.
 	// AwaitsMove is set until that rebalance first changes the share.
 	Goal       units.WattHours

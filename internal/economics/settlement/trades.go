@@ -3,6 +3,7 @@
 package settlement
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -141,7 +142,9 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		}
 		if row.State != escrow.NeverLeased {
 			inputs.Sites[index].DiscardedUntil = state.TelemetryDiscardedUntil
-			inputs.Sites[index].InactiveFrom = state.Sites[index].AnchorTime.Add(lease.Duration)
+		}
+		if site := &state.Sites[index]; site.AnchorTime != 0 { // An undated retirement counts from the end of the last lease.
+			inputs.Sites[index].InactiveFrom = cmp.Or(site.RetiredAt, site.AnchorTime.Add(lease.Duration))
 		}
 	}
 	for _, closed := range state.ClosedMonths {

@@ -115,6 +115,17 @@ func TestSettlementIsCheckedAfterAClockStep(t *testing.T) {
 	}
 }
 
+func TestRestartOnASteppedClockLeavesTheSettlementUnchecked(t *testing.T) {
+	f := newScriptedFleet(testRegionSize)
+	saleScript{trades: listTrades(60*kWh, 10*kWh)}.run(f, nil)
+	f.startFault(history.Fault{Action: history.StepClock, Offset: time.Second, Nodes: []int{0, 1, 2}})()
+	f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{0, 1}})()
+	report, err := f.checkHistory()
+	require.NoError(t, err)
+	require.Contains(t, report.Settlement.Unchecked, "its clocks were stepped")
+	require.False(t, hasSettlementViolation(t, f))
+}
+
 // The sale of 30 kWh gets 570 Wh of the signal's energy.
 func TestSaleThatIsSettledTwoPercentOffIsReported(t *testing.T) {
 	f := newScriptedFleet(testRegionSize)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -44,14 +43,19 @@ func (f *fixture) restartAfter(downtime time.Duration, config Config) {
 	f.connectSite(testClusterID)
 }
 
-// countMissedAfterRestart discharges before and after a downtime of 35 s, all between two updates of the register.
-func countMissedAfterRestart(t *testing.T, kind checkpointKind, laterPower units.Watts) units.WattHours {
+// runAcrossRestart discharges before and after a downtime of 35 s, all between two updates of the register.
+func runAcrossRestart(t *testing.T, kind checkpointKind, laterPower units.Watts) *fixture {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	f.delayRegister(2*time.Minute, keepRegister)
 	f.renewLease(testFloor, testPower, 55*time.Second)
 	f.restartAfter(35*time.Second, f.saveCheckpoint(kind))
 	f.renewLease(testFloor, laterPower, 20*time.Second)
 	f.renewLease(testFloor, 0, 30*time.Second)
+	return f
+}
+
+func countMissedAfterRestart(t *testing.T, kind checkpointKind, laterPower units.Watts) units.WattHours {
+	f := runAcrossRestart(t, kind, laterPower)
 	discharged := units.WattHours(f.battery.ComputeState().DischargedWh)
 	require.Greater(t, discharged, units.WattHours(4000))
 	counted := f.sumRegisterRanges(getDischarged)
@@ -83,11 +87,21 @@ func TestLongRestartKeepsTheNextUpdateOfASlowRegister(t *testing.T) {
 }
 
 // Without any checkpoint and without power since the boot, the update has the same samples as a spike of the register.
-func TestKnownIssueNewHostMissesTheUpdateOfASlowRegisterAtAnIdleSite(t *testing.T) {
-	missed := countMissedAfterRestart(t, checkpointMissing, 0)
-	expectedfailure.Run(t, "the update is not counted", func(t require.TestingT) {
-		require.Zero(t, missed, "the update is not counted")
-	})
+// The center puts the jump between two meter epochs into the range of the trades at that time.
+func TestNewHostReportsTheUpdateOfASlowRegisterAsAJumpBetweenEpochs(t *testing.T) {
+	f := runAcrossRestart(t, checkpointMissing, 0)
+	var previous *history.Reading
+	var jump units.WattHours
+	for _, record := range f.records {
+		if reading := record.Reading; reading != nil && !reading.MeterInvalid {
+			if previous != nil && previous.MeterEpoch != reading.MeterEpoch {
+				jump += getDischarged(reading) - getDischarged(previous)
+			}
+			previous = reading
+		}
+	}
+	require.Greater(t, jump, units.WattHours(4000))
+	require.Equal(t, units.WattHours(f.battery.ComputeState().DischargedWh), f.sumRegisterRanges(getDischarged)+jump)
 }
 
 func TestExpiredCheckpointDoesNotCountTheEnergyOfTheDowntime(t *testing.T) {

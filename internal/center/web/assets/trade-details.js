@@ -22,10 +22,7 @@ function createStatusCell(row) {
     lacksPrice && createNote("Lacks a price"));
 }
 
-/**
- * @param {{metered_wh: number, metered_low_wh?: number, metered_high_wh?: number}} row
- * @returns {HTMLElement}
- */
+/** @param {MeteredEnergy} row @returns {HTMLElement} */
 function createMeteredCell({ metered_wh: metered, metered_low_wh: low, metered_high_wh: high }) {
   return createHtml("div", {}, formatEnergy(metered),
     low !== undefined && high !== undefined && createNote(`${formatEnergy(low)} to ${formatEnergy(high)}`));
