@@ -227,6 +227,11 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if !o.isRegistered() || o.sim.reserve.published.Rows[o.index].Service == escrow.InService {
 		state.DeliverableWh = o.battery.GetNameplate().Efficiency * (limits.HeadroomWh - o.computeRaiseClaim(battery.ChargeWh))
 		state.FreeCapacityWh = limits.FreeCapacityWh
+		if ledger := &o.sim.reserve.published; o.isRegistered() && ledger.ActiveAccounting == lease.Stacked {
+			limit, duration := ledger.Rows[o.index].GetShareLimit(lease.Stacked), o.center.getCallDuration()
+			state.ShareWh = o.computeDeliverable(float64(o.reachedShare), duration)
+			state.ShareLimitWh = o.computeDeliverable(float64(limit), duration)
+		}
 	}
 	if limit := o.getExportLimit(); limit.IsSet {
 		state.Range = state.Range.LimitExport(o.load, limit.Power)

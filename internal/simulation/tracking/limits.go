@@ -25,6 +25,9 @@ type SiteState struct {
 	// CallOnlyPower is the part of Range.High that only a call may use, while the site's change to stacked is deferred.
 	// DeliverableWh then leaves out the charge that only a call may spend.
 	CallOnlyPower units.Watts
+	// ShareWh is what the reached share can give to the grid, and ShareLimitWh the most that a share there could. Both
+	// are zero unless shares are stacked on the bases.
+	ShareWh, ShareLimitWh float64
 	// Setpoint is that of the site's newest envelope.
 	Setpoint units.Watts
 	IsLeased bool

@@ -57,6 +57,8 @@ type Fleet struct {
 
 	claims     []Claim
 	siteLimits []siteLimits
+	// shareMoves caches getShareMoves.
+	shareMoves map[units.Instant]*shareMoves
 	// callEnergies caches the energy of each call at every callCheckpointInterval from its start.
 	callEnergies map[*Claim][]float64
 }

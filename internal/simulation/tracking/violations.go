@@ -108,7 +108,11 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if l.permitted.getDistance(target.clamp(l.permitted.Low)) > 0 { // No site can then make up for a region.
 		regionalError = f.sumToleratedRegionalErrors(scope, t)
 	}
-	if s.isBetween(scope, target, l.permitted, regionalError) {
+	unavoidable := l.permitted
+	if l.recharge < 0 {
+		unavoidable.High += f.sumAvoidableRecharge(scope, t)
+	}
+	if s.isBetween(scope, target, unavoidable, regionalError) {
 		return SiteFloor
 	}
 	if reason := f.explainBySilence(scope, s, target, l); reason != "" {
