@@ -21,6 +21,10 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 	for index, name := range state.Regions {
 		regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
 	}
+	callable := min(ledger.ActiveCommitment, summary.fleet.releasableReserve)
+	if split != "" && !state.Standby.AllowsCallInSplit { // No share is lowered (P4).
+		callable = 0
+	}
 	return client.FleetStatus{
 		Version:          client.Version(state.Version),
 		Time:             ConvertUnixMilli(view.Time.UnixMilli()),
@@ -28,7 +32,7 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 		Settings:         convertSettings(state),
 		ActiveCommitment: ledger.ActiveCommitment,
 		CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
-		Callable:         min(ledger.ActiveCommitment, summary.fleet.releasableReserve),
+		Callable:         callable,
 		Deficit:          ledger.GetDeficit(),
 		Contingency:      convertContingency(ledger),
 		ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,

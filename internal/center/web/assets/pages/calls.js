@@ -30,11 +30,13 @@ async function proposeCall(fields, fleet) {
   };
   const { active_commitment_wh: commitment, rated_power_w: ratedPower, split, settings } = fleet.value;
   const energy = Math.round((body.power_w * body.duration_ms) / HOUR_MS);
-  const remainder = formatEnergy(Math.max(commitment - energy, 0));
+  const released = Math.min(energy, fleet.value.callable_wh);
+  const freeEnergy = fleet.value.tradable_wh ?? 0;
   proposeChange({
     title: `Deliver standby energy at ${describeCall(body)}`, method: "POST", path: "/v1/standby-calls", body,
     details: [
-      `The commitment falls from ${formatEnergy(commitment)} to ${remainder}.`,
+      released > 0 ? `The commitment falls from ${formatEnergy(commitment)} to ${formatEnergy(commitment - released)}.`
+        : "No share is released, and the commitment stays.",
       `It returns within ${formatExactDuration(body.refill_ms)} of the end. The call takes precedence over orders.`,
       fields.price && `Its price is ${fields.price} per MWh.`,
     ],
@@ -42,6 +44,8 @@ async function proposeCall(fields, fleet) {
       energy > commitment && `The called ${formatEnergy(energy)} exceed the commitment. The rest needs free charge.`,
       body.power_w > ratedPower && `This exceeds the fleet's rated power of ${formatPower(ratedPower)}.`,
       split && !settings.standby_call_in_split && "The fleet is split, so the call gets only free charge.",
+      energy > released + freeEnergy && `The call will lack ${formatEnergy(energy - released - freeEnergy)}: the sites in `
+        + `contact can release ${formatEnergy(released)}, and have ${formatEnergy(freeEnergy)} of free charge.`,
     ],
   });
 }
@@ -84,6 +88,7 @@ function createDetailCell(call, source) {
     uncertainty > 0 && `The delivered energy and the shortfall are uncertain by ${formatEnergy(uncertainty)}`,
   ];
   return createHtml("div", {}, createNote(call.reference),
+    createNote(`Start ${formatDateTime(call.start)}`),
     createNote(`${isOpen(call) ? "Ends" : "Ended"} ${formatDateTime(call.end)}`),
     call.coverage && createNote(createCoverage(call.coverage, source)),
     ...warnings.filter(Boolean).map((warning) => createHtml("p", { class: "note warning" }, warning)));
