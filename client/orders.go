@@ -58,6 +58,9 @@ type OrderRun struct {
 	MeanPower    Watts     `json:"mean_power_w"`
 	Energy       WattHours `json:"energy_wh" doc:"Discharge less charge."`
 	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which the other fields exclude."`
+
+	IsMissed bool   `json:"missed,omitempty" doc:"The mean power is outside the tolerance."`
+	Cause    string `json:"cause,omitempty" doc:"The newest cause of that difference."`
 }
 
 // Interruption names the scheduled order that will replace another before its end.
@@ -68,6 +71,8 @@ type Interruption struct {
 
 // Delivery compares an active order with what its sites report.
 type Delivery struct {
+	Cause string `json:"cause,omitempty" doc:"The cause that binds, while the order is missed."`
+
 	Dispatched     Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
 	Delivered      Watts    `json:"delivered_w" nullable:"true" doc:"Power that reachable sites report."`
 	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Power that unreachable sites stated before they lost contact. Not part of delivered_w."`

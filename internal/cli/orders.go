@@ -150,5 +150,8 @@ func formatOrderRun(order client.Order) (delivered, coverage string) {
 	case run.UnobservedMS > 0:
 		coverage += fmt.Sprintf(", %s unobserved", convertMilliseconds(run.UnobservedMS))
 	}
+	if run.IsMissed {
+		coverage += ", not met: " + run.Cause
+	}
 	return fmt.Sprintf("%s mean, %s", formatValue(run.MeanPower), formatValue(run.Energy)), coverage
 }

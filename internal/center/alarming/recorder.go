@@ -125,9 +125,10 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 		return alarmlog.Update{
 			Observations: r.selectObservations(view, status.Term, conditions),
 			Revisions:    r.selectRevisions(view, status.Term, conditions),
+			MissedOrders: listMissedOrders(view),
 		}
 	})
-	if len(update.Observations)+len(update.Revisions) > 0 {
+	if len(update.Observations)+len(update.Revisions)+len(update.MissedOrders) > 0 {
 		err = r.submitUpdate(ctx, update)
 	}
 	if err == nil && !isPeakDeferred {

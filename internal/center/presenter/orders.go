@@ -49,6 +49,10 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 	if order.ClosedAt != 0 {
 		converted.EndedAt, converted.FinalPower = order.GetRunEnd().Time(), order.FinalPower
 		converted.Run = convertOrderRun(order.Run, converted.EndedAt.Sub(converted.Start))
+		if run := converted.Run; run != nil && order.MissCause != "" &&
+			(run.MeanPower-order.Power).Abs() > f.getOwnSummary(order.Scope).getTolerance(order.Power) {
+			run.IsMissed, run.Cause = true, order.MissCause
+		}
 	}
 	if order.State == fleet.OrderActive {
 		converted.Delivery = f.convertDelivery(&order)
@@ -59,7 +63,7 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 	scope := *f.getOwnSummary(order.Scope)
 	if reason := DescribeSuspension(f.claims, order); reason != "" {
-		return &client.Delivery{Coverage: scope.Coverage, Reasons: []string{reason}, IsMissed: true}
+		return &client.Delivery{Coverage: scope.Coverage, Reasons: []string{reason}, Cause: reason, IsMissed: true}
 	}
 	target := dispatch.FindTarget(f.targets, order.Scope).Power
 	for _, claim := range f.claims {
@@ -78,10 +82,13 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 		Coverage: scope.Coverage, Reasons: scope.explainDifference(target),
 	}
 	_, delivery.IsMissed = scope.compareWithTarget(target)
-	attainable := f.limitToRegionTargets(order.Scope, scope.available).Clamp(target)
-	isWithheld := attainable.Abs()-scope.dispatchedPower.Abs() > scope.getTolerance(target)
-	if delivery.IsMissed && isWithheld && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy {
-		delivery.Reasons = []string{SoldEnergyReason}
+	if !delivery.IsMissed {
+		return delivery
+	}
+	if cause := f.findBindingClaim(order, &scope, target); cause != "" {
+		delivery.Cause, delivery.Reasons = cause, []string{cause}
+	} else {
+		delivery.Cause = scope.findPhysicalCause(target)
 	}
 	return delivery
 }
@@ -148,7 +155,7 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 		)
 	} else if (remaining - s.dispatchedPower).Abs() > tolerance {
 		addReason(
-			"%.3f MW is dispatched: a regional order takes precedence, or the next round has yet to run",
+			"%.3f MW is dispatched, and the next round has yet to run",
 			s.dispatchedPower.MW(),
 		)
 	}

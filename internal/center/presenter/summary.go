@@ -44,6 +44,9 @@ type fleetSummary struct {
 	scheduleScopes []int
 	// missingReserve is the share capacity that the installed batteries lack.
 	missingReserve units.WattHours
+	// chargesForReserve is set while the commitment or its refill takes the charge that orders would discharge.
+	chargesForReserve bool
+	regionNames       []string
 }
 
 // summarizeFleet returns a summary that other readers of view may share.
@@ -57,7 +60,8 @@ func computeSummary(view *round.View) *fleetSummary {
 	if view.State.Calls.HasScheduled() {
 		summary.scheduleScopes = append(summary.scheduleScopes, dispatch.FleetRegion)
 	}
-	summary.targets = position.ComputeTargets(summary.claims)
+	summary.targets, summary.regionNames = position.ComputeTargets(summary.claims), view.State.Regions
+	summary.chargesForReserve = view.State.GetCalledEnergy() > 0 || view.GetUncoveredCommitment() > 0
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)

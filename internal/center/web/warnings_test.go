@@ -38,7 +38,10 @@ func TestCommitmentDoesNotOverwriteAnUnseenOne(t *testing.T) {
 	f.FillField("commitment_mwh", "1")
 	f.ClickText("Set")
 	f.WaitForText("From 0 kWh to 1 MWh")
-	_, err := f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(2_000_000))})
+	_, err := f.operator.UpdateSettings(
+		t.Context(),
+		client.SettingsUpdate{Commitment: new(client.WattHours(2_000_000))},
+	)
 	require.NoError(t, err)
 	f.ClickText("Confirm")
 	f.WaitForText("Refused conflict: the commitment has changed to 2000000 Wh, expected 0 Wh")
@@ -94,9 +97,14 @@ func TestRaiseWarnsIfItIsLateOrRaisesNothing(t *testing.T) {
 		"1 of the 120 raised sites cannot charge by ready_by; the last needs 1h0m38s at full power":        300_000,
 		"": 150_000,
 	} {
-		change, err := f.operator.StartReserveRaise(t.Context(), client.ReserveRaiseRequest{RaiseTerms: client.RaiseTerms{
-			Reserve: reserve, ReadyBy: apitest.StartTime.Add(30 * time.Minute), Until: apitest.StartTime.Add(time.Hour),
-		}})
+		change, err := f.operator.StartReserveRaise(
+			t.Context(),
+			client.ReserveRaiseRequest{RaiseTerms: client.RaiseTerms{
+				Reserve: reserve,
+				ReadyBy: apitest.StartTime.Add(30 * time.Minute),
+				Until:   apitest.StartTime.Add(time.Hour),
+			}},
+		)
 		require.NoError(t, err)
 		require.Equal(t, expected, strings.Join(change.Warnings, "; "))
 	}

@@ -191,6 +191,8 @@ type Update struct {
 	Observations []Observation `json:",omitempty"`
 	// Revisions holds new messages of open alarms. It needs cluster version 3.
 	Revisions []Observation `json:",omitempty"`
+	// MissedOrders holds new causes of missed orders, which are kept with those orders. It needs cluster version 6.
+	MissedOrders []MissedOrder `json:",omitempty"`
 	// Archived lists ended alarms that the record store has saved.
 	Archived []ID `json:",omitempty"`
 }

@@ -65,6 +65,8 @@ type Order struct {
 	// ClosedAt and FinalPower are the time at which the order ended and the power that its scope then delivered.
 	ClosedAt   UnixMilli
 	FinalPower units.Watts
+	// MissCause is the newest cause for which the order was missed. It needs State.KeepsMissCauses.
+	MissCause string
 	// SavedAt is the time of the entry that saved the order. It and Run are zero for an entry in format 1.
 	SavedAt UnixMilli
 	Run     OrderRun

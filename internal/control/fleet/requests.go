@@ -43,6 +43,7 @@ func (t *transaction) applyRequest(request *Request) {
 		t.applyOpenADRProgress(change)
 	case change.UpdateAlarms != nil:
 		t.Alarms.ApplyUpdate(change.UpdateAlarms, t.HasVersion4())
+		t.saveMissCauses(change.UpdateAlarms.MissedOrders)
 	case change.MeterCall != nil:
 		t.applyCallMetering(change.MeterCall)
 	case change.UpdateSettlement != nil:

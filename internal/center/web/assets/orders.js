@@ -32,7 +32,7 @@ export function describeSilentPower(delivery) {
 /** @param {Order} order @param {import("./readings.js").Source} source @returns {Child} */
 function createStateCell(order, source) {
   const state = order.ended_at ? order.state : getCurrentState(order.state, source);
-  const isMissed = state === "active" && order.delivery?.missed;
+  const isMissed = state === "active" ? order.delivery?.missed : order.run?.missed;
   return createHtml("div", {}, createBadge(state), isMissed && createNote(createBadge("not_met")));
 }
 
@@ -61,7 +61,7 @@ function createDeliveredCell(order) {
 /** @param {Order} order @param {import("./readings.js").Source} source @returns {Child} */
 function createDetailCell({ delivery, run, interruption, ended_at: endedAt }, source) {
   const warnings = [
-    ...(delivery?.reasons ?? []),
+    ...(delivery?.reasons ?? []), run?.cause,
     interruption && `Order #${interruption.order_id} replaces it early, at ${formatDateTime(interruption.at)}`,
     run && run.unobserved_ms > 0 && `Excludes ${formatDuration(run.unobserved_ms)} that the center did not observe`,
   ];

@@ -1,0 +1,73 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestMissedOrderNamesTheCauseThatBinds(t *testing.T) {
+	t.Run("regional order", func(t *testing.T) {
+		f := startDeliveryFixture(t)
+		f.placeOrder("north", 50_000)
+		order := f.placeOrder("", 500_000)
+		f.deliverPowers(50_000, 200_000)
+		require.Regexp(t, "^a regional order takes precedence.* in north$", f.getDelivery(order).Cause)
+	})
+	t.Run("commitment", func(t *testing.T) {
+		f := startDeliveryFixture(t)
+		order := f.placeOrder("", 100_000)
+		f.deliverPowers(0, 0)
+		require.NotContains(t, f.getDelivery(order).Reasons[0], "regional")
+		f.cluster.UpdateView(func(view *round.View) { view.State.Ledger.ActiveCommitment = 5_000_000 })
+		require.Equal(t, []string{"the standby commitment needs the remaining charge, and takes precedence"},
+			f.getDelivery(order).Reasons)
+	})
+	t.Run("signal beyond the rated power", func(t *testing.T) {
+		f := startDeliveryFixture(t)
+		f.submitSchedule("", 5*24*time.Hour, 1_000)
+		order := f.placeOrder("", 100_000)
+		requireValue(f.operator.SendSignal(t.Context(), client.SignalValue{Power: 900_000}))(t)
+		f.deliverPowers(200_000, 200_000)
+		require.Contains(t, f.getDelivery(order).Cause, "exceeds the rated power")
+	})
+}
+
+func TestEndedOrderIsMissedOnlyIfItsMeanIsShort(t *testing.T) {
+	for meanPower, isMissed := range map[units.Watts]bool{0: true, 499_000: false} {
+		f := startAlarmFixture(t)
+		f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+		change := requireValue(f.operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 500_000}))(t)
+		for range 5 {
+			f.runSeconds(1)
+			f.cluster.ApplyCommand(fleet.Command{RegionPower: []units.Watts{meanPower, 0}})
+		}
+		requireValue(f.operator.CancelOrder(t.Context(), change.OrderID))(t)
+		run := requireValue(f.operator.GetOrder(t.Context(), change.OrderID))(t).Run
+		require.Equal(t, isMissed, run.IsMissed)
+		require.Equal(t, isMissed, run.Cause == "the target, with any signal, exceeds the rated power of the sites")
+	}
+}
+
+func TestNothingIsCallableInASplit(t *testing.T) {
+	f := startDeliveryFixture(t)
+	requireValue(
+		f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(50_000))}),
+	)(
+		t,
+	)
+	f.cluster.ApplyCommand(fleet.Command{Shares: fleet.SiteValues[units.WattHours]{{Site: 0, Value: 100_000}}})
+	f.deliverPowers(0, 0)
+	require.EqualValues(t, 50_000, requireValue(f.operator.GetFleetStatus(t.Context()))(t).Callable)
+	f.cluster.AdvanceTime(10 * time.Second)
+	f.cluster.ReportSite(0, 500_000, 0)
+	status := requireValue(f.operator.GetFleetStatus(t.Context()))(t)
+	require.True(t, status.Split)
+	require.Zero(t, status.Callable)
+}

@@ -1,0 +1,49 @@
+package presenter
+
+import (
+	"fmt"
+	"strings"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// findBindingClaim names the other claim that keeps a missed order from power that its sites could deliver, if any.
+// Like findPhysicalCause, it states no figure, so that its result changes only with the cause.
+func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary, target units.Watts) string {
+	remaining, tolerance := target-scope.unconfirmedPower, scope.getTolerance(target)
+	attainable := f.limitToRegionTargets(order.Scope, scope.available).Clamp(remaining)
+	withheld := attainable - scope.dispatchedPower
+	switch {
+	case withheld > tolerance && f.chargesForReserve:
+		return "the standby commitment needs the remaining charge, and takes precedence"
+	case units.LimitAmount(withheld, target).Abs() > tolerance && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy:
+		return SoldEnergyReason
+	case (attainable - scope.available.Clamp(remaining)).Abs() > tolerance:
+		var regions []string
+		for _, other := range f.targets {
+			if other.Region != dispatch.FleetRegion {
+				regions = append(regions, f.regionNames[other.Region])
+			}
+		}
+		return fmt.Sprintf("a regional order takes precedence, or a regional sale or signal, in %s",
+			strings.Join(regions, " and "))
+	default:
+		return ""
+	}
+}
+
+// findPhysicalCause says why the scope's sites miss target although no other claim binds.
+func (s *scopeSummary) findPhysicalCause(target units.Watts) string {
+	switch remaining := target - s.unconfirmedPower; {
+	case target.Abs() > s.RatedPower:
+		return "the target, with any signal, exceeds the rated power of the sites"
+	case s.available.Clamp(remaining) == remaining:
+		return "the batteries do not deliver their setpoints"
+	case s.ReachableCount < s.SiteCount:
+		return "sites are out of contact, and the others lack the power or the charge"
+	default:
+		return "the sites lack the power or the charge within their floors and limits"
+	}
+}
