@@ -34,15 +34,16 @@ type SiteCondition string
 
 // Values of SiteCondition. ConditionAny is valid only in a query.
 const (
-	ConditionAny          SiteCondition = "any"
-	ConditionBelowFloor   SiteCondition = "below_floor"
-	ConditionPendingFloor SiteCondition = "pending_floor"
-	ConditionOutOfContact SiteCondition = "out_of_contact"
-	ConditionFallback     SiteCondition = "fallback"
-	ConditionDeviceFault  SiteCondition = "device_fault"
-	ConditionIslanded     SiteCondition = "islanded"
-	ConditionDraining     SiteCondition = "draining"
-	ConditionOutOfService SiteCondition = "out_of_service"
+	ConditionAny             SiteCondition = "any"
+	ConditionBelowFloor      SiteCondition = "below_floor"
+	ConditionPendingFloor    SiteCondition = "pending_floor"
+	ConditionOutOfContact    SiteCondition = "out_of_contact"
+	ConditionFallback        SiteCondition = "fallback"
+	ConditionDeviceFault     SiteCondition = "device_fault"
+	ConditionBatteryMismatch SiteCondition = "battery_mismatch"
+	ConditionIslanded        SiteCondition = "islanded"
+	ConditionDraining        SiteCondition = "draining"
+	ConditionOutOfService    SiteCondition = "out_of_service"
 )
 
 // Site is a site's saved state and newest reading.

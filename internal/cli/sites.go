@@ -26,7 +26,7 @@ func newListSitesCommand() *cobra.Command {
 	)
 	command.Flags().StringVar((*string)(&query.Condition), "condition", "",
 		"only sites with this `condition`: any, below_floor, pending_floor, out_of_contact, fallback, "+
-			"device_fault, islanded, draining or out_of_service")
+			"device_fault, battery_mismatch, islanded, draining or out_of_service")
 	addOptionalFlag(command, &query.MaxChargePercent, parsePercent, "max-charge",
 		"only sites with at most this `percentage` of charge")
 	addOptionalFlag(command, &query.MaxMargin, parseEnergy, "max-margin",

@@ -57,12 +57,6 @@ func runsOutOfService(view *round.View, site units.SiteIndex) bool {
 		!lease.IsAtRest(cmp.Or(status.Power, status.BackupPower), view.State.Sites[site].RatedPower)
 }
 
-func hasBatteryMismatch(view *round.View, site units.SiteIndex) bool {
-	status := &view.Records[site].Status
-	return presenter.IsMismatch(status.Capacity, view.State.Ledger.Rows[site].Capacity) ||
-		presenter.IsMismatch(status.RatedPower, view.State.Sites[site].RatedPower)
-}
-
 func describeBatteryMismatch(view *round.View, site units.SiteIndex) string {
 	status := &view.Records[site].Status
 	return fmt.Sprintf("%g kWh and %g kW are installed, but %g kWh and %g kW are registered",

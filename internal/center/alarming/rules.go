@@ -89,7 +89,7 @@ var alarmRules = []alarmRule{
 		describeCause: describeDeviceFault,
 		siteCondition: "the battery has a fault",
 	},
-	{name: "battery_mismatch", severity: "warning", affectsSite: hasBatteryMismatch,
+	{name: "battery_mismatch", severity: "warning", affectsSite: presenter.HasBatteryMismatch,
 		describeCause: describeBatteryMismatch, siteCondition: "the battery differs from the registered one"},
 	{name: "meter_lost", severity: "warning", affectsSite: hasLostMeter, describeCause: describeLostMeter,
 		siteCondition: "a meter is lost"},

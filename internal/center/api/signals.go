@@ -29,19 +29,22 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 		TakesSoldEnergy: body.TakesSoldEnergy,
 	}})
 	if err == nil && !body.TakesSoldEnergy {
-		change.Warnings = presenter.AppendText(change.Warnings, s.describeCurtailment(ctx, body.Region))
+		change.Warnings = presenter.AppendText(change.Warnings, s.describeCurtailment(ctx, body.Region, body.Power))
 	}
 	return change, err
 }
 
 // describeCurtailment says when sold energy will curtail the saved value of the signal of region. It returns "" if the
-// value expires first.
-func (s *Server) describeCurtailment(ctx context.Context, region string) string {
+// value expires first, or if it exceeds the rated power, which has its own warning.
+func (s *Server) describeCurtailment(ctx context.Context, region string, power client.Watts) string {
 	var scope int
 	var hasPromisedEnergy bool
 	s.backend.ReadApplied(func(view *round.View) {
 		scope, _ = view.State.FindScope(region)
-		hasPromisedEnergy = len(view.State.Schedules.Open) > 0 || view.State.Calls.HasScheduled()
+		if len(view.State.Schedules.Open) > 0 || view.State.Calls.HasScheduled() {
+			excessWarnings, _ := checkSignalPower(view, &fleet.SignalValue{Region: region, Power: power})
+			hasPromisedEnergy = len(excessWarnings) == 0
+		}
 	})
 	if !hasPromisedEnergy {
 		return ""

@@ -29,7 +29,7 @@ type listSitesInput struct {
 	Region string            `query:"region" maxLength:"64"`
 	Lease  client.LeaseState `query:"lease" enum:"none,live,silent,expired,retired" doc:"By default, all but retired."`
 
-	Condition string `query:"condition" enum:"any,below_floor,pending_floor,out_of_contact,fallback,device_fault,islanded,draining,out_of_service"`
+	Condition string `query:"condition" enum:"any,below_floor,pending_floor,out_of_contact,fallback,device_fault,battery_mismatch,islanded,draining,out_of_service"`
 
 	MaxChargePercent float64         `query:"max_charge_percent" default:"100" minimum:"0" maximum:"100"`
 	MaxMargin        units.WattHours `query:"max_margin_wh" default:"1000000000000" maximum:"1000000000000"`

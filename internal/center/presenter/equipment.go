@@ -28,6 +28,13 @@ func IsMismatch[T ~int64](installed, registered T) bool {
 	return installed != 0 && max(installed-registered, registered-installed) > registered/mismatchDivisor
 }
 
+// HasBatteryMismatch reports whether a site's installed capacity or power differs much from the registered one.
+func HasBatteryMismatch(view *round.View, site units.SiteIndex) bool {
+	status := &view.Records[site].Status
+	return IsMismatch(status.Capacity, view.State.Ledger.Rows[site].Capacity) ||
+		IsMismatch(status.RatedPower, view.State.Sites[site].RatedPower)
+}
+
 // convertEquipment describes the devices in a site's newest status.
 func convertEquipment(view *round.View, site units.SiteIndex) client.Equipment {
 	status := &view.Records[site].Status

@@ -30,6 +30,7 @@ var siteConditions = []struct {
 		return record.Status.Mode == wire.ModeFallback || IsOutOfContact(view, site) && !record.HasLease(view.Now)
 	}},
 	{client.ConditionDeviceFault, HasDeviceFault},
+	{client.ConditionBatteryMismatch, HasBatteryMismatch},
 	{client.ConditionIslanded, MatchFlags(wire.FlagIslanded)},
 	{client.ConditionDraining, matchService(escrow.Draining)},
 	{client.ConditionOutOfService, matchService(escrow.OutOfService)},

@@ -13,7 +13,7 @@ interface Totals {
 interface FleetStatus extends Totals {
   rated_power_w: number;
   time: string; settings: { commitment_wh: number; standby_call_in_split: boolean };
-  active_commitment_wh: number; commitment_state: string; deficit_wh: number;
+  active_commitment_wh: number; callable_wh: number; commitment_state: string; deficit_wh: number;
   contingency: { required_wh: number; held_wh: number; met: boolean; shortfall_wh: number }; share_capacity_wh: number;
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
@@ -27,7 +27,7 @@ interface FleetSample {
 
 interface Order {
   id: number; state: string; region?: string; requested_w: number; actor: string; start: string; duration_ms?: number;
-  ended_at?: string; run?: { mean_power_w: number; energy_wh: number; unobserved_ms: number };
+  ended_at?: string; run?: { mean_power_w: number; energy_wh: number; unobserved_ms: number; missed?: boolean; cause?: string };
   interruption?: { order_id: number; at: string };
   delivery?: {
     delivered_w: number; unconfirmed_w: number; unconfirmed_min_w: number; unconfirmed_max_w: number;
@@ -102,8 +102,8 @@ interface AuditPage {
 }
 
 interface StandbyCall {
-  id: number; state: string; reference?: string; power_w: number; duration_ms: number; end: string;
-  called_wh: number; released_wh: number; delivered_wh: number; shortfall_wh: number; unobserved_ms: number;
+  id: number; state: string; reference?: string; power_w: number; duration_ms: number;
+  start: string; end: string; called_wh: number; released_wh: number; delivered_wh: number; shortfall_wh: number; unobserved_ms: number;
   metered: boolean; uncertainty_wh?: number; suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
 }
 

@@ -119,7 +119,11 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	result.Base = units.WattHours(current.getBase())
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0 && !c.isRaisedEarly(t)
 	if !current.Overlapping {
-		result.ShareWh, result.ShareLimitWh = c.efficiency*float64(current.Share), c.efficiency*c.getShareLimit(&current)
+		result.ShareWh, result.ShareLimitWh = c.efficiency*float64(
+			current.Share,
+		), c.efficiency*c.getShareLimit(
+			&current,
+		)
 	}
 	result.Range = battery.ComputeRange()
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh

@@ -12,8 +12,8 @@ import {
 
 const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
 const CONDITIONS = [
-  "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded", "draining",
-  "out_of_service",
+  "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "battery_mismatch", "islanded",
+  "draining",  "out_of_service",
 ];
 const MARGINS_WH = [0, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000];
 const SORT_OPTIONS = [
