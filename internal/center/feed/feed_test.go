@@ -53,6 +53,12 @@ func changeEachField(value reflect.Value, name string, check func(name string)) 
 		}
 		return
 	}
+	if value.Kind() == reflect.Array {
+		for index := range value.Len() {
+			changeEachField(value.Index(index), fmt.Sprintf("%s[%d]", name, index), check)
+		}
+		return
+	}
 	original := reflect.ValueOf(value.Interface())
 	switch {
 	case value.CanInt():

@@ -141,6 +141,7 @@ func codePlan(coder *codec.Codec, plan *commercial.SavedPlan) {
 	codec.Struct(coder, 2, &plan.Demand, wire.CodeMeterLimit)
 	codec.Struct(coder, 3, &plan.FallbackDemand, wire.CodeMeterLimit)
 	codec.Bool(coder, 4, &plan.IsOverridden)
+	codec.Struct(coder, 5, &plan.OverrideToggles, wire.CodeToggles)
 }
 
 func codeSiteInts[T codec.Signed](coder *codec.Codec, tag codec.Tag, values *SiteValues[T]) {

@@ -14,13 +14,19 @@ func (s *State) GetPlan(site units.SiteIndex) commercial.SavedPlan {
 	return commercial.SavedPlan{}
 }
 
+// TogglesDemandLimits reports whether a saved plan may have OverrideToggles.
+func (s *State) TogglesDemandLimits() bool { return s.hasVersion6() }
+
 func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
 	if int(site) < len(s.Economics.Terms) {
 		limits.Import, limits.Export = s.Economics.Terms[site].Import, s.Economics.Terms[site].Export
 	}
 	if int(site) < len(s.Plans) {
-		plan := &s.Plans[site]
+		plan := s.Plans[site].MoveOrigin(s.Sites[site].AnchorTime.GetOffset())
 		limits.FallbackDemand = plan.FallbackDemand
+		if plan.OverrideToggles != (lease.Toggles{}) {
+			limits.DemandToggles, limits.ToggledDemand = plan.OverrideToggles, plan.Demand.Power
+		}
 		if !plan.IsOverridden {
 			limits.Demand = plan.Demand
 		}

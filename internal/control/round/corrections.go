@@ -1,14 +1,16 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// anticipationHorizon is the time ahead for which timetables make up for the known changes of other sites.
+	// anticipationHorizon is the time ahead within which a step of a timetable may be too near to be withdrawn.
 	// It covers a commit, the link and several lost packets.
 	anticipationHorizon = time.Second
 	// A correction first considers minCandidateCount sites, and then candidateGrowthFactor times as many until
@@ -21,10 +23,11 @@ const (
 )
 
 // correctTimetables removes the error of the summed timetables at the start of each interval, and at each change of
-// that sum within anticipationHorizon. isExact removes errors within the deadband too.
+// that sum within a lease, so that an outage of the center misses none. isExact removes errors within the deadband too.
 func (l *leader) correctTimetables(view *View, isExact bool) {
 	state := &l.dispatch
-	horizon := state.getNow() + anticipationHorizon
+	horizon := state.getNow() + lease.Duration
+	state.removeOutdatedSteps()
 	maxVisitCount := state.visitCount + len(state.inputs) + anticipationVisitCount
 	for position, interval := range state.intervals {
 		if len(interval.Targets) == 0 {
@@ -32,16 +35,52 @@ func (l *leader) correctTimetables(view *View, isExact bool) {
 		}
 		at, end := interval.Start.GetOffset(), getIntervalEnd(state.intervals, position)
 		for at < end {
-			l.correctPower(view, position, at, isExact)
-			at, isExact = state.findNextChange(at), false
-			if at > horizon && at < end {
-				state.wakeAt = min(state.wakeAt, view.Now.Add(at-horizon))
+			isComplete := l.correctPower(view, position, at, isExact)
+			if !isComplete && state.isDistantStep(position, at) {
+				break // Each further offset would visit every site.
 			}
+			at, isExact = state.findNextChange(at), false
 			if at > horizon || state.visitCount > maxVisitCount {
 				break
 			}
 		}
 	}
+}
+
+// recordOutdatedSteps notes the changes of previous, the counted timetable of a silent site, that next lacks.
+func (s *dispatchState) recordOutdatedSteps(previous, next *lease.Timetable) {
+	for _, change := range previous.Changes {
+		if next.GetNextChange(change.Offset-1) != change.Offset {
+			s.outdatedSteps = append(s.outdatedSteps, change.Offset)
+		}
+	}
+}
+
+// removeOutdatedSteps removes the steps that made up for a change that a site no longer states. A correction would add
+// opposite steps at other sites instead, and no two sites step at quite the same time.
+func (s *dispatchState) removeOutdatedSteps() {
+	offsets := slices.DeleteFunc(s.outdatedSteps, func(at time.Duration) bool {
+		return !s.isDistantStep(findInterval(s.intervals, at), at)
+	})
+	s.outdatedSteps = offsets[:0]
+	if len(offsets) == 0 {
+		return
+	}
+	slices.Sort(offsets)
+	for index := range units.SiteIndex(len(s.inputs)) {
+		for _, change := range s.inputs[index].timetable.Changes {
+			if _, isOutdated := slices.BinarySearch(offsets, change.Offset); isOutdated {
+				position := findInterval(s.intervals, change.Offset)
+				s.removeStep(index, change.Offset, s.findTargetEnd(s.inputs[index].Region, position))
+			}
+		}
+	}
+}
+
+// isDistantStep reports whether the offset at is beyond anticipationHorizon, and after the start of the interval at
+// position.
+func (s *dispatchState) isDistantStep(position int, at time.Duration) bool {
+	return at > s.getNow()+anticipationHorizon && at > s.intervals[position].Start.GetOffset()
 }
 
 // findNextChange returns the first offset after at where the summed timetables of any region change, or lease.Never.
@@ -54,8 +93,8 @@ func (s *dispatchState) findNextChange(at time.Duration) time.Duration {
 }
 
 // correctPower removes the error at the offset at of the interval at position. Only a correction that considers
-// every site may use power that a site cannot spare or sustain.
-func (l *leader) correctPower(view *View, position int, at time.Duration, isExact bool) {
+// every site may use power that a site cannot spare or sustain. It reports whether no error is left.
+func (l *leader) correctPower(view *View, position int, at time.Duration, isExact bool) (isComplete bool) {
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
 	candidateCount := 0
 	countCandidates := func(region int) int {
@@ -68,7 +107,8 @@ func (l *leader) correctPower(view *View, position int, at time.Duration, isExac
 	for {
 		isAll := l.selectSites(view, position, at, countCandidates)
 		options := dispatch.Options{IsExact: isExact, UsesFirstTierOnly: !isAll}
-		if dispatch.AdjustWithOptions(state.sites, targets, state.setpoints, options) || isAll {
+		isComplete = dispatch.AdjustWithOptions(state.sites, targets, state.setpoints, options)
+		if isComplete || isAll {
 			break
 		}
 		candidateCount = max(candidateCount*candidateGrowthFactor, minCandidateCount)
@@ -77,4 +117,5 @@ func (l *leader) correctPower(view *View, position int, at time.Duration, isExac
 	for region := range state.regions {
 		state.regions[region].cursor += countCandidates(region)
 	}
+	return isComplete
 }

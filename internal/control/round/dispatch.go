@@ -26,6 +26,8 @@ type dispatchState struct {
 	changed, unsaved siteSet
 	// restated holds the unresponsive sites that have been sent their statements.
 	restated siteSet
+	// endingRecharges holds the sites whose recharge ends with a floor that is proposed, and not yet applied.
+	endingRecharges siteSet
 	// lapseCheckedCount is the number of sites whose saved lapse this leader has examined.
 	lapseCheckedCount int
 	timers            siteTimers
@@ -39,6 +41,8 @@ type dispatchState struct {
 	// intervals are those of the newest round.
 	intervals []fleet.TargetInterval
 	split     splitState
+	// outdatedSteps holds the offsets of the stated changes that have been withdrawn since the last correction.
+	outdatedSteps []time.Duration
 	// targetChangedAt is the time of the newest change of target that was known in advance.
 	targetChangedAt fleet.UnixMilli
 	fanOut          fanOutLimit

@@ -86,14 +86,19 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 }
 
 // removeSteps removes the steps of a region's sites at the offset at, where no interval starts any longer. They made up
-// for silent sites, and no correction would follow those sites' return until just before that time.
+// for silent sites.
 func (s *dispatchState) removeSteps(region int, at time.Duration) {
 	for _, index := range s.regions[region].sites {
-		input := &s.inputs[index]
-		before := input.timetable.GetPower(at - 1)
-		if input.isResponsive && at < input.fixedFrom && before != input.timetable.GetPower(at) {
-			s.shiftPower(index, at, lease.Never, before, input.Available)
-		}
+		s.removeStep(index, at, lease.Never)
+	}
+}
+
+// removeStep removes the step of a free site at the offset at, and moves its later changes up to end with it.
+func (s *dispatchState) removeStep(index units.SiteIndex, at, end time.Duration) {
+	input := &s.inputs[index]
+	before := input.timetable.GetPower(at - 1)
+	if input.isResponsive && at < input.fixedFrom && before != input.timetable.GetPower(at) {
+		s.shiftPower(index, at, end, before, input.Available)
 	}
 }
 

@@ -112,6 +112,9 @@ func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
 	if command.Kind != fleet.KindDispatch {
 		l.markChanged(effect.Updated...)
 	}
+	if command.Kind == fleet.KindOperator || command.Kind == fleet.KindAllocation {
+		clear(l.dispatch.endingRecharges)
+	}
 	l.markChanged(effect.Revoked...)
 	for _, result := range effect.Results {
 		l.markChanged(result.Sites...)
@@ -142,12 +145,12 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		plan.WakeAt = l.nextScanAt
 	}
 	var reserveCommands []*fleet.Command
-	// New shares may end recharges, whose ramps need a dispatch round before them.
+	// Lower floors may end recharges, whose ramps and offsets need a dispatch round before them.
 	if task := l.tasks.finished; task != nil {
 		task.finishedAt = cmp.Or(task.finishedAt, view.Now)
 		if task.hasEvidence() && !l.quorum.isRecent(view.Now) {
 			plan.Commands = l.quorum.startCheck(view)
-		} else if task.kind != taskAllocation || !l.isInFlight[fleet.KindDispatch] {
+		} else if task.kind == taskLowerings || !l.isInFlight[fleet.KindDispatch] {
 			reserveCommands = l.adoptReserveTask(view)
 		}
 	}

@@ -155,7 +155,8 @@ func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 	status := &v.Records[index].Status
 	canCharge := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault|wire.FlagChargeInvalid) == 0 &&
 		status.Faults&wire.FaultsWithoutPower == 0
-	return canCharge && status.Available.Max >= 0 && max(status.Charge, status.RestLevel) < floor
+	return canCharge && !v.State.Sites[index].HasStop() && status.Available.Max >= 0 &&
+		max(status.Charge, status.RestLevel) < floor
 }
 
 // delayLargeRaises moves the queued requests that would start large recharges to delayed, and starts their ramps.
@@ -236,15 +237,17 @@ func (s *dispatchState) fixRechargeEnd(
 	return s.ramps[index].timetable
 }
 
-// continueRecharges starts the ramps for the recharges that the queued requests, or the shares of commands, would end
-// by lowering a floor. It reports whether there are any. Their setpoints must be saved before those floors.
-func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRamps bool) {
+// continueRecharges starts the ramps for the recharges that the queued requests, or commands, would end by lowering a
+// floor, and lists the other such recharges in endingRecharges. It reports whether there are any of either kind. Their
+// setpoints must be proposed together with those floors, and before them.
+func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (needsRound bool) {
 	state := &l.dispatch
 	if l.State.Calls.GetActive() != nil {
 		return false
 	}
 	var sites []units.SiteIndex
 	var change units.Watts
+	var ending siteSet
 	addSite := func(index units.SiteIndex, getFloor func() units.WattHours) {
 		if !state.isResponsive(index) || state.inputs[index].isRamping {
 			return
@@ -260,12 +263,22 @@ func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRa
 		if decrease > 0 && status.RestLevel-decrease <= status.Charge+power.For(rampLeadTime) {
 			sites, change = append(sites, index), change+power
 		}
+		if decrease > 0 && status.RestLevel-decrease <= status.Charge {
+			ending.add(index)
+		}
 	}
 	for _, command := range commands {
 		for _, share := range command.Shares {
 			addSite(share.Site, func() units.WattHours {
 				floors := l.State.GetFloors(share.Site)
 				floors.Share = share.Value
+				return floors.Total()
+			})
+		}
+		for _, release := range command.ReleasedReserves {
+			addSite(release.Site, func() units.WattHours {
+				floors := l.State.GetFloors(release.Site)
+				floors.ClientReserve -= release.Value
 				return floors.Total()
 			})
 		}
@@ -286,8 +299,12 @@ func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRa
 		if stepCount := state.countRampSteps(input.Region, max(change, 0), maxEndStepCount); stepCount > 0 {
 			firstStep := (now + rampLeadTime).Round(statedTimeStep)
 			state.startRamp(index, now, rampStepInterval, newRampTimetable(input.forcedPower, 0, firstStep, stepCount))
-			hasRamps = true
+			needsRound = true
+		} else if ending.contains(index) {
+			state.endingRecharges.add(index)
+			state.changed.add(index)
+			needsRound = true
 		}
 	}
-	return hasRamps
+	return needsRound
 }

@@ -34,14 +34,16 @@ type siteInput struct {
 	timetable lease.Timetable
 	// forcedPower is the power of a responsive site that must recharge, or else zero.
 	forcedPower units.Watts
+	// projection is nil unless an empty or full battery narrows Available.
+	projection *chargeProjection
 	// fixedFrom is the offset from which a ramp or the end of a recharge fixes the site's power, or lease.Never.
 	fixedFrom time.Duration
 	// power is the measured or stated power at present.
 	power, ratedPower units.Watts
 	// unprovenPower is the stated discharge of a site that has been silent since before the active calls.
 	unprovenPower units.Watts
-	// isPeak is set if the saved plan suspends the demand limit, and isRamping if the site has a ramp.
-	isResponsive, isSlow, hasLapsed, isPeak, isRamping bool
+	// isRamping is set if the site has a ramp.
+	isResponsive, isSlow, hasLapsed, isRamping bool
 	// mayWork is false for a site that is not in service, and for a responsive one whose battery is held at zero.
 	mayWork bool
 }
@@ -179,6 +181,9 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 		delete(state.ramps, index)
 		l.countStatement(view, index, input)
 	}
+	if !previous.isResponsive {
+		state.recordOutdatedSteps(&previous.timetable, &input.timetable)
+	}
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
 }
@@ -249,7 +254,11 @@ func (s *dispatchState) alignStatedTime(at time.Duration) time.Duration {
 // describeSite fills the input of a responsive site.
 func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInput) {
 	state, record, site := &l.dispatch, &view.Records[index], &input.Site
-	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, view.predictAvailable(index)))
+	available := view.predictAvailable(index)
+	if state.endingRecharges.contains(index) {
+		available.Max = max(available.Max, 0)
+	}
+	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	input.hasLapsed = view.hasLapsed(index)
 	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
@@ -257,16 +266,19 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 	input.isSlow = roundTrip > 2*sweep.minRoundTrip+slowRoundTripMargin
 	if state.policy.hasPlans {
 		l.applySitePlan(view, index, state.intervals[0].Start, site)
-		input.isPeak = l.State.GetPlan(index).IsOverridden
 	}
 	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
 		idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}
 		site.Available, site.Sustained = idle, idle
 		return
 	}
+	reported := site.Available
 	l.preferRaiseCharging(index, site)
 	l.preferCharging(view, index, state.policy.chargesUnderFleetOrder, site)
 	l.exceedDemandLimitForSales(index, site)
+	if site.Available == reported {
+		input.projection = l.newChargeProjection(view, index, reported)
+	}
 }
 
 // describeSiteAt sets site to the dispatcher's input at the offset at, which lies in the interval at position.
@@ -279,6 +291,9 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	}
 	*site = input.Site
 	site.Current = current
+	if position > 0 && input.projection != nil {
+		input.projection.extendRanges(&input.timetable, l.dispatch.getNow(), at, site)
+	}
 	l.suspendCharging(l.dispatch.intervals[position].Start, site)
 	l.applyAllowance(index, position, site)
 	if input.isSlow { // It would delay the whole order, so it keeps its setpoint unless the others are exhausted.
@@ -307,7 +322,7 @@ func (l *leader) restrictSetpoints(index units.SiteIndex, hasReturned bool) leas
 	return state.mapTimetable(&saved, func(position int, at time.Duration, power units.Watts) units.Watts {
 		var site dispatch.Site
 		l.describeSiteAt(index, position, at, &site)
-		return site.Restrict(power, state.intervals[position].Targets, input.isPeak)
+		return site.Restrict(power, state.intervals[position].Targets, l.isLimitSuspended(index, at))
 	})
 }
 

@@ -165,10 +165,12 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSusp
 	}
 	input, step := &state.inputs[index], &l.sitePlans.steps[index]
 	plan := step.Plan
-	isBelowLimit := input.timetable.GetPower(state.getNow()) < input.Available.Min ||
-		input.isPeak && input.forcedPower < 0 // A refill is faster without the limit, so its range no longer shows it.
-	isExceededForTarget := isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
-	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet || isExceededForTarget
+	isExceededForTarget := l.exceedsLimitForTarget(index, 0, state.getNow())
+	isAlwaysOverridden := step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet
+	plan.IsOverridden = isAlwaysOverridden || isExceededForTarget
+	if plan.Demand.IsSet && !isAlwaysOverridden && l.State.TogglesDemandLimits() {
+		plan.OverrideToggles = l.listOverrideToggles(index)
+	}
 	if saved := l.State.GetPlan(index); plan != saved {
 		command.Plans.Add(index, plan)
 		if _, isPending := l.findStatedPlan(index); !isPending {
@@ -178,9 +180,45 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSusp
 	return isExceededForTarget && plan.Demand.IsSet && !step.Offer.ExceedsDemandLimit
 }
 
-// limitLaterSteps returns setpoints, with the steps that have no target kept within the site's demand limit. An
-// envelope suspends that limit for its whole timetable, and a plan's setpoint relies on it. Such a step does not charge,
-// and discharges as the newest load needs. It keeps a saved power near that, or each status would cause an entry.
+// isLimitSuspended reports whether the saved plan of a site suspends its demand limit at the offset at.
+func (l *leader) isLimitSuspended(index units.SiteIndex, at time.Duration) bool {
+	return l.dispatch.policy.hasPlans && l.State.GetPlan(index).MoveOrigin(at).IsOverridden
+}
+
+// exceedsLimitForTarget reports whether a target takes a responsive site beyond its demand limit at the offset at,
+// which lies in the interval at position.
+func (l *leader) exceedsLimitForTarget(index units.SiteIndex, position int, at time.Duration) bool {
+	input := &l.dispatch.inputs[index]
+	if !dispatch.HasTarget(l.dispatch.intervals[position].Targets, input.Region) {
+		return false
+	}
+	site := input.Site
+	if position > 0 && input.projection != nil {
+		input.projection.extendRanges(&input.timetable, l.dispatch.getNow(), at, &site)
+	}
+	// A refill is faster without the limit, so its range no longer shows it.
+	return input.timetable.GetPower(at) < site.Available.Min || input.forcedPower < 0 && l.isLimitSuspended(index, at)
+}
+
+// listOverrideToggles returns the first offsets at which the result of exceedsLimitForTarget changes.
+func (l *leader) listOverrideToggles(index units.SiteIndex) (toggles lease.Toggles) {
+	timetable := &l.dispatch.inputs[index].timetable
+	overrides := l.dispatch.mapTimetable(timetable, func(position int, at time.Duration, _ units.Watts) units.Watts {
+		if l.exceedsLimitForTarget(index, position, at) {
+			return lease.NoLimit
+		}
+		return 0
+	})
+	for position := range min(len(overrides.Changes), len(toggles)) {
+		toggles[position] = overrides.Changes[position].Offset
+	}
+	return toggles
+}
+
+// limitLaterSteps returns setpoints, with the steps that have no target kept within the site's demand limit. A
+// plan's setpoint relies on that limit, which a controller that ignores lease.MeterLimits.DemandToggles does not restore.
+// Such a step does not charge, and discharges as the newest load needs. It keeps a saved power near that, or each
+// status would cause an entry.
 func (l *leader) limitLaterSteps(index units.SiteIndex, setpoints *lease.Timetable) lease.Timetable {
 	state, input, saved := &l.dispatch, &l.dispatch.inputs[index], l.State.Sites[index].GetTimetable()
 	lowest, margin := input.Available.Min, input.ratedPower/loadMarginDivisor

@@ -60,6 +60,14 @@ func (r PowerRange) ClampRange(other PowerRange) PowerRange {
 	return PowerRange{Min: r.Clamp(other.Min), Max: r.Clamp(other.Max)}
 }
 
+// Extend returns the smallest range that contains r and power.
+func (r PowerRange) Extend(power units.Watts) PowerRange {
+	return PowerRange{Min: min(r.Min, power), Max: max(r.Max, power)}
+}
+
+// Join returns the smallest range that contains r and other.
+func (r PowerRange) Join(other PowerRange) PowerRange { return r.Extend(other.Min).Extend(other.Max) }
+
 // Lapse names the setpoints that replace those of its envelope, Timeout after the site has applied that envelope (D2).
 // It limits the error of a large step whose acknowledgement is lost. See journal/step-lapses.md.
 type Lapse struct {

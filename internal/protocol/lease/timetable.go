@@ -61,6 +61,17 @@ func FindPower(initial units.Watts, changes []PowerChange, offset time.Duration)
 	return initial
 }
 
+// GetRange returns the lowest and the highest power from offset on.
+func (t *Timetable) GetRange(offset time.Duration) PowerRange {
+	powers := PowerRange{Min: t.GetPower(offset), Max: t.GetPower(offset)}
+	for _, change := range t.Changes {
+		if change.Offset > offset {
+			powers = powers.Extend(change.Power)
+		}
+	}
+	return powers
+}
+
 // GetNextChange returns the offset of the first change after offset, or Never.
 func (t *Timetable) GetNextChange(offset time.Duration) time.Duration {
 	for _, change := range t.Changes {

@@ -120,6 +120,15 @@ func CodeMeterLimits(c *codec.Codec, limits *lease.MeterLimits) {
 	codec.Struct(c, 2, &limits.Export, CodeMeterLimit)
 	codec.Struct(c, 3, &limits.Demand, CodeMeterLimit)
 	codec.Struct(c, 4, &limits.FallbackDemand, CodeMeterLimit)
+	codec.Struct(c, 5, &limits.DemandToggles, CodeToggles)
+	codec.Int(c, 6, &limits.ToggledDemand)
+}
+
+// CodeToggles is the layout of toggles.
+func CodeToggles(c *codec.Codec, toggles *lease.Toggles) {
+	for index := range toggles {
+		codec.Int(c, codec.Tag(index+1), &toggles[index])
+	}
 }
 
 // CodeMeterLimit is the layout of one meter limit.

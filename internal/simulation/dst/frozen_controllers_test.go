@@ -79,9 +79,8 @@ func TestRestartedControllerIsLeasedDespiteUnansweredEnvelopes(t *testing.T) {
 	}
 }
 
-// The leader has restated the statement of the stopped controller. It counts the new one at zero, but the first envelope
-// holds the old power.
-func TestKnownIssueRestartedControllerGetsThePowerThatItsPredecessorStated(t *testing.T) {
+// The leader has saved the statement of the stopped controller as the site's setpoints, and counts the new one at zero.
+func TestRestartedControllerDoesNotGetThePowerThatItsPredecessorStated(t *testing.T) {
 	var setpoint units.Watts
 	runSaleScript(t, 3, func(*siteHost, *siteconfig.Battery) {}, func(run *marketRun) {
 		r, h := &deliveryRun{simulation: run.simulation}, run.sites[0]
@@ -90,5 +89,5 @@ func TestKnownIssueRestartedControllerGetsThePowerThatItsPredecessorStated(t *te
 		require.Less(t, r.restartController(h, 6*time.Second), leaseDuration)
 		setpoint = h.controller.envelope.Setpoint
 	})
-	expectedfailure.Run(t, "first setpoint", func(t require.TestingT) { require.Zero(t, setpoint, "first setpoint") })
+	require.Zero(t, setpoint, "first setpoint")
 }

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -76,7 +75,9 @@ func TestCutOffSiteHoldsItsDemandLimitUntilTheStartOfAnOrder(t *testing.T) {
 	var power units.Watts
 	runWithPlannedCharge(t, []units.Watts{0, 0, load}, func(r *marketRun) {
 		loadStep := r.getTime().Add(time.Minute)
-		request := &fleet.OrderRequest{Power: -600 * units.Kilowatt, Start: loadStep.Add(10 * time.Second)}
+		// The load follows true time, and the order the voters' calendar, which is seconds ahead.
+		start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(70 * time.Second)
+		request := &fleet.OrderRequest{Power: -600 * units.Kilowatt, Start: start}
 		r.submitChange(fleet.Change{PlaceOrder: request})
 		r.cutBeforeChange(loadStep.Add(-2 * time.Second))
 		r.runFor(9 * time.Second)
@@ -85,8 +86,7 @@ func TestCutOffSiteHoldsItsDemandLimitUntilTheStartOfAnOrder(t *testing.T) {
 	require.Equal(t, plannedDemandLimit, load-power, "import before the order")
 }
 
-// An envelope holds or suspends the demand limit for its whole timetable.
-func TestKnownIssueCutOffSiteKeepsItsDemandLimitAtTheStartOfAnOrder(t *testing.T) {
+func TestCutOffSiteSuspendsItsDemandLimitAtTheStartOfAnOrder(t *testing.T) {
 	const power = -600 * units.Kilowatt
 	var actual units.Watts
 	runWithPlannedCharge(t, []units.Watts{plannedDemandLimit}, func(r *marketRun) {
@@ -95,13 +95,11 @@ func TestKnownIssueCutOffSiteKeepsItsDemandLimitAtTheStartOfAnOrder(t *testing.T
 		r.cutBeforeChange(start)
 		actual = r.readFirstSitePower()
 	})
-	expectedfailure.Run(t, "power of the order", func(t require.TestingT) {
-		require.Equal(t, power, actual, "power of the order")
-	})
+	require.Equal(t, power, actual, "power of the order")
 }
 
 // The load rises 5 s after the cut, which precedes the order's end by cutLeadTime.
-func TestKnownIssueCutOffSiteIgnoresARisingLoadAfterTheEndOfAnOrder(t *testing.T) {
+func TestCutOffSiteFollowsARisingLoadAfterTheEndOfAnOrder(t *testing.T) {
 	const load, duration = 4 * plannedDemandLimit, 58 * time.Second
 	var power units.Watts
 	runWithPlannedCharge(t, []units.Watts{0, 0, load}, func(r *marketRun) {
@@ -111,32 +109,88 @@ func TestKnownIssueCutOffSiteIgnoresARisingLoadAfterTheEndOfAnOrder(t *testing.T
 		r.runFor(9 * time.Second)
 		power = r.readFirstSitePower()
 	})
-	expectedfailure.Run(t, "import after the order", func(t require.TestingT) {
-		require.LessOrEqual(t, load-power, plannedDemandLimit, "import after the order")
+	require.LessOrEqual(t, load-power, plannedDemandLimit, "import after the order")
+}
+
+// The site returns to its plan's setpoint, which relies on the limit that the order had suspended.
+func TestLapseOfAnOrderRestoresTheDemandLimit(t *testing.T) {
+	runWithPlannedCharge(t, []units.Watts{0}, func(r *marketRun) {
+		const power = -600 * units.Kilowatt
+		cut := &deliveryRun{simulation: r.simulation, affected: r.sites}
+		cut.cutAffectedSites(deliveryPeriod, 0)
+		cut.setOrder(power)
+		r.runFor(300 * time.Millisecond)
+		require.Equal(t, power, r.readFirstSitePower(), "power before the lapse")
+		cut.cutBothWays()
+		r.runFor(3 * time.Second)
+		require.Equal(t, -plannedDemandLimit, r.readFirstSitePower(), "power after the lapse")
 	})
 }
 
-// Every interval of a timetable is limited to the range that the site reports at its present charge.
-func TestKnownIssueCutOffSiteAtItsFloorOmitsTheDischargeAfterACharge(t *testing.T) {
-	const power, duration = 300 * units.Kilowatt, 7 * time.Second
-	var refusal *fleet.Refusal
-	var firstPower, secondPower units.Watts
-	configure := func(h *siteHost, battery *siteconfig.Battery) { h.definition.ClientReserve = battery.InitialCharge }
-	runSaleScript(t, 1, configure, func(r *marketRun) {
+// runCycleInACut sells two intervals of 7 s at sites that are all cut off before the first. It returns the fleet's power
+// in each.
+func runCycleInACut(
+	t *testing.T, siteCount int, configure func(*siteHost, *siteconfig.Battery), first, second units.Watts,
+) (powers []units.Watts) {
+	t.Helper()
+	const duration = 7 * time.Second
+	runSaleScript(t, siteCount, configure, func(r *marketRun) {
 		r.runFor(time.Minute)
 		start := r.getTime().Add(10 * time.Second)
-		refusal = r.submitSchedule(fleet.ScheduleRequest{Reference: "cycle", Intervals: []fleet.ScheduleInterval{
-			{Start: start, End: start.Add(duration), Power: -2 * power},
-			{Start: start.Add(duration), End: start.Add(2 * duration), Power: power},
-		}})
+		require.Nil(t, r.submitSchedule(fleet.ScheduleRequest{Reference: "cycle", Intervals: []fleet.ScheduleInterval{
+			{Start: start, End: start.Add(duration), Power: first},
+			{Start: start.Add(duration), End: start.Add(2 * duration), Power: second},
+		}}))
 		r.cutBeforeChange(start)
-		firstPower = r.readFirstSitePower()
-		r.runFor(duration)
-		secondPower = r.readFirstSitePower()
+		for range 2 {
+			powers = append(powers, (&stepRun{deliveryRun: &deliveryRun{simulation: r.simulation}}).sumPower())
+			r.runFor(duration)
+		}
 	})
-	require.Nil(t, refusal)
-	require.Equal(t, -2*power, firstPower)
-	expectedfailure.Run(t, "power of the second interval", func(t require.TestingT) {
-		require.Equal(t, power, secondPower, "power of the second interval")
+	return powers
+}
+
+func TestCutOffSiteAtItsFloorDischargesAfterACharge(t *testing.T) {
+	const power = 300 * units.Kilowatt
+	configure := func(h *siteHost, battery *siteconfig.Battery) { h.definition.ClientReserve = battery.InitialCharge }
+	require.Equal(t, []units.Watts{-2 * power, power}, runCycleInACut(t, 1, configure, -2*power, power))
+}
+
+func TestCutOffSiteThatIsFullChargesAfterADischarge(t *testing.T) {
+	const power = 300 * units.Kilowatt
+	configure := func(h *siteHost, battery *siteconfig.Battery) { battery.InitialCharge = h.definition.Capacity }
+	require.Equal(t, []units.Watts{2 * power, -power}, runCycleInACut(t, 1, configure, 2*power, -power))
+}
+
+// The range of a site at its floor does not show its export limit.
+func TestSiteAtItsFloorGetsNoLaterDischargeBeyondItsExportLimit(t *testing.T) {
+	const power = 300 * units.Kilowatt
+	configure := func(h *siteHost, battery *siteconfig.Battery) {
+		h.load, h.definition.ClientReserve = 0, battery.InitialCharge
+		h.definition.Terms.Export = &lease.MeterLimit{IsSet: h.definition.ID == "site-0"}
+	}
+	require.Equal(t, []units.Watts{-6 * power, power}, runCycleInACut(t, 2, configure, -6*power, power))
+}
+
+// The other sites' timetables must make up for the end of the silent site's lease before the outage begins.
+func TestLeaseThatEndsInALaterOutageIsReplaced(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder := s.startTracking()
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		r := &deliveryRun{simulation: s, affected: s.sites[:1]}
+		start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(20 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
+			Power: 900 * units.Kilowatt, Duration: 30 * time.Second, Start: start,
+		}})
+		r.runFor(2 * time.Second)
+		r.pauseControllers()
+		r.scheduleAfter(nil, 16*time.Second, r.affected[0].controller.resumeEvents)
+		r.runFor(6 * time.Second)
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Start: start.Add(time.Hour)}})
+		r.runFor(9 * time.Second)
+		r.stopVoters(r.voters, true)
+		r.runFor(time.Minute)
+		recorder.checkTracking()
 	})
+	require.NoError(t, err)
 }

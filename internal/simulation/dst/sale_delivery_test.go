@@ -128,12 +128,11 @@ func TestSalesBesideARechargeAreExactOnAverageDespiteJitter(t *testing.T) {
 	require.InDelta(t, 1, sum/float64(len(fractions)), 0.01)
 }
 
-// The entry with the second site's setpoint follows the one that ends the recharge, by a round trip between the voters.
-func TestKnownIssueEndOfALargeRechargeIsOffsetOneEntryLate(t *testing.T) {
-	fraction := slices.Max(measureSalesBesideRecharge(t, time.Second, 15*time.Millisecond))
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
-	})
+// An offset that follows the release by a round trip between the voters adds up to 1.8%.
+func TestEndOfALargeRechargeIsOffsetInTheSameCommit(t *testing.T) {
+	for seed, fraction := range measureSalesBesideRecharge(t, time.Second, 15*time.Millisecond) {
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction in seed %d", seed)
+	}
 }
 
 // A site times a step only to within the delay of its link, which is 60 ms here.

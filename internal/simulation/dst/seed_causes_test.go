@@ -28,25 +28,6 @@ func expectTrackingViolation(t *testing.T, message string, script func(*delivery
 	expectedfailure.Run(t, message, func(t require.TestingT) { require.NoError(t, err) })
 }
 
-// The leader knows when the silent site's lease will end, but timetables make up for that only a second ahead. The
-// check excuses that in a cut, but not if the site has taken its statement as an envelope.
-func TestKnownIssueLeaseThatEndsInALaterOutageIsNotReplaced(t *testing.T) {
-	expectTrackingViolation(t, "the fleet was off a feasible target", func(r *deliveryRun) {
-		start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(20 * time.Second)
-		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
-			Power: 900 * units.Kilowatt, Duration: 30 * time.Second, Start: start,
-		}})
-		r.runFor(2 * time.Second)
-		r.pauseControllers()
-		r.scheduleAfter(nil, 16*time.Second, r.affected[0].controller.resumeEvents)
-		r.runFor(6 * time.Second)
-		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Start: start.Add(time.Hour)}})
-		r.runFor(9 * time.Second)
-		r.stopVoters(r.voters, true)
-		r.runFor(time.Minute)
-	})
-}
-
 // The call runs on for what a frozen controller has not delivered. It suspends the region's charge, so the region
 // absorbs a part of another's order for the fleet's order (D4, D5). The check expects the region to rest.
 func TestKnownIssueCheckRejectsAFleetOrderInARegionThatACallSuspends(t *testing.T) {
@@ -92,21 +73,6 @@ func TestKnownIssueCheckExpectsAnOrderToSpendADeferredStackedFloor(t *testing.T)
 		require.Equal(t, []bool{false, true}, []bool{ledger.DefersAccounting(0), ledger.DefersAccounting(1)})
 		r.setOrder(1500 * units.Kilowatt)
 		r.runFor(30 * time.Second)
-	})
-}
-
-// A silent site's charge takes power from the call. Its lease ends in an outage, so the fleet exceeds the call for some
-// seconds. The center does not credit that, and catches up with all of the earlier lack.
-func TestKnownIssueCallCatchesUpDespiteAnExcessInAnOutage(t *testing.T) {
-	expectTrackingViolation(t, "the fleet was off a feasible target", func(r *deliveryRun) {
-		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * units.Megawatt, Duration: time.Minute}})
-		r.runFor(5 * time.Second)
-		r.cutBothWays()
-		r.runFor(5 * time.Second)
-		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 1300 * units.Kilowatt, Duration: time.Minute}})
-		r.runFor(12 * time.Second)
-		r.stopVoters(r.voters, true)
-		r.runFor(time.Minute)
 	})
 }
 

@@ -312,7 +312,7 @@ func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
 		"isolation": {measureIsolationUnderFrequentOrders, 4, 0, 0, 3 * time.Second, []uint64{2}},
 		"election": {
 			measureCutAfterElection, 10, 30 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second,
-			[]uint64{0, 1, 3, 4, 5},
+			[]uint64{0, 1, 4, 5},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -86,7 +86,7 @@ var roundMutants = []mutant{
 		}},
 	{"D3 a silent site's lease end is answered late",
 		detector{"control/round", "TestLeaseEndsOfSilentSitesAreInOtherTimetablesAheadOfTime", "power at"},
-		[]replacement{{"control/round/corrections.go", "getNow() + anticipationHorizon", "getNow()"}}},
+		[]replacement{{"control/round/corrections.go", "getNow() + lease.Duration", "getNow()"}}},
 	{"D1 an order keeps a sale from recharging",
 		detector{"control/round", "TestOrdersAndSignalsYieldToTheRechargeOfASale", "sold energy"}, []replacement{
 			{"control/round/reservation.go", "ListRecharges(interval.Start)", "ListRecharges(interval.Start)[:0]"},

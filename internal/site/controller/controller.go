@@ -77,10 +77,14 @@ func newController(now Time, config Config) *controller {
 }
 
 func (c *controller) getGoal(now units.Instant) goal {
+	meter := c.envelope.Meter
+	if c.timetable.hasEnvelope {
+		meter.Demand = lease.NewMeterLimit(c.timetable.getDemands(now).Initial)
+	}
 	return goal{
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
-		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
+		fallbackPower: c.envelope.FallbackPower, meter: meter,
 		floors: c.envelope.Floors, appliedAt: c.appliedAt, isStop: c.hasStop,
 	}
 }
@@ -252,8 +256,8 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
 		steppedAt := c.regulator.sampledAt.Instant
-		setpoints := c.timetable.getSetpoints(steppedAt)
-		deadline = min(deadline, steppedAt.Add(min(setpoints.GetNextChange(0), c.regulator.getRechargeDuration())))
+		delay := min(c.timetable.getNextChange(steppedAt), c.regulator.getRechargeDuration())
+		deadline = min(deadline, steppedAt.Add(delay))
 	}
 	return c.regulator.limitDeadline(deadline)
 }

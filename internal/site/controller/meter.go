@@ -56,7 +56,8 @@ func appendImportLimit(
 
 // areMeterLimitsValid rejects negative limits, with which a site would export in fallback.
 func areMeterLimitsValid(limits lease.MeterLimits) bool {
-	return min(limits.Import.Power, limits.Export.Power, limits.Demand.Power, limits.FallbackDemand.Power) >= 0
+	return min(limits.Import.Power, limits.Export.Power, limits.Demand.Power, limits.FallbackDemand.Power,
+		limits.ToggledDemand) >= 0
 }
 
 // selectFallbackPower is selectPower without a lease (L5). The site discharges only to hold a limit, and then

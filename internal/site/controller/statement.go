@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxProjectionStepCount covers every change of a timetable, and a level that is reached after each.
-	maxProjectionStepCount = 2 * (lease.MaxChangeCount + 2)
+	maxProjectionStepCount = 2 * (lease.MaxChangeCount + len(lease.Toggles{}) + 2)
 	// minRechargeCheckInterval limits the statuses of a battery whose reported charge lags.
 	minRechargeCheckInterval = 200 * time.Millisecond
 	// tickTolerance is the amount by which timers can stretch a few report intervals.
@@ -32,7 +32,7 @@ func (c *controller) createStatement() wire.Statement {
 		target.leaseEnd = min(c.grantedEnd, c.reportedEnd)
 	}
 	statement := wire.Statement{
-		Power:          r.projectPower(target, c.timetable.getSetpoints(now)),
+		Power:          r.projectPower(target, &c.timetable),
 		IsInDoubt:      c.timetable.awaitsConfirmation(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
@@ -40,7 +40,7 @@ func (c *controller) createStatement() wire.Statement {
 		confirmed := c.timetable
 		confirmed.confirmVersion(now, c.envelope.Version)
 		statement.PowerAfterLapse = statement.Power
-		statement.Power = r.projectPower(target, confirmed.getSetpoints(now))
+		statement.Power = r.projectPower(target, &confirmed)
 	}
 	return statement
 }
@@ -52,8 +52,8 @@ func (c *controller) keepsStatement(envelope *lease.Envelope) bool {
 }
 
 // projectPower runs a copy of the regulator from its newest sample, at a constant load, from each change of
-// setpoints or of the binding level to the next. The origin of both timetables is that sample.
-func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result lease.Timetable) {
+// follower or of the binding level to the next. The origin of the result is that sample.
+func (r *regulator) projectPower(target goal, follower *timetableFollower) (result lease.Timetable) {
 	if r.refusedSince != 0 && !r.island.isActive() || r.hasInheritedRecharge {
 		result.Initial = r.power // The running command is unknown, and no command lasts longer than this.
 		result.SetPowerFrom(
@@ -65,14 +65,16 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 	projected, measured := *r, *r.measurements
 	projected.measurements = &measured
 	start, offset := r.sampledAt.Instant, time.Duration(0)
+	setpoints, demands := follower.getSetpoints(start), follower.getDemands(start)
 	for range maxProjectionStepCount {
 		now := start.Add(offset)
 		target.setpoint = setpoints.GetPower(offset)
+		target.meter.Demand = lease.NewMeterLimit(demands.GetPower(offset))
 		projected.updateRecharge(target)
 		power, _ := projected.selectPower(now, target)
 		result.SetPowerFrom(offset.Round(time.Millisecond), power)
 
-		next, isLeased := setpoints.GetNextChange(offset), now < target.leaseEnd
+		next, isLeased := min(setpoints.GetNextChange(offset), demands.GetNextChange(offset)), now < target.leaseEnd
 		if isLeased {
 			next = min(next, target.leaseEnd.Sub(start))
 		}
