@@ -55,6 +55,11 @@ func (l *Ledger) FinishDraining(site units.SiteIndex) bool {
 	return true
 }
 
+// AdoptStop takes a site out of service that a lost entry has taken out, and so has no share to move.
+func (l *Ledger) AdoptStop(site units.SiteIndex) {
+	l.updateLimit(site, func(row *Row) { row.Service, row.Confirmed = OutOfService, 0 })
+}
+
 // ReturnToService lets a site hold a share again. Its next acknowledgement confirms one that it has kept (E1).
 func (l *Ledger) ReturnToService(site units.SiteIndex) {
 	l.updateLimit(site, func(row *Row) { row.Service = InService })

@@ -68,6 +68,8 @@ type Command struct {
 	Adoptions SiteValues[lease.Floors]
 	// HeldBases are the parts of the bases in Adoptions that count as active.
 	HeldBases SiteValues[units.WattHours]
+	// AdoptedStops lists the sites of Adoptions that enforce a stop (S5). It needs cluster version 6.
+	AdoptedStops []units.SiteIndex
 	// InstalledCapacities are the new values of Site.InstalledCapacity. They need cluster version 4.
 	InstalledCapacities SiteValues[units.WattHours]
 

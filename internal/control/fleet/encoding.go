@@ -100,6 +100,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteInts(coder, 46, &c.ReleasedReserves)
 	codeSiteStructs(coder, 50, &c.RefutedAnchors, wire.CodeAnchor)
 	codeSiteInts(coder, 51, &c.HeldBases)
+	codec.PackedList(coder, 52, &c.AdoptedStops, MaxSiteCount, codeSiteIndex)
 	codeSiteInts(coder, 55, &c.InstalledCapacities)
 	codec.PackedList(coder, 56, &c.SilentSites, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)

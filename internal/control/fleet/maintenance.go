@@ -93,8 +93,7 @@ func (t *transaction) setService(update *ServiceUpdate, evidence *Evidence, resu
 	case refusal != nil:
 	case update.IsInService:
 		t.Ledger.ReturnToService(index)
-		t.DrainingSites = slices.DeleteFunc(t.DrainingSites, func(site units.SiteIndex) bool { return site == index })
-		t.updateStop(index)
+		t.endDraining(index)
 	case t.Ledger.Rows[index].Service == escrow.InService:
 		refusal = t.startDraining(index, evidence)
 	}
@@ -102,6 +101,19 @@ func (t *transaction) setService(update *ServiceUpdate, evidence *Evidence, resu
 		result.Sites = []units.SiteIndex{index}
 	}
 	return refusal
+}
+
+// adoptStop keeps a site out of service although the data of a recovery lacks that change.
+func (t *transaction) adoptStop(index units.SiteIndex) {
+	if t.Ledger.Rows[index].AwaitsFloors {
+		t.Ledger.AdoptStop(index)
+		t.endDraining(index)
+	}
+}
+
+func (t *transaction) endDraining(index units.SiteIndex) {
+	t.DrainingSites = slices.DeleteFunc(t.DrainingSites, func(site units.SiteIndex) bool { return site == index })
+	t.updateStop(index)
 }
 
 // startDraining needs evidence for a leased site, so a silent one counts toward a split until its lease expires (E5).

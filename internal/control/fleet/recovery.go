@@ -46,6 +46,9 @@ func (t *transaction) cancelRecoveredTrades() {
 }
 
 func (t *transaction) applyAdoptions() {
+	for _, site := range t.command.AdoptedStops {
+		t.adoptStop(site)
+	}
 	heldBases := map[units.SiteIndex]units.WattHours{}
 	for _, base := range t.command.HeldBases {
 		heldBases[base.Site] = base.Value

@@ -30,6 +30,9 @@ func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command 
 		return
 	}
 	command.Adoptions.Add(site, floors)
+	if status.HasStop() && l.State.StopsSitesOutOfService() {
+		command.AdoptedStops = append(command.AdoptedStops, site)
+	}
 	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,
 	// and only if no restart or other recovery lies between. In doubt the base comes first, so that no call spends it.
 	preceding := floors

@@ -46,6 +46,21 @@ func TestSiteIsOutOfServiceOnlyWhileItReportsARestUnderTheNewestStop(t *testing.
 	requireCause(DrainNoContact)
 }
 
+func TestRecoveryKeepsALostStop(t *testing.T) {
+	f := newTestFleet(t)
+	snapshot := f.State.EncodeSnapshot()
+	f.assertOutcome(newServiceChange(0, false), "")
+	f.advanceTime(10 * time.Second)
+	f.beforeCommit = func(*fleet.Command) {
+		require.NoError(t, f.State.CheckInvariants())
+		require.True(t, f.sites[0].status.HasStop(), "an envelope has ended the stop")
+	}
+	f.recoverFrom(snapshot)
+	f.confirmCommitment()
+	require.Equal(t, escrow.OutOfService, f.GetView(f.getTime()).GetService(0))
+	require.Equal(t, escrow.InService, f.GetView(f.getTime()).GetService(1))
+}
+
 func TestSiteThatLeftServiceBeforeAnUpgradeIsStoppedAfterIt(t *testing.T) {
 	f := newTestFleet(t)
 	f.State.ClusterVersion = 5
