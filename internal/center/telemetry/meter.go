@@ -156,7 +156,7 @@ func (q *meterQuery) appendValues(values []MeterValue, times []int64, total *int
 	}
 	isExpired = isExpired || total != nil && curve.countPoints(interval) < max(total.load.Count, 1) ||
 		total == nil && interval.FromUnixMilli == q.extent.FromUnixMilli
-	islandEnergy, _ := curve.inspectInterval(interval)
+	islandEnergy := curve.sumIslandEnergy(interval)
 	q.netAtEnd -= islandEnergy
 	hasEarlierPoint := curve.countPoints(TimeRange{math.MinInt64, interval.ToUnixMilli}) > 0
 	awaitedPasses := curve.listAwaitedPasses(interval, q.runs)

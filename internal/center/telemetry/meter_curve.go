@@ -151,18 +151,14 @@ func (c *meterCurve) countPoints(window TimeRange) (count int64) {
 	return count
 }
 
-// inspectInterval returns the island energy of the points in interval, and whether a gap with energy overlaps it.
-func (c *meterCurve) inspectInterval(interval TimeRange) (islandEnergy units.WattHours, hasGap bool) {
+// sumIslandEnergy returns the island energy of the points in interval.
+func (c *meterCurve) sumIslandEnergy(interval TimeRange) (islandEnergy units.WattHours) {
 	for _, pass := range c.passes {
-		first, end := pass.findPoint(interval.FromUnixMilli), pass.findPoint(interval.ToUnixMilli)
-		for _, point := range pass[first:end] {
+		for _, point := range pass[pass.findPoint(interval.FromUnixMilli):pass.findPoint(interval.ToUnixMilli)] {
 			islandEnergy += point.islandEnergy
 		}
-		for index := max(first, 1); index < min(end+1, len(pass)); index++ {
-			hasGap = hasGap || isGap(&pass[index-1], &pass[index])
-		}
 	}
-	return islandEnergy, hasGap
+	return islandEnergy
 }
 
 // isGap reports whether the energy between two successive points cannot be located in time.

@@ -178,7 +178,8 @@ func (r *settlementRun) checkRow(
 }
 
 // checkWidth bounds the range of a site without a fault. At each end of a period, the readings leave a register open
-// for 1 s of dating, 6 s between readings and two refreshes. Only the battery's runs in that time may widen the range.
+// for 1 s of dating, 6 s between readings, two refreshes and the lookahead.
+// Only the battery's runs in that time may widen the range.
 func (r *settlementRun) checkWidth(
 	row client.SiteSettlement, index int, truth *tradeTruth, tradeStatus client.SettlementStatus,
 ) {
@@ -190,7 +191,7 @@ func (r *settlementRun) checkWidth(
 	for _, period := range truth.periods {
 		for _, at := range []fleet.UnixMilli{period.Start, period.End} {
 			second, margin := float64(at-historyStart)/1000, 7+2*site.registerPeriod+site.powerPeriod
-			near := timeSpan{second - margin, second + margin}
+			near := timeSpan{second - margin, second + margin + telemetry.MeterLookahead.Seconds()}
 			if site.resolution > 1 { // A coarse register can stay unchanged for any time.
 				near.start = 0
 			}

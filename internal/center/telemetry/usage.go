@@ -139,7 +139,7 @@ func (s *store) boundIslandEnergy(site units.SiteIndex, before, u *IntervalUsage
 		}
 		return u.Discharged, false, err
 	}
-	energy, _ := curve.inspectInterval(interval)
+	energy := curve.sumIslandEnergy(interval)
 	return energy, true, err
 }
 

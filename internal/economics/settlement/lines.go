@@ -59,7 +59,7 @@ type Metering struct {
 	Applied          []Period
 	MissingSiteCount int `json:",omitempty"`
 	// IslandedGroups has the bit of getSiteGroup set for each site that supplied an island in the interval, or
-	// had irregular readings. A list of the sites could exceed the size of a record.
+	// whose energy there is estimated. A list of the sites could exceed the size of a record.
 	IslandedGroups uint64 `json:",omitempty"`
 	// Uncertainty bounds the error of RegionEnergy. It is zero if the readings of every site are exact.
 	Uncertainty units.WattHours `json:",omitempty"`

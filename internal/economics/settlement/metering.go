@@ -144,7 +144,7 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 
 func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 	site, values := &m.sites[placementIndex], meter.values
-	isIrregular := values[0].HasIsland
+	needsInspection := values[0].HasIsland
 	for index := range m.segments {
 		segment, measured := &m.segments[index], &meter.measurements[index]
 		if !site.overlaps(segment.Period) {
@@ -153,7 +153,7 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		segment.regionEnergy[site.region] += measured.energy
 		segment.regionError[site.region] += measured.getMaxError(measured.energy)
 		m.isExpired = m.isExpired || values[segment.firstTime].IsExpired || values[segment.lastTime].IsExpired
-		isIrregular = isIrregular || measured.isIrregular
+		needsInspection = needsInspection || measured.hasIsland || measured.quality == qualityEstimated
 		for step := range segment.stepEnergy {
 			segment.stepEnergy[step] += meter.measurements[segment.firstStep+step].energy
 			measured.quality = max(measured.quality, meter.measurements[segment.firstStep+step].quality)
@@ -167,7 +167,7 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 			run.EnergyRange = run.add(meter.measurements[run.periodIndex].EnergyRange)
 		}
 	}
-	if isIrregular {
+	if needsInspection {
 		m.islandedGroups |= 1 << getSiteGroup(site.siteIndex)
 	}
 }

@@ -58,8 +58,7 @@ type measurement struct {
 	quality dataQuality
 	// isProvisional is set if the period ended so recently that the site has yet to take readings that can change it.
 	isProvisional bool
-	// isIrregular is set if a longer period cannot be measured without the readings of this one.
-	isIrregular bool
+	hasIsland     bool
 }
 
 // meterRequest selects what is read of a site.
@@ -68,6 +67,8 @@ type meterRequest struct {
 	times []int64
 	// periods holds the indexes in times of each period's start and end.
 	periods [][2]int
+	// wholeCount is the number of leading periods of which the others are parts, in a report by site.
+	wholeCount int
 }
 
 // newMeterRequest returns a request for periods that also reads the times in and around each of inspected.
@@ -90,6 +91,7 @@ func (r meterRequest) getForSite(*placement) meterRequest { return r }
 
 // siteMeter holds a value for each time, and a measurement for each period, of a meterRequest.
 type siteMeter struct {
+	meterRequest
 	values       []telemetry.MeterValue
 	measurements []measurement
 }
@@ -156,7 +158,7 @@ func (r meterReaders) readSite(site *placement, request meterRequest, horizon fl
 	if err != nil {
 		return siteMeter{}, err
 	}
-	meter := siteMeter{measurements: make([]measurement, len(ranges))}
+	meter := siteMeter{meterRequest: request, measurements: make([]measurement, len(ranges))}
 	if meter.values, err = r.readMeter(query.Site, times); err != nil {
 		return siteMeter{}, err
 	}
@@ -187,11 +189,11 @@ func (s *Site) measurePeriod(
 	if !bounds.IsExact || bounds.LacksReadings {
 		m.energy, m.quality = min(max(end.Net-start.Net, m.Low), m.High), qualityEstimated
 	}
-	m.EnergyRange, m.isIrregular = m.include(m.energy), bounds.IsIrregular || bounds.HasIsland
+	m.EnergyRange, m.hasIsland = m.include(m.energy), bounds.HasIsland
 	switch isRecent := period.End.Add(telemetry.MeterLookahead) > horizon; {
 	case s.IsInactive: // It sends no further reading.
 	case !start.IsFinal || !end.IsFinal || bounds.LacksReadings || bounds.LacksLookahead && !isRecent:
-		m.quality, m.isIrregular = qualityAwaited, bounds.HasIsland
+		m.quality = qualityAwaited
 	default:
 		m.isProvisional = bounds.LacksLookahead
 	}

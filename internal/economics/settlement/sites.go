@@ -16,7 +16,7 @@ const maxMeterReadCount = 200_000
 // ErrTooFragmented means that a report by site would exceed maxMeterReadCount.
 var ErrTooFragmented = fmt.Errorf(
 	"the site count times the number of 5-minute intervals in which the trade starts or stops, or which have a "+
-		"blackout or irregular readings, exceeds %d", maxMeterReadCount)
+		"blackout or estimates, exceeds %d", maxMeterReadCount)
 
 // maxOverlapReadCount bounds the same product for the intervals that a trade shares with others. In further shared
 // intervals, the trade is taken to have the same fraction of each battery's energy.
@@ -68,6 +68,9 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 			SiteID: site.ID, Region: inputs.Regions[site.region], Battery: battery.energy, Metered: part,
 			Status: selectWorseStatus(battery.getStatus(), minStatus),
 		}
+		if part != battery.energy {
+			row.Status = selectWorseStatus(row.Status, tradeStatus)
+		}
 		if isCoupled {
 			battery.EnergyRange = battery.shift(part - battery.energy)
 		} else if extent.overlapsAny(site.closedGaps) {
@@ -99,14 +102,14 @@ func hasCoupledLine(lines, all []Line) bool {
 func (l *Line) takesFromRegions() bool { return l.Scope == dispatch.FleetRegion && l.Kind != KindOrder }
 
 // newSiteRequest returns a request for the periods in which lines applied, for a site of group. Only the readings around
-// the ends of a long period are read, so it adds each line that may have an island or irregular readings. A period ends
-// where one of closedGaps starts or ends.
+// the ends of a long period are read, so it adds the spans of each line that may have an island or an estimate. A period ends
+// where one of closedGaps starts or ends. The periods are followed by their parts between successive times.
 func newSiteRequest(lines []Line, group int, closedGaps []Period) meterRequest {
 	var periods, inspected []Period
 	for index := range lines {
 		line := &lines[index]
 		if line.IslandedGroups&(1<<group) != 0 {
-			inspected = append(inspected, line.Applied...)
+			inspected = append(inspected, listPeriods(line.Spans)...)
 		}
 		for _, period := range line.Applied {
 			if len(periods) > 0 && periods[len(periods)-1].overlapsAny(closedGaps) != period.overlapsAny(closedGaps) {
@@ -116,7 +119,14 @@ func newSiteRequest(lines []Line, group int, closedGaps []Period) meterRequest {
 			}
 		}
 	}
-	return newMeterRequest(periods, inspected...)
+	request := newMeterRequest(periods, inspected...)
+	for _, ends := range request.periods {
+		for index := ends[0]; index < ends[1]; index++ {
+			request.periods = append(request.periods, [2]int{index, index + 1})
+		}
+	}
+	request.wholeCount = len(periods)
+	return request
 }
 
 // countIntervals returns the number of intervals in which the request decodes readings.
@@ -153,8 +163,11 @@ func (s *Service) meterSites(
 	sums := make([]measurement, len(sites))
 	err := s.readMeters(ctx, inputs, sites, lines[0].Scope, getRequest, func(index int, meter siteMeter) {
 		sum := &sums[index]
-		for _, m := range meter.measurements {
-			sum.energy, sum.EnergyRange = sum.energy+m.energy, sum.add(m.EnergyRange)
+		for _, m := range meter.measurements[:meter.wholeCount] {
+			sum.EnergyRange = sum.add(m.EnergyRange)
+		}
+		for _, m := range meter.measurements[meter.wholeCount:] { // The lines have measured the same parts.
+			sum.energy += m.energy
 			sum.quality, sum.isProvisional = max(sum.quality, m.quality), sum.isProvisional || m.isProvisional
 		}
 	})
