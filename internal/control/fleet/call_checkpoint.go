@@ -70,6 +70,22 @@ func (c *Call) GetSampleGap(now UnixMilli) (gap time.Duration, isObserved bool) 
 	return gap, gap <= maxCallSampleGap
 }
 
+// ComputeUnclaimedEnergy returns the watt-seconds of the first sample after an outage that neither the active calls nor
+// a trade will count. Settlement gives that energy to the calls. It must precede the application of command.
+func (s *State) ComputeUnclaimedEnergy(command *Command) int64 {
+	gap, isObserved := s.Calls.GetActive().GetSampleGap(command.Time)
+	if !isObserved || gap <= maxPowerSampleGap {
+		return 0
+	}
+	power := command.SumRegionPower()
+	for _, claim := range s.GetPosition(command.Time.Add(-gap)).Claims {
+		if claim.Start < command.Time {
+			power -= max(claim.Power, 0)
+		}
+	}
+	return convertToWattSeconds(max(power, 0), gap)
+}
+
 func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {
 	return int64(float64(power) * duration.Seconds())
 }

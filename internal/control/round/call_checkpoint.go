@@ -24,6 +24,7 @@ func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	if !isObserved {
 		m.unobservedTime = gap
 	}
+	m.unclaimed = float64(view.State.ComputeUnclaimedEnergy(command))
 	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-gap), command.Time)
 	m.served = math.Inf(1) // The checkpoint does not hold it.
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
@@ -73,7 +74,7 @@ func (m *callMeters) measureInheritedExcess(view *View) float64 {
 	}
 	unknownSeconds := min(unknownDischarge/float64(view.State.Calls.GetActivePower()), m.unobservedTime.Seconds())
 	m.doubt.meteredTime = m.unobservedTime - time.Duration(unknownSeconds*float64(time.Second))
-	if gain := excess - unknownCharge; gain > 0 {
+	if gain := excess - unknownCharge + m.unclaimed; gain > 0 {
 		return gain
 	}
 	return min(0, excess+unknownDischarge)

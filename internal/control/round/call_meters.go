@@ -29,11 +29,11 @@ type callMeters struct {
 	inherited       fleet.CallCheckpoint
 	inheritedExcess float64
 	checkpointAt    units.Instant
-	// In the time without a leader, silent sites have stated to charge gapCharge. unobservedTime is
-	// that time if no sample stands for it.
-	gapCharge      float64
-	unobservedTime time.Duration
-	doubt          callDoubt
+	// In the time without a leader, silent sites have stated to charge gapCharge, and the first sample has unclaimed
+	// beyond all claims. unobservedTime is that time if no sample stands for it.
+	gapCharge, unclaimed float64
+	unobservedTime       time.Duration
+	doubt                callDoubt
 }
 
 // callDoubt is what the leader knows of the error of the active calls' delivered energy.

@@ -75,6 +75,23 @@ func TestShortfallAfterAnOutageIsCertainOnceTheRegistersAreRead(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// A silent site's charge takes power from the call. Its lease ends in an outage, so the fleet exceeds the call for some
+// seconds, which makes up for that.
+func TestCallCountsAnExcessInAnOutageInsteadOfCatchingUp(t *testing.T) {
+	runTrackedCall(t, func(r *deliveryRun) {
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * units.Megawatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		r.cutBothWays()
+		r.runFor(5 * time.Second)
+		call := &fleet.CallRequest{Power: 1300 * units.Kilowatt, Duration: time.Minute}
+		r.submitChange(fleet.Change{PlaceCall: call})
+		metered := r.meterFor(12 * time.Second)
+		r.stopVoters(r.voters, true)
+		metered += r.meterFor(time.Minute)
+		require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "the call is short")
+	})
+}
+
 // The regions' orders exceed the fleet's for some seconds. That energy is theirs (P6), so the call still catches up with
 // all that a silent site's charge has taken.
 func TestCallCatchesUpBesideAnExcessOfTheRegions(t *testing.T) {
