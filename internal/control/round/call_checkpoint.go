@@ -20,12 +20,8 @@ const callCheckpointInterval = 30 * time.Second
 func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited, m.checkpointAt = view.State.CallCheckpoint, view.Now.Add(callCheckpointInterval)
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
-	gap, isObserved := view.State.Calls.GetActive().GetSampleGap(command.Time)
-	if !isObserved {
-		m.unobservedTime = gap
-	}
 	m.unclaimed = float64(view.State.ComputeUnclaimedEnergy(command))
-	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-gap), command.Time)
+	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-m.gap), command.Time)
 	m.served = math.Inf(1) // The checkpoint does not hold it.
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
 }
@@ -72,8 +68,8 @@ func (m *callMeters) measureInheritedExcess(view *View) float64 {
 	if unknownDischarge > 0 {
 		unknownCharge = max(unknownCharge, float64(samples.SilentCharged)+m.gapCharge)
 	}
-	unknownSeconds := min(unknownDischarge/float64(view.State.Calls.GetActivePower()), m.unobservedTime.Seconds())
-	m.doubt.meteredTime = m.unobservedTime - time.Duration(unknownSeconds*float64(time.Second))
+	unknownSeconds := min(unknownDischarge/float64(view.State.Calls.GetActivePower()), m.gap.Seconds())
+	m.doubt.meteredTime = m.gap - time.Duration(unknownSeconds*float64(time.Second))
 	if gain := excess - unknownCharge + m.unclaimed; gain > 0 {
 		return gain
 	}

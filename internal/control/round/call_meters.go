@@ -29,17 +29,18 @@ type callMeters struct {
 	inherited       fleet.CallCheckpoint
 	inheritedExcess float64
 	checkpointAt    units.Instant
-	// In the time without a leader, silent sites have stated to charge gapCharge, and the first sample has unclaimed
-	// beyond all claims. unobservedTime is that time if no sample stands for it.
+	// gap is the time before the first sample. Silent sites have stated to charge gapCharge in it, and that sample has
+	// unclaimed beyond all claims.
+	gap                  time.Duration
 	gapCharge, unclaimed float64
-	unobservedTime       time.Duration
 	doubt                callDoubt
 }
 
 // callDoubt is what the leader knows of the error of the active calls' delivered energy.
 type callDoubt struct {
-	// meteredTime is the part of their unobserved time whose energy the registers have shown.
-	meteredTime time.Duration
+	// estimatedTime is an outage that counts as observed, although only the first sample after it stands for it.
+	// meteredTime is the part of the newest outage whose energy the registers have shown.
+	estimatedTime, meteredTime time.Duration
 	// assumedCharge is what silent sites have taken from the calls according to their statements, unless they have stopped.
 	assumedCharge units.WattHours
 }
@@ -68,6 +69,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 		case meters.calls != calls:
 			*meters = callMeters{calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now}
 			meters.readRegisters(view)
+			meters.recordGap(active.GetActive(), command.Time)
 			if l.State.CallCheckpoint.Calls == calls {
 				meters.inheritCheckpoint(view, command)
 			}
@@ -88,6 +90,14 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				command.CallRegisters = meters.takeCheckpoint()
 			}
 		}
+	}
+}
+
+// recordGap notes the time for which the first sample, at now, stands.
+func (m *callMeters) recordGap(call *fleet.Call, now fleet.UnixMilli) {
+	gap, isObserved := call.GetSampleGap(now)
+	if m.gap = gap; isObserved && gap > fleet.MaxCallSampleError {
+		m.doubt.estimatedTime = gap
 	}
 }
 

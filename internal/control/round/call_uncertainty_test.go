@@ -74,3 +74,22 @@ func TestOutageIsUncertainBeforeTheFirstSampleAfterIt(t *testing.T) {
 	require.Zero(t, forecast.Shortfall, "least shortfall")
 	require.InEpsilon(t, power.For(outage).KWh(), forecast.Uncertainty.KWh(), 0.03, "uncertainty")
 }
+
+// The sites have stopped by the first sample, which stands for the whole outage. They report no registers.
+func TestBriefOutageIsUncertainIfItsSampleLacksPower(t *testing.T) {
+	const power, outage = callTestPower / 2, 15 * time.Second
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	id := m.placeCall(fleet.CallRequest{Power: power, Duration: time.Minute}).ID
+	m.runFor(10 * time.Second)
+	m.now = m.now.Add(outage)
+	for index := range units.SiteIndex(len(m.sites)) {
+		m.sites[index].status.Setpoint = 0
+		m.sendStatus(index)
+	}
+	m.StartLeading(1, 2, m.now)
+	m.runFor(10 * time.Second)
+	forecast := m.GetView(m.getTime()).ForecastCalls()[id]
+	require.Positive(t, forecast.MaxShortfall)
+	require.Zero(t, forecast.Shortfall, "least shortfall")
+	require.InDelta(t, power.For(outage).KWh(), forecast.Uncertainty.KWh(), power.For(2*time.Second).KWh())
+}
