@@ -43,8 +43,8 @@ with the duration still pending. So the risk is labelled as an upper bound while
 | --- | --- |
 | A catch-up despite an excess in an outage | The new leader credits what its first sample has beyond all claims, as far as the registers prove it, as settlement does. It subtracts what silent sites have stated to charge in the outage, which the bound had omitted. The call of 21.7 kWh got 22.2 kWh in place of 22.9. Deleting the catch-up would leave calls short whenever silent sites do charge. |
 | A catch-up despite an excess of the regions | The check was wrong. Settlement gives that energy to the regions' orders. |
-| A restore, reset meters, or stopped sites that have stated a charge | Unobservable. An open call has an uncertainty, and its shortfall is a range. Counting all unobserved time would have blurred a shortfall that the registers prove, so the leader subtracts the time that they cover. |
-| A call of 35 s was seen to run 6.9 s on through a leader kill | Not reproduced. In 40 simulated runs with a kill at ten times, the power ended at most 5.55 s after the duration, and the limit is 5.35 s plus the sites' response. |
+| A restore, reset meters, or stopped sites that have stated a charge | Unobservable. An open call has an uncertainty, and its shortfall is a range. Counting all unobserved time would have blurred a shortfall that the registers prove, so the leader subtracts the time that they cover. My first version passed in the model and failed twice on real processes: before the first sample after an outage, and after a restore within 19 s, which counts as observed at that sample's 0 W. Both are now uncertain. The leader holds the second in memory, so a further leader or another call forgets it. |
+| A call of 35 s was seen to run 6.9 s on through a leader kill | Not reproduced. In 40 simulated runs with a kill at ten times, the power ended at most 5.55 s after the duration, and the limit is 5.35 s plus the sites' response. Three such calls on real processes ran 5.33 to 5.35 s on by their meters. The manual had implied 6.35 s, and now states the limit from the saved start. |
 
 ## Policies
 
