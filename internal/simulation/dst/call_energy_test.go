@@ -12,18 +12,6 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-// runTrackedCall runs script on three sites in their own regions, and checks the fleet's power.
-func runTrackedCall(t *testing.T, script func(*deliveryRun)) {
-	t.Helper()
-	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		recorder := s.startTracking()
-		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
-		script(&deliveryRun{simulation: s, affected: s.sites[:1]})
-		recorder.checkTracking()
-	})
-	require.NoError(t, err)
-}
-
 // The new leader has no register that it could compare with the saved ones.
 func TestCallRunsOnWithinItsLimitAfterMetersResetInAnOutage(t *testing.T) {
 	var excessTime time.Duration
@@ -78,7 +66,7 @@ func TestShortfallAfterAnOutageIsCertainOnceTheRegistersAreRead(t *testing.T) {
 // A silent site's charge takes power from the call. Its lease ends in an outage, so the fleet exceeds the call for some
 // seconds, which makes up for that.
 func TestCallCountsAnExcessInAnOutageInsteadOfCatchingUp(t *testing.T) {
-	runTrackedCall(t, func(r *deliveryRun) {
+	requireTracking(t, func(r *deliveryRun) {
 		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * units.Megawatt, Duration: time.Minute}})
 		r.runFor(5 * time.Second)
 		r.cutBothWays()
@@ -95,7 +83,7 @@ func TestCallCountsAnExcessInAnOutageInsteadOfCatchingUp(t *testing.T) {
 // The regions' orders exceed the fleet's for some seconds. That energy is theirs (P6), so the call still catches up with
 // all that a silent site's charge has taken.
 func TestCallCatchesUpBesideAnExcessOfTheRegions(t *testing.T) {
-	runTrackedCall(t, func(r *deliveryRun) {
+	requireTracking(t, func(r *deliveryRun) {
 		r.setOrder(-3 * units.Megawatt)
 		r.runFor(5 * time.Second)
 		r.cutAffectedSites(10*time.Second, 10*time.Second)
@@ -116,7 +104,7 @@ func TestCallCatchesUpBesideAnExcessOfTheRegions(t *testing.T) {
 func TestCallEndsAtItsLimitThroughALeaderCrash(t *testing.T) {
 	const duration, responseTime = 35 * time.Second, 300 * time.Millisecond
 	for _, delay := range []time.Duration{10 * time.Second, duration, duration + 4*time.Second} {
-		runTrackedCall(t, func(r *deliveryRun) {
+		requireTracking(t, func(r *deliveryRun) {
 			r.scheduleAfter(nil, delay, func() { r.stopNode(r.findLeader(), true) })
 			r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 5 * units.Megawatt, Duration: duration}})
 			r.runFor(duration + tracking.GetMaxCallOverrun(duration) - time.Second)
