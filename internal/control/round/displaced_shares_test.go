@@ -159,3 +159,23 @@ func TestSitesChargeFromOthersAfterACallOnlyForTheirLastPercent(t *testing.T) {
 		}
 	}
 }
+
+// The site falls silent before its raise arrives, so that raise covers none of the loss.
+func TestUnconfirmedRaiseOfASilentSiteLeavesNoDeficit(t *testing.T) {
+	for _, hasCall := range []bool{false, true} {
+		m := newLowChargeModel(escrow.ContingencyNone, 30*units.KilowattHour)
+		if hasCall {
+			m.placeCall(fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: 5 * time.Minute})
+			m.runFor(5 * time.Second)
+		}
+		m.sites[0].failBattery()
+		m.sites[1].failBattery()
+		m.runStep()
+		m.sites[2].isCut, m.sites[3].isCut = true, true
+		m.runFor(3 * time.Second)
+		rows := m.State.Ledger.Rows
+		require.Greater(t, rows[2].Granted+rows[3].Granted, rows[2].Confirmed+rows[3].Confirmed, "unconfirmed raises")
+		m.runFor(7 * time.Second)
+		require.Zero(t, m.State.Ledger.GetDeficit(), "deficit, with a call: %t", hasCall)
+	}
+}

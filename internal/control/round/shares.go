@@ -197,6 +197,9 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 		site.State = allocator.Excluded
 	} else if !record.IsReachable(v.Now) {
 		site.State, site.Granted = allocator.Frozen, delivery.ComputeReserve(row.Granted)
+		if v.State.Ledger.GetPossibleDeficit() > 0 { // A raise that may never arrive covers no deficit (E1).
+			site.Granted = site.Confirmed
+		}
 	}
 	return site
 }

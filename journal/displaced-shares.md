@@ -1,0 +1,74 @@
+# Shares that should have moved
+
+Six reports had one theme: the fleet charged, or kept energy locked, although free charge was in contact. Two came with a
+scenario. Four were seen once, without a script, and had to be reproduced first.
+
+## A raise keeps its displaced shares
+
+A raise fitted into each site's charge, but not beside its share. The other regions had 0.86% of their capacity free, and the
+sites recharged at 8 MW against an order of 19 MW, which got 16.4 MW for 6 s. The first 1% above a floor is a buffer that
+only a deficit of the commitment could take, and a displaced share is no deficit.
+
+A replacement now takes the buffer, after all other charge, at sites that hold no sold energy. The scenario is then off
+target for 0.09 s. The other option was to count a displaced share as missing. It was not built: that path charges
+against orders, which is what the fix should prevent.
+
+## A raise is late beside a contingency
+
+The first attempt on a demo of 60 sites, one region raised to 60%, showed nothing: the shares moved within 5 s. With three
+regions raised, 12 sites recharged for up to 615 kWh each beside a contingency of 3.2 MWh, and the others had no charge
+left to take their shares. A met contingency yielded only to a share that exceeded a site's *capacity*, after 30 s. A share
+that exceeded its *charge* kept the contingency for as long as the recharge took, against orders and past the raise's deadline.
+D1 permits that for no contingency.
+
+| Option | Result |
+| --- | --- |
+| Keep the contingency | The reported bug. |
+| Yield at once | Every raise would open the contingency for the seconds in which a replacement is confirmed. Not built. |
+| Yield after 30 s, on the existing timer | That timer was for the whole fleet. Under continual reserve changes some share is always displaced, so it would always be overdue. Not built. |
+| Yield after 10 s, with a timer for each site | Chosen. The site recharges for at most that time and one contact check. |
+
+The ledger cannot bound this lowering by the pending part of the base: that part shrinks with each acknowledgement of the
+recharge, so a bound would reject the plan of the round before. It permits any lowering at a site with a pending base down to
+the commitment, from cluster version 6, and the planner takes only what the base needs. A lowering that would cross the
+commitment now stops at it, where it was skipped.
+
+## The end of a call imports against an order
+
+A share leaves a discharging site one minute of its power, so that a later override can ramp. At the end of a call the
+statuses still show the call's power, so 300 kWh of 330 were withheld, the refill looked uncovered, and its near deadline
+skipped the very ramp for which that energy was kept. The fleet imported 23 MW for 0.2 s.
+
+The withheld time is now limited to the discharge that the refill's deadline still permits. Correcting each status by the
+saved setpoint was the first idea. It fails for a call that an operator ends, because the new setpoints follow one entry later.
+The first test of this passed without the fix: the energy model answers every envelope at once, so it never has an old status.
+
+## A deficit beside free charge
+
+"0.2% short for 9.5 s after two batteries failed during a call and a blackout" did not show in 40 simulated runs of that
+sequence: each deficit ended within 3 s, or no charge was free. It does show if a site falls silent between its raise and its
+acknowledgement. The allocator counted that whole grant, because a silent site is never replaced (E4), and the ledger did
+not count it (E1). So the deficit lasted until the site returned or expired. In a deficit, only the confirmed part now counts.
+That this was the reported case is a guess.
+
+## Surplus after a lifted export limit
+
+Without an order the surplus is released within a minute, in all four variants tried. Under an order of 2 or 5 MW it stayed:
+6.04 MWh for 5.49 MWh. The region that may export again has free charge, but the order claims it. A move frees more than it
+takes, so it now takes the energy of a fleet order. It leaves a regional order's energy, and the 15 minutes at full power that
+each site keeps under an order. With sites at 40 to 70% that left 5.75 MWh, and with 50 to 75% under 2% of surplus.
+
+## One region charges from another after a call
+
+The first guess was a preference for charging that outlived the refill. A trace showed no preference: sites that the call had
+taken near their floors had a negative sustained power, because dispatch restores the 1% that lets a site add its power to
+a peak. That is deliberate, and costs the losses on at most 1% of a site's capacity. It stays, is now in the manual, and a test
+holds it to that bound.
+
+## The checker's excuse
+
+`site_floor` excused every recharge to a floor, so the first scenario passed with its bug. It now excludes the power of a site
+whose share could have moved: the site's charge covers its base, nearly all sites are in contact, no sale or call is open,
+and free charge plus the contingency cover the displaced shares for 5 s, or for 15 s if a contingency is held. The history of
+a6bdb883's run of that scenario now fails with "off a feasible target for 5.958s". In 500 `minute` and 200 `market` seeds of the
+fixed product it reported nothing. It remains lenient while a sale or a call is open.
