@@ -119,7 +119,7 @@ func TestPriceWithAnUnknownSubunitOrAFactorIsRefused(t *testing.T) {
 	for _, heading := range []string{
 		"Price per kWh (pesewas)", "price_per_kwh_p", "Price per kWh in c", "Price (€/100 kWh)", "Price (0.01 EUR/kWh)",
 		"Price ($/MWh) for 100 kWh lots", "Price per kWh (USD) CT", "Price (dollars/kWh) CT", "Price (EUR) GR per kWh",
-		"Price (kEUR/MWh)", "Price per kWh (EUR) Germany", "Zone 10 EUR/MWh",
+		"Price (kEUR/MWh)", "Price per kWh (EUR) Ruritania", "Zone 10 EUR/MWh",
 	} {
 		texts = append(texts, "utc,"+heading+"|@0,12.5|@1,25")
 	}
@@ -138,7 +138,7 @@ func TestPriceWithAnUnknownSubunitOrAFactorIsRefused(t *testing.T) {
 func TestHarmlessWordDoesNotChangeThePriceUnit(t *testing.T) {
 	for heading, expected := range map[string]float64{
 		"Price (NOK/MWh) Møre og Romsdal": 5, "Prix récent (EUR/MWh)": 5, "Zone 10 (EUR/MWh)": 5,
-		"Price per kWh (net)": 5000, "Agile price per kWh": 5000,
+		"Price per kWh (net)": 5000, "Agile price per kWh": 5000, "Price per kWh (EUR) Germany": 5000,
 	} {
 		file, err := ReadPrices(strings.NewReader(expandTimes("utc,"+heading+"|@0,5|@1,5")), Options{ValueColumn: "2"})
 		require.NoError(t, err, heading)

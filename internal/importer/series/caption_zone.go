@@ -105,7 +105,7 @@ func (l *layout) readCaptionZone(row table.Row) {
 		l.ambiguousOffsets = append(l.ambiguousOffsets, captionOffset{row.Line, caption, zone})
 	case zone.label != "" && (certainZonePattern.MatchString(text) || utcWordPattern.MatchString(text) ||
 		zonedClockPattern.MatchString(text) || eventTimePattern.MatchString(text) ||
-		namesTimes && (!clockInTextPattern.MatchString(text) || zoneStatementPattern.MatchString(text))):
+		namesTimes):
 		l.zoneLabels = append(l.zoneLabels, zone.label)
 	}
 }

@@ -3,9 +3,26 @@ package series
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
+
+	"zephra.example/zephra/internal/importer/table"
 )
+
+// hourRangePattern has a group for the start and the end of an hour such as "00 - 01".
+var hourRangePattern = regexp.MustCompile(`^(\d\d)\p{Zs}*-\p{Zs}*(\d\d)$`)
+
+// expandHourRanges converts the ranges in a column "Hours", as EPEX and Nord Pool write them, to times of day.
+func expandHourRanges(data table.Table) {
+	column := data.Header.FindColumn("Hours", "Hour")
+	for _, row := range data.Rows {
+		match := hourRangePattern.FindStringSubmatch(row.GetCell(column))
+		if match != nil && parseInteger(match[2])%24 == (parseInteger(match[1])+1)%24 {
+			row.Cells[column] = match[1] + ":00 - " + match[2] + ":00"
+		}
+	}
+}
 
 // getFirstHourNumber returns the number of a day's first hour, or -1 if neither the layout nor a cell's prefix
 // "HE" says. Markets count from 1.

@@ -177,6 +177,7 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	if err := cmp.Or(err, checkMeridiemColumn(*data)); err != nil {
 		return layout{}, err
 	}
+	expandHourRanges(*data)
 	columns.market = findMarket(*data, options.Location, fileKind)
 	columns.location = cmp.Or(options.Location, columns.market.location)
 	columns.findTimeColumns(*data, selected, options.IsEnding)

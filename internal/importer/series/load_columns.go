@@ -16,7 +16,8 @@ const (
 		delivered del purchased offtake forward export exports exported received rec feed surplus return returned sold
 		reverse injection generation generated production produced solar pv t ht nt e b a p time wert verbrauch leistung
 		wirkleistung wirkarbeit energie menge last lastgang bezug netzbezug einspeisung zählerstand valeur puissance
-		consommation soutirage soutirée énergie verbruik levering teruglevering afname meterstand consumo potencia`
+		consommation soutirage soutirée énergie verbruik levering teruglevering afname meterstand consumo potencia
+		whole gross electrical household house customer office aggregate drawn`
 	// otherQuantityWords name what a meter exports beside a flow of energy.
 	otherQuantityWords = identifierWords + " " + moneyWords + " " + currencyWords + ` cents pence % ° temp temperature
 		voltage factor multiplier duration irradiance irradiation reactive apparent kva kvah kvar kvarh var varh co

@@ -27,8 +27,8 @@ type marketLayout struct {
 
 var (
 	aemoLayout = marketLayout{
-		name: "AEMO", signature: []string{`^rrp$`}, location: mustLoadLocation("Australia/Brisbane"),
-		fixedZonePrefix: "Australia/", dateOrder: DayFirst, pricePattern: `^(rrp|spotprice(mwh)?)$`,
+		name: "AEMO", signature: []string{`^rrp((aud)?mwh)?$`}, location: mustLoadLocation("Australia/Brisbane"),
+		fixedZonePrefix: "Australia/", dateOrder: DayFirst, pricePattern: `^(rrp|spotprice)((aud)?mwh)?$`,
 		endPatterns: []string{`^settlementdate$`, `^(interval)?datetime$`, `^periodid$`},
 	}
 	elexonLayout = marketLayout{

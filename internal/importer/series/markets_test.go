@@ -66,6 +66,9 @@ func TestScheduleBySettlementPeriod(t *testing.T) {
 		"Settlement Date,Settlement Period,From,To,kW|@,48,23:30,00:00,1":       "23:30 30m0s 1",
 		"Settlement Date,Settlement Period,Start Time,kW|@,35,18:00,1":          "does not fit settlement period 35",
 		"Settlement Date,Settlement Period,From,To,kW|@,35,17:00,19:00,1":       "loads with\n     --schedule-time-column",
+		"Settlement Date,Settlement Period,Time,kW|@,35,17:00-17:30,1":          "17:00 30m0s 1",
+		"Settlement Date,Settlement Period,Time,kW|@,35,17:00-18:00,1":          "does not fit settlement period 35",
+		"Settlement Date,Delivery Date,Period,kW|2027-07-20,@,35,1":             "or --schedule-time-column 'Delivery Date'",
 		"Settlement Date,Time,kW|@,17:00,1|@,17:30,2":                           "17:00 30m0s 1",
 		"SETTLEMENTDATE,kW|@ 17:00,1|@ 17:30,2":                                 "is not known to hold the starts or the ends",
 		"SETTLEMENTDATE,SETTLEMENT_PERIOD,kW|@ 17:00,35,1|@ 17:30,36,2":         "is not known to hold the starts or the ends",
@@ -73,6 +76,15 @@ func TestScheduleBySettlementPeriod(t *testing.T) {
 	} {
 		assert.Contains(t, formatFirstSaleWith(text, Options{Location: elexonLayout.location}), expected, text)
 	}
+}
+
+func TestSettlementPeriodsCountFromTheDeliveryDate(t *testing.T) {
+	const rows = ",Settlement Period,Price (GBP/MWh)|2027-01-14,2027-01-15,35,1"
+	const expected = "01-15 17:00 30m0s [1]"
+	assert.Equal(t, expected, formatPrices("Date,Delivery Day"+rows, "", Options{}))
+	assert.Equal(t, expected, formatPrices("Settlement Date,Delivery Date"+rows, "", Options{TimeColumn: "2"}))
+	assert.Equal(t, "01-14 17:00 30m0s [1]",
+		formatPrices("Settlement Date,Delivery Date"+rows, "", Options{TimeColumn: "1"}))
 }
 
 func TestReportsOfAEMO(t *testing.T) {

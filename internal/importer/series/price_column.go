@@ -11,13 +11,19 @@ import (
 
 const (
 	priceNames = `price prices lmp lbmp rrp spp smp ssp sbp rebap preis preise strompreis spotmarktpreis prijs prix pris
-		precio prezzo`
+		precio prezzo mcp hoep`
 	priceQualifiers = `index reference value rate cost unit energy electricity power total net gross average avg final locational marginal
 		settlement point clearing system sell buy imbalance balancing zonal nodal hub zone area regional netto brutto vat
-		gst tax incl excl inc exc ex including excluding unterdeckt ueberdeckt überdeckt ` + "\uFFFD"
+		gst tax incl excl inc exc ex including excluding unterdeckt ueberdeckt überdeckt forecast actual base trading currency
+		dispatch originalauflösungen berechnete auflösungen ` + areaWords + " \uFFFD"
+	// areaWords name a bidding zone or a hub.
+	areaWords = `gb uk lu fr nl be at ch es pt fi pl germany deutschland luxembourg luxemburg france netherlands belgium
+		austria österreich spain houston`
+	// priceSuffix shows that the abbreviation before it is that of a market.
+	priceSuffix = ` (?:lb?mp|spp|price|market)`
 	// nonPriceWords name a quantity that is not the total price of energy.
 	nonPriceWords = `volume volumes quantity demand load generation cap floor congestion loss losses component mcc mlc mec ghg
-		temperature temp % ° year month week weekday pnode node ptid`
+		wind solar temperature temp % ° year month week weekday pnode node ptid`
 )
 
 var (
@@ -32,7 +38,7 @@ var (
 		priceQualifiers,
 	)
 	priceFileWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, currencyWords, centsWords,
-		priceNames, priceQualifiers, nonPriceWords, identifierWords, `forecast actual traded location wind solar c f`)
+		priceNames, priceQualifiers, nonPriceWords, identifierWords, `traded location c f`)
 	priceNameWords      = newWordSet(priceNames, currencyWords, centsWords)
 	nonPriceNameWords   = newWordSet(nonPriceWords)
 	identifierNameWords = newWordSet(identifierWords)
@@ -40,9 +46,9 @@ var (
 	perMWhNames = newWordSet(`lmp lbmp rrp spp`)
 
 	// dayAheadPattern and realTimePattern match the result of splitWords. They have a group for an abbreviation.
-	dayAheadPattern = regexp.MustCompile(`day.?ahead|\b(dam?|dalmp)\b`)
+	dayAheadPattern = regexp.MustCompile(`day.?ahead|\bdam?` + priceSuffix + `|\b(dam?|dalmp|daspp)\b`)
 	realTimePattern = regexp.MustCompile(`real.?time|imbalance price|system (?:sell|buy) price|` +
-		`\b(imbalance|balancing|rt[md]?|rtpd|rtlmp|fmm|hasp|s[sb]p|rebap)\b`)
+		`\brt[md]?` + priceSuffix + `|\b(imbalance|balancing|rt[md]?|rtpd|rtlmp|rtspp|fmm|hasp|s[sb]p|rebap)\b`)
 )
 
 // priceMarket is the market that a text names. The zero value stands for neither or both.
@@ -156,11 +162,8 @@ func findMarketColumn(data table.Table) int {
 
 // selectMarketRows keeps the rows of market in a file that has rows of both.
 func (f *File) selectMarketRows(data *table.Table, market priceMarket) {
-	column, parseCell := findMarketColumn(
-		*data,
-	), memoizeLabels(
-		func(cell string) priceMarket { return parseMarket(cell, false) },
-	)
+	column := findMarketColumn(*data)
+	parseCell := memoizeLabels(func(cell string) priceMarket { return parseMarket(cell, false) })
 	if column >= 0 {
 		f.preferRows(data, "are not "+string(market)+" prices", func(row table.Row) bool {
 			return parseCell(row.GetCell(column)) == market

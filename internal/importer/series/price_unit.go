@@ -21,6 +21,8 @@ var (
 	subunitWords = newWordSet(centsWords, `mills mils paise paisa ore fils sen stotinki groszy`)
 	// subunitAbbreviations may also be names.
 	subunitAbbreviations = newWordSet(`c p ct cts gr rp mill`)
+	// numberedZones are bidding zones whose number is no factor of a price.
+	numberedZones = strings.Split("dk 1,dk 2,no 1,no 2,no 3,no 4,no 5,se 1,se 2,se 3,se 4,np 15,sp 15", ",")
 	// unitSpellings takes text in its original case.
 	unitSpellings = strings.NewReplacer("GBp", " pence", "c€", " cents", "ct€", " cents", "ct. €", " cents",
 		"C$", " CAD", "A$", " AUD",
@@ -38,7 +40,7 @@ func expandPriceUnit(text string) string {
 }
 
 func listPriceWords(text string) []string {
-	return priceFileWords.splitCompounds(listWords(expandPriceUnit(text)))
+	return priceFileWords.splitCompounds(removePhrases(listWords(expandPriceUnit(text)), numberedZones))
 }
 
 func parsePriceUnit(text string) unit {

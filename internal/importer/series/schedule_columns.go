@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -12,10 +13,13 @@ import (
 const (
 	scheduleColumnAdvice = "set --schedule-column only if that column is energy to deliver, not reserve capacity, and " +
 		"a positive value is a discharge"
-	tradedWords = `sold sell sale sales scheduled awarded award cleared traded contracted committed nominated accepted`
+	tradedWords = `sold sell sale sales scheduled awarded award cleared traded contracted committed nominated accepted
+		selling agreed confirmed executed filled matched booked allocated dispatched`
 	amountWords = tradedWords + ` power energy volume vol quantity qty amount position setpoint dispatch nomination size
-		output discharge export menge leistung energie verkauf`
-	saleWords = amountWords + ` value net total schedule delivery trade firm active battery bess fleet fahrplan`
+		output discharge discharged discharging export exported injection generation menge leistung energie verkauf`
+	saleWords = amountWords + ` value net total schedule delivery trade firm active battery bess fleet
+		fahrplan delivered plan planned requested required final average avg contract order deal portfolio block base baseload ac
+		pn fpn`
 	// signWords are those whose combination meansPositiveCharge checks.
 	signWords = `charge buy import positive negative ve is or 0`
 	// nonSaleWords name a quantity that is not the sale.
@@ -24,7 +28,9 @@ const (
 	// labelWords name a column of text that cannot change the meaning of a sale.
 	labelWords = identifierWords + ` name trader user counterparty book portfolio desk comment comments note notes remark
 		remarks description bemerkung region regionid zone site area node hub location asset resource duid bm bmu unit units uom
-		currency transaction order deal bid invoice status state result accepted cancelled weekday tz offset`
+		currency transaction order deal bid invoice status state result accepted cancelled weekday week tz offset buyer
+		customer client broker company participant owner author created updated by country exchange venue source
+		strategy point efa`
 )
 
 var (
@@ -36,16 +42,30 @@ var (
 	labelNameWords   = newWordSet(labelWords)
 	// scheduleFileWords may head a column that is ignored.
 	scheduleFileWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, moneyWords,
-		currencyWords, nonSaleWords, labelWords, `charge after target settlement`)
+		currencyWords, nonSaleWords, labelWords, `charge after target settlement clearing strike expected estimated`)
 	// energyLabelWords may be the cells of any other column of text.
 	energyLabelWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, currencyWords,
-		`id ida q qh hh he pt m min block base peak off idle hold discharging confirmed final yes true`)
+		`id ida q qh hh he pt m min peak off idle hold yes true monday tuesday wednesday thursday friday saturday
+		sunday mon tue wed thu fri sat sun`)
 	// reserveWords name a product that is paid for availability.
 	reserveWords = newWordSet(`regulation reg regup regdown regdn spin spinning nonspin nspin rrs ecrs fcr frr afrr mfrr
-		ffr fcas containment stor ancillary regelleistung`)
+		ffr fcas containment stor ancillary regelleistung dcl dch dml dmh drl drh icap ucap mcpc`)
+	reservePhrases = []string{
+		"frequency response", "frequency control", "dynamic moderation", "as award",
+		"as awards", "raise 6", "raise 60", "lower 6", "lower 60", "raisereg", "lowerreg",
+	}
+	// salePhrases describe a sale, unlike their words in "to battery", "grid kW" or "target MWh".
+	salePhrases = []string{
+		"to grid", "to the grid", "grid export", "to deliver", "to sell", "set point", "base point", "target power",
+		"target mw", "target kw",
+	}
+	// inflowPattern matches the result of splitWords if "in" is a direction, unlike in "power in kW".
+	inflowPattern = regexp.MustCompile(`\bin *($|[^ \pL])|\b(battery|bess) in\b`)
+	capacityWords = newWordSet(`capacity reserve reserves availability`)
 	// reserveQualifiers make a reserve or a capacity such a product, and not a property of the battery.
 	reserveQualifiers = newWordSet(`award awards awarded market auction schedule responsive operating primary secondary
-		tertiary replacement balancing`)
+		tertiary replacement balancing contracted sold cleared results declaration obligation adequacy sync synchronized
+		synchronised supplemental contingency frequency quick slow fast price fee payment`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -72,8 +92,8 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 			"--schedule-column",
 			slices.DeleteFunc(slices.Clone(indexes), func(column int) bool {
 				heading := columns.getHeading(data, column)
-				return namesReserve(heading) ||
-					isOtherScheduleQuantity(heading) && moneyNameWords.containsAny(listWords(heading))
+				return namesReserve(heading) || moneyNameWords.containsAny(listWords(heading)) &&
+					(isOtherScheduleQuantity(heading) || parseLoadUnit(heading).quantity == unrelated)
 			}),
 		)
 	}
@@ -102,17 +122,17 @@ func findValueColumns(data table.Table, columns layout, name string) ([]int, err
 		len(candidates), listNames(data.Header.Cells), scheduleColumnAdvice), choices}
 }
 
-// isSaleName reports whether every word of heading is known to describe a sale. A last word "in" is a direction.
+// isSaleName reports whether every word of heading is known to describe a sale.
 func isSaleName(heading string) bool {
-	words := listWords(heading)
-	return saleHeadingWords.containsAll(words) && (len(words) == 0 || words[len(words)-1] != "in")
+	return saleHeadingWords.containsAll(removePhrases(listWords(heading), salePhrases)) &&
+		!inflowPattern.MatchString(splitWords(heading))
 }
 
 // isOtherScheduleQuantity reports whether heading is known to name a price, a limit, a level or an identifier.
 func isOtherScheduleQuantity(heading string) bool {
 	words, stated := listWords(heading), parseLoadUnit(heading).quantity
 	switch {
-	case !scheduleFileWords.containsAll(words):
+	case !scheduleFileWords.containsAll(words) || len(words) > 1 && namesReserve(heading):
 		return false
 	case stated == unrelated && findWattUnit(splitWords(heading)).quantity == power:
 		return false // A price per MW is that of a reserve.
@@ -175,6 +195,6 @@ func checkProducts(data table.Table, samples []sample) error {
 
 func namesReserve(text string) bool {
 	words := listWords(text)
-	hasCapacity := slices.ContainsFunc(words, func(word string) bool { return word == "capacity" || word == "reserve" })
-	return reserveWords.containsAny(words) || hasCapacity && (len(words) == 1 || reserveQualifiers.containsAny(words))
+	return reserveWords.containsAny(words) || len(removePhrases(words, reservePhrases)) < len(words) ||
+		capacityWords.containsAny(words) && (len(words) == 1 || reserveQualifiers.containsAny(words))
 }

@@ -22,11 +22,11 @@ func findPeriodColumns(data table.Table) (date, period int) {
 	date = data.Header.FindColumn("Settlement Date", "Settlement Day", "Sett Date")
 	period = data.Header.FindColumn("Settlement Period", "Sett Period", "SP")
 	if date < 0 {
-		date = data.Header.FindColumn("Delivery Date", "Date")
+		date = data.Header.FindColumn("Delivery Date", "Delivery Day", "Date")
 	} else if period < 0 {
 		period = data.Header.FindColumn("Period")
 	}
-	other := data.Header.FindColumn("Period", "Half Hour")
+	other := data.Header.FindColumn("Period", "Half Hour", "HH Period", "HH")
 	if period < 0 && other >= 0 && slices.Contains([]int{46, 48, 50}, slices.Max(listLastPeriods(data, date, other))) {
 		period = other
 	}
@@ -89,7 +89,15 @@ func convertInstant(instant time.Time) timestamp {
 // checkPeriodTimes refuses a start or an end that is not that of its row's settlement period, in local time or in UTC.
 // Without such times, a stated UTC offset must be that of the periods.
 func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
-	hasTimes := false
+	flag, hasTimes := "--"+l.fileKind+"-time-column", false
+	for _, column := range findColumns(data.Header, deliveryPattern) {
+		isOtherDate := func(row table.Row) bool { return row.GetCell(column) != row.GetCell(l.time) }
+		if !l.isTimeSelected && !hasTimeOfDay(data, column) && slices.ContainsFunc(data.Rows, isOtherDate) {
+			err := fmt.Errorf("column %.60q or column %.60q may hold the date of the settlement periods; set %s",
+				data.Header.GetCell(l.time), data.Header.GetCell(column), flag)
+			return choiceError{err, listColumnChoices(data, flag, []int{l.time, column})}
+		}
+	}
 	for column := range data.Header.Cells {
 		heading := data.Header.GetCell(column)
 		if !isTimeName(heading) || column == l.time {
@@ -97,16 +105,16 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 		}
 		isEnd := isEndingName(heading)
 		for index, row := range data.Rows {
-			cell, _ := cutRange(row.GetCell(column))
+			cell, end := cutRange(row.GetCell(column))
 			expected := samples[index].timestamp
 			if isEnd {
 				expected = samples[index].end
 			}
 			hasTimes = hasTimes || strings.Contains(cell, ":")
-			if strings.Contains(cell, ":") && !statesInstant(cell, expected) {
-				flag := "--" + l.fileKind + "-time-column"
+			if strings.Contains(cell, ":") &&
+				(!statesInstant(cell, expected) || end != "" && !statesInstant(end, samples[index].end)) {
 				err := fmt.Errorf("line %d: %.60q in column %.60q does not fit settlement period %s from %s; correct "+
-					"one, or set %s", row.Line, cell, heading, row.GetCell(l.period),
+					"one, or set %s", row.Line, row.GetCell(column), heading, row.GetCell(l.period),
 					samples[index].wall.Format("15:04"), flag)
 				return choiceError{
 					err,

@@ -11,20 +11,22 @@ import (
 )
 
 const (
-	startWords = `start starts starting begin beginning from hb von beginn ab début debut van inicio`
+	startWords = `start starts starting begin beginning commencing from hb von beginn ab début debut van inicio`
 	endWords   = `end ends ending ended he to until till stop finish eoi eop bis ende fin tot einde eind`
 	// otherTimeWords name the time of a row's interval, or its format.
 	otherTimeWords = `date dates time times timestamp datetime stamp day hour hours hr minute dt ts at local site utc gmt
 		iso unix epoch ms s dst standard prevailing market nem delivery flow settlement trading operating opr dispatch
 		valid schedule usage consumption energy meter read reading recorded measurement delivered received title yyyy yy
 		mm dd hh ss datum zeit uhrzeit zeitstempel zeitpunkt zeitraum intervall liefer tag perioden stunde stunden heure
-		horodate horodatage période tijd tijdstip fecha hora`
+		horodate horodatage période tijd tijdstip fecha hora effective block window event inclusive hourdk timedk`
 )
 
 var (
 	startTimeWords = newWordSet(startWords)
 	endTimeWords   = newWordSet(endWords)
 	timeWords      = newWordSet(connectiveWords, intervalWords, startWords, endWords, otherTimeWords)
+	// recordTimeNames are the normalized names of the time at which a row was changed, not that of its interval.
+	recordTimeNames = newWordSet(`revisiondate updatetime updatetimeutc updated updatedat lastupdated lastmodified`)
 )
 
 // listTimeWords returns the words of a heading of times, without its time zone.
@@ -85,10 +87,11 @@ func (l layout) selectTimeColumn(data table.Table) int {
 // findTimeColumns sets the columns that state the time of a row. selected is that of Options.TimeColumn, or -1.
 func (l *layout) findTimeColumns(data table.Table, selected int, isEnding bool) {
 	l.time, l.end, l.clock, l.endClock, l.quarter, l.period, l.duration, l.marker = selected, -1, -1, -1, -1, -1, -1, -1
-	if date, period := findPeriodColumns(
-		data,
-	); l.market.name == elexonLayout.name &&
-		(selected < 0 || selected == date) {
+	date, period := findPeriodColumns(data)
+	if slices.Contains(findColumns(data.Header, deliveryPattern), selected) && !hasTimeOfDay(data, selected) {
+		date = selected
+	}
+	if l.market.name == elexonLayout.name && (selected < 0 || selected == date) {
 		l.time, l.period, l.isStart = date, period, true
 		return
 	}
@@ -164,8 +167,8 @@ func (l layout) checkTimeColumns(data table.Table) error {
 	}
 	flag := "--" + l.fileKind + "-time-column"
 	for _, column := range listTimestampColumns(data) {
-		isRevision := column == data.Header.FindColumn("REVISION_DATE") // Of Smart Meter Texas.
-		if column != l.time && column != l.end && !isRevision && !l.agreesWithColumn(data, column) {
+		isRecordTime := recordTimeNames[table.NormalizeName(data.Header.GetCell(column))]
+		if column != l.time && column != l.end && !isRecordTime && !l.agreesWithColumn(data, column) {
 			first := data.Rows[0]
 			err := fmt.Errorf(
 				"line %d: %q in column %d, %.60q, or column %.60q may hold the time of the interval; set %s",

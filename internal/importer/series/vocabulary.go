@@ -24,8 +24,9 @@ const (
 	connectiveWords = `the of in per for and pro je en par de du`
 	wattWords       = `k w kw mw wh kwh mwh kwhr mwhr watt watts kilo mega kilowatt kilowatts megawatt megawatts watthour
 		watthours kilowattstunden h hr hrs hour hours`
-	intervalWords   = `interval intervals period hourly half quarter halfhourly viertelstunde slot mtu isp ptu`
-	marketWords     = `market day ahead dayahead da dam intraday real time realtime rt rtm spot auction wholesale epex`
+	intervalWords = `interval intervals period hourly half quarter halfhourly viertelstunde slot mtu isp ptu`
+	marketWords   = `market day ahead dayahead da dam intraday real time realtime rt rtm spot auction wholesale
+		epex n2ex apx eex nord pool nordpool elspot omie ercot caiso pjm miso nyiso aemo nem`
 	identifierWords = `id ids no nr number serial ref reference code version sequence seq index row line account`
 	moneyWords      = `price prices cost costs rate revenue fee fees credit credits earnings income lmp preis prijs prix
 		vat gst tax incl excl inc exc ex`
@@ -35,7 +36,7 @@ const (
 
 var (
 	// wordPattern matches a word, a number, or a symbol that changes the meaning of a value.
-	wordPattern = regexp.MustCompile(`\pL+|\d+|[%°@\p{Sc}\x{FFFD}]`)
+	wordPattern = regexp.MustCompile(`n2ex|\pL+|\d+|[%°@\p{Sc}\x{FFFD}]`)
 	// wordBoundaryPattern has a group for each side of a boundary in a name such as loadKW.
 	wordBoundaryPattern = regexp.MustCompile(`([a-z]{2}|W[Hh]|[kKM]W)([A-Z][a-z]{2}|[kKM]W|\d)`)
 )
@@ -51,6 +52,15 @@ func splitWords(text string) string {
 // listWords returns the words, numbers and symbols of text, without a length such as "15 min".
 func listWords(text string) []string {
 	return wordPattern.FindAllString(statedLengthPattern.ReplaceAllString(splitWords(text), " "), -1)
+}
+
+// removePhrases returns words without each occurrence of phrases, whose words have another meaning alone.
+func removePhrases(words, phrases []string) []string {
+	text := " " + strings.Join(words, " ") + " "
+	for _, phrase := range phrases {
+		text = strings.ReplaceAll(text, " "+phrase+" ", " ")
+	}
+	return strings.Fields(text)
 }
 
 func isDigits(word string) bool { return strings.TrimFunc(word, unicode.IsDigit) == "" }

@@ -43,7 +43,6 @@ var (
 	negatedOffsetPattern = regexp.MustCompile(
 		`(?i)\b(not|than|from|nicht)( in)? (utc|gmt)|\b(utc|gmt) offset (varies|changes)`,
 	)
-	clockInTextPattern    = regexp.MustCompile(`(^|[^-+−–\d])\d\d?:\d\d`)
 	bracketedClockPattern = regexp.MustCompile(`\(([^)]* )?\d\d?:\d\d[^)]*\)`)
 	// otherWordPattern matches words that only look like the abbreviation of a zone.
 	otherWordPattern = regexp.MustCompile(`\b(EAST|DST|TEST|LAST|FIRST|COST|POST|HOST|LIST|FCST|PAST|BEST)\b`)
