@@ -175,6 +175,9 @@ func (l *evidenceLoader) buildEvidence() *meterEvidence {
 		isAwaited := !isAdjacent && !l.runs.isFinalGap(before, after)
 		e.addPair(index, isAwaited, !isAdjacent && !isAwaited && !l.isLoaded(before.time, after.time))
 	}
+	if len(e.passStarts) > 1 && l.loaded[len(l.loaded)-1].ToUnixMilli < l.extent.ToUnixMilli {
+		e.isTailFinal = true // An earlier pass has ended the search for the readings that continue the last one.
+	}
 	e.points.sumEnergies()
 	return e
 }

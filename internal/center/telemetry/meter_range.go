@@ -32,7 +32,7 @@ type RangeQuery struct {
 	RatedPower units.Watts
 	Periods    []TimeRange
 	// Times has further times. Readings are read around all times, and between those that are at most a TotalInterval
-	// apart. The rest of a period must have no island and no irregular readings.
+	// apart. The rest of a period must have no island, gap or irregular reading.
 	Times []int64
 	// IsInactive is set if the site sends no further reading. It then has no energy after both its last reading and
 	// InactiveFromUnixMilli.
@@ -50,8 +50,8 @@ type EnergyRange struct {
 	Estimate units.WattHours
 	// IsIrregular is set if a gap with energy, a reset, a fall of a register or a clock step back touches the period.
 	IsIrregular bool
-	// HasIsland is set if a reading of the period shows one.
-	HasIsland bool
+	// MayHaveIsland is set if a reading of the period shows an island, or a gap that stays may hide one.
+	MayHaveIsland bool
 	// LacksReadings is set if a reading of the period, or one that precedes a saved one, may yet change the range.
 	LacksReadings bool
 	// LacksLookahead is set if the site's readings end after the period, but within MeterLookahead.
@@ -206,7 +206,8 @@ func (b *periodBounds) addObserved(start, end boundary, duration time.Duration) 
 	for index := start.earlier + 1; index <= last; index++ {
 		fall, peakPower = fall.add(b.getFall(index)), max(peakPower, b.points[index].batteryPower.Abs())
 		b.IsIrregular = b.IsIrregular || b.isIrregular(index)
-		b.HasIsland = b.HasIsland || b.points[index].isIslanded
+		b.MayHaveIsland = b.MayHaveIsland || b.points[index].isIslanded ||
+			b.isGap(index) && b.states[index].awaitedCount == b.states[index-1].awaitedCount
 	}
 	b.IsIrregular = b.IsIrregular || fall != Energy{}
 	maxEnergy := BoundUnobservedEnergy(peakPower, duration)

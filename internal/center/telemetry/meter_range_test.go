@@ -161,3 +161,26 @@ func TestInactiveSiteMayHaveRunUntilItsRetirement(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []EnergyRange{{Low: -550, High: 550, LacksReadings: true}, {IsExact: true}}, ranges)
 }
+
+// A battery of 5 kW has exact registers. Its readings at 40 s and 42 s are equal because of a pause between them. A new
+// connection dates the extra reading after 60 s before that one.
+func TestEqualReadingsOfARunningBatteryLeaveItsPeriodsExact(t *testing.T) {
+	const power units.Watts = 5_400
+	s, site := openMemoryStore(t), newScriptedSite()
+	readings := site.takeReadings(20, power)
+	site.Discharged -= power.For(2 * time.Second)
+	readings = append(readings, site.takeReadings(10, power)...)
+	site.Sequence++
+	extra := site.Reading
+	extra.CorrectedUnixMilli -= 400
+	s.applyReadings(0, Live, slices.Concat(readings, []Reading{extra}, site.takeReadings(30, power))...)
+	for period, expected := range map[TimeRange]units.WattHours{{20_000, 40_000}: 30, {44_000, 60_000}: 24, {60_000, 80_000}: 30} {
+		period = TimeRange{startUnixMilli + period.FromUnixMilli, startUnixMilli + period.ToUnixMilli}
+		ranges, err := s.readRanges(RangeQuery{RatedPower: 30 * units.Kilowatt, Periods: []TimeRange{period}})
+		require.NoError(t, err)
+		require.True(t, ranges[0].IsExact, "%+v", ranges[0])
+		require.True(t, ranges[0].Low <= expected && expected <= ranges[0].High, "%+v", ranges[0])
+		// The pause has the readings of a register that begins to lag by 2 s.
+		require.InDelta(t, int64(expected), int64(ranges[0].Estimate), float64(power.For(2*time.Second)))
+	}
+}

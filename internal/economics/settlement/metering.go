@@ -153,7 +153,7 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		segment.regionEnergy[site.region] += measured.energy
 		segment.regionError[site.region] += measured.getMaxError(measured.energy)
 		m.isExpired = m.isExpired || values[segment.firstTime].IsExpired || values[segment.lastTime].IsExpired
-		needsInspection = needsInspection || measured.hasIsland || measured.quality == qualityEstimated
+		needsInspection = needsInspection || measured.mayHaveIsland || measured.quality == qualityEstimated
 		for step := range segment.stepEnergy {
 			segment.stepEnergy[step] += meter.measurements[segment.firstStep+step].energy
 			measured.quality = max(measured.quality, meter.measurements[segment.firstStep+step].quality)

@@ -58,7 +58,7 @@ type measurement struct {
 	quality dataQuality
 	// isProvisional is set if the period ended so recently that the site has yet to take readings that can change it.
 	isProvisional bool
-	hasIsland     bool
+	mayHaveIsland bool
 }
 
 // meterRequest selects what is read of a site.
@@ -189,7 +189,7 @@ func (s *Site) measurePeriod(
 	if !bounds.IsExact || bounds.LacksReadings {
 		m.energy, m.quality = min(max(end.Net-start.Net, m.Low), m.High), qualityEstimated
 	}
-	m.EnergyRange, m.hasIsland = m.include(m.energy), bounds.HasIsland
+	m.EnergyRange, m.mayHaveIsland = m.include(m.energy), bounds.MayHaveIsland
 	switch isRecent := period.End.Add(telemetry.MeterLookahead) > horizon; {
 	case s.IsInactive: // It sends no further reading.
 	case !start.IsFinal || !end.IsFinal || bounds.LacksReadings || bounds.LacksLookahead && !isRecent:

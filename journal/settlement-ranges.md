@@ -1,0 +1,45 @@
+# Settlement ranges
+
+## The problem
+
+About twenty fixes had each added a heuristic that guessed the error of a slow, coarse or offset register, and the guess
+decided whether a row was `complete`. Two histories often give the same readings, so each fix broke another history. Rows
+were `complete` at 64% of their energy after a retirement, and at half after a backlog on a wrong clock. One pair of equal
+readings made exact trades `estimated`.
+
+## The decision
+
+The registers around a boundary give a range, and only its width decides the status ([docs](../docs/settlement.md#ranges)).
+`boundLagError`, `boundLowCharging`, `findUnsampledUpdate`, `markStale`, `hasExactDischargeRegister` and the offset branch of
+`hasSlowRegister` are deleted.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Bounds for each time, or for each period? | A bound for each time needs one frame across resets, islands and passes, and the totals put a misdated backlog into the wrong interval. | For each period, on raw registers. `meter_range.go` has its own loader, so a metering decodes a site's readings once more. |
+| Which estimate does a `complete` row use? | The old estimator reads 15 minutes ahead, so a later update changed complete rows. | The same estimator on only the readings that also bound the period. Other periods keep the old estimate, clamped to the range. |
+| When is a row final? | The range needs up to 15 s of readings after the end. | It is `in_progress` until then, and lines are stored 15 s later. A call is metered at once, because an OpenADR report waits for that, and once more afterwards. |
+| A hole in the sequence numbers inside a trade | It was `complete`, and its backlog could reveal an island. | `incomplete`. A hole that a full spool left thus stays so. |
+| Until when may a retired site have run? | The end of its last lease needs no new state, but made a trade `estimated` that started 20 s after the retirement. | `Site.RetiredAt`, from cluster version 6. Earlier retirements use the lease. |
+| Rows by site of a closed month | Storing them takes trades times sites. | The month record lists each site's outstanding times, and a report ignores its readings there. Older records have no list: their rows can still change, but keep the trade's status if no site explains it. |
+
+## What the seeded test found
+
+`TestSettlementRangesContainTheTrueEnergy` runs three sites for 25 minutes. Its first 60 and then 500 seeds found these faults
+in my first version:
+
+- Rows by site were split at each interval that had an island or was incomplete. Those flags change with other sites' readings,
+  and each split adds width, so complete rows changed. A period is now bounded whole, and the flags only select what is read.
+- After a step back, the second pass satisfied the search for an earlier reading. The first pass then seemed to be the site's
+  first, and the range lacked 170 Wh.
+- A site could be an estimate at an inner boundary of a trade, but exact by site. The difference then went to the complete rows of
+  its region. Rows by site now measure such a site at the same boundaries.
+
+Two of its assertions were too strict, and I widened them. A run below 1 Wh between two samples is invisible, so containment
+allows 1 Wh. The width must allow for the next run's first update within the lookahead, and for the last sample before an update.
+
+## Costs, and what is left
+
+- A trade below 1 kW at a slow register is now `complete` with what the registers show, and the rest is in its range.
+- A row by trade sums its intervals' ranges, so the errors at inner boundaries do not cancel. That needs unclamped edge terms in each line.
+- The test has no call that overlaps another trade. That division uses the estimate of each 2 s, whose errors the range omits.
+- A gap that hides a clock step back is outside the assumptions, because the readings do not show the step.
