@@ -30,7 +30,7 @@ type Totals struct {
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
 	Charge           WattHours `json:"charge_wh" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors, less what a call is owed."`
-	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum over reachable sites; see coverage."`
+	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum of valid measurements; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 
 	MinPower     Watts     `json:"min_power_w" doc:"Lowest power that the reachable sites offer to an order now."`

@@ -75,8 +75,8 @@ type Delivery struct {
 
 	Dispatched     Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
 	Delivered      Watts    `json:"delivered_w" nullable:"true" doc:"Power that reachable sites report."`
-	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Power that unreachable sites stated before they lost contact. Not part of delivered_w."`
-	UnconfirmedMin Watts    `json:"unconfirmed_min_w" doc:"Lowest power of those sites, whose controllers may have stopped."`
+	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Stated power of the sites without a valid measurement. Not part of delivered_w."`
+	UnconfirmedMin Watts    `json:"unconfirmed_min_w" doc:"Lowest power that those sites can have, at their last loads."`
 	UnconfirmedMax Watts    `json:"unconfirmed_max_w" doc:"Highest power of those sites."`
 	IsMissed       bool     `json:"missed" doc:"The scope is off its target, whatever its unreachable sites deliver."`
 	Coverage       Coverage `json:"coverage"`

@@ -23,7 +23,8 @@ func (t Totals) getReadingSums() readingSums {
 	chargeCount := t.ReachableCount - t.UnknownChargeCount
 	return readingSums{
 		Charge: getKnownSum(t.Charge, chargeCount), Tradable: getKnownSum(t.Tradable, chargeCount),
-		FreeCapacity: getKnownSum(t.FreeCapacity, chargeCount), Power: getKnownSum(t.Power, t.ReachableCount),
+		FreeCapacity: getKnownSum(t.FreeCapacity, chargeCount),
+		Power:        getKnownSum(t.Power, t.Coverage.ReportingCount),
 	}
 }
 

@@ -15,9 +15,10 @@ func TestSumOverNoReadingIsNull(t *testing.T) {
 		expectedNulls []string
 	}{
 		{Region{}, []string{"charge_wh", "tradable_wh", "free_capacity_wh", "power_w"}},
-		{Region{Totals: Totals{ReachableCount: 1}}, nil},
+		{Region{Totals: Totals{ReachableCount: 1}}, []string{"power_w"}},
+		{Region{Totals: Totals{ReachableCount: 1, Coverage: Coverage{ReportingCount: 1}}}, nil},
 		{FleetStatus{Regions: []Region{}, Orders: []Order{}, Claims: []Claim{},
-			Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
+			Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1, Coverage: Coverage{ReportingCount: 1}}},
 			[]string{"charge_wh", "tradable_wh", "free_capacity_wh"}},
 		{Delivery{}, []string{"delivered_w"}},
 		{Delivery{Coverage: Coverage{ReportingCount: 1}}, nil},

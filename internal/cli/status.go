@@ -45,7 +45,8 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addField("Contingency", "%v, %v: %v held, %v required",
 		status.Settings.Contingency, contingencyState, status.Contingency.Held, status.Contingency.Required)
 	table.addField("Charge", "%v of %v", formatTotalCharge(status.Totals), status.Capacity)
-	table.addField("Power", "%v of %v rated", formatSum(status.Power, status.ReachableCount), status.RatedPower)
+	table.addField("Power", "%v of %v rated", formatSum(status.Power, status.Coverage.ReportingCount),
+		status.RatedPower)
 	table.addRow("Readings", formatReadings(status.Totals))
 	if status.Rebalance.Active {
 		table.addField(
@@ -75,7 +76,7 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 			region.EnforcedReserve,
 			region.LeasedReserve,
 			formatTotalCharge(region.Totals),
-			formatSum(region.Power, region.ReachableCount),
+			formatSum(region.Power, region.Coverage.ReportingCount),
 			formatReadings(region.Totals),
 		)
 	}

@@ -172,7 +172,7 @@ func (w gaugeWriter) writeFleet(fleet client.FleetStatus) {
 				labels,
 			)
 		}
-		if region.ReachableCount == 0 {
+		if region.Coverage.ReportingCount == 0 {
 			continue
 		}
 		w.writeValue(

@@ -137,7 +137,7 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 		return nil
 	}
 	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
-	if unreachableCount := s.SiteCount - s.ReachableCount + s.assumedRechargeCount; unreachableCount > 0 {
+	if unreachableCount := s.SiteCount - s.measuredCount; unreachableCount > 0 {
 		addReason(
 			"%d of %d sites are unreachable; they stated %.3f MW, and deliver %.3f to %.3f MW",
 			unreachableCount,

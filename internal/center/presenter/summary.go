@@ -18,11 +18,11 @@ import (
 // scopeSummary aggregates the sites of the fleet or of one region.
 type scopeSummary struct {
 	client.Totals
-	// unconfirmedPower is the power that unreachable sites have stated, and unconfirmedRange what it may really be.
+	// unconfirmedPower is the power of the sites without a valid measurement, and unconfirmedRange what it may really be.
 	unconfirmedPower units.Watts
 	unconfirmedRange lease.PowerRange
-	// assumedRechargeCount counts the reachable sites whose power is unconfirmed, because their inverter is unreachable.
-	assumedRechargeCount int
+	// measuredCount counts the other sites, whose power is a valid measurement.
+	measuredCount int
 	// releasableReserve is the part of the confirmed reserve that lies above the sites' own floors.
 	releasableReserve units.WattHours
 	// The remaining fields cover reachable sites only.
@@ -106,7 +106,7 @@ func (f *fleetSummary) getOwnSummary(scope int) *scopeSummary {
 	for index := range f.regions {
 		powers[index] = f.regions[index].dispatchedPower + f.regions[index].unconfirmedPower
 	}
-	own.subtractPower(powers[scope] - position.ComputeOwnPowers(f.claims, powers)[scope])
+	own.subtractPower(powers[scope] - position.ComputeSettledPowers(f.claims, powers)[scope])
 	return &own
 }
 
@@ -137,11 +137,11 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	if row.HasPendingBase() {
 		s.PendingCount++
 	}
+	unconfirmed, isUnconfirmed := view.FindUnconfirmedPower(index)
+	s.unconfirmedPower += unconfirmed.Expected
+	s.unconfirmedRange.Min += unconfirmed.Range.Min
+	s.unconfirmedRange.Max += unconfirmed.Range.Max
 	if !record.IsReachable(view.Now) {
-		stated := view.GetStatedPower(index, 0)
-		s.unconfirmedPower += stated.Expected
-		s.unconfirmedRange.Min += stated.Range.Min
-		s.unconfirmedRange.Max += stated.Range.Max
 		return
 	}
 	s.ReachableCount++
@@ -153,13 +153,10 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 		}
 	}
-	if status.Faults&wire.FaultUnreachable != 0 && status.Power < 0 {
-		// The site assumes that its inverter continues a recharge, which may have stopped (D3).
-		s.assumedRechargeCount++
-		s.unconfirmedPower += status.Power
-		s.unconfirmedRange.Min += status.Power
+	if isUnconfirmed {
 		return
 	}
+	s.measuredCount++
 	s.Power += status.Power
 	s.dispatchedPower += view.GetSetpoint(index)
 	s.available.Min += status.Available.Min
@@ -171,7 +168,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 }
 
 func (s *scopeSummary) setCoverage(now time.Time) {
-	s.Coverage = client.Coverage{ReportingCount: s.ReachableCount - s.assumedRechargeCount, SiteCount: s.SiteCount}
+	s.Coverage = client.Coverage{ReportingCount: s.measuredCount, SiteCount: s.SiteCount}
 	if s.ReachableCount > 0 {
 		s.Coverage.OldestTimestamp, s.Coverage.StalenessMS = describeAge(now, s.oldestAge)
 	}

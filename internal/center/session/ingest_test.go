@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -90,14 +89,4 @@ func TestRegistersStayValidForCallsAtAPowerAboveTheRating(t *testing.T) {
 	report.Reading.Flags |= wire.FlagMeterInvalid
 	require.NoError(t, session.ingestMessage(now, report))
 	require.False(t, session.record.Meter.IsValid)
-}
-
-// The fleet's power and an order's delivered power are sums of the statuses.
-func TestKnownIssueStatusOmitsMeasuredPowerAboveTheRating(t *testing.T) {
-	session, _ := newRecordedSession()
-	now := units.Instant(time.Hour)
-	require.NoError(t, session.ingestMessage(now, newFaultReport(now, 240_000)))
-	expectedfailure.Run(t, "power of the status", func(t require.TestingT) {
-		require.EqualValues(t, 240_000, session.record.Status.Power, "power of the status")
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -50,7 +51,7 @@ func (s Site) limitToRatings(status *wire.Status) {
 // that but physically possible. The rating is the lower of both directions, and an inverter under local control can
 // exceed it. A refusal would hide the site's fault and the loss of its share (E2).
 func (s Site) limitUncommandedPower(status *wire.Status) {
-	limit := s.RatedPower * ratingTolerancePercent / 100
+	limit := s.RatedPower * contact.RatingTolerancePercent / 100
 	if !isWithin(status.Power, -limit, limit) && s.withBackupRating().validateMeasurement(0, status.Power) == nil {
 		flagPowerAboveRating(status, s.RatedPower)
 		limitPowers(status, limit)
@@ -61,7 +62,7 @@ func (s Site) limitUncommandedPower(status *wire.Status) {
 // of ratedPower. The leader sends a silent site its stated power, which the site would then report and be refused for.
 func LimitRelayedPowers(status *wire.Status, ratedPower units.Watts) {
 	flagPowerAboveRating(status, ratedPower)
-	limitPowers(status, ratedPower*ratingTolerancePercent/100)
+	limitPowers(status, ratedPower*contact.RatingTolerancePercent/100)
 }
 
 // flagPowerAboveRating sets FlagMeterInvalid if the measured power in status exceeds the tolerance of ratedPower,

@@ -11,13 +11,6 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// ratingTolerancePercent is how far a measurement may exceed a site's registered rating.
-const ratingTolerancePercent = 110
-
-// minBackupTime, in which a full battery would run empty, bounds the power of an island. The building sets that power,
-// and an inverter's discharge or overload rating can be far above the rating for which it takes commands.
-const minBackupTime = 10 * time.Minute
-
 // These bounds are far beyond any real site, and keep sums over a million sites within 64 bits.
 const (
 	maxRegister = 4_000_000 * units.MegawattHour
@@ -99,11 +92,11 @@ func (s *Session) removeUnissued(status *wire.Status) {
 }
 
 func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts) error {
-	if charge < 0 || charge > s.Capacity*ratingTolerancePercent/100 {
+	if charge < 0 || charge > s.Capacity*contact.RatingTolerancePercent/100 {
 		return fmt.Errorf("charge %d Wh is impossible for the registered capacity of %d Wh", charge, s.Capacity)
 	}
 	for _, power := range powers {
-		if limit := s.RatedPower * ratingTolerancePercent / 100; power < -limit || power > limit {
+		if limit := s.RatedPower * contact.RatingTolerancePercent / 100; power < -limit || power > limit {
 			return fmt.Errorf("power %d W is impossible for the registered rating of %d W", power, s.RatedPower)
 		}
 	}
@@ -112,7 +105,7 @@ func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts)
 
 // withBackupRating returns the site with the rating that applies to the power of an island.
 func (s Site) withBackupRating() Site {
-	s.RatedPower = max(s.RatedPower, s.Capacity.Over(minBackupTime))
+	s.RatedPower = max(s.RatedPower, s.Capacity.Over(contact.MinBackupTime))
 	return s
 }
 
@@ -158,7 +151,7 @@ func (s Site) validateStatus(status *wire.Status) error {
 			status.Mode,
 			status.Available,
 		)
-	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100,
+	case status.Held < 0 || status.Held > s.Capacity*contact.RatingTolerancePercent/100,
 		status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
 	case status.RestLevel < 0 || status.RestLevel > 3*s.Capacity: // A base and a share may each be near the capacity.
@@ -184,7 +177,7 @@ func (s Site) validateStatus(status *wire.Status) error {
 }
 
 func (s Site) validateStatement(statement *wire.Statement) error {
-	limit := s.RatedPower * ratingTolerancePercent / 100
+	limit := s.RatedPower * contact.RatingTolerancePercent / 100
 	if !isWithin(statement.CommandTimeout, 0, maxStatusInterval) ||
 		!statement.Power.IsValid(limit) || !statement.PowerAfterLapse.IsValid(limit) {
 		return fmt.Errorf("statement %+v is out of order, or impossible for a rating of %d W", *statement, s.RatedPower)

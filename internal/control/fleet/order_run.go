@@ -105,18 +105,25 @@ func (l CallLog) GetTradedPower(scope int, regionPower []units.Watts) units.Watt
 	}
 }
 
+// RecordsSettledOrderPower reports whether a region's order leaves a fleet signal its power, as in settlement.
+func (s *State) RecordsSettledOrderPower() bool { return s.hasVersion6() }
+
 // recordOrderPower adds the command's power to the run of each active order. A sample is the power before its
 // command changes any setpoint, so it stands for the time since the previous sample.
 func (t *transaction) recordOrderPower() {
 	if len(t.command.RegionPower) == 0 || !t.keepsHistory() {
 		return
 	}
+	computeOwnPowers := position.ComputeOwnPowers
+	if t.RecordsSettledOrderPower() {
+		computeOwnPowers = position.ComputeSettledPowers
+	}
 	for index := range t.Orders.Open {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
 			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
 			claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
 			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) && t.HasVersion3() {
-				power = position.ComputeOwnPowers(claims, t.command.RegionPower)[order.Scope]
+				power = computeOwnPowers(claims, t.command.RegionPower)[order.Scope]
 			}
 			if t.HasVersion4() {
 				power -= position.ComputeSignalPower(claims, order.Scope, power)

@@ -46,3 +46,17 @@ func TestRunOfAnOrderLeavesOutTheSignalFromVersion4(t *testing.T) {
 		require.Equal(t, expected, s.Orders.Open[0].Run.GetMeanPower(), "cluster version %d", version)
 	}
 }
+
+// The region carries the fleet's signal, while the other region charges for the fleet's order.
+func TestRunOfARegionalOrderLeavesOutAnOpposedFleetSignalFromVersion6(t *testing.T) {
+	for version, expected := range map[ClusterVersion]units.Watts{5: 300_000, 6: 200_000} {
+		s := tradingState{NewState(), t}
+		s.Regions, s.ClusterVersion = []string{"north", "south"}, version
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Region: "north", Power: 200_000}})
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Power: -500_000}})
+		s.applyChange(1, Change{SetSignal: &SignalValue{Power: 100_000, Timeout: 10 * time.Second}})
+		sample := &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{300_000, -700_000}}
+		s.Apply(s.Version.Index+1, 1, sample)
+		require.Equal(t, expected, s.Orders.Find(1).Run.GetMeanPower(), "cluster version %d", version)
+	}
+}

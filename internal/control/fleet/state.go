@@ -45,6 +45,8 @@ type Site struct {
 	Lapse      SavedLapse
 	// Statement is nil unless the site recharged at its newest renewal, or has fallen silent since.
 	Statement *SavedStatement
+	// Doubt is zero until the site falls silent with an unacknowledged envelope, and before cluster version 6.
+	Doubt Doubt
 	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
 	// reserve that raises have added.
 	RaiseTarget, TemporaryReserve units.WattHours

@@ -26,3 +26,22 @@ func codeStatement(coder *codec.Codec, statement *SavedStatement) {
 	codec.Int(coder, 4, &statement.Power)
 	codec.PackedList(coder, 5, &statement.Changes, lease.MaxChangeCount, wire.CodePowerChange)
 }
+
+// Doubt bounds the setpoints of the envelopes that a silent site may have applied after its last status (D3).
+type Doubt struct {
+	// Version is that of the newest of those envelopes. Until is the latest end of their leases.
+	Version lease.Version
+	Until   UnixMilli
+	// Setpoints includes zero.
+	Setpoints lease.PowerRange
+}
+
+// SavesDoubts reports whether a command may have Doubts.
+func (s *State) SavesDoubts() bool { return s.hasVersion6() }
+
+func codeDoubt(coder *codec.Codec, doubt *Doubt) {
+	codec.Struct(coder, 1, &doubt.Version, wire.CodeVersion)
+	codec.Int(coder, 2, &doubt.Until)
+	codec.Int(coder, 3, &doubt.Setpoints.Min)
+	codec.Int(coder, 4, &doubt.Setpoints.Max)
+}

@@ -7,10 +7,15 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// ComputeOwnPowers is ComputeOwnParts for the power of each region. Log entries are applied with it, so it keeps the rule
-// of their cluster versions: a region keeps the fleet's signal while the regions without a claim run against that.
+// ComputeOwnPowers is ComputeSettledPowers with the rule that log entries of cluster version 5 are applied
+// with: a region keeps the fleet's signal while the regions without a claim run against that.
 func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
 	return computeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower, true)
+}
+
+// ComputeSettledPowers is ComputeOwnParts for the power of each region.
+func ComputeSettledPowers(active []Claim, regionPower []units.Watts) []units.Watts {
+	return ComputeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower)
 }
 
 // ComputeOwnParts returns the part of each region's delivered power or energy that serves the region's own claims.

@@ -26,6 +26,8 @@ type dispatchState struct {
 	changed, unsaved siteSet
 	// restated holds the unresponsive sites that have been sent their statements.
 	restated siteSet
+	// doubted holds the unresponsive sites whose unacknowledged envelopes this leader has examined.
+	doubted siteSet
 	// endingRecharges holds the sites whose recharge ends with a floor that is proposed, and not yet applied.
 	endingRecharges siteSet
 	// lapseCheckedCount is the number of sites whose saved lapse this leader has examined.
@@ -129,6 +131,7 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
 		input, saved := &state.inputs[index], &l.State.Sites[index]
 		if !input.isResponsive {
+			l.saveDoubt(view, index, command)
 			l.restatePlan(index, command)
 			if state.restated.contains(index) && view.isEnvelopeInFlight(index) {
 				continue // Restating each late status would make the site alternate between two old setpoints.
@@ -140,6 +143,7 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 			continue
 		}
 		state.restated.remove(index)
+		state.doubted.remove(index)
 		timetable := state.getSetpoints(input)
 		if isSuspendedForTarget := l.savePlan(index, command); isSuspendedForTarget {
 			timetable = l.limitLaterSteps(index, &timetable)

@@ -167,7 +167,7 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSusp
 	plan := step.Plan
 	isExceededForTarget := l.exceedsLimitForTarget(index, 0, state.getNow())
 	isAlwaysOverridden := step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet
-	plan.IsOverridden = isAlwaysOverridden || isExceededForTarget
+	plan.IsOverridden, plan.OverrideToggles = isAlwaysOverridden || isExceededForTarget, lease.Toggles{}
 	if plan.Demand.IsSet && !isAlwaysOverridden && l.State.TogglesDemandLimits() {
 		plan.OverrideToggles = l.listOverrideToggles(index)
 	}

@@ -2,6 +2,7 @@ package round
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -211,4 +212,38 @@ func TestStepAfterAnOrderFollowsTheLoadButNotItsNoise(t *testing.T) {
 	}
 	require.Equal(t, 104*units.Kilowatt, readFinalPower(150))
 	require.Equal(t, 10*units.Kilowatt, readFinalPower(20), "the planned discharge")
+}
+
+// A site without a current step continues its saved plan. A past toggle in that would invert each later override.
+func TestContinuedPlanKeepsNoPastToggle(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSitePlans(time.Second)
+	plan := f.State.GetPlan(0)
+	plan.OverrideToggles[0] = time.Second
+	f.State.Plans[0] = plan
+	now := time.Duration(f.getTime().Wall.UnixNano())
+	f.leader.dispatch.startRamp(0, now, time.Minute, lease.Timetable{Initial: -testRatedPower})
+	f.advanceTime(2 * time.Second)
+	envelope, _ := f.State.GetEnvelope(1, 0)
+	require.False(t, envelope.Meter.Demand.IsSet, "demand limit during a ramp")
+}
+
+// An older voter would stop at an entry with toggles or doubts.
+func TestLeaderSavesNoToggleOrDoubtBeforeVersion6(t *testing.T) {
+	for version, isSaved := range map[fleet.ClusterVersion]bool{5: false, 6: true} {
+		f := newTestFleet(t)
+		f.setSitePlans(time.Hour)
+		f.State.ClusterVersion = version
+		start := fleet.UnixMilli(f.getTime().Wall.UnixMilli()).Add(10 * time.Second)
+		f.leader.submit(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -testRatedPower * 40, Start: start}})
+		f.leader.dispatch.changed.addRange(0, len(f.sites))
+		view := f.GetView(f.getTime())
+		view.Records[1].Status.Mode, view.Records[1].Status.Version = wire.ModeFallback, lease.Version{}
+		command := f.leader.planDispatch(view)
+		hasToggles := slices.ContainsFunc(command.Plans, func(plan fleet.SiteValue[commercial.SavedPlan]) bool {
+			return plan.Value.OverrideToggles != lease.Toggles{}
+		})
+		require.Equal(t, isSaved, hasToggles, "toggles at cluster version %d", version)
+		require.Equal(t, isSaved, len(command.Doubts) > 0, "doubts at cluster version %d", version)
+	}
 }

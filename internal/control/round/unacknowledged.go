@@ -19,13 +19,13 @@ type appliedRound struct {
 	command   *fleet.Command
 }
 
-// recentRounds holds the rounds of the time in which a cut is detected, oldest first. Every replica keeps them,
+// recentRounds holds the rounds of the time in which a silent site is detected, oldest first. Every replica keeps them,
 // because a cut may coincide with an election.
 type recentRounds []appliedRound
 
 func (r *recentRounds) add(round appliedRound) {
 	*r = slices.DeleteFunc(*r, func(previous appliedRound) bool {
-		return round.appliedAt.Sub(previous.appliedAt) > lease.ReportInterval
+		return round.appliedAt.Sub(previous.appliedAt) > statementSaveDelay
 	})
 	*r = append(*r, round)
 }
@@ -39,6 +39,13 @@ func findSiteValue[T any](values fleet.SiteValues[T], site units.SiteIndex) (val
 		value = values[position].Value
 	}
 	return value, exists
+}
+
+// findSetpoints returns the timetable that the round has saved for a site, with its origin at the Unix epoch.
+func (r appliedRound) findSetpoints(index units.SiteIndex) (setpoints lease.Timetable, exists bool) {
+	setpoints.Initial, exists = findSiteValue(r.command.Setpoints, index)
+	setpoints.Changes, _ = findSiteValue(r.command.SetpointChanges, index)
+	return setpoints, exists
 }
 
 // deliveredEnvelope is an envelope that probably reached a site, although a cut has lost its acknowledgement.
@@ -63,9 +70,8 @@ func (r recentRounds) findDeliveredEnvelope(
 		if lapse != fleet.LapseNever || round.appliedAt.Add(record.GetRoundTrip()/2) > cutAt {
 			break
 		}
-		if setpoint, hasSetpoint := findSiteValue(round.command.Setpoints, index); hasSetpoint {
-			changes, _ := findSiteValue(round.command.SetpointChanges, index)
-			envelope.setpoints, exists = lease.Timetable{Initial: setpoint, Changes: changes}, true
+		if setpoints, hasSetpoints := round.findSetpoints(index); hasSetpoints {
+			envelope.setpoints, exists = setpoints, true
 		}
 	}
 	envelope.statusSequence = record.Status.Sequence

@@ -71,17 +71,18 @@ func TestSilentSiteRestsAfterARechargeBesideItsDemandLimit(t *testing.T) {
 
 // The site rests at its floor, and charges for an order whose acknowledgement is lost. The leader restates zero power and
 // the demand limit, so the site spends that charge on the limit, and the leader does not count it.
-func TestKnownIssueChargeFromAnUnacknowledgedOrderIsSpentOnADemandLimit(t *testing.T) {
-	var missedTime time.Duration
+func TestRangeCoversAnUnacknowledgedChargeThatIsSpentOnADemandLimit(t *testing.T) {
 	runWithDemandLimit(t, 2, 10*units.Megawatt, func(r *deliveryRun) {
 		update := fleet.ReserveUpdate{Site: "site-0", ClientReserve: &fleet.Amount{Energy: 500 * units.KilowattHour}}
 		r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{update}})
 		r.runFor(10 * time.Second)
-		r.cutAffectedSites(deliveryPeriod, 0)
+		r.cutAffectedSites(time.Hour, 0)
 		r.setOrder(-20 * units.Megawatt)
 		r.runFor(300 * time.Millisecond)
 		r.setOrder(-5 * units.Megawatt)
-		missedTime, _ = r.measureError()
+		// A lease of charging at 10 MW lasts 75 s at the 4 MW that hold the limit.
+		r.requireTrueRanges(t, leaseDoubtTime+76*time.Second, func(*siteHost) lease.PowerRange {
+			return lease.PowerRange{Min: -10 * units.Megawatt, Max: 4 * units.Megawatt}
+		})
 	})
-	expectMissedTime(t, missedTime)
 }

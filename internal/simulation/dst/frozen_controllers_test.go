@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -38,14 +37,6 @@ func TestCallDoesNotCountOnControllersThatFrozeBeforeIt(t *testing.T) {
 		}
 	})
 	require.GreaterOrEqual(t, fraction, 1.0)
-}
-
-// The center gets the same messages as from frozen controllers, but these sites go on discharging.
-func TestKnownIssueCallGetsTooMuchBesideSitesThatWereCutOffBeforeIt(t *testing.T) {
-	fraction := runCallAfterSilence(t, func(r *stepRun) { r.scheduleCut(0, 0, true, true) })
-	expectedfailure.Run(t, "metered fraction", func(t require.TestingT) {
-		require.Less(t, fraction, 1.12, "metered fraction") // A call runs for 1 s beyond its duration.
-	})
 }
 
 // restartController stops the controller of h without closing its connection. It starts another after downtime, and

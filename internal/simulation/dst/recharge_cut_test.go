@@ -7,12 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
 // The cut loses the acknowledgement of a lowering that ends a recharge, so the leader counts the stated recharge.
-func TestKnownIssueEndedRechargeIsCountedBeyondTheLease(t *testing.T) {
+func TestRangeCoversARechargeThatAnUnacknowledgedLoweringEnds(t *testing.T) {
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 1, nil, func(s *simulation) {
 		s.regionCount = 1
 		r := startStepRun(s)
@@ -31,13 +30,11 @@ func TestKnownIssueEndedRechargeIsCountedBeyondTheLease(t *testing.T) {
 			require.Less(t, s.now, deadline, "the lowering is not saved")
 		}
 		r.affected = []*siteHost{h}
-		r.scheduleCut(0, 0, true, false)
-		r.scheduleCut(100*time.Millisecond, 0, false, true)
-		s.runFor(lease.Duration)
-		require.Zero(t, h.battery.ComputeState().Power)
-		expectedfailure.Run(t, "power after the lease", func(t require.TestingT) {
-			require.InEpsilon(t, r.order.KW(), r.sumPower().KW(), 0.01, "power after the lease")
-		})
+		r.cutAffectedSites(time.Hour, 0)
+		s.scheduleAfter(nil, 100*time.Millisecond+sweepDelay, func() { r.cutAffectedSites(time.Hour, time.Hour) })
+		s.scheduleAfter(nil, lease.Duration, func() { require.Zero(t, h.battery.ComputeState().Power) })
+		statedEnd := s.findLeader().control.GetPresentView().GetStatedPower(h.index, 0).ChangesIn
+		r.requireTrueRanges(t, statedEnd*101/100+2*lease.ReportInterval, getRechargeRange)
 	})
 	require.NoError(t, err)
 }

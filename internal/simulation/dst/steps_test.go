@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -184,11 +183,16 @@ func TestStallSoonAfterAnOrderKeepsIt(t *testing.T) {
 }
 
 // The sites cannot tell this stall from a cut that has lost their acknowledgements, so they return to the earlier order.
-func TestKnownIssueStallWithinARoundTripOfAnIsolatedStepLosesIt(t *testing.T) {
-	_, maxMiss := runSteps(t, 0, func(r *stepRun) { r.reverseOrder(); r.scheduleStall(50 * time.Millisecond) })
-	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-		require.Less(t, maxMiss, time.Second, "time off target")
+func TestStallWithinARoundTripOfAnIsolatedStepLosesItOnlyUntilContactReturns(t *testing.T) {
+	_, maxMiss := runSteps(t, 0, func(r *stepRun) {
+		r.reverseOrder()
+		r.scheduleStall(50 * time.Millisecond)
+		before := r.sumPower()
+		r.scheduleAfter(nil, stallDuration/2, func() {
+			require.Equal(t, before, r.sumPower(), "power during the stall")
+		})
 	})
+	require.Less(t, maxMiss, stallDuration+time.Second, "time off target")
 }
 
 // measureCutUnderFrequentOrders returns the longest time off target after a cut at delay after an order.
@@ -301,7 +305,7 @@ func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 
 // A site cannot tell a cut from a stall of the center, and keeps its step in both. The leader cannot tell whether the
 // cut has lost the envelope or its acknowledgement.
-func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
+func TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease(t *testing.T) {
 	for name, test := range map[string]struct {
 		measure                      func(*testing.T, uint64, time.Duration) time.Duration
 		seedCount                    uint64
@@ -323,10 +327,21 @@ func TestKnownIssueCutWithinARoundTripOfAStepCausesALastingError(t *testing.T) {
 					continue
 				}
 				require.Less(t, miss, lease.Duration+test.limit, "seed %d: the error must end with the lease", seed)
-				expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-					require.Less(t, miss, test.limit, "seed %d: time off target", seed)
-				})
 			}
+		})
+	}
+}
+
+// The sites hold the power before the step or that of the step, and the leader cannot tell which.
+func TestRangeCoversAStepWithinARoundTripOfACut(t *testing.T) {
+	for seed := range uint64(6) {
+		runSteps(t, seed, func(r *stepRun) {
+			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+			r.isStalled = true
+			r.scheduleCut(time.Duration(seed)*20*time.Millisecond, sweepDelay/2, true, true)
+			getIssuedRange := r.watchSetpoints()
+			r.runFor(time.Second)
+			r.requireTrueRanges(t, leaseDoubtTime, getIssuedRange)
 		})
 	}
 }

@@ -36,6 +36,9 @@ func (c *controller) createStatement() wire.Statement {
 		IsInDoubt:      c.timetable.awaitsConfirmation(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
+	if r.deviceFaults&wire.FaultUnreachable != 0 { // The failed writes have ended no earlier command.
+		statement.CommandTimeout = max(statement.CommandTimeout, r.chargeEnd.Sub(now), r.dischargeEnd.Sub(now))
+	}
 	if statement.IsInDoubt {
 		confirmed := c.timetable
 		confirmed.confirmVersion(now, c.envelope.Version)

@@ -63,7 +63,8 @@ function createMetrics(fleet) {
       `Required ${formatEnergy(contingency.required_wh)}`,
       contingency.met ? "Held beyond the commitment" : `Short by ${formatEnergy(contingency.shortfall_wh)}`,
       !contingency.met && unconfirmedCommitment > 0 && `${formatEnergy(unconfirmedCommitment)} of it is commitment`),
-    createMetric("Fleet power", undefined, formatSum(formatPower, status.power_w, status.reachable_count),
+    createMetric("Fleet power", undefined,
+      formatSum(formatPower, status.power_w, status.coverage.reporting_site_count),
       describeTarget(status),
       describeSilentPower(fleetOrder?.delivery),
       formatSiteCoverage(status.coverage), createTotalsAge(status, fleet)),
@@ -96,7 +97,7 @@ function createRegionCard(fleet) {
     ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
     ["Leased", (region) => formatEnergy(region.leased_reserve_wh), "number"],
     ["Tradable", (region) => formatChargeSum(region.tradable_wh, region), "number"],
-    ["Power", (region) => formatSum(formatPower, region.power_w, region.reachable_count), "number"],
+    ["Power", (region) => formatSum(formatPower, region.power_w, region.coverage.reporting_site_count), "number"],
     ["Oldest reading", (region) => createTotalsAge(region, fleet)],
   ]));
 }
