@@ -54,3 +54,30 @@ import channel. 83 give the energy of an independent sum, and one differs by its
 12 samples of schedules, prices, loads and a site list were saved again in 685 ways. None was silently misread. A footer
 below an AEMO report, serial dates below a title and the letter case of a region were refused, and now load. A MISO report with
 reversed columns, and a NEM12 file with decimal commas or a first line `sep=`, are still refused.
+
+## Independent review
+
+A second reader generated several hundred files with known values, read each with a6bdb883 and with this code, and tried
+every printed set of flags. The files imitate each market's columns. None is a real download.
+
+These held: the reports of Elexon, AEMO, MISO, PJM, ERCOT, CAISO, NYISO, ISO-NE, SPP and ENTSO-E, with both clock changes
+where the market has them; PG&E's and SCE's exports; NEM12 with changing intervals; `Standard Time`.
+
+These broke, and are fixed:
+
+- **Silent misreads.** Settlement periods counted from `Date` or `Settlement Date` beside another delivery date. A range
+  `17:00-18:00` beside period 35 was sold for 30 minutes. `Power In (MW)` was sold as a discharge, and so were awards titled
+  `Frequency response awards` or beside an `Availability price`. The title `RT LMP report`, a column `Time zone name` and
+  cells `Interval ending` were ignored.
+- **The allowlists were too short.** More than 100 ordinary headings that a6bdb883 read needed a flag, such as `Planned MW`,
+  `Clearing price`, `SE3 Price (EUR/MWh)` and that of SMARD's download. Words such as "to", "grid" and "target" are known only
+  within phrases, because `MW to battery` is a charge and `Target MWh` may be a level. `Sale date` and `Trade date` stay
+  unknown, because they may be the day of the deal.
+
+To find redundant patterns, each named pattern of `series` was replaced in turn by one that never matches. The tests failed
+for 123 of 139. One of the other 16 only relaxed a check of titles, and is deleted. Eight change a result even with
+`--schedule-column`, and got a test. Seven stay without one, because no allowlist covers their subject: dates, units, NYISO's
+extra runs, and zones in titles. The package does not shrink this way.
+
+Intraday prices and a column `System Price` are still saved as day-ahead prices without a flag. Nord Pool's system price is a
+day-ahead price, and Elexon's is not.

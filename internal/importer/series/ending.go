@@ -57,6 +57,14 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 		return nil
 	}
 	var ambiguity error
+	flag := "--" + l.fileKind + "-interval-ending"
+	for column, cell := range data.Rows[0].Cells {
+		if isTimeName(cell) && slices.Contains(listWords(cell), "ending") && !strings.ContainsAny(cell, "0123456789") {
+			err := fmt.Errorf(`line %d: %.60q in column %d may mean that the times are ends of intervals; set %s if `+
+				`they are, and otherwise name their column "Start"`, data.Rows[0].Line, cell, column+1, flag)
+			ambiguity = choiceError{err, []flagSet{{{name: flag}}}}
+		}
+	}
 	for _, row := range slices.Concat(l.captions, []table.Row{l.unitRow}) {
 		text := joinCells(row)
 		words := removeZone(splitWords(text))
@@ -77,7 +85,6 @@ func (l *layout) applyEndingCaption(data table.Table) error {
 			)
 			return nil
 		}
-		flag := "--" + l.fileKind + "-interval-ending"
 		ambiguity = choiceError{
 			fmt.Errorf(`line %d: %.60q may mean that the times are ends of intervals; set %s if they `+
 				`are, and otherwise name their column "Start" or remove that line`, row.Line, text, flag),

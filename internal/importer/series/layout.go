@@ -63,7 +63,7 @@ type layout struct {
 const (
 	startPattern      = `start|begin|^(hb|from|von)`
 	deliveryPattern   = `^(delivery|flow)(date|day)`
-	zoneColumnPattern = `^(timezone|zeitzone(von)?|tz|(utc|gmt|tz|timezone)offset)$`
+	zoneColumnPattern = `^(timezone|zeitzone|tz)(name|id|code|from|von)?$|^(utc|gmt|tz|timezone)offset$|^timestandard$`
 )
 
 // maxTitleRowCount bounds the search for a unit or for interval columns.

@@ -86,3 +86,26 @@ func TestColumnOptionDoesNotOverrideAStatedDirectionTimeOrLength(t *testing.T) {
 		assert.Contains(t, formatFirstSaleWith(text, options), expected, text)
 	}
 }
+
+func TestZoneOrConventionInACellIsNotIgnored(t *testing.T) {
+	for columns, expected := range map[[2]string]string{
+		{"Time zone name", "Coordinated Universal Time"}: "is not Europe/Berlin",
+		{"Time standard", "Zulu"}:                        "is not Europe/Berlin",
+		{"Convention", "Interval ending"}:                "loads with\n     --price-interval-ending",
+	} {
+		text := "Time,LMP," + columns[0] + "|2027-01-15 12:00,1," + columns[1] + "|2027-01-15 13:00,2," + columns[1]
+		assert.Contains(t, formatPrices(text, "Europe/Berlin", Options{}), expected, text)
+	}
+}
+
+func TestTitleOrCellThatQualifiesTheRowsIsApplied(t *testing.T) {
+	for text, expected := range map[string]string{
+		"Time zone: site time|Start,kW|@ 17:00,1|@ 18:00,1": "17:00 1h0m0s 1",
+		"All times (+01:00)|Start,kW|@ 17:00,1|@ 18:00,1":   "11:00 1h0m0s 1",
+		"Start,kW,Block|@ 17:00,1,2 h|@ 18:00,1,2 h":        "2 h",
+	} {
+		options := chicagoOptions
+		options.ValueColumn = "kW"
+		assert.Contains(t, formatFirstSaleWith(text, options), expected, text)
+	}
+}
