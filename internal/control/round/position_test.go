@@ -318,8 +318,12 @@ func TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive(t *testing.T) {
 		{Region: 1, Available: available[1]},
 		{Region: 1, Available: available[2]},
 	}
-	ranges := []lease.PowerRange{available[0], available[1], {Min: -1000}}
 	targets := []dispatch.Target{{Region: 0, Power: 10}, {Region: dispatch.FleetRegion, Power: 110, OnTop: 100}}
-	widenRanges(sites, ranges, dispatch.FleetRegion, 110+sumUnusablePower(sites, ranges, targets, 110))
-	require.EqualValues(t, 50, ranges[2].Max)
+	// A band in region 0 widens too, but that region still may give no more.
+	for _, regionalMax := range []units.Watts{1000, 110, 100, 10} {
+		ranges := []lease.PowerRange{{Min: -1000, Max: regionalMax}, available[1], {Min: -1000}}
+		widenFleetRanges(sites, ranges, targets, 110)
+		require.EqualValues(t, 110, min(ranges[0].Max, 110)+ranges[1].Max+ranges[2].Max,
+			"usable power with a band of %d W in region 0", regionalMax)
+	}
 }

@@ -199,9 +199,10 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		}
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
 		if target.Region == dispatch.FleetRegion {
-			needed += sumUnusablePower(state.sites, ranges, interval.Targets, needed)
+			widenFleetRanges(state.sites, ranges, interval.Targets, needed)
+		} else {
+			missing += widenRanges(state.sites, ranges, target.Region, needed, nil)
 		}
-		missing += widenRanges(state.sites, ranges, target.Region, needed)
 	}
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
 		unsold := &ranges[recharge.Site]
@@ -219,6 +220,16 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 			optional.Min < 0 && site.Current <= unsold.Min && unsold.Min > site.Available.Min
 		l.sales.isOutdated = l.sales.isOutdated || isStopped
 		site.Available = unsold
+	}
+}
+
+// widenFleetRanges is widenRanges for the fleet, whose target is the last of targets. A region with a target may be
+// unable to give the fleet what its wider ranges add, so the sites of the other regions then make up for that.
+func widenFleetRanges(sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power units.Watts) {
+	unusable := sumUnusablePower(sites, ranges, targets, power)
+	widenRanges(sites, ranges, dispatch.FleetRegion, power+unusable, nil)
+	if widened := sumUnusablePower(sites, ranges, targets, power); widened != unusable {
+		widenRanges(sites, ranges, dispatch.FleetRegion, power+widened, targets[:len(targets)-1])
 	}
 }
 
@@ -241,18 +252,26 @@ func sumUnusablePower(
 }
 
 // widenRanges moves the ranges of the sites of scope toward their available ones, until their sum includes power.
-// It returns the part of power that the available ranges lack.
-func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts) (missing units.Watts) {
+// It returns the part of power that the available ranges lack. The sites under fixedTargets keep their ranges.
+func widenRanges(
+	sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts, fixedTargets []dispatch.Target,
+) (missing units.Watts) {
 	getLimit := func(limits *lease.PowerRange) *units.Watts {
 		if power < 0 {
 			return &limits.Min
 		}
 		return &limits.Max
 	}
+	getAvailable := func(index int) units.Watts {
+		if dispatch.HasTarget(fixedTargets, sites[index].Region) {
+			return *getLimit(&ranges[index])
+		}
+		return *getLimit(&sites[index].Available)
+	}
 	var sum, availableSum units.Watts
 	for index := range sites {
 		if scope == dispatch.FleetRegion || scope == sites[index].Region {
-			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+*getLimit(&sites[index].Available)
+			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+getAvailable(index)
 		}
 	}
 	missing = lease.PowerRange{Min: min(power, 0), Max: max(power, 0)}.Clamp(power - availableSum)
@@ -262,7 +281,7 @@ func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, po
 	fraction := min(max(float64(power-sum)/float64(availableSum-sum), 0), 1)
 	for index := range sites {
 		if limit := getLimit(&ranges[index]); scope == dispatch.FleetRegion || scope == sites[index].Region {
-			*limit += units.Watts(math.Round(fraction * float64(*getLimit(&sites[index].Available)-*limit)))
+			*limit += units.Watts(math.Round(fraction * float64(getAvailable(index)-*limit)))
 		}
 	}
 	return missing
