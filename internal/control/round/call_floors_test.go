@@ -101,6 +101,18 @@ func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
 	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
 }
 
+// A follower can send a site a raised floor before a slow leader has applied it. The charge that the site then lacks is
+// no loss, so the call must release no more for it (P6).
+func TestRestLevelOfAnUnappliedFloorIsNoSelfDischarge(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	view := m.GetView(m.getTime())
+	call := fleet.Call{CallRequest: fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration}}
+	call.End = fleet.UnixMilli(view.Time.UnixMilli()).Add(callTestDuration)
+	status := &view.Records[0].Status
+	status.RestLevel, status.Version.Index = status.Charge+call.GetEnergy()/10, m.State.Version.Index+1
+	require.Equal(t, call.GetEnergy(), view.computeCallSupply(fleet.CallLog{call}, false).getRelease())
+}
+
 func TestEndedCallReturnsItsCommitmentBeforeAPendingFloorTakesIt(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyNone)
 	m.raiseReserves(len(m.sites))
