@@ -350,7 +350,8 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 	state, status := &l.dispatch, &view.Records[index].Status
 	input, now := &state.inputs[index], state.getNow()
 	if active, exists := state.ramps[index]; exists {
-		if now < active.end && now > active.start-anticipationHorizon { // The calendar may have stepped back.
+		// The calendar may have stepped back, or the battery may have stopped.
+		if now < active.end && now > active.start-anticipationHorizon && !isHeldAtZero(status) {
 			state.timers.start(index, view.Now.Add(active.end-now))
 			input.fixedFrom, input.isRamping = active.start, true
 			return active.timetable
