@@ -59,11 +59,11 @@ func (t *siteTruth) getTotalFloor() units.WattHours {
 func (h *siteHost) checkFloor() {
 	state := h.battery.ComputeState()
 	reachedWh := state.ChargeWh - pendingGapFraction*float64(h.definition.Capacity)
+	floorWh := float64(h.updateApplicableFloor(state.IsIslanded))
 	if state.IsFailed || h.lossAt != 0 && h.sim.now.Sub(h.lossAt) <= commandTimeout {
 		h.activeFloorWh = 0 // The running command was computed for the charge before the loss.
 		return
 	}
-	floorWh := float64(h.updateApplicableFloor(state.IsIslanded))
 	if state.IsIslanded {
 		h.activeFloorWh = min(h.activeFloorWh, floorWh)
 	}

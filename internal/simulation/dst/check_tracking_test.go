@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -55,6 +56,54 @@ func requireTracking(t *testing.T, script func(*deliveryRun), wrongPowers ...wro
 	for _, wrong := range wrongPowers {
 		require.ErrorContains(t, check(wrong), "was off a feasible target", "%+v", wrong)
 	}
+}
+
+// From 70 s the call runs on for what a frozen controller has not delivered. It suspends the charge of site-1, which
+// absorbs a part of another region's order for the fleet's order (D4, D5). It may not do so once the call has stopped.
+func TestRegionThatACallSuspendsHasNoTargetWhileTheCallRunsOn(t *testing.T) {
+	requireTracking(t, func(r *deliveryRun) {
+		r.setOrder(10 * units.Kilowatt)
+		for index, power := range []units.Watts{-50 * units.Kilowatt, 900 * units.Kilowatt} {
+			region := r.sites[index+1].definition.Region
+			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: power}})
+		}
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		frozen := r.sites[2].controller
+		frozen.isPaused = true
+		r.scheduleAfter(nil, 14*time.Second, frozen.resumeEvents)
+		r.runFor(70 * time.Second)
+	}, wrongPower{70 * time.Second, 75 * time.Second, []units.Watts{-495, -395}})
+}
+
+// Only the call may spend the charge that two sites have reached for a deferred change to stacked (D1). The order must
+// still get all that the first site has left.
+func TestOrderGetsOnlyThePowerOfSitesWithoutADeferredStackedFloor(t *testing.T) {
+	requireTracking(t, func(r *deliveryRun) {
+		var reserves []fleet.ReserveUpdate
+		for _, h := range r.sites {
+			reserve := &fleet.Amount{Energy: 300 * units.KilowattHour}
+			reserves = append(reserves, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
+		}
+		r.submitChange(fleet.Change{SetReserves: reserves})
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+			Accounting: new(lease.Overlapping), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+		}})
+		r.runFor(10 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(900 * units.KilowattHour)}})
+		r.runFor(10 * time.Second)
+		r.sites[0].injectBatteryEvent(
+			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: r.sites[0].definition.Capacity})
+		r.runFor(3 * time.Second)
+		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(lease.Stacked)}})
+		r.runFor(500 * time.Millisecond)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		ledger := &r.findLeader().control.GetPresentView().State.Ledger
+		require.Equal(t, []bool{false, true}, []bool{ledger.DefersAccounting(0), ledger.DefersAccounting(1)})
+		r.setOrder(1500 * units.Kilowatt)
+		r.runFor(30 * time.Second)
+	}, wrongPower{50 * time.Second, 55 * time.Second, []units.Watts{900}})
 }
 
 // One site has spare charge beyond what its share can deliver in the call duration. From about 120 s the order would
@@ -152,4 +201,19 @@ func TestCallCountsASilentSiteAtZeroOnlyIfItWouldDependOnIt(t *testing.T) {
 	t.Run("order that covers the silent site", func(t *testing.T) {
 		requireTracking(t, callBesideCut(time.Minute, 10*time.Second), deliverBeside(1000))
 	})
+}
+
+// The first site is in a blackout when it is cut off, and its grid returns in the cut. It has no part of an order that
+// starts at 30 s, which the others cannot meet alone. They must still deliver all that they can.
+func TestSiteThatRecoversInACutNeedsNoTimetable(t *testing.T) {
+	requireTracking(t, func(r *deliveryRun) {
+		start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli()).Add(20 * time.Second)
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2500 * units.Kilowatt, Start: start}})
+		r.sites[0].injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionBlackout})
+		r.runFor(10 * time.Second)
+		r.cutBothWays()
+		r.runFor(time.Second)
+		r.sites[0].injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid})
+		r.runFor(30 * time.Second)
+	}, wrongPower{33 * time.Second, 38 * time.Second, []units.Watts{unchanged, 900}})
 }

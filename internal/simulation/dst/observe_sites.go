@@ -25,6 +25,8 @@ const (
 	// A raise overrides orders from forcedChargeMargin plus forcedChargeFactor times its charging time before its deadline.
 	forcedChargeMargin = 2 * time.Minute
 	forcedChargeFactor = 1.1
+	// deferredTradeMargin is the time of rated power that a site keeps above a stacked floor which it does not enforce.
+	deferredTradeMargin = time.Minute
 )
 
 // siteObserver records what one site did, and what it could have done.
@@ -116,6 +118,20 @@ func (o *siteObserver) getDeferredFloors() (saved lease.Floors, isDeferred bool)
 	ledger := &o.sim.reserve.published
 	row := &ledger.Rows[o.index]
 	return row.GetFloors(ledger.Policy.Accounting), row.Deferral.IsActive
+}
+
+// excludeDeferredCharge leaves a site whose change to stacked is deferred only the charge that it may trade: that above
+// its stacked floor, less deferredTradeMargin of its rated power (D1).
+func (o *siteObserver) excludeDeferredCharge(state *tracking.SiteState, limits tracking.Battery, chargeWh float64) {
+	saved, isDeferred := o.getDeferredFloors()
+	if !isDeferred || saved.Accounting != lease.Stacked || !o.applied.Overlapping {
+		return
+	}
+	efficiency := o.battery.GetNameplate().Efficiency
+	marginWh := float64(o.definition.RatedPower.For(deferredTradeMargin)) / efficiency
+	limits.HeadroomWh = max(chargeWh-float64(saved.Total())-marginWh, 0)
+	state.DeliverableWh = min(state.DeliverableWh, efficiency*limits.HeadroomWh)
+	state.CallOnlyPower = max(state.Range.High-limits.ComputeRange().High, 0)
 }
 
 // ignoreDrift keeps the limits of the previous sample while they are right within the resolution. Self-discharge would
@@ -240,6 +256,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet && state.SilentSince != 0 {
 		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
 	}
+	o.excludeDeferredCharge(state, limits, battery.ChargeWh)
 }
 
 func (o *siteObserver) measureSilence(state *tracking.SiteState) {

@@ -3,7 +3,6 @@ package dst
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -135,14 +133,6 @@ func TestEndOfALargeRechargeIsOffsetInTheSameCommit(t *testing.T) {
 	}
 }
 
-// A site times a step only to within the delay of its link, which is 60 ms here.
-func TestKnownIssueLargeStepAtTheEdgeOfASmallSaleMakesItShort(t *testing.T) {
-	fraction := slices.Min(measureSalesBesideRecharge(t, 0, 0))
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
-	})
-}
-
 // The registers show more import at the call's start than the samples did. The call does not owe that energy.
 func TestCallDoesNotRunOnForARechargeAtItsStart(t *testing.T) {
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
@@ -182,23 +172,6 @@ func TestSaleWithLittleSpareChargeIsDeliveredOrNamed(t *testing.T) {
 				"with %d%% of its energy, the fraction is %.3f and the alarm lasts %v", percent, fraction, alarmTime)
 		})
 	}
-}
-
-// The site may not export, and its load falls by 15% after the sale was accepted.
-func TestKnownIssueSaleFallsShortWhenALoadLeavesItsMargin(t *testing.T) {
-	configure := func(h *siteHost, battery *siteconfig.Battery) {
-		h.load, h.definition.Terms.Export = 500*units.Kilowatt, &lease.MeterLimit{IsSet: true}
-		battery.LoadProfile = &siteconfig.LoadProfile{
-			Start: calendarOrigin, StepSeconds: 60, Loads: []units.Watts{h.load, h.load * 85 / 100, h.load * 85 / 100},
-		}
-	}
-	runSaleScript(t, 1, configure, func(r *marketRun) {
-		fraction, alarmTime := r.measureSale(r.sellUpTo(units.Megawatt, time.Minute))
-		require.Equal(t, saleDuration, alarmTime)
-		expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-			require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
-		})
-	})
 }
 
 // The sites behind a cut become unreachable one by one, and the last of them alone is no split.

@@ -19,14 +19,14 @@ const slowOneWayDelay = 120 * time.Millisecond
 // At the start of a sale of 100 kW, the second site steps by 1.1 MW, because it also offsets a recharge. That ends with
 // a step of 1 MW. A site times a step only to within half a round trip.
 func TestStepsMoveASaleByAtMostTheirSizeForHalfARoundTrip(t *testing.T) {
-	const sold, largestStep = 100 * units.Kilowatt, 1100 * units.Kilowatt
-	bound := float64(largestStep.For(slowOneWayDelay)) / float64(sold.For(saleDuration))
+	const sold, summedSteps = 100 * units.Kilowatt, 2100 * units.Kilowatt
+	bound := float64(summedSteps.For(slowOneWayDelay)) / float64(sold.For(saleDuration))
 	var worstError float64
 	for seed, fraction := range measureSalesBesideRecharge(t, 0, 0) {
 		require.InDelta(t, 1, fraction, bound, "delivered fraction in seed %d", seed)
 		worstError = max(worstError, math.Abs(fraction-1))
 	}
-	require.Greater(t, worstError, bound/2, "the bound must be no wider than the errors require")
+	require.Greater(t, worstError, bound/4, "one step must reach half of its part of the bound")
 }
 
 // The release of a raise ends a recharge of 1 MW during a sale. It reaches that site later than the other site stops

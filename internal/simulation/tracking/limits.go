@@ -264,7 +264,8 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 			l.reachable = actual
 		}
 		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
-		if hasRecharged { // Its timetable dates from a time at which it could take no setpoint.
+		// Its timetable may date from a time at which it could take no setpoint.
+		if hasRecharged || before.Range == (PowerRange{}) {
 			l.reachable = actual.include(l.permitted.clamp(state.Setpoint))
 			l.silentError = l.silentError.include(-before.Power)
 		}

@@ -130,8 +130,10 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if f.isNeededByFleet(scope, s) || f.lacksTradablePower(scope, s, target, l) {
 		return HigherClaim
 	}
-	// A call that runs on also goes on suspending a region's charging, so that region does not offset its recharges.
-	isSuspended := scope.index != fleetIndex && target.High < 0 && s.power >= l.recharge-scope.getTolerance(0)
+	// A call that runs on also goes on suspending a region's charging. That region then has no target: it does not offset
+	// its recharges, and it may charge as far as the fleet still exceeds the trades that discharge.
+	isSuspended := scope.index != fleetIndex && target.High < 0 &&
+		(s.power >= l.recharge-scope.getTolerance(0) || f.exceedsTradesBesideCall(t))
 	if (s.power > target.High || isSuspended) && f.isCallCatchingUp(t) {
 		return CallBehind
 	}
@@ -147,6 +149,12 @@ func (f *Fleet) lacksTradablePower(scope *Scope, s *span, target PowerRange, l l
 		l.tradable = l.tradable.include(l.reachable.clamp(f.getRequested(s.Start)[fleetIndex][Call].getHull().High))
 	}
 	return s.isBetween(scope, target, l.tradable, l.sumErrors())
+}
+
+// exceedsTradesBesideCall reports whether the fleet's power at t is above the trades that a call leaves in effect.
+func (f *Fleet) exceedsTradesBesideCall(t units.Instant) bool {
+	fleet, traded := f.Scopes[fleetIndex], f.getDischargeBesideCall(t)
+	return fleet.getPower(t) > traded+fleet.getTolerance(traded)
 }
 
 func (l *limits) sumErrors() PowerRange { return l.silentError.add(l.stopError).add(l.doubt) }
