@@ -83,7 +83,7 @@ func TestAssumedRechargeOfAnUnreachableInverterIsUnconfirmed(t *testing.T) {
 	cluster.ReportSite(0, 40_000, -50_000)
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
 	for faults, expected := range map[wire.Faults][]client.Watts{
-		0: {-50_000, 0, 0, 0}, wire.FaultUnreachable: {0, -50_000, -50_000, 0},
+		0: {-50_000, 0, 0, 0}, wire.FaultUnreachable: {0, -50_000, -200_000, 0},
 	} {
 		cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Faults = faults })
 		delivery := requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery
