@@ -17,7 +17,9 @@ func TestStatusPrintsNoZeroForAnUnknownValue(t *testing.T) {
 	WriteFleetStatus(&output, client.FleetStatus{
 		Regions: []client.Region{
 			{Name: "north", Totals: client.Totals{LastContact: &client.Contact{Timestamp: start, StalenessMS: 9_000}}},
-			{Name: "south", Totals: client.Totals{ReachableCount: 1, UnknownChargeCount: 1}},
+			{Name: "south", Totals: client.Totals{
+				ReachableCount: 1, UnknownChargeCount: 1, Coverage: client.Coverage{ReportingCount: 1},
+			}},
 		},
 		Orders: []client.Order{
 			{ID: 1, Delivery: &client.Delivery{}},
