@@ -69,7 +69,9 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.
-		round.SuspendsOrders = !supply.excludeDeferredModes().canServeOrders(checkInterval + suspensionTime)
+		tradable := supply.excludeDeferredModes()
+		round.SuspendsOrders = !tradable.canServeOrders(checkInterval+suspensionTime) ||
+			tradable.sumReadyPower() < min(supply.power, supply.sumReadyPower())
 	}
 	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
 		command.Call = round

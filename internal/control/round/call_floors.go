@@ -118,6 +118,14 @@ func (s *callSupply) excludeDeferredModes() *callSupply {
 	return &others
 }
 
+// sumReadyPower returns the discharge that the sites' free energy permits now.
+func (s *callSupply) sumReadyPower() (power units.Watts) {
+	for index := range s.sites {
+		power += min(s.sites[index].power, s.sites[index].free.Over(commandHorizon))
+	}
+	return power
+}
+
 // getEnergyAboveSavedFloors returns what a site can deliver above the floors that it has after its deferral. The site
 // does not enforce those, so the result leaves out two leases of rated power, which cover a loss of contact.
 func (v *View) getEnergyAboveSavedFloors(site units.SiteIndex) units.WattHours {

@@ -128,3 +128,17 @@ func TestCallKeepsItsReleaseAtSitesAboveTheirLoweredStackedFloors(t *testing.T) 
 	})
 	require.InEpsilon(t, call.Power.For(call.Duration).KWh(), metered.KWh(), 0.01, "energy of the call")
 }
+
+// The only site that may trade has 1 MW, and the calls need 1.1 MW. Shortly before the end its energy would cover them,
+// but the trades must stay suspended, because the deferred sites give nothing beside a trade.
+func TestCallKeepsThePowerOfDeferredSitesUntilItsEnd(t *testing.T) {
+	measureOrderBesideAPendingStackedFloor(t, false, func(r *marketRun) {
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Megawatt, Duration: 25 * time.Second}})
+		r.runFor(3 * time.Second)
+		steps := &stepRun{deliveryRun: &deliveryRun{simulation: r.simulation}}
+		for elapsed := 3 * time.Second; elapsed < 25*time.Second; elapsed += time.Second {
+			require.GreaterOrEqual(t, steps.sumPower().KW(), 0.99*1100, "power after %v", elapsed)
+			r.runFor(time.Second)
+		}
+	})
+}

@@ -50,7 +50,7 @@ var callMutants = []mutant{
 		[]replacement{
 			{
 				"control/round/call.go",
-				"!supply.excludeDeferredModes().canServeOrders(",
+				"!tradable.canServeOrders(",
 				"false && supply.canServeOrders(",
 			},
 		},
