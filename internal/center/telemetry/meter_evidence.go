@@ -27,7 +27,9 @@ type meterEvidence struct {
 type pointState struct {
 	// isSkipped is set if the pair's readings in between are saved, but were not loaded.
 	isSkipped bool
-	// changeIndex is that of the newest point up to this one whose registers differ from its predecessor's, or 0.
+	// isReset is set if the point's registers do not continue its predecessor's.
+	isReset bool
+	// changeIndex is that of the newest point up to this one with a reset or a change of the registers, or 0.
 	changeIndex int
 	// The remaining fields are sums from the first point on.
 	elapsed time.Duration
@@ -187,7 +189,11 @@ func (e *meterEvidence) addPair(index int, isAwaited, isSkipped bool) {
 	before, after, state := &e.points[index-1], &e.points[index], e.states[index-1]
 	duration := e.points.getDuration(index)
 	state.isSkipped, state.elapsed = isSkipped, state.elapsed+duration
-	if before.registers != after.registers {
+	// Equal registers continue each other, unless they are zero and the battery has run since their last change.
+	hasPending := state.sampled != e.states[max(state.changeIndex-1, 0)].sampled
+	state.isReset = before.epoch != after.epoch &&
+		(before.registers != after.registers || after.registers == Energy{} && hasPending)
+	if state.isReset || before.registers != after.registers {
 		state.changeIndex = index
 	}
 	if isAwaited {
@@ -205,11 +211,7 @@ func (e *meterEvidence) addPair(index int, isAwaited, isSkipped bool) {
 	e.states[index] = state
 }
 
-// isReset reports whether the registers of the point at index do not continue those of its predecessor.
-func (e *meterEvidence) isReset(index int) bool {
-	before, after := &e.points[index-1], &e.points[index]
-	return before.epoch != after.epoch && before.registers != after.registers
-}
+func (e *meterEvidence) isReset(index int) bool { return e.states[index].isReset }
 
 // isGap reports whether the site took no valid, dated reading for over MaxMeterGap before the point at index.
 func (e *meterEvidence) isGap(index int) bool {

@@ -84,6 +84,7 @@ func (f *fakeStore) OpenRangeReader(ctx context.Context) (telemetry.RangeReader,
 				(!values[0].IsKnown || !values[1].IsKnown) {
 				maxError := query.RatedPower.For(duration.GetOffset())
 				bounds = telemetry.EnergyRange{Low: energy - maxError, High: energy + maxError}
+				bounds.LacksReadings = !values[0].IsFinal || !values[1].IsFinal
 			}
 			ranges = append(ranges, bounds)
 		}

@@ -194,6 +194,9 @@ func (s *Site) measurePeriod(
 	case s.IsInactive: // It sends no further reading.
 	case !start.IsFinal || !end.IsFinal || bounds.LacksReadings || bounds.LacksLookahead && !isRecent:
 		m.quality = qualityAwaited
+		if !bounds.LacksReadings && (!start.IsFinal || !end.IsFinal) { // A further pass of repeated time is awaited.
+			m.EnergyRange = m.add(lost.EnergyRange)
+		}
 	default:
 		m.isProvisional = bounds.LacksLookahead
 	}
