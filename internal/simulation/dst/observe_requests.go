@@ -89,6 +89,9 @@ func (l *claimList) addClaim(
 		claim.End.Start = min(claim.End.Start, claim.Start.Start.Add(duration))
 		claim.End.End = max(claim.End.End, claim.Start.End.Add(duration))
 	}
+	if claim.Kind == tracking.Call { // No step of the calendar shortens it, and the drift of two clocks is at most 1%.
+		claim.End.Start = max(claim.End.Start, claim.Start.Start.Add(duration-duration/100))
+	}
 	l.claims, l.answerIDs = append(l.claims, claim), append(l.answerIDs, answerID)
 	l.starts = append(l.starts, max(start, r.result.Time))
 	if claim.Kind == tracking.Order && start <= r.result.Time {

@@ -40,3 +40,18 @@ func TestCalendarTimeDecidesWhichOfTwoNearOrdersReplacesTheOther(t *testing.T) {
 		require.Equal(t, test.expected, tracked.Scopes[0].FindTarget(now.Add(time.Second)).Power)
 	}
 }
+
+// Leaders have used calendars that are 5 s apart, which does not shorten a call (R6).
+func TestCallLastsItsDurationWhateverTheCalendar(t *testing.T) {
+	calendar := &calendarObserver{}
+	calendar.lowest.setValue(0, 0)
+	calendar.highest.setValue(0, 5*time.Second)
+	list, placedAt := claimList{calendar: calendar}, units.Instant(time.Minute)
+	list.addRequest(&request{
+		change:     fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Second}},
+		result:     &fleet.Result{Time: fleet.UnixMilli(calendarOrigin.Add(time.Minute).UnixMilli())},
+		acceptedAt: placedAt, answeredAt: placedAt,
+	})
+	require.Equal(t, placedAt, list.claims[0].Start.Start)
+	require.InEpsilon(t, 5, list.claims[0].End.Start.Sub(placedAt).Seconds(), 0.011)
+}

@@ -159,12 +159,21 @@ func (f *Fleet) sumUndeliveredRelease(t units.Instant) (energyWh float64) {
 // sumRefills returns the energy of the calls that run at t, and after which a sale of scope discharges. The commitment
 // takes that energy back before the sale (D1, D5). It is zero unless lowestKind includes sales.
 func (f *Fleet) sumRefills(scope *Scope, t units.Instant, lowestKind ClaimKind) (energyWh float64) {
+	firstStart := Never
 	for _, call := range f.listOpenCalls(t) {
 		if lowestKind <= Sale && slices.ContainsFunc(f.claims, func(sale Claim) bool {
 			return sale.Kind == Sale && sale.Power > 0 && sale.isOpen(t) && scope.includes(sale.Region) &&
 				sale.End.Start > max(call.End.Start, t)
 		}) {
-			energyWh += float64(call.Power) * call.End.Start.Sub(call.Start.Start).Hours()
+			firstStart = min(firstStart, call.Start.Start)
+		}
+	}
+	// The commitment returns only after the last of the calls that overlap, so the earlier ones count too.
+	for _, call := range slices.Backward(f.claims) {
+		duration := call.End.Start.Sub(call.Start.Start)
+		if call.Kind == Call && call.Start.Start <= t && !call.isVoid(t) && !call.isCancelledBy(t) &&
+			call.End.End.Add(GetMaxCallOverrun(duration)) >= firstStart {
+			energyWh, firstStart = energyWh+float64(call.Power)*duration.Hours(), min(firstStart, call.Start.Start)
 		}
 	}
 	if energyWh > 0 && f.GetCommitment != nil {

@@ -273,3 +273,24 @@ func TestOrderYieldsToTheWholeOverrunOfACallThatIsBehind(t *testing.T) {
 		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.1f Wh beyond the call's duration", restWh)
 	}
 }
+
+// A call of 20 Wh has ended at 2 s. If it overlaps the second call, the commitment takes both back before the sale.
+func TestOrderYieldsToTheRefillOfAnEarlierCallOnlyIfTheCallsOverlap(t *testing.T) {
+	for secondStart, isViolation := range map[float64]bool{1.5: false, 8: true} {
+		claims := []Claim{
+			newClaim("", Call, 72_000, 1, 2), newClaim("", Call, 360, secondStart, 16),
+			newClaim("", Order, 1000, 9, 16), newClaim("", Sale, 1800, 16, 21),
+		}
+		power := [][2]float64{
+			{1, 72_000},
+			{min(secondStart, 2), 72_360},
+			{2, 0},
+			{max(secondStart, 2), 360},
+			{16, 1800},
+		}
+		fleet := newFleet(claims, power...)
+		fleet.GetSpareEnergy = func(units.Instant) float64 { return 15 }
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = 100 })
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with the second call from %v s", secondStart)
+	}
+}
