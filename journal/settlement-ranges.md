@@ -36,6 +36,7 @@ in my first version:
 - A short gap with equal registers widened the low end only if its interval happened to be read. It now selects that interval.
 - After a step back, a gap in the second pass left a row by site `incomplete` for good, and the range omitted a second pass that was awaited.
 - Two resets between two refreshes of a slow register left it at zero, which I had taken for a register that continues.
+  Such a reset may also be a reboot, so the energy that was pending before it stays pending.
 
 Two of its assertions were too strict, and I widened them. A run below 1 Wh between two samples is invisible, so containment
 allows 1 Wh. The width must allow for the next run's first update within the lookahead, and for the last sample before an update.

@@ -29,7 +29,7 @@ type pointState struct {
 	isSkipped bool
 	// isReset is set if the point's registers do not continue its predecessor's.
 	isReset bool
-	// changeIndex is that of the newest point up to this one with a reset or a change of the registers, or 0.
+	// changeIndex is that of the newest point up to this one whose registers differ from its predecessor's, or 0.
 	changeIndex int
 	// The remaining fields are sums from the first point on.
 	elapsed time.Duration
@@ -193,7 +193,7 @@ func (e *meterEvidence) addPair(index int, isAwaited, isSkipped bool) {
 	hasPending := state.sampled != e.states[max(state.changeIndex-1, 0)].sampled
 	state.isReset = before.epoch != after.epoch &&
 		(before.registers != after.registers || after.registers == Energy{} && hasPending)
-	if state.isReset || before.registers != after.registers {
+	if before.registers != after.registers {
 		state.changeIndex = index
 	}
 	if isAwaited {
@@ -228,7 +228,7 @@ func (e *meterEvidence) getFall(index int) Energy {
 
 // isIrregular reports whether the registers changed at the point at index in a way that no time can be assigned to.
 func (e *meterEvidence) isIrregular(index int) bool {
-	return e.states[index].changeIndex == index && (e.isGap(index) || e.isReset(index) || e.getFall(index) != Energy{})
+	return e.isReset(index) || e.states[index].changeIndex == index && (e.isGap(index) || e.getFall(index) != Energy{})
 }
 
 // findElapsed returns the index of the first point at least offset after the one at index, or the count of points.

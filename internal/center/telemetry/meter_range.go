@@ -310,11 +310,11 @@ func (b *periodBounds) boundPending(number, first, index int) units.WattHours {
 	return energy + BoundUnobservedEnergy(b.query.RatedPower, unobserved)
 }
 
-// findLookahead returns the index of the first change after the point at index, but at most that of the first point
+// findLookahead returns the index of the first change or reset after the point at index, but at most that of the first point
 // after changeSearchTime, or of the last point.
 func (e *meterEvidence) findLookahead(index int) int {
 	last := index
-	for last+1 < len(e.points) && e.states[last].changeIndex <= index &&
+	for last+1 < len(e.points) && e.states[last].changeIndex <= index && (last == index || !e.isReset(last)) &&
 		e.states[last].elapsed-e.states[index].elapsed < changeSearchTime {
 		last++
 	}
