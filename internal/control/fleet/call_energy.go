@@ -220,9 +220,18 @@ func (t *transaction) spendCommitment(call *Call) {
 	t.lowerCommitment(energy-call.Unspent, call.RefillTime, call.Excess)
 	call.HasSpent = true
 	if t.HasVersion4() {
-		t.Ledger.PermitCallDeficit(t.ComputeDeficitAfterReleases(t.command.Time), enforcedDeficit)
+		ledger, deficit := &t.Ledger, t.ComputeDeficitAfterReleases(t.command.Time)
+		if t.LimitsCallDeficitByTheActiveCommitment() {
+			pending, expired := ledger.GetUncalledCommitment()-ledger.ActiveCommitment, ledger.Enforced-ledger.Confirmed
+			deficit = min(deficit, pending+expired+enforcedDeficit)
+		}
+		ledger.PermitCallDeficit(deficit, enforcedDeficit)
 	}
 }
+
+// LimitsCallDeficitByTheActiveCommitment reports whether a call may leave only the deficit of the active commitment that
+// it found (P2). Otherwise the shares that an earlier call has yet to release could count as one.
+func (s *State) LimitsCallDeficitByTheActiveCommitment() bool { return s.hasVersion6() }
 
 // LimitFirstRelease removes the last lowerings from a call's first round in a deficit, until the rest fit into what the
 // call spends at command.Time. That falls after the planning, and the ledger would reject a lowering that
