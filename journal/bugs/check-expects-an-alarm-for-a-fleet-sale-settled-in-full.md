@@ -1,4 +1,6 @@
-# The check expects an alarm for a fleet sale that is settled in full (open)
+# The check expects an alarm for a fleet sale that is settled in full
+
+This describes a6bdb883 and earlier commits. [The failing seeds](../failing-seeds.md) has the corrections and what is still open.
 
 - **Found by** `market` seed 405 at 5f075854. For 4.5 s an overdue raise made the fleet charge 3.7 MW more than its schedules. The
   check found 4,676 Wh of a fleet sale missing, but the alarm named only a region's sale.

@@ -1,4 +1,6 @@
-# Why seven of the first 6,000 `market` seeds fail (open)
+# Why seven of the first 6,000 `market` seeds fail
+
+This describes a6bdb883 and earlier commits. [The failing seeds](../failing-seeds.md) has the corrections and what is still open.
 
 All seven, and seed 9616, fail at 9a195b37 as they did when they were found. None breaks a safety rule.
 

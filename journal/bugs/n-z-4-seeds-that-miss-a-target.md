@@ -1,4 +1,6 @@
-# Some seeds of the simulation still miss a target (open)
+# Some seeds of the simulation still miss a target
+
+This describes a6bdb883 and earlier commits. [The failing seeds](../failing-seeds.md) has the corrections and what is still open.
 
 - **Found by** [large runs of the `minute` profile](../tracking-seeds.md#still-open): 191 of 100,000 seeds at cd3dfde.
 - **Measured** on the seeds 100,000 to 109,999. Seeds drift with each change, so a row does not show the gain of one fix.

@@ -1,4 +1,6 @@
-# Attempts at three causes of failing seeds (open)
+# Attempts at three causes of failing seeds
+
+This describes a6bdb883 and earlier commits. [The failing seeds](../failing-seeds.md) has the corrections and what is still open.
 
 The causes and their expected-to-fail tests are in [the table of seeds](n-z-4-seeds-that-miss-a-target.md). Each attempt was
 built on 150080bf and run in the simulation. None was kept, none ran on real processes, and no check was changed.

@@ -1,0 +1,105 @@
+# The seeds that miss a target
+
+**Problem.** At a6bdb883 about one `minute` or `market` seed in 600 failed. A check that fails that
+often hides new defects, and any change of the product could move a failure into the default seeds.
+
+**Method.** The checks draw no random number and change nothing, so a corrected check can judge the unchanged runs of a6bdb883.
+Each failure was replayed with a table of every site's true power beside the power at which the leader counted it. A change of
+the product changes what a seed does, so each cause has a scripted test, and only the rate on a new range shows its effect.
+
+## Kinds at a6bdb883
+
+Of the `minute` seeds 0 to 19,999, 42 fail, and of the `market` seeds 0 to 9,999, 10. That is 1 in 577. The kinds are model-labelled.
+`m` marks a `market` seed.
+
+| Kind | Count | Seeds | State |
+| --- | ---: | --- | --- |
+| A call counts sites at zero that fell silent before it (D3) | 16 | 4917, 6822, 7004, 7007, 8623, 9733, 10514, 11083, 14138, 14883, 16345, m2436, m2826, m3800, m6427, m9478 | The check now accepts it. See below. |
+| Trades beside a call lack charge that is deferred, released or owed to an overrun | 7 | 7171, 7768, 10619, 11886, 12604, 12701, 13154 | Check corrected |
+| Not traced one by one, but they pass with the corrected checks | 3 | 7084, 14462, 19040 | Check corrected |
+| A timetable that no message could have changed | 2 | 8460, 9388 | Check corrected |
+| A suspended region; a region's excess; a step in a brief sale | 3 | 764, m405, m4940 | Check corrected |
+| P1 in a blackout: the check missed the envelope that released the share | 1 | 19946 | Check corrected |
+| A silent site's stated change is offset only 1 s ahead; a restarted controller | 3 | 1799, 6143, 3124 | Their scripted tests now pass |
+| A call catches up although an excess has made up for the lack | 2 | 4619, 6985 | The same |
+| A call lacks power that a band withholds | 1 | 14385 | Fixed |
+| An order yields to a sale or a call by more than the check's model of energy | 6 | 13691, 14576, 18073, 19029, m3591, m3877 | Open |
+| A call runs on after an outage, for energy that the center cannot prove | 2 | 15431, 16373 | Open |
+| A frozen controller's last command outlasts a call's limit | 1 | 19494 | Open |
+| A silent or slow site is miscounted | 4 | 17458, 17774, 19227, m3632 | Open |
+| A call runs after an outage, where the check expects none. Not traced further. | 1 | 19997 | Open |
+
+With the corrected checks alone, 20 of those 52 runs still fail, and 36 without the rule of the first row.
+
+## Defects of the product
+
+| Found by | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| P2, 61567 at 52249b0e | The commitment had risen onto shares that a first call had yet to release. A second call took those for a deficit that it had found, so the ledger let it release 1.1 kWh of the active commitment. | The permitted deficit is limited by that of the active commitment. It needs cluster version 6. | `TestSecondCallPermitsNoDeficitOfACommitmentThatIsMet` |
+| P6, 46124 before 10c521c9 | A slow leader had not applied a change to `stacked` that the sites already followed. It took the charge that they lacked for self-discharge, and released 682 kWh for a call of 590 kWh. | A status that is newer than the leader's state shows no such loss. | `TestRestLevelOfAnUnappliedFloorIsNoSelfDischarge` |
+| 14385 at a6bdb883 | The bands of all sites widened for a call's power, also in a region that could give no more. The call lacked 25%. | The other regions widen again. | `TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive` |
+| 45819 before 10c521c9 | In a call's last seconds the other sites' energy covered it, so trades resumed and the deferred sites stopped. The call lacked 10%. | Trades also wait for that power. | `TestCallKeepsThePowerOfDeferredSitesUntilItsEnd` |
+| 42851 at dd336c27 | A site lost its grid, and the others went on offsetting its ramp for 2.5 s. | A stopped battery has no ramp. | `TestRampEndsWhenItsSiteLosesTheGrid` |
+
+None of these was reproduced on real processes. I first blamed the planner for the P2 failure, and limited its release. The seed still failed,
+probably because a delayed call's energy falls between the planning and the entry. Only the ledger can refuse that.
+
+## Rates on new ranges
+
+| Commit | Seeds | Failed |
+| --- | --- | ---: |
+| a6bdb883, with the first corrections of the checks | `minute` 30,000 to 32,999 | 1 |
+| dd336c27, with two later corrections | `minute` 40,000 to 42,999; `market` 40,000 to 41,999 | 4; 0 |
+| Between dd336c27 and 10c521c9 | `minute` 43,000 to 46,999 | 9 |
+| 2ae653a2 | `minute` 50,000 to 53,999 | 12 |
+| 52249b0e | `minute` 60,000 to 64,999; `market` 60,000 to 62,499 | 6; 0 |
+
+**The goal of 1 in 3,000 is not reached for `minute`.** No `market` seed of 4,500 fails. Over the last four rows 31 of 16,000 `minute` seeds fail, which is about the rate of a6bdb883
+under its own checks, and about twice its rate under the corrected ones. Many changes of the product lie between those commits, and I did not bisect them.
+Almost every remaining failure has its own cause. These recur:
+
+- **An order yields to a later sale** by more than the check's model explains (42426, 52092, 53063). The planner has a time axis, margins and raises that
+  this model lacks. I could not tell from the traces whose figure is right.
+- **A frozen controller's last command** runs for up to 4 s after a call's limit (52942, 64944). S2 permits that, but the limit of a call names no such case, so I left the check alone.
+- **A call runs on for an error of the registers.** In 53793 a checkpoint held the assumed register of a site that was silent before the call, and the next leader took
+  the difference for a loss of 261 kWh. Leaving such a site out of the checkpoint would hide every real loss, so the register needs a mark. In 42799 the call owed a recharge's import.
+- **A site without a lease is counted at a recharge that it does not make** (17774 at a6bdb883, 63738).
+- **Sites that are cut off within a round trip of a change** stay off by that change, where the check allows less (50288, 51419, 52104).
+
+## Corrections of the checks
+
+Each states a documented rule. Where a correction accepts more, its test also alters the record or the script into the nearest wrong behavior,
+which must still fail.
+
+| Rule | What the check did | Test |
+| --- | --- | --- |
+| A region carries the fleet's claims only as far as the fleet lacks them, as in settlement. | It gave a region's excess to the fleet's sale. It now gives it to the region's, which it had never judged for that. | `TestCheckGivesTheRechargeOfARegionToTheSaleThatIsSettledShort`, `TestRegionCarriesTheFleetsChargeOnlyAsFarAsTheFleetLacksIt` |
+| Trades stop before they take a release that no share could take back (D5). | It assumed a call duration of 4 hours, and counted charge beyond a share's limit. | `TestOrderStopsOnlyBeforeItSpendsAReturnableRelease`, `TestOrderYieldsToAReleaseOnlyIfTheSharesCouldNotTakeItBack` |
+| A site with a deferred change to `stacked` trades only above that floor and its margin (D1). | It read the envelope's floor. | `TestOrderGetsOnlyThePowerOfSitesWithoutADeferredStackedFloor` |
+| A region whose charge a call suspends has no target, also while the call runs on (D5). | It required the region to rest. | `TestRegionThatACallSuspendsHasNoTargetWhileTheCallRunsOn` |
+| A call that owes energy runs on after its extra second. | It left that second out of the energy that the call needs. | `TestOrderYieldsToTheWholeOverrunOfACallThatIsBehind` |
+| A raised commitment charges against orders after 12 hours (D1). | It knew no such time. | `TestTrackingWithAnOverdueCommitment` |
+| A silent site follows the timetable that reached it (D2). | It expected a region to stop for a call that no site had heard of, and a timetable with a first lease or in a blackout. | `TestSiteThatMissesASecondCallFollowsItsTimetable`, `TestSiteThatRecoversInACutNeedsNoTimetable`, `TestReturningSiteNeedsATimetableOnlyAfterItsFirstSetpoints` |
+| A call lasts its duration, whatever the calendar does (R6). | Two leaders' calendars could shorten it to nothing. | `TestCallLastsItsDurationWhateverTheCalendar` |
+| Calls that overlap have one refill, which precedes a later sale (D5). | It counted only the calls that still ran. | `TestOrderYieldsToTheRefillOfAnEarlierCallOnlyIfTheCallsOverlap` |
+| A saved loss releases the share of an islanded site (S4). | It ignored that envelope within 4 s of an injected loss. | `TestCheckSeesTheReleaseOfAShareRightAfterALoss` |
+| A step is timed to within half a round trip. | It held a sale of 8 s to 1% beside a step of many times its power. | `TestSaleToleratesAStepOnlyWithinHalfARoundTrip` |
+| A call does not depend on a site that fell silent before it (D3). | See below. | `TestCallCountsASilentSiteAtZeroOnlyIfItWouldDependOnIt` |
+
+**The last row needs a reader's judgment.** It is the most frequent kind. A frozen controller and a cut send the same messages, and D3
+chooses the utility: the other sites deliver the silent sites' discharge too. The check required the opposite, and another test requires
+D3, so no center could pass both. The simulation's check now accepts that excess, up to the stated discharge, only for a site without a status
+since the call's start, and only while the target less all such discharge is below the calls. This does accept time off target that the check
+used to reject, and reports it under `stop_without_evidence`. So the tables give this kind separately. `zephra verify` is unchanged, and still reports it.
+
+I considered adding only the part on which the call depends. In seed 4917 that is 0.34 MW in place of 9.4 MW. It is still over the tolerance, and in most
+seeds no trade runs beside the call, so that nothing changes. I did not build it.
+
+## What failed
+
+- **The first attribution to regions was too eager.** It gave a region every excess of the fleet, and `market` 233 then failed: 0.4 s of error made
+  a regional purchase of 140 kW short by 1.2%. Settlement divides energies, in which such errors cancel. Only an error that outlasts the response time now reaches a region.
+- **Limiting the spare charge by each share's limit** passed the scripted release, but not seed 11886. The spare charge includes the contingency, and
+  the rule concerns the release alone.
+- **The call's extra second in every balance** broke two tests that hold the check to the exact energy. It counts only for a call that is behind.
+- **Judging a region with an ended target like any region in doubt** accepted any power there. It may now only rest or follow a target that its sites may know.
