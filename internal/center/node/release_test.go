@@ -87,6 +87,9 @@ func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 	switch expected := expected.(type) {
 	case map[string]any:
 		require.IsType(t, expected, actual, path)
+		if expected["split"] == true && expected["callable_wh"] != nil { // It is not stored, and ignored a split.
+			expected["callable_wh"] = 0.0
+		}
 		if expected["name"] == "leader_outage" { // It is raised at the start, and lasts from the archive's newest entry.
 			delete(expected, "end")
 			delete(expected, "message")
