@@ -52,8 +52,8 @@ was read. Of the 94 NEM12 test files in `aguinane/nem-reader`, a6bdb883 refused 
 import channel. 83 give the energy of an independent sum, and one differs by its interpolated gap.
 
 12 samples of schedules, prices, loads and a site list were saved again in 685 ways. None was silently misread. A footer
-below an AEMO report, serial dates below a title and the letter case of a region were refused, and now load. A MISO report with
-reversed columns, and a NEM12 file with decimal commas or a first line `sep=`, are still refused.
+below an AEMO report, serial dates below a title, the letter case of a region, and NEM12 with decimal commas or a first line `sep=`
+were refused, and now load. A MISO report with reversed columns is still refused.
 
 ## Independent review
 
@@ -79,5 +79,18 @@ for 123 of 139. One of the other 16 only relaxed a check of titles, and is delet
 `--schedule-column`, and got a test. Seven stay without one, because no allowlist covers their subject: dates, units, NYISO's
 extra runs, and zones in titles. The package does not shrink this way.
 
-Intraday prices and a column `System Price` are still saved as day-ahead prices without a flag. Nord Pool's system price is a
-day-ahead price, and Elexon's is not.
+## What the review left open
+
+- **Other markets.** Intraday and reserve prices were saved as day-ahead prices. Counting intraday as real-time would have needed
+  no new value, but real-time prices settle imbalances, and an intraday price does not. So both need `--any-market`. Nord Pool's
+  system price is a day-ahead price and Elexon's is not, so sterling, the zone or the layout decides.
+- **Periods 1, 3, 5** were half hours with gaps. They may be hours, or half hours that were really sold alone, so they are
+  refused unless the file states ends or durations. The first printed flag could name a column of unlabelled UTC starts, which
+  would then have been read as local times. Such a column is no longer offered.
+- **Reserve products.** The list now has the established names of the US, British, Australian and continental markets. `SRL`
+  counts only at the start of a text, because it is also a company's legal form. `Standby` is also a battery's idle state, so
+  a row of 0 kW is not refused for its product. An unknown name in a title is a limit in the manual.
+- **Headings.** The review's probes had 24 files that a6bdb883 read and that needed a flag, and now have 10, with the hourly periods above.
+  `Site MW` and `Supply MW` may be a consumption, `Obligation MW` a capacity, `Level MW` a state of charge, `Baseline kW` a
+  counterfactual, `Seller MW` another party's sale, and `Trade Date` or `Trade hour` the time of the deal. A comment `per Reg` may be regulation.
+- **NEM12** read `1,250` between semicolons as 1250. It now takes the decimal separator from the values, or refuses.

@@ -71,7 +71,7 @@ func newSetPricesCommand() *cobra.Command {
 	AddPriceFlags(command.Flags(), &options)
 	getMarket := addMarketFlag(command)
 	acceptsAnyMarket := command.Flags().Bool("any-market", false,
-		"save real-time prices as day-ahead prices, or with --real-time the reverse")
+		"save the prices even if the file names another market, such as intraday")
 	return bindFileChange(
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {

@@ -170,9 +170,12 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	if err != nil {
 		return layout{}, err
 	}
+	for column, heading := range data.Header.Cells {
+		data.Header.Cells[column] = expandZoneCity(heading, options.Location)
+	}
 	columns, selected := layout{unitRow: unitRow, cellUnits: cellUnits, fileKind: fileKind}, -1
 	if columns.isTimeSelected = options.TimeColumn != ""; columns.isTimeSelected {
-		selected, err = requireColumn(*data, options.TimeColumn)
+		selected, err = requireColumn(*data, expandZoneCity(options.TimeColumn, options.Location))
 	}
 	if err := cmp.Or(err, checkMeridiemColumn(*data)); err != nil {
 		return layout{}, err

@@ -26,6 +26,8 @@ const (
 )
 
 var (
+	// flowPhrases describe a consumption, unlike their words in "solar forecast", "plant kW" or "system kW".
+	flowPhrases      = []string{"forecast load", "load forecast", "plant load", "system load", "general supply"}
 	flowHeadingWords = newWordSet(connectiveWords, wattWords, intervalWords, flowWords)
 	otherLoadWords   = newWordSet(otherQuantityWords, boundWords)
 	boundNameWords   = newWordSet(boundWords)
@@ -36,7 +38,8 @@ var (
 // isFlowName reports whether every word of heading is known to describe a metered power or energy.
 func isFlowName(heading string) bool {
 	words := removeNumbers(listWords(tariffRegisterPattern.ReplaceAllString(splitWords(heading), "")))
-	return flowHeadingWords.containsAll(words) && parseLoadUnit(heading).quantity != unrelated &&
+	return flowHeadingWords.containsAll(removePhrases(words, flowPhrases)) &&
+		parseLoadUnit(heading).quantity != unrelated &&
 		(!slices.Contains(words, "index") || len(words) > 1)
 }
 

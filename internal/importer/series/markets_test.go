@@ -78,6 +78,28 @@ func TestScheduleBySettlementPeriod(t *testing.T) {
 	}
 }
 
+func TestSettlementPeriodsThatMayStandForLongerBlocksAreRefused(t *testing.T) {
+	const header, refusal = "Settlement Date,Settlement Period,", "so a row may last 30m0s or"
+	options := Options{Location: elexonLayout.location}
+	for text, expected := range map[string]string{
+		"kW|@,35,1|@,37,1":                                   refusal + " 1h0m0s",
+		"kW|@,36,1|@,38,1|@,42,1":                            refusal + " 1h0m0s",
+		"kW|@,7,1|@,15,1|@,23,1":                             refusal + " 4h0m0s",
+		"Start,kW|@,35,17:00,1|@,37,18:00,1":                 "loads with\n     --schedule-time-column Start",
+		"Start,End,kW|@,35,17:00,17:30,1|@,37,18:00,18:30,1": "17:00 30m0s 1",
+		"Duration (min),kW|@,35,30,1|@,37,30,1":              "17:00 30m0s 1",
+		"kW|@,35,1|@,36,|@,37,1":                             "17:00 30m0s 1",
+	} {
+		assert.Contains(t, formatFirstSaleWith(header+text, options), expected, text)
+	}
+	const prices = header + "Start,Price (GBP/MWh)|2027-07-15,1,00:00,1|2027-07-15,3,01:00,2|2027-07-15,5,02:00,3"
+	assert.Regexp(t, `loads with\s+--price-time-column Start$`, formatPrices(prices, "", Options{}))
+	const utcPrices = header + "Start,Price (GBP/MWh)|2027-07-15,1,2027-07-14 23:00Z,1|2027-07-15,3,2027-07-15 00:00Z,2"
+	assert.Contains(t, formatPrices(utcPrices, "", Options{}), "loads with")
+	assert.NotContains(t, formatPrices(strings.ReplaceAll(utcPrices, "Z", ""), "", Options{}), "loads with")
+	assert.Equal(t, "07-14 23:00 1h0m0s [1 2 3]", formatPrices(prices, "", Options{TimeColumn: "Start"}))
+}
+
 func TestSettlementPeriodsCountFromTheDeliveryDate(t *testing.T) {
 	const rows = ",Settlement Period,Price (GBP/MWh)|2027-01-14,2027-01-15,35,1"
 	const expected = "01-15 17:00 30m0s [1]"

@@ -22,6 +22,7 @@ const (
 	nem12MinutesField = 8
 
 	nem12FirstValueField = 2
+	nem12MinValueCount   = 24
 	nem12Offset          = 10 * time.Hour
 )
 
@@ -29,11 +30,41 @@ const (
 func isNEM12(data table.Table) bool {
 	first, second := data.Rows[0], data.Rows[min(1, len(data.Rows)-1)]
 	return first.GetCell(0) == "100" && strings.EqualFold(first.GetCell(1), "NEM12") ||
-		first.GetCell(0) == "200" && second.GetCell(0) == "300" && len(second.Cells) > len(first.Cells)
+		first.GetCell(0) == "200" && second.GetCell(0) == "300" && len(listNEM12Values(second)) >= nem12MinValueCount
+}
+
+// listNEM12Values returns the cells of a record 300 from its first interval to its quality flag, without the flag.
+func listNEM12Values(row table.Row) []string {
+	cells := row.Cells[min(nem12FirstValueField, len(row.Cells)):]
+	isFlag := func(cell string) bool { return !table.IsNumber(cell) && !missingPattern.MatchString(cell) }
+	if end := slices.IndexFunc(cells, isFlag); end >= 0 {
+		return cells[:end]
+	}
+	return cells
+}
+
+// findNEM12NumberFormat allows for a spreadsheet that saved the file with decimal commas.
+func findNEM12NumberFormat(data table.Table, option string) (table.NumberFormat, error) {
+	var values table.Table // Only those with a comma, one in each row.
+	for _, row := range data.Rows {
+		for _, cell := range listNEM12Values(row) {
+			if row.GetCell(0) == "300" && strings.Contains(cell, ",") {
+				values.Rows = append(values.Rows, table.Row{Cells: []string{cell}})
+			}
+		}
+	}
+	if len(values.Rows) == 0 {
+		return table.DecimalPoint, nil
+	}
+	return findNumberFormat(values, []int{0}, option)
 }
 
 // readNEM12 returns the import channels (E) less the export channels (B) of one meter.
 func readNEM12(data table.Table, options LoadOptions) (File, error) {
+	format, err := findNEM12NumberFormat(data, options.DecimalSeparator)
+	if err != nil {
+		return File{}, err
+	}
 	var details table.Row
 	days := map[string][]sample{} // By channel and date: a later record corrects an earlier one.
 	var lastDay []sample          // Nil unless the last record 300 was read.
@@ -52,7 +83,7 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 			}
 			clearValues(lastDay[first-1 : last])
 		case row.GetCell(0) == "300" && strings.IndexAny(suffix, "EB") == 0:
-			samples, err := parseNEM12Day(details, row, suffix[0] == 'B')
+			samples, err := parseNEM12Day(details, row, format, suffix[0] == 'B')
 			if err != nil {
 				return File{}, fmt.Errorf("line %d of the NEM12 file: %w", row.Line, err)
 			}
@@ -155,7 +186,7 @@ func clearValues(samples []sample) {
 }
 
 // parseNEM12Day returns the intervals of a record 300 in kW.
-func parseNEM12Day(details, row table.Row, isExport bool) ([]sample, error) {
+func parseNEM12Day(details, row table.Row, format table.NumberFormat, isExport bool) ([]sample, error) {
 	length := time.Duration(min(parseInteger(details.GetCell(nem12MinutesField)), 61)) * time.Minute
 	stated := parseLoadUnit(details.GetCell(nem12UnitField))
 	if length < time.Minute || time.Hour%length != 0 || stated.quantity != energy {
@@ -173,7 +204,10 @@ func parseNEM12Day(details, row table.Row, isExport bool) ([]sample, error) {
 		return nil, fmt.Errorf("the day has more than %d intervals of %s", len(samples), length)
 	}
 	for index := range samples {
-		value, err := parseValue(row.GetCell(nem12FirstValueField+index), table.DecimalPoint)
+		value, err := parseValue(row.GetCell(nem12FirstValueField+index), format)
+		if errors.Is(err, table.ErrAmbiguousSeparator) {
+			err = fmt.Errorf("%w; set --load-decimal-separator to point or comma", err)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("interval %d: %w", index+1, err)
 		}

@@ -92,3 +92,19 @@ func TestIntervalOfNEM12MayChange(t *testing.T) {
 	)
 	assert.Equal(t, "5m0s", file.Step.String())
 }
+
+func TestNEM12SavedByASpreadsheet(t *testing.T) {
+	formatFile := func(firstLine, value string) string {
+		return firstLine + "200;NMI1;E1;E1;E1;N1;M1;kWh;30" + strings.Repeat(";", 46) + "\n300;20260101;" +
+			strings.Repeat(value+";", 48) + "A;;;2,02601E+13;\n"
+	}
+	for _, firstLine := range []string{"", "sep=;\r\n", "\"sep=;\"\n100;NEM12\n"} {
+		for _, value := range []string{"0.25", "0,25"} {
+			file, err := ReadLoad(strings.NewReader(formatFile(firstLine, value)), LoadOptions{})
+			require.NoError(t, err, firstLine+value)
+			assert.Equal(t, slices.Repeat([]float64{0.5}, 48), file.Values, firstLine+value)
+		}
+	}
+	_, err := ReadLoad(strings.NewReader(formatFile("100;NEM12\n", "1,250")), LoadOptions{})
+	assert.ErrorContains(t, err, "or --load-decimal-separator comma")
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestScheduleWithOrdinaryHeadingsNeedsNoOption(t *testing.T) {
@@ -12,13 +13,15 @@ func TestScheduleWithOrdinaryHeadingsNeedsNoOption(t *testing.T) {
 	for _, header := range []string{
 		"Start,Planned kW", "Start,Target power (kW)", "Start,Contract volume (kW)", "Start,Power to grid (kW)",
 		"Start,Set point (kW)", "Start,Average power in kW", "Start,Generation (kW)", "Start,Matched volume kW",
-		"Period commencing,kW", "Block start,kW", "Effective from,kW",
+		"Period commencing,kW", "Block start,kW", "Effective from,kW", "When,kW", "Sale start,kW",
+		"Contract start,kW", "Start,Storage kW", "Start,Commitment kW",
 	} {
 		assert.Equal(t, expected, formatFirstSale(header+rows, ""), header)
 	}
 	for heading, cell := range map[string]string{
 		"Buyer": "Acme", "Market": "Nord Pool", "Exchange": "N2EX", "Contract ID": "C17", "Day": "Thursday",
 		"Clearing price": "80", "Expected revenue (GBP)": "80", "Last updated": "2027-07-14 10:00",
+		"Contract": "C-17", "Battery": "B1", "Fleet": "North", "#": "7",
 	} {
 		text := "Start,kW," + heading + strings.ReplaceAll(rows, ",1", ",1,"+cell)
 		assert.Equal(t, expected, formatFirstSale(text, ""), text)
@@ -26,7 +29,10 @@ func TestScheduleWithOrdinaryHeadingsNeedsNoOption(t *testing.T) {
 }
 
 func TestKnownWordsThatMayNameAChargeOrALevelAreRefused(t *testing.T) {
-	for _, heading := range []string{"Power In (kW)", "Battery in kW", "kW to battery", "Grid kW", "Target kWh"} {
+	for _, heading := range []string{
+		"Power In (kW)", "Battery in kW", "kW to battery", "Grid kW", "Target kWh",
+		"Site kW", "Supply kW", "Obligation kW",
+	} {
 		assert.Contains(t, formatFirstSale("Start,"+heading+"|@ 17:00,1|@ 18:00,1", ""), "--schedule-column", heading)
 	}
 }
@@ -107,5 +113,55 @@ func TestTitleOrCellThatQualifiesTheRowsIsApplied(t *testing.T) {
 		options := chicagoOptions
 		options.ValueColumn = "kW"
 		assert.Contains(t, formatFirstSaleWith(text, options), expected, text)
+	}
+}
+
+func TestReserveProductInATitleOrACommentIsRefused(t *testing.T) {
+	for product := range strings.SplitSeq("FCR,FCR-D up,FCRN,aFRR,mFRR,FCAS,Dynamic Containment,Spinning,RegD,REGA,STOR,"+
+		"EFR,DC High,DM-L,PQR,RAISE6SEC,Raise 6 sec,LOWER5MIN,RaiseReg,Fast raise,RRSPFR,TMNSR,Regulating,Standby,"+
+		"Black start,Flexible ramping,Frequency support,Secondary control,Primärregelleistung,Minutenreserve,SRL,"+
+		"Réserve primaire,Noodvermogen,DS3,30-minute reserve,Reserve up,Capacity bids,Upward reserve", ",") {
+		for _, text := range []string{
+			product + "|Start,kW|@ 17:00,1|@ 18:00,1", "Start,kW,Comment|@ 17:00,1,|@ 18:00,1," + product,
+		} {
+			assert.Contains(t, formatFirstSale(text, ""), "reserve capacity", text)
+		}
+	}
+	for _, text := range []string{
+		"Start,kW,Comment|@ 17:00,1,|@ 18:00,0,Standby", "Start,kW,Buyer|@ 17:00,1,Acme Srl|@ 18:00,1,Acme Srl",
+		"Capacity up to 5 MW|Start,kW|@ 17:00,1|@ 18:00,1", "Start,kW,Comment|@ 17:00,1,lower 10%|@ 18:00,1,",
+	} {
+		assert.Equal(t, "17:00 1h0m0s 1", formatFirstSale(text, ""), text)
+	}
+}
+
+func TestTitleWithAnUnknownProductIsReported(t *testing.T) {
+	const text = "FlexPlus awards\nStart,kW\n2027-07-15 17:00,1\n2027-07-15 18:00,1"
+	schedule, err := ReadSchedule(strings.NewReader(text), chicagoOptions)
+	require.NoError(t, err)
+	assert.Contains(t, schedule.Notes, `the title or footer in line 1, "FlexPlus awards", was ignored`)
+}
+
+func TestLoadWithAnOrdinaryHeadingNeedsNoOption(t *testing.T) {
+	readLoad := func(headings, cells string) (File, error) {
+		text := "Start," + headings + "\n2027-07-15 17:00," + cells + "\n2027-07-15 18:00," + cells
+		return ReadLoad(strings.NewReader(text), LoadOptions{Options: chicagoOptions})
+	}
+	for _, heading := range []string{"General Supply kWh", "Forecast load kW", "Plant load (kW)", "System load kW"} {
+		file, err := readLoad(heading, "3")
+		require.NoError(t, err, heading)
+		assert.Equal(t, []float64{3, 3}, file.Values, heading)
+	}
+	for headings, cells := range map[string]string{"Plant kW": "3", "System kW": "3", "Load kW,Forecast load kW": "3,4"} {
+		_, err := readLoad(headings, cells)
+		assert.ErrorContains(t, err, "--load-column", headings)
+	}
+}
+
+func TestCityInATimeHeadingMustBeThatOfTheTimeZone(t *testing.T) {
+	const rows = ",kW|@ 17:00,17:30,1|@ 18:00,18:30,1"
+	for _, header := range []string{"Start (London),End (London)", "Start time (UK),End time (UK)"} {
+		assert.Equal(t, "17:00 30m0s 1", formatFirstSaleWith(header+rows, Options{Location: elexonLayout.location}))
+		assert.Contains(t, formatFirstSale(header+rows, ""), "--schedule-time-column")
 	}
 }

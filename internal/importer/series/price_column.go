@@ -2,9 +2,7 @@ package series
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -19,8 +17,6 @@ const (
 	// areaWords name a bidding zone or a hub.
 	areaWords = `gb uk lu fr nl be at ch es pt fi pl germany deutschland luxembourg luxemburg france netherlands belgium
 		austria österreich spain houston`
-	// priceSuffix shows that the abbreviation before it is that of a market.
-	priceSuffix = ` (?:lb?mp|spp|price|market)`
 	// nonPriceWords name a quantity that is not the total price of energy.
 	nonPriceWords = `volume volumes quantity demand load generation cap floor congestion loss losses component mcc mlc mec ghg
 		wind solar temperature temp % ° year month week weekday pnode node ptid`
@@ -44,44 +40,7 @@ var (
 	identifierNameWords = newWordSet(identifierWords)
 	// perMWhNames are the markets' own terms for a price, all of which are per MWh.
 	perMWhNames = newWordSet(`lmp lbmp rrp spp`)
-
-	// dayAheadPattern and realTimePattern match the result of splitWords. They have a group for an abbreviation.
-	dayAheadPattern = regexp.MustCompile(`day.?ahead|\bdam?` + priceSuffix + `|\b(dam?|dalmp|daspp)\b`)
-	realTimePattern = regexp.MustCompile(`real.?time|imbalance price|system (?:sell|buy) price|` +
-		`\brt[md]?` + priceSuffix + `|\b(imbalance|balancing|rt[md]?|rtpd|rtlmp|rtspp|fmm|hasp|s[sb]p|rebap)\b`)
 )
-
-// priceMarket is the market that a text names. The zero value stands for neither or both.
-type priceMarket string
-
-const (
-	dayAhead priceMarket = "day-ahead"
-	realTime priceMarket = "real-time"
-)
-
-func (o Options) getMarket() priceMarket {
-	if o.IsRealTime {
-		return realTime
-	}
-	return dayAhead
-}
-
-// parseMarket ignores abbreviations in a title, where they may be names.
-func parseMarket(text string, isTitle bool) priceMarket {
-	isNamed := func(pattern *regexp.Regexp) bool {
-		return slices.ContainsFunc(pattern.FindAllStringSubmatch(splitWords(text), -1), func(match []string) bool {
-			return !isTitle || match[1] == ""
-		})
-	}
-	switch isDayAhead := isNamed(dayAheadPattern); {
-	case isDayAhead == isNamed(realTimePattern):
-		return ""
-	case isDayAhead:
-		return dayAhead
-	default:
-		return realTime
-	}
-}
 
 // findPriceColumn returns the column that the options or the market's layout name, or else the only one of the
 // requested market among columns whose headings are all known.
@@ -148,69 +107,4 @@ func classifyPriceColumns(data table.Table, columns layout, numericColumns []int
 	// Beside an LMP, a column "Energy" is its component.
 	isComponent := func(column int) bool { return table.NormalizeName(data.Header.GetCell(column)) == "energy" }
 	return prefer(candidates, func(column int) bool { return !isComponent(column) }), unknownColumns
-}
-
-// findMarketColumn returns the column whose cells name the market of each row, or -1.
-func findMarketColumn(data table.Table) int {
-	for _, column := range findColumns(data.Header, `market|type|^(auction|product|run|category|datenkategorie)$`) {
-		if parseMarket(data.Rows[0].GetCell(column), false) != "" {
-			return column
-		}
-	}
-	return -1
-}
-
-// selectMarketRows keeps the rows of market in a file that has rows of both.
-func (f *File) selectMarketRows(data *table.Table, market priceMarket) {
-	column := findMarketColumn(*data)
-	parseCell := memoizeLabels(func(cell string) priceMarket { return parseMarket(cell, false) })
-	if column >= 0 {
-		f.preferRows(data, "are not "+string(market)+" prices", func(row table.Row) bool {
-			return parseCell(row.GetCell(column)) == market
-		})
-	}
-}
-
-// checkMarket refuses prices that the file attributes to the other market than the options do. The heading of the
-// prices takes precedence over a cell, a cell over a title, and a title over the market's layout.
-func checkMarket(data table.Table, columns layout, column int, options Options) error {
-	source := columns.getHeading(data, column)
-	stated := parseMarket(source, false)
-	if stated == "" {
-		source = data.Rows[0].GetCell(findMarketColumn(data))
-		stated = parseMarket(source, false)
-	}
-	for _, row := range columns.captions {
-		if stated == "" {
-			source, stated = joinCells(row), parseMarket(joinCells(row), true)
-		}
-	}
-	if stated == "" && columns.isRealTimeReport(data) {
-		source, stated = strings.Join(data.Header.Cells, ","), realTime
-	}
-	switch {
-	case !options.ChecksMarket || stated == "" || stated == options.getMarket():
-		return nil
-	case stated == realTime:
-		return choiceError{
-			fmt.Errorf("the file has real-time prices, as %.60q shows; set --real-time, or --any-market to "+
-				"save them as day-ahead prices", source),
-			[]flagSet{{{name: "--real-time"}}},
-		}
-	default:
-		return choiceError{fmt.Errorf("the file has day-ahead prices, as %.60q shows; omit --real-time, or set "+
-			"--any-market to save them as real-time prices", source), []flagSet{{{name: "--any-market"}}}}
-	}
-}
-
-// isRealTimeReport reports whether only the real-time reports of the market have the columns or the times of data.
-func (l layout) isRealTimeReport(data table.Table) bool {
-	switch l.market.name {
-	case "ERCOT":
-		return l.quarter >= 0 || data.Header.FindColumn("SCEDTimestamp") >= 0
-	case "NYISO", "MISO", "SPP", "ISO-NE", "PJM": // Their day-ahead markets are hourly.
-		return hasCell(data, []int{l.time}, offHourPattern.MatchString)
-	default:
-		return false
-	}
 }

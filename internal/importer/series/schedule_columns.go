@@ -19,7 +19,7 @@ const (
 		output discharge discharged discharging export exported injection generation menge leistung energie verkauf`
 	saleWords = amountWords + ` value net total schedule delivery trade firm active battery bess fleet
 		fahrplan delivered plan planned requested required final average avg contract order deal portfolio block base baseload ac
-		pn fpn`
+		pn fpn storage commitment`
 	// signWords are those whose combination meansPositiveCharge checks.
 	signWords = `charge buy import positive negative ve is or 0`
 	// nonSaleWords name a quantity that is not the sale.
@@ -40,6 +40,8 @@ var (
 	moneyNameWords   = newWordSet(moneyWords, currencyWords)
 	nonSaleNameWords = newWordSet(nonSaleWords)
 	labelNameWords   = newWordSet(labelWords)
+	// textLabelWords may head any text, but beside numbers the last three may name the sale.
+	textLabelWords = newWordSet(labelWords, `contract battery fleet`)
 	// scheduleFileWords may head a column that is ignored.
 	scheduleFileWords = newWordSet(connectiveWords, wattWords, intervalWords, marketWords, saleWords, moneyWords,
 		currencyWords, nonSaleWords, labelWords, `charge after target settlement clearing strike expected estimated`)
@@ -49,11 +51,15 @@ var (
 		sunday mon tue wed thu fri sat sun`)
 	// reserveWords name a product that is paid for availability.
 	reserveWords = newWordSet(`regulation reg regup regdown regdn spin spinning nonspin nspin rrs ecrs fcr frr afrr mfrr
-		ffr fcas containment stor ancillary regelleistung dcl dch dml dmh drl drh icap ucap mcpc`)
-	reservePhrases = []string{
-		"frequency response", "frequency control", "dynamic moderation", "as award",
-		"as awards", "raise 6", "raise 60", "lower 6", "lower 60", "raisereg", "lowerreg",
-	}
+		ffr fcas containment stor ancillary dcl dch dml dmh drl drh icap ucap mcpc rega regd regulating nonspinning
+		nsrs drrs rrspfr rrsffr rrsufr tmsr tmnsr tmor ruc fcrd fcrn efr dffr sffr pqr nqr prl mrl standby
+		inertia blackstart regelvermogen noodvermogen réserve reserva riserva`)
+	// reservePattern matches the other names of such products in the result of splitWords.
+	reservePattern = regexp.MustCompile(`regel(leistung|energie|reserve)|minutenreserve|\b(` +
+		`frequency[- ](response|control|support|services?|restoration)|(primary|secondary|tertiary) (control|response)|` +
+		`dynamic moderation|d[cmr]([- ](high|low)|-[hl])|^srl|srl (pos|neg)\w*|as awards?|black start|` +
+		`minute reserves?|reserves? (up|down)|(reserve|capacity) (product|service|bid|offer)s?|flexible ramp\w*|ramp capability|ds ?3|` +
+		`(raise|lower) ?(reg|(1|5|6|60)[- ]?([sm]\w*)?)|(fast|slow|delayed|contingency) (raise|lower))\b`)
 	// salePhrases describe a sale, unlike their words in "to battery", "grid kW" or "target MWh".
 	salePhrases = []string{
 		"to grid", "to the grid", "grid export", "to deliver", "to sell", "set point", "base point", "target power",
@@ -65,7 +71,8 @@ var (
 	// reserveQualifiers make a reserve or a capacity such a product, and not a property of the battery.
 	reserveQualifiers = newWordSet(`award awards awarded market auction schedule responsive operating primary secondary
 		tertiary replacement balancing contracted sold cleared results declaration obligation adequacy sync synchronized
-		synchronised supplemental contingency frequency quick slow fast price fee payment`)
+		synchronised supplemental contingency frequency quick slow fast price prices fee payment ready strategic upward
+		downward`)
 )
 
 // findValueColumns returns the column with the sold power or energy. A second one holds the energy of that power.
@@ -137,7 +144,7 @@ func isOtherScheduleQuantity(heading string) bool {
 	case stated == unrelated && findWattUnit(splitWords(heading)).quantity == power:
 		return false // A price per MW is that of a reserve.
 	case stated != power && stated != energy:
-		isLabel := labelNameWords.containsAny(words) || len(words) > 0 && isTimeName(heading)
+		isLabel := labelNameWords.containsAny(words) || heading == "#" || len(words) > 0 && isTimeName(heading)
 		return moneyNameWords.containsAny(words) || nonSaleNameWords.containsAny(words) ||
 			isLabel && !amountNameWords.containsAny(words)
 	case tradedNameWords.containsAny(words):
@@ -158,7 +165,7 @@ func describeUnknownContent(data table.Table, columns layout, numericColumns, un
 			continue
 		}
 		words := listWords(data.Header.GetCell(column))
-		if scheduleFileWords.containsAll(words) && labelNameWords.containsAny(words) {
+		if scheduleFileWords.containsAll(words) && textLabelWords.containsAny(words) {
 			continue
 		}
 		for _, row := range listDistinctRows(data, column, func(int) bool { return true }) {
@@ -174,10 +181,11 @@ func describeUnknownContent(data table.Table, columns layout, numericColumns, un
 	return ""
 }
 
-// checkProducts refuses a row with a value if one of its cells names a reserve product.
+// checkProducts refuses a row with a power other than zero if one of its cells names a reserve product.
 func checkProducts(data table.Table, samples []sample) error {
+	hasPower := func(index int) bool { return math.Abs(samples[index].value) > 0 }
 	for column := range countColumns(data) {
-		for _, row := range listDistinctRows(data, column, func(index int) bool { return !math.IsNaN(samples[index].value) }) {
+		for _, row := range listDistinctRows(data, column, hasPower) {
 			if cell := row.GetCell(column); namesReserve(cell) {
 				return fmt.Errorf(
 					"line %d: %.60q in column %d, %.60q, may be reserve capacity, and a schedule sells energy; "+
@@ -195,6 +203,6 @@ func checkProducts(data table.Table, samples []sample) error {
 
 func namesReserve(text string) bool {
 	words := listWords(text)
-	return reserveWords.containsAny(words) || len(removePhrases(words, reservePhrases)) < len(words) ||
+	return reserveWords.containsAny(words) || reservePattern.MatchString(splitWords(text)) ||
 		capacityWords.containsAny(words) && (len(words) == 1 || reserveQualifiers.containsAny(words))
 }

@@ -57,14 +57,22 @@ func isElexon(data table.Table, location *time.Location) bool {
 	if period < 0 {
 		return false
 	}
-	words := listWords(strings.Join(data.Header.Cells, " "))
-	isSterling := slices.Contains(words, "gbp") || slices.Contains(words, "£")
-	isLondon := location.String() == elexonLayout.location.String() || location.String() == "GB"
+	headings := strings.Join(data.Header.Cells, " ")
+	isSterling := namesSterling(headings)
 	isNamed := isSterling || strings.HasPrefix(table.NormalizeName(data.Header.GetCell(date)), "sett")
 	lastPeriods := listLastPeriods(data, date, period)
 	isHourly := len(lastPeriods) > 1 && slices.Min(lastPeriods) >= 23 && slices.Max(lastPeriods) <= 25
-	return (isLondon || location.String() == "UTC" && isNamed) && (isSterling || !currencies.containsAny(words)) &&
+	return (isLondon(location) || location.String() == "UTC" && isNamed) &&
+		(isSterling || !currencies.containsAny(listWords(headings))) &&
 		!isHourly && slices.Max(lastPeriods) <= maxSettlementPeriodCount
+}
+
+func namesSterling(text string) bool {
+	return slices.ContainsFunc(listWords(text), func(word string) bool { return word == "gbp" || word == "£" })
+}
+
+func isLondon(location *time.Location) bool {
+	return location.String() == elexonLayout.location.String() || location.String() == "GB"
 }
 
 // applyPeriod moves s from the date in row to its settlement period.
@@ -89,7 +97,7 @@ func convertInstant(instant time.Time) timestamp {
 // checkPeriodTimes refuses a start or an end that is not that of its row's settlement period, in local time or in UTC.
 // Without such times, a stated UTC offset must be that of the periods.
 func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
-	flag, hasTimes := "--"+l.fileKind+"-time-column", false
+	flag, hasTimes, hasLengths := "--"+l.fileKind+"-time-column", false, l.duration >= 0
 	for _, column := range findColumns(data.Header, deliveryPattern) {
 		isOtherDate := func(row table.Row) bool { return row.GetCell(column) != row.GetCell(l.time) }
 		if !l.isTimeSelected && !hasTimeOfDay(data, column) && slices.ContainsFunc(data.Rows, isOtherDate) {
@@ -111,6 +119,7 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 				expected = samples[index].end
 			}
 			hasTimes = hasTimes || strings.Contains(cell, ":")
+			hasLengths = hasLengths || strings.Contains(cell, ":") && (isEnd || end != "")
 			if strings.Contains(cell, ":") &&
 				(!statesInstant(cell, expected) || end != "" && !statesInstant(end, samples[index].end)) {
 				err := fmt.Errorf("line %d: %.60q in column %.60q does not fit settlement period %s from %s; correct "+
@@ -129,7 +138,51 @@ func (l layout) checkPeriodTimes(data table.Table, samples []sample) error {
 		return fmt.Errorf("line %d: settlement periods count from midnight in %s, but the file states another time "+
 			`zone; remove that statement, or add a column "Start"`, samples[index].line, l.market.location)
 	}
+	if blockLength := findBlockLength(samples); blockLength > 0 && !hasLengths {
+		err := fmt.Errorf(
+			"the settlement periods in column %.60q are %s apart, so a row may last %s or %[2]s; set %[4]s "+
+				`to a column of starts for %[2]s, or add columns "Start" and "End"`,
+			data.Header.GetCell(l.period),
+			blockLength,
+			settlementPeriodLength,
+			flag,
+		)
+		return choiceError{err, listColumnChoices(data, flag, l.listPeriodStartColumns(data, samples))}
+	}
 	return nil
+}
+
+// listPeriodStartColumns returns the columns that give the starts of samples without the periods. That excludes UTC
+// times that are not labelled, or that lack their own date.
+func (l layout) listPeriodStartColumns(data table.Table, samples []sample) []int {
+	return slices.DeleteFunc(findColumns(data.Header, ""), func(column int) bool {
+		if !isTimeName(data.Header.GetCell(column)) || !hasTimeOfDay(data, column) {
+			return true
+		}
+		hasOffset := l.getColumnOffset(data, column).hasOffset
+		for index, row := range data.Rows {
+			cell := row.GetCell(column)
+			parsed, err := parseTimestamp(cell, DayFirst, 0)
+			isInstant := err == nil && (hasOffset || parsed.hasOffset)
+			if !isInstant && !statesInstant(cell, timestamp{wall: samples[index].wall}) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// findBlockLength returns the length of the hours or longer blocks for which each of samples may stand, or 0.
+func findBlockLength(samples []sample) time.Duration {
+	const maxBlockLength, minBlockCount = 4 * time.Hour, 3
+	var step time.Duration
+	for _, row := range samples {
+		step = findCommonDivisor(step, row.wall.Sub(samples[0].wall).Abs())
+	}
+	if step == time.Hour || step%time.Hour == 0 && step <= maxBlockLength && len(samples) >= minBlockCount {
+		return step
+	}
+	return 0
 }
 
 // statesInstant reports whether cell, a timestamp or a time of day, shows expected in its own offset or in UTC.

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -18,24 +19,38 @@ const (
 		iso unix epoch ms s dst standard prevailing market nem delivery flow settlement trading operating opr dispatch
 		valid schedule usage consumption energy meter read reading recorded measurement delivered received title yyyy yy
 		mm dd hh ss datum zeit uhrzeit zeitstempel zeitpunkt zeitraum intervall liefer tag perioden stunde stunden heure
-		horodate horodatage période tijd tijdstip fecha hora effective block window event inclusive hourdk timedk`
+		horodate horodatage période tijd tijdstip fecha hora effective block window event inclusive hourdk timedk when`
 )
 
 var (
 	startTimeWords = newWordSet(startWords)
 	endTimeWords   = newWordSet(endWords)
 	timeWords      = newWordSet(connectiveWords, intervalWords, startWords, endWords, otherTimeWords)
+	// deliveryPhrases name a bound of the delivery, unlike "sale date" or "contract time".
+	deliveryPhrases = strings.NewReplacer("sale start", "start", "sale end", "end", "contract start", "start",
+		"contract end", "end")
 	// recordTimeNames are the normalized names of the time at which a row was changed, not that of its interval.
 	recordTimeNames = newWordSet(`revisiondate updatetime updatetimeutc updated updatedat lastupdated lastmodified`)
 )
 
 // listTimeWords returns the words of a heading of times, without its time zone.
 func listTimeWords(heading string) []string {
-	return timeWords.splitCompounds(removeNumbers(listWords(removeZone(heading))))
+	return timeWords.splitCompounds(removeNumbers(listWords(deliveryPhrases.Replace(splitWords(removeZone(heading))))))
 }
 
 // isTimeName reports whether every word of heading is known to describe the time of an interval.
 func isTimeName(heading string) bool { return timeWords.containsAll(listTimeWords(heading)) }
+
+// expandZoneCity returns a heading of times such as "Start (London)" with the name of location, if that is its city.
+func expandZoneCity(heading string, location *time.Location) string {
+	name := location.String()
+	subject, rest, _ := strings.Cut(heading, "(")
+	isCity := strings.EqualFold(rest, strings.ReplaceAll(path.Base(name), "_", " ")+")") && strings.Contains(name, "/")
+	if (isCity || isLondon(location) && rest == "UK)") && subject != "" && isTimeName(subject) {
+		return subject + "(" + name + ")"
+	}
+	return heading
+}
 
 // isEndingName reports whether the name of a column says that it holds the ends of intervals.
 func isEndingName(name string) bool {

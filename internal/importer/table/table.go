@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -27,6 +28,9 @@ const (
 // syntaxReplacer converts line breaks, and the formula ="123" with which exports keep an identifier as text.
 var syntaxReplacer = strings.NewReplacer("\r\n=\"", "\n\"", "\n=\"", "\n\"", "\r\n", "\n", "\r", "\n",
 	`,="`, `,"`, `;="`, `;"`, "\t=\"", "\t\"")
+
+// delimiterHintPattern matches the first line with which an export tells a spreadsheet its delimiter.
+var delimiterHintPattern = regexp.MustCompile(`(?i)^"?sep=."?[,;\s]*$`)
 
 // Row is a record with at least one non-empty cell. Cells have no surrounding white space.
 type Row struct {
@@ -69,6 +73,9 @@ func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 	text := syntaxReplacer.Replace(string(data))
 	if strings.HasPrefix(strings.TrimSpace(text), "<?xml") {
 		return Table{}, errors.New("the file is XML; download or save it as CSV")
+	}
+	if line, _, _ := strings.Cut(text, "\n"); delimiterHintPattern.MatchString(line) {
+		text = text[len(line):]
 	}
 	delimiter := detectDelimiter(text)
 	rows, err := parseRows(text, delimiter, len(text))
