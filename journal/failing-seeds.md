@@ -53,9 +53,10 @@ probably because a delayed call's energy falls between the planning and the entr
 | Between dd336c27 and 10c521c9 | `minute` 43,000 to 46,999 | 9 |
 | 2ae653a2 | `minute` 50,000 to 53,999 | 12 |
 | 52249b0e | `minute` 60,000 to 64,999; `market` 60,000 to 62,499 | 6; 0 |
+| 2bc8c2f9 | `minute` 70,000 to 74,999 | 3 |
 
-**The goal of 1 in 3,000 is not reached for `minute`.** No `market` seed of 4,500 fails. Over the last four rows 31 of 16,000 `minute` seeds fail, which is about the rate of a6bdb883
-under its own checks, and about twice its rate under the corrected ones. Many changes of the product lie between those commits, and I did not bisect them.
+**The goal of 1 in 3,000 is not reached for `minute`.** No `market` seed of 4,500 fails. In the last two rows 9 of 10,000 `minute` seeds fail, which is about
+the rate of a6bdb883 under the corrected checks: 17 of 20,000. So the gain over its 42 comes from the checks. The two rows before those are over twice as bad. Many changes of the product lie between those commits, and I did not bisect them.
 Almost every remaining failure has its own cause. These recur:
 
 - **An order yields to a later sale** by more than the check's model explains (42426, 52092, 53063). The planner has a time axis, margins and raises that
