@@ -46,3 +46,16 @@ reserve that was set later. The recovery took it for the raise's, and lost the r
 the level, so a running raise becomes permanent at those sites until an operator lowers it. That costs only tradable
 energy, and `awaits_commitment` names the sites. The leader fills in the regular reserve before it proposes the floors,
 because only it can tell such a report from a restarted site, whose floors state no raise either.
+
+## Independent review
+
+On real processes, with 3 voters, a gateway and 4 sites of a6bdb883: a6bdb883 restored a backup, the nodes were upgraded one
+at a time, and a new gateway joined beside the certificates without an epoch. A restore from an outdated cluster directory
+then issued that gateway's ID to a voter. The sites were leased again, a further gateway joined, and the voters refused the
+earlier gateway's key for its epoch. A renewal of a certificate with an epoch was only read, not run.
+
+No default makes a script's recovery safe. A revocation through the API is saved only on the voters, and a restore must
+work when all of their disks are lost. Having `zephra console` write `site-keys.log` would cover one more client, but not a
+node's own console or a program. The terminal check has a flaw too: it sees only standard error, so it refuses a script that
+is started at a terminal, and passes a person's command that is piped through `tee`. The remaining case has the test
+`TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI`.

@@ -212,6 +212,11 @@ func writeSchedules(output io.Writer, list client.ScheduleList) {
 			table.addRow(fmt.Sprintf("Schedule %d is displaced by %s, first by %s %d from %s", schedule.ID,
 				formatValue(schedule.Displaced), displaced[0].Kind, displaced[0].ID, formatValue(displaced[0].Start)))
 		}
+		if sale := schedule.Withdrawn; sale != nil {
+			table.addRow(fmt.Sprintf("Schedule %d had sold %s of discharge and %s of charge, from %s to %s",
+				schedule.ID, formatValue(sale.Discharge), formatValue(sale.Charge),
+				formatValue(sale.Start), formatValue(sale.End)))
+		}
 		if risk := schedule.Risk; risk != nil {
 			table.addRow(fmt.Sprintf("Schedule %d is at risk: %s short from %s",
 				schedule.ID, formatValue(risk.Shortfall), formatValue(risk.At)))

@@ -32,6 +32,35 @@ func TestStandbyCallIsPlacedAndEnded(t *testing.T) {
 	require.Equal(t, client.CallEndedEarly, call.State)
 }
 
+func TestCallShowsItsShortfallBeforeConfirmAndThenItsStart(t *testing.T) {
+	f := startFixture(t)
+	f.setCommitment(t, 100_000)
+	f.signIn(1, "/calls", f.cluster.Profile.Token)
+	f.FillField("power_mw", "80kW")
+	f.FillField("minutes", "60")
+	f.requireProposal("Place call", "The call takes precedence over orders. Back")
+	f.FillField("minutes", "300")
+	f.requireProposal("Place call",
+		"The call will lack 200 kWh: the sites in contact can release 100 kWh, and have 100 kWh of free charge.")
+	f.confirmChange("Place call", `Version \d`)
+	f.WaitForText("Start 2027-07-14 16:00:00 Ends ")
+}
+
+func TestCallInASplitReleasesNoShare(t *testing.T) {
+	f := startFixture(t)
+	f.setCommitment(t, 100_000)
+	f.cluster.AdvanceTime(40 * time.Second)
+	f.cluster.ReportSite(0, 400_000, 0)
+	f.signIn(1, "/calls", f.cluster.Profile.Token)
+	f.FillField("power_mw", "150kW")
+	f.FillField("minutes", "60")
+	f.ClickText("Place call")
+	f.WaitForText("No share is released, and the commitment stays.* The call will lack 50 kWh")
+	status, err := f.operator.GetFleetStatus(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, status.Callable)
+}
+
 func TestRefillBannerNamesThePartThatIsDueOrOverdue(t *testing.T) {
 	f, now := startFixture(t), fleet.UnixMilli(apitest.StartTime.UnixMilli())
 	setFirstDeadline := func(deadline fleet.UnixMilli) {

@@ -145,27 +145,43 @@ func TestOrderIsNotRepeatedAfterALaterOneWhileItsOutcomeIsUnreadable(t *testing.
 	})
 }
 
-func TestNewestChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
-	f := startFixture(t)
-	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+func TestCancelledOrderIsNotRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
+	f := startCurrentFixture(t, "/dispatch")
 	f.loseQuorumAfterNextCommit()
-	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.confirmChange("Place order", "Unknown no_quorum")
+	f.cluster.SetLeader(1)
+	_, err := f.operator.CancelOrder(t.Context(), 1)
+	require.NoError(t, err)
+	f.failNextRequest("GET", "/v1/changes/")
+	f.requireProposal("Place order", "Nothing was sent")
+	f.requireOrderCount(t, 1)
+	f.confirmChange("Place order", `Version \d`)
+	f.cluster.UpdateView(func(view *round.View) {
+		require.Len(t, view.State.Orders.Open, 1)
+		require.EqualValues(t, 2, view.State.Orders.Open[0].ID)
+	})
+}
+
+func TestOrderIsSavedOnceAfterItsOutcomeWasUnreadable(t *testing.T) {
+	f := startCurrentFixture(t, "/dispatch")
+	f.loseQuorumAfterNextCommit()
 	f.FillField("power_mw", "100kW")
 	f.confirmChange("Place order", "Unknown no_quorum")
 	f.cluster.SetLeader(1)
 	f.failNextRequest("GET", "/v1/changes/")
+	f.requireProposal("Place order", "Nothing was sent")
 	f.confirmChange("Place order", `Version \d`)
 	f.requireOrderCount(t, 1)
 }
 
-func TestNewestUnnumberedChangeIsRepeatedWhileItsOutcomeIsUnreadable(t *testing.T) {
-	f := startFixture(t)
-	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
-	f.signIn(1, "/sites/detail?id=site-2", f.cluster.Profile.Token)
+func TestUnnumberedChangeIsRepeatedOnceItsOutcomeIsReadable(t *testing.T) {
+	f := startCurrentFixture(t, "/sites/detail?id=site-2")
 	f.WaitForText("Take out of service")
 	f.failNextRequest("PUT", "/v1/sites/")
 	f.confirmChange("Take out of service", "Unknown")
 	f.failNextRequest("GET", "/v1/changes/")
+	f.requireProposal("Take out of service", "Nothing was sent")
 	f.confirmChange("Take out of service", `Version \d`)
 	f.WaitForText("Draining Region")
 }

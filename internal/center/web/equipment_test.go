@@ -18,3 +18,14 @@ func TestSitePageShowsAnIslandAndTheCauseOfAFault(t *testing.T) {
 	f.WaitForText(`The site is islanded.* Solar lost: the solar inverter .* Power 38 kW .* Backup left 5\.0 h ` +
 		`.* Installed battery 300 kWh`)
 }
+
+func TestSiteWithAnotherBatteryNeedsAttention(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(1, "/sites", f.cluster.ReadOnlyToken)
+	f.FillField("search", "site-0")
+	f.WaitForText(" 1 matching")
+	f.FillField("condition", "any")
+	f.WaitForText(" 0 matching")
+	f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Capacity = 440_000 })
+	f.WaitForText(" 1 matching .* site-0 north .*Battery mismatch")
+}

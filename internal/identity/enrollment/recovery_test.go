@@ -138,6 +138,26 @@ func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	c.requireRevocation(c.dialNode(revoked, 0, wire.NewHello("revoked")))
 }
 
+// A known issue: without Options.NodeLogs, no input of the recovery shows a revocation through the API.
+func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t).startFleet()
+	c.addSite("revoked")
+	c.enrollNewKey("revoked")
+	backupPath := filepath.Join(t.TempDir(), "backup.zip")
+	c.requireCommand("cluster backup " + backupPath)
+	_, err := c.newClient(config.GetProfileFile(c.directory), 0).RevokeCertificate(t.Context(), "revoked")
+	require.NoError(t, err)
+	c.stopAllNodes()
+	restored, err := backup.Restore(backupPath, backup.Options{
+		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
+	})
+	require.NoError(t, err)
+	expectedfailure.Run(t, `does not contain "revoked"`, func(t require.TestingT) {
+		require.Contains(t, restored.ChangedSites, "revoked")
+	})
+}
+
 // requestStatusFromNodeKey sends an operator's request to a test server that has the certificate of node.
 func (c *cluster) requestStatusFromNodeKey(t *testing.T, node *config.Node) error {
 	listener, err := tls.Listen("tcp", c.addresses[0].API,
