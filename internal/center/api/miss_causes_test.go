@@ -37,6 +37,7 @@ func TestMissedOrderNamesTheCauseThatBinds(t *testing.T) {
 		require.Equal(t, []string{"the signal of 0.9 MW exceeds its scope's rated power of 0.4 MW"}, signal.Warnings)
 		f.deliverPowers(200_000, 200_000)
 		require.Contains(t, f.getDelivery(order).Cause, "exceeds the rated power")
+		require.Contains(t, f.getDelivery(order).Reasons[0], "with any signal, exceeds the rated power")
 	})
 }
 

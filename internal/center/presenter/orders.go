@@ -89,6 +89,9 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 		delivery.Cause, delivery.Reasons = cause, []string{cause}
 	} else {
 		delivery.Cause = scope.findPhysicalCause(target)
+		if target != order.Power && target.Abs() > scope.RatedPower { // No other reason names the signal.
+			delivery.Reasons = append([]string{delivery.Cause}, delivery.Reasons...)
+		}
 	}
 	return delivery
 }
