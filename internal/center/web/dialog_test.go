@@ -64,6 +64,7 @@ func TestChangeIsMadeAgainAfterItsLostOutcomeWasSuperseded(t *testing.T) {
 	f.FillField("reserve_kwh", "40%")
 	f.confirmChange("Set reserve", "Unknown no_quorum")
 	f.cluster.SetLeader(1)
+	f.WaitForText(`Client reserve \w+ 200 kWh`) // A change from an outdated value is a conflict.
 	f.FillField("reserve_kwh", "30%")
 	f.confirmChange("Set reserve", `Version \d`)
 	f.WaitForText(`Client reserve \w+ 150 kWh`)

@@ -35,7 +35,7 @@ func TestConsoleSettlesAnOrderAndClosesItsMonth(t *testing.T) {
 	f.confirmChange("Close month", "Enforced")
 	f.ClickText("order-1")
 	f.WaitForText("Revenue Closed 72.00 .* Target ?600(.0)? kW Delivered ?432(.0)? kW .* site-0 north")
-	require.Contains(t, f.DownloadFile("CSV by site"), "site-119,south,0.600,0.600,complete\n")
+	require.Contains(t, f.DownloadFile("CSV by site"), "site-119,south,0.600,0.600,complete,0.599,0.601\n")
 	require.Regexp(t, `^.*\n.*T16:00:00Z,.*T16:05:00Z,.*\n.*T16:05:00Z,.*T16:10:00Z,.*\n$`,
 		f.DownloadFile("CSV by interval"))
 	f.ClickText("Earnings of this month")
