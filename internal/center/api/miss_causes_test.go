@@ -73,3 +73,14 @@ func TestNothingIsCallableInASplit(t *testing.T) {
 	require.True(t, status.Split)
 	require.Zero(t, status.Callable)
 }
+
+func TestMissCauseIsNotSavedBeforeVersion6(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: 5})
+	change := requireValue(f.operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 500_000}))(t)
+	for range 5 {
+		f.runSeconds(1)
+	}
+	require.NotEmpty(t, requireValue(f.operator.GetOrder(t.Context(), change.OrderID))(t).Delivery.Cause)
+	f.cluster.UpdateView(func(view *round.View) { require.Empty(t, view.State.Orders.Open[0].MissCause) })
+}
