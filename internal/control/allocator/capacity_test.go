@@ -30,6 +30,15 @@ func TestOverdueExcessRespectsOnlyTheCommitment(t *testing.T) {
 	require.Empty(t, PlanLowerings(sites, requirement, false))
 }
 
+func TestOverdueExcessBesideAPendingCommitmentNeedsContactAndKeepsTheActiveOne(t *testing.T) {
+	requirement := Requirement{RegionCount: 1, Commitment: 2000, ActiveCommitment: 1300, Total: 2000}
+	site := Site{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 500, Present: 500, OverdueExcess: 200}
+	sites := []Site{site, site}
+	require.Equal(t, []Change{{Site: 0, Share: 600}, {Site: 1, Share: 700}}, PlanLowerings(sites, requirement, false))
+	sites[0].State = Frozen // It has not answered the contact check (E5).
+	require.Equal(t, []Change{{Site: 1, Share: 600}}, PlanLowerings(sites, requirement, false))
+}
+
 func TestShareThatAFloorDisplacesTakesSoldChargeOnlyForTheCommitment(t *testing.T) {
 	requirement := Requirement{RegionCount: 1, Commitment: 1300, Total: 1600}
 	sites := []Site{

@@ -88,8 +88,8 @@ func (r *Row) FloorsExceedCapacity(accounting lease.Accounting) bool {
 	return r.Confirmed > max(GetUsableCapacity(r.Capacity)-accounting.GetShareOffset(r.GetBase()), 0)
 }
 
-// GetExcessReserve returns the part of the row's reserve that no longer fits beside the base.
-func (r *Row) GetExcessReserve(accounting lease.Accounting) units.WattHours {
+// GetBlockingReserve returns the part of the row's reserve that no longer fits beside the base.
+func (r *Row) GetBlockingReserve(accounting lease.Accounting) units.WattHours {
 	if !r.FloorsExceedCapacity(accounting) {
 		return 0
 	}

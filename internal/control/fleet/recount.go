@@ -21,14 +21,10 @@ func (t *transaction) permitsRecount() bool {
 		slices.ContainsFunc(t.command.Requests, hasEvidence)
 }
 
-// MovesSharesBesidePendingCommitment reports whether a share that keeps its site from a pending base is replaced and
-// lowered against the active commitment. Before version 6 it stayed until a pending commitment was complete.
-func (s *State) MovesSharesBesidePendingCommitment() bool { return s.hasVersion6() }
-
 // activateLedger advances the pending commitment and, with evidence, the pending accounting mode.
 func (t *transaction) activateLedger() {
 	var withheld units.WattHours
-	if t.MovesSharesBesidePendingCommitment() {
+	if t.YieldsSharesToPendingBase() {
 		withheld = t.Ledger.SumBlockingReserve()
 	}
 	if t.permitsRecount() {

@@ -62,6 +62,28 @@ func TestLostShareIsReplacedOnlyBesideTheTargetOfANearRaise(t *testing.T) {
 	}
 }
 
+// The deficit confirms no share in the raise's capacity, but the charge there still outranks an order (D1).
+func TestOrderLeavesADeficitTheChargeInTheCapacityOfANearRaise(t *testing.T) {
+	const commitment, order = 1500 * units.KilowattHour, 900 * units.Kilowatt
+	m := newSeededModel(modelFleet{[]int{3, 3}, 0, 0.99, 0.99, commitment / 6})
+	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}})
+	m.runFor(10 * time.Second)
+	m.startNearRaise(t)
+	m.sites[0].failBattery()
+	m.runFor(10 * time.Second)
+	m.placeOrder(order)
+	m.runFor(10 * time.Second)
+	m.assertPowerFor(t, order, 20*time.Minute)
+	m.runFor(40 * time.Minute)
+	require.Zero(t, m.sumPower((*modelSite).getPower), "power of the order")
+	require.Positive(t, m.State.Ledger.GetDeficit())
+	var callableWh float64
+	for _, site := range m.sites[1:] {
+		callableWh += (site.chargeWh - float64(site.ClientReserve)) * modelEfficiency
+	}
+	require.InEpsilon(t, float64(commitment), callableWh, 0.01, "charge above the client reserves")
+}
+
 // An empty battery has capacity, but would need hours to charge the lost share.
 func TestLostShareDoesNotWaitForAnEmptyBatteryBesideANearRaise(t *testing.T) {
 	m := newSeededModel(modelFleet{[]int{5, 1}, 0, 0.99, 0.99, 210 * units.KilowattHour})

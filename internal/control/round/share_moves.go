@@ -119,15 +119,11 @@ func (l *leader) markOverdueExcess(view *View, sites []allocator.Site, isSplit b
 		if isSplit || !row.HasPendingBase() || site.State != allocator.Active {
 			continue
 		}
-		limit := row.Delivery.ComputeReserve(max(row.GetShareLimit(ledger.Policy.Accounting), 0))
-		var excess units.WattHours
-		if row.FloorsExceedCapacity(ledger.Policy.Accounting) {
-			excess = site.Confirmed - limit
+		excess := row.GetBlockingReserve(ledger.Policy.Accounting)
+		if l.State.YieldsSharesToPendingBase() {
+			excess = max(excess, view.computeDisplacedShare(index))
 		}
-		if l.State.YieldsContingencyToPendingBase() {
-			excess = max(excess, min(view.computeDisplacedShare(index), site.Confirmed))
-		}
-		if excess <= 0 {
+		if excess = min(excess, site.Confirmed); excess <= 0 {
 			continue
 		}
 		l.allocation.blockedAt[index] = cmp.Or(previous[index], view.Now)
