@@ -80,11 +80,13 @@ func (c *regionContact) recordCut() {
 
 // discountLostReceipt returns stated, the timetable of a silent site with its origin at delay, without the part of the
 // lease that depends on a Receipt which its region's cut has probably lost. The cut is taken to lie in mid-path,
-// where it stops the answers to the reports that were sent within a round trip of the last arrival.
+// half the mean gap between the region's reports after the last arrival. It stops the answers to the reports that were
+// sent within a round trip of that time.
 func (l *leader) discountLostReceipt(
 	view *View, index units.SiteIndex, stated lease.Timetable, delay time.Duration,
 ) lease.Timetable {
-	record, cutAt := &view.Records[index], l.dispatch.regions[l.dispatch.inputs[index].Region].contact.cutAt
+	record, region := &view.Records[index], &l.dispatch.regions[l.dispatch.inputs[index].Region]
+	cutAt := region.contact.cutAt.Add(lease.ReportInterval / time.Duration(2*max(len(region.sites), 1)))
 	reportedAt := record.ConvertSiteInstant(record.Status.SampledAt.Add(-record.Status.AnchorAge))
 	if cutAt.Sub(reportedAt).Abs() >= record.GetRoundTrip() || view.isRecordOutdated(index) {
 		return stated

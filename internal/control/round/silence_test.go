@@ -56,19 +56,31 @@ func TestSilenceOfAllRegionsIsNoRegionalCut(t *testing.T) {
 	require.Equal(t, len(f.sites), f.countResponsiveSites())
 }
 
+// sendLastStatus states the lease that the status's Receipt would give, holds the end that applies without it, and cuts
+// the site off.
+func (f *testFleet) sendLastStatus(index units.SiteIndex) {
+	f.sendStatus(index, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+	f.Contacts.Records[index].Status.LeaseEnd = f.now.Add(lease.ContactDuration - lease.ReportInterval)
+	f.sites[index].isCut = true
+}
+
+func TestLastReceiptIsCountedIfTheRoundTripIsShorterThanTheGapBetweenReports(t *testing.T) {
+	const site = 0
+	f := newStaggeredFleet(t)
+	f.sites[site].roundTrip = 2 * time.Millisecond
+	f.sendLastStatus(site)
+	f.setCut(cutRegionSize, true)
+	f.advanceTime(lease.ContactDuration - lease.ReportInterval/2)
+	require.Positive(t, f.leader.dispatch.inputs[site].power)
+}
+
 func TestOnlyTheLastReceiptsBeforeARegionalCutAreCountedAsLost(t *testing.T) {
 	f := newStaggeredFleet(t)
-	// Each status states the lease that its Receipt would give, and holds the end that applies without it.
-	report := func(index units.SiteIndex) {
-		f.sendStatus(index, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
-		f.Contacts.Records[index].Status.LeaseEnd = f.now.Add(lease.ContactDuration - lease.ReportInterval)
-		f.sites[index].isCut = true
-	}
 	const early, late, alone = 0, 1, cutRegionSize
-	report(early)
+	f.sendLastStatus(early)
 	f.advanceTime(200 * time.Millisecond)
-	report(late)
-	report(alone)
+	f.sendLastStatus(late)
+	f.sendLastStatus(alone)
 	f.setCut(cutRegionSize, true)
 	f.advanceTime(lease.ContactDuration - lease.ReportInterval/2 - 100*time.Millisecond)
 	require.Positive(t, f.leader.dispatch.inputs[early].power, "a report 200 ms before the cut")
