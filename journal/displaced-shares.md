@@ -72,3 +72,20 @@ whose share could have moved: the site's charge covers its base, nearly all site
 and free charge plus the contingency cover the displaced shares for 5 s, or for 15 s if a contingency is held. The history of
 a6bdb883's run of that scenario now fails with "off a feasible target for 5.958s". In 500 `minute` and 200 `market` seeds of the
 fixed product it reported nothing. It remains lenient while a sale or a call is open.
+
+## Independent review
+
+Eight variants ran on real processes: reserve changes and raises, three kinds of contingency, a running order, a signal, churn,
+a cut, slow links and a leader kill. A met contingency was given up once, when no charge was left. No share oscillated.
+
+- **1.0 s off target at the end of a call** is no effect of load. Every call runs 1 s longer than its duration, and the figure
+  counts that under a fleet order. It showed in every such run.
+- **The two rules on pending bases** shared a branch of the ledger and the computation of the excess. They are now one.
+- **A whole region with a round trip of 3.5 s** fails the contact check (E5), so no share is lowered, and the raised sites
+  recharged for all of an order's 34 s in three runs. On a6bdb883 a check passed after 8 s in three runs. The check is unchanged,
+  and why it passed there is unknown. With 1.9 s the recharge lasts 4.5 s, against 6.6 s on a6bdb883.
+- **The checker reports an early replacement** if a cut of 3% of the sites begins 0.2 s before a region's reserves are raised under
+  a regional contingency. It does so for a6bdb883 too. The raises appear to replace the displaced shares.
+- **Two regions that expire under an order** were off target for just over 3 s in 2 of 6 runs, and in 1 of 4 on a6bdb883. The
+  last site that reported before a cut always counted as having lost its Receipt, even with a round trip of 1 ms and 80 ms
+  between reports. The cut is now dated half that gap later, and five runs were off target for at most 0.05 s.

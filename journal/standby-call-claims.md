@@ -50,3 +50,18 @@ with the duration still pending. So the risk is labelled as an upper bound while
 
 A call in a split, a failed battery or a raised floor during a call, unstated self-discharge, netted schedules, and the 10 s after
 a raise follow from the ranks of D1 and from P4. Their tests now assert the bound and the forecast, and the manual's limits list them.
+
+## Independent review
+
+- **The reversed test.** A share leaves only with its replacement, so a fleet that can never hold both must choose when the
+  battery fails, and D1 chooses the raise. But the 104 kWh were physically there, and an order could spend them: on six real
+  sites an order of 10 MW ran 42 s at full power, against 12 s on a6bdb883. Now orders stop at the sites of a near raise once the charge
+  above the present floors only just covers the commitment. In that run they stop after 24 s, which is when
+  the 30 s after the center's start end, in which nothing overrides an order. Restoring the old choice would leave an accepted raise unmet.
+- **A lowering without contact.** Beside a pending commitment, an overdue share was lowered even if its site had not answered
+  the contact check (E5). Found by reading, and fixed.
+- **Accepted.** The 24 of 540 kWh: the only remedy is a lowering in a deficit. The least shortfall of an open call: an ended call
+  of a6bdb883 already subtracted its uncertainty. A refill that returns when due: it meets its deadline, and the earlier return
+  has a measured cost. `MeasureCallEnergy`: it credits a call with less, so it demands more energy, and follows settlement.
+- **Held on real processes.** Refill times of 20 s to 12 h under an order, under a signal, with churn and a round trip of 300 ms, and
+  two overlapping calls: no violation. The overrun of 6.9 s was not tried again.

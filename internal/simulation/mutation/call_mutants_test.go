@@ -71,6 +71,13 @@ var callMutants = []mutant{
 	{"E3 a share beside a pending base leaves the active commitment",
 		detector{"control/escrow", "TestShareBesideAPendingBaseRespectsOnlyTheActiveCommitment", "actual <nil>"},
 		[]replacement{{"control/escrow/ledger.go", " && l.Confirmed-decrease >= l.GetUncalledCommitment()", ""}}},
+	{"E5 an overdue share is lowered without contact",
+		detector{
+			"control/allocator",
+			"TestOverdueExcessBesideAPendingCommitmentNeedsContactAndKeepsTheActiveOne",
+			"Not equal",
+		},
+		[]replacement{{"control/allocator/lower.go", "excess > 0 && sites[index].State == Active", "excess > 0"}}},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
 		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
 	}},
