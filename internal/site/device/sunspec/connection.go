@@ -93,7 +93,7 @@ func (c *connection) readRange(address, count uint16) ([]uint16, error) {
 	for mayRepeat := !c.sharesSocket; ; mayRepeat = false {
 		var registers []uint16
 		// The library skips the late answers to earlier requests. Every write follows an answered read.
-		err := retryRequest(maxReadRetryDuration, func() (err error) {
+		err := retryRequest(maxRetryDuration, func() (err error) {
 			registers, err = c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
 			return err
 		})

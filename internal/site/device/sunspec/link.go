@@ -19,8 +19,7 @@ const (
 // ErrDisconnected is the immediate result of each call while the Driver reconnects.
 var ErrDisconnected = errors.New("device is disconnected")
 
-// link keeps a connection to one device. An operation ends at its first failed request, and reconnection runs in the
-// background until ctx ends.
+// link keeps a connection to one device. Reconnection runs in the background until ctx ends.
 type link struct {
 	ctx        context.Context
 	endpoint   siteconfig.Endpoint
@@ -44,6 +43,8 @@ func newLink(
 	}
 }
 
+// useConnection repeats operation on new connections for up to maxRetryDuration after a transient error, so that the
+// running command is renewed before its timer expires.
 func (l *link) useConnection(operation func() error) error {
 	if l.connection == nil {
 		select {
@@ -52,28 +53,39 @@ func (l *link) useConnection(operation func() error) error {
 			return ErrDisconnected
 		}
 	}
-	err := operation()
-	if isDropped(err) { // The device is up, so a new connection saves the running command.
-		if opened, openErr := openConnection(l.endpoint, l.checkDevice); openErr == nil {
-			l.connection = opened
-			err = operation()
+	deadline := time.Now().Add(maxRetryDuration)
+	for delay := retryInterval; ; delay *= 2 {
+		err := operation()
+		if !l.connection.isClosed {
+			return l.logFailure(err)
+		}
+		l.connection = nil
+		if !isTransient(err) || time.Until(deadline) < delay {
+			go l.restoreConnection(reconnectInterval)
+			return l.logFailure(err)
+		}
+		go l.restoreConnection(delay)
+		select {
+		case l.connection = <-l.reconnected:
+		case <-time.After(time.Until(deadline)):
+			return l.logFailure(err)
 		}
 	}
+}
+
+func (l *link) logFailure(err error) error {
 	if err != nil {
 		l.failureLog.Do(func() { l.logger.Error("device operation failed", "error", err) })
-	}
-	if l.connection.isClosed {
-		l.connection = nil
-		go l.restoreConnection()
 	}
 	return err
 }
 
-func (l *link) restoreConnection() {
+// restoreConnection makes its first attempt after delay, which then doubles up to reconnectInterval.
+func (l *link) restoreConnection(delay time.Duration) {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
-	for {
+	for ; ; delay = min(2*delay, reconnectInterval) {
 		select {
-		case <-time.After(reconnectInterval):
+		case <-time.After(delay):
 		case <-l.ctx.Done():
 			return
 		}

@@ -145,7 +145,7 @@ func (d *Driver) openMeters(logger *slog.Logger) {
 			opened := newLink(d.ctx, endpoint, logger.With("device", name), func(*connection) error { return nil })
 			opened.connection, _ = openConnection(endpoint, opened.checkDevice)
 			if opened.connection == nil {
-				go opened.restoreConnection()
+				go opened.restoreConnection(reconnectInterval)
 			}
 			reader.link, reader.ownsLink, d.links[endpoint.Address] = opened, true, opened
 		}

@@ -13,8 +13,8 @@ import (
 const (
 	// retryInterval is the pause before a request is repeated.
 	retryInterval = 25 * time.Millisecond
-	// maxReadRetryDuration is the margin between the period of commands and their timer.
-	maxReadRetryDuration = time.Second
+	// maxRetryDuration is the margin between the period of commands and their timer.
+	maxRetryDuration = time.Second
 	// maxReadBackDelay is the time that SunSpec gives a device to show a write, plus that of the read.
 	maxReadBackDelay = time.Second + 100*time.Millisecond
 	// readBackPause is the time after a write that was never shown in which no other write of its model is awaited. A
@@ -26,21 +26,30 @@ func isAnyError(err error, targets ...error) bool {
 	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
 }
 
-// isDropped reports whether the device has closed the TCP connection.
-func isDropped(err error) bool {
-	return isAnyError(err, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE)
+// asksForRetry reports whether the device is busy.
+func asksForRetry(err error) bool {
+	return isAnyError(err, modbus.ErrServerDeviceBusy, modbus.ErrAcknowledge)
+}
+
+// isAmbiguousException reports whether err is an exception that may be either transient or permanent.
+func isAmbiguousException(err error) bool {
+	return isAnyError(err, modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError,
+		modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond)
+}
+
+// isTransient reports whether the request that failed with err may succeed on a new connection.
+func isTransient(err error) bool {
+	return asksForRetry(err) || isAmbiguousException(err) ||
+		isAnyError(err, modbus.ErrRequestTimedOut, io.EOF, io.ErrUnexpectedEOF, syscall.ECONNRESET, syscall.EPIPE)
 }
 
 // retryRequest repeats request for up to maxDuration while the device asks for that. It repeats it once after an
-// exception that may be either transient or permanent.
+// ambiguous exception.
 func retryRequest(maxDuration time.Duration, request func() error) error {
 	deadline := time.Now().Add(maxDuration - retryInterval)
 	for attemptCount := 1; ; attemptCount++ {
 		err := request()
-		isBusy := isAnyError(err, modbus.ErrServerDeviceBusy, modbus.ErrAcknowledge)
-		mayBeTransient := isAnyError(err, modbus.ErrServerDeviceFailure, modbus.ErrMemoryParityError,
-			modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond)
-		if !isBusy && (!mayBeTransient || attemptCount > 1) || time.Now().After(deadline) {
+		if !asksForRetry(err) && (!isAmbiguousException(err) || attemptCount > 1) || time.Now().After(deadline) {
 			return err
 		}
 		time.Sleep(retryInterval)

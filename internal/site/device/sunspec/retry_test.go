@@ -74,6 +74,29 @@ func TestTransientExceptionOfAnyRequestInterruptsNoCommand(t *testing.T) {
 	}
 }
 
+func TestBurstOfErrorsInterruptsNoCommand(t *testing.T) {
+	for _, burst := range []struct {
+		isWrite   bool
+		exception error
+		duration  time.Duration
+	}{
+		{false, modbus.ErrGWTargetFailedToRespond, 200 * time.Millisecond},
+		{false, modbus.ErrServerDeviceFailure, 200 * time.Millisecond},
+		{true, modbus.ErrGWPathUnavailable, 200 * time.Millisecond},
+		{true, modbus.ErrServerDeviceBusy, 700 * time.Millisecond},
+	} {
+		f := newFixture(t, 0)
+		end := time.Now().Add(burst.duration)
+		f.SetInterceptor(func(r *request) ([]uint16, error) {
+			if r.IsWrite == burst.isWrite && time.Now().Before(end) {
+				return nil, burst.exception
+			}
+			return f.ForwardRequest(r)
+		})
+		f.requireUninterruptedStep()
+	}
+}
+
 func TestOneLateAnswerToAReadInterruptsNoCommand(t *testing.T) {
 	f := newFixture(t, 0)
 	var count atomic.Int64
