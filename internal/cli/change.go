@@ -29,7 +29,7 @@ var ErrUnknownOutcome = errors.New("outcome unknown")
 
 var stateDescriptions = map[client.ChangeState]string{
 	client.StateSaved:    "a majority of replicas has it; not every site has applied it",
-	client.StatePending:  "saved; batteries must still charge or shares must still move",
+	client.StatePending:  "saved; batteries must still charge or stop, or shares must still move",
 	client.StateEnforced: "saved and in effect",
 
 	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",

@@ -155,12 +155,17 @@ var siteMutants = []mutant{
 		},
 	},
 	{"S5 site recharges while it is out of service", expectViolation("S5: "), []replacement{
-		{"site/controller/controller.go", "isStop: c.hasStop,", "isStop: c.hasStop && c.regulator.rechargePower == 0,"},
+		{"site/controller/controller.go", "isStop: c.hasStop ||", "isStop: c.hasStop && c.regulator.rechargePower == 0 ||"},
 	}},
 	{
 		"S5 site forgets its stop in a restart",
 		detector{"site/controller", "TestNothingStartsAStoppedBattery", "true power is"},
 		[]replacement{{"site/controller/controller.go", "config.StopMarker.WasSet()", "false"}},
+	},
+	{
+		"S5 site with an empty disk assumes that it is in service",
+		detector{"site/controller", "TestControllerWithAnEmptyDiskStartsNoPowerUntilItsFirstEnvelope", "true power is"},
+		[]replacement{{"site/controller/controller.go", "config.IsStopInDoubt", "false"}},
 	},
 	{
 		"S5 site is shown out of service without a rest",

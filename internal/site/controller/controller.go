@@ -55,6 +55,8 @@ type controller struct {
 	// hasStop is lease.Envelope.IsStop of the newest envelope, which may be that of an earlier boot (S5).
 	hasStop, isStopDurable bool
 	stopMarker             StopMarker
+	// isStopInDoubt is Config.IsStopInDoubt until the first envelope.
+	isStopInDoubt bool
 }
 
 func newController(now Time, config Config) *controller {
@@ -63,6 +65,7 @@ func newController(now Time, config Config) *controller {
 		bootID:    config.BootID,
 		record:    config.Record,
 		hasStop:   config.StopMarker != nil && config.StopMarker.WasSet(), stopMarker: config.StopMarker,
+		isStopInDoubt: config.IsStopInDoubt,
 	}
 	if config.PreviousReading != nil {
 		c.regulator.resumeMeter(config.PreviousReading, config.Balances, false)
@@ -85,7 +88,8 @@ func (c *controller) getGoal(now units.Instant) goal {
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: meter,
-		floors: c.envelope.Floors, appliedAt: c.appliedAt, isStop: c.hasStop,
+		floors: c.envelope.Floors, appliedAt: c.appliedAt,
+		isStop: c.hasStop || c.isStopInDoubt, isStopInDoubt: c.isStopInDoubt,
 	}
 }
 
@@ -97,7 +101,7 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
-	c.isStopDurable = c.stopMarker != nil && c.stopMarker.Save(c.hasStop) && c.hasStop
+	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.hasStop) && c.hasStop
 }
 
 // recordReport notes the time to which the next Receipt extends the lease.
@@ -154,6 +158,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		c.contactEnd = c.reportedEnd
 	}
 	c.mode, c.envelope, c.appliedAt, c.hasStop = wire.ModeLeased, envelope, now.Instant, envelope.IsStop()
+	c.isStopInDoubt = false
 	if envelope.IsIslandLossSaved {
 		c.regulator.island.recordSavedLoss(c.reports[index].sentAt)
 	}

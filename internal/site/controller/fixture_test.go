@@ -176,7 +176,7 @@ func (f *fixture) restartSite() {
 		f.getTime(),
 		Config{
 			BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append,
-			StopMarker: &f.stopMarker,
+			StopMarker: &f.stopMarker, IsStopInDoubt: f.stopMarker.isInDoubt,
 		},
 	)
 	f.connectSite(testClusterID)

@@ -39,8 +39,10 @@ type goal struct {
 	appliedAt units.Instant
 	// isTransition is true if floor is not yet applied. It then limits discharge, but starts no recharge.
 	isTransition bool
-	// isStop overrides every other field: the site is out of service (S5).
+	// isStop overrides every other field: the site is, or may be, out of service (S5).
 	isStop bool
+	// isStopInDoubt exempts an inherited recharge from isStop, because it shows that the previous boot had no stop.
+	isStopInDoubt bool
 	// setpoint and power apply before leaseEnd.
 	setpoint units.Watts
 	power    lease.PowerRange
@@ -138,7 +140,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	r.sampleDevice(now)
 	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not
 	// know.
-	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && !target.isStop &&
+	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && (!target.isStop || target.isStopInDoubt) &&
 		r.power < -r.nameplate.RatedPower*9/10
 	if r.hasInheritedRecharge {
 		// The battery has charged throughout the downtime, so no self-discharge is left to replace.
@@ -246,8 +248,8 @@ func (r *regulator) appendBatteryLimits(constraints []constraint, now units.Inst
 
 // selectPower returns the power that the grid should see. isForced is true if recharge overrides the setpoint.
 func (r *regulator) selectPower(now units.Instant, target goal) (power units.Watts, isForced bool) {
-	if target.isStop {
-		r.available, r.limit, r.refillLevel = lease.PowerRange{}, wire.LimitStopping, 0
+	if target.isStop { // The status of a known stop has the limit of getStopLimit.
+		r.available, r.limit, r.refillLevel = lease.PowerRange{}, wire.LimitNoLease, 0
 		return 0, false
 	}
 	if r.island.isActive() {

@@ -13,13 +13,13 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-type memoryStopMarker struct{ isSet, isBroken bool }
+type memoryStopMarker struct{ isSet, isInDoubt, isBroken bool }
 
 func (m *memoryStopMarker) WasSet() bool { return m.isSet }
 
 func (m *memoryStopMarker) Save(isSet bool) bool {
 	if !m.isBroken {
-		m.isSet = isSet
+		m.isSet, m.isInDoubt = isSet, false
 	}
 	return m.isSet == isSet
 }
@@ -127,4 +127,32 @@ func TestStoppedInverterGetsNoTimerTest(t *testing.T) {
 	assertEqual(t, "Limit", f.getStatus().Limit, wire.LimitStopped)
 	f.renewLease(testFloor, testPower, 2*lease.RenewalInterval)
 	assertEqual(t, "true power", f.getTruePower(), testPower)
+}
+
+func TestControllerWithAnEmptyDiskStartsNoPowerUntilItsFirstEnvelope(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.grantEnvelope(f.createStop(testFloor))
+	f.advanceTime(lease.ReportInterval)
+	f.stopMarker = memoryStopMarker{isInDoubt: true}
+	f.requireRest(func() {
+		for range 2 {
+			f.restartDriver(t)
+			f.advanceTime(2 * holdMarginDelay)
+		}
+	})
+	status := f.getStatus()
+	require.False(t, status.HasStop(), "a recovery would adopt a stop that is only in doubt")
+	require.Zero(t, status.Statement.Power)
+	f.renewLease(testFloor, testPower, 2*lease.RenewalInterval)
+	assertEqual(t, "true power", f.getTruePower(), testPower)
+	require.Zero(t, f.stopMarker)
+}
+
+func TestRechargeOutlastsARestartWithAnEmptyDisk(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.renewLease(2*testFloor, 0, lease.RenewalInterval)
+	f.stopMarker.isInDoubt = true
+	f.restartSite()
+	f.advanceTime(time.Minute)
+	assertEqual(t, "true power", f.getTruePower(), -testPower)
 }

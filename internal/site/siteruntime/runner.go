@@ -84,10 +84,12 @@ func startRunner(
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}
+	isNewDirectory := r.spool.writeOwner != nil
 
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput = r.hasUnreadInput
-	config.StopMarker = openStopMarker(settings.DataDirectory, r.logger, r.spool.addOperation)
+	marker := openStopMarker(settings.DataDirectory, isNewDirectory, r.logger, r.spool.addOperation)
+	config.StopMarker, config.IsStopInDoubt = marker, marker.wasInDoubt
 	if err := r.openDevice(&config); err != nil {
 		r.releaseLocks()
 		return nil, err

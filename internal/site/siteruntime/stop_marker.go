@@ -10,7 +10,8 @@ import (
 	"zephra.example/zephra/internal/platform/atomicfile"
 )
 
-// stopMarkerName is the file in a data directory that exists while the site is out of service.
+// stopMarkerName is the file in a data directory that exists while the site is out of service. It is empty from
+// the first start on a new directory until the first envelope, because the site may be out of service then.
 const stopMarkerName = "out-of-service"
 
 // stopMarker is a controller.StopMarker on disk.
@@ -19,24 +20,29 @@ type stopMarker struct {
 	logger *slog.Logger
 	// addOperation runs an operation off the control path, unless it returns an error.
 	addOperation func(operation func()) error
-	wasSet       bool
+	// wasSet and wasInDoubt describe the start of this boot.
+	wasSet, wasInDoubt bool
 
 	mutex sync.Mutex // guards the fields below
 	// isSet is the value of the newest write, which has succeeded if isDurable.
 	isSet, isDurable, isWriting, hasFailed bool
 }
 
-func openStopMarker(directory string, logger *slog.Logger, addOperation func(func()) error) *stopMarker {
-	path := filepath.Join(directory, stopMarkerName)
-	_, err := os.Lstat(path)
-	// The previous boot may have ended before it synced the file, so Save writes it again.
-	return &stopMarker{
-		path:         path,
-		logger:       logger,
-		addOperation: addOperation,
-		wasSet:       err == nil,
-		isDurable:    err != nil,
+func openStopMarker(
+	directory string, isNewDirectory bool, logger *slog.Logger, addOperation func(func()) error,
+) *stopMarker {
+	m := &stopMarker{path: filepath.Join(directory, stopMarkerName), logger: logger, addOperation: addOperation}
+	switch info, err := os.Lstat(m.path); {
+	case err == nil: // The previous boot may have ended before it synced the file, so Save writes it again.
+		m.wasSet, m.wasInDoubt = info.Size() > 0, info.Size() == 0
+	case isNewDirectory:
+		m.wasInDoubt = true
+		// The later write of ownerFileName syncs this entry too, and fails on the same faults of the disk.
+		_ = os.WriteFile(m.path, nil, 0o600)
+	default:
+		m.isDurable = true
 	}
+	return m
 }
 
 func (m *stopMarker) WasSet() bool { return m.wasSet }
