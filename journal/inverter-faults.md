@@ -32,7 +32,7 @@ followed by a recharge. A spike of the register in a gap is now flagged too, whi
 
 ## Two controllers on one inverter
 
-**One site for each serial number, at the center,** was designed and not built. Serial numbers can be empty or equal, and a list of
+**One site for each serial number, at the center,** was rejected for energy. (The review below built it for reserve.) Serial numbers can be empty or equal, and a list of
 placeholders is never complete. A false match would invalidate a healthy site's energy, so the verdict needs the conflict as evidence anyway.
 It misses two hosts with one site ID, and a host that starts without contact, which is likely in a blackout. It also needs an
 operator's step for each moved inverter. Both double counts had a cause at the site:
@@ -49,3 +49,35 @@ operator's step for each moved inverter. Both double counts had a cause at the s
 
 The cost: an only controller that starts in such a blackout, after over 30 s of downtime, reports that energy only at its end. A serial
 number at the center could shorten that delay.
+
+## Independent review
+
+**Bursts.** Real processes had an order of 200 kW, and one burst every 7.3 s. Read-back delays of 0.3, 0.7 and 1 s held, also beside a
+change of the reserve.
+
+| Burst | Before, kW | After, kW |
+| --- | --- | --- |
+| One gateway exception, dropped connection or late read; 5 busy answers | 200 | 200 |
+| 3 exceptions 4, 10 or 11 on reads, or 11 on writes | 169 to 174 | 200 |
+| 2 dropped connections | 169 to 175 | 200 |
+| One unanswered write, or writes that are busy for 0.8 s | 169 to 171 | 200 |
+| Busy for 1.5 s | 169 | 168 |
+
+More retries of each request would not do, because a write's timer is computed for 0.5 s. The whole operation is now repeated on a new
+connection for 1 s, which replaces the special case for a dropped one. The connection is opened in the background, so a hung device cannot extend that second.
+
+**A call beside local control** held: 400 kW in total with the local inverter at -100, 80 and 0 kW.
+
+**Two controllers still counted twice,** in three ways.
+
+- *A secondary controller that restarted* within 30 s of its last valid reading continued that meter epoch: 4,507 Wh counted of 3,065 Wh. It now
+  discards its checkpoint. Its first writes also made the older controller yield, and it missed that one's timer, which skips 3 s. Each of the
+  three changes is needed: without one, the test counts 637 or 2,471 Wh again.
+- *Both sites confirmed a share* for the minute until `shared_inverter`: 868 kWh in a battery of 600 kWh. The secondary one now confirms none.
+- *A dead controller's share stayed enforced* beside that of its successor's site, without end: 2.0 MWh shown, 1.6 MWh held. No site can know
+  that, so the status now has a hash of the serial number, and the log saves it. The rule acts only on an expired site, and only if exactly two sites match, so
+  a false match can only understate the enforced total. The same run now shows 1.6 MWh. Ending the older site's lease was rejected, because equal placeholders
+  would then stop a healthy site.
+
+Still open: a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
+start would reveal that host only if it still ran.

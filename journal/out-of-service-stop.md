@@ -26,11 +26,32 @@ guess. It must last for the response delay plus the update interval of `W`, 6 s 
 
 ## What remains
 
-A controller that restarts without its data directory and without contact replaces self-discharge again. The site is then
-shown as `draining`. Software is no isolation, and the manual says so.
+A controller that restarts on a copy of its data directory from before the stop tests its timer, and without contact replaces
+self-discharge again. The site is shown as `draining` within 6 s. Software is no isolation, and the manual says so.
 
 ## Checks
 
 `dst` fails any command under a stop, and any read that shows a running site as out of service. `verify` fails any power between
 such a read and the return. Three mutants cover them. Random seeds found the recharging mutant at seed 4. They had not found the
 mutant that shows the state too early after 5 minutes, because few reads fall in that round trip, so a script detects it.
+
+## Independent review
+
+**An empty disk** lost the stop, and the timer test then charged at 6 kW. Replacing a controller is a likely reason for the visit.
+
+| Option | Result |
+| --- | --- |
+| Postpone only the timer test | The margin for self-discharge starts a charge after 30 s without contact. |
+| No power in any boot without an envelope | It gives up S3's hold at every restart in a cut. |
+| No power in the first boot of a new directory | The second boot forgets that. |
+| Set the marker in a new directory | The status would claim a stop, and a recovery would adopt it. |
+| An empty marker until the first envelope (chosen) | The site rests and claims no stop. A recharge that is already running continues, because it shows that there was no stop. |
+
+The cost: a site in service that loses its disk and its contact replaces no self-discharge until contact returns.
+
+**What held on real processes,** in a rolling upgrade from a6bdb883 with three sites that charged at 250 kW. With all voters upgraded, a new
+controller stopped, also behind an old gateway. An old one stayed `draining` (`old_release`) with the critical alarm. A killed controller became
+`no_contact`, raised no offline alarm, and could be edited and retired. A restarted and a wiped one stayed at 0 W, and all resumed
+on their return. While the leader ran a6bdb883, an idle site was shown as `out_of_service` under the old rule, also through an upgraded voter.
+
+**Left as it is:** `set-service --wait` exits with 0 while the change is pending, as every change does. The manual now says so beside the command.

@@ -72,6 +72,8 @@ type Command struct {
 	HeldBases SiteValues[units.WattHours]
 	// AdoptedStops lists the sites of Adoptions that enforce a stop (S5). It needs cluster version 6.
 	AdoptedStops []units.SiteIndex
+	// InverterIDs are the new values of Site.InverterID. They need cluster version 6.
+	InverterIDs SiteValues[int64]
 	// InstalledCapacities are the new values of Site.InstalledCapacity. They need cluster version 4.
 	InstalledCapacities SiteValues[units.WattHours]
 

@@ -103,6 +103,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 52, &c.AdoptedStops, MaxSiteCount, codeSiteIndex)
 	codeSiteInts(coder, 55, &c.InstalledCapacities)
 	codec.PackedList(coder, 56, &c.SilentSites, MaxSiteCount, codeSiteIndex)
+	codeSiteInts(coder, 57, &c.InverterIDs)
 	codeSiteStructs(coder, 58, &c.Doubts, codeDoubt)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)

@@ -62,6 +62,8 @@ type Site struct {
 	IsIslandLossSaved bool
 	// StopVersion is that of the first of the present run of envelopes that are stops (S5), or else zero.
 	StopVersion lease.Version
+	// InverterID is the wire.Status.InverterID of the newest renewal. It is zero before cluster version 6.
+	InverterID int64
 	// InstalledCapacity is that of the newest renewal if it was below the registered one, and otherwise zero.
 	// It and the next two fields are zero before cluster version 4.
 	InstalledCapacity units.WattHours

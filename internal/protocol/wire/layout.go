@@ -185,6 +185,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, 29, &status.BackupPower)
 	codec.Bool(c, 30, &status.IsUnmetered)
 	codec.Int(c, 31, &status.SelfDischarge)
+	codec.Int(c, 32, &status.InverterID)
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
 }
 

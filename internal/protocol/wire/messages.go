@@ -137,6 +137,8 @@ type Status struct {
 	Derating units.Watts
 	// SelfDischarge is the rate at which the charge falls at zero power. It is zero if the site does not know it.
 	SelfDischarge units.Watts
+	// InverterID is a hash of the inverter's maker, model and serial number, or zero without a serial number.
+	InverterID int64
 	// IsUnmetered is true at a site without a building meter, whose Load is always zero.
 	IsUnmetered bool
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.

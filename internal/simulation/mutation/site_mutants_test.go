@@ -154,6 +154,16 @@ var siteMutants = []mutant{
 			{"site/controller/controller.go", "hasFloor: c.mode != wire.ModeHold", "hasFloor: true"},
 		},
 	},
+	{
+		"P6 expired site keeps the share of a moved inverter",
+		detector{"control/round", "TestExpiredSiteEnforcesNoShareIfAnotherSiteHasItsInverter", "Not equal"},
+		[]replacement{{"control/fleet/inverters.go", "len(sites) == 2", "len(sites) == 0"}},
+	},
+	{
+		"P6 secondary controller keeps its meter checkpoint",
+		detector{"site/controller", "TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare", "energy of the second"},
+		[]replacement{{"site/controller/site.go", "s.controller.regulator.isSecondary", "false"}},
+	},
 	{"S5 site recharges while it is out of service", expectViolation("S5: "), []replacement{
 		{"site/controller/controller.go", "isStop: c.hasStop ||", "isStop: c.hasStop && c.regulator.rechargePower == 0 ||"},
 	}},

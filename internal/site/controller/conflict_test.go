@@ -10,6 +10,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -26,14 +27,25 @@ func startSecondHost(t *testing.T, setpoint units.Watts, delay time.Duration) (f
 }
 
 func startOtherHost(t *testing.T, first *fixture, inverter modbus.RequestHandler) *fixture {
-	driver, err := sunspec.Open(siteconfig.SunSpec{Address: serveInverter(t, inverter), SoCErrorPercent: new(0.0)},
+	second := &fixture{t: t, spool: &memorySpool{}, bootCount: 100, battery: first.battery}
+	second.inverterAddress = serveInverter(t, inverter)
+	restartOtherHost(t, first, second)
+	return second
+}
+
+func restartOtherHost(t *testing.T, first, second *fixture) {
+	driver, err := sunspec.Open(siteconfig.SunSpec{Address: second.inverterAddress, SoCErrorPercent: new(0.0)},
 		func() units.Instant { return first.now }, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
-	second := &fixture{t: t, now: first.now, spool: &memorySpool{}, bootCount: 100, driver: driver}
-	second.battery = first.battery
+	second.now, second.driver = first.now, driver
 	second.restartSite()
-	return second
+}
+
+func (f *fixture) setCheckpointFromReport() {
+	reports := listMessages[*wire.Report](f.connection)
+	f.checkpoint = &reports[len(reports)-1].Reading
+	assertEqual(f.t, "FlagMeterInvalid of the checkpoint", f.checkpoint.Flags&wire.FlagMeterInvalid, 0)
 }
 
 // runHosts gives all hosts equal envelopes, once in each second of the shared virtual time.
@@ -174,6 +186,40 @@ func TestHostThatStartsInASharedBlackoutCountsNoEnergyTwice(t *testing.T) {
 		counted := first.sumDischarged() + second.sumDischarged()
 		assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(3*time.Second), *metered)
 	}
+}
+
+func TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare(t *testing.T) {
+	for downtime := time.Duration(0); downtime < 8*time.Second; downtime += 900 * time.Millisecond {
+		first, second := startSecondHost(t, 0, time.Minute)
+		second.setCheckpointFromReport()
+		runHosts(0, 12*time.Second, first, second)
+		assertEqual(t, "Held of the first host", first.getStatus().Held, testFloor)
+		assertEqual(t, "Held of the second host", second.getStatus().Held, 0)
+		metered := first.startSharedBlackout()
+		runHosts(0, 8*time.Second, first, second)
+		runHosts(0, downtime, first)
+		restartOtherHost(t, first, second)
+		runHosts(0, time.Minute, first, second)
+		assertEqual(t, "energy of the second host", second.sumDischarged(), 0)
+		assertInRange(t, "energy of the first host", first.sumDischarged(), *metered-islandLoad.For(3*time.Second), *metered)
+	}
+}
+
+// A checkpoint continues its meter epoch for 30 s, and does not show that another host has started since.
+func TestKnownIssueHostThatRestartsCountsTheEnergyOfAnInterimHostAgain(t *testing.T) {
+	first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
+	metered := first.startSharedBlackout()
+	runHosts(0, time.Minute, first)
+	first.setCheckpointFromReport()
+	second := startOtherHost(t, first, inverter)
+	pauseFirstHost(first, second, 25*time.Second)
+	first.restartDriver(t)
+	runHosts(0, time.Minute, first)
+	counted := first.sumDischarged() + second.sumDischarged()
+	require.LessOrEqual(t, counted, *metered+islandLoad.For(25*time.Second))
+	expectedfailure.Run(t, "energy of both hosts", func(t require.TestingT) {
+		require.LessOrEqual(t, counted, *metered, "energy of both hosts")
+	})
 }
 
 // gridFormingInverter is islanded, and refuses every write, while isIslanded is set.

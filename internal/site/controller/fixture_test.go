@@ -137,6 +137,8 @@ type fixture struct {
 	// inverterAddress is that of the server that driver uses.
 	inverterAddress string
 	stopMarker      memoryStopMarker
+	// checkpoint is the Config.PreviousReading of the next boot.
+	checkpoint *wire.Reading
 	// isNodeSilent suppresses the Receipt that otherwise follows each timer.
 	isNodeSilent bool
 }
@@ -177,6 +179,7 @@ func (f *fixture) restartSite() {
 		Config{
 			BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append,
 			StopMarker: &f.stopMarker, IsStopInDoubt: f.stopMarker.isInDoubt,
+			PreviousReading: f.checkpoint, DiscardCheckpoint: func() { f.checkpoint = nil },
 		},
 	)
 	f.connectSite(testClusterID)

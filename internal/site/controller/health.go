@@ -168,6 +168,8 @@ func (r *regulator) canDeliverReserve(now units.Instant, limits lease.MeterLimit
 	switch {
 	case r.getFaults()&wire.FaultsWithoutReserve != 0, r.island.isActive():
 		return false
+	case r.isSecondary: // The other controller's site may count the same charge (P6).
+		return false
 	case r.refusedSince != 0 && now.Sub(r.refusedSince) >= confirmationTime:
 		return false
 	case limits.Export.IsSet && r.meterLostSince != 0 && now.Sub(r.meterLostSince) >= confirmationTime:
@@ -194,7 +196,7 @@ func (r *regulator) getFlags() wire.Flags {
 func (r *regulator) describeDevice(status *wire.Status) {
 	status.Faults, status.Capacity, status.RatedPower = r.getFaults(), r.capacity, r.nameplate.RatedPower
 	status.Derating = r.nameplate.RatedPower - r.getDeliverable().Max
-	status.SelfDischarge = r.nameplate.SelfDischarge
+	status.SelfDischarge, status.InverterID = r.nameplate.SelfDischarge, r.nameplate.InverterID
 	status.IsUnmetered, status.HasSolar, status.Solar = r.nameplate.IsUnmetered, r.hasSolar, r.solar
 	if r.island.isActive() {
 		status.BackupPower = r.power

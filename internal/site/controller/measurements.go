@@ -42,6 +42,8 @@ type measurements struct {
 	// handover holds the registers up to which the energy of a shared inverter has been reported, and sharedMeter the
 	// newest ones that were left to the other controller.
 	handover, sharedMeter observation[device.Meter]
+	// isSecondary is device.Sample.IsMeterReportedElsewhere of the newest sample.
+	isSecondary bool
 	// hasMissedIsland is true from a gap in the samples that hid an island until the next valid reading.
 	hasMissedIsland bool
 	// previousReading is the reading that resumeMeter received, or nil.
@@ -141,7 +143,7 @@ func (m *measurements) addSample(now Time, sample device.Sample, commanded lease
 	if m.hasGapWithIsland(now.Instant, sample) {
 		m.hasMissedIsland = true
 	}
-	m.sampledAt, m.deviceFaults = now, sample.Faults
+	m.sampledAt, m.deviceFaults, m.isSecondary = now, sample.Faults, sample.IsMeterReportedElsewhere
 	if m.hasPower() {
 		m.power = sample.Power
 	}

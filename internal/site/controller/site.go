@@ -45,6 +45,9 @@ type Config struct {
 	ExpiredReading *wire.Reading
 	// Balances, if set, belongs to that reading. The Site updates it before each call of Spool.AppendReading.
 	Balances *MeterBalances
+	// DiscardCheckpoint, if set, leaves the next boot without a PreviousReading, until the next valid reading. The Site
+	// calls it while another controller reports the energy since that reading (P6).
+	DiscardCheckpoint func()
 }
 
 // A timetable can change at any rate, but a node ends a session above 10 unsolicited messages a second and a burst of
@@ -135,6 +138,9 @@ func (s *Site) reportReading() {
 	reading.Flags |= s.getSpoolFlags()
 	if s.config.Balances != nil {
 		*s.config.Balances = s.controller.regulator.getBalances()
+	}
+	if s.config.DiscardCheckpoint != nil && s.controller.regulator.isSecondary {
+		s.config.DiscardCheckpoint()
 	}
 	s.config.Spool.AppendReading(reading)
 	if s.session != nil {

@@ -23,6 +23,8 @@ type Device interface {
 
 // Nameplate holds the ratings that the controller's safety margins depend on.
 type Nameplate struct {
+	// InverterID is wire.Status.InverterID.
+	InverterID int64
 	Capacity   units.WattHours
 	RatedPower units.Watts
 	// Efficiency is a lower bound on AC energy delivered per unit of charge lost.

@@ -80,6 +80,12 @@ func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	return &reading
 }
 
+func (c *checkpointSpool) discardReading() {
+	if err := c.file.Truncate(0); err != nil {
+		c.logger.Error("meter checkpoint was not discarded: a restart may count energy twice", "error", err)
+	}
+}
+
 // AppendReading replaces the checkpoint with one system call within one page, which a signal cannot leave half done.
 func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 	if !c.hasFailed && reading.Flags&wire.FlagMeterInvalid == 0 {

@@ -49,6 +49,15 @@ func TestCheckpointIsUsedOnlyIfCompleteAndRecent(t *testing.T) {
 	require.Nil(t, loadReading(0))
 }
 
+func TestDiscardedCheckpointIsNotUsedUntilTheNextValidReading(t *testing.T) {
+	checkpoint := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t))
+	checkpoint.AppendReading(checkpointReading)
+	checkpoint.discardReading()
+	require.Nil(t, checkpoint.loadReading(checkpointReading.SampledAt))
+	checkpoint.AppendReading(checkpointReading)
+	require.Equal(t, &checkpointReading, checkpoint.loadReading(checkpointReading.SampledAt))
+}
+
 // A spare controller may have counted that time, and leaves the inverter in the same state.
 func TestOldCheckpointOfARechargeIsNotUsed(t *testing.T) {
 	checkpoint, reading := openCheckpoint(t, sunspectest.CreateRuntimeDirectory(t)), checkpointReading

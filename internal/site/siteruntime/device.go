@@ -61,7 +61,7 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 			ratedPower:   r.inverter.GetNameplate().RatedPower,
 			enqueueWrite: r.spool.enqueueWrite,
 		}
-		config.Spool = checkpoint
+		config.Spool, config.DiscardCheckpoint = checkpoint, checkpoint.discardReading
 		config.PreviousReading, config.Balances = checkpoint.loadReading(r.clock.Now()), &checkpoint.balances
 		config.ExpiredReading = checkpoint.expiredReading
 	}

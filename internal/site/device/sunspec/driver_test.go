@@ -108,6 +108,7 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 	f := newFixture(t, 0)
 	require.NoError(t, f.driver.WriteCommand(f.createCommand(-testPower)))
 	f.elapsed.Add(int64(2 * time.Second))
+	inverterID := f.driver.GetNameplate().InverterID
 	for _, base := range []uint16{40000, 0, 50000} {
 		f.SetInterceptor(func(r *request) ([]uint16, error) {
 			r.Addr += 40000 - base
@@ -117,7 +118,7 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 		require.Equal(t, device.Nameplate{
 			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741,
 			MinTimeout: 2 * time.Second, ResponseDelay: time.Second, PowerUpdateInterval: 5 * time.Second,
-			MeterError: 1 + 417, IsUnmetered: true,
+			MeterError: 1 + 417, IsUnmetered: true, InverterID: inverterID,
 		}, f.driver.GetNameplate())
 		sample, err := f.driver.ReadSample()
 		require.NoError(t, err)
@@ -267,6 +268,21 @@ func TestDelayedWriteRunsForItsTimerWithinTheGuardBand(t *testing.T) {
 	)
 	const chargeErrorWh = 6000 + 60 // soc_error_percent, and one step of SoC.
 	require.Less(t, lossAtRatedPowerWh, float64(f.driver.GetNameplate().MeasurementError-chargeErrorWh))
+}
+
+func TestInverterIDDependsOnTheSerialNumberAndNotOnTheFirmware(t *testing.T) {
+	const firmwareAddress, serialNumberAddress = 40002 + 42, 40002 + 50
+	f := newFixture(t, 0)
+	original := f.driver.GetNameplate().InverterID
+	readID := func(address, value uint16) int64 {
+		f.overrideRegister(address, value)
+		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
+		return f.driver.GetNameplate().InverterID
+	}
+	require.NotZero(t, original)
+	require.Equal(t, original, readID(firmwareAddress, '2'<<8))
+	require.NotContains(t, []int64{0, original}, readID(serialNumberAddress, '2'<<8))
+	require.Zero(t, readID(serialNumberAddress, 0))
 }
 
 func TestReconnectionRefusesAnotherSerialNumber(t *testing.T) {

@@ -3,7 +3,9 @@ package sunspec
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"math"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -85,6 +87,20 @@ func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 		)
 	}
 	return found, nil
+}
+
+// computeInverterID hashes Mn, Md and SN of modelCommon. It returns zero if SN is absent, blank or unimplemented.
+func computeInverterID(common block) int64 {
+	const spaces = 0x2020
+	hasText := func(register uint16) bool { return register != 0 && register != spaces && register != math.MaxUint16 }
+	if len(common) < serialNumberEnd || !slices.ContainsFunc(common[serialNumberOffset:serialNumberEnd], hasText) {
+		return 0
+	}
+	hash := fnv.New64a()
+	for _, register := range slices.Concat(common[headerSize:optionsOffset], common[serialNumberOffset:serialNumberEnd]) {
+		_, _ = hash.Write([]byte{byte(register >> 8), byte(register)})
+	}
+	return int64(hash.Sum64())
 }
 
 // computeCapacity returns the watt-hours at an SoC of 100%, or zero if they are unknown.

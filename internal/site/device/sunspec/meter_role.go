@@ -83,7 +83,8 @@ func (d *Driver) updateMeterRole() {
 	written, present := getReversionTimeout(d.controls), getReversionTimeout(actual)
 	setpoint, _ := actual.getValue(pointSetpoint)
 	electionAt := d.conflictStart.Add(min(d.conflictStart.Sub(d.candidateSince), maxElectionDelay))
-	isElecting := electionAt <= d.now() && d.now() < d.conflictEnd
+	// A secondary controller that restarts writes as a primary one, and is the younger.
+	isElecting := max(electionAt, d.otherSecondaryUntil) <= d.now() && d.now() < d.conflictEnd
 	// A write of the other controller just before a takeover is seen only after it.
 	wasSecondary := d.secondaryUntil != 0 && d.now() < d.secondaryUntil.Add(idleTimeout)
 	if present != written {
@@ -93,6 +94,7 @@ func (d *Driver) updateMeterRole() {
 	case !isElecting && !wasSecondary, present == written, setpoint != 0,
 		actual.comparePoints(d.controls, pointEnable, pointMode, pointReversionSetpoint, pointReversionEnable) != nil:
 	case present == advanceIdleTimeout(written),
+		written == maxIdleTimeout && present == advanceIdleTimeout(idleTimeout), // See getExcludedTimeout.
 		wasSecondary && written > maxIdleTimeout && idleTimeout <= present && present <= maxIdleTimeout:
 		d.secondaryUntil, d.formerPrimaryTimeout = d.now().Add(conflictDuration), present
 	case isSecondaryTimeout(present):
