@@ -68,9 +68,9 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
 
 **A call beside local control** held: 400 kW in total with the local inverter at -100, 80 and 0 kW.
 
-**Two controllers still counted twice,** in three ways.
+**Two controllers still counted twice,** in four ways.
 
-- *A secondary controller that restarted* within 30 s of its last valid reading continued that meter epoch: 4,507 Wh counted of 3,065 Wh. It now
+- *A secondary controller that restarted* within 30 s of its last valid reading continued that meter epoch. It now
   discards its checkpoint. Its first writes also made the older controller yield, and it missed that one's timer, which skips 3 s. Each of the
   three changes is needed: without one, the test counts 637 or 2,471 Wh again.
 - *Both sites confirmed a share* for the minute until `shared_inverter`: 868 kWh in a battery of 600 kWh. The secondary one now confirms none.
@@ -78,6 +78,9 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
   that, so the status now has a hash of the serial number, and the log saves it. The rule acts only on an expired site, and only if exactly two sites match, so
   a false match can only understate the enforced total. The same run now shows 1.6 MWh. Ending the older site's lease was rejected, because equal placeholders
   would then stop a healthy site.
+- *The center added the energy across a restart* to a site, although another site had reported it: 2,224 Wh counted of 1,113 Wh. I first blamed the
+  checkpoint for all of those runs. A site whose serial number another has had now gets no such energy, and its earnings state that uncertainty.
+  Without a serial number the double count remains, within `across_restarts`.
 
 Still open: a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
 start would reveal that host only if it still ran.

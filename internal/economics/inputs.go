@@ -46,6 +46,8 @@ type Site struct {
 	FormerPower units.Watts
 	// FormerRegions is that of fleet.Site.
 	FormerRegions []fleet.FormerRegion
+	// HasSharedInverter is that of fleet.Site.
+	HasSharedInverter bool
 	// IsInactive is set for a site that is retired, or has never had a lease.
 	IsInactive bool
 	// HasStatus is false if Charge and Load are unknown, or the site is retired or out of service.
@@ -127,6 +129,8 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 					row.Service != escrow.OutOfService,
 				IsRefilling: record.Status.Flags&(wire.FlagIslanded|wire.FlagRefilling) != 0,
 				ChargeGoals: view.ListChargeGoals(index),
+
+				HasSharedInverter: state.Sites[index].HasSharedInverter,
 			})
 		}
 	}

@@ -10,7 +10,9 @@ import (
 
 // getBattery returns the bounds of the site's energy.
 func (s *Site) getBattery() telemetry.Battery {
-	return telemetry.Battery{Capacity: s.Capacity, MaxPower: max(s.RatedPower, s.FormerPower)}
+	return telemetry.Battery{
+		Capacity: s.Capacity, MaxPower: max(s.RatedPower, s.FormerPower), IsShared: s.HasSharedInverter,
+	}
 }
 
 // addEpochGaps returns readUsage with the energy across the restarts of the site's controller.

@@ -69,6 +69,7 @@ func (s *Service) visitRestartEnergy(site units.SiteIndex, visit func(start int6
 		battery = telemetry.Battery{
 			Capacity: view.GetCapacity(site),
 			MaxPower: max(saved.RatedPower, saved.FormerPower),
+			IsShared: saved.HasSharedInverter,
 		}
 	})
 	for _, gap := range gaps {

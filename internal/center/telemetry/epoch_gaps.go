@@ -17,6 +17,8 @@ type Battery struct {
 	Capacity units.WattHours
 	// MaxPower is the highest rated power that the site has had.
 	MaxPower units.Watts
+	// IsShared is true if another site may have reported the energy of the time between two boots (P6).
+	IsShared bool
 }
 
 // EpochGap is a change of a site's meter epoch. The stored totals omit the energy across it (T2).
@@ -37,6 +39,9 @@ func (g EpochGap) EstimateEnergy(battery Battery) (_ Energy, isContinuous bool) 
 	maxPower := battery.MaxPower + battery.MaxPower/lagErrorDivisor
 	duration := units.UnixMilli(g.ToUnixMilli - g.FromUnixMilli).GetOffset()
 	limit := Energy{maxPower.For(maxUncontrolledCharge), min(maxPower.For(duration), battery.Capacity)}
+	if battery.IsShared {
+		limit = Energy{}
+	}
 	if !g.isRestart || g.registerChange.exceeds(limit) {
 		return Energy{}, false
 	}

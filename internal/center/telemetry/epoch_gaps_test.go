@@ -56,6 +56,16 @@ func TestLongDowntimeKeepsTheEnergyOfARecharge(t *testing.T) {
 	}
 }
 
+func TestEnergyAcrossARestartIsUnknownAtASharedInverter(t *testing.T) {
+	gap, battery := EpochGap{TimeRange{0, TotalInterval.Milliseconds()}, Energy{0, 1000}, true}, testBattery
+	for isShared, expected := range map[bool]Energy{false: gap.registerChange, true: {}} {
+		battery.IsShared = isShared
+		energy, isContinuous := gap.EstimateEnergy(battery)
+		require.Equal(t, expected, energy)
+		require.Equal(t, !isShared, isContinuous)
+	}
+}
+
 // A spare controller starts in its own epoch. The first one continues beside it, or resumes its epoch afterwards.
 func TestEnergyBesideASpareControllerIsInNoEpochGap(t *testing.T) {
 	for _, skipsReadings := range []bool{false, true} {

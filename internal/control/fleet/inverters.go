@@ -38,8 +38,10 @@ func (t *transaction) updateInverters(hasRenewedExpiredSite bool) {
 	isLeased := func(site units.SiteIndex) bool { return t.Ledger.Rows[site].State == escrow.Leased }
 	for _, sites := range sitesByID { // The groups are disjoint, so their order has no effect.
 		if len(sites) == 2 && slices.ContainsFunc(sites, isLeased) {
-			t.Ledger.DiscardExpiredShare(sites[0])
-			t.Ledger.DiscardExpiredShare(sites[1])
+			for _, site := range sites {
+				t.Sites[site].HasSharedInverter = true
+				t.Ledger.DiscardExpiredShare(site)
+			}
 		}
 	}
 }

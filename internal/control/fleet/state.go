@@ -64,6 +64,8 @@ type Site struct {
 	StopVersion lease.Version
 	// InverterID is the wire.Status.InverterID of the newest renewal. It is zero before cluster version 6.
 	InverterID int64
+	// HasSharedInverter is true once this site and one other have had the same InverterID.
+	HasSharedInverter bool
 	// InstalledCapacity is that of the newest renewal if it was below the registered one, and otherwise zero.
 	// It and the next two fields are zero before cluster version 4.
 	InstalledCapacity units.WattHours

@@ -33,6 +33,7 @@ func TestExpiredSiteEnforcesNoShareIfAnotherSiteHasItsInverter(t *testing.T) {
 			require.Equal(t, escrow.Expired, f.State.Ledger.Rows[0].State)
 			require.Equal(t, test.isEnforced, f.State.Ledger.Enforced > f.State.Ledger.Confirmed)
 			require.Positive(t, f.State.Ledger.Rows[1].Confirmed)
+			require.Equal(t, !test.isEnforced, f.State.Sites[1].HasSharedInverter)
 			require.NoError(t, f.State.CheckInvariants())
 		})
 	}

@@ -54,6 +54,7 @@ type siteAttributes struct {
 	// lastMove is the newest of the site's former regions, or zero.
 	lastMove           fleet.FormerRegion
 	highestPower       units.Watts
+	hasSharedInverter  bool
 	startZone, endZone string
 }
 
@@ -75,7 +76,7 @@ func getAttributes(inputs *economics.Inputs, site *economics.Site) siteAttribute
 		lastMove = site.FormerRegions[count-1]
 	}
 	return siteAttributes{
-		site.Region, lastMove, max(site.RatedPower, site.FormerPower),
+		site.Region, lastMove, max(site.RatedPower, site.FormerPower), site.HasSharedInverter,
 		getZone(inputs.StartZones, startZone), getZone(inputs.EndZones, zone),
 	}
 }

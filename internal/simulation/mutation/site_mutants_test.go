@@ -161,12 +161,24 @@ var siteMutants = []mutant{
 	},
 	{
 		"P6 secondary controller keeps its meter checkpoint",
-		detector{"site/controller", "TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare", "energy of the second"},
+		detector{
+			"site/controller",
+			"TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare",
+			"energy of the second",
+		},
 		[]replacement{{"site/controller/site.go", "s.controller.regulator.isSecondary", "false"}},
 	},
-	{"S5 site recharges while it is out of service", expectViolation("S5: "), []replacement{
-		{"site/controller/controller.go", "isStop: c.hasStop ||", "isStop: c.hasStop && c.regulator.rechargePower == 0 ||"},
-	}},
+	{
+		"S5 site recharges while it is out of service",
+		expectViolation("S5: "),
+		[]replacement{
+			{
+				"site/controller/controller.go",
+				"isStop: c.hasStop ||",
+				"isStop: c.hasStop && c.regulator.rechargePower == 0 ||",
+			},
+		},
+	},
 	{
 		"S5 site forgets its stop in a restart",
 		detector{"site/controller", "TestNothingStartsAStoppedBattery", "true power is"},

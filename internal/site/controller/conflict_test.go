@@ -201,7 +201,13 @@ func TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare(t *testing.T) {
 		restartOtherHost(t, first, second)
 		runHosts(0, time.Minute, first, second)
 		assertEqual(t, "energy of the second host", second.sumDischarged(), 0)
-		assertInRange(t, "energy of the first host", first.sumDischarged(), *metered-islandLoad.For(3*time.Second), *metered)
+		assertInRange(
+			t,
+			"energy of the first host",
+			first.sumDischarged(),
+			*metered-islandLoad.For(3*time.Second),
+			*metered,
+		)
 	}
 }
 
