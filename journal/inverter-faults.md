@@ -68,7 +68,7 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
 
 **A call beside local control** held: 400 kW in total with the local inverter at -100, 80 and 0 kW.
 
-**Two controllers still counted twice,** in four ways.
+**Two controllers still counted twice,** in five ways.
 
 - *A secondary controller that restarted* within 30 s of its last valid reading continued that meter epoch. It now
   discards its checkpoint. Its first writes also made the older controller yield, and it missed that one's timer, which skips 3 s. Each of the
@@ -81,6 +81,8 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
 - *The center added the energy across a restart* to a site, although another site had reported it: 2,224 Wh counted of 1,113 Wh. I first blamed the
   checkpoint for all of those runs. A site whose serial number another has had now gets no such energy, and its earnings state that uncertainty.
   Without a serial number the double count remains, within `across_restarts`.
+- *If both restarted,* the one that had withheld its registers could win the election, and hand over what the other had reported: 4,725 Wh of 3,056 Wh with
+  refused writes. A boot that continues its meter epoch now enters as the older one, and the same run counts 3,054 Wh.
 
-Still open: a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
+Still open: if the first controller dies 5 s after a second starts in a blackout, both count that overlap (189 Wh). And a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
 start would reveal that host only if it still ran.

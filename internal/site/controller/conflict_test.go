@@ -211,6 +211,22 @@ func TestSecondHostThatRestartsCountsNoEnergyAndConfirmsNoShare(t *testing.T) {
 	}
 }
 
+func TestHostThatContinuesItsEpochKeepsReportingIfBothRestart(t *testing.T) {
+	for delay := time.Duration(0); delay < 4*time.Second; delay += 350 * time.Millisecond {
+		first, second := startSecondHost(t, 0, time.Minute)
+		runHosts(0, 20*time.Second, first, second)
+		metered := first.startSharedBlackout()
+		runHosts(0, 10*time.Second, first, second)
+		first.setCheckpointFromReport()
+		restartOtherHost(t, first, second)
+		pauseFirstHost(first, second, delay)
+		first.restartDriver(t)
+		runHosts(0, time.Minute, first, second)
+		counted := first.sumDischarged() + second.sumDischarged()
+		assertInRange(t, "energy of both hosts", counted, *metered-islandLoad.For(3*time.Second), *metered)
+	}
+}
+
 // A checkpoint continues its meter epoch for 30 s, and does not show that another host has started since.
 func TestKnownIssueHostThatRestartsCountsTheEnergyOfAnInterimHostAgain(t *testing.T) {
 	first, inverter := newSunSpecFixture(t, 2*testFloor, -2)

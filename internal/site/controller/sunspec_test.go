@@ -48,6 +48,9 @@ func (f *fixture) restartDriver(t *testing.T) {
 	)
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
+	if f.checkpoint != nil {
+		driver.ResumeReporting()
+	}
 	f.driver = driver
 	f.restartSite()
 }

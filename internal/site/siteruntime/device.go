@@ -64,6 +64,9 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 		config.Spool, config.DiscardCheckpoint = checkpoint, checkpoint.discardReading
 		config.PreviousReading, config.Balances = checkpoint.loadReading(r.clock.Now()), &checkpoint.balances
 		config.ExpiredReading = checkpoint.expiredReading
+		if config.PreviousReading != nil {
+			r.inverter.ResumeReporting()
+		}
 	}
 	return nil
 }

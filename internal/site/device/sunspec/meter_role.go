@@ -20,6 +20,12 @@ const (
 	minTakeoverGap = conflictDuration - maxElectionDelay
 )
 
+// ResumeReporting precedes the first sample of a boot that continues the meter epoch of the previous one. That boot
+// withholds no energy, so it enters an election as the older controller (P6).
+func (d *Driver) ResumeReporting() {
+	d.candidateSince, d.sampledAt = d.now().Add(-maxElectionDelay), d.now()
+}
+
 // isSecondary reports whether another controller of the inverter reports its energy (P6).
 func (d *Driver) isSecondary() bool { return d.now() < d.secondaryUntil }
 
