@@ -65,6 +65,12 @@ taken near their floors had a negative sustained power, because dispatch restore
 a peak. That is deliberate, and costs the losses on at most 1% of a site's capacity. It stays, is now in the manual, and a test
 holds it to that bound.
 
+## A slow region
+
+The review found a recharge of 34 s, against 8 s at a6bdb883, with a region at a round trip of 3.5 s, and it bisected to the
+first change here. It is chance. A probe waits 2 s, so such a region gives evidence only if its reports happen to coincide. In three
+variants of that scenario, a6bdb883 took 8.0, 32.8 and 7.8 s, and that change 8.2, 6.7 and 34.3 s. The manual now states it.
+
 ## The checker's excuse
 
 `site_floor` excused every recharge to a floor, so the first scenario passed with its bug. It now excludes the power of a site
