@@ -19,7 +19,11 @@ func (s *scope) removeUnreachablePower(region *scope) {
 	target := &region.target
 	unreachable := target.Power - region.reach.Clamp(target.Power)
 	missing := units.LimitAmount(unreachable, target.Power)
-	netted := units.LimitAmount(unreachable-units.LimitAmount(missing, target.Optional), -s.target.OnTop-s.nettedPower)
+	lapsed := units.LimitAmount(missing, target.Optional)
+	if target.Power < 0 && region.reach.Min > 0 {
+		lapsed = 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
+	}
+	netted := units.LimitAmount(unreachable-lapsed, -s.target.OnTop-s.nettedPower)
 	if region.isFailed {
 		netted = 0
 	}

@@ -67,3 +67,17 @@ func TestRegionNetsItsSaleWithAnOppositeClaimOfTheFleet(t *testing.T) {
 		require.Equal(t, []units.Watts{0, c.expected}, setpoints, "%+v", c)
 	}
 }
+
+// Region 0 is silent at 400, which is its charge order of 100 and 500 of the fleet's sale.
+func TestSilentRegionThatCarriesASaleKeepsItsChargeOrder(t *testing.T) {
+	stated, rated := lease.PowerRange{Min: 400, Max: 400}, lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{
+		{Region: 0, Available: stated, Current: 400}, {Region: 1, Available: rated, Sustained: rated, Current: 300},
+	}
+	setpoints := make([]units.Watts, len(sites))
+	AdjustWithOptions(sites, []Target{
+		{Region: 0, Power: -100, Optional: -100},
+		{Region: FleetRegion, Power: 700, OnTop: 800, AddsToRegions: true},
+	}, setpoints, Options{IsExact: true})
+	require.Equal(t, []units.Watts{400, 300}, setpoints)
+}

@@ -36,7 +36,7 @@ func (l *leader) correctTimetables(view *View, isExact bool) {
 		at, end := interval.Start.GetOffset(), getIntervalEnd(state.intervals, position)
 		for at < end {
 			isComplete := l.correctPower(view, position, at, isExact)
-			if !isComplete && state.isDistantStep(position, at) {
+			if !isComplete && state.isDistantStep(position, at, anticipationHorizon) {
 				break // Each further offset would visit every site.
 			}
 			at, isExact = state.findNextChange(at), false
@@ -60,7 +60,7 @@ func (s *dispatchState) recordOutdatedSteps(previous, next *lease.Timetable) {
 // opposite steps at other sites instead, and no two sites step at quite the same time.
 func (s *dispatchState) removeOutdatedSteps() {
 	offsets := slices.DeleteFunc(s.outdatedSteps, func(at time.Duration) bool {
-		return !s.isDistantStep(findInterval(s.intervals, at), at)
+		return !s.isDistantStep(findInterval(s.intervals, at), at, rampLeadTime)
 	})
 	s.outdatedSteps = offsets[:0]
 	if len(offsets) == 0 {
@@ -77,10 +77,9 @@ func (s *dispatchState) removeOutdatedSteps() {
 	}
 }
 
-// isDistantStep reports whether the offset at is beyond anticipationHorizon, and after the start of the interval at
-// position.
-func (s *dispatchState) isDistantStep(position int, at time.Duration) bool {
-	return at > s.getNow()+anticipationHorizon && at > s.intervals[position].Start.GetOffset()
+// isDistantStep reports whether the offset at is over leadTime ahead, and after the start of the interval at position.
+func (s *dispatchState) isDistantStep(position int, at, leadTime time.Duration) bool {
+	return at > s.getNow()+leadTime && at > s.intervals[position].Start.GetOffset()
 }
 
 // findNextChange returns the first offset after at where the summed timetables of any region change, or lease.Never.

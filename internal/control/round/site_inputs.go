@@ -183,6 +183,8 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	}
 	if !previous.isResponsive {
 		state.recordOutdatedSteps(&previous.timetable, &input.timetable)
+	} else if previous.fixedFrom != input.fixedFrom && previous.fixedFrom != lease.Never && !previous.isRamping {
+		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
 	}
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
@@ -361,24 +363,26 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 	if input.forcedPower == 0 || status.Limit != wire.LimitRecharge {
 		return lease.Timetable{}
 	}
-	switch stated := view.GetStatedPower(index, 0); {
-	case stated.Expected != status.Statement.Power.Initial:
-	case stated.ChangesIn <= anticipationHorizon:
-		end := (now + stated.ChangesIn).Round(statedTimeStep)
-		if (end - previousFixedFrom).Abs() <= statedTimeStep {
-			end = previousFixedFrom // Each status dates it a little differently.
-		}
-		state.timers.start(index, view.Now.Add(stated.ChangesIn))
-		return state.fixRechargeEnd(
-			index,
-			end,
-			input.forcedPower,
-			view.GetStatedPower(index, stated.ChangesIn).Expected,
-		)
-	case stated.ChangesIn < lease.Duration:
-		state.timers.start(index, view.Now.Add(stated.ChangesIn-anticipationHorizon))
+	stated := view.GetStatedPower(index, 0)
+	if stated.Expected != status.Statement.Power.Initial || stated.ChangesIn >= lease.Duration {
+		return lease.Timetable{}
 	}
-	return lease.Timetable{}
+	end, nextPower := (now + stated.ChangesIn).Round(statedTimeStep), view.GetStatedPower(index, stated.ChangesIn).Expected
+	isNear, maxDrift := stated.ChangesIn <= anticipationHorizon, intervalGuard
+	if isNear {
+		maxDrift = statedTimeStep
+	}
+	if (end - previousFixedFrom).Abs() <= maxDrift {
+		end = previousFixedFrom // Each status dates it a little differently.
+	}
+	if isNear {
+		state.timers.start(index, view.Now.Add(stated.ChangesIn))
+		return state.fixRechargeEnd(index, end, input.forcedPower, nextPower)
+	}
+	// Until a ramp replaces this single step, it keeps the other sites' timetables right through an outage of the center.
+	state.timers.start(index, view.Now.Add(stated.ChangesIn-anticipationHorizon))
+	input.fixedFrom = end
+	return lease.Timetable{Initial: nextPower}
 }
 
 func describeResponsiveSite(view *View, index units.SiteIndex, available lease.PowerRange) dispatch.Site {

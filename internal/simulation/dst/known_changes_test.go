@@ -194,3 +194,24 @@ func TestLeaseThatEndsInALaterOutageIsReplaced(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// The first site is in contact until the outage, and has stated the end of its recharge, which the others offset.
+func TestRechargeThatEndsInALaterOutageIsOffset(t *testing.T) {
+	const power, rechargeDuration = 300 * units.Kilowatt, 18 * time.Second
+	for _, outageDelay := range []time.Duration{5 * time.Second, 12 * time.Second, 16500 * time.Millisecond} {
+		runSaleScript(t, 3, func(*siteHost, *siteconfig.Battery) {}, func(r *marketRun) {
+			fleetRun := &stepRun{deliveryRun: &deliveryRun{simulation: r.simulation, affected: r.sites}}
+			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
+			floor := 500*units.KilowattHour + units.Megawatt.For(rechargeDuration)
+			r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{
+				{Site: "site-0", ClientReserve: &fleet.Amount{Energy: floor}},
+			}})
+			r.runFor(outageDelay)
+			require.Equal(t, -units.Megawatt, r.readFirstSitePower(), "recharge before the outage")
+			fleetRun.cutBothWays()
+			r.runFor(rechargeDuration - outageDelay + 2*time.Second)
+			require.Zero(t, r.readFirstSitePower(), "power after the recharge")
+			require.InEpsilon(t, float64(power), float64(fleetRun.sumPower()), 0.01, "outage after %v", outageDelay)
+		})
+	}
+}

@@ -80,10 +80,16 @@ func (r *marketRun) raiseFirstSite(until fleet.UnixMilli) {
 	}})
 }
 
-// measureSalesBesideRecharge returns the delivered fraction of a sale, without margin at each end, in each of 16 seeds.
-// Until a raise ends, the second site offsets a recharge of 10 times the sale's power. A voterLatency other than 0
-// replaces the seed's, and removes the jitter of all links.
-func measureSalesBesideRecharge(t *testing.T, margin, voterLatency time.Duration) (fractions []float64) {
+// measureSalesBesideRecharge is measureSalePartsBesideRecharge for all but the first and the last second of the sale.
+func measureSalesBesideRecharge(t *testing.T, voterLatency time.Duration) (fractions []float64) {
+	t.Helper()
+	return measureSalePartsBesideRecharge(t, time.Second, saleDuration-time.Second, voterLatency)
+}
+
+// measureSalePartsBesideRecharge returns the delivered fraction of a sale between the offsets start and end, in each of
+// 16 seeds. For the sale's first 10 s, the second site offsets a recharge of 10 times its power. A voterLatency other
+// than 0 replaces the seed's, and removes the jitter of all links.
+func measureSalePartsBesideRecharge(t *testing.T, start, end, voterLatency time.Duration) (fractions []float64) {
 	t.Helper()
 	configure := func(h *siteHost, _ *siteconfig.Battery) {
 		if h.definition.ID == "site-1" {
@@ -98,7 +104,7 @@ func measureSalesBesideRecharge(t *testing.T, margin, voterLatency time.Duration
 			r := startSaleRun(s, 2, configure)
 			sale := r.sellUpTo(100*units.Kilowatt, 10*time.Second)
 			r.raiseFirstSite(sale.Start.Add(10 * time.Second))
-			sale.Start, sale.End = sale.Start.Add(margin), sale.End.Add(-margin)
+			sale.Start, sale.End = sale.Start.Add(start), sale.Start.Add(end)
 			fraction, _ := r.measureSale(sale)
 			fractions = append(fractions, fraction)
 		})
@@ -110,7 +116,7 @@ func measureSalesBesideRecharge(t *testing.T, margin, voterLatency time.Duration
 // A dispatch that does not predict the end adds over 4% to each seed.
 func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
 	for _, voterLatency := range []time.Duration{200 * time.Microsecond, 2 * time.Millisecond} {
-		for seed, fraction := range measureSalesBesideRecharge(t, time.Second, voterLatency) {
+		for seed, fraction := range measureSalesBesideRecharge(t, voterLatency) {
 			require.InDelta(t, 1, fraction, 0.01, "seed %d with a voter latency of %v", seed, voterLatency)
 		}
 	}
@@ -119,7 +125,7 @@ func TestSaleIsExactWhenTheReleaseOfARaiseEndsARecharge(t *testing.T) {
 // Jitter delays the two sites' envelopes differently, which moves each seed by up to 2% in either direction.
 func TestSalesBesideARechargeAreExactOnAverageDespiteJitter(t *testing.T) {
 	var sum float64
-	fractions := measureSalesBesideRecharge(t, time.Second, 0)
+	fractions := measureSalesBesideRecharge(t, 0)
 	for _, fraction := range fractions {
 		sum += fraction
 	}
@@ -128,7 +134,7 @@ func TestSalesBesideARechargeAreExactOnAverageDespiteJitter(t *testing.T) {
 
 // An offset that follows the release by a round trip between the voters adds up to 1.8%.
 func TestEndOfALargeRechargeIsOffsetInTheSameCommit(t *testing.T) {
-	for seed, fraction := range measureSalesBesideRecharge(t, time.Second, 15*time.Millisecond) {
+	for seed, fraction := range measureSalesBesideRecharge(t, 15*time.Millisecond) {
 		require.InDelta(t, 1, fraction, 0.01, "delivered fraction in seed %d", seed)
 	}
 }

@@ -16,17 +16,19 @@ import (
 // slowOneWayDelay is half of the longest round trip of a site of startSaleRun, whose jitter doubles its latency.
 const slowOneWayDelay = 120 * time.Millisecond
 
-// At the start of a sale of 100 kW, the second site steps by 1.1 MW, because it also offsets a recharge. That ends with
-// a step of 1 MW. A site times a step only to within half a round trip.
+// At the start of a sale of 100 kW, the second site steps by 1.1 MW, because it also offsets a recharge. It steps back by
+// 1 MW after 10 s, and by the rest at the sale's end. A site times a step only to within half a round trip.
 func TestStepsMoveASaleByAtMostTheirSizeForHalfARoundTrip(t *testing.T) {
-	const sold, summedSteps = 100 * units.Kilowatt, 2100 * units.Kilowatt
-	bound := float64(summedSteps.For(slowOneWayDelay)) / float64(sold.For(saleDuration))
-	var worstError float64
-	for seed, fraction := range measureSalesBesideRecharge(t, 0, 0) {
-		require.InDelta(t, 1, fraction, bound, "delivered fraction in seed %d", seed)
-		worstError = max(worstError, math.Abs(fraction-1))
+	const sold, step, boundary = 100 * units.Kilowatt, 1100 * units.Kilowatt, 5 * time.Second
+	bound, worstErrorWh := float64(step.For(slowOneWayDelay)), 0.0
+	for _, part := range []struct{ start, end time.Duration }{{0, boundary}, {boundary, saleDuration}} {
+		for seed, fraction := range measureSalePartsBesideRecharge(t, part.start, part.end, 0) {
+			errorWh := math.Abs(fraction-1) * float64(sold) * (part.end - part.start).Hours()
+			require.LessOrEqual(t, errorWh, bound, "error in Wh from %v on, in seed %d", part.start, seed)
+			worstErrorWh = max(worstErrorWh, errorWh)
+		}
 	}
-	require.Greater(t, worstError, bound/4, "one step must reach half of its part of the bound")
+	require.Greater(t, worstErrorWh, bound/2, "the bound must be no wider than the errors require")
 }
 
 // The release of a raise ends a recharge of 1 MW during a sale. It reaches that site later than the other site stops
