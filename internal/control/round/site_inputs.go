@@ -44,6 +44,8 @@ type siteInput struct {
 	unprovenPower units.Watts
 	// isRamping is set if the site has a ramp.
 	isResponsive, isSlow, hasLapsed, isRamping bool
+	// togglesDemandLimit is set if an envelope can tell the site when to suspend or restore its demand limit.
+	togglesDemandLimit bool
 	// mayWork is false for a site that is not in service, and for a responsive one whose battery is held at zero.
 	mayWork bool
 }
@@ -263,6 +265,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	input.hasLapsed = view.hasLapsed(index)
+	input.togglesDemandLimit = record.Status.TogglesDemandLimit && l.State.TogglesDemandLimits()
 	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
 	sweep.minRoundTrip, sweep.sweepRoundTrip = min(sweep.minRoundTrip, roundTrip), min(sweep.sweepRoundTrip, roundTrip)
 	input.isSlow = roundTrip > 2*sweep.minRoundTrip+slowRoundTripMargin
@@ -298,6 +301,10 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	}
 	l.suspendCharging(l.dispatch.intervals[position].Start, site)
 	l.applyAllowance(index, position, site)
+	if position > 0 && site.Offer != nil && !input.togglesDemandLimit && !l.isLimitSuspended(index, at) {
+		site.Offer = new(*site.Offer) // The site's input shares it.
+		site.Offer.PeakHeadroom, site.Offer.SustainedPeakHeadroom = 0, 0
+	}
 	if input.isSlow { // It would delay the whole order, so it keeps its setpoint unless the others are exhausted.
 		site.Sustained = lease.PowerRange{Min: current, Max: current}
 	}

@@ -168,7 +168,7 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSusp
 	isExceededForTarget := l.exceedsLimitForTarget(index, 0, state.getNow())
 	isAlwaysOverridden := step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet
 	plan.IsOverridden, plan.OverrideToggles = isAlwaysOverridden || isExceededForTarget, lease.Toggles{}
-	if plan.Demand.IsSet && !isAlwaysOverridden && l.State.TogglesDemandLimits() {
+	if plan.Demand.IsSet && !isAlwaysOverridden && input.togglesDemandLimit {
 		plan.OverrideToggles = l.listOverrideToggles(index)
 	}
 	if saved := l.State.GetPlan(index); plan != saved {

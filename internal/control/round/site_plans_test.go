@@ -233,6 +233,7 @@ func TestLeaderSavesNoToggleOrDoubtBeforeVersion6(t *testing.T) {
 	for version, isSaved := range map[fleet.ClusterVersion]bool{5: false, 6: true} {
 		f := newTestFleet(t)
 		f.setSitePlans(time.Hour)
+		f.reportDemandToggles(len(f.sites))
 		f.State.ClusterVersion = version
 		start := fleet.UnixMilli(f.getTime().Wall.UnixMilli()).Add(10 * time.Second)
 		f.leader.submit(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -testRatedPower * 40, Start: start}})
@@ -245,5 +246,37 @@ func TestLeaderSavesNoToggleOrDoubtBeforeVersion6(t *testing.T) {
 		})
 		require.Equal(t, isSaved, hasToggles, "toggles at cluster version %d", version)
 		require.Equal(t, isSaved, len(command.Doubts) > 0, "doubts at cluster version %d", version)
+	}
+}
+
+// reportDemandToggles makes the last siteCount sites report that they follow toggles.
+func (f *testFleet) reportDemandToggles(siteCount int) {
+	for index := len(f.sites) - siteCount; index < len(f.sites); index++ {
+		f.sites[index].status.TogglesDemandLimit = true
+	}
+	f.advanceTime(2 * lease.ReportInterval)
+}
+
+// The order exceeds the demand limits by 600 kW, and each site can exceed its limit by 150 kW.
+func TestLaterOrderExceedsOnlyTheDemandLimitsThatItsEnvelopesSuspend(t *testing.T) {
+	const power = -2600 * units.Kilowatt
+	for togglingCount, expected := range map[int]units.Watts{0: -2 * units.Megawatt, 5: power} {
+		f := newTestFleet(t)
+		f.setSitePlans(time.Hour)
+		f.reportDemandToggles(togglingCount)
+		start := fleet.UnixMilli(f.getTime().Wall.UnixMilli()).Add(10 * time.Second)
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Start: start}}, "")
+		f.advanceTime(3 * time.Second)
+		var planned units.Watts
+		for index := range f.sites {
+			setpoint := f.State.Sites[index].GetSetpoint(start)
+			planned += setpoint
+			if !f.sites[index].status.TogglesDemandLimit {
+				require.GreaterOrEqual(t, setpoint, -50*units.Kilowatt, "later setpoint of site %d", index)
+			}
+		}
+		require.Equal(t, expected, planned, "with toggles at %d sites", togglingCount)
+		f.advanceTime(7500 * time.Millisecond)
+		f.assertPower(40, power)
 	}
 }

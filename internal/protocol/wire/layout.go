@@ -186,6 +186,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 30, &status.IsUnmetered)
 	codec.Int(c, 31, &status.SelfDischarge)
 	codec.Int(c, 32, &status.InverterID)
+	codec.Bool(c, 33, &status.TogglesDemandLimit)
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
 }
 

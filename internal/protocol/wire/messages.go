@@ -144,6 +144,9 @@ type Status struct {
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts
+	// TogglesDemandLimit is true if the site follows lease.MeterLimits.DemandToggles. A node that drops those from an
+	// envelope drops this field too.
+	TogglesDemandLimit bool
 	// AwaitsConfirmation asks the node for a Confirmation of Version.
 	AwaitsConfirmation bool
 }

@@ -249,7 +249,7 @@ func (c *controller) getStatus() wire.Status {
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
 		Charge: r.getCharge(), Load: r.load,
 		Available: r.available, Limit: limit, Flags: r.getFlags(),
-		AwaitsConfirmation: c.timetable.awaitsConfirmation(now),
+		AwaitsConfirmation: c.timetable.awaitsConfirmation(now), TogglesDemandLimit: true,
 	}
 	r.describeDevice(&status)
 	return status
