@@ -334,14 +334,32 @@ func TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease(t *testing.T) {
 
 // The sites hold the power before the step or that of the step, and the leader cannot tell which.
 func TestRangeCoversAStepWithinARoundTripOfACut(t *testing.T) {
-	for seed := range uint64(6) {
-		runSteps(t, seed, func(r *stepRun) {
-			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-			r.isStalled = true
-			r.scheduleCut(time.Duration(seed)*20*time.Millisecond, sweepDelay/2, true, true)
-			getIssuedRange := r.watchSetpoints()
-			r.runFor(time.Second)
-			r.requireTrueRanges(t, leaseDoubtTime, getIssuedRange)
+	for name, injectFault := range map[string]func(r *stepRun, delay time.Duration){
+		"cut": func(r *stepRun, delay time.Duration) { r.scheduleCut(delay, sweepDelay/2, true, true) },
+		// The isolated nodes also extend leases by reports that the leader never sees.
+		"isolation": func(r *stepRun, delay time.Duration) {
+			r.runFor(delay)
+			r.isolateMinority()
+		},
+		"election": func(r *stepRun, delay time.Duration) {
+			r.stopVoters([]*voter{r.findLeader().voter}, false)
+			r.runFor(2 * time.Second)
+			r.reverseOrder()
+			r.scheduleCut(delay, sweepDelay/2, true, true)
+			r.runFor(2 * time.Second) // The leader saves timetables for each site until it finds that one silent.
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(6) {
+				runSteps(t, seed, func(r *stepRun) {
+					r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+					r.isStalled = true
+					getIssuedRange := r.watchSetpoints()
+					injectFault(r, time.Duration(seed)*20*time.Millisecond)
+					r.runFor(time.Second)
+					r.requireTrueRanges(t, leaseDoubtTime, getIssuedRange)
+				})
+			}
 		})
 	}
 }
