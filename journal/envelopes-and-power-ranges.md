@@ -1,6 +1,6 @@
 # Timetables without the center, and the range of unmeasured power
 
-All figures are from the deterministic simulation.
+Figures are from the deterministic simulation, unless they name real processes.
 
 ## Timetables
 
@@ -12,7 +12,7 @@ All figures are from the deterministic simulation.
 | Timetables offset a stated change only 1 s ahead. | They do so for a whole lease, and remove those steps when the statement is withdrawn. | The longer horizon alone missed for 0.2 to 0.3 s after each outage of 12 s, because corrections added opposite steps at other sites. With the removal it is 0.0 s. |
 | The offset of a recharge's end followed its floor by one commit. | The round is planned with the proposed floor, and proposed together with it. | See below. |
 
-**Controllers of a6bdb883** skip the toggles. No capability flag is needed: a silent site is counted at its own statement.
+**Controllers of a6bdb883** skip the toggles. A silent one is counted at its own statement. I saw no need for a capability flag, which the review below added.
 `limitLaterSteps` stays, because such a controller would otherwise charge beyond its limit after an order.
 
 **The end of a recharge.** With voters 15 ms apart, the worst of 16 sales had 1.8% too much, and now has 0.6%. At 40 ms
@@ -41,3 +41,56 @@ open forever, so it is a stated tolerance. A doubt's range covers all its later 
 
 An unreachable inverter's status now states the timeout of its last accepted command. A recharge that no sample has shown is
 in the range, but dispatch still does not offset it.
+
+## Independent review
+
+### Failing seeds
+
+Twelve of the `minute` seeds 50,000 to 53,999 failed at 2ae653a2, and the horizon of a lease was the suspect. With a horizon of 1 s, 4 of
+them fail, and none of the twelve. That proves little: the range was chosen for its high count, and any silent site makes the two runs diverge.
+The next 10,000 seeds had 9 failures with the long horizon. None of four traced failures came from a distant step, so the horizon stays.
+
+| Seed | Cause | Result |
+| --- | --- | --- |
+| 50898 | The horizon was too short. The stated end of a *responsive* site's recharge was still offset only 1 s ahead, so the offset outlasted the recharge in an outage. | Fixed: one step a lease ahead, which the ramp replaces. `TestRechargeThatEndsInALaterOutageIsOffset` |
+| 50835 | A region carried a fleet sale beside its own charge order, and fell silent. Dispatch took that order for unreachable, and other sites added its 4.2 MW. | Fixed, and the seed passes with this change alone. `TestSilentRegionThatCarriesASaleKeepsItsChargeOrder` |
+| 51419 | An uplink cut fell between two sites' acknowledgements of one slice, so their statements differ from the target by 8.7 MW. | Open. It is the limit "a cut within a round trip of a step", but the check misses a step that is timed after the cut. |
+| 51993 | Messages between voters took up to 20 s, so a site stayed at its restated charge, and had no new setpoint until 65 s. | Open. The check expects one 4 s earlier. |
+
+The rule of 50835 covers charge orders only. A discharge order that is netted with a purchase would spend sold energy, and still lapses.
+
+With all fixes, 6 of the seeds 80,000 to 83,999 fail, so **the goal of 1 in 3,000 is not reached**. Four of them fail alike without these fixes.
+By kind (model-labelled): two calls run on (80319, 83444), two orders yield by more than the check explains (80059, 80627), a site returns amid elections (82779), and
+sites behind a lagging gateway are counted at envelopes that they lack (82875).
+
+### Real processes
+
+One run each. An order of 300 kW runs beside a recharge of 1 MW, which ends while all voters are down. The fleet was off target for 9.3 s
+with a6bdb883, 8.9 s before the fix, and 0.1 s with it.
+
+A charge order of 5 s exceeds the demand limits of 20 sites, and all nodes are killed 3 s before its start:
+
+| Programs | Time off target |
+| --- | --- |
+| This release, also after a rolling upgrade under another order and a cut | Under 0.1 s |
+| a6bdb883; or only its controllers; or only its gateway; or one of its voters | 5 s. Every site kept its lease. |
+| 8 of 20 controllers of a6bdb883, and an order that the others could meet | 5 s, with a quarter of the power missing. With `Status.TogglesDemandLimit`: 0.01 s. |
+
+So a capability flag is needed: dispatch gave old controllers power that new ones had to spare. An old gateway drops both the toggles and the flag.
+In that mixed fleet an earlier order, with the center up, left its tolerance for 10 ms, 2.1 s after its start. I did not trace that.
+The history check calls each of these misses infeasible, and reports no violation.
+
+### A bound that had been widened
+
+`TestStepsMoveASaleByAtMostTheirSizeForHalfARoundTrip` held two steps to the bound of one, failed after this family, and had its bound doubled.
+The error of the sale's energy in 200 seeds:
+
+| Part | Before | After |
+| --- | --- | --- |
+| The end of the recharge | mean +0.83%, RMS 1.29% | mean -0.15%, RMS 0.98% |
+| The whole sale | mean -0.22%, RMS 1.49%, 1 seed over the bound | mean -1.14%, RMS 1.89%, 8 seeds over it |
+
+The late offset used to cancel the loss at the sale's start, where a late step costs energy and an early one adds none. So the sum is worse in this script,
+although the step that changed is more exact. The test now holds each of the two parts to the original bound, with the original check of tightness.
+
+`TestRangeCoversAStepWithinARoundTripOfACut` now also covers an isolated node and an election, which had only time bounds. Both fail without the range's allowance for an unseen report.
