@@ -374,7 +374,8 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 	if stated.Expected != status.Statement.Power.Initial || stated.ChangesIn >= lease.Duration {
 		return lease.Timetable{}
 	}
-	end, nextPower := (now + stated.ChangesIn).Round(statedTimeStep), view.GetStatedPower(index, stated.ChangesIn).Expected
+	end := (now + stated.ChangesIn).Round(statedTimeStep)
+	nextPower := view.GetStatedPower(index, stated.ChangesIn).Expected
 	isNear, maxDrift := stated.ChangesIn <= anticipationHorizon, intervalGuard
 	if isNear {
 		maxDrift = statedTimeStep
