@@ -80,6 +80,20 @@ So a capability flag is needed: dispatch gave old controllers power that new one
 In that mixed fleet an earlier order, with the center up, left its tolerance for 10 ms, 2.1 s after its start. I did not trace that.
 The history check calls each of these misses infeasible, and reports no violation.
 
+### Cost of the horizon
+
+Two benchmarks at a tenth of their size (400 sites, 90 s), run alternately on three cores of a loaded machine. Other small runs shared those cores in the first two
+pairs. A star marks a run with the fixes above. No run had a violation or an excused interval.
+
+| Benchmark | Version | Settling p99, ms | Longest time off target, s | Cores of the center |
+| --- | --- | --- | --- | --- |
+| `reference-link` | a6bdb883 | 341, 354, 231 | 0.36, 0.36, 0.31 | 0.40, 0.38, 0.28 |
+| | This release | 342, 231\*, 318\* | 0.34, 0.31\*, 0.32\* | 0.37, 0.32\*, 0.43\* |
+| `three-failures-link` | a6bdb883 | 917, 713, 709 | 0.61, 0.81, 0.91 | 0.56, 0.54, 0.46 |
+| | This release | 740, 709, 714\* | 0.62, 0.61, 0.61\* | 0.58, 0.55, 0.42\* |
+
+The differences are within the spread of either version. Larger fleets, and thousands of recharges that end within one lease, were not measured.
+
 ### A bound that had been widened
 
 `TestStepsMoveASaleByAtMostTheirSizeForHalfARoundTrip` held two steps to the bound of one, failed after this family, and had its bound doubled.
