@@ -14,7 +14,7 @@ Of the `minute` seeds 0 to 19,999, 42 fail, and of the `market` seeds 0 to 9,999
 
 | Kind | Count | Seeds | State |
 | --- | ---: | --- | --- |
-| A call counts sites at zero that fell silent before it (D3) | 16 | 4917, 6822, 7004, 7007, 8623, 9733, 10514, 11083, 14138, 14883, 16345, m2436, m2826, m3800, m6427, m9478 | The check now accepts it. See below. |
+| A call counts sites at zero that fell silent before it (D3) | 16 | 4917, 6822, 7004, 7007, 8623, 9733, 10514, 11083, 14138, 14883, 16345, m2436, m2826, m3800, m6427, m9478 | Open. See below. |
 | Trades beside a call lack charge that is deferred, released or owed to an overrun | 7 | 7171, 7768, 10619, 11886, 12604, 12701, 13154 | Check corrected |
 | Not traced one by one, but they pass with the corrected checks | 3 | 7084, 14462, 19040 | Check corrected |
 | A timetable that no message could have changed | 2 | 8460, 9388 | Check corrected |
@@ -85,13 +85,15 @@ which must still fail.
 | Calls that overlap have one refill, which precedes a later sale (D5). | It counted only the calls that still ran. | `TestOrderYieldsToTheRefillOfAnEarlierCallOnlyIfTheCallsOverlap` |
 | A saved loss releases the share of an islanded site (S4). | It ignored that envelope within 4 s of an injected loss. | `TestCheckSeesTheReleaseOfAShareRightAfterALoss` |
 | A step is timed to within half a round trip. | It held a sale of 8 s to 1% beside a step of many times its power. | `TestSaleToleratesAStepOnlyWithinHalfARoundTrip` |
-| A call does not depend on a site that fell silent before it (D3). | See below. | `TestCallCountsASilentSiteAtZeroOnlyIfItWouldDependOnIt` |
 
-**The last row needs a reader's judgment.** It is the most frequent kind. A frozen controller and a cut send the same messages, and D3
-chooses the utility: the other sites deliver the silent sites' discharge too. The check required the opposite, and another test requires
-D3, so no center could pass both. The simulation's check now accepts that excess, up to the stated discharge, only for a site without a status
-since the call's start, and only while the target less all such discharge is below the calls. This does accept time off target that the check
-used to reject, and reports it under `stop_without_evidence`. So the tables give this kind separately. `zephra verify` is unchanged, and still reports it.
+A second reader went through these in the code, and ran none on real processes. Four go beyond the known errors of the checks: the extra
+second of a call, its elapsed duration, the refill of overlapping calls and the release of a share. They were accepted as statements of D5, R6 and S4.
+
+**One further change was withdrawn as a new excuse.** It concerned the most frequent kind. A frozen controller and a cut send the same messages, and D3
+chooses the utility: the other sites deliver the silent sites' discharge too. The check requires the opposite, and another test requires
+D3, so no center can pass both. f61d0cc4 made the simulation's check accept exactly that excess. But the fleet is then really off its target, and
+hiding that would improve the count and no dispatch. So those seeds fail again, and docs/limits.md has the bound. This kind alone is about 1 seed in
+1,900. The rates above from dd336c27 to 52249b0e were measured with that change.
 
 I considered adding only the part on which the call depends. In seed 4917 that is 0.34 MW in place of 9.4 MW. It is still over the tolerance, and in most
 seeds no trade runs beside the call, so that nothing changes. I did not build it.

@@ -6,7 +6,6 @@ import (
 	"sort"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
@@ -66,7 +65,6 @@ func (r *trackingRecorder) takeSample() {
 	}
 	r.center.takeSample()
 	r.calendar.takeSample()
-	r.findUncountedPower()
 	var reserveWh float64
 	for _, site := range r.sites {
 		reserveWh += site.takeSample()
@@ -76,35 +74,6 @@ func (r *trackingRecorder) takeSample() {
 	r.spareEnergy.setValue(s.now, reserveWh-float64(r.center.getOwedCommitment()))
 	r.commitment.setValue(s.now, s.reserve.published.Policy.Commitment)
 	s.scheduleAfter(nil, trackingInterval, r.takeSample)
-}
-
-// findUncountedPower applies the rule that a standby call does not depend on a site that fell silent before it (D3). If
-// the fleet's target would not cover the calls without the discharge of such sites, a center must count them at zero.
-func (r *trackingRecorder) findUncountedPower() {
-	for _, site := range r.sites {
-		site.uncountedPower = 0
-	}
-	state := r.center.newestVoter.control.State
-	call := state.Calls.GetActive()
-	if call == nil {
-		return
-	}
-	callStart := units.Instant(call.Start.GetOffset() - r.center.calendarOffset)
-	getUnprovenPower := func(site *siteObserver) units.Watts {
-		if site.previous.SilentSince == 0 {
-			return 0
-		}
-		return site.evidence.getUnprovenPower(r.sim.now, callStart)
-	}
-	provenPower := dispatch.FindTarget(state.GetTargets(state.Calendar.Time), dispatch.FleetRegion).Power
-	for _, site := range r.sites {
-		provenPower -= getUnprovenPower(site)
-	}
-	if provenPower < state.Calls.GetActivePower() {
-		for _, site := range r.sites {
-			site.uncountedPower = getUnprovenPower(site)
-		}
-	}
 }
 
 // checkTracking reports the first violation of the time up to now.

@@ -174,35 +174,6 @@ func TestReturningSiteNeedsATimetableOnlyAfterItsFirstSetpoints(t *testing.T) {
 	requireTracking(t, cutAfterLease(time.Second), wrongPower{81 * time.Second, 86 * time.Second, []units.Watts{0}})
 }
 
-// The first site discharges 300 kW for an order, and is cut off at 15 s. A call cannot depend on that power if it starts
-// later, because a frozen controller sends the same messages (D3). So the others deliver it too, and nothing more.
-func TestCallCountsASilentSiteAtZeroOnlyIfItWouldDependOnIt(t *testing.T) {
-	callBesideCut := func(orderDuration, callDelay time.Duration) func(*deliveryRun) {
-		return func(r *deliveryRun) {
-			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 900 * units.Kilowatt}})
-			r.scheduleAfter(nil, 5*time.Second, r.cutBothWays)
-			r.scheduleAfter(nil, orderDuration, func() { r.setOrder(0) })
-			r.runFor(callDelay)
-			r.submitChange(
-				fleet.Change{PlaceCall: &fleet.CallRequest{Power: 300 * units.Kilowatt, Duration: time.Minute}},
-			)
-			r.runFor(30 * time.Second)
-		}
-	}
-	deliverBeside := func(kilowatts units.Watts) wrongPower {
-		return wrongPower{25 * time.Second, 33 * time.Second, []units.Watts{unchanged, kilowatts, 0}}
-	}
-	t.Run("call after the cut", func(t *testing.T) {
-		requireTracking(t, callBesideCut(8*time.Second, 10*time.Second), deliverBeside(400))
-	})
-	t.Run("call before the cut", func(t *testing.T) {
-		requireTracking(t, callBesideCut(8*time.Second, time.Second), deliverBeside(300))
-	})
-	t.Run("order that covers the silent site", func(t *testing.T) {
-		requireTracking(t, callBesideCut(time.Minute, 10*time.Second), deliverBeside(1000))
-	})
-}
-
 // The first site is in a blackout when it is cut off, and its grid returns in the cut. It has no part of an order that
 // starts at 30 s, which the others cannot meet alone. They must still deliver all that they can.
 func TestSiteThatRecoversInACutNeedsNoTimetable(t *testing.T) {

@@ -15,8 +15,6 @@ const (
 	deliveryTimeout = 2 * responseTime
 	// saveTimeout is the time that a leader needs to notice that a report is overdue, and to save the previous one.
 	saveTimeout = reportInterval + deliveryTimeout
-	// clockTolerance bounds the error of the time at which a center expects a stated change.
-	clockTolerance = roundTrip / 2
 )
 
 // evidence is a message from which a center may derive the power of a site: a status that has reached a node, or a
@@ -150,23 +148,12 @@ func (h powerHull) cover(now units.Instant, tolerance time.Duration, timetables 
 	return h
 }
 
-// getUnprovenPower returns the discharge that the site's messages state for now, if a center may have no status of it
-// from callStart on.
-func (o *evidenceObserver) getUnprovenPower(now, callStart units.Instant) (power units.Watts) {
-	if len(o.statuses) == 0 || o.statuses[0].createdAt >= callStart {
-		return 0
-	}
-	for _, status := range o.statuses {
-		power = max(power, powerHull{}.cover(now, clockTolerance, status.timetables...)[1])
-	}
-	return power
-}
-
 // boundError returns the range of the site's power less any power at which a center may count it now. isIsolated says
 // that no envelope can bring the site back to its statement, and mustRest that it has no lease and no demand limit.
 func (o *evidenceObserver) boundError(
 	now units.Instant, power units.Watts, isIsolated, mustRest bool,
 ) (bound tracking.PowerRange) {
+	const clockTolerance = roundTrip / 2
 	mayOutlastLease := func(status evidence) bool { return status.mayOutlastLease }
 	if len(o.statuses) == 0 || mustRest && power == 0 && !slices.ContainsFunc(o.statuses, mayOutlastLease) {
 		return bound

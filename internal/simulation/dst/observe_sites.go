@@ -47,8 +47,6 @@ type siteObserver struct {
 	limitedAt units.Instant
 	// hasSlowLink is true if messages can have crossed the link late in the present silence.
 	hasSlowLink bool
-	// uncountedPower is the stated discharge on which the active calls may not depend (D3).
-	uncountedPower units.Watts
 	// batteryEventAt is the time of the newest injected event. knownChargeWh is the charge, or that before the event
 	// while a center cannot have a report of it.
 	batteryEventAt units.Instant
@@ -296,7 +294,5 @@ func (o *siteObserver) measureUnobservedError(state *tracking.SiteState) {
 		mustRest := s.now > o.leaseDeadline && o.limitedAt < state.SilentSince
 		isIsolated := o.hasSlowLink || !o.center.canReach(o.controller)
 		state.UnobservedError = known.boundError(s.now, state.Power, isIsolated, mustRest)
-		bound := &state.UnobservedError
-		bound.High = max(bound.High, min(state.Power, bound.High+o.uncountedPower))
 	}
 }
