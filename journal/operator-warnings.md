@@ -14,5 +14,6 @@ the whole. None lost data.
   claim is now named only if it binds: the commitment, sold energy, or a region's target.
 - **A cut of 7 s raised a critical alarm for tomorrow's sale.** Hiding distant risks while any site is silent would hide them
   for ever, since some site always is. Hiding them only in a split leaves a flash at both ends, because the forecast and the
-  split have different timeouts. A distant risk that first appears beside a silent lease now waits for one minute.
+  split have different timeouts. A distant risk that first appears beside a silent lease now waits for 30 s. A minute was
+  the first choice, and delayed the alarm for a region that was really lost beyond what an existing test on processes allows.
 - **A withdrawn schedule lost its intervals,** by design, since they say what is owed. It keeps their span and energy beside them.

@@ -33,7 +33,7 @@ const (
 	// A shortfall that is forecast during a cut, and over distantRiskTime ahead, is a risk only once it has lasted for
 	// cutRiskDelay. Sites lose contact all the time, and most return within their leases.
 	distantRiskTime = time.Hour
-	cutRiskDelay    = 2 * lease.Duration
+	cutRiskDelay    = lease.Duration
 )
 
 // riskState holds the two sources of the risks of schedules: the reservation's forecast, and the power that the sites
