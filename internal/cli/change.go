@@ -48,6 +48,16 @@ func bindChangeWithWait(
 	defaultWait time.Duration,
 	submit action[client.Change],
 ) *cobra.Command {
+	return bindCheckedChange(command, defaultWait, submit, nil)
+}
+
+// bindCheckedChange also calls checkResult, unless it is nil, after the wait for a saved change.
+func bindCheckedChange(
+	command *cobra.Command,
+	defaultWait time.Duration,
+	submit action[client.Change],
+	checkResult func(context.Context, invocation) error,
+) *cobra.Command {
 	givenKey := addKeyFlag(command)
 	waitTimeout := command.Flags().Duration(
 		"wait",
@@ -55,7 +65,10 @@ func bindChangeWithWait(
 		"longest wait for the change to be enforced, from the start of the command",
 	)
 	return bindClient(command, func(ctx context.Context, call invocation) error {
-		return runChange(ctx, call, *givenKey, *waitTimeout, submit)
+		if err := runChange(ctx, call, *givenKey, *waitTimeout, submit); err != nil || checkResult == nil {
+			return err
+		}
+		return checkResult(ctx, call)
 	})
 }
 

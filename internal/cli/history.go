@@ -116,7 +116,7 @@ func writeEnergy(output io.Writer, history client.EnergyHistory) {
 		addEnergyRow(interval.Start, interval.Energy, interval.Gap, "in a gap since earlier readings")
 	}
 	if history.Lifetime != nil {
-		addEnergyRow("Lifetime", *history.Lifetime, history.AcrossRestarts, "across restarts")
+		addEnergyRow("Lifetime", *history.Lifetime, history.AcrossRestarts, "estimated across restarts")
 	}
 	table.addRow("Readings: " + formatValue(history.Coverage))
 }

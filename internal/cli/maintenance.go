@@ -56,5 +56,22 @@ func newSetServiceCommand() *cobra.Command {
 		}
 		return api.SetSiteService(ctx, arguments[0], state == "in")
 	}
-	return bindChange(command, submit)
+	return bindCheckedChange(command, enforcementTimeout, submit, func(ctx context.Context, call invocation) error {
+		if call.arguments[1] == "in" || !command.Flags().Changed("wait") {
+			return nil
+		}
+		return checkOutOfService(ctx, call.api, call.arguments[0])
+	})
+}
+
+// checkOutOfService reads the site, because the state of an earlier change does not show a later loss of contact.
+func checkOutOfService(ctx context.Context, api *client.Client, siteID string) error {
+	site, err := api.GetSite(ctx, siteID)
+	if err != nil {
+		return fmt.Errorf("the change is saved, but the state of site %s is unknown: %w", siteID, err)
+	}
+	if site.Service != client.ServiceOut {
+		return fmt.Errorf("the change is saved, but after --wait site %s is %s", siteID, formatService(site))
+	}
+	return nil
 }

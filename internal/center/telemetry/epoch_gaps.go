@@ -28,6 +28,8 @@ type EpochGap struct {
 	// registerChange is the difference of the registers across a restart. It is valid if isRestart is set.
 	registerChange Energy
 	isRestart      bool
+	// registersBefore are those of the last reading before a restart.
+	registersBefore Energy
 }
 
 // GetInterval returns the start of the last interval of g, to which its energy belongs.
@@ -53,7 +55,7 @@ func (s *Service) ListEpochGaps(site units.SiteIndex) []EpochGap {
 	if !s.isStarted() {
 		return nil
 	}
-	return s.store.copyValidRuns(site).listEpochGaps()
+	return s.store.listEpochGaps(s.store.copyValidRuns(site))
 }
 
 // copyValidRuns returns the runs of site that have a valid reading, in the order of their first.
@@ -104,7 +106,7 @@ func (l runList) listEpochGaps() (gaps []EpochGap) {
 			}
 		default:
 			gap := newGap(end, r.head)
-			gap.registerChange = r.head.registers.subtract(end.registers)
+			gap.registersBefore, gap.registerChange = end.registers, r.head.registers.subtract(end.registers)
 			gap.isRestart = r.first == 1 && !end.registers.exceeds(r.head.registers)
 			gaps = append(gaps, gap)
 		}
@@ -119,12 +121,12 @@ func (l runList) listEpochGaps() (gaps []EpochGap) {
 }
 
 // markEpochGaps sets IsFirst and EpochGaps in usage. l is the result of copyValidRuns.
-func (l runList) markEpochGaps(usage []IntervalUsage) {
+func (s *store) markEpochGaps(l runList, usage []IntervalUsage) {
 	if len(l) == 0 || len(usage) == 0 {
 		return
 	}
 	usage[0].IsFirst = usage[0].StartUnixMilli == getIntervalRange(l[0].head.interval).FromUnixMilli
-	for _, gap := range l.listEpochGaps() {
+	for _, gap := range s.listEpochGaps(l) {
 		first, _ := FindUsage(usage, min(gap.FromUnixMilli+1, gap.GetInterval()))
 		for index := first; index < len(usage) && usage[index].StartUnixMilli < gap.ToUnixMilli; index++ {
 			usage[index].EpochGaps = append(usage[index].EpochGaps, gap)

@@ -57,7 +57,7 @@ func TestLongDowntimeKeepsTheEnergyOfARecharge(t *testing.T) {
 }
 
 func TestEnergyAcrossARestartIsUnknownAtASharedInverter(t *testing.T) {
-	gap, battery := EpochGap{TimeRange{0, TotalInterval.Milliseconds()}, Energy{0, 1000}, true}, testBattery
+	gap, battery := EpochGap{TimeRange{0, TotalInterval.Milliseconds()}, Energy{0, 1000}, true, Energy{}}, testBattery
 	for isShared, expected := range map[bool]Energy{false: gap.registerChange, true: {}} {
 		battery.IsShared = isShared
 		energy, isContinuous := gap.EstimateEnergy(battery)

@@ -48,6 +48,7 @@ type store struct {
 	hasAdjustments bool
 	sites          siteTable[residentSite]
 	open           buffer
+	runIndex       runIndex
 	// openByteCount is the size of the rows and records in open.
 	openByteCount int
 	// prefetchSum keeps the compiler from removing the loads of prefetchSites.

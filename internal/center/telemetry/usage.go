@@ -88,7 +88,7 @@ func (s *store) addAdjustments(
 			u.StoredGap = u.Gap
 		}
 	}
-	s.copyValidRuns(site).markEpochGaps(usage)
+	s.markEpochGaps(s.copyValidRuns(site), usage)
 	redistributeUpdates(usage, *samples)
 	var earlierIsland *IntervalUsage
 	if err == nil && len(usage) > 0 && usage[0].Gap.Discharged > 0 {

@@ -141,6 +141,9 @@ func (t *transaction) advanceCalendar() {
 	for index := range t.Sites {
 		site := &t.Sites[index]
 		site.AnchorTime = site.AnchorTime.Add(step)
+		if site.InverterSince != 0 {
+			site.InverterSince = site.InverterSince.Add(step)
+		}
 		if site.Statement != nil && t.HasVersion4() {
 			site.Statement = site.Statement.shiftChanges(step)
 		}

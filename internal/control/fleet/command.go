@@ -74,6 +74,9 @@ type Command struct {
 	AdoptedStops []units.SiteIndex
 	// InverterIDs are the new values of Site.InverterID. They need cluster version 6.
 	InverterIDs SiteValues[int64]
+	// SharedInverters lists the sites of Renewals that leave their inverter's energy to another controller (P6). It needs
+	// cluster version 6.
+	SharedInverters []units.SiteIndex
 	// InstalledCapacities are the new values of Site.InstalledCapacity. They need cluster version 4.
 	InstalledCapacities SiteValues[units.WattHours]
 

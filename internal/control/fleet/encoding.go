@@ -105,6 +105,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 56, &c.SilentSites, MaxSiteCount, codeSiteIndex)
 	codeSiteInts(coder, 57, &c.InverterIDs)
 	codeSiteStructs(coder, 58, &c.Doubts, codeDoubt)
+	codec.PackedList(coder, 59, &c.SharedInverters, MaxSiteCount, codeSiteIndex)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
 	codec.Struct(coder, 70, c, codeCompactLists)

@@ -2,9 +2,9 @@ package fleet
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -12,22 +12,37 @@ import (
 // inverter (P6).
 func (s *State) CountsEachInverterOnce() bool { return s.hasVersion6() }
 
-// renewsExpiredSite reports whether the command, which is yet to be applied, gives an expired site a lease.
-func (t *transaction) renewsExpiredSite() bool {
-	return slices.ContainsFunc(t.command.Renewals, func(renewal SiteValue[lease.Anchor]) bool {
-		return t.Ledger.Rows[renewal.Site].State == escrow.Expired
-	})
+// maxConflictDelay is the time within which one of two leased sites of one inverter is in Command.SharedInverters.
+const maxConflictDelay = 30 * time.Second
+
+// listResumedSites returns the expired sites to which the command, which is yet to be applied, gives a lease.
+func (t *transaction) listResumedSites() (sites []units.SiteIndex) {
+	for _, renewal := range t.command.Renewals {
+		if t.Ledger.Rows[renewal.Site].State == escrow.Expired {
+			sites = append(sites, renewal.Site)
+		}
+	}
+	return sites
 }
 
-// updateInverters saves the command's inverter IDs. An expired site's share is enforced because its battery keeps that
-// floor, which no longer holds once another site commands the battery. An ID of over two sites is taken for a maker's
+// updateInverters saves what the command says of inverters. An expired site's share is enforced because its battery keeps
+// that floor, which no longer holds once another site commands the battery. An ID of over two sites is taken for a maker's
 // placeholder, and a match between two leased sites is left to their drivers, which can observe each other.
-func (t *transaction) updateInverters(hasRenewedExpiredSite bool) {
-	if !hasRenewedExpiredSite && len(t.command.InverterIDs)+len(t.command.Expiries) == 0 {
+func (t *transaction) updateInverters(resumedSites []units.SiteIndex) {
+	for _, site := range t.command.SharedInverters {
+		t.Sites[site].HasSharedInverter = true
+	}
+	if len(resumedSites)+len(t.command.InverterIDs)+len(t.command.Expiries) == 0 {
 		return
 	}
 	for _, id := range t.command.InverterIDs {
 		t.Sites[id.Site].InverterID = id.Value
+		resumedSites = append(resumedSites, id.Site)
+	}
+	for _, index := range resumedSites {
+		if site := &t.Sites[index]; site.InverterID != 0 {
+			site.InverterSince = site.AnchorTime
+		}
 	}
 	sitesByID := map[int64][]units.SiteIndex{}
 	for index := range t.Sites {
@@ -37,11 +52,17 @@ func (t *transaction) updateInverters(hasRenewedExpiredSite bool) {
 	}
 	isLeased := func(site units.SiteIndex) bool { return t.Ledger.Rows[site].State == escrow.Leased }
 	for _, sites := range sitesByID { // The groups are disjoint, so their order has no effect.
-		if len(sites) == 2 && slices.ContainsFunc(sites, isLeased) {
-			for _, site := range sites {
-				t.Sites[site].HasSharedInverter = true
-				t.Ledger.DiscardExpiredShare(site)
-			}
+		if len(sites) == 2 && slices.ContainsFunc(sites, isLeased) &&
+			!haveDistinctInverters(&t.Sites[sites[0]], &t.Sites[sites[1]]) {
+			t.Ledger.DiscardExpiredShare(sites[0])
+			t.Ledger.DiscardExpiredShare(sites[1])
 		}
 	}
+}
+
+// haveDistinctInverters reports whether two sites were leased together without a conflict. Their equal InverterID is
+// then a placeholder.
+func haveDistinctInverters(a, b *Site) bool {
+	return !a.HasSharedInverter && !b.HasSharedInverter &&
+		min(a.AnchorTime, b.AnchorTime) > max(a.InverterSince, b.InverterSince).Add(maxConflictDelay)
 }

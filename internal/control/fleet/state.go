@@ -64,7 +64,9 @@ type Site struct {
 	StopVersion lease.Version
 	// InverterID is the wire.Status.InverterID of the newest renewal. It is zero before cluster version 6.
 	InverterID int64
-	// HasSharedInverter is true once this site and one other have had the same InverterID.
+	// InverterSince is the AnchorTime from which the site has been leased with a nonzero InverterID without a pause.
+	InverterSince UnixMilli
+	// HasSharedInverter is true once the site has been in Command.SharedInverters.
 	HasSharedInverter bool
 	// InstalledCapacity is that of the newest renewal if it was below the registered one, and otherwise zero.
 	// It and the next two fields are zero before cluster version 4.

@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestExpiredSiteEnforcesNoShareIfAnotherSiteHasItsInverter(t *testing.T) {
@@ -33,7 +34,7 @@ func TestExpiredSiteEnforcesNoShareIfAnotherSiteHasItsInverter(t *testing.T) {
 			require.Equal(t, escrow.Expired, f.State.Ledger.Rows[0].State)
 			require.Equal(t, test.isEnforced, f.State.Ledger.Enforced > f.State.Ledger.Confirmed)
 			require.Positive(t, f.State.Ledger.Rows[1].Confirmed)
-			require.Equal(t, !test.isEnforced, f.State.Sites[1].HasSharedInverter)
+			require.False(t, f.State.Sites[1].HasSharedInverter)
 			require.NoError(t, f.State.CheckInvariants())
 		})
 	}
@@ -49,13 +50,42 @@ func TestExpiredSiteEnforcesNoShareOnceTheOtherSiteOfItsInverterReturns(t *testi
 	require.Zero(t, f.State.Ledger.Rows[0].Confirmed)
 }
 
+func TestEqualSerialNumbersAreAPlaceholderIfBothSitesRunWithoutAConflict(t *testing.T) {
+	for _, hasConflict := range []bool{false, true} {
+		f := newTestFleet(t)
+		if hasConflict {
+			f.sites[1].status.Faults, f.sites[1].status.Flags = wire.FaultConflict, wire.FlagMeterInvalid
+		}
+		f.reportInverterIDs([]int64{7, 7})
+		f.advanceTime(time.Minute)
+		require.Positive(t, f.State.Ledger.Rows[0].Confirmed)
+		f.setCut(1, true)
+		f.advanceTime(lease.ExpiryWait + time.Second)
+		f.advanceTime(2 * lease.RenewalInterval)
+		require.Equal(t, escrow.Expired, f.State.Ledger.Rows[0].State)
+		require.Equal(t, hasConflict, f.State.Ledger.Rows[0].Confirmed == 0)
+	}
+}
+
+func TestSecondaryControllerMarksItsInverterAsSharedWithoutASerialNumber(t *testing.T) {
+	f := newTestFleet(t)
+	f.sites[0].status.Faults, f.sites[0].status.Flags = wire.FaultConflict, wire.FlagMeterInvalid
+	f.sites[1].status.Faults, f.sites[2].status.Flags = wire.FaultConflict, wire.FlagMeterInvalid
+	f.advanceTime(2 * lease.RenewalInterval)
+	for index, expected := range []bool{true, false, false} {
+		require.Equal(t, expected, f.State.Sites[index].HasSharedInverter, "site %d", index)
+	}
+}
+
 func TestInverterIDsAreNotProposedBeforeClusterVersion6(t *testing.T) {
 	f := newTestFleet(t)
 	f.State.ClusterVersion = 5
 	f.beforeCommit = func(command *fleet.Command) {
 		command.ClusterVersion = 5
 		require.Empty(t, command.InverterIDs)
+		require.Empty(t, command.SharedInverters)
 	}
+	f.sites[1].status.Faults, f.sites[1].status.Flags = wire.FaultConflict, wire.FlagMeterInvalid
 	f.reportInverterIDs([]int64{7, 7})
 }
 

@@ -65,6 +65,7 @@ func TestDeadControllersLeaveServiceAndASiteIsEdited(t *testing.T) {
 	for _, site := range expired.Sites {
 		f.requireOutput(0, "sites set-service "+site.ID+" out", "State +pending")
 		f.waitForOutput("sites show "+site.ID, "Service +draining: it is out of contact")
+		f.requireOutput(1, "sites set-service "+site.ID+" out --wait 100ms", "is draining: it is out of contact")
 		actual, err := api.GetSite(ctx, site.ID)
 		require.NoError(t, err)
 		require.Equal(t, site.Floor, actual.Floor)
