@@ -50,7 +50,7 @@ type EnergyInterval struct {
 type EnergyHistory struct {
 	Intervals      []EnergyInterval `json:"intervals" doc:"Intervals without energy are omitted."`
 	Lifetime       *Energy          `json:"lifetime,omitempty" doc:"Only for a site."`
-	AcrossRestarts Energy           `json:"across_restarts,omitzero" doc:"The part of lifetime that is estimated from the registers before and after restarts of the controller."`
+	AcrossRestarts Energy           `json:"across_restarts,omitzero" doc:"The part of lifetime, or of the fleet's intervals, that is estimated from the registers before and after restarts of a controller. Its true value can be as low as zero."`
 	Coverage       Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, that of each reachable site; the others add their energy when they return."`
 }
 

@@ -86,3 +86,18 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
 
 Still open: if the first controller dies 5 s after a second starts in a blackout, both count that overlap (189 Wh). And a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
 start would reveal that host only if it still ran.
+
+## Sharing without a serial number
+
+The serial number was wrong in both directions on real processes, with a blackout of 667 Wh in a downtime. With a blank one, two sites of one
+inverter counted it twice. With an equal placeholder, two sites of two inverters lost it. The energy now needs no serial number:
+
+- *In turn:* the registers identify the inverter. A gap is unknown if it contains a whole run of another site, in time and in both registers.
+  Containing only the run's start was rejected by reasoning: equal sites that restart together would match.
+- *Together:* a site that renews with a conflict and an invalid meter is marked, so it gets no energy across restarts.
+
+For the reserve, two sites that were leased together for 30 s without that mark have distinct inverters. A list of placeholders is never complete.
+
+Three ideas for the interim host were rejected by reasoning, and not built. Withholding a new boot's blackout for 30 s misses commanded energy, and delays
+every start. Ending the epoch after 10 s turns exact energy into an estimate at every only controller. The timer register has too few values to
+identify its last writer.

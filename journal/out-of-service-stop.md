@@ -54,4 +54,6 @@ controller stopped, also behind an old gateway. An old one stayed `draining` (`o
 `no_contact`, raised no offline alarm, and could be edited and retired. A restarted and a wiped one stayed at 0 W, and all resumed
 on their return. While the leader ran a6bdb883, an idle site was shown as `out_of_service` under the old rule, also through an upgraded voter.
 
-**Left as it is:** `set-service --wait` exits with 0 while the change is pending, as every change does. The manual now says so beside the command.
+**The exit code.** a6bdb883 promised 0 for a saved change, but a technician's script takes it for the signal to start. With a given `--wait`,
+`set-service out` now reads the site and exits with 1 unless it is `out_of_service`. The change's state would not do for a repeated key. Without
+`--wait` the promise holds, because the default of 0.7 s is shorter than any measured rest.

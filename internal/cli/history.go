@@ -117,6 +117,8 @@ func writeEnergy(output io.Writer, history client.EnergyHistory) {
 	}
 	if history.Lifetime != nil {
 		addEnergyRow("Lifetime", *history.Lifetime, history.AcrossRestarts, "estimated across restarts")
+	} else if history.AcrossRestarts != (client.Energy{}) {
+		addEnergyRow("Of which estimated across restarts", history.AcrossRestarts, client.Energy{}, "")
 	}
 	table.addRow("Readings: " + formatValue(history.Coverage))
 }

@@ -52,6 +52,7 @@ func (s *Service) AddFleetRestarts(history *client.EnergyHistory, period telemet
 		s.visitRestartEnergy(site, func(start int64, energy client.Energy) {
 			if period.FromUnixMilli <= start && start < period.ToUnixMilli {
 				addEnergy(&getOrInsertInterval(history, start).Energy, energy)
+				addEnergy(&history.AcrossRestarts, energy)
 			}
 		})
 	}
