@@ -46,7 +46,8 @@ allows 1 Wh. The width must allow for the next run's first update within the loo
 - A trade below 1 kW at a slow register is now `complete` with what the registers show, and the rest is in its range.
 - A row by trade sums its intervals' ranges, so the errors at inner boundaries do not cancel. That needs unclamped edge terms in each line.
 - The test has no call that overlaps another trade. That division uses the estimate of each 2 s, whose errors the range omits.
-- A gap in a time that a step back repeats is outside the assumptions, and I removed it from the test. In three of about 2,000
-  seeds it made a range miss by 600 Wh or changed a complete row. The readings cannot always show such a step, and the state keeps
-  only the newest steps.
+- A gap in a time that a step back repeats made a range miss, or changed a complete row, in three of about 2,000 seeds. It was first removed from the
+  test, and the review restored it. The readings cannot always show such a step, so settlement now passes the newest repeated time from the state, and
+  that time is open in both passes. In the 285 of the first 2,400 seeds that step back, no range then misses. In two, a complete row within 30 s of the
+  repeated time still changes, beside undated readings. A margin would only move that edge, so `TestKnownIssueCompleteRowBesideRepeatedTimeChanges` shows it.
 - `BenchmarkMeterInterval`, alternately on a loaded machine: 258, 215 and 307 µs before, and 302, 345 and 397 µs after.

@@ -38,6 +38,8 @@ type RangeQuery struct {
 	// InactiveFromUnixMilli.
 	IsInactive            bool
 	InactiveFromUnixMilli int64
+	// Repeated is the time that the newest clock step back repeats, if any.
+	Repeated TimeRange
 }
 
 // EnergyRange bounds the net energy that a battery exchanged with the grid in a period.
@@ -126,9 +128,22 @@ func (e *meterEvidence) boundPeriod(query *RangeQuery, period TimeRange) EnergyR
 		}
 		b.addPass(first, end-1, period)
 	}
+	b.addRepeatedTime(period)
 	b.Low, b.High = b.low.Discharged-b.high.Charged, b.high.Discharged-b.low.Charged
 	b.IsExact = b.IsExact && !b.IsIrregular
 	return b.EnergyRange
+}
+
+// addRepeatedTime leaves the repeated part of period open in both passes. A gap can hide either pass or the step itself,
+// so the readings do not show which of them they belong to.
+func (b *periodBounds) addRepeatedTime(period TimeRange) {
+	repeated := b.query.Repeated
+	from, to := max(period.FromUnixMilli, repeated.FromUnixMilli), min(period.ToUnixMilli, repeated.ToUnixMilli)
+	if from < to {
+		b.addUnobserved(from, to)
+		b.addUnobserved(from, to)
+		b.IsIrregular = true
+	}
 }
 
 // addUnobserved adds a time in which the battery may have run at any power.

@@ -199,12 +199,6 @@ func (h *fleetHistory) generateSite(s *siteHistory, spans []timeSpan) {
 			s.resets = append(s.resets, span.start)
 		}
 	}
-	if h.step < 0 { // The ranges assume dated readings throughout both passes of a repeated time.
-		repeated := timeSpan{h.stepAt + h.step - 30, h.stepAt - h.step + 30}
-		for _, gaps := range []*[]timeSpan{&s.pauses, &s.restarts, &s.invalid, &s.undated} {
-			*gaps = slices.DeleteFunc(*gaps, func(gap timeSpan) bool { return gap.getOverlap(repeated) > 0 })
-		}
-	}
 	var runs []powerRun
 	for _, span := range islands {
 		runs = append(runs, powerRun{span, h.drawValue(0.1, 0.6) * float64(ratedPower), true})

@@ -18,6 +18,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/settlement"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -54,6 +55,8 @@ type settlementRun struct {
 	t       *testing.T
 	service *settlement.Service
 	inputs  *settlement.Inputs
+	// finality gets the assertion that no complete row changes.
+	finality require.TestingT
 	// completeRows holds each row that was complete, by its trade or by its trade and site.
 	completeRows map[string]any
 	isAtEnd      bool
@@ -67,17 +70,27 @@ func TestSettlementRangesContainTheTrueEnergy(t *testing.T) {
 	for seed := range *settlementSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			settleHistory(t, generateHistory(seed))
+			settleHistory(t, t, generateHistory(seed))
 		})
 	}
 }
 
-func settleHistory(t *testing.T, h *fleetHistory) {
+// Each history has a clock step back, and a site with undated readings at an end of the repeated time. The row that
+// changes lies within 30 s of that time.
+func TestKnownIssueCompleteRowBesideRepeatedTimeChanges(t *testing.T) {
+	for _, seed := range []uint64{609, 1313} {
+		expectedfailure.Run(t, "was complete", func(finality require.TestingT) {
+			settleHistory(t, finality, generateHistory(seed))
+		})
+	}
+}
+
+func settleHistory(t *testing.T, finality require.TestingT, h *fleetHistory) {
 	t.Logf("step of %.0f s at %.1f s, sites %+v", h.step, h.stepAt, h.sites)
 	meters := telemetry.OpenTestMeters(t)
 	r := settlementRun{
 		fleetHistory: h, t: t, service: settlement.NewService(meters, memoryRecords{}), completeRows: map[string]any{},
-		inputs: &settlement.Inputs{Regions: []string{"north", "south"}},
+		inputs: &settlement.Inputs{Regions: []string{"north", "south"}}, finality: finality,
 	}
 	var readings []sentReading
 	for index := range h.sites {
@@ -97,6 +110,9 @@ func settleHistory(t *testing.T, h *fleetHistory) {
 		// Until the repeated time has passed, its trades and its energy are not all there.
 		if h.step < 0 && second < h.stepAt-h.step+telemetry.MaxMeterGap.Seconds() {
 			continue
+		}
+		if h.step < 0 && second >= h.stepAt {
+			r.inputs.Repeated = settlement.Period{Start: convertSecond(h.stepAt + h.step), End: convertSecond(h.stepAt)}
 		}
 		r.isAtEnd = len(readings) == 0
 		r.checkReports(convertSecond(h.getCalendarSecond(min(second, historySeconds))))
@@ -163,7 +179,7 @@ func (r *settlementRun) checkRow(
 		expectedWh,
 	)
 	if earlier, exists := r.completeRows[name]; exists {
-		require.Equal(r.t, earlier, row, "%s %s was complete", name, r.position)
+		require.Equal(r.finality, earlier, row, "%s %s was complete", name, r.position)
 	} else if status == client.SettlementComplete {
 		r.completeRows[name] = row
 	}

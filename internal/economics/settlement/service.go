@@ -126,7 +126,7 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 			return false
 		}
 		site := placement{Site: &inputs.Sites[awaited.Site], Period: awaited.Period, siteIndex: awaited.Site}
-		meter, err := d.readers.readSite(&site, newMeterRequest([]Period{awaited.Period}), inputs.Horizon)
+		meter, err := d.readers.readSite(&site, newMeterRequest([]Period{awaited.Period}), inputs)
 		return err != nil || meter.measurements[0].quality != qualityAwaited
 	})
 }

@@ -128,7 +128,7 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 				if !site.isInScope(scope) {
 					continue
 				}
-				meter, err := readers.readSite(site, getRequest(site), inputs.Horizon)
+				meter, err := readers.readSite(site, getRequest(site), inputs)
 				if err != nil {
 					return fmt.Errorf("read the meter of site %q: %w", site.ID, err)
 				}
@@ -143,12 +143,20 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 }
 
 // readSite measures the part of each period in which site had its region. A period outside that time is exactly zero.
-func (r meterReaders) readSite(site *placement, request meterRequest, horizon fleet.UnixMilli) (siteMeter, error) {
+func (r meterReaders) readSite(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
+	horizon := inputs.Horizon
 	times := site.clampTimes(request.times)
 	query := telemetry.RangeQuery{
-		Site: units.SiteIndex(site.siteIndex), RatedPower: site.getMaxPower(),
-		Times: times, Periods: make([]telemetry.TimeRange, len(request.periods)),
-		IsInactive: site.IsInactive, InactiveFromUnixMilli: int64(site.InactiveFrom),
+		Site:                  units.SiteIndex(site.siteIndex),
+		RatedPower:            site.getMaxPower(),
+		Times:                 times,
+		Periods:               make([]telemetry.TimeRange, len(request.periods)),
+		IsInactive:            site.IsInactive,
+		InactiveFromUnixMilli: int64(site.InactiveFrom),
+		Repeated: telemetry.TimeRange{
+			FromUnixMilli: int64(inputs.Repeated.Start),
+			ToUnixMilli:   int64(inputs.Repeated.End),
+		},
 	}
 	for index, period := range request.periods {
 		query.Periods[index] = telemetry.TimeRange{FromUnixMilli: times[period[0]], ToUnixMilli: times[period[1]]}

@@ -111,6 +111,8 @@ type Inputs struct {
 	// RepeatedUntil and NewestStepBack are those of fleet.Calendar.
 	RepeatedUntil  fleet.UnixMilli
 	NewestStepBack fleet.StepBack
+	// Repeated is the time that NewestStepBack repeats.
+	Repeated Period
 	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
 	// Sites is indexed like the ledger.
@@ -132,6 +134,11 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		Economics: state.Economics, ClosedMonths: state.ClosedMonths, IsUpgrading: state.IsUpgrading(),
 		Trades:        make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
 		RepeatedUntil: state.Calendar.RepeatedUntil, NewestStepBack: state.Calendar.NewestStepBack,
+	}
+	for _, step := range state.Calendar.RecentSteps {
+		if at := inputs.NewestStepBack.At; step.Size < 0 && at != 0 {
+			inputs.Repeated = Period{Start: at.Add(step.Size), End: at}
+		}
 	}
 	for index := range inputs.Sites {
 		row := &state.Ledger.Rows[index]
