@@ -5,7 +5,24 @@ the code of its time. For the present product, start with [how Zephra works](../
 
 [bugs/](bugs) has one file for each bug that was found after 3c86fe0, or was open then: who found it, its cause, its fix
 or why it stays open, its test and its cost. A name starts with the bug's ID, or with `lead` for a suspicion.
+Only [open-bugs](open-bugs.md) says what is still open.
 [fault-load/](fault-load) has the load and the checker with which testers ran real clusters under faults.
+
+## Families of bugs
+
+- [out-of-service-stop](out-of-service-stop.md): A battery that ran while it was shown as stopped.
+- [inverter-faults](inverter-faults.md): Slow read-backs, busy answers, local control and shared inverters.
+- [displaced-shares](displaced-shares.md): Charging, or locked energy, beside free charge.
+- [standby-call-claims](standby-call-claims.md): The energy of calls beside refills, raises and restores.
+- [envelopes-and-power-ranges](envelopes-and-power-ranges.md): Timetables without contact, and true ranges of power.
+- [settlement-ranges](settlement-ranges.md): A range for each row in place of heuristics for registers.
+- [earnings-uncertainty](earnings-uncertainty.md): Unobserved time, restarts and past prices in earnings.
+- [known-headings-and-market-layouts](known-headings-and-market-layouts.md): An importer that does not guess.
+- [node-availability](node-availability.md): Certificates from a wrong clock, forwarding and floods of reports.
+- [keys-after-a-recovery](keys-after-a-recovery.md): Revoked keys and reused node IDs.
+- [false-alarms-and-reports](false-alarms-and-reports.md): Alarms and reports that stated more than was known.
+- [operator-warnings](operator-warnings.md): What an operator is told before and after a change.
+- [failing-seeds](failing-seeds.md): The kinds of seeds that miss a target, and the corrections of the checks.
 
 ## Reserve
 

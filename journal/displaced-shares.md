@@ -95,3 +95,8 @@ a cut, slow links and a leader kill. A met contingency was given up once, when n
 - **Two regions that expire under an order** were off target for just over 3 s in 2 of 6 runs, and in 1 of 4 on a6bdb883. The
   last site that reported before a cut always counted as having lost its Receipt, even with a round trip of 1 ms and 80 ms
   between reports. The cut is now dated half that gap later, and five runs were off target for at most 0.05 s.
+
+## Left open
+
+`zephra verify` reported an unexplained rise of shares (P2) when 3% of the sites were cut off 0.2 s before a region's reserves were raised. It does so
+at a6bdb883 too. The report is probably false, and was not traced.

@@ -51,3 +51,5 @@ The state keeps only the newest step back, which settlement needs until the repe
 second one until then, and any during an upgrade from before cluster version 4. Both checks precede the log, so no entry
 changes its effect. A list of steps would avoid the wait, for a new stored format and a case that needs two faults of the
 clocks.
+
+A leader that starts just after a call was ended early can still record the whole lowering as called energy. No fix was tried.

@@ -57,3 +57,5 @@ on their return. While the leader ran a6bdb883, an idle site was shown as `out_o
 **The exit code.** a6bdb883 promised 0 for a saved change, but a technician's script takes it for the signal to start. With a given `--wait`,
 `set-service out` now reads the site and exits with 1 unless it is `out_of_service`. The change's state would not do for a repeated key. Without
 `--wait` the promise holds, because the default of 0.7 s is shorter than any measured rest.
+
+A controller that starts from an old copy of its data directory has no saved stop, and cannot tell that the copy is old. No fix was tried.
