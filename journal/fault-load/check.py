@@ -16,6 +16,10 @@ def get_index(response: Any) -> Any:
     return response["version"]["index"]
 
 
+def has_version_6(probe: Any) -> bool:
+    return "the commitment has changed" in probe["response"].get("reason", "")
+
+
 def compute_charge(battery_record: Any, instant: float) -> Any:
     battery, start = battery_record["battery"], battery_record["t"]
     until = min(max(battery.get("until", 0) / 1e9, start), instant)
@@ -160,7 +164,7 @@ class Checker:
                                  site, record, expected)
                     anchor_time = max(anchor_time, self.readings[site][boot, envelope["anchor"]]["t"])
                     anchors.append((record["t"], anchor_time))
-                elif record.get("battery", {}).get("w", 0) > 0 and not is_new_boot:
+                elif record.get("battery", {}).get("w", 0) > 0 and not is_new_boot and not record["battery"].get("islanded"):
                     self.require("L2 discharge only under a lease",
                                  record["battery"]["until"] / 1e9 <= anchor_time + LEASE_SECONDS, site, record)
             self.anchor_times[site] = PrefixMaximum(anchors)
@@ -281,6 +285,36 @@ class Checker:
                     self.require("P6 totals equal the registers", data["lifetime"][field] == max(registers) - min(registers),
                                  site, read["node"], data["lifetime"], max(registers) - min(registers))
 
+    def compute_peak_power(self, site: str, start: float, end: float) -> float:
+        """Returns the battery's highest absolute power in W from start to end, blackout supply included."""
+        records = self.list_events(site, "battery")
+        return max((abs(record["battery"].get("w", 0)) for record, following in zip(records, records[1:] + [{"t": 1e12}])
+                    if record["t"] <= end and start < min(following["t"], record["battery"].get("until", 0) / 1e9)), default=0)
+
+    def get_upgrade_time(self) -> float:
+        """Returns the time from which every node runs the new release."""
+        return max((fault["end"] for fault in self.list_records("fault") if fault["name"] == "upgrade_node"), default=0)
+
+    def check_service(self) -> None:
+        """A site that is shown as out_of_service rests until the first request that returns it to service is sent."""
+        upgrade_time = self.get_upgrade_time()
+        for read, site in self.site_reads:
+            if site["service"] != "out_of_service" or read["sent_at"] < upgrade_time:
+                continue
+            returned_at = min((change["sent_at"] for change in self.changes if change["index"] > get_index(site) and
+                               change["path"] == f"/v1/sites/{site['id']}/service" and change["body"]["in_service"]), default=1e12)
+            start = min(read["answered_at"], max(returned_at, read["sent_at"]))
+            power_w = self.compute_peak_power(site["id"], start, max(start, returned_at))
+            self.require("S5 a site out of service is at rest", power_w == 0, site["id"], start, returned_at, power_w)
+
+    def check_upgrade(self) -> None:
+        probes = self.list_records("version_probe")
+        for probe in probes:
+            if not probe["is_upgraded"]:
+                self.require("R4 no version 6 beside an old voter", probe["http_status"] != 200 and not has_version_6(probe), probe)
+        if self.start.get("upgrades"):
+            self.require("R4 the cluster reaches version 6", has_version_6(probes[-1]), probes[-1])
+
     def check_processes(self) -> None:
         failures = self.list_records("failure")
         self.require("no crash or hang", not failures, failures)
@@ -292,7 +326,7 @@ class Checker:
 
     def check_all(self) -> None:
         for check in (self.check_changes, self.check_reads, self.check_envelopes, self.check_reserve, self.check_cuts,
-                      self.check_telemetry, self.check_processes):
+                      self.check_telemetry, self.check_service, self.check_upgrade, self.check_processes):
             check()
 
 
@@ -332,6 +366,11 @@ def corrupt_record(checker: Checker, promise: str) -> None:
         checker.list_records("final_meter")[0]["response"]["sites"][0]["runs"].pop(0)
     elif promise == "P6 totals equal the registers":
         checker.list_records("final_meter")[0]["response"]["sites"][0]["lifetime"]["charged_wh"] += 1
+    elif promise == "S5 a site out of service is at rest":
+        read = [r for r in checker.list_records("read_site") if r["response"]["service"] == "out_of_service"][-1]
+        for record in checker.list_events(read["response"]["id"], "battery"):
+            if record["t"] <= read["answered_at"]:
+                record["battery"].update(w=-1, until=(read["answered_at"] + 1) * 1e9)
 
 
 def run_self_test(directory: str) -> Any:
@@ -341,7 +380,8 @@ def run_self_test(directory: str) -> Any:
                     "R3 site read is linearizable", "L1 version order", "P1 charge is above the floor",
                     "P2 shares cover the commitment", "L3 no early expiry", "E5 no requested lowering in a split",
                     "P4 fallback within 30 s", "P4 no floor falls in a split", "P5 age is not understated",
-                    "T1 no duplicate reading", "T1 no lost reading", "P6 totals equal the registers"):
+                    "T1 no duplicate reading", "T1 no lost reading", "P6 totals equal the registers",
+                    "S5 a site out of service is at rest"):
         checker = Checker(directory)
         corrupt_record(checker, promise)
         checker.check_all()

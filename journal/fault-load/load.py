@@ -106,7 +106,9 @@ class Run:
     def drain_site(self) -> None:
         path = f"/v1/sites/{self.select_site()}/service"
         self.submit_change("service", "PUT", path, {"in_service": False})
-        self.stopped.wait(random.uniform(1, 15))
+        deadline = read_clock() + random.uniform(1, 30)
+        while read_clock() < deadline and not self.stopped.wait(0.3):
+            self.send_request("read_site", "GET", path.removesuffix("/service"))
         while not self.submit_change("service", "PUT", path, {"in_service": True}):
             time.sleep(1)
 
@@ -216,6 +218,30 @@ class Run:
             self.write_record(kind="region_cut", group=group, direction=direction, start=cut_at, end=read_clock())
             cluster.restore_links(pairs)
 
+    def probe_cluster_version(self) -> None:
+        """Sends a false expected_commitment_wh. Only cluster version 6 compares it with the commitment."""
+        status, response = self.cluster.send_request(self.cluster.wait_for_leader(), "PATCH", "/v1/settings",
+                                                     {"commitment_wh": 2, "expected_commitment_wh": 1})
+        self.write_record(kind="version_probe", at=read_clock(), http_status=status, response=response,
+                          is_upgraded=set(self.cluster.voters) <= set(self.cluster.upgraded_directories))
+
+    def upgrade_next_host(self) -> bool:
+        """Restarts the next node from upgrade_to, and last the first site group. Returns False if none remains."""
+        cluster = self.cluster
+        hosts = [host for host in self.nodes + REGIONS[:1] if host not in cluster.upgraded_directories]
+        if not self.options.upgrade_to or not hosts:
+            return False
+        host, start = hosts[0], read_clock()
+        self.probe_cluster_version()
+        cluster.stop_process(host, signal.SIGTERM)
+        cluster.upgraded_directories[host] = self.options.upgrade_to
+        (cluster.start_node if host in self.nodes else cluster.start_group)(host)
+        if not wait_until(self.are_nodes_ready, 40):
+            self.write_record(kind="failure", detail=f"a node is not ready 40 s after the upgrade of host {host}")
+        self.write_record(kind="fault", name="upgrade_node" if host in self.nodes else "kill_sites", host=host,
+                          start=start, end=read_clock())
+        return True
+
     def check_processes(self) -> None:
         for host, process in list(self.cluster.processes.items()):
             if process.poll() is not None:
@@ -236,8 +262,11 @@ class Run:
             self.check_processes()
             if not wait_until(self.are_nodes_ready, 40):
                 self.write_record(kind="failure", detail=f"a node is not ready 40 s after {name} at {start:.1f}")
+            self.upgrade_next_host()
 
     def read_final_state(self) -> None:
+        while self.upgrade_next_host():
+            pass
         cluster, drained_at = self.cluster, read_clock()
         if not wait_until(lambda: cluster.get_fleet()["reachable_count"] == len(self.site_ids), 60):
             self.write_record(kind="failure", detail="a site is unreachable 60 s after the last fault")
@@ -259,6 +288,8 @@ class Run:
             self.send_request("read_sites", "GET", "/v1/sites?limit=10000", node=node, timeout=15)
             for site in self.site_ids:
                 self.send_request("final_meter", "GET", f"/v1/meter-data?site={site}", node=node, timeout=15)
+        if self.options.upgrade_to:
+            self.probe_cluster_version()
         self.write_record(kind="end", drained_at=drained_at)
 
 
@@ -267,6 +298,7 @@ def main(create_cluster: Callable[..., Cluster]) -> Any:
     parser.add_argument("binary_directory")
     for name, default in (("seed", 1), ("seconds", 180), ("voters", 5), ("gateways", 2), ("region-size", 20)):
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--upgrade-to", type=os.path.abspath, help="binary directory of a rolling upgrade")
     parser.add_argument("--grow-log", action="store_true")
     parser.add_argument("--no-contingency", action="store_true")
     parser.add_argument("--faults", default="kill_minority,stop_leader,kill_in_rebalance,power_loss,damage_disk,"
@@ -283,7 +315,7 @@ def main(create_cluster: Callable[..., Cluster]) -> Any:
     cluster.set_commitment(commitment_wh := len(cluster.sites) * CAPACITY_WH // 5)
     run = Run(cluster, options)
     run.write_record(kind="start", at=read_clock(), sites=cluster.sites, groups=cluster.groups,
-                     commitment_wh=commitment_wh)
+                     commitment_wh=commitment_wh, upgrades=bool(options.upgrade_to))
     actions = [(run.change_reserves, 0.4)] * 5 + [(run.read_sites, 0.15)] * 4 + [(run.read_fleet, 0.5)] * 3 + [
         (run.change_commitment, 8), (run.place_order, 3), (run.place_call, 70), (run.submit_schedule, 15),
         (run.start_raise, 20), (run.drain_site, 5), (run.start_rebalance, 15)] + [(run.grow_log, 0.7)] * options.grow_log

@@ -1,8 +1,9 @@
-"""Checks the output directory of trade_load.py. Usage: trade_check.py DIRECTORY [--trace START END | --trades]"""
+"""Checks the output directory of trade_load.py. Usage: trade_check.py DIRECTORY [--trace START END | --trades | --self-test]"""
 import bisect
 import collections
 import dataclasses
 import sys
+import urllib.parse
 from typing import Any
 
 from check import Checker
@@ -171,6 +172,75 @@ class TradeChecker(Checker):
         self.require("SET1 settled total equals the batteries'", abs(self.get_final("settlement")["metered_wh"] - expected) <=
                      throughput * 0.03, self.get_final("settlement")["metered_wh"], round(expected), "throughput", round(throughput))
 
+    def list_settlement_rows(self) -> list[tuple[Any, tuple[Any, ...], Any]]:
+        """Returns (read, key, row) for each row read after an upgrade. A key is (grouping, trade, site or start)."""
+        rows, upgrade_time = [], self.get_upgrade_time()
+        for read in self.list_records("read_settlement"):
+            query = dict(urllib.parse.parse_qsl(read["path"].split("?")[1]))
+            for row in read["response"].get("sites" if query["by"] == "site" else "rows") or []:
+                trade = query.get("trade") or row["trade"]
+                part = row.get("site_id") or (row["start"] if query["by"] == "interval" else None)
+                # All signals of a scope are one trade, so a later signal extends its rows.
+                signals = [change for change in self.changes if change["kind"] == "signal" and
+                           trade == "-".join(filter(None, ("signal", change["body"].get("region"))))]
+                signal_count = sum(change["sent_at"] < read["answered_at"] for change in signals)
+                if read["sent_at"] > upgrade_time and signal_count == sum(change["answered_at"] < read["sent_at"] for change in signals):
+                    rows.append((read, (query["by"], trade, part, signal_count), row))
+        return rows
+
+    def list_separate_periods(self) -> dict[str, list[tuple[float, float]]]:
+        """Returns the periods of each order, call and schedule that shares no site with a simultaneous trade."""
+        rows = {row["trade"]: row for row in self.get_final("settlement")["rows"] or []}
+        periods = {}
+        for trade, row in rows.items():
+            start, end = self.convert_time(row["start"]), self.convert_time(row["end"])
+            segments = [s for s in self.segments if s.trade == trade]
+            if trade.startswith(("order", "call")):
+                periods[trade] = [(start, end)]
+            elif trade.startswith("signal"):
+                periods[trade] = [(s.start - 3, s.end + 3) for s in segments]
+            elif all(a.end == b.start for a, b in zip(segments, segments[1:])):
+                periods[trade] = [(start, end)]
+            else:
+                periods[trade] = [(s.start, s.end) for s in segments]
+
+        def has_overlap(trade: str, other: str) -> bool:
+            regions = {rows[trade].get("region"), rows[other].get("region")}
+            return (None in regions or len(regions) == 1) and any(
+                a < d and c < b for a, b in periods[trade] for c, d in periods[other])
+
+        return {trade: spans for trade, spans in periods.items() if not trade.startswith("signal") and
+                not any(other != trade and has_overlap(trade, other) for other in periods)}
+
+    def check_ranges(self) -> None:
+        periods, completed, energies = self.list_separate_periods(), {}, {}
+        for read, key, row in self.list_settlement_rows():
+            grouping, trade, part, _ = key
+            first_answered_at, first_row = completed.get(key, (1e12, None))
+            if first_answered_at < read["sent_at"]:
+                self.require("SET a complete row never changes", row == first_row, key, f"{first_answered_at:.1f} {read['sent_at']:.1f}",
+                             {field: (value, row.get(field)) for field, value in first_row.items() if value != row.get(field)})
+            if row["status"] == "complete":
+                completed.setdefault(key, (read["answered_at"], row))
+            if "metered_low_wh" not in row:
+                self.require("SET a final row has a range", row["status"] in ("in_progress", "incomplete") or self.start.get("upgrades"), key, row)
+                continue
+            low, high = row["metered_low_wh"], row["metered_high_wh"]
+            self.require("SET the estimate is in the range", low <= row["metered_wh"] <= high, key, row)
+            if trade in periods:
+                sites = [site for site, spec in self.start["sites"].items()
+                         if (site == part if grouping == "site" else row.get("region") in (None, spec["region"]))]
+                # The row of a running trade ends at metered_until.
+                start, end = (self.convert_time((read["response"]["rows"][0] if grouping == "site" else row)[f]) for f in ("start", "end"))
+                if energies.get(key, (None,))[0] != end:
+                    history = {site: self.history[site] for site in sites}
+                    energies[key] = end, sum(compute_battery_energy(history, max(a, start), min(b, end)) for a, b in periods[trade])
+                energy_wh = energies[key][1]
+                tolerance_wh = 2 * len(sites)  # 1 Wh for each register.
+                self.require(f"SET the range by {grouping} contains the true energy", low - tolerance_wh <= energy_wh <= high + tolerance_wh,
+                             key, f"{read['sent_at']:.1f}", round(energy_wh, 1), row)
+        self.distinct_row_counts = {"with a true energy": len(energies), "complete": len(completed)}
+
     def check_sale(self, trade: str, segments: list[Segment], row: Any, missing: float, tolerance: float) -> None:
         start, end, saved_at = segments[0].start, segments[-1].end, segments[0].saved_at
         has_higher_claim = any(c["kind"] in ("call", "raise", "commitment", "service", "settings", "withdraw_schedule", "amend_schedule")
@@ -234,7 +304,8 @@ class TradeChecker(Checker):
     def check_all(self) -> None:
         for check in (self.check_changes, self.build_segments, self.check_reads, self.check_envelopes, self.check_reserve,
                       self.check_cuts, self.check_telemetry, self.check_processes, self.sample_power, self.check_tracking,
-                      self.check_settlement, self.check_calls, self.check_limits):
+                      self.check_settlement, self.check_ranges, self.check_calls, self.check_limits, self.check_service,
+                      self.check_upgrade):
             check()
 
     def print_trace(self, start: float, end: float) -> None:
@@ -252,7 +323,33 @@ class TradeChecker(Checker):
             print(f"{event[0]:.1f}", *event[1:])
 
 
+def run_self_test(directory: str) -> int:
+    """Corrupts the last complete row of each grouping in a record of --separate."""
+    baseline, missed_count = TradeChecker(directory), 0
+    baseline.check_all()
+    for grouping in ("trade", "interval", "site"):
+        for promise in (f"SET the range by {grouping} contains the true energy", "SET a complete row never changes",
+                        "SET the estimate is in the range"):
+            checker = TradeChecker(directory)
+            checker.check_changes()
+            checker.build_segments()
+            rows = [(key, row) for _, key, row in checker.list_settlement_rows() if key[0] == grouping and row["status"] == "complete"]
+            repeated_key = collections.Counter(key for key, _ in rows).most_common(1)[0][0]
+            row = [row for key, row in rows if key == repeated_key][-1]
+            if "never changes" in promise:
+                row["metered_wh"] += 1
+            else:
+                row["metered_low_wh"] = row["metered_high_wh"] = row["metered_high_wh"] + 100
+            checker.check_ranges()
+            is_detected = len(checker.violations[promise]) > len(baseline.violations[promise])
+            missed_count += not is_detected
+            print("detected" if is_detected else "MISSED  ", grouping, promise)
+    return int(missed_count > 0)
+
+
 def main() -> int:
+    if "--self-test" in sys.argv:
+        return run_self_test(sys.argv[1])
     checker = TradeChecker(sys.argv[1])
     checker.check_all()
     if "--trace" in sys.argv:
@@ -265,6 +362,7 @@ def main() -> int:
         return 0
     print("saved changes:", dict(collections.Counter(change["kind"] for change in checker.changes)))
     print("faults:", dict(collections.Counter(fault["name"] for fault in checker.list_records("fault"))))
+    print("distinct settlement rows:", checker.distinct_row_counts)
     for promise, count in sorted(checker.check_counts.items()):
         print(f"{len(checker.violations[promise]):5} of {count:7} violated: {promise}")
         for detail in checker.violations[promise][:4]:

@@ -1,6 +1,7 @@
 """Runs orders, schedules, signals, calls and raises under random faults. Writes record.jsonl for trade_check.py."""
 import argparse
 import itertools
+import os
 import random
 import threading
 import time
@@ -23,6 +24,7 @@ class TradeRun(Run):
         self.fleet_power_w = sum(site["rated_power_w"] for site in cluster.sites.values())
         self.capacity_wh = sum(site["capacity_wh"] for site in cluster.sites.values())
         self.last_responses, self.last_trade_end = threading.local(), 0.0
+        self.settlement_period = f"from={format_time(time.time() - 600)}&to={format_time(time.time() + 7200)}"
         self.is_tight, self.sequences = options.profile == "tight", itertools.count(1)
 
     def submit_change(self, kind: str, method: str, path: str, body: Any = None) -> Any:
@@ -137,6 +139,22 @@ class TradeRun(Run):
         self.send_request("read_alarms", "GET", "/v1/alarms", timeout=2)
         self.send_request("read_site", "GET", f"/v1/sites/{random.choice(self.site_ids)}", timeout=2)
 
+    def place_separate_order(self) -> None:
+        """Overlaps no other trade, so that the batteries' history alone determines its energy."""
+        scope, get_power = self.select_scope(-0.6, 0.6)
+        duration_ms = random.randrange(3000, 15_000)
+        self.submit_change("order", "POST", "/v1/orders", {**scope, "power_w": get_power(), "duration_ms": duration_ms})
+        self.stopped.wait(duration_ms / 1000 + 0.5)
+
+    def read_settlement(self, site_report_count: int = 2) -> None:
+        """Reads the rows by trade and by interval, and by site for at most site_report_count trades."""
+        path = f"/v1/settlement?{self.settlement_period}"
+        _, report = self.send_request("read_settlement", "GET", f"{path}&by=trade", timeout=5)
+        self.send_request("read_settlement", "GET", f"{path}&by=interval&interval_minutes=5", timeout=5)
+        trades = [row["trade"] for row in report.get("rows") or []]
+        for trade in random.sample(trades, min(site_report_count, len(trades))):
+            self.send_request("read_settlement", "GET", f"{path}&by=site&trade={trade}", timeout=5)
+
     def inject_faults(self) -> None:
         deadline = read_clock() + self.options.seconds
         names = {"none": "", "center": CENTER_FAULTS, "all": ALL_FAULTS}.get(self.options.faults, self.options.faults)
@@ -149,9 +167,10 @@ class TradeRun(Run):
                 if not wait_until(self.are_nodes_ready, 40):
                     self.write_record(kind="failure", detail=f"a node is not ready 40 s after {name} at {start:.1f}")
             self.check_processes()
+            self.upgrade_next_host()
 
     def read_final_trades(self, started_at: float) -> None:
-        time.sleep(max(self.last_trade_end - time.time(), 0) + 15)
+        time.sleep(max(self.last_trade_end - time.time(), 0) + 25)
         period = f"from={format_time(started_at - 600)}&to={format_time(time.time() + 600)}"
         for kind, path in (("settlement", f"/v1/settlement?{period}"), ("alarms", f"/v1/alarm-history?{period}&limit=1000"),
                            ("standby", f"/v1/standby-report?{period}")):
@@ -166,6 +185,8 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     parser.add_argument("--profile", choices=["ample", "tight"], default="ample",
                         help="ample: every target is feasible; tight: batteries last 90 s")
     parser.add_argument("--faults", default="center", help="none, center, all, or names separated by commas")
+    parser.add_argument("--upgrade-to", type=os.path.abspath, help="binary directory of a rolling upgrade")
+    parser.add_argument("--separate", action="store_true", help="trades only orders that do not overlap")
     parser.add_argument("--no-contingency", action="store_true")
     parser.add_argument("--operator", action="store_true", help="adds raises, drains, rebalances and commitments")
     parser.add_argument("--settings", action="store_true", help="changes the accounting, contingency and call duration")
@@ -198,9 +219,11 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     run, started_at = TradeRun(cluster, options), time.time()
     cluster.set_commitment(commitment_wh := run.capacity_wh // 5)
     run.write_record(kind="start", at=read_clock(), sites=cluster.sites, groups=cluster.groups, profile=options.profile,
-                     commitment_wh=commitment_wh, wall_offset=time.time() - read_clock(), changes_settings=options.settings)
-    actions = [(run.read_state, 0.6), (run.place_order, 20), (run.submit_schedule, 15), (run.send_signals, 20),
-               (run.place_call, 70 if run.is_tight else 35)]
+                     commitment_wh=commitment_wh, wall_offset=time.time() - read_clock(), changes_settings=options.settings,
+                     upgrades=bool(options.upgrade_to))
+    actions = [(run.read_state, 0.6), (run.read_settlement, 1.5)]
+    actions += [(run.place_separate_order, 2)] if options.separate else [
+        (run.place_order, 20), (run.submit_schedule, 15), (run.send_signals, 20), (run.place_call, 70 if run.is_tight else 35)]
     if options.operator:
         actions += [(run.start_raise, 60), (run.drain_site, 40), (run.start_rebalance, 30), (run.change_commitment, 50)]
     actions += [(run.change_settings, 20)] * options.settings + [(run.disturb_battery, 25)] * options.batteries
@@ -216,6 +239,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     def read_until_finished() -> None:
         while not is_finished.wait(0.6):
             run.read_state()
+            run.read_settlement()
 
     reader = threading.Thread(target=read_until_finished, daemon=True)
     reader.start()
@@ -223,6 +247,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     is_finished.set()
     reader.join()
     run.read_final_state()
+    run.read_settlement(site_report_count=1000)
     run.check_processes()
     run.file.close()
     return 0
