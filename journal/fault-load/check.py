@@ -187,7 +187,7 @@ class Checker:
         totals = [0.0] * len(times)
         for site, records in self.history.items():
             battery, base, share, active_floor, active_base, position = None, 0, 0, 0, None, 0
-            total_floor, is_overlapping = 0, False
+            total_floor, is_overlapping, applied_index, is_raised = 0, False, None, False
             for record in records:
                 if battery:
                     # Across changes of the accounting mode, only the weaker mode is checked.
@@ -209,6 +209,12 @@ class Checker:
                     is_overlapping = record["apply"].get("overlapping", False)
                     total_floor = max(base, share) if is_overlapping else base + share
                     active_base = base if active_base is None else active_base
+                    # E2: a saved lowering counts although the site skips its envelope. A later raise is then pending.
+                    for index, reserve_wh, _ in self.reserve_writes[site] if applied_index else []:
+                        if applied_index < index <= record["apply"]["v"][1] and not is_raised:
+                            active_base = min(active_base, max(record["apply"]["maker"], reserve_wh))
+                    applied_index, writes = record["apply"]["v"][1], self.reserve_writes[site]
+                    is_raised = record["apply"]["client"] > writes[bisect.bisect_left(writes, (applied_index + 1,)) - 1][1]
                 if battery and active_base is not None:
                     charge = compute_charge(battery, record["t"])
                     active_floor = min(total_floor, max(active_floor, charge))
@@ -366,6 +372,8 @@ def corrupt_record(checker: Checker, promise: str) -> None:
         checker.list_records("final_meter")[0]["response"]["sites"][0]["runs"].pop(0)
     elif promise == "P6 totals equal the registers":
         checker.list_records("final_meter")[0]["response"]["sites"][0]["lifetime"]["charged_wh"] += 1
+    elif promise == "E1 shown reserve is held":
+        checker.list_records("read_fleet")[0]["response"]["enforced_reserve_wh"] *= 1.02
     elif promise == "S5 a site out of service is at rest":
         read = [r for r in checker.list_records("read_site") if r["response"]["service"] == "out_of_service"][-1]
         for record in checker.list_events(read["response"]["id"], "battery"):
@@ -381,7 +389,7 @@ def run_self_test(directory: str) -> Any:
                     "P2 shares cover the commitment", "L3 no early expiry", "E5 no requested lowering in a split",
                     "P4 fallback within 30 s", "P4 no floor falls in a split", "P5 age is not understated",
                     "T1 no duplicate reading", "T1 no lost reading", "P6 totals equal the registers",
-                    "S5 a site out of service is at rest"):
+                    "S5 a site out of service is at rest", "E1 shown reserve is held"):
         checker = Checker(directory)
         corrupt_record(checker, promise)
         checker.check_all()
