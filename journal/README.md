@@ -22,6 +22,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [keys-after-a-recovery](keys-after-a-recovery.md): Revoked keys and reused node IDs.
 - [false-alarms-and-reports](false-alarms-and-reports.md): Alarms and reports that stated more than was known.
 - [operator-warnings](operator-warnings.md): What an operator is told before and after a change.
+- [independent-check-of-version-6](independent-check-of-version-6.md): The promises, checked under load after these fixes.
 - [failing-seeds](failing-seeds.md): The kinds of seeds that miss a target, and the corrections of the checks.
 
 ## Reserve

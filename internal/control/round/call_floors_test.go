@@ -101,6 +101,18 @@ func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
 	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
 }
 
+// The ledger learns of a lost charge one entry after the status. That loss is no self-discharge either (P6).
+func TestSuddenLossOfChargeIsNoSelfDischarge(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	view := m.GetView(m.getTime())
+	call := fleet.Call{CallRequest: fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration}}
+	call.End = fleet.UnixMilli(view.Time.UnixMilli()).Add(callTestDuration)
+	row := &m.State.Ledger.Rows[0]
+	view.Records[0].Status.Charge -= row.Confirmed
+	require.LessOrEqual(t, view.computeCallSupply(fleet.CallLog{call}, false).getRelease(),
+		call.GetEnergy()+row.Capacity/restMarginDivisor)
+}
+
 // A follower can send a site a raised floor before a slow leader has applied it. The charge that the site then lacks is
 // no loss, so the call must release no more for it (P6).
 func TestRestLevelOfAnUnappliedFloorIsNoSelfDischarge(t *testing.T) {
