@@ -101,6 +101,16 @@ func TestGuardBandOfADeferredSiteIsNoSelfDischarge(t *testing.T) {
 	require.Zero(t, supply.computeSelfDischarge(call.GetEnergy()))
 }
 
+// A restarted site understates what it holds, so the commitment may rest on more than its confirmed share (P2).
+func TestCallWithdrawsNoShareThatTheChargeBesideAPendingBaseCovers(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	row := &m.State.Ledger.Rows[0]
+	row.ClientReserve += row.Granted
+	row.Confirmed = row.Granted / 2
+	source := m.GetView(m.getTime()).describeCallSource(0)
+	require.Greater(t, source.share, row.Delivery.SubtractLoss(row.Granted)*9/10)
+}
+
 // The ledger learns of a lost charge one entry after the status. That loss is no self-discharge either (P6).
 func TestSuddenLossOfChargeIsNoSelfDischarge(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyLargestRegion)
