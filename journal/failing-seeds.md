@@ -67,6 +67,24 @@ Almost every remaining failure has its own cause. These recur:
 - **A site without a lease is counted at a recharge that it does not make** (17774 at a6bdb883, 63738).
 - **Sites that are cut off within a round trip of a change** stay off by that change, where the check allows less (50288, 51419, 52104).
 
+## The full ranges
+
+| Commit | `minute` 0 to 19,999 | `market` 0 to 9,999 | Rate |
+| --- | ---: | ---: | --- |
+| a6bdb883 | 42 | 10 | 1 in 577 |
+| a3600f6b | 31 | 11 | 1 in 714 |
+
+That difference is within chance, and the corrected checks alone would give 36. So these ranges show no gain from the product's fixes.
+The `minute` seeds are 443, 805, 1780, 2025, 2129, 3514, 3628, 4228, 5730, 6004, 6283, 6314, 8177, 8723, 10019, 10442, 10744, 10783, 11210, 12122, 12773,
+12980, 13499, 15949, 16165, 16345, 16941, 16972, 18222, 19386 and 19635. The `market` seeds are 142, 1669, 2826, 3049, 3877, 4595, 5880, 6215, 6936, 8626
+and 9263. Only the two that broke a promise were traced:
+
+- **10783, P6.** A site lost 318 kWh just before a call's first release, and the ledger had yet to count that. The leader took the loss for
+  self-discharge, and released 532 kWh for a call of 450. Self-discharge is now limited to the margin within which a site recharges. The first guess, a
+  site that charged for its grant, changed nothing.
+- **16165, P2.** A controller restarted under a pending base, and understated its share by 5 kWh, as a restart must. A call then withdrew the unconfirmed
+  part, on which the active commitment rested. A withdrawal now leaves what the charge above the active base covers.
+
 ## Corrections of the checks
 
 Each states a documented rule. Where a correction accepts more, its test also alters the record or the script into the nearest wrong behavior,
