@@ -85,6 +85,11 @@ and 9263. Only the two that broke a promise were traced:
 - **16165, P2.** A controller restarted under a pending base, and understated its share by 5 kWh, as a restart must. A call then withdrew the unconfirmed
   part, on which the active commitment rested. A withdrawal now leaves what the charge above the active base covers.
 
+**`day` seed 0 failed at a3600f6b.** A region of one site gave 0 of its order of 211 kW for 6 minutes. The planner held 126 kWh there for a fleet sale
+of 84 kWh two hours later, with a raise due soon after it, and nothing at the other two sites, which were charging. The check finds that those two could deliver the
+sale. This is the open kind in which an order yields to a later sale, and it points at the planner's division of a sale among regions. It has no local fix, and none was made.
+Whether a later commit reaches this state in that seed is chance, and shows no fix.
+
 ## Corrections of the checks
 
 Each states a documented rule. Where a correction accepts more, its test also alters the record or the script into the nearest wrong behavior,
