@@ -85,10 +85,14 @@ and 9263. Only the two that broke a promise were traced:
 - **16165, P2.** A controller restarted under a pending base, and understated its share by 5 kWh, as a restart must. A call then withdrew the unconfirmed
   part, on which the active commitment rested. A withdrawal now leaves what the charge above the active base covers.
 
-**`day` seed 0 failed at a3600f6b.** A region of one site gave 0 of its order of 211 kW for 6 minutes. The planner held 126 kWh there for a fleet sale
-of 84 kWh two hours later, with a raise due soon after it, and nothing at the other two sites, which were charging. The check finds that those two could deliver the
-sale. This is the open kind in which an order yields to a later sale, and it points at the planner's division of a sale among regions. It has no local fix, and none was made.
-Whether a later commit reaches this state in that seed is chance, and shows no fix.
+**`day` seed 0 failed at a3600f6b and d1a44b59.** A region of one site gave 0 of its order of 211 kW for 6 minutes, while the planner held its charge for a
+fleet sale of 428 kW two hours later. The first reading blamed the planner, since the other two sites had the sale's energy. But the site had a raise, whose
+forced recharge of 225 kW would cover that sale, and the others have 487 kW. So it must charge before the sale, which outranks the order (D1). The check's
+model compared only energies. It now counts a raise's whole target if the other sites' ratings cannot offset its recharge during a later claim of the fleet.
+This accepts more under `higher_claim`, and it was made after a failure. The seed's run is unchanged.
+
+The scripted case for it confirmed the physics, and found a bug that a6bdb883 has too: with 10 minutes of notice the planner lets the order run, and the
+sale gets 67%. No fix was tried. `TestKnownIssueOrderDelaysTheChargeOfARaiseIntoASale` shows it.
 
 ## Corrections of the checks
 
