@@ -15,6 +15,8 @@ Each name follows `TestKnownIssue`.
 | `HostThatRestartsCountsTheEnergyOfAnInterimHostAgain` | [Rules at the site and at the center](inverter-faults.md) end the other double counts. A checkpoint does not show that another host has run. |
 | `CompleteRowBesideRepeatedTimeChanges` | [The repeated time itself is now open in each range](settlement-ranges.md). Undated readings move its edge. |
 
+`TestLongProfiles/day` is expected to fail too: [an order yields to a sale two hours early](failing-seeds.md).
+
 ## Without a test
 
 | Bug | Where it is described |

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
@@ -157,7 +156,6 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 // computeRaiseClaim returns the charge above the applied floors that the site's temporary raises claim by now (D4). A
 // raise counts only if it forces its floor before a sale or a call ends, and lasts until that starts. It counts
 // its whole target if that claim lasts from then until Raise.ReadyBy, because the other sites must offset all of it.
-// So it does if they lack the power to offset it during a later claim of the fleet: the site must then charge before.
 // A sale that continues after Raise.Until does not qualify, because it can use that charge then.
 func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 	state := o.center.newestVoter.control.State
@@ -179,25 +177,13 @@ func (o *siteObserver) computeRaiseClaim(chargeWh float64) (claimWh float64) {
 			}
 			reserve := state.GetClaimedReserve(raise, o.index)
 			coversCharge := claim.Start <= max(forcedAt, state.Calendar.Time) && claim.End >= raise.ReadyBy
-			lacksPower := claim.Power > 0 && claim.Scope == dispatch.FleetRegion && claim.Start > state.Calendar.Time &&
-				claim.Start < raise.ReadyBy && !o.canOthersOffsetRecharge(claim.Power)
-			if (coversCharge || lacksPower) && (claim.Kind == position.KindCall || claim.End <= raise.Until) {
+			if coversCharge && (claim.Kind == position.KindCall || claim.End <= raise.Until) {
 				reserve = target
 			}
 			claimWh = max(claimWh, getFloor(reserve)-getFloor(0))
 		}
 	}
 	return claimWh
-}
-
-// canOthersOffsetRecharge reports whether the ratings of the other sites cover power beside this site's full recharge.
-func (o *siteObserver) canOthersOffsetRecharge(power units.Watts) bool {
-	for _, other := range o.sim.registered {
-		if other != o.siteHost && !other.isRetired {
-			power -= other.definition.RatedPower
-		}
-	}
-	return power+o.definition.RatedPower <= 0
 }
 
 // computeForcedChargeTime returns the time before Raise.ReadyBy from which a site that lacks deficitWh must charge.

@@ -33,22 +33,6 @@ func orderBeforeAForcedRecharge(
 	return r, sale
 }
 
-// The record is altered so that the first site rests for a minute of its order.
-func TestCheckLetsAnOrderYieldOnlyToARechargeThatTheOtherSitesCannotOffset(t *testing.T) {
-	checkRest := func(salePower units.Watts) error {
-		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-			recorder := s.startTracking()
-			r, _ := orderBeforeAForcedRecharge(t, s, 3*time.Hour, salePower)
-			r.runFor(2 * time.Minute)
-			wrongPower{30 * time.Second, 90 * time.Second, []units.Watts{0}}.apply(recorder)
-			recorder.checkTracking()
-		})
-		return err
-	}
-	require.NoError(t, checkRest(1500*units.Kilowatt))
-	require.ErrorContains(t, checkRest(900*units.Kilowatt), "was off a feasible target")
-}
-
 // The order keeps its site from charging, so the other two give 2 MW beside a forced recharge of 1 MW.
 func TestKnownIssueOrderDelaysTheChargeOfARaiseIntoASale(t *testing.T) {
 	var fraction float64
