@@ -46,7 +46,7 @@ func enrollSites(configPath, tokenPath string) error {
 }
 
 func enrollSite(config siteconfig.Config, site siteconfig.Site, secret string) error {
-	if err := enrollment.EnrollSite(context.Background(), config, site, secret); err != nil {
+	if err := enrollment.EnrollSite(context.Background(), config.GetEnrollmentSettings(site), secret); err != nil {
 		return fmt.Errorf("enroll site %q: %w", site.ID, err)
 	}
 	fmt.Printf("Site %s is enrolled. Its key is in %s.\n", site.ID, site.KeyFile)

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/site/siteconfig"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const sunSpecSiteID = "north-0"

@@ -13,12 +13,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 

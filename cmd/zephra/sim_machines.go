@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/runner"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/internal/center/config"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // defaultVoters form a cluster on loopback.

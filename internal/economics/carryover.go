@@ -3,11 +3,11 @@ package economics
 import (
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // Carryovers holds the ratchet peaks and the net metering credit with which each of a site's two bills starts.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/importer/series"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // MonthSettler is reused from site to site, because garbage collection would compete with orders.

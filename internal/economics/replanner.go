@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
@@ -16,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -3,9 +3,9 @@ package economics
 import (
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // getBattery returns the bounds of the site's energy.

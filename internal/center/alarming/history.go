@@ -12,10 +12,10 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/controllog"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

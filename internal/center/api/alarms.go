@@ -9,10 +9,10 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 func (s *Server) registerAlarms(api huma.API) {

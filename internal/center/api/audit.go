@@ -14,9 +14,9 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // anonymousActor is not a valid name for a created token.

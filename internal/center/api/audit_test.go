@@ -15,8 +15,8 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/controllog"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // countingStore supports only SaveRecords, and ScanRecords of the newest write.

@@ -12,8 +12,8 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // maxDetailCount bounds the validation failures that one response lists.

@@ -7,9 +7,9 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"math"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // maxMeterDataReadings bounds the readings in one response. The requested sites share it equally.

@@ -9,8 +9,8 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 func TestMeterDataFollowsTheRequestedSites(t *testing.T) {

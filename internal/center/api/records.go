@@ -7,7 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // maxScanCount bounds the records that one page examines.

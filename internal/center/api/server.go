@@ -22,10 +22,10 @@ import (
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/reporting"
 	"zephra.example/zephra/internal/center/sampling"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

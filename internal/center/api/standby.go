@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 func TestDescriptionsNameValuesAndOmitSecretHashes(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"unicode"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // maxTextLength bounds each free-text field of a record, in characters.

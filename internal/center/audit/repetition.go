@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // repetitionWindow covers a client's retries, and the difference between two leaders' calendar times.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/settlement"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // memoryRecords holds the records of each kind.

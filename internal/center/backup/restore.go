@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/config"
-	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // workDirectoryName is fixed, so that a recovery removes the files of one that a full disk or a signal has ended.

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // File names in a cluster directory and in a node directory.

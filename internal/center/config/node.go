@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // Subdirectories of a voter's data directory, one for each replicated log.

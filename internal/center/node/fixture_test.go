@@ -124,7 +124,7 @@ func (f *fixture) startSite() (stopSite func()) {
 		Operation: "POST /v1/enrollment-tokens",
 		Body:      `{"lifetime_ms":600000,"tokens":[{"site_id":"clinic","sha256":"` + auth.HashSecret(secret) + `"}]}`,
 	})
-	require.NoError(f.t, enrollment.EnrollSite(f.t.Context(), f.site, f.site.Sites[0], secret))
+	require.NoError(f.t, enrollment.EnrollSite(f.t.Context(), f.site.GetEnrollmentSettings(f.site.Sites[0]), secret))
 	process, err := siteruntime.Start(f.site, f.logger)
 	require.NoError(f.t, err)
 	stopSite = sync.OnceFunc(func() { assert.NoError(f.t, process.Close()) })

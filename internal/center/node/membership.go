@@ -12,12 +12,12 @@ import (
 
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/backup"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -26,7 +26,6 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/settling"
 	"zephra.example/zephra/internal/center/siteserver"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/identity/auth"
@@ -36,6 +35,7 @@ import (
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/peer"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

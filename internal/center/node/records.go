@@ -10,11 +10,11 @@ import (
 	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/controlplane"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // recordInterval is the period at which a node saves audit and standby records.

@@ -7,12 +7,12 @@ import (
 
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/readreplica"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"zephra.example/zephra/internal/center/feed"
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/siteserver"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/peer/peertest"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 type emptyState struct{}

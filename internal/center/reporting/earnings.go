@@ -10,13 +10,13 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // readTimeout bounds the reads that precede the computation of a report.

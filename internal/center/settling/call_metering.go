@@ -8,11 +8,11 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

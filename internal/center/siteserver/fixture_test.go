@@ -14,7 +14,6 @@ import (
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/siteserver"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/auth/authtest"
@@ -23,6 +22,7 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // The subject is the site under test. The control site is valid, and must stay unaffected.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // Outbox holds the records of spans until they are saved, also after their term has ended.

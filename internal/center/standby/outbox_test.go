@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 type spanStore struct {

@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // Earnings are one site's result for a month. The bills cover the period from its first to its last reading.

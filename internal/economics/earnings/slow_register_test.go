@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/peer/peertest"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // storeReadings returns the usage that a single telemetry voter derives from readings of June and July.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"zephra.example/zephra/examples"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // Time is Wednesday 09:01 in the time zone of the examples.

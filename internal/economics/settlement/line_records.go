@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

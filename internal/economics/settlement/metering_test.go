@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 func (f fixture) listRows() map[string]client.SettlementRow {

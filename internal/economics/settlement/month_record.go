@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/planner"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 const (

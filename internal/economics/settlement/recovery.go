@@ -6,9 +6,9 @@ import (
 	"errors"
 	"math"
 
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // FindUsedIdentifiers returns the highest trade IDs and the region count in the stored lines from the interval of

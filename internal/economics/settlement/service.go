@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -250,7 +250,12 @@ func TestOneFileForCertificateAndKeySurvivesEnrollmentAndRenewal(t *testing.T) {
 		errors.Join(certificateErr, keyErr, os.WriteFile(files.KeyFile, append(key, certificate...), 0o600)),
 	)
 	require.ErrorContains(t, c.enrollSite(settings, c.createSecret(siteID)), "enrollment needs two files")
-	enrollment.StartRenewal(t.Context(), settings, *files, c.loadCredentials(files.KeyFile, files.KeyFile), c.logger)
+	enrollment.StartRenewal(
+		t.Context(),
+		settings.GetEnrollmentSettings(*files),
+		c.loadCredentials(files.KeyFile, files.KeyFile),
+		c.logger,
+	)
 	c.waitForLogLines("certificate renewed", 1)
 	c.waitForWelcome(settings, 0)
 }

@@ -196,7 +196,7 @@ func (c *cluster) configureOfflineSite(id string) siteconfig.Config {
 }
 
 func (c *cluster) enrollSite(settings siteconfig.Config, secret string) error {
-	return enrollment.EnrollSite(c.Context(), settings, settings.Sites[0], secret)
+	return enrollment.EnrollSite(c.Context(), settings.GetEnrollmentSettings(settings.Sites[0]), secret)
 }
 
 func (c *cluster) loadCredentials(certificateFile, keyFile string) *auth.Credentials {

@@ -58,8 +58,7 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	c.setExpiry(files.CertificateFile, time.Now().Add(time.Hour))
 	enrollment.StartRenewal(
 		t.Context(),
-		offline,
-		files,
+		offline.GetEnrollmentSettings(files),
 		c.loadCredentials(files.CertificateFile, files.KeyFile),
 		c.logger,
 	)

@@ -17,19 +17,26 @@ import (
 
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/atomicfile"
-	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // exchangeTimeout bounds the attempt at one node. It exceeds a node's timeout for a commit.
 const exchangeTimeout = 15 * time.Second
 
+// Site holds the settings with which a site controller requests its certificate.
+type Site struct {
+	ID                               string
+	Nodes                            []string
+	Proxy                            string
+	CAFile, CertificateFile, KeyFile string
+}
+
 // EnrollSite generates a key, has the cluster certify it in exchange for secret, and writes the site's key
 // and certificate files. After any failure, or after success, it can be repeated with the same secret.
-func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.Site, secret string) error {
+func EnrollSite(ctx context.Context, site Site, secret string) error {
 	if filepath.Clean(site.CertificateFile) == filepath.Clean(site.KeyFile) {
 		return fmt.Errorf("certificate_file and key_file are both %s; enrollment needs two files", site.KeyFile)
 	}
-	authority, err := os.ReadFile(config.CAFile)
+	authority, err := os.ReadFile(site.CAFile)
 	if err != nil {
 		return fmt.Errorf("ca_file: %w", err)
 	}
@@ -44,10 +51,10 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	}
 	credentials, err := auth.ParseCredentials(authority, auth.KeyPair{Certificate: keyData, Key: keyData})
 	if err != nil {
-		return fmt.Errorf("load %s and %s: %w", config.CAFile, pendingFile, err)
+		return fmt.Errorf("load %s and %s: %w", site.CAFile, pendingFile, err)
 	}
 	message := request{SiteID: site.ID, Secret: secret}
-	chain, err := newClient(config, site, credentials).requestCertificate(ctx, protocolEnroll, message)
+	chain, err := newClient(site, credentials).requestCertificate(ctx, protocolEnroll, message)
 	if err != nil {
 		return err
 	}
@@ -82,14 +89,8 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 }
 
 // StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.
-func StartRenewal(
-	ctx context.Context,
-	config siteconfig.Config,
-	site siteconfig.Site,
-	credentials *auth.Credentials,
-	logger *slog.Logger,
-) {
-	client := newClient(config, site, credentials)
+func StartRenewal(ctx context.Context, site Site, credentials *auth.Credentials, logger *slog.Logger) {
+	client := newClient(site, credentials)
 	go auth.Renewal{
 		Credentials: credentials, CertificateFile: site.CertificateFile, Logger: logger,
 		RequestCertificate: func(ctx context.Context) ([]byte, error) {
@@ -104,8 +105,8 @@ type client struct {
 	credentials   *auth.Credentials
 }
 
-func newClient(config siteconfig.Config, site siteconfig.Site, credentials *auth.Credentials) client {
-	return client{nodes: config.Nodes, siteID: site.ID, proxy: site.Proxy, credentials: credentials}
+func newClient(site Site, credentials *auth.Credentials) client {
+	return client{nodes: site.Nodes, siteID: site.ID, proxy: site.Proxy, credentials: credentials}
 }
 
 // requestCertificate tries each node once, in random order.

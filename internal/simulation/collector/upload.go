@@ -15,8 +15,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/identity/auth"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // maxUploadBytes bounds one compressed history file.

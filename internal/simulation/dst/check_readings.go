@@ -1,9 +1,9 @@
 package dst
 
 import (
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // readingState is the true time and the storage state of one reading.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 

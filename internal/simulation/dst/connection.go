@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/session"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/datagram"
@@ -18,6 +17,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/dialer"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const clusterID lease.ClusterID = 1

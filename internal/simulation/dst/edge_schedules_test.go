@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/examples"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/verify"
 )
 

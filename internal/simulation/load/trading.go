@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // SubmitSchedule sends a schedule. It returns its ID, or 0 unless it was saved, and what a refusal says would fit.

@@ -76,17 +76,17 @@ var centerMutants = []mutant{
 		detector{"site/controller", "TestRepeatedEnvelopeProlongsALapseWithoutAStep", "power"},
 		[]replacement{{"site/controller/session.go", "if message.CancelsLapse {", "if false {"}}},
 	{"T1 duplicate reading is stored", expectViolation("T1: the store counts"), []replacement{
-		{"center/telemetry/runs.go", "r.contains(added.bootID, added.first)", "false"},
+		{"storage/telemetry/runs.go", "r.contains(added.bootID, added.first)", "false"},
 	}},
 	{
 		"T2 difference spans two meter epochs",
-		detector{"center/telemetry", "TestMeterFaultsAddNoEnergy", "totals.*: expected"},
+		detector{"storage/telemetry", "TestMeterFaultsAddNoEnergy", "totals.*: expected"},
 		[]replacement{
-			{"center/telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
+			{"storage/telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
 		},
 	},
 	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
-		{"center/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
+		{"storage/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
 	}},
 	{"P6 fleet trade also takes the energy of a regional trade",
 		detector{"economics/settlement", "TestNoEnergyIsAttributedTwiceOrLost", "Not equal"},
@@ -95,7 +95,7 @@ var centerMutants = []mutant{
 		},
 	},
 	{"retention deletes a closed month",
-		detector{"center/telemetry", "TestMonthRecordsOutliveRetention", "Not equal"},
-		[]replacement{{"center/telemetry/retention.go", "if isPermanent ||", "if isPermanent && false ||"}},
+		detector{"storage/telemetry", "TestMonthRecordsOutliveRetention", "Not equal"},
+		[]replacement{{"storage/telemetry/retention.go", "if isPermanent ||", "if isPermanent && false ||"}},
 	},
 }

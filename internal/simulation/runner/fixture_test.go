@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 )
 
 const moduleRoot = "../../.."

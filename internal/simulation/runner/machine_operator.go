@@ -8,9 +8,9 @@ import (
 	"os"
 	"slices"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/simulation/deployment"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/scenario"
 )

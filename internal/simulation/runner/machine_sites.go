@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/deployment"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
 )
 

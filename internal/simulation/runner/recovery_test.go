@@ -15,8 +15,8 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/deployment"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/runner"
 	"zephra.example/zephra/internal/simulation/scenario"
 )

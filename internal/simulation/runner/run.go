@@ -18,9 +18,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/simulation/deployment"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/relay"
 	"zephra.example/zephra/internal/simulation/scenario"

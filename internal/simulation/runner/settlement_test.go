@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/relay"
 )
 

@@ -3,7 +3,7 @@ package runner
 import (
 	"context"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/relay"
 )

@@ -10,9 +10,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/simulation/deployment"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
 )
 

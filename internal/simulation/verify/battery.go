@@ -5,8 +5,8 @@ import (
 	"math"
 	"sort"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // segment is a part of a battery's trajectory with constant power. It lasts until the next one starts.

@@ -8,8 +8,8 @@ import (
 	"sort"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // maxClockDrift bounds the rate difference between a machine's monotonic clock and the reference clock.

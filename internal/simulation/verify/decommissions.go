@@ -1,8 +1,8 @@
 package verify
 
 import (
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // decommission is the end of a site's service. Its times are endOfTime for a site that stays in service.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // A fault excuses the system during its outer interval, and obliges it only during its inner one.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // generateRegister returns a linearizable history whose operation i takes effect at time i + overlap + 1,

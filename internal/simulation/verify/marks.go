@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // listFaultTimes returns the fields of fault in the order of history.Phases.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // reading is a produced reading and what became of it.

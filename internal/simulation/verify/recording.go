@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // recordSources is a set of the two writers whose records form a sequence in one file.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // access is a request that wrote or read value.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // openEndedOrderHorizon is the time for which an order without a duration may claim energy.

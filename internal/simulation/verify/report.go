@@ -3,7 +3,7 @@ package verify
 import (
 	"math"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 )
 
 // Promise names what a violation breaks.

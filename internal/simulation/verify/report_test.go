@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 func assertEqual[T comparable](t *testing.T, name string, expected, actual T) {

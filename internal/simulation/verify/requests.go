@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // evidenceAge bounds the true age of the evidence for a lowering: 5 s (E5) and 1 s for drift and queuing.

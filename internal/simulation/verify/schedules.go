@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // saleScript sells 3.6 MW from 5 s to 35 s, which is 30 kWh. A signal adds 1.8 MW from 10 s to 30 s, which is 10 kWh.

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // mode is the state of a controller.

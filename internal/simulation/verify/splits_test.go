@@ -3,8 +3,8 @@ package verify
 import (
 	"testing"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 func TestSplitByShare(t *testing.T) {

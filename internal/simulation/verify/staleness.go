@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // stalenessResolution is the unit in which the API shows staleness.

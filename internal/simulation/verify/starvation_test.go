@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 )
 
 // checkWithStall checks the files of f, with a stall of 2 s in the process of its first site that ends at endSeconds.

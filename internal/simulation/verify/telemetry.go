@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 )
 
 // checkTelemetry checks what was read back of a site. A failed read-back shows nothing about its readings.

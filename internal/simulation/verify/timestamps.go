@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // timestampTolerance bounds the error of a skew-corrected timestamp on a network without delay.

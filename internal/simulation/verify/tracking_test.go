@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 

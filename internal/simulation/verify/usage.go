@@ -1,6 +1,6 @@
 package verify
 
-import "zephra.example/zephra/internal/simulation/history"
+import "zephra.example/zephra/internal/history"
 
 // CenterUsage describes the center's processes. Its rates and MeanRSSMB are means under load.
 type CenterUsage struct {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/siteconfig"

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device"
 )
 

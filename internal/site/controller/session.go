@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"strings"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/siteconfig"
 )

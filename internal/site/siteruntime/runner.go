@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/device/sunspec"
@@ -80,7 +80,7 @@ func startRunner(
 		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
 	}
 	r.tlsConfig = credentials.NewClientConfig()
-	enrollment.StartRenewal(ctx, process.config, settings, credentials, r.logger)
+	enrollment.StartRenewal(ctx, process.config.GetEnrollmentSettings(settings), credentials, r.logger)
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}

@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 )
 
 // stallCheckInterval is the most by which a recorded stall understates the real one.

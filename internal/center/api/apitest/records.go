@@ -8,9 +8,9 @@ import (
 	"sync"
 
 	"zephra.example/zephra/internal/center/audit"
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // memoryRecords is an api.RecordStore in memory.

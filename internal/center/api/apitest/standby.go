@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // ObserveReserve advances the clocks by duration, and saves the standby records that a leader would save meanwhile.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 var lastRecordKey = recordstore.NewKey(math.MaxInt64, 0, 0, 0)

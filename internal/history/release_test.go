@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/history"
 )
 
 type releasedRecords []history.Record

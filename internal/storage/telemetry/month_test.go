@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/examples"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 var monthSiteCount = flag.Int("month-sites", 4000, "number of sites in BenchmarkMonthEarnings")

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // The first byte of each key. docs/telemetry.md lists the keys and their values.

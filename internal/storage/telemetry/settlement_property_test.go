@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 var settlementSeedCount = flag.Uint64(

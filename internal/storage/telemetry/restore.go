@@ -16,12 +16,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/storage/recordstore"
 )
 
 // fileWorkerCount is the number of files in progress at once, so that an fsync of one overlaps the copy of another.
