@@ -45,7 +45,10 @@ allows 1 Wh. The width must allow for the next run's first update within the loo
 
 - A trade below 1 kW at a slow register is now `complete` with what the registers show, and the rest is in its range.
 - A row by trade sums its intervals' ranges, so the errors at inner boundaries do not cancel. That needs unclamped edge terms in each line.
-- The test has no call that overlaps another trade. That division uses the estimate of each 2 s, whose errors the range omits.
+- The seeded test has no call that overlaps another trade. That division uses the estimate of each 2 s, and the range first omitted its
+  errors: a register with a period of 8 s gave a call at least 23,258 Wh of a true 19,000. Summing the limit over each step's range alone would start
+  near 0 Wh even at full delivery, because a step is shorter than its error. `computeCallLimit` therefore also bounds the rest of each step's
+  energy, and subtracts that from the segment's range. The range then widens only by a shortfall.
 - A gap in a time that a step back repeats made a range miss, or changed a complete row, in three of about 2,000 seeds. It was first removed from the
   test, and the review restored it. The readings cannot always show such a step, so settlement now passes the newest repeated time from the state, and
   that time is open in both passes. In the 285 of the first 2,400 seeds that step back, no range then misses. In two, a complete row within 30 s of the

@@ -71,7 +71,7 @@ func sumScope(regionEnergy []units.WattHours, scope int) units.WattHours {
 }
 
 // setRanges sets the Range and the Uncertainty of each line, after its energy. A line that shares a segment gets the
-// whole error of the regions on which it depends, in both directions.
+// whole error of the regions on which it depends, in both directions, and its part of the error of the calls' limit.
 func (m *intervalMeter) setRanges() {
 	errors := make([]EnergyRange, len(m.lines))
 	for _, run := range m.runs {
@@ -90,6 +90,10 @@ func (m *intervalMeter) setRanges() {
 		for _, lineIndex := range segment.sharingLines {
 			maxError := sumScope(segment.regionError, segment.getDependency(&m.lines[lineIndex]))
 			errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
+		}
+		for position, limitError := range m.listCallLimitErrors(segment) {
+			lineIndex := segment.lineIndexes[position]
+			errors[lineIndex] = errors[lineIndex].add(limitError)
 		}
 	}
 	for index := range m.lines {

@@ -53,10 +53,12 @@ type segmentMeter struct {
 	// firstTime and lastTime are the indexes of Start and End among the times at which the meters are read.
 	firstTime, lastTime int
 	regionEnergy        []units.WattHours
-	// stepEnergy holds the fleet's energy between the times of a segment that has further ones. firstStep is the index
-	// of the first of those periods in the meterRequest.
-	stepEnergy []units.WattHours
-	firstStep  int
+	// steps holds the fleet's energy between the times of a segment that has further ones. firstStep is the index of the
+	// first of those periods in the meterRequest.
+	steps     []boundedEnergy
+	firstStep int
+	// fleetRange contains the true sum of regionEnergy.
+	fleetRange EnergyRange
 	// regionError bounds the error of regionEnergy.
 	regionError []units.WattHours
 	// couplesRegions is set if a line takes from the regions' trades what it lacks elsewhere. See separateRegions.
@@ -132,7 +134,7 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	for index := range m.segments {
 		if segment := &m.segments[index]; segment.lastTime-segment.firstTime > 1 {
 			segment.firstStep = len(m.request.periods)
-			segment.stepEnergy = make([]units.WattHours, segment.lastTime-segment.firstTime)
+			segment.steps = make([]boundedEnergy, segment.lastTime-segment.firstTime)
 			for at := segment.firstTime; at < segment.lastTime; at++ {
 				m.request.periods = append(m.request.periods, [2]int{at, at + 1})
 			}
@@ -154,9 +156,11 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		segment.regionError[site.region] += measured.getMaxError(measured.energy)
 		m.isExpired = m.isExpired || values[segment.firstTime].IsExpired || values[segment.lastTime].IsExpired
 		needsInspection = needsInspection || measured.mayHaveIsland || measured.quality == qualityEstimated
-		for step := range segment.stepEnergy {
-			segment.stepEnergy[step] += meter.measurements[segment.firstStep+step].energy
-			measured.quality = max(measured.quality, meter.measurements[segment.firstStep+step].quality)
+		segment.fleetRange = segment.fleetRange.add(measured.EnergyRange)
+		for step := range segment.steps {
+			sum, part := &segment.steps[step], &meter.measurements[segment.firstStep+step]
+			sum.estimate, sum.EnergyRange = sum.estimate+part.energy, sum.add(part.EnergyRange)
+			measured.quality = max(measured.quality, part.quality)
 		}
 		if measured.quality != qualityExact || measured.isProvisional {
 			m.addInexactData(site, segment, measured)
@@ -191,36 +195,12 @@ func (m *intervalMeter) addInexactData(site *placement, segment *segmentMeter, m
 	}
 }
 
-// computeCallLimit returns the most energy that the calls of segment can have received. At each time that is the
-// fleet's power up to theirs, or what it exceeds the other trades by. Without this limit, the energy of another trade
-// would make up for a time in which the fleet delivered nothing.
-func (m *intervalMeter) computeCallLimit(segment *segmentMeter) (limit units.WattHours) {
-	if segment.stepEnergy == nil {
-		return noCallLimit
-	}
-	times := m.request.times[segment.firstTime:]
-	for step, fleetEnergy := range segment.stepEnergy {
-		period := Period{fleet.UnixMilli(times[step]), fleet.UnixMilli(times[step+1])}
-		var called, traded units.WattHours
-		for _, lineIndex := range segment.lineIndexes {
-			line := &m.lines[lineIndex]
-			if energy := line.selectSpans(period)[0].getEnergy(period); line.Kind == KindCall {
-				called += energy
-			} else {
-				traded += max(energy, 0)
-			}
-		}
-		limit += max(min(fleetEnergy, called), fleetEnergy-traded, 0)
-	}
-	return limit
-}
-
 // attributeEnergy completes the lines after the last call of addSite.
 func (m *intervalMeter) attributeEnergy() {
 	for index := range m.segments {
 		segment := &m.segments[index]
 		lines := selectLines(m.lines, segment.lineIndexes)
-		attributeSegment(lines, segment.Period, segment.regionEnergy, m.computeCallLimit(segment))
+		attributeSegment(lines, segment.Period, segment.regionEnergy, m.computeCallLimit(segment).estimate)
 	}
 	m.setRanges()
 	regionPower := make([]units.Watts, len(m.inputs.Regions))
