@@ -16,6 +16,10 @@ a month's end, whose CSV states no age. The store therefore keeps a version of e
 ended month from those of the next. An ended month is recomputed for exactly the sites that changed, and otherwise never.
 Checking 40,000 versions raised a cached request from 22 to 71 ms.
 
+A site's usage also depends on other sites: the energy across its restart is unknown once another site has reported the same registers.
+Its version first omitted that, so after the other site's backlog a cached report counted the energy at both. The version now has a hash
+of those restarts. The index of all runs is rebuilt after each log entry, so one report's versions share one index.
+
 ## On a cluster
 
 The fleet of `make timings` ran with its calendar at the end of a month, on stores filled beforehand: noisy totals for every site, 1.3 million

@@ -34,7 +34,7 @@ func (e ReadError) Unwrap() error { return e.error }
 type Telemetry interface {
 	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
 	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
-	GetUsageVersion(site units.SiteIndex) telemetry.UsageVersion
+	OpenVersionReader() func(units.SiteIndex) telemetry.UsageVersion
 	ListEpochGaps(site units.SiteIndex) []telemetry.EpochGap
 	settlement.Meters
 }
@@ -128,7 +128,7 @@ func (s *Service) newSettleFunc(ctx context.Context, inputs *economics.Inputs, m
 			return readUsage(site, period, buffer)
 		}
 		result.Report, err = earnings.UpdateReport(
-			previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion, readUntilCancelled)
+			previous, inputs, month, acceptsStale, s.telemetry.OpenVersionReader(), readUntilCancelled)
 		result.SetFleetUsage(fleetUsage)
 		return result, err
 	}

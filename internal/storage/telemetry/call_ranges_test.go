@@ -61,7 +61,10 @@ func settleCallBesideSchedule(t *testing.T, h *fleetHistory, period settlement.P
 	}
 	for _, kind := range []settlement.Kind{settlement.KindCall, settlement.KindSchedule} {
 		spans := []settlement.Span{{Period: period, Power: ratedPower}}
-		inputs.Trades = append(inputs.Trades, settlement.Trade{Kind: kind, ID: 1, Scope: dispatch.FleetRegion, Spans: spans})
+		inputs.Trades = append(
+			inputs.Trades,
+			settlement.Trade{Kind: kind, ID: 1, Scope: dispatch.FleetRegion, Spans: spans},
+		)
 	}
 	query := settlement.Query{Period: period, By: client.ByTrade}
 	report, err := settlement.NewService(meters, memoryRecords{}).BuildReport(t.Context(), inputs, query)

@@ -148,13 +148,13 @@ func TestExtentShowsAnOutstandingBacklog(t *testing.T) {
 	s, readings := openMemoryStore(t), newScriptedSite().takeReadings(760, 0)
 	s.applyReadings(0, Live, slices.Concat(readings[:200], readings[455:460])...)
 	older := TimeRange{startUnixMilli + 300_000, startUnixMilli + 1_200_000}
-	require.Equal(t, []TimeRange{older}, s.getUsageVersion(0).Extent.Backlogs)
+	require.Equal(t, []TimeRange{older}, s.getUsageVersion(0, s.getRunIndex).Extent.Backlogs)
 	s.applyReadings(0, Live, readings[755:]...)
 	newer := TimeRange{startUnixMilli + 900_000, startUnixMilli + 1_800_000}
-	require.Equal(t, []TimeRange{older, newer}, s.getUsageVersion(0).Extent.Backlogs)
+	require.Equal(t, []TimeRange{older, newer}, s.getUsageVersion(0, s.getRunIndex).Extent.Backlogs)
 	s.applyReadings(0, Backlog, readings[200:455]...)
 	s.applyReadings(0, Backlog, readings[460:755]...)
-	require.Empty(t, s.getUsageVersion(0).Extent.Backlogs)
+	require.Empty(t, s.getUsageVersion(0, s.getRunIndex).Extent.Backlogs)
 }
 
 // The site discharges 100 Wh a second, and takes no reading from 60 s to 540 s.

@@ -2,10 +2,13 @@ package telemetry
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
+
+var gapHashSeed = maphash.MakeSeed()
 
 // runIndex holds the runs of all sites that have energy, in the order of their first discharge register.
 type runIndex struct {
@@ -47,11 +50,26 @@ func compareFirstDischarge(r run, discharged units.WattHours) int {
 func (s *store) listEpochGaps(validRuns runList) []EpochGap {
 	gaps := validRuns.listEpochGaps()
 	for index, gap := range gaps {
-		if gap.isRestart && gap.registerChange != (Energy{}) && gap.containsRun(s.getRunIndex()) {
+		if gap.isShared(s.getRunIndex) {
 			gaps[index].isRestart = false
 		}
 	}
 	return gaps
+}
+
+// hashSharedGaps returns a hash of the gaps of validRuns whose energy listEpochGaps makes unknown, or 0 if there are none.
+func hashSharedGaps(validRuns runList, getRuns func() []run) (hash uint64) {
+	for _, gap := range validRuns.listEpochGaps() {
+		if gap.isShared(getRuns) {
+			hash += maphash.Comparable(gapHashSeed, gap)
+		}
+	}
+	return hash
+}
+
+// isShared reports whether g is a restart with energy that contains a run. getRuns returns a result of getRunIndex.
+func (g EpochGap) isShared(getRuns func() []run) bool {
+	return g.isRestart && g.registerChange != (Energy{}) && g.containsRun(getRuns())
 }
 
 // containsRun reports whether g contains both the time and the registers of one of runs, which are those of a runIndex.

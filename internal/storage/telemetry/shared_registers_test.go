@@ -31,11 +31,20 @@ func TestEnergyAcrossARestartIsUnknownIfAnotherSiteHasReportedItsRegisters(t *te
 		sum, _ := s.sumUsage()
 		require.Equal(t, gapEnergy, sum, name)
 
+		earlier := s.getUsageVersion(0, s.getRunIndex)
 		other.Charged, other.Discharged = test.registers.Charged, test.registers.Discharged
 		other.advanceTime(test.delay)
 		s.applyReadings(1, Live, append(other.takeReadings(1, 0), other.takeReadings(9, 360_000)...)...)
 		sum, hasUnknownGap := s.sumUsage()
 		require.Equal(t, test.isShared, hasUnknownGap, name)
 		require.Equal(t, test.isShared, sum == Energy{}, name)
+		end := time.UnixMilli(site.CorrectedUnixMilli).AddDate(0, 1, 0)
+		require.Equal(
+			t,
+			test.isShared,
+			!s.getUsageVersion(0, s.getRunIndex).IsUnchangedSince(earlier, end),
+			"version: %s",
+			name,
+		)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sort"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -261,6 +262,8 @@ type UsageVersion struct {
 	// lateChangeCount counts the changes to a month that had ended, in some time zone, by latestInterval.
 	changeCount, lateChangeCount uint64
 	latestInterval               int64
+	// sharedGapHash identifies the restarts whose energy another site has reported. That site's readings change it.
+	sharedGapHash uint64
 }
 
 // maxZoneOffset exceeds the offset of every time zone from UTC.
@@ -291,24 +294,31 @@ func (v UsageVersion) isLateChange(interval int64) bool {
 // IsUnchangedSince reports whether the usage before end is certainly the same as at the version earlier.
 func (v UsageVersion) IsUnchangedSince(earlier UsageVersion, end time.Time) bool {
 	hadEnded := earlier.isLateChange(computePeriod(end.UnixMilli()-1, TotalInterval))
-	return v.Generation == earlier.Generation &&
+	return v.Generation == earlier.Generation && v.sharedGapHash == earlier.sharedGapHash &&
 		(v.changeCount == earlier.changeCount || hadEnded && v.lateChangeCount == earlier.lateChangeCount)
 }
 
-// GetUsageVersion returns the version of site as of the entries that this voter has applied.
-func (s *Service) GetUsageVersion(site units.SiteIndex) UsageVersion {
+// OpenVersionReader returns a function that gets a site's version, as of at least the entries that this voter has applied
+// by this call. It indexes the runs of all sites at most once.
+func (s *Service) OpenVersionReader() func(units.SiteIndex) UsageVersion {
 	if !s.isStarted() {
-		return UsageVersion{}
+		return func(units.SiteIndex) UsageVersion { return UsageVersion{} }
 	}
-	return s.store.getUsageVersion(site)
+	getRuns := sync.OnceValue(s.store.getRunIndex)
+	return func(site units.SiteIndex) UsageVersion { return s.store.getUsageVersion(site, getRuns) }
 }
 
-func (s *store) getUsageVersion(site units.SiteIndex) (version UsageVersion) {
+// getUsageVersion takes a function that returns a result of getRunIndex.
+func (s *store) getUsageVersion(site units.SiteIndex, getRuns func() []run) (version UsageVersion) {
 	s.memoryMutex.Lock()
-	defer s.memoryMutex.Unlock()
 	state := cmp.Or(s.sites.findValue(site), &residentSite{})
 	version = state.usageVersion
 	version.Extent = state.getExtent()
 	version.Generation = s.usageGeneration.Load()
+	canHaveRestart := len(state.runs) > 1
+	s.memoryMutex.Unlock()
+	if canHaveRestart {
+		version.sharedGapHash = hashSharedGaps(s.copyValidRuns(site), getRuns)
+	}
 	return version
 }

@@ -56,12 +56,12 @@ func TestUsageVersionDetectsEachChangeOfAMonth(t *testing.T) {
 			{"snapshot", func() { s.installState(residentState{}) }, false},
 			{"second snapshot", func() { s.installState(residentState{}) }, false},
 		} {
-			earlier := s.getUsageVersion(0)
+			earlier := s.getUsageVersion(0, s.getRunIndex)
 			step.change()
 			require.Equal(
 				t,
 				step.isUnchanged,
-				s.getUsageVersion(0).IsUnchangedSince(earlier, monthEnd),
+				s.getUsageVersion(0, s.getRunIndex).IsUnchangedSince(earlier, monthEnd),
 				"%s at offset %d h",
 				step.name,
 				offsetHours,

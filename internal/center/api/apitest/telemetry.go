@@ -111,10 +111,10 @@ func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIn
 	return slices.Repeat([]telemetry.Reading{StoredReading}, len(sites)), nil
 }
 
-func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
+func (fixedTelemetry) OpenVersionReader() func(units.SiteIndex) telemetry.UsageVersion {
 	extent := telemetry.ReadingExtent{NewestUnixMilli: math.MaxInt64}
 	extent.ToUnixMilli = math.MaxInt64
-	return telemetry.UsageVersion{Extent: extent}
+	return func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{Extent: extent} }
 }
 
 // OpenMeterReader gives each site a constant discharge of 1 Wh a second.
