@@ -84,8 +84,7 @@ connection for 1 s, which replaces the special case for a dropped one. The conne
 - *If both restarted,* the one that had withheld its registers could win the election, and hand over what the other had reported: 4,725 Wh of 3,056 Wh with
   refused writes. A boot that continues its meter epoch now enters as the older one, and the same run counts 3,054 Wh.
 
-Still open: if the first controller dies 5 s after a second starts in a blackout, both count that overlap (189 Wh). And a controller that restarts within 30 s counts its downtime, even if another host started and reported that time. A running timer at its
-start would reveal that host only if it still ran.
+Still open: if the first controller dies 5 s after a second starts in a blackout, both count that overlap (189 Wh).
 
 ## Sharing without a serial number
 
@@ -101,3 +100,13 @@ For the reserve, two sites that were leased together for 30 s without that mark 
 Three ideas for the interim host were rejected by reasoning, and not built. Withholding a new boot's blackout for 30 s misses commanded energy, and delays
 every start. Ending the epoch after 10 s turns exact energy into an estimate at every only controller. The timer register has too few values to
 identify its last writer.
+
+## The interim host
+
+The second of those ideas was built after all, because an estimate that is labelled is better than an exact value that can be wrong. A new
+host withholds a discharge for at least 10 s, so a checkpoint of at most that age cannot have missed one. After a downtime of 14 s the two
+hosts had counted 6,093 Wh of 5,543 Wh. They now stay within the meter for each downtime from 2 to 35 s. The center puts the energy between
+the two epochs into `across_restarts`, or omits it if the interim host's run lies within it.
+
+The age alone was not enough. A host reports an inherited recharge from its first reading, and after 7 s both had counted 3,256 Wh of 2,901 Wh.
+A charge in a downtime of over 4 s now ends the epoch too. The unit of systemd restarts a controller after 1 s, and that stays exact.

@@ -10,7 +10,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -18,6 +18,9 @@ import (
 	"zephra.example/zephra/internal/site/device/sunspec"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
+
+// maxElectionDuration is the longest time for which a new boot in a blackout withholds its registers.
+const maxElectionDuration = 15 * time.Second
 
 // startSecondHost returns a running site, and a second controller of its inverter that starts delay later.
 func startSecondHost(t *testing.T, setpoint units.Watts, delay time.Duration) (first, second *fixture) {
@@ -227,21 +230,37 @@ func TestHostThatContinuesItsEpochKeepsReportingIfBothRestart(t *testing.T) {
 	}
 }
 
-// A checkpoint continues its meter epoch for 30 s, and does not show that another host has started since.
-func TestKnownIssueHostThatRestartsCountsTheEnergyOfAnInterimHostAgain(t *testing.T) {
-	first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
-	metered := first.startSharedBlackout()
-	runHosts(0, time.Minute, first)
+// A checkpoint does not show that another host has run since. The center estimates the energy between two meter epochs.
+func TestHostThatRestartsCountsNoEnergyOfAnInterimHostAgain(t *testing.T) {
+	for downtime := 2 * time.Second; downtime < 35*time.Second; downtime += 1500 * time.Millisecond {
+		first, inverter := newSunSpecFixture(t, 2*testFloor, -2)
+		metered := first.startSharedBlackout()
+		runHosts(0, time.Minute, first)
+		first.setCheckpointFromReport()
+		second := startOtherHost(t, first, inverter)
+		pauseFirstHost(first, second, downtime)
+		first.restartDriver(t)
+		runHosts(0, time.Minute, first)
+		counted, minimum := first.sumDischarged()+second.sumDischarged(), *metered-islandLoad.For(3*time.Second)
+		if downtime > MaxPreviousReadingAge-lease.ReportInterval {
+			minimum -= islandLoad.For(maxElectionDuration)
+		}
+		assertInRange(t, "energy after a downtime of "+downtime.String(), counted, minimum, *metered)
+	}
+}
+
+func TestHostThatRestartsCountsNoRechargeOfAnInterimHostAgain(t *testing.T) {
+	first, inverter := newSunSpecFixture(t, testFloor/2, -2)
+	runHosts(0, 20*time.Second, first)
 	first.setCheckpointFromReport()
 	second := startOtherHost(t, first, inverter)
-	pauseFirstHost(first, second, 25*time.Second)
+	pauseFirstHost(first, second, 7*time.Second)
 	first.restartDriver(t)
-	runHosts(0, time.Minute, first)
-	counted := first.sumDischarged() + second.sumDischarged()
-	require.LessOrEqual(t, counted, *metered+islandLoad.For(25*time.Second))
-	expectedfailure.Run(t, "energy of both hosts", func(t require.TestingT) {
-		require.LessOrEqual(t, counted, *metered, "energy of both hosts")
-	})
+	runHosts(0, 10*time.Second, first)
+	getCharged := func(reading *history.Reading) units.WattHours { return reading.Charged }
+	require.Positive(t, second.sumRegisterRanges(getCharged))
+	require.LessOrEqual(t, first.sumRegisterRanges(getCharged)+second.sumRegisterRanges(getCharged),
+		units.WattHours(first.battery.ComputeState().ChargedWh))
 }
 
 // gridFormingInverter is islanded, and refuses every write, while isIslanded is set.

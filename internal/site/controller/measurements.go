@@ -100,7 +100,12 @@ func (m *measurements) addDowntimeEnergy(now units.Instant, sample device.Sample
 	if sample.HasCharge && sample.Charge > previous.Charge+m.nameplate.MeasurementError {
 		powers.Min = -m.nameplate.RatedPower
 	}
-	m.addEnergy(powers, min(now.Sub(previous.SampledAt), maxRechargeTimeout))
+	downtime := now.Sub(previous.SampledAt)
+	m.addEnergy(powers, min(downtime, maxRechargeTimeout))
+	// Another controller reports a charge from its first reading, so the energy of this downtime is in doubt (P6).
+	if downtime > CommandTimeout && sample.HasMeter && sample.Meter.Charged > previous.Charged+m.nameplate.MeterError {
+		m.localEpoch = m.epochCounter
+	}
 }
 
 // addBackupEnergy ends a gap in the samples. An island that began in it has discharged without a command.

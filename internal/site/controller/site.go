@@ -21,6 +21,10 @@ type Spool interface {
 	IsNearlyFull() bool
 }
 
+// MaxPreviousReadingAge admits an automatic restart. It is less than the time that another controller of the inverter
+// needs to start and to report a discharge, because that one first waits for an election (P6).
+const MaxPreviousReadingAge = 10 * time.Second
+
 // Config holds the dependencies of a Site.
 type Config struct {
 	BootID  lease.BootID
@@ -41,7 +45,7 @@ type Config struct {
 	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
 	// clock. Its meter epoch continues if the registers do (T2).
 	PreviousReading *wire.Reading
-	// ExpiredReading replaces PreviousReading if another controller may have run since. Its meter epoch ends.
+	// ExpiredReading replaces a PreviousReading that is older than MaxPreviousReadingAge. Its meter epoch ends.
 	ExpiredReading *wire.Reading
 	// Balances, if set, belongs to that reading. The Site updates it before each call of Spool.AppendReading.
 	Balances *MeterBalances

@@ -48,6 +48,9 @@ func (f *fixture) restartDriver(t *testing.T) {
 	)
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
+	if f.checkpoint != nil && f.now.Sub(f.checkpoint.SampledAt) > MaxPreviousReadingAge {
+		f.checkpoint = nil
+	}
 	if f.checkpoint != nil {
 		driver.ResumeReporting()
 	}

@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"time"
 
 	"zephra.example/zephra/internal/platform/memoryfile"
 	"zephra.example/zephra/internal/protocol/units"
@@ -18,10 +17,6 @@ import (
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
-
-// maxCheckpointAge admits an automatic restart, and excludes a checkpoint from before a period of operation
-// with another host or configuration.
-const maxCheckpointAge = 30 * time.Second
 
 // checkpointSpool is a site.Spool that saves each valid meter reading before it leaves the process, as the
 // site.Config.PreviousReading of the next boot. The file is on tmpfs, which unlike a disk never returns old
@@ -59,7 +54,7 @@ func openCheckpointFile(settings siteconfig.Site) (*os.File, error) {
 }
 
 // loadReading returns the checkpoint and sets balances. It returns nil unless the reading is complete and recent.
-// A reading older than maxCheckpointAge becomes expiredReading.
+// A reading older than controller.MaxPreviousReadingAge becomes expiredReading.
 func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	var reading wire.Reading
 	content := io.NewSectionReader(c.file, 0, int64(binary.Size(checkpointContent{})))
@@ -73,7 +68,7 @@ func (c *checkpointSpool) loadReading(now units.Instant) *wire.Reading {
 	if binary.Read(content, binary.LittleEndian, &c.balances) != nil { // An earlier release saved none.
 		c.balances.Charged.IsIncomplete, c.balances.Discharged.IsIncomplete = true, true
 	}
-	if now.Sub(reading.SampledAt) > maxCheckpointAge {
+	if now.Sub(reading.SampledAt) > controller.MaxPreviousReadingAge {
 		c.expiredReading = &reading
 		return nil
 	}

@@ -42,9 +42,14 @@ func TestCheckpointIsUsedOnlyIfCompleteAndRecent(t *testing.T) {
 	checkpoint.AppendReading(reading)
 	checkpoint.AppendReading(wire.Reading{SampledAt: reading.SampledAt, Flags: wire.FlagMeterInvalid})
 	require.Equal(t, &reading, loadReading(0))
-	require.Equal(t, &reading, loadReading(maxCheckpointAge), "a boot without a reading keeps the checkpoint")
+	require.Equal(
+		t,
+		&reading,
+		loadReading(controller.MaxPreviousReadingAge),
+		"a boot without a reading keeps the checkpoint",
+	)
 	require.Nil(t, loadReading(-1))
-	require.Nil(t, loadReading(maxCheckpointAge+1))
+	require.Nil(t, loadReading(controller.MaxPreviousReadingAge+1))
 	require.NoError(t, checkpoint.file.Truncate(40))
 	require.Nil(t, loadReading(0))
 }
