@@ -96,7 +96,12 @@ a cut, slow links and a leader kill. A met contingency was given up once, when n
   last site that reported before a cut always counted as having lost its Receipt, even with a round trip of 1 ms and 80 ms
   between reports. The cut is now dated half that gap later, and five runs were off target for at most 0.05 s.
 
-## Left open
+## A false report of an early replacement
 
-`zephra verify` reported an unexplained rise of shares (P2) when 3% of the sites were cut off 0.2 s before a region's reserves were raised. It does so
-at a6bdb883 too. The report is probably false, and was not traced.
+`zephra verify` reported an unexplained rise of shares (P2) when 3% of the sites were cut off 0.2 s before a region's reserves were raised.
+The report was false: in a fleet of 100 sites, the other regions' shares rose by 4.6 MWh with the cut, and by 5.0 MWh without it.
+
+The check knew only a share that exceeds the *capacity* beside the base of an envelope, which was 0 Wh here. The first guess was to use the charge
+in place of the capacity. That explains 0.97 of the 2.97 MWh that were displaced, and a second too late: a raise waits for its shares to move, so no envelope shows
+the new base until they have. The check now takes the displaced share from the request, at the time at which it was sent. A site that has been silent for
+6 s explains nothing, because its row is frozen (E4).

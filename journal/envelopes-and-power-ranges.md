@@ -78,7 +78,9 @@ A charge order of 5 s exceeds the demand limits of 20 sites, and all nodes are k
 
 So a capability flag is needed: dispatch gave old controllers power that new ones had to spare. An old gateway drops both the toggles and the flag.
 In that mixed fleet an earlier order, with the center up, left its tolerance for 10 ms, 2.1 s after its start. I did not trace that.
-The history check calls each of these misses infeasible, and reports no violation.
+The history check called each of these misses infeasible, because it held every silent site to its demand limit. It no longer does, so such a miss is a violation.
+What remains is a load that rises in the silence, which no timetable can foresee. That rise bounds the error at a site that holds its limit, and only while the sites in
+contact cannot make up for it. Adding it to the error of every silent site was tried first, and would have passed a history that failed before.
 
 ### Cost of the horizon
 

@@ -43,6 +43,9 @@ type SiteState struct {
 	SilentSince units.Instant
 	// HasSlowLink is true if some messages have crossed the link in this silence, late or between losses.
 	HasSlowLink bool
+	// ShavedLoadRise bounds the part of Power with which a silent site holds its demand limit against a load that has
+	// risen in the silence.
+	ShavedLoadRise units.Watts
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
 	// if it did not, and once the lease that the site then held has ended.
 	HiddenStopAt units.Instant
@@ -310,6 +313,7 @@ func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query
 			continue
 		}
 		state := site.GetState(query.time)
+		sum.High += state.ShavedLoadRise
 		if state.SilentSince == 0 {
 			sum = sum.add(newPoint(0).include(state.Power - site.GetState(silentSince-1).Power))
 		} else if held := f.computeSiteLimits(site, query.time, query.age).reachable; held.Low == held.High {

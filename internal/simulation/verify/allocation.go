@@ -195,6 +195,9 @@ func (s *site) appendUnexplainedRaises(
 	if s.mayBeRetired && s.decommissionedAt > window.start.Add(-recoveryTime) {
 		explainLoss(s.decommissionedAt, float64(s.findState(window.start).Share))
 	}
+	for _, t := range s.listReserveRequestTimes(window) {
+		explainLoss(t, s.getDisplacedShare(t))
+	}
 	for index := s.findStateIndex(window.start.Add(-recoveryTime)); index <= s.findStateIndex(window.end); index++ {
 		current := &s.states[index]
 		explainLoss(current.start, float64(current.Share)-s.getShareLimit(current))
@@ -209,6 +212,34 @@ func (s *site) appendUnexplainedRaises(
 		}
 	}
 	return changes
+}
+
+// listReserveRequestTimes returns window.start, and each time in window at which a client reserve or a raise was
+// requested for the site, in ascending order.
+func (s *site) listReserveRequestTimes(window interval) []units.Instant {
+	times := []units.Instant{window.start}
+	for _, write := range s.clientReserve.writes {
+		times = append(times, write.SentAt)
+	}
+	for _, raise := range s.raises {
+		times = append(times, raise.SentAt)
+	}
+	slices.Sort(times)
+	return slices.DeleteFunc(times, func(t units.Instant) bool { return !window.contains(interval{t, t}) })
+}
+
+// getDisplacedShare returns the part of the held share at t whose charge a requested reserve needs. The center moves it
+// before any envelope has that reserve, unless it knows that the site is silent (E4).
+func (s *site) getDisplacedShare(t units.Instant) float64 {
+	now, current := interval{t, t}, s.findState(t)
+	requested := *current
+	_, regular := s.clientReserve.getRange(now, nil)
+	isOpen := func(r request) bool { return r.Outcome != history.Refused && t < r.Raise.Until }
+	requested.ClientReserve = max(regular, s.findHighestRaise(t, isOpen))
+	if requested.getTotalFloor() <= current.getTotalFloor() || s.sureOutages.contains(now.extendBack(evidenceAge)) {
+		return 0
+	}
+	return min(s.getHeldShare(t), max(0, requested.getTotalFloor()+s.getRestBand()-s.getCharge(t)))
 }
 
 // checkSurplus checks that lowerings alone could release no more than the tolerance at the end of the run.

@@ -127,10 +127,19 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	result.Range = battery.ComputeRange()
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
-	if current.HasImportLimit && result.SilentSince != 0 { // In contact, an order outranks a demand limit (D1).
-		result.Range = result.Range.LimitImport(c.findHighestLoad(t), current.ImportLimit)
+	if current.HasImportLimit && result.SilentSince != 0 {
+		result.ShavedLoadRise = c.boundShavedLoadRise(interval{result.SilentSince, t}, current.ImportLimit, result.Power)
 	}
 	return result
+}
+
+// boundShavedLoadRise bounds the part of power, at the end of silence, that holds limit against a load which the center
+// has not seen. For every load that it has seen, an order outranks a demand limit (D1).
+func (s *site) boundShavedLoadRise(silence interval, limit, power units.Watts) units.Watts {
+	load := s.findHighestLoad(silence.end)
+	reportedLoad := min(s.findLastLoad(silence.start), s.findLastLoad(silence.start.Add(-reportInterval)))
+	unusedImport := max(0, limit-(load-power))
+	return max(0, load-reportedLoad-unusedImport)
 }
 
 func (a *analysis) listOutageLapses(s *site) (lapses intervalSet) {

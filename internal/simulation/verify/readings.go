@@ -148,3 +148,12 @@ func (s *site) findHighestLoad(t units.Instant) (load units.Watts) {
 	}
 	return load
 }
+
+// findLastLoad returns the load of the newest reading before t, or 0.
+func (s *site) findLastLoad(t units.Instant) units.Watts {
+	next := sort.Search(len(s.loads), func(index int) bool { return s.loads[index].time >= t })
+	if next == 0 {
+		return 0
+	}
+	return s.loads[next-1].load
+}
