@@ -128,7 +128,11 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	result.Range = battery.ComputeRange()
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
 	if current.HasImportLimit && result.SilentSince != 0 {
-		result.ShavedLoadRise = c.boundShavedLoadRise(interval{result.SilentSince, t}, current.ImportLimit, result.Power)
+		result.ShavedLoadRise = c.boundShavedLoadRise(
+			interval{result.SilentSince, t},
+			current.ImportLimit,
+			result.Power,
+		)
 	}
 	return result
 }
