@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check the history in DIR/history, which "zephra sim run --output DIR" recorded, ` +
 			"and write DIR/report.json.\n\n" +
 			"The exit code is 0 with no violation, 1 with a violation, and 2 for a history that cannot be checked " +
-			"or a run that starved site machines have made invalid.",
+			"or a run that site machines without enough cores or sockets have made invalid.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return verifyDirectory(arguments[0], command.OutOrStdout())
@@ -38,6 +38,9 @@ func verifyDirectory(directory string, output io.Writer) error {
 	}
 	if err := report.WriteSummary(output); err != nil {
 		return err
+	}
+	if report.IsInvalid && report.SocketFailures != "" {
+		return exitError{code: 2, err: fmt.Errorf("the site machines need more sockets: %s", report.SocketFailures)}
 	}
 	if report.IsInvalid {
 		return exitError{code: 2, err: fmt.Errorf("the site machines need more cores: %s", report.Starvation)}

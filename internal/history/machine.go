@@ -60,3 +60,8 @@ const MinStall = time.Second
 type Stall struct {
 	Duration time.Duration `json:"duration_ns"`
 }
+
+// SocketFailure states that Record.Site could not open a UDP socket. It then runs without its datagrams or its watch.
+type SocketFailure struct {
+	Reason string `json:"reason"`
+}

@@ -25,6 +25,9 @@ type Record struct {
 	Reading   *Reading   `json:"reading,omitempty"`
 	Confirmed *Confirmed `json:"confirmed,omitempty"`
 
+	// Written by the site's process.
+	SocketFailure *SocketFailure `json:"socket_failure,omitempty"`
+
 	// Written by a process with several sites, under the ID of its first.
 	Stall *Stall `json:"stall,omitempty"`
 

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"syscall"
 
 	"golang.org/x/net/proxy"
+	"golang.org/x/sys/unix"
 )
 
 // siteSegmentSize fits the least MTU of IPv6, 1280 bytes, with the IP and TCP headers.
@@ -16,17 +18,38 @@ const siteSegmentSize = 1220
 // LimitSegmentSize keeps the TCP segments of a site's connection small in both directions. A cellular path often has
 // an MTU below that of the interfaces, and drops larger packets without the ICMP message that would reveal it.
 // The socket must not be connected yet.
-func LimitSegmentSize(socket syscall.RawConn) (err error) {
+func LimitSegmentSize(socket syscall.RawConn) error {
+	return setSocketOption(socket, unix.IPPROTO_TCP, unix.TCP_MAXSEG, siteSegmentSize)
+}
+
+func setSocketOption(socket syscall.RawConn, level, option, value int) (err error) {
 	controlErr := socket.Control(func(descriptor uintptr) {
-		err = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, siteSegmentSize)
+		err = unix.SetsockoptInt(int(descriptor), level, option, value)
 	})
 	return errors.Join(controlErr, err)
 }
 
 // DialFromSite is DialTCP with LimitSegmentSize.
 func DialFromSite(ctx context.Context, address, proxyAddress, name string) (net.Conn, error) {
-	control := func(_, _ string, socket syscall.RawConn) error { return LimitSegmentSize(socket) }
-	return dialWith(ctx, &net.Dialer{KeepAlive: -1, Control: control}, address, proxyAddress, name)
+	return DialFromAddress(ctx, netip.Addr{}, address, proxyAddress, name)
+}
+
+// DialFromAddress is DialFromSite from the local address source. With the zero value, the kernel selects it.
+func DialFromAddress(ctx context.Context, source netip.Addr, address, proxyAddress, name string) (net.Conn, error) {
+	direct := &net.Dialer{KeepAlive: -1}
+	direct.Control = func(_, _ string, socket syscall.RawConn) error {
+		if source.IsValid() {
+			// Without this option, bind reserves a port for all destinations.
+			if err := setSocketOption(socket, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1); err != nil {
+				return err
+			}
+		}
+		return LimitSegmentSize(socket)
+	}
+	if source.IsValid() {
+		direct.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
+	}
+	return dialWith(ctx, direct, address, proxyAddress, name)
 }
 
 // DialTCP connects to address, through the SOCKS5 proxy at proxyAddress unless that is empty.

@@ -158,6 +158,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		site.Battery.LoadProfile = planned.LoadProfile
 		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond
 		site.Battery.ResponseDelayMillis = planned.ResponseDelay.Milliseconds()
+		site.SourceAddress = d.getSourceAddress(index)
 		if d.Plan.Network.RelaysPackets() {
 			site.NodeHost = d.getRelayClient(index)
 		} else if controller := d.siteRelays[index]; controller != nil {
@@ -169,4 +170,18 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		target.config.Sites = append(target.config.Sites, site)
 	}
 	return siteconfig.Save(target.configPath, target.config)
+}
+
+// sitesPerSourceAddress keeps the UDP sockets of one address, two for each site, far below Linux's 28,232 ephemeral
+// ports.
+const sitesPerSourceAddress = 2_500
+
+// getSourceAddress returns the loopback address of a site, or the zero value if the kernel must select the address.
+// An earlier release would refuse that setting.
+func (d *Deployment) getSourceAddress(siteIndex int) netip.Addr {
+	if d.options.Cluster != nil || d.options.ProductDirectory != "" || d.Plan.Network.RelaysPackets() {
+		return netip.Addr{}
+	}
+	group := siteIndex / sitesPerSourceAddress
+	return netip.AddrFrom4([4]byte{127, 1, byte(group >> 7), 1 + byte(group&127)})
 }

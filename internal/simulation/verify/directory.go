@@ -53,6 +53,7 @@ func CheckDirectory(directory string) (*Report, error) {
 		return nil, fmt.Errorf("check %s: %w", directory, err)
 	}
 	checker.checkStalls(report)
+	checker.checkSockets(report)
 	encoded, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", ReportFile, err)

@@ -92,6 +92,8 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 		s.states = append(s.states, state{start: t, mode: modeFallback})
 	case record.Reading != nil:
 		s.recording.addReading(reading{Reading: *record.Reading, producedAt: t})
+	case record.SocketFailure != nil:
+		s.socketFailure = cmp.Or(s.socketFailure, record.SocketFailure)
 	case record.Stall != nil:
 		s.stalls = append(s.stalls, interval{t.Add(-record.Stall.Duration), t})
 	case record.Confirmed != nil:

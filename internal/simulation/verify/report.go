@@ -68,7 +68,10 @@ type Report struct {
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 	// Starvation describes the stalls of site processes, if there were any.
 	Starvation string `json:"starvation,omitempty"`
-	// IsInvalid is true if those stalls can explain every violation. The run then has no verdict.
+	// SocketFailures describes the sites that could not open a UDP socket, if there were any.
+	SocketFailures string `json:"socket_failures,omitempty"`
+	// IsInvalid is true if the run has no verdict: stalls can explain every violation, or it would pass although a site
+	// lacked a socket.
 	IsInvalid bool `json:"invalid,omitempty"`
 }
 

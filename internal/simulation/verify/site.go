@@ -86,6 +86,8 @@ type site struct {
 	confirmedSince units.Instant
 	// stalls are those of the site's process, if the site is its first.
 	stalls intervalSet
+	// socketFailure is the site's first, or nil.
+	socketFailure *history.SocketFailure
 	siteFaults
 	decommission
 	maintenance

@@ -44,6 +44,26 @@ func (c *Checker) checkStalls(report *Report) {
 		})
 }
 
+// checkSockets invalidates a run in which a site lacked a UDP socket, because the scenario did not run as specified.
+// A violation that no stall can explain still fails it.
+func (c *Checker) checkSockets(report *Report) {
+	var first *site
+	siteCount := 0
+	for _, value := range c.sites.Range {
+		if s, _ := value.(*site); s.socketFailure != nil {
+			siteCount++
+			if first == nil || s.id < first.id {
+				first = s
+			}
+		}
+	}
+	if first != nil {
+		report.SocketFailures = fmt.Sprintf("%d of %d sites could not open a UDP socket, such as %s: %s",
+			siteCount, report.SiteCount, first.id, first.socketFailure.Reason)
+		report.IsInvalid = report.IsInvalid || len(report.Violations) == 0
+	}
+}
+
 // findStallWindow returns the times at which a stall can have caused violation, which occurred at moment. No stall can
 // cause a violation of safety, because a controller's commands end by themselves (S2).
 func findStallWindow(violation Violation, moment interval) (window interval, exists bool) {

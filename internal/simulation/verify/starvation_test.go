@@ -14,6 +14,12 @@ import (
 
 // checkWithStall checks the files of f, with a stall of 2 s in the process of its first site that ends at endSeconds.
 func (f *scriptedFleet) checkWithStall(t *testing.T, endSeconds float64) *Report {
+	stall := &history.Stall{Duration: 2 * time.Second}
+	f.records = append(f.records, history.Record{Time: getInstant(endSeconds), Site: f.sites[0].id, Stall: stall})
+	return f.checkFiles(t)
+}
+
+func (f *scriptedFleet) checkFiles(t *testing.T) *Report {
 	f.finishRun()
 	directory := t.TempDir()
 	require.NoError(t, os.Mkdir(filepath.Join(directory, HistoryDirectory), 0o700))
@@ -22,8 +28,6 @@ func (f *scriptedFleet) checkWithStall(t *testing.T, endSeconds float64) *Report
 	for _, record := range f.records {
 		writer.Append(record)
 	}
-	stall := &history.Stall{Duration: 2 * time.Second}
-	writer.Append(history.Record{Time: getInstant(endSeconds), Site: f.sites[0].id, Stall: stall})
 	require.NoError(t, writer.Close())
 	report, err := CheckDirectory(directory)
 	require.NoError(t, err)
@@ -84,5 +88,22 @@ func TestStallExplainsAWrongTimestampButNoMissingOne(t *testing.T) {
 	} {
 		_, actual := findStallWindow(Violation{Promise: Staleness, Detail: detail}, interval{})
 		require.Equal(t, expected, actual, detail)
+	}
+}
+
+func TestSiteWithoutADatagramSocketInvalidatesARunThatWouldPass(t *testing.T) {
+	for _, breaksFloor := range []bool{false, true} {
+		f := newScriptedFleet(4)
+		f.sites[1].addRecord(history.Record{SocketFailure: &history.SocketFailure{Reason: "no free port"}})
+		if breaksFloor {
+			f.sites[2].commandBattery(3000*ratedPower, 4*time.Second)
+		}
+		report := f.checkFiles(t)
+		require.Equal(
+			t,
+			"1 of 12 sites could not open a UDP socket, such as north-1: no free port",
+			report.SocketFailures,
+		)
+		require.Equal(t, !breaksFloor, report.IsInvalid)
 	}
 }

@@ -43,6 +43,8 @@ Network:   {{printf "%.2f packets for each site and second; %.2f MB/s into the v
 
 {{with .Starvation}}Starved site machines: {{.}}
 {{end -}}
+{{with .SocketFailures}}Sockets:   {{.}}
+{{end -}}
 {{if .IsInvalid -}}
 INVALID: the run has no verdict
 {{else if .Violations -}}

@@ -1,7 +1,11 @@
 // Package siteconfig defines the JSON file of `zephra-site --config`.
 package siteconfig
 
-import "zephra.example/zephra/internal/protocol/units"
+import (
+	"net/netip"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
 
 // FormatVersion is the only supported value of Config.Version.
 const FormatVersion = 1
@@ -39,6 +43,9 @@ type Site struct {
 	Proxy string `json:"proxy,omitempty"`
 	// NodeHost, if set, replaces the host of every node address. A simulated network tells sites apart by it.
 	NodeHost string `json:"node_host,omitempty"`
+	// SourceAddress, if set, is the local address of the site's session and watch. Each address has its own ephemeral
+	// ports, so a simulation needs several for a large fleet.
+	SourceAddress netip.Addr `json:"source_address,omitzero"`
 	// ClockOffsetMillis and ClockDriftPPM are the simulated errors of the wall and monotonic clocks.
 	ClockOffsetMillis int64   `json:"clock_offset_ms,omitempty"`
 	ClockDriftPPM     float64 `json:"clock_drift_ppm,omitempty"`

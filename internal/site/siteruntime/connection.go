@@ -99,7 +99,7 @@ type connection struct {
 }
 
 func (c *connection) openStream(address string) error {
-	plain, err := auth.DialFromSite(c.ctx, address, c.settings.Proxy, c.settings.ID)
+	plain, err := auth.DialFromAddress(c.ctx, c.settings.SourceAddress, address, c.settings.Proxy, c.settings.ID)
 	if err != nil {
 		return err
 	}

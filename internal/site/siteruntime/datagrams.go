@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/site/controller"
 )
@@ -17,6 +18,7 @@ func (c *connection) OpenDatagrams() *datagram.Secret {
 	secret, err := c.openDatagramSocket()
 	if err != nil {
 		c.logger.Warn("the session uses only TCP", "error", err)
+		c.recordSocketFailure(err)
 		return nil
 	}
 	go c.readDatagrams()
@@ -29,13 +31,22 @@ func (c *connection) openDatagramSocket() (*datagram.Secret, error) {
 	if err != nil {
 		return nil, err
 	}
-	plain, err := net.DialUDP("udp", nil, (*net.UDPAddr)(c.stream.RemoteAddr().(*net.TCPAddr)))
+	plain, err := net.DialUDP("udp", c.getDatagramSource(), (*net.UDPAddr)(c.stream.RemoteAddr().(*net.TCPAddr)))
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(c.ctx, func() { _ = plain.Close() })
 	c.datagrams, err = newSocket(plain)
 	return (*datagram.Secret)(material), err
+}
+
+// getDatagramSource returns the local address of a new UDP socket.
+func (r *runner) getDatagramSource() *net.UDPAddr {
+	return &net.UDPAddr{IP: r.settings.SourceAddress.AsSlice()}
+}
+
+func (r *runner) recordSocketFailure(reason error) {
+	r.appendRecord(history.Record{SocketFailure: &history.SocketFailure{Reason: reason.Error()}})
 }
 
 func (c *connection) readDatagrams() {

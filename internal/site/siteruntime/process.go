@@ -86,6 +86,9 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}
 		p.runners[settings.ID] = started
+		if !started.hasDatagrams && !config.DisableDatagrams && settings.Proxy == "" {
+			started.recordSocketFailure(fmt.Errorf("the open-file limit of %d leaves no descriptor for it", limit.Cur))
+		}
 	}
 	if p.history != nil && len(config.Sites) > 1 {
 		p.stallMonitor.Go(func() { recordStalls(ctx, p.history.NewShard(), config.Sites[0].ID, clock.Now) })

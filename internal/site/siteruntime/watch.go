@@ -27,13 +27,14 @@ func (n *network) OpenWatch(nodeIndex int) dialer.WatchSocket {
 	go func() {
 		if err := n.readNotices(ctx, watch, address); ctx.Err() == nil {
 			n.logger.Warn("cannot watch the session's node", "watcher", address, "error", err)
+			n.recordSocketFailure(err)
 		}
 	}()
 	return watch
 }
 
 func (n *network) readNotices(ctx context.Context, watch *watchSocket, address string) error {
-	plain, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	plain, err := (&net.Dialer{LocalAddr: n.getDatagramSource()}).DialContext(ctx, "udp", address)
 	if err != nil {
 		return err
 	}
