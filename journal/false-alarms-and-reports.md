@@ -25,13 +25,19 @@ last saved message. The live message stays exact, and so does `reserve_deficit`,
 
 **Called** showed the lowering of the commitment, which is a call's whole energy from its start. Subtracting the undelivered
 energy of active calls is not enough (reasoned): after an early end the commitment returns only as shares are confirmed, and
-the row keeps the maximum. So the leader lets the figure rise only with delivered energy. A leader that starts in those
-seconds still takes the lowering.
+the row keeps the maximum. So the leader lets the figure rise only with delivered energy. A leader that started in those
+seconds had no earlier figure, and took the lowering. The saved calls cannot replace it: the state did not say how much of
+an earlier refill was outstanding when a call began. So from cluster version 6 a refill saves the delivered energy, once
+when the first of a run of calls starts and once when the last ends. A new leader continues from that.
 
 **A recovery** clears every confirmed share, and the report showed a deficit of the whole commitment, although no site had
 lowered a floor. The leader now records nothing while the saved shares of sites that have not answered explain the deficit.
 Waiting without a limit would hide everything behind one dead site, so after 30 s those shares count like an expired
 site's, and the row is `uncertain`.
+
+The alarm `reserve_deficit` had the same fault, and now uses the same sum. Delaying it would have hidden a real loss in those
+seconds. The unheard shares appear in `reserve_uncertain`, which is true of them. The test also showed `reserve_overrides_orders`
+for the whole commitment, although the leader waits a lease period before it charges. It leaves out those shares during that wait.
 
 ## OpenADR
 
@@ -51,5 +57,3 @@ The state keeps only the newest step back, which settlement needs until the repe
 second one until then, and any during an upgrade from before cluster version 4. Both checks precede the log, so no entry
 changes its effect. A list of steps would avoid the wait, for a new stored format and a case that needs two faults of the
 clocks.
-
-A leader that starts just after a call was ended early can still record the whole lowering as called energy. No fix was tried.

@@ -117,7 +117,7 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
 		findCondition(conditions, settlementFailingName).Message = r.describeSettlementFailure(view)
-		if deficit := units.WattHours(peakDeficit); deficit > view.State.Ledger.GetDeficit() {
+		if deficit := units.WattHours(peakDeficit); deficit > view.State.ComputeKnownDeficit() {
 			findCondition(conditions, reserveDeficitName).Message = describeDeficit(deficit)
 			open := view.State.Alarms.FindOpen(reserveDeficitName)
 			isPeakDeferred = open != nil && !isRevisionDue(view, open)

@@ -44,17 +44,10 @@ type alarmRule struct {
 
 var alarmRules = []alarmRule{
 	{name: reserveDeficitName, severity: "critical", describeFleet: func(view *round.View) string {
-		return describeDeficit(view.State.Ledger.GetDeficit())
+		return describeDeficit(view.State.ComputeKnownDeficit())
 	}},
-	{name: "reserve_uncertain", severity: "critical", describeFleet: func(view *round.View) string {
-		ledger := &view.State.Ledger
-		return describeShortfall("%.3f kWh of the commitment rest on expired sites, which may have a blackout",
-			ledger.GetPossibleDeficit()-ledger.GetDeficit())
-	}},
-	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
-			"so charging takes precedence over orders", view.GetUncoveredCommitment())
-	}},
+	{name: "reserve_uncertain", severity: "critical", describeFleet: describeUncertainReserve},
+	{name: "reserve_overrides_orders", severity: "critical", describeFleet: describeUncoveredCommitment},
 	{name: "standby_call_short", severity: "critical", findSubjects: findShortCalls},
 	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
 	{name: "openadr_event_refused", severity: "critical", findSubjects: findOpenADRProblems},
@@ -117,6 +110,24 @@ var alarmRules = []alarmRule{
 
 func describeDeficit(deficit units.WattHours) string {
 	return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", deficit)
+}
+
+func describeUncertainReserve(view *round.View) string {
+	cause := "expired sites, which may have a blackout"
+	if view.State.SumUnheardReserve() > 0 {
+		cause = "sites that are expired, or have not answered since the recovery"
+	}
+	return describeShortfall("%.3f kWh of the commitment rest on "+cause,
+		view.State.Ledger.GetPossibleDeficit()-view.State.ComputeKnownDeficit())
+}
+
+func describeUncoveredCommitment(view *round.View) string {
+	uncovered := view.GetUncoveredCommitment()
+	if view.AwaitsSites() {
+		uncovered -= view.State.SumUnheardReserve()
+	}
+	return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
+		"so charging takes precedence over orders", uncovered)
 }
 
 func describeShortfall(format string, shortfall client.WattHours) string {

@@ -75,8 +75,7 @@ func (r *standbyRecorder) observeReserve(renewed []units.SiteIndex) {
 	if r.plane.GetInformedTerm(clock.Now()) != 0 {
 		view := r.plane.GetPresentView()
 		r.tracker.VisitSites(view, slices.Values(renewed))
-		r.tracker.ObserveView(view)
-		r.alarms.ObserveDeficit(view.State.Ledger.GetDeficit())
+		r.alarms.ObserveDeficit(r.tracker.ObserveView(view))
 	}
 }
 

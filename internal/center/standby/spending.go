@@ -14,10 +14,21 @@ type spendingMeter struct {
 	deliveredByCall map[fleet.CallID]units.WattHours
 }
 
-// estimateDelivery counts the time without a sample of the fleet's power at the call's own.
-func estimateDelivery(call *fleet.Call, now fleet.UnixMilli) units.WattHours {
-	unsampled := (min(now, call.End) - call.Start).GetOffset() - call.Run.Observed
-	return max(call.Run.GetEnergy(), 0) + call.Power.For(max(unsampled, 0))
+// estimateEarlierSpending returns what the calls that are no longer active have spent, for a term's first observation.
+func estimateEarlierSpending(state *fleet.State, now fleet.UnixMilli) units.WattHours {
+	spent, refill := state.GetCalledEnergy(), &state.Refill
+	switch {
+	case refill.CountsDelivery && state.Ledger.Policy.IsCalled:
+		return refill.Delivered + state.Calls.ListPredecessors().EstimateDelivery(now)
+	case refill.CountsDelivery:
+		return min(spent, refill.Delivered)
+	}
+	for _, call := range state.Calls.ListActive() {
+		if call.HasSpent {
+			spent -= call.GetEnergy() - call.Excess - call.Unspent + call.Carried
+		}
+	}
+	return spent
 }
 
 // measureSpending returns the energy that calls have spent and that is not yet refilled. It is positive for as long as
@@ -25,12 +36,7 @@ func estimateDelivery(call *fleet.Call, now fleet.UnixMilli) units.WattHours {
 func (m *spendingMeter) measureSpending(state *fleet.State, now fleet.UnixMilli) units.WattHours {
 	lowering, active := state.GetCalledEnergy(), state.Calls.ListActive()
 	if m.deliveredByCall == nil {
-		m.spent, m.deliveredByCall = lowering, map[fleet.CallID]units.WattHours{}
-		for index := range active {
-			if call := &active[index]; call.HasSpent {
-				m.spent -= call.GetEnergy() - call.Excess - call.Unspent + call.Carried
-			}
-		}
+		m.spent, m.deliveredByCall = estimateEarlierSpending(state, now), map[fleet.CallID]units.WattHours{}
 	}
 	for index := range active {
 		m.deliveredByCall[active[index].ID] += 0
@@ -38,7 +44,7 @@ func (m *spendingMeter) measureSpending(state *fleet.State, now fleet.UnixMilli)
 	for id, previous := range m.deliveredByCall {
 		call := state.Calls.Find(id)
 		if call != nil {
-			m.deliveredByCall[id] = estimateDelivery(call, now)
+			m.deliveredByCall[id] = call.EstimateDelivery(now)
 			m.spent += m.deliveredByCall[id] - previous
 		}
 		if call == nil || !call.IsOpen() {

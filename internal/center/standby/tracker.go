@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -102,19 +101,12 @@ func (t *Tracker) sumLeasedShares(view *round.View) units.WattHours {
 	return sum
 }
 
-// sumUnheardReserve returns the saved shares of the sites that have acknowledged nothing since a recovery. The ledger
-// omits them, although the sites keep their floors.
+// sumUnheardReserve is State.SumUnheardReserve, without further passes once every site has answered.
 func (t *Tracker) sumUnheardReserve(state *fleet.State) (sum units.WattHours) {
-	if t.hasHeardAll || state.Version.Epoch <= lease.FirstEpoch || state.Ledger.GetDeficit() == 0 {
-		return 0
+	if !t.hasHeardAll && state.Ledger.GetDeficit() > 0 {
+		sum = state.SumUnheardReserve()
+		t.hasHeardAll = sum == 0
 	}
-	for index := range state.Ledger.Rows {
-		if row := &state.Ledger.Rows[index]; row.Acknowledged.Version == (lease.Version{}) &&
-			row.State != escrow.Retired {
-			sum += row.Delivery.ComputeReserve(row.Granted)
-		}
-	}
-	t.hasHeardAll = sum == 0
 	return sum
 }
 
@@ -150,10 +142,11 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 
 // ObserveView records the present reserve. Call it periodically, and after each log entry that can change a
 // share or renew a lease, so that a decrease is observed before the entry that reverses it.
-func (t *Tracker) ObserveView(view *round.View) {
+// It returns the present deficit.
+func (t *Tracker) ObserveView(view *round.View) (deficit units.WattHours) {
 	unheard := t.sumUnheardReserve(view.State)
 	if t.awaitsSites(view, unheard) {
-		return
+		return 0
 	}
 	reserve, now := t.measureReserve(view, unheard), view.Time.UnixMilli()
 	isContinuous := len(t.Spans) > 0 && view.Now.Sub(t.observedAt) <= maxObservationGap &&
@@ -170,6 +163,7 @@ func (t *Tracker) ObserveView(view *round.View) {
 		t.addSpan(now, now, reserve)
 	}
 	t.Spans, t.previous, t.observedAt = t.Spans[max(len(t.Spans)-maxSpanCount, 0):], reserve, view.Now
+	return reserve.MaxDeficit
 }
 
 func (t *Tracker) addSpan(startUnixMilli, endUnixMilli int64, reserve client.StandbyReserve) {

@@ -36,6 +36,10 @@ type Refill struct {
 	Earlier []RefillPart
 	// DefersUntil, unless zero, is the time before which no deferral ends, because a call has ended early.
 	DefersUntil UnixMilli `json:",omitempty"`
+	// Delivered is the most energy that calls have delivered and that is not refilled, without the active calls and their
+	// predecessors. It is valid only with CountsDelivery, which needs cluster version 6.
+	Delivered      units.WattHours `json:",omitempty"`
+	CountsDelivery bool            `json:",omitempty"`
 }
 
 // RefillPart is an active commitment that must be reached by a deadline.
@@ -101,7 +105,32 @@ func (t *transaction) startRefill(energy units.WattHours, refillTime time.Durati
 			next.Earlier = append(next.Earlier, part)
 		}
 	}
+	next.Delivered, next.CountsDelivery = t.Refill.Delivered, t.Refill.CountsDelivery
+	if !t.Ledger.Policy.IsCalled && t.CountsDeliveryInRefills() {
+		next.Delivered, next.CountsDelivery = t.GetCalledEnergy(), true
+		if t.Refill.CountsDelivery {
+			next.Delivered = min(next.Delivered, t.Refill.Delivered)
+		}
+	}
 	t.Refill = next
+}
+
+// CountsDeliveryInRefills reports whether a refill starts with Refill.CountsDelivery.
+func (s *State) CountsDeliveryInRefills() bool { return s.hasVersion6() }
+
+// EstimateDelivery returns the energy that the call has delivered until now. It counts the time without a sample of the
+// fleet's power at the call's own.
+func (c *Call) EstimateDelivery(now UnixMilli) units.WattHours {
+	unsampled := (min(now, c.End) - c.Start).GetOffset() - c.Run.Observed
+	return max(c.Run.GetEnergy(), 0) + c.Power.For(max(unsampled, 0))
+}
+
+// EstimateDelivery sums Call.EstimateDelivery.
+func (l CallLog) EstimateDelivery(now UnixMilli) (energy units.WattHours) {
+	for index := range l {
+		energy += l[index].EstimateDelivery(now)
+	}
+	return energy
 }
 
 // updateRefill returns the commitment as a pending raise once no call is active, and notes when it is reached (D5).
@@ -125,6 +154,9 @@ func (t *transaction) updateRefill() {
 		t.returnDueRefills()
 	case t.Ledger.Policy.IsCalled:
 		deadline, uncalled := t.command.Time.Add(refill.Time), t.Ledger.Policy.Uncalled
+		if refill.CountsDelivery {
+			refill.Delivered += t.Calls.listLastJoined().EstimateDelivery(t.command.Time)
+		}
 		t.Ledger.RestoreCommitment()
 		t.endDeferrals()
 		t.activateLedger()

@@ -47,6 +47,9 @@ func (r *Engine) GetView(at contact.Time) *View {
 	}
 }
 
+// AwaitsSites reports whether this node leads, and still gives sites time to return from an outage of the center (D1).
+func (v *View) AwaitsSites() bool { return v.leader != nil && v.leader.outages.awaitsSites(v.Now) }
+
 // GetLeasedShare returns a site's contribution to the leased reserve (E6).
 func (v *View) GetLeasedShare(site units.SiteIndex) units.WattHours {
 	if row := &v.State.Ledger.Rows[site]; row.Counted && v.Records[site].HasLease(v.Now) {
