@@ -91,8 +91,11 @@ others have 487 kW. So it must charge before the sale. 4e08af67 made the check c
 excuse, because the site has the time to recharge later, and it was reverted. This is the open kind in which an order yields to a later sale. It needs
 a planner with a finer model of time. Meanwhile the test judges no tracking after that violation.
 
-The scripted case for it confirmed the physics, and found a bug that a6bdb883 has too: with 10 minutes of notice the planner lets the order run, and the
-sale gets 67%. No fix was tried. `TestKnownIssueOrderDelaysTheChargeOfARaiseIntoASale` shows it.
+The scripted case for it confirmed the physics, and found a bug that a6bdb883 has too: a sale got 67%, with 7, 10 or 20 minutes of notice. The planner
+assumed that a site charges for its raise under an order, whereas the leader makes it charge only once the raise is forced. That recharge then fell into
+the sale. Now a site under an order or a signal gains only the forced charge in the plan. If the sale then lacks power, the order yields, and the
+allowances make the site charge. The sale gets 100% in all three cases. I rejected forcing every raise before a sale, because an order would then also
+yield to a sale that fits beside the recharge.
 
 ## Corrections of the checks
 

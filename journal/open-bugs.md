@@ -9,7 +9,6 @@ Each name follows `TestKnownIssue`.
 
 | Test | What was tried |
 | --- | --- |
-| `OrderDelaysTheChargeOfARaiseIntoASale` | [Nothing yet](failing-seeds.md). The planner lacks the power of a forced recharge in a near sale. |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/a-m-9-node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 | `CompleteRowBesideRepeatedTimeChanges` | [The repeated time itself is now open in each range](settlement-ranges.md). Undated readings move its edge. |

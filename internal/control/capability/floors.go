@@ -121,11 +121,15 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 	if variant == exact {
 		start = current.start
 	}
+	var urgentEnergy float64 // Below it, a raise forces a recharge by the end of the slot.
 	for _, raise := range c.Raises {
 		if start < raise.Until.Add(raiseReleaseTime) {
 			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
-			slack := fleet.ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
+			remaining := (raise.ReadyBy - current.end).GetOffset()
+			slack := fleet.ComputeRaiseSlack(remaining, maxPower)
 			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())
+			chargeable := float64(maxPower.For(max(remaining-fleet.ForcedChargeMargin, 0))) / fleet.ForcedChargeFactor
+			urgentEnergy = max(urgentEnergy, float64(raise.Held), float64(raise.Target)-chargeable*c.Efficiency)
 			if energy > bounds.minEnergy {
 				bounds.minEnergy = energy
 				bounds.mayStopRecharge = variant != exact && current.start >= raise.Until && current.precedesDischarge
@@ -138,7 +142,10 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 	}
 	// A share that is pending or awaits its refill keeps a site from discharging, but does not make it charge (D1).
 	bounds.forcedEnergy = bounds.minEnergy - float64(c.pending)
-	// Before a firm sale it does, so that the other sites' free charge is not sold while the refill lacks it.
+	if current.hasOnlyOptionalTarget(c.Region) { // It delays the charge for a raise until that is forced.
+		bounds.forcedEnergy = min(bounds.minEnergy, urgentEnergy) - float64(c.pending)
+	}
+	// Before a firm sale such a share does, so that the other sites' free charge is not sold while the refill lacks it.
 	if current.followsCall && (!current.needsRefill || variant == exact) {
 		bounds.forcedEnergy = bounds.minEnergy - float64(c.Share)
 		release := c.releaseFraction * current.releasedEnergy * variant.targetFactor
@@ -148,6 +155,12 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 		bounds.minEnergy -= min(release, float64(c.Share))
 	}
 	return bounds
+}
+
+// hasOnlyOptionalTarget reports whether only orders and signals steer the sites of region in the slot.
+func (s *slot) hasOnlyOptionalTarget(region int) bool {
+	return len(s.targets) > 0 && !s.isShared && s.targetByRegion[region] != noTarget &&
+		s.isOptional[s.targetByRegion[region]]
 }
 
 // listRechargeEnds returns the times, rounded down to seconds, until which the most powerful cohorts below their floors

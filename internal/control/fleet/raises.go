@@ -15,6 +15,10 @@ const (
 	RaiseLeadTime = 15 * time.Minute
 	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
 	raisePowerDivisor = 2
+	// A floor takes its target, which forces charging, when the remaining time is at most ForcedChargeMargin plus
+	// ForcedChargeFactor times the charging time at full power.
+	ForcedChargeMargin = 2 * time.Minute
+	ForcedChargeFactor = 1.1
 )
 
 // RaiseID identifies a Raise. The first is 1.

@@ -13,10 +13,6 @@ import (
 
 const (
 	raiseInterval = time.Second
-	// A floor takes its target, which forces charging, when the remaining time is at most forcedChargeMargin plus
-	// forcedChargeFactor times the charging time at full power.
-	forcedChargeMargin = 2 * time.Minute
-	forcedChargeFactor = 1.1
 	// raiseStepDivisor is the ratio of capacity to a floor's step, and of rated power to a setpoint's step.
 	raiseStepDivisor = 100
 )
@@ -127,10 +123,10 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 		target, remaining := view.getRaiseTarget(raise, site), raise.ReadyBy.Time().Sub(view.Time)
 		deficit := view.computeRaisedFloor(site, target) - maxFloor
 		gridEnergy := row.Delivery.AddLoss(max(deficit, 0))
-		maxEnergy := view.getMaxChargePower(site).For(remaining - forcedChargeMargin)
-		isUrgent := isChargeKnown && forcedChargeFactor*float64(gridEnergy) > float64(maxEnergy)
+		maxEnergy := view.getMaxChargePower(site).For(remaining - fleet.ForcedChargeMargin)
+		isUrgent := isChargeKnown && fleet.ForcedChargeFactor*float64(gridEnergy) > float64(maxEnergy)
 		switch {
-		case remaining <= forcedChargeMargin || isUrgent:
+		case remaining <= fleet.ForcedChargeMargin || isUrgent:
 			reserve = max(reserve, target)
 		case isChargeKnown && target > row.ClientReserve && l.State.Calls.GetActive() == nil:
 			slack := view.getRaiseSlack(raise, site)

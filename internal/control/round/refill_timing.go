@@ -67,6 +67,6 @@ func (v *View) predictForcedCharging(raise *fleet.Raise, site units.SiteIndex) (
 	row.Capacity = v.GetCapacity(site)
 	_, maxFloor := v.computePresentShares(site, &row, lease.Overlapping, overrideRampTime)
 	missing := row.Delivery.AddLoss(max(v.computeRaisedFloor(site, target)-maxFloor, 0))
-	hours := min(forcedChargeFactor*float64(missing)/float64(power), raise.ReadyBy.Time().Sub(v.Time).Hours())
-	return raise.ReadyBy.Add(-forcedChargeMargin - time.Duration(hours*float64(time.Hour))), missing > 0
+	hours := min(fleet.ForcedChargeFactor*float64(missing)/float64(power), raise.ReadyBy.Time().Sub(v.Time).Hours())
+	return raise.ReadyBy.Add(-fleet.ForcedChargeMargin - time.Duration(hours*float64(time.Hour))), missing > 0
 }

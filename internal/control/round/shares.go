@@ -137,7 +137,7 @@ func (v *View) getTimeUntilNextRaise() time.Duration {
 	remaining := fleet.ScheduleHorizon
 	for _, raise := range v.State.Raises.Open {
 		if until := raise.ReadyBy.Time().Sub(v.Time); !raise.HasEnded && until > 0 {
-			remaining = min(remaining, max(until-forcedChargeMargin, 0))
+			remaining = min(remaining, max(until-fleet.ForcedChargeMargin, 0))
 		}
 	}
 	return remaining

@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-// orderBeforeAForcedRecharge places an order of 9 minutes in the first site's region. Unless that site charges earlier,
-// its raise forces a recharge during the returned sale of the fleet. The other two sites have ample energy, and 2 MW.
+// orderBeforeAForcedRecharge places an order in the first site's region, which ends a minute before the returned sale
+// of the fleet. Unless that site charges earlier, its raise forces a recharge during the sale. The other two sites have
+// ample energy, and 2 MW.
 func orderBeforeAForcedRecharge(
 	t *testing.T, s *simulation, leadTime time.Duration, salePower units.Watts,
 ) (*marketRun, fleet.ScheduleInterval) {
@@ -28,20 +28,34 @@ func orderBeforeAForcedRecharge(
 	sale := fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: salePower}
 	r.submitSale(t, "sale", "", sale)
 	r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
-		Region: "site-0", Power: 100 * units.Kilowatt, Duration: 9 * time.Minute,
+		Region: "site-0", Power: 100 * units.Kilowatt, Duration: leadTime - time.Minute,
 	}})
 	return r, sale
 }
 
-// The order keeps its site from charging, so the other two give 2 MW beside a forced recharge of 1 MW.
-func TestKnownIssueOrderDelaysTheChargeOfARaiseIntoASale(t *testing.T) {
-	var fraction float64
+// Beside a forced recharge of 1 MW the other two sites can sell only 1 MW, so a larger sale needs the charge earlier.
+func TestOrderYieldsToTheChargeOfARaiseThatWouldBeForcedInASale(t *testing.T) {
+	for _, leadTime := range []time.Duration{7 * time.Minute, 10 * time.Minute, 20 * time.Minute} {
+		t.Run(leadTime.String(), func(t *testing.T) {
+			_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+				r, sale := orderBeforeAForcedRecharge(t, s, leadTime, 1500*units.Kilowatt)
+				fraction, _ := r.measureSale(sale)
+				require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
+			})
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestSiteChargesAgainstNoOrderIfTheSaleFitsBesideItsForcedRecharge(t *testing.T) {
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		r, sale := orderBeforeAForcedRecharge(t, s, 10*time.Minute, 1500*units.Kilowatt)
+		r, sale := orderBeforeAForcedRecharge(t, s, 10*time.Minute, 900*units.Kilowatt)
+		start := r.getTime().Add(10 * time.Second)
+		order := fleet.ScheduleInterval{Start: start, End: start.Add(5 * time.Minute), Power: 100 * units.Kilowatt}
+		fraction, _ := r.measureSale(order)
+		require.GreaterOrEqual(t, fraction, 0.0, "delivered fraction of the order")
 		fraction, _ = r.measureSale(sale)
+		require.InDelta(t, 1, fraction, 0.01, "delivered fraction of the sale")
 	})
 	require.NoError(t, err)
-	expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.01, "delivered fraction")
-	})
 }
