@@ -11,7 +11,6 @@ Each name follows `TestKnownIssue`.
 | --- | --- |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/a-m-9-node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
-| `CompleteRowBesideRepeatedTimeChanges` | [The repeated time itself is now open in each range](settlement-ranges.md). Undated readings move its edge. |
 
 `TestLongProfiles/day` is expected to fail too: [an order yields to a sale two hours early](failing-seeds.md).
 

@@ -52,5 +52,7 @@ allows 1 Wh. The width must allow for the next run's first update within the loo
 - A gap in a time that a step back repeats made a range miss, or changed a complete row, in three of about 2,000 seeds. It was first removed from the
   test, and the review restored it. The readings cannot always show such a step, so settlement now passes the newest repeated time from the state, and
   that time is open in both passes. In the 285 of the first 2,400 seeds that step back, no range then misses. In two, a complete row within 30 s of the
-  repeated time still changes, beside undated readings. A margin would only move that edge, so `TestKnownIssueCompleteRowBesideRepeatedTimeChanges` shows it.
+  repeated time still changed, for two reasons. A query that loaded only the start of the repeated time took the second pass for the continuation of the
+  first. And a boot that started in the second pass was sorted before its predecessor. A query at an end of the repeated time now loads all of it, and a
+  boot that outlasts it comes last. All 285 seeds then pass. Treating the repeated readings as undated was simpler, but 6 ranges then missed the truth.
 - `BenchmarkMeterInterval`, alternately on a loaded machine: 258, 215 and 307 µs before, and 302, 345 and 397 µs after.

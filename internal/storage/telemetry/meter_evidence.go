@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 // maxNeighborCount bounds the intervals that a search for a dated reading loads in each direction.
@@ -44,6 +46,8 @@ type pointState struct {
 // evidenceLoader collects the points of a meterEvidence in its curve.
 type evidenceLoader struct {
 	meterQuery
+	// repeated is RangeQuery.Repeated.
+	repeated TimeRange
 	// loaded lists the times whose readings are all in the curve.
 	loaded []TimeRange
 	// isCutEarlier and isCutLater are set if the search before, or after, all times ended at maxNeighborCount or at
@@ -111,6 +115,12 @@ func (l *evidenceLoader) loadSurroundings(from, to int64) error {
 		}
 		window.ToUnixMilli = neighbor.ToUnixMilli
 	}
+	// A part of the repeated time may hold only one pass, whose readings would seem to continue the other pass.
+	if err == nil && (window.contains(l.repeated.FromUnixMilli) || window.contains(l.repeated.ToUnixMilli)) {
+		whole := TimeRange{l.repeated.FromUnixMilli - margin, l.repeated.ToUnixMilli + margin}
+		window = TimeRange{min(window.FromUnixMilli, whole.FromUnixMilli), max(window.ToUnixMilli, whole.ToUnixMilli)}
+		err = l.store.loadPoints(l.curve, l.site, whole, l.buffered)
+	}
 	l.loaded = append(l.loaded, window)
 	return err
 }
@@ -153,6 +163,24 @@ func (l *evidenceLoader) isLoaded(from, to int64) bool {
 	})
 }
 
+// orderBootsAroundStep moves the boots that outlast the repeated time behind the others. Such a boot can start at an
+// earlier calendar time than its predecessor.
+func (l *evidenceLoader) orderBootsAroundStep() {
+	if l.repeated == (TimeRange{}) {
+		return
+	}
+	laterBoots := map[lease.BootID]int{}
+	for index := range l.curve.points {
+		if point := &l.curve.points[index]; point.time >= l.repeated.ToUnixMilli {
+			laterBoots[point.bootID] = 1
+		}
+	}
+	slices.SortStableFunc(
+		l.curve.points,
+		func(a, b curvePoint) int { return laterBoots[a.bootID] - laterBoots[b.bootID] },
+	)
+}
+
 func (l *evidenceLoader) buildEvidence() *meterEvidence {
 	curve := l.curve
 	curve.sortPoints()
@@ -161,6 +189,7 @@ func (l *evidenceLoader) buildEvidence() *meterEvidence {
 		len(curve.points) > 0 && !curve.points[0].isTimeEstimated
 	curve.points = slices.DeleteFunc(curve.points, func(point curvePoint) bool { return point.isTimeEstimated })
 	curve.sortPoints() // An estimated time must not decide the order of two boots.
+	l.orderBootsAroundStep()
 	e.points, e.states = curve.points, make([]pointState, len(curve.points))
 	if len(e.points) == 0 {
 		return e

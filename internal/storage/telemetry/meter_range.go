@@ -89,7 +89,7 @@ func (s *store) readRanges(query RangeQuery) (ranges []EnergyRange, err error) {
 	if slices.Sort(times); len(times) == 0 {
 		return nil, nil
 	}
-	loader := evidenceLoader{meterQuery: s.newMeterQuery(query.Site)}
+	loader := evidenceLoader{meterQuery: s.newMeterQuery(query.Site), repeated: query.Repeated}
 	defer meterCurvePool.Put(loader.curve)
 	err = s.readSite(query.Site, TimeRange{times[0], times[len(times)-1]}, func(buffered []siteChanges) error {
 		loader.buffered, loader.loaded = buffered, nil

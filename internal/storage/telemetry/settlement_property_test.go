@@ -16,7 +16,6 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/settlement"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -55,8 +54,6 @@ type settlementRun struct {
 	t       *testing.T
 	service *settlement.Service
 	inputs  *settlement.Inputs
-	// finality gets the assertion that no complete row changes.
-	finality require.TestingT
 	// completeRows holds each row that was complete, by its trade or by its trade and site.
 	completeRows map[string]any
 	isAtEnd      bool
@@ -70,27 +67,25 @@ func TestSettlementRangesContainTheTrueEnergy(t *testing.T) {
 	for seed := range *settlementSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			settleHistory(t, t, generateHistory(seed))
+			settleHistory(t, generateHistory(seed))
 		})
 	}
 }
 
-// Each history has a clock step back, and a site with undated readings at an end of the repeated time. The row that
-// changes lies within 30 s of that time.
-func TestKnownIssueCompleteRowBesideRepeatedTimeChanges(t *testing.T) {
+// Each history has a clock step back. In 609, a site restarts in the first pass and gets its calendar in the second.
+// In 1313, a gap of the first pass contains the start of the repeated time.
+func TestCompleteRowBesideRepeatedTimeIsFinal(t *testing.T) {
 	for _, seed := range []uint64{609, 1313} {
-		expectedfailure.Run(t, "was complete", func(finality require.TestingT) {
-			settleHistory(t, finality, generateHistory(seed))
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { settleHistory(t, generateHistory(seed)) })
 	}
 }
 
-func settleHistory(t *testing.T, finality require.TestingT, h *fleetHistory) {
+func settleHistory(t *testing.T, h *fleetHistory) {
 	t.Logf("step of %.0f s at %.1f s, sites %+v", h.step, h.stepAt, h.sites)
 	meters := telemetry.OpenTestMeters(t)
 	r := settlementRun{
 		fleetHistory: h, t: t, service: settlement.NewService(meters, memoryRecords{}), completeRows: map[string]any{},
-		inputs: &settlement.Inputs{Regions: []string{"north", "south"}}, finality: finality,
+		inputs: &settlement.Inputs{Regions: []string{"north", "south"}},
 	}
 	var readings []sentReading
 	for index := range h.sites {
@@ -179,7 +174,7 @@ func (r *settlementRun) checkRow(
 		expectedWh,
 	)
 	if earlier, exists := r.completeRows[name]; exists {
-		require.Equal(r.finality, earlier, row, "%s %s was complete", name, r.position)
+		require.Equal(r.t, earlier, row, "%s %s was complete", name, r.position)
 	} else if status == client.SettlementComplete {
 		r.completeRows[name] = row
 	}
