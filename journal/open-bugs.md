@@ -19,7 +19,6 @@ Each name follows `TestKnownIssue`.
 | Bug | Where it is described |
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
-| An old copy of a data directory forgets the stop | [out-of-service-stop](out-of-service-stop.md) |
 | An order withholds the charge that a raise's shares need | [standby-call-claims](standby-call-claims.md) |
 | A call's range omits the error of its limit beside another trade; a row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 

@@ -26,8 +26,7 @@ guess. It must last for the response delay plus the update interval of `W`, 6 s 
 
 ## What remains
 
-A controller that restarts on a copy of its data directory from before the stop tests its timer, and without contact replaces
-self-discharge again. The site is shown as `draining` within 6 s. Software is no isolation, and the manual says so.
+Software is no isolation, and the manual says so. The last section has the one case in which a controller can forget a stop.
 
 ## Checks
 
@@ -45,7 +44,7 @@ mutant that shows the state too early after 5 minutes, because few reads fall in
 | No power in any boot without an envelope | It gives up S3's hold at every restart in a cut. |
 | No power in the first boot of a new directory | The second boot forgets that. |
 | Set the marker in a new directory | The status would claim a stop, and a recovery would adopt it. |
-| An empty marker until the first envelope (chosen) | The site rests and claims no stop. A recharge that is already running continues, because it shows that there was no stop. |
+| An empty marker until the first envelope (chosen, and later replaced by the witness) | The site rests and claims no stop. A recharge that is already running continues, because it shows that there was no stop. |
 
 The cost: a site in service that loses its disk and its contact replaces no self-discharge until contact returns.
 
@@ -58,4 +57,25 @@ on their return. While the leader ran a6bdb883, an idle site was shown as `out_o
 `set-service out` now reads the site and exits with 1 unless it is `out_of_service`. The change's state would not do for a repeated key. Without
 `--wait` the promise holds, because the default of 0.7 s is shorter than any measured rest.
 
-A controller that starts from an old copy of its data directory has no saved stop, and cannot tell that the copy is old. No fix was tried.
+## An old copy of the data directory
+
+A copy from before the stop has no marker, and neither has the current directory of a site in service. A controller without contact
+reads the same bytes in both cases. P1 requires it to replace self-discharge in one, and S5 forbids that in the other. So no rule
+that reads only the disk keeps both. These options were argued, and only the last was built.
+
+| Option | What it misses, or costs |
+| --- | --- |
+| No power in any boot until the first envelope | Nothing is missed. Every restart of the process in a cut ends the replacement of self-discharge. |
+| A file that records its own inode and change time | It detects `cp`, `tar` and `rsync`, but not an image of the disk or a spare controller, which a technician is likely to bring. |
+| A mark in the inverter's registers | It would cover every host. SunSpec has no point for it, and the idle timer already carries the detection of conflicts. |
+| A witness in the host's memory (chosen) | A reboot of the host loses it. |
+
+The burden of proof is now reversed: a controller starts power before its first envelope only if the witness says that the site was in
+service. The stop removes the witness before the rest is confirmed. Its name depends on the site and the inverter, and not on the directory.
+This replaces the empty marker, and a site in service that loses only its disk replaces self-discharge again.
+
+The cost: after a reboot of its host, a site without contact replaces no self-discharge until contact returns. The guard band covers 6 hours
+of a simulated battery, which then loses 0.1% of its capacity a day. A person's safety was ranked above that.
+
+What no host can know is what another host was told. If a second host took over the inverter and received the stop, the first one still has
+its witness until it reboots.

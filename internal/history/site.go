@@ -59,6 +59,8 @@ type Apply struct {
 	IsIslandLossSaved bool `json:"island_loss_saved,omitempty"`
 	// IsStop is true if the site is out of service. It then runs at no power, whatever its floors.
 	IsStop bool `json:"stop,omitempty"`
+	// IsOperatorStop is true if the site may only supply its building in a blackout, and replace self-discharge.
+	IsOperatorStop bool `json:"operator_stop,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
 }

@@ -34,6 +34,7 @@ var (
 		wire.LimitIsland:        "island",
 		wire.LimitStopping:      "stopping",
 		wire.LimitStopped:       "stopped",
+		wire.LimitOperatorStop:  "operator_stop",
 		"other",
 	}
 	flagNames = []struct {

@@ -151,6 +151,14 @@ func (s *State) StopsSitesOutOfService() bool { return s.hasVersion6() }
 // HasStop reports whether the site's newest envelope is a stop.
 func (s *Site) HasStop() bool { return s.StopVersion != lease.Version{} }
 
+// GetStopKind returns the stop of the site's newest envelope.
+func (s *Site) GetStopKind() lease.StopKind {
+	if s.HasStop() {
+		return lease.StopOutOfService
+	}
+	return lease.StopNone
+}
+
 // updateStop makes a site's envelope follow its service state. A renewal calls it too, for a site that left service
 // before the cluster was upgraded.
 func (t *transaction) updateStop(index units.SiteIndex) {

@@ -198,10 +198,7 @@ func (s *State) GetFloors(index units.SiteIndex) lease.Floors {
 // GetEnvelope returns a site's newest envelope. It returns false for a site without a lease.
 func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lease.Envelope, bool) {
 	site := &s.Sites[index]
-	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
-	if site.HasStop() {
-		rated = lease.PowerRange{} // See lease.Envelope.IsStop.
-	}
+	rated := site.GetStopKind().GetPowerRange(site.RatedPower)
 	timetable := lease.NewTimetable(site.Setpoint, site.Changes, site.AnchorTime.GetOffset())
 	floors := s.GetFloors(index)
 	floors.Raise = site.EnvelopeRaise

@@ -168,7 +168,7 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 				status.LeaseEnd = lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
 				status.Setpoint, status.Power = envelope.Setpoint, envelope.Setpoint
 				status.RestLevel = envelope.Floors.Total()
-				if envelope.IsStop() {
+				if envelope.GetStopKind() == lease.StopOutOfService {
 					status.Limit, status.Power = wire.LimitStopped, 0
 				} else if status.HasStop() {
 					status.Limit = wire.LimitNone

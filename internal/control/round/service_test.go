@@ -8,12 +8,13 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func (f *testFleet) hasStopEnvelope() bool {
 	envelope, _ := f.State.GetEnvelope(1, 0)
-	return envelope.IsStop()
+	return envelope.GetStopKind() == lease.StopOutOfService
 }
 
 func TestSiteIsOutOfServiceOnlyWhileItReportsARestUnderTheNewestStop(t *testing.T) {

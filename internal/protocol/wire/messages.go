@@ -43,6 +43,8 @@ const (
 	// the battery is at rest by measurement, and the stop would outlast a restart.
 	LimitStopping
 	LimitStopped
+	// LimitOperatorStop means that the site enforces lease.StopByOperator (G3).
+	LimitOperatorStop
 )
 
 // Flags mark the quality of a reading and the condition of its site.

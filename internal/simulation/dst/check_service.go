@@ -3,17 +3,28 @@ package dst
 import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
-// stopMarker is the controller.StopMarker on a site's disk.
-type stopMarker struct{ isSet bool }
+// stopMarker is the controller.StopMarker of a site's disk and host.
+type stopMarker struct {
+	kind      lease.StopKind
+	isInDoubt bool
+}
 
-func (m *stopMarker) WasSet() bool { return m.isSet }
+func (m *stopMarker) Load() (kind lease.StopKind, isInDoubt bool) { return m.kind, m.isInDoubt }
 
-func (m *stopMarker) Save(isSet bool) (isDurable bool) {
-	m.isSet = isSet
+func (m *stopMarker) Save(kind lease.StopKind) (isDurable bool) {
+	*m = stopMarker{kind: kind}
 	return true
+}
+
+// loseDisk keeps the host's witness, which exists only while the site is in service.
+func (m *stopMarker) loseDisk() {
+	if m.kind == lease.StopOutOfService {
+		*m = stopMarker{isInDoubt: true}
+	}
 }
 
 // checkStop checks that no command starts a battery whose newest envelope, of any boot, is a stop (S5).

@@ -223,6 +223,7 @@ func (s *simulation) crashSite() {
 			h.getReadingState(&h.spool[index]).isErased = true
 		}
 		h.spool = slices.Clone(drawElement(s.random, nil, h.spoolBackup))
+		h.stopMarker.loseDisk()
 	}
 }
 

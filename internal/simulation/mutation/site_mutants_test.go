@@ -174,20 +174,25 @@ var siteMutants = []mutant{
 		[]replacement{
 			{
 				"site/controller/controller.go",
-				"isStop: c.hasStop ||",
-				"isStop: c.hasStop && c.regulator.rechargePower == 0 ||",
+				"isStop: c.stop == lease.StopOutOfService ||",
+				"isStop: c.stop == lease.StopOutOfService && c.regulator.rechargePower == 0 ||",
 			},
 		},
 	},
 	{
 		"S5 site forgets its stop in a restart",
 		detector{"site/controller", "TestNothingStartsAStoppedBattery", "true power is"},
-		[]replacement{{"site/controller/controller.go", "config.StopMarker.WasSet()", "false"}},
+		[]replacement{{"site/controller/controller.go", "c.stop, c.isStopInDoubt = ", "_, c.isStopInDoubt = "}},
 	},
 	{
 		"S5 site with an empty disk assumes that it is in service",
 		detector{"site/controller", "TestControllerWithAnEmptyDiskStartsNoPowerUntilItsFirstEnvelope", "true power is"},
-		[]replacement{{"site/controller/controller.go", "config.IsStopInDoubt", "false"}},
+		[]replacement{{"site/controller/controller.go", "c.stop, c.isStopInDoubt = ", "c.stop, _ = "}},
+	},
+	{
+		"S5 site with an old disk assumes that it is in service",
+		detector{"site/siteruntime", "TestOldDataDirectoryDoesNotEndAStop", "the doubt about a stop"},
+		[]replacement{{"site/siteruntime/stop_marker.go", "return removeIfPresent(w.path)", "return nil"}},
 	},
 	{
 		"S5 site is shown out of service without a rest",

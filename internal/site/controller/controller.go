@@ -52,20 +52,23 @@ type controller struct {
 	// appliedAt is the time at which envelope was applied.
 	appliedAt units.Instant
 
-	// hasStop is lease.Envelope.IsStop of the newest envelope, which may be that of an earlier boot (S5).
-	hasStop, isStopDurable bool
-	stopMarker             StopMarker
-	// isStopInDoubt is Config.IsStopInDoubt until the first envelope.
+	// stop is that of the newest envelope, which may be that of an earlier boot (S5, G3).
+	stop          lease.StopKind
+	isStopDurable bool
+	stopMarker    StopMarker
+	// isStopInDoubt is that of StopMarker.Load until the first envelope.
 	isStopInDoubt bool
 }
 
 func newController(now Time, config Config) *controller {
 	c := &controller{
-		regulator: newRegulator(config.Battery, config.BootID, now.Instant),
-		bootID:    config.BootID,
-		record:    config.Record,
-		hasStop:   config.StopMarker != nil && config.StopMarker.WasSet(), stopMarker: config.StopMarker,
-		isStopInDoubt: config.IsStopInDoubt,
+		regulator:  newRegulator(config.Battery, config.BootID, now.Instant),
+		bootID:     config.BootID,
+		record:     config.Record,
+		stopMarker: config.StopMarker,
+	}
+	if c.stopMarker != nil {
+		c.stop, c.isStopInDoubt = c.stopMarker.Load()
 	}
 	if config.PreviousReading != nil {
 		c.regulator.resumeMeter(config.PreviousReading, config.Balances, false)
@@ -89,7 +92,8 @@ func (c *controller) getGoal(now units.Instant) goal {
 		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: meter,
 		floors: c.envelope.Floors, appliedAt: c.appliedAt,
-		isStop: c.hasStop || c.isStopInDoubt, isStopInDoubt: c.isStopInDoubt,
+		isStop: c.stop == lease.StopOutOfService || c.isStopInDoubt, isStopInDoubt: c.isStopInDoubt,
+		isOperatorStop: c.stop == lease.StopByOperator,
 	}
 }
 
@@ -101,7 +105,7 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
-	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.hasStop) && c.hasStop
+	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.stop)
 }
 
 // recordReport notes the time to which the next Receipt extends the lease.
@@ -157,7 +161,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		c.reportedEnd = max(c.reportedEnd, leaseEnd)
 		c.contactEnd = c.reportedEnd
 	}
-	c.mode, c.envelope, c.appliedAt, c.hasStop = wire.ModeLeased, envelope, now.Instant, envelope.IsStop()
+	c.mode, c.envelope, c.appliedAt, c.stop = wire.ModeLeased, envelope, now.Instant, envelope.GetStopKind()
 	c.isStopInDoubt = false
 	if envelope.IsIslandLossSaved {
 		c.regulator.island.recordSavedLoss(c.reports[index].sentAt)
@@ -174,7 +178,8 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
 		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
 		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
-		IsIslandLossSaved: envelope.IsIslandLossSaved, IsStop: c.hasStop,
+		IsIslandLossSaved: envelope.IsIslandLossSaved,
+		IsStop:            c.stop == lease.StopOutOfService, IsOperatorStop: c.stop == lease.StopByOperator,
 	}})
 }
 
@@ -237,7 +242,7 @@ func (c *controller) addAnchor(reading wire.Reading) {
 func (c *controller) getStatus() wire.Status {
 	r, report := c.regulator, c.reports[len(c.reports)-1]
 	now, limit := r.sampledAt.Instant, r.limit
-	if c.hasStop {
+	if c.stop != lease.StopNone {
 		limit = c.getStopLimit()
 	} else if c.timetable.hasLapsed(now) {
 		limit = wire.LimitNoContact

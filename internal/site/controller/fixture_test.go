@@ -178,7 +178,7 @@ func (f *fixture) restartSite() {
 		f.getTime(),
 		Config{
 			BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append,
-			StopMarker: &f.stopMarker, IsStopInDoubt: f.stopMarker.isInDoubt,
+			StopMarker:      &f.stopMarker,
 			PreviousReading: f.checkpoint, DiscardCheckpoint: func() { f.checkpoint = nil },
 		},
 	)

@@ -43,6 +43,8 @@ type goal struct {
 	isStop bool
 	// isStopInDoubt exempts an inherited recharge from isStop, because it shows that the previous boot had no stop.
 	isStopInDoubt bool
+	// isOperatorStop overrides the setpoint, the meter limits and a recharge to a pending floor (G3).
+	isOperatorStop bool
 	// setpoint and power apply before leaseEnd.
 	setpoint units.Watts
 	power    lease.PowerRange
@@ -107,6 +109,8 @@ type regulator struct {
 	hasSample bool
 	// restSince is the start of the present rest under a stop, or zero.
 	restSince units.Instant
+	// stopLevel is the result of updateStopLevel, or zero.
+	stopLevel units.WattHours
 
 	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
 	restLevel units.WattHours
@@ -141,7 +145,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not
 	// know.
 	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && (!target.isStop || target.isStopInDoubt) &&
-		r.power < -r.nameplate.RatedPower*9/10
+		!target.isOperatorStop && r.power < -r.nameplate.RatedPower*9/10
 	if r.hasInheritedRecharge {
 		// The battery has charged throughout the downtime, so no self-discharge is left to replace.
 		r.holdLevel, r.holdMarginAt = max(r.holdLevel, r.getCharge()), math.MaxInt64
@@ -152,6 +156,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	if !target.isTransition {
 		r.updateRecharge(target) // A restLevel above capacity keeps the battery full.
 	}
+	r.updateStopLevel(target)
 	command, expectedPower := r.planCommand(now.Instant, target)
 	r.updateHeld(command, target)
 	r.isExtendable = false
@@ -175,7 +180,17 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 		command.MinimumReserve, command.AllowsHigherReserve = target.floor+r.guardBand, target.floor == 0
 	}
 	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
-	command.Power = safeRange.Clamp(cmp.Or(r.tracker.computeCommand(now, power), r.selectRecoveryProbe(now, target)))
+	if target.isOperatorStop &&
+		!command.IsBackup { // It permits no trim, no probe, and no test without a need for power.
+		command.Power, command.IsStop = safeRange.Clamp(power), r.getOperatorStopPower() == 0
+		if command.MinimumReserve > r.getCharge() {
+			command.MinimumReserve = 0 // The device might charge toward it.
+		}
+	} else {
+		command.Power = safeRange.Clamp(
+			cmp.Or(r.tracker.computeCommand(now, power), r.selectRecoveryProbe(now, target)),
+		)
+	}
 	if command.IsBackup {
 		command.Power, target.leaseEnd = safeRange.Max, 0 // Backup needs no lease.
 	}
@@ -257,12 +272,18 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 		return 0, false
 	}
 	constraints := r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now)
+	if target.isOperatorStop {
+		allowed, _ := solveConstraints(constraints, 0)
+		power = allowed.Clamp(r.getOperatorStopPower())
+		r.available, r.limit, r.refillLevel = lease.PowerRange{Min: power, Max: power}, wire.LimitOperatorStop, 0
+		return power, false
+	}
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
 	if r.rechargePower > 0 {
 		minRecharge := max(r.nameplate.RatedPower/minRechargeDivisor, 1)
 		if r.island.defersRefill(now, target) {
 			// The charge that the island left is the active floor (P1), so self-discharge is still replaced.
-			minRecharge = units.Watts(math.Ceil(float64(r.nameplate.SelfDischarge) / r.nameplate.Efficiency))
+			minRecharge = r.getSelfDischargePower()
 		}
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -minRecharge))
 	}

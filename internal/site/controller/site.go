@@ -32,9 +32,6 @@ type Config struct {
 	Spool   Spool
 	// StopMarker may be nil. The site then never reports wire.LimitStopped.
 	StopMarker StopMarker
-	// IsStopInDoubt is true if no envelope has arrived since the disk was empty. The lost disk may have held a stop, so
-	// the site starts no power until its first envelope (S5).
-	IsStopInDoubt bool
 	// Record sets the Time and Site of a record, and saves it before it returns.
 	Record func(history.Record)
 	// HasUnreadInput, if set, reports whether data of the session has arrived that the process has yet to read.

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"math"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -9,12 +11,13 @@ import (
 // faultsWithoutRest mean that another client can start the inverter, or that its power is not measured.
 const faultsWithoutRest = wire.FaultConflict | wire.FaultSharedInverter | wire.FaultPowerUnknown
 
-// StopMarker keeps the stop of a site that is out of service across restarts (S5). Its methods do not block.
+// StopMarker keeps the stop of a site's newest envelope across restarts (S5, G3). Its methods do not block.
 type StopMarker interface {
-	// WasSet reports whether the marker was set when this boot began.
-	WasSet() bool
-	// Save starts to store isSet unless that is done or under way, and reports whether it is durable.
-	Save(isSet bool) (isDurable bool)
+	// Load returns the stop of the previous boot. isInDoubt is true if that may have been lease.StopOutOfService,
+	// although kind is not. The site then starts no power until its first envelope.
+	Load() (kind lease.StopKind, isInDoubt bool)
+	// Save starts to store kind unless that is done or under way, and reports whether it is durable.
+	Save(kind lease.StopKind) (isDurable bool)
 }
 
 // updateRest follows a step's command. A rest is a measured power of zero while no command can be running. An islanded
@@ -31,8 +34,39 @@ func (r *regulator) hasLastingRest() bool {
 		r.sampledAt.Instant.Sub(r.restSince) >= r.nameplate.ResponseDelay+r.nameplate.PowerUpdateInterval
 }
 
+// updateStopLevel sets the charge that a site keeps under an operator's stop while it is further below its floor than
+// self-discharge explains. The level follows a blackout or a loss down, because refills wait for the end of the stop.
+func (r *regulator) updateStopLevel(target goal) {
+	switch charge := r.getCharge(); {
+	case !target.isOperatorStop || r.island.isActive() || r.rechargePower == 0:
+		r.stopLevel = 0
+	case r.isChargeValid() && (r.stopLevel == 0 || r.stopLevel-charge > r.guardBand):
+		r.stopLevel = charge
+	}
+}
+
+// getOperatorStopPower returns the charging power that replaces self-discharge under an operator's stop (G3).
+func (r *regulator) getOperatorStopPower() units.Watts {
+	switch charge := r.getCharge(); {
+	case r.rechargePower == 0:
+		return 0
+	case r.restLevel-charge <= 3*r.guardBand, r.stopLevel-charge > r.deadband:
+		return -max(r.nameplate.RatedPower/minRechargeDivisor, r.getSelfDischargePower(), 1)
+	default:
+		return -r.getSelfDischargePower()
+	}
+}
+
+// getSelfDischargePower returns the magnitude of the charging power that the battery's stated self-discharge takes.
+func (r *regulator) getSelfDischargePower() units.Watts {
+	return units.Watts(math.Ceil(float64(r.nameplate.SelfDischarge) / r.nameplate.Efficiency))
+}
+
 // getStopLimit returns the wire.Status.Limit of a site that has a stop.
 func (c *controller) getStopLimit() wire.Limit {
+	if c.stop == lease.StopByOperator {
+		return wire.LimitOperatorStop
+	}
 	if c.isStopDurable && c.regulator.hasLastingRest() {
 		return wire.LimitStopped
 	}

@@ -13,15 +13,18 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-type memoryStopMarker struct{ isSet, isInDoubt, isBroken bool }
+type memoryStopMarker struct {
+	kind                lease.StopKind
+	isInDoubt, isBroken bool
+}
 
-func (m *memoryStopMarker) WasSet() bool { return m.isSet }
+func (m *memoryStopMarker) Load() (lease.StopKind, bool) { return m.kind, m.isInDoubt }
 
-func (m *memoryStopMarker) Save(isSet bool) bool {
+func (m *memoryStopMarker) Save(kind lease.StopKind) bool {
 	if !m.isBroken {
-		m.isSet, m.isInDoubt = isSet, false
+		m.kind, m.isInDoubt = kind, false
 	}
-	return m.isSet == isSet
+	return m.kind == kind
 }
 
 func (f *fixture) createStop(floor units.WattHours) lease.Envelope {
@@ -85,7 +88,7 @@ func TestStopEndsARechargeUntilTheReturnToService(t *testing.T) {
 	f.requireRest(func() { f.advanceTime(time.Minute) })
 	f.renewLease(2*testFloor, 0, lease.RenewalInterval)
 	assertEqual(t, "true power", f.getTruePower(), -testPower)
-	require.False(t, f.stopMarker.isSet)
+	require.Equal(t, lease.StopNone, f.stopMarker.kind)
 }
 
 func TestStopIsConfirmedOnlyByAMeasuredRest(t *testing.T) {

@@ -84,12 +84,11 @@ func startRunner(
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}
-	isNewDirectory := r.spool.writeOwner != nil
 
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput = r.hasUnreadInput
-	marker := openStopMarker(settings.DataDirectory, isNewDirectory, r.logger, r.spool.addOperation)
-	config.StopMarker, config.IsStopInDoubt = marker, marker.wasInDoubt
+	witness := locateServiceWitness(settings, process.config.BatteryStateFile)
+	config.StopMarker = openStopMarker(settings.DataDirectory, witness, r.logger, r.spool.addOperation)
 	if err := r.openDevice(&config); err != nil {
 		r.releaseLocks()
 		return nil, err

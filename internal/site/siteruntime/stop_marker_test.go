@@ -7,58 +7,111 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-func TestStopMarkerIsDurableOnlyAfterItsNewestWrite(t *testing.T) {
-	directory := filepath.Join(t.TempDir(), "data")
-	var operations []func()
-	openMarker := func() *stopMarker {
-		return openStopMarker(directory, false, slog.New(slog.DiscardHandler), func(operation func()) error {
-			operations = append(operations, operation)
-			return nil
-		})
-	}
-	completeWrite := func() {
-		require.Len(t, operations, 1)
-		operations[0]()
-		operations = nil
-	}
-	marker := openMarker()
-	require.True(t, marker.Save(false))
-	require.False(t, marker.Save(true))
-	completeWrite() // It fails without the directory.
-	require.NoError(t, os.Mkdir(directory, 0o700))
-	require.False(t, marker.Save(true))
-	completeWrite()
-	require.True(t, marker.Save(true))
-	require.True(t, openMarker().WasSet())
-
-	require.False(t, marker.Save(false))
-	require.False(t, marker.Save(true), "the removal is still queued")
-	completeWrite()
-	require.False(t, openMarker().WasSet())
-	require.False(t, marker.Save(true))
-	completeWrite()
-	require.True(t, marker.Save(true))
+// markerFixture is a site with an inverter, whose operations wait for completeWrite.
+type markerFixture struct {
+	t          *testing.T
+	settings   siteconfig.Site
+	operations []func()
 }
 
-func TestStopIsInDoubtFromANewDirectoryUntilItIsSaved(t *testing.T) {
-	for _, isSet := range []bool{false, true} {
-		directory := t.TempDir()
-		var operation func()
-		openMarker := func(isNewDirectory bool) *stopMarker {
-			return openStopMarker(directory, isNewDirectory, slog.New(slog.DiscardHandler), func(added func()) error {
-				operation = added
-				return nil
-			})
-		}
-		require.True(t, openMarker(true).wasInDoubt)
-		marker := openMarker(false)
-		require.True(t, marker.wasInDoubt)
-		require.False(t, marker.WasSet())
-		require.False(t, marker.Save(isSet))
-		operation()
-		require.False(t, openMarker(false).wasInDoubt)
-		require.Equal(t, isSet, openMarker(false).WasSet())
+func newMarkerFixture(t *testing.T) *markerFixture {
+	return &markerFixture{t: t, settings: siteconfig.Site{
+		ID: "north-0", DataDirectory: t.TempDir(),
+		SunSpec: &siteconfig.SunSpec{RuntimeDirectory: sunspectest.CreateRuntimeDirectory(t)},
+	}}
+}
+
+func (f *markerFixture) openMarker() *stopMarker {
+	return openStopMarker(f.settings.DataDirectory, locateServiceWitness(f.settings, ""), slog.New(slog.DiscardHandler),
+		func(operation func()) error {
+			f.operations = append(f.operations, operation)
+			return nil
+		})
+}
+
+func (f *markerFixture) completeWrite() {
+	f.t.Helper()
+	require.Len(f.t, f.operations, 1)
+	f.operations[0]()
+	f.operations = nil
+}
+
+func (f *markerFixture) saveKind(kind lease.StopKind) {
+	f.t.Helper()
+	marker := f.openMarker()
+	require.False(f.t, marker.Save(kind))
+	f.completeWrite()
+	require.True(f.t, marker.Save(kind))
+}
+
+func (f *markerFixture) requireLoaded(expectedKind lease.StopKind, expectsDoubt bool) {
+	f.t.Helper()
+	kind, isInDoubt := f.openMarker().Load()
+	require.Equal(f.t, expectedKind, kind, "the loaded stop")
+	require.Equal(f.t, expectsDoubt, isInDoubt, "the doubt about a stop")
+}
+
+func TestStopMarkerIsDurableOnlyAfterItsNewestWrite(t *testing.T) {
+	f := newMarkerFixture(t)
+	f.settings.DataDirectory = filepath.Join(f.settings.DataDirectory, "data")
+	f.saveKind(lease.StopNone)
+	marker := f.openMarker()
+	require.True(t, marker.Save(lease.StopNone))
+	require.False(t, marker.Save(lease.StopOutOfService))
+	f.completeWrite() // It fails without the directory.
+	require.NoError(t, os.Mkdir(f.settings.DataDirectory, 0o700))
+	require.False(t, marker.Save(lease.StopOutOfService))
+	f.completeWrite()
+	require.True(t, marker.Save(lease.StopOutOfService))
+	f.requireLoaded(lease.StopOutOfService, false)
+
+	require.False(t, marker.Save(lease.StopNone))
+	require.False(t, marker.Save(lease.StopOutOfService), "the removal is still queued")
+	f.completeWrite()
+	f.requireLoaded(lease.StopNone, false)
+	require.False(t, marker.Save(lease.StopOutOfService))
+	f.completeWrite()
+	require.True(t, marker.Save(lease.StopOutOfService))
+}
+
+func TestStopIsInDoubtUntilItIsSaved(t *testing.T) {
+	for _, kind := range []lease.StopKind{lease.StopNone, lease.StopByOperator, lease.StopOutOfService} {
+		f := newMarkerFixture(t)
+		f.requireLoaded(lease.StopNone, true)
+		f.requireLoaded(lease.StopNone, true)
+		f.saveKind(kind)
+		f.requireLoaded(kind, false)
+	}
+}
+
+func TestOldDataDirectoryDoesNotEndAStop(t *testing.T) {
+	for name, hasRebooted := range map[string]bool{"same boot of the host": false, "after a reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			f, oldCopy := newMarkerFixture(t), t.TempDir()
+			f.saveKind(lease.StopNone)
+			require.NoError(t, os.CopyFS(oldCopy, os.DirFS(f.settings.DataDirectory)))
+			f.saveKind(lease.StopOutOfService)
+			if hasRebooted {
+				f.settings.SunSpec.RuntimeDirectory = sunspectest.CreateRuntimeDirectory(t)
+			}
+			f.requireLoaded(lease.StopOutOfService, false)
+			f.settings.DataDirectory = oldCopy
+			f.requireLoaded(lease.StopNone, true)
+		})
+	}
+}
+
+func TestWitnessOutlastsTheDataDirectory(t *testing.T) {
+	for _, kind := range []lease.StopKind{lease.StopNone, lease.StopByOperator} {
+		f := newMarkerFixture(t)
+		f.saveKind(kind)
+		f.settings.DataDirectory = t.TempDir()
+		f.requireLoaded(kind, false)
 	}
 }
