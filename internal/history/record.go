@@ -31,6 +31,9 @@ type Record struct {
 	// Written by a process with several sites, under the ID of its first.
 	Stall *Stall `json:"stall,omitempty"`
 
+	// Written by a gateway with synthetic sites.
+	CohortChange *CohortChange `json:"cohort_change,omitempty"`
+
 	// Written by the scenario runner.
 	Member     *Member     `json:"member,omitempty"`
 	Stored     *Stored     `json:"stored,omitempty"`

@@ -85,6 +85,8 @@ type Fault struct {
 	End    units.Instant `json:"end"`
 	// Sites lists every affected site, including those that only share a process with a selected one.
 	Sites []string `json:"sites,omitempty"`
+	// Cohorts replaces Sites in a synthetic fleet. It holds indexes into Run.Cohorts.
+	Cohorts []int `json:"cohorts,omitempty"`
 	// Nodes lists the affected center processes by index from 0. Indexes from Run.ReplicaCount are gateways.
 	Nodes []int `json:"nodes,omitempty"`
 	// Direction is "both" (or empty), "uplink" or "downlink".
@@ -123,6 +125,8 @@ type Run struct {
 
 	ReplicaCount     int `json:"replica_count"`
 	SiteProcessCount int `json:"site_process_count"`
+	// Cohorts is empty unless the sites are synthetic.
+	Cohorts []Cohort `json:"cohorts,omitempty"`
 	// RoundTrip is the largest configured round trip from a site to the center, jitter included.
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Commitment is the commitment at Start. Settings hold for the whole run.

@@ -14,6 +14,7 @@ import (
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/relay"
+	"zephra.example/zephra/internal/simulation/scenario"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -34,7 +35,7 @@ func (d *Deployment) createCluster() error {
 	d.cluster = NewCluster(d.Plan.Scenario)
 	d.cluster.Directory = d.options.getClusterDirectory()
 	for group := range slices.Chunk(free, 3) {
-		if d.Plan.Network.RelaysPackets() {
+		if d.Plan.RelaysPackets() {
 			group[1] = netip.AddrPortFrom(relay.CenterAddress, netip.MustParseAddrPort(group[1]).Port()).String()
 		}
 		d.cluster.Nodes = append(d.cluster.Nodes, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
@@ -149,15 +150,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 			DataDirectory:     filepath.Join(target.dataDirectory, planned.ID),
 			ClockOffsetMillis: (d.cluster.CalendarOffset + planned.ClockOffset).Milliseconds(),
 			ClockDriftPPM:     planned.ClockDriftPPM,
-			Battery: siteconfig.Battery{
-				Capacity:      planned.Capacity,
-				RatedPower:    planned.RatedPower,
-				InitialCharge: planned.InitialCharge,
-			},
+			Battery:           describeBattery(planned),
 		}
-		site.Battery.LoadProfile = planned.LoadProfile
-		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond
-		site.Battery.ResponseDelayMillis = planned.ResponseDelay.Milliseconds()
 		site.SourceAddress = d.getSourceAddress(index)
 		if d.Plan.Network.RelaysPackets() {
 			site.NodeHost = d.getRelayClient(index)
@@ -170,6 +164,14 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		target.config.Sites = append(target.config.Sites, site)
 	}
 	return siteconfig.Save(target.configPath, target.config)
+}
+
+func describeBattery(planned *scenario.Site) siteconfig.Battery {
+	return siteconfig.Battery{
+		Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge,
+		LoadProfile: planned.LoadProfile, RampPercentPerSecond: planned.RampPercentPerSecond,
+		ResponseDelayMillis: planned.ResponseDelay.Milliseconds(),
+	}
 }
 
 // sitesPerSourceAddress keeps the UDP sockets of one address, two for each site, far below Linux's 28,232 ephemeral

@@ -21,6 +21,7 @@ import (
 	"zephra.example/zephra/internal/simulation/process"
 	"zephra.example/zephra/internal/simulation/relay"
 	"zephra.example/zephra/internal/simulation/scenario"
+	"zephra.example/zephra/internal/simulation/synthetic"
 )
 
 // Options locates the programs and files of a deployment.
@@ -68,13 +69,25 @@ type Deployment struct {
 	// nodeRelay, and the element of siteRelays for a site index, are nil if that traffic is direct.
 	nodeRelay  *relay.Controller
 	siteRelays []*relay.Controller
+	// syntheticControl replaces siteProcesses and siteRelays in a synthetic fleet.
+	syntheticControl *synthetic.Control
 }
 
 // Prepare starts the relays and writes the credentials and configuration of every node and site.
 // If it succeeds, the caller must call Stop.
 func Prepare(plan *scenario.Setup, options Options) (*Deployment, error) {
 	d := &Deployment{Plan: plan, options: options}
-	steps := []func() error{d.checkMachine, d.createCluster, d.configureNodes, d.startRelays, d.configureSites}
+	steps := []func() error{
+		d.checkMachine,
+		d.createCluster,
+		d.configureNodes,
+		d.startNodeRelay,
+		d.startSiteRelays,
+		d.configureSites,
+	}
+	if plan.Fleet.IsSynthetic {
+		steps = []func() error{d.createCluster, d.configureNodes, d.startNodeRelay, d.configureSyntheticSites}
+	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			d.Stop()
@@ -133,6 +146,9 @@ const (
 
 // StartSites starts the site processes.
 func (d *Deployment) StartSites(ctx context.Context) error {
+	if d.syntheticControl != nil {
+		return d.syntheticControl.StartSites()
+	}
 	limiter := rate.NewLimiter(siteStartRate, siteStartBurst)
 	return ForEach(d.siteProcesses, func(site *siteProcess) error {
 		if err := limiter.WaitN(ctx, min(len(site.config.Sites), siteStartBurst)); err != nil {

@@ -141,6 +141,9 @@ func (d *Deployment) getSiteProcess(siteIndex int) *siteProcess {
 }
 
 func (d *Deployment) groupByProcess(siteIndexes []int) [][]int {
+	if d.syntheticControl != nil {
+		return nil
+	}
 	groups := make([][]int, len(d.siteProcesses))
 	for _, siteIndex := range siteIndexes {
 		processIndex := d.Plan.Sites[siteIndex].ProcessIndex

@@ -22,11 +22,21 @@ type Undo []func() error
 // Run runs every step, even after one fails.
 func (u Undo) Run() error { return ForEach(u, func(step func() error) error { return step() }) }
 
-// startRelays routes through relays only the traffic that the plan cuts or delays.
-func (d *Deployment) startRelays() (err error) {
+// startNodeRelay routes the traffic between nodes through a relay, if the plan cuts or delays it.
+func (d *Deployment) startNodeRelay() (err error) {
+	isolatesNodes := func(event scenario.Event) bool {
+		return event.Action == scenario.IsolateMinority || event.Action == scenario.IsolateReplica
+	}
+	if d.Plan.Network.ReplicaRoundTrip > 0 || slices.ContainsFunc(d.Plan.Events, isolatesNodes) {
+		d.nodeRelay, err = d.startRelay(newReplicaRule(d.Plan.Network))
+	}
+	return err
+}
+
+// startSiteRelays routes through relays only the sites whose traffic the plan cuts or delays.
+func (d *Deployment) startSiteRelays() error {
 	plan := d.Plan
-	allSitesRelayed, nodesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0, plan.Network.ReplicaRoundTrip > 0
-	allSitesRelayed = allSitesRelayed || plan.Network.RelaysPackets()
+	allSitesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0 || plan.Network.RelaysPackets()
 	siteRelayed := make([]bool, len(plan.Sites))
 	for _, outage := range plan.Outages {
 		siteRelayed[outage.SiteIndex] = true
@@ -34,19 +44,11 @@ func (d *Deployment) startRelays() (err error) {
 	for eventIndex, event := range plan.Events {
 		switch event.Action {
 		case scenario.IsolateMinority:
-			allSitesRelayed, nodesRelayed = true, true
-		case scenario.IsolateReplica:
-			nodesRelayed = true
+			allSitesRelayed = true
 		case scenario.IsolateSites, scenario.DelaySites:
 			for _, siteIndex := range plan.EventSites[eventIndex] {
 				siteRelayed[siteIndex] = true
 			}
-		}
-	}
-	if nodesRelayed {
-		d.nodeRelay, err = d.startRelay(newReplicaRule(plan.Network))
-		if err != nil {
-			return err
 		}
 	}
 	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
@@ -107,6 +109,10 @@ func (d *Deployment) getRelayClient(siteIndex int) string {
 
 // ImpairSites applies rule to the connections of the given sites. The Undo is valid even with an error.
 func (d *Deployment) ImpairSites(siteIndexes []int, rule relay.Rule) (Undo, error) {
+	if d.syntheticControl != nil {
+		undo, err := d.syntheticControl.CutCohorts(d.Plan.ListCohorts(siteIndexes), rule)
+		return Undo{undo}, err
+	}
 	clients := map[*relay.Controller][]string{}
 	for _, siteIndex := range siteIndexes {
 		controller := d.siteRelays[siteIndex]

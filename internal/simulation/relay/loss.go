@@ -8,8 +8,8 @@ type Loss struct {
 	MeanBurstLength float64 `json:"mean_burst_length,omitempty"`
 }
 
-// getProbability returns the probability that the next packet is lost, in a two-state Markov chain (Gilbert's model).
-func (l Loss) getProbability(wasPreviousLost bool) float64 {
+// GetProbability returns the probability that the next packet is lost, in a two-state Markov chain (Gilbert's model).
+func (l Loss) GetProbability(wasPreviousLost bool) float64 {
 	switch {
 	case l.MeanBurstLength == 0:
 		return l.Fraction

@@ -108,7 +108,7 @@ func (r *packetRelay) relayPacket(packet []byte) {
 	}
 	direction := linkDirection{route.client, isUplink}
 	link := r.links[direction]
-	link.wasPreviousLost = rand.Float64() < current.loss.getProbability(link.wasPreviousLost)
+	link.wasPreviousLost = rand.Float64() < current.loss.GetProbability(link.wasPreviousLost)
 	if !link.wasPreviousLost {
 		if deliverAt := time.Now().Add(current.delay); deliverAt.After(link.deliverAt) {
 			link.deliverAt = deliverAt

@@ -23,7 +23,7 @@ func TestLossHasItsRateAndBurstLength(t *testing.T) {
 		var lostCount, burstCount float64
 		wasLost := false
 		for range packetCount {
-			isLost := random.Float64() < loss.getProbability(wasLost)
+			isLost := random.Float64() < loss.GetProbability(wasLost)
 			if isLost {
 				lostCount++
 			}

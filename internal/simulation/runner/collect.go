@@ -32,6 +32,10 @@ func Collect(ctx context.Context, operator *load.Operator, target *deployment.De
 	revoked := findSelectedSites(plan, scenario.RevokeSites)
 	err := waitForConvergence(waitContext, operator.Client, run.DrainedAt, len(revoked))
 	recordFailure(operator.Recorder, "convergence", err)
+	if plan.Fleet.IsSynthetic { // Its history has no readings to compare.
+		run.SettledAt = clock.Now()
+		return
+	}
 
 	sentAt := clock.Now()
 	sites, err := listSites(ctx, operator.Client, plan)

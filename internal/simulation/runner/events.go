@@ -199,6 +199,10 @@ func describeEvent(plan *scenario.Setup, event *firing) *history.Fault {
 	if event.Delay != nil {
 		fault.Delay = *event.Delay
 	}
+	if plan.Fleet.IsSynthetic {
+		fault.Cohorts = plan.ListCohorts(event.siteIndexes)
+		return fault
+	}
 	for _, index := range event.siteIndexes {
 		fault.Sites = append(fault.Sites, plan.Sites[index].ID)
 	}

@@ -50,7 +50,9 @@ func Run(
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	recordMembers(writer, plan)
+	if !plan.Fleet.IsSynthetic {
+		recordMembers(writer, plan)
+	}
 
 	announce("writing certificates and configuration")
 	target, err := deployment.Prepare(plan, options)
@@ -155,7 +157,8 @@ func describeRun(plan *scenario.Setup, settings client.Settings) *history.Run {
 		Name:             plan.Name,
 		Seed:             uint64(plan.Seed),
 		ReplicaCount:     plan.Replicas,
-		SiteProcessCount: len(plan.ProcessSites),
+		SiteProcessCount: plan.CountSiteProcesses(),
+		Cohorts:          plan.Cohorts,
 		RoundTrip:        plan.Network.RoundTrip + plan.Network.Jitter,
 		HasPlans:         len(plan.Economics) > 0,
 		EventCount:       len(plan.Events),

@@ -41,7 +41,7 @@ func Launch(ctx context.Context, target *deployment.Deployment, announce func(st
 	}{
 		{fmt.Sprintf("starting %d center nodes", len(target.Nodes)), startCenter},
 		{
-			fmt.Sprintf("starting %d sites in %d processes", len(target.Plan.Sites), len(target.Plan.ProcessSites)),
+			fmt.Sprintf("starting %d sites in %d processes", len(target.Plan.Sites), target.Plan.CountSiteProcesses()),
 			startFleet,
 		},
 		{fmt.Sprintf("allocating a commitment of %g MWh", target.Plan.CommitmentMWh), allocateCommitment},

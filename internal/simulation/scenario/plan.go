@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -28,12 +29,16 @@ type Setup struct {
 	EventSites [][]int
 	// Outages is the churn schedule, ordered by start.
 	Outages []Outage
+	// Cohorts replaces ProcessSites in a synthetic fleet.
+	Cohorts []history.Cohort
 }
 
 // Site is one generated site.
 type Site struct {
 	client.SiteSpec
-	ProcessIndex  int
+	ProcessIndex int
+	// Cohort is an index into Setup.Cohorts.
+	Cohort        int
 	InitialCharge units.WattHours
 	// Headroom, if not nil, is the charge above the total floor at the start of the measured period.
 	Headroom      *units.WattHours
@@ -60,7 +65,9 @@ type Outage struct {
 // NewSetup expands a valid scenario. Equal scenarios give equal setups.
 func NewSetup(scenario *Scenario) *Setup {
 	plan := &Setup{Scenario: scenario, Sites: generateSites(scenario)}
-	plan.ProcessSites = plan.groupSites()
+	if !scenario.Fleet.IsSynthetic {
+		plan.ProcessSites = plan.groupSites()
+	}
 	plan.EventSites = make([][]int, len(scenario.Events))
 	for index, event := range scenario.Events {
 		if event.Sites == nil {
@@ -72,6 +79,9 @@ func NewSetup(scenario *Scenario) *Setup {
 			wholeProcesses,
 			scenario.NewRandom(fmt.Sprint("event sites ", index)),
 		)
+	}
+	if scenario.Fleet.IsSynthetic {
+		plan.assignCohorts()
 	}
 	plan.assignLoads()
 	plan.Outages = generateOutages(scenario)

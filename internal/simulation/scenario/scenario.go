@@ -57,6 +57,7 @@ type Settings struct {
 // Fleet holds the distributions from which sites are drawn.
 type Fleet struct {
 	Regions              map[string]int       `yaml:"regions"`
+	IsSynthetic          bool                 `yaml:"synthetic"`
 	SitesPerProcess      int                  `yaml:"sites_per_process"`
 	DisableSpare         bool                 `yaml:"disable_standby"`
 	DisableDatagrams     bool                 `yaml:"disable_datagrams"`
@@ -96,6 +97,9 @@ type Network struct {
 func (n Network) RelaysPackets() bool {
 	return n.IsPacketLevel || n.LossPercent > 0 || n.TCPMinTimeout > 0
 }
+
+// RelaysPackets reports whether the scenario has real sites whose Network relays packets.
+func (s *Scenario) RelaysPackets() bool { return s.Network.RelaysPackets() && !s.Fleet.IsSynthetic }
 
 // Churn is background loss of contact.
 type Churn struct {

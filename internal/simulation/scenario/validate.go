@@ -76,6 +76,7 @@ func (s *Scenario) Validate() error {
 		s.Churn.Outage.check("churn.outage", 0, maxDuration),
 		checkBounds("the maximum of churn.outage", s.Churn.Outage.Max, time.Millisecond, maxDuration),
 		s.Load.validate(),
+		s.validateSynthetic(),
 		checkBounds("the number of events", len(s.Events), 0, maxEventCount),
 	}
 	if meanOutage := (s.Churn.Outage.Min + s.Churn.Outage.Max) / 2; meanOutage > 0 {

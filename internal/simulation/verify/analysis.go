@@ -144,6 +144,12 @@ func (a *analysis) addViolation(promise Promise, t units.Instant, format string,
 	a.recordViolation(Violation{Promise: promise, Time: a.getSeconds(t), Detail: fmt.Sprintf(format, arguments...)})
 }
 
+func (a *analysis) addFailures(failures []history.Record) {
+	for _, record := range failures {
+		a.addViolation(Promise(record.Failure.Promise), record.Time, "%s", record.Failure.Detail)
+	}
+}
+
 func (a *analysis) recordViolation(violation Violation) {
 	a.report.ViolationCounts[violation.Promise]++
 	if a.report.ViolationCounts[violation.Promise] <= maxListedViolations {
@@ -155,8 +161,8 @@ func (a *analysis) sortViolations() {
 	slices.SortStableFunc(a.report.Violations, func(x, y Violation) int { return cmp.Compare(x.Time, y.Time) })
 }
 
-// checkCoverage reports each promise that the run exercised but that had no observation, and missing events.
-func (a *analysis) checkCoverage() {
+// checkCoverage reports each of promises that the run exercised but that had no observation, and missing events.
+func (a *analysis) checkCoverage(promises ...Promise) {
 	if len(a.events) < a.run.EventCount {
 		a.addViolation(
 			Event,
@@ -170,7 +176,7 @@ func (a *analysis) checkCoverage() {
 	if len(a.listClaims()) > 0 && a.report.Checked[Tracking] == 0 {
 		a.addViolation(Tracking, a.run.SettledAt, "the history has no observation of this promise")
 	}
-	for _, promise := range []Promise{SiteFloor, FleetReserve, SavedAndOrdered, Fallback, Staleness, NoDoubleCount} {
+	for _, promise := range promises {
 		if a.report.Checked[promise] == 0 && (promise != Staleness || hasReads) {
 			a.addViolation(promise, a.run.SettledAt, "the history has no observation of this promise")
 		}

@@ -108,14 +108,11 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		result.MustCharge = result.Power < 0
 		return result
 	}
-	current, charge, capacity := c.states[stateIndex], part.getCharge(t), float64(c.Capacity)
+	current, charge := c.states[stateIndex], part.getCharge(t)
 	if charge < current.getTotalFloor() {
 		current.Share = c.reachedShares[stateIndex]
 	}
-	battery := tracking.Battery{
-		RatedPower: c.RatedPower, HeadroomWh: charge - current.getTotalFloor() - guardFraction*capacity,
-		FreeCapacityWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
-	}
+	battery := current.describeBattery(c.Capacity, c.RatedPower, charge)
 	result.Base = units.WattHours(current.getBase())
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0 && !c.isRaisedEarly(t)
 	if !current.Overlapping {
@@ -135,6 +132,15 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		)
 	}
 	return result
+}
+
+// describeBattery returns the limits of a battery with chargeWh under the floors of s.
+func (s *state) describeBattery(capacity units.WattHours, ratedPower units.Watts, chargeWh float64) tracking.Battery {
+	capacityWh := float64(capacity)
+	return tracking.Battery{
+		RatedPower: ratedPower, HeadroomWh: chargeWh - s.getTotalFloor() - guardFraction*capacityWh,
+		FreeCapacityWh: capacityWh - chargeWh, DeadbandWh: deadbandFraction * capacityWh, Horizon: commandHorizon,
+	}
 }
 
 // boundShavedLoadRise bounds the part of power, at the end of silence, that holds limit against a load which the center

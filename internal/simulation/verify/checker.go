@@ -39,6 +39,7 @@ type Checker struct {
 	requests      []request
 	faults        []*history.Fault
 	failures      []history.Record
+	cohortChanges []cohortChange
 	tradeRecords
 	err error
 }
@@ -68,6 +69,8 @@ func (c *Checker) Append(record history.Record) {
 	switch {
 	case record.Header != nil:
 		c.setReferenceClock(record.Header.Clock)
+	case record.CohortChange != nil:
+		c.cohortChanges = append(c.cohortChanges, cohortChange{record.CohortChange, record.Time})
 	case record.Mark != nil:
 		c.marks = append(c.marks, record)
 	case record.Usage != nil:
@@ -122,13 +125,14 @@ func (c *Checker) getSite(id string) *site {
 // Check runs every check. Call it once, after the last Append. It returns an error only for a history
 // that is too incomplete to check. The report does not depend on the order in which files were read.
 func (c *Checker) Check() (*Report, error) {
+	if c.run != nil && len(c.run.Cohorts) > 0 {
+		return c.checkSynthetic()
+	}
 	a, err := newAnalysis(c)
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range c.failures {
-		a.addViolation(Promise(record.Failure.Promise), record.Time, "%s", record.Failure.Detail)
-	}
+	a.addFailures(c.failures)
 	a.possibleSplits = a.findPossibleSplits()
 	changes := slices.Concat(checkParts(a, (*analysis).checkSites)...)
 	a.checkLinearizability("the commitment", &a.commitment)
@@ -145,7 +149,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkChosenCharging(fleet)
 	a.measureReconnects()
 	a.measureUsage(c.usages)
-	a.checkCoverage()
+	a.checkCoverage(SiteFloor, FleetReserve, SavedAndOrdered, Fallback, Staleness, NoDoubleCount)
 	a.sortViolations()
 	return a.report, nil
 }

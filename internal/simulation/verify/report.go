@@ -33,6 +33,8 @@ const (
 type Report struct {
 	Name string `json:"name"`
 	Seed uint64 `json:"seed"`
+	// Synthetic is nil for real sites.
+	Synthetic *SyntheticReport `json:"synthetic,omitempty"`
 	// Violations lists at most 100 violations of each promise, by time. ViolationCounts counts all.
 	Violations       []Violation     `json:"violations"`
 	ViolationCounts  map[Promise]int `json:"violation_counts"`
@@ -132,6 +134,8 @@ type RequestCounts struct {
 	Refused             int `json:"refused"`
 	Unknown             int `json:"unknown"`
 	UnjustifiedRefusals int `json:"unjustified_refusals"`
+	// FalseSplits counts the unjustified refusals that name a split.
+	FalseSplits int `json:"false_splits"`
 	// ForbiddenLowerings counts the answered lowerings that P4 required the center to refuse.
 	ForbiddenLowerings int `json:"forbidden_lowerings"`
 	FailedReads        int `json:"failed_reads"`

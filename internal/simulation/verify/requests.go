@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/history"
@@ -31,8 +32,17 @@ func (a *analysis) checkRequests() {
 	}) {
 		audit.shareCapacityWh += capacityWh
 	}
-	var saved []request
 	for _, r := range a.requests {
+		if r.Outcome == history.Saved || r.Outcome == history.Refused {
+			audit.checkLowering(r)
+		}
+	}
+	a.checkSavedVersions(a.countOutcomes(a.requests, audit.isRefusalJustified))
+}
+
+// countOutcomes sets Report.Requests, reports each unjustified refusal, and returns the saved changes.
+func (a *analysis) countOutcomes(requests []request, isRefusalJustified func(request) bool) (saved []request) {
+	for _, r := range requests {
 		switch counts := &a.report.Requests; {
 		case r.Read != nil:
 			if r.Outcome != history.Answered {
@@ -41,12 +51,13 @@ func (a *analysis) checkRequests() {
 		case r.Outcome == history.Saved:
 			counts.Saved++
 			saved = append(saved, r)
-			audit.checkLowering(r)
 		case r.Outcome == history.Refused:
 			counts.Refused++
-			audit.checkLowering(r)
-			if a.countCheck(Refusal, !audit.isRefusalJustified(r)) {
+			if a.countCheck(Refusal, !isRefusalJustified(r)) {
 				counts.UnjustifiedRefusals++
+				if strings.Contains(r.Reason, "split") {
+					counts.FalseSplits++
+				}
 				a.addViolation(
 					Refusal,
 					r.repliedAt,
@@ -59,7 +70,7 @@ func (a *analysis) checkRequests() {
 			counts.Unknown++
 		}
 	}
-	a.checkSavedVersions(saved)
+	return saved
 }
 
 // checkShares checks each site's share lowerings, and returns the sites' part of shareCapacityWh.

@@ -36,6 +36,8 @@ type TrackingFigures struct {
 type TrackingReport struct {
 	TrackingFigures
 	Excused []ExcusedInterval `json:"excused"`
+	// FaultFreeSettling leaves out the changes in or just before the window of an event that sets no target.
+	FaultFreeSettling Latency `json:"fault_free_settling_ms"`
 }
 
 // ExcusedInterval is a time off target that is no violation. Region is empty for the fleet.
@@ -54,7 +56,9 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 		a.addViolation(Tracking, violation.Start, "%s", violation.Detail)
 	}
 	a.checkSales(fleet, result.Sales)
-	a.report.Tracking = TrackingReport{summarizeTracking(result, interval{0, endOfTime}), []ExcusedInterval{}}
+	a.report.Tracking = TrackingReport{
+		summarizeTracking(result, interval{0, endOfTime}), []ExcusedInterval{}, a.summarizeFaultFreeSettling(result),
+	}
 	for _, excuse := range result.Excuses {
 		excused := ExcusedInterval{excuse.Region, a.getSeconds(excuse.Start), a.getSeconds(excuse.End), excuse.Reason}
 		a.report.Tracking.Excused = append(a.report.Tracking.Excused, excused)
@@ -63,6 +67,24 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 		a.report.Windows[index].Tracking = summarizeTracking(result, getReportWindow(event))
 		a.report.Windows[index].RecoveryMS = convertToMilliseconds(result.MeasureRecovery(event.End))
 	}
+}
+
+// faultLeadTime is the time before a fault in which a change of target may still meet it.
+const faultLeadTime = time.Second
+
+func (a *analysis) summarizeFaultFreeSettling(result *tracking.Result) Latency {
+	faults := intervalSet{{endOfTime, endOfTime}}
+	for _, event := range a.events {
+		if !slices.Contains(claimActions, event.Action) {
+			faults = append(faults, getReportWindow(event).extendBack(faultLeadTime))
+		}
+	}
+	var lists [][]time.Duration
+	var start units.Instant
+	for _, fault := range mergeIntervals(faults) {
+		lists, start = append(lists, result.Summarize(interval{start, fault.start}.export()).Settling), fault.end
+	}
+	return summarizeDurations(lists...)
 }
 
 func summarizeTracking(result *tracking.Result, window interval) TrackingFigures {

@@ -15,6 +15,9 @@ type CenterUsage struct {
 	SiteCPUMicroseconds float64 `json:"cpu_us_per_site_second"`
 	SitePeakRSSKiB      float64 `json:"peak_rss_kib_per_site"`
 	SitePackets         float64 `json:"packets_per_site_second"`
+	// VoterCPUCores and VoterPeakRSSMB are the voters' parts of CPUCores and PeakRSSMB.
+	VoterCPUCores  float64 `json:"voter_cpu_cores"`
+	VoterPeakRSSMB float64 `json:"voter_peak_total_rss_mb"`
 	// VoterReceivedMB has one element for each voter.
 	VoterReceivedMB []float64 `json:"voter_received_mb_per_second"`
 }
@@ -36,7 +39,7 @@ func (a *analysis) measureUsage(records []history.Record) {
 func (a *analysis) summarizeUsage(records []history.Record, window interval) CenterUsage {
 	center := CenterUsage{VoterReceivedMB: make([]float64, a.run.ReplicaCount)}
 	load := interval{max(window.start, a.run.Start), min(window.end, a.run.End)}
-	siteCount, peakBytesByNode := float64(max(len(a.sites), 1)), map[int]uint64{}
+	siteCount, peakBytesByNode := float64(max(a.report.SiteCount, 1)), map[int]uint64{}
 	for _, record := range records {
 		usage := record.Usage
 		if usage.Since > window.end {
@@ -48,6 +51,7 @@ func (a *analysis) summarizeUsage(records []history.Record, window interval) Cen
 			center.MeanRSSMB += weight * float64(usage.RSSBytes) / 1e6
 			center.SitePackets += weight * float64(usage.PacketCount) / seconds / siteCount
 			if usage.NodeID >= 1 && usage.NodeID <= a.run.ReplicaCount {
+				center.VoterCPUCores += weight * usage.CPUTime.Seconds() / seconds
 				center.VoterReceivedMB[usage.NodeID-1] += weight * float64(usage.ReceivedBytes) / 1e6 / seconds
 			}
 		}
@@ -57,10 +61,14 @@ func (a *analysis) summarizeUsage(records []history.Record, window interval) Cen
 		center.MaxRSSMB = max(center.MaxRSSMB, float64(usage.MaxRSSBytes)/1e6)
 		center.DiskMB = max(center.DiskMB, float64(usage.DiskBytes)/1e6)
 	}
-	var peakBytes uint64
-	for _, nodeBytes := range peakBytesByNode {
+	var peakBytes, voterBytes uint64
+	for nodeID, nodeBytes := range peakBytesByNode {
 		peakBytes += nodeBytes
+		if nodeID <= a.run.ReplicaCount {
+			voterBytes += nodeBytes
+		}
 	}
+	center.VoterPeakRSSMB = float64(voterBytes) / 1e6
 	center.PeakRSSMB, center.SitePeakRSSKiB = float64(peakBytes)/1e6, float64(peakBytes)/1024/siteCount
 	center.SiteCPUMicroseconds = center.CPUCores * 1e6 / siteCount
 	return center

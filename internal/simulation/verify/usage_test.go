@@ -11,7 +11,7 @@ import (
 
 func TestUsageSumsNodesWithinTheWindow(t *testing.T) {
 	run := &history.Run{Start: getInstant(0), End: getInstant(4), ReplicaCount: 1}
-	a := &analysis{run: run, sites: make([]*site, 1000)}
+	a := &analysis{run: run, report: newReport(run, 1000)}
 	var records []history.Record
 	for second := range 6 {
 		for nodeID := 1; nodeID <= 2; nodeID++ {
@@ -27,5 +27,7 @@ func TestUsageSumsNodesWithinTheWindow(t *testing.T) {
 	require.InDelta(t, 3, center.SitePackets, 1e-9)
 	require.InDelta(t, 2, center.MeanRSSMB, 1e-9)
 	require.InDelta(t, 6, center.SitePeakRSSKiB, 1e-9)
+	require.InDelta(t, 0.025, center.VoterCPUCores, 1e-9)
+	require.InDelta(t, 3.072, center.VoterPeakRSSMB, 1e-9)
 	require.InDeltaSlice(t, []float64{3}, center.VoterReceivedMB, 1e-9)
 }

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/history"
+)
+
+// syntheticActions are those whose effects the sums of synthetic sites can show.
+var syntheticActions = []Action{
+	IsolateSites, KillReplica, PauseReplica, IsolateReplica, Order, SetClientReserve, Rebalance,
+}
+
+// validateSynthetic returns an error that names each field that synthetic sites do not support.
+func (s *Scenario) validateSynthetic() error {
+	if !s.Fleet.IsSynthetic {
+		return nil
+	}
+	problems := []error{checkBounds("gateways", s.Gateways, 1, maxGatewayCount)}
+	refuseField := func(field string, isSet bool) {
+		if isSet {
+			problems = append(problems, fmt.Errorf("%s is not supported", field))
+		}
+	}
+	refuseField("churn", s.Churn.OfflinePercent > 0)
+	refuseField("fleet.initial_headroom_kwh", s.Fleet.InitialHeadroomKWh != nil)
+	refuseField("fleet.disable_datagrams", s.Fleet.DisableDatagrams)
+	refuseField("network.tcp_min_timeout", s.Network.TCPMinTimeout > 0)
+	for index, event := range s.Events {
+		name := fmt.Sprintf("events[%d]", index)
+		nodeIndex, isIndex := event.Replica.ParseIndex()
+		problems = append(problems, checkChoice(name+".action", event.Action, syntheticActions...))
+		refuseField(name+".position", event.Position != nil)
+		refuseField(name+".replica with a gateway",
+			event.Replica == Gateway || event.Replica == All || isIndex && nodeIndex >= s.Replicas)
+	}
+	if err := errors.Join(problems...); err != nil {
+		return fmt.Errorf("with fleet.synthetic: %w", err)
+	}
+	return nil
+}
+
+// assignCohorts puts two sites into one cohort if every cut and every order includes both or neither.
+func (p *Setup) assignCohorts() {
+	type cohortKey struct{ region, cuts string }
+	keys, orderedRegions := make([]cohortKey, len(p.Sites)), map[string]bool{}
+	for eventIndex, event := range p.Events {
+		orderedRegions[event.Region] = true
+		if name := fmt.Sprint(eventIndex, ","); event.Action == IsolateSites {
+			for _, index := range p.EventSites[eventIndex] {
+				keys[index].cuts += name
+			}
+		}
+	}
+	indexByKey := map[cohortKey]int{}
+	for index, key := range keys {
+		site := &p.Sites[index]
+		if orderedRegions[site.Region] {
+			key.region = site.Region
+		}
+		if _, exists := indexByKey[key]; !exists {
+			indexByKey[key], p.Cohorts = len(p.Cohorts), append(p.Cohorts, history.Cohort{Region: key.region})
+		}
+		site.Cohort = indexByKey[key]
+		p.Cohorts[site.Cohort].SiteCount++
+		p.Cohorts[site.Cohort].RatedPower += site.RatedPower
+	}
+}
+
+// ListCohorts returns the ascending indexes of the cohorts of the given sites.
+func (p *Setup) ListCohorts(siteIndexes []int) (cohorts []int) {
+	for _, index := range siteIndexes {
+		if position, exists := slices.BinarySearch(cohorts, p.Sites[index].Cohort); !exists {
+			cohorts = slices.Insert(cohorts, position, p.Sites[index].Cohort)
+		}
+	}
+	return cohorts
+}
+
+// CountSiteProcesses returns the number of processes that run sites.
+func (p *Setup) CountSiteProcesses() int {
+	if p.Fleet.IsSynthetic {
+		return p.Gateways
+	}
+	return len(p.ProcessSites)
+}
