@@ -11,10 +11,14 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build test test-long-profiles seeds demo lint lint-console lint-peers
+.PHONY: mutations install release lint-deploy bench timings build build-synthetic test test-long-profiles seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
+
+# A test build, whose gateways can run synthetic sites. See docs/synthetic-sites.md.
+build-synthetic:
+	$(BUILD) -tags synthetic -o bin/synthetic/ $(PROGRAMS)
 
 install: build
 	install -D -t "$(DESTDIR)$(PREFIX)/bin" bin/zephra bin/zephra-site
@@ -77,6 +81,7 @@ demo: build
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+	$(GOLANGCI_LINT) run --build-tags synthetic ./cmd/zephra
 
 lint-peers: $(GOLANGCI_LINT)
 	cd benchmarks/peers && go vet ./... && "$(CURDIR)/$(GOLANGCI_LINT)" run ./...

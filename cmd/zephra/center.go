@@ -54,6 +54,9 @@ func newCenterCommand() *cobra.Command {
 		"",
 		"for simulations: file with a duration to add to the wall clock, read again on SIGHUP",
 	)
+	if hasSyntheticSites {
+		addSyntheticSitesFlag(command, &options)
+	}
 	return command
 }
 

@@ -45,7 +45,7 @@ func newSimRunCommand() *cobra.Command {
 				}
 				source.SignalPath = signalPath
 			})
-			if err == nil && source.Network.RelaysPackets() && !relay.IsInPrivateNetwork() {
+			if err == nil && source.RelaysPackets() && !relay.IsInPrivateNetwork() {
 				return rerunInPrivateNetwork(command)
 			}
 			if err == nil {
@@ -72,6 +72,9 @@ func newSimRunCommand() *cobra.Command {
 }
 
 func runScenario(command *cobra.Command, source *scenario.Scenario, productDirectory, outputDirectory string) error {
+	if source.Fleet.IsSynthetic && !hasSyntheticSites {
+		return errors.New("fleet.synthetic needs a test build: run make build-synthetic, and use bin/synthetic/zephra")
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err

@@ -63,6 +63,8 @@ type Options struct {
 	// WallClock supplies calendar time only.
 	WallClock *clock.Clock
 	Logger    *slog.Logger
+	// ServeSites, if set, opens and drives all sessions instead of the site listener. Only a test build sets it.
+	ServeSites func(context.Context, *session.Table) error
 }
 
 // node connects the parts of a running node, each of which has one job, and starts their workers.
@@ -387,7 +389,11 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 		workerResults <- n.supervisor.run(ctx, shutdown, n.operatorAPI)
 	})
 	workers.Go(func() { n.runPlacement(ctx) })
-	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
+	if n.ServeSites != nil {
+		workers.Go(func() { workerResults <- n.ServeSites(ctx, n.sites.Table) })
+	} else {
+		workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
+	}
 	n.Logger.Info("node started", "gateway", n.Node.IsGateway(), "api", n.Node.Listen.API, "sites", n.Node.Listen.Site)
 
 	select {

@@ -1,0 +1,5 @@
+//go:build synthetic
+
+package main
+
+const hasSyntheticSites = true
