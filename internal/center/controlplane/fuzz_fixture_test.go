@@ -72,8 +72,8 @@ func (*testCenter) HandleLeaderReset()                        {}
 func (*testSite) RequestDrain()                               {}
 func (*testSite) SendDatagram([]byte)                         {}
 
-func (*testCenter) Submit(_ units.SiteIndex, _ telemetry.Priority, _ []telemetry.Reading, done func(error)) {
-	done(nil)
+func (*testCenter) Submit(_ units.SiteIndex, _ telemetry.Priority, _ []telemetry.Reading, done telemetry.Completion) {
+	done(0, nil)
 }
 
 // startCenter returns a center whose sites hold the commitment.

@@ -101,7 +101,7 @@ func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) erro
 
 func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
 	if !s.siteClock.isKnown {
-		s.answerReadings(readings, priority, errClockUncertain)
+		s.answerReadings(readings, priority, 0, errClockUncertain)
 		return
 	}
 	config, status := &s.table.config, &s.record.Status
@@ -120,7 +120,7 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		s.site.Index,
 		priority,
 		corrected,
-		func(err error) { s.answerReadings(readings, priority, err) },
+		func(savedUntil uint64, err error) { s.answerReadings(readings, priority, savedUntil, err) },
 	)
 }
 
@@ -140,10 +140,13 @@ func computeAge(reading *wire.Reading, status *wire.Status) (age time.Duration, 
 }
 
 // answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.
-func (s *Session) answerReadings(readings []wire.Reading, priority telemetry.Priority, err error) {
+// savedUntil is that of telemetry.Completion.
+func (s *Session) answerReadings(readings []wire.Reading, priority telemetry.Priority, savedUntil uint64, err error) {
 	s.updateOutbox(func(o *outbox) {
 		if err == nil {
 			o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
+			last := &o.receipt.Saved[len(o.receipt.Saved)-1]
+			last.Last = max(last.Last, savedUntil)
 		} else {
 			o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
 		}

@@ -21,7 +21,12 @@ type readingRecorder struct {
 
 func (*readingRecorder) ConvertToFleetTime(units.Instant) time.Time { return time.Time{} }
 
-func (r *readingRecorder) Submit(_ units.SiteIndex, _ telemetry.Priority, readings []telemetry.Reading, _ func(error)) {
+func (r *readingRecorder) Submit(
+	_ units.SiteIndex,
+	_ telemetry.Priority,
+	readings []telemetry.Reading,
+	_ telemetry.Completion,
+) {
 	r.readings = append(r.readings, readings...)
 }
 
@@ -89,4 +94,12 @@ func TestRegistersStayValidForCallsAtAPowerAboveTheRating(t *testing.T) {
 	report.Reading.Flags |= wire.FlagMeterInvalid
 	require.NoError(t, session.ingestMessage(now, report))
 	require.False(t, session.record.Meter.IsValid)
+}
+
+func TestReceiptConfirmsTheSavedReadingsAfterABacklog(t *testing.T) {
+	s, _ := newRecordedSession()
+	readings := []wire.Reading{{BootID: 1, Sequence: 9}, {BootID: 2, Sequence: 1}, {BootID: 2, Sequence: 2}}
+	s.answerReadings(readings, telemetry.Backlog, 500, nil)
+	expected := []wire.SequenceRange{{BootID: 1, First: 9, Last: 9}, {BootID: 2, First: 1, Last: 500}}
+	require.Equal(t, expected, s.outbox.receipt.Saved)
 }

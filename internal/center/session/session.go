@@ -195,7 +195,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 	}
 	s.welcomedAt, s.ratingsReadAt = now, now
 	s.welcome = &wire.Welcome{
-		ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay,
+		ClusterID: config.ClusterID, Epoch: config.Epoch, Node: config.Node, Stamp: now, SpareDelay: spareDelay,
 		ChannelID: uint64(site.Index) + 1, Wait: now.Sub(s.lastMessageAt),
 	}
 	s.channel = datagram.NewChannel(s.secret, s.welcome.ChannelID, false, initialRoundTrip)

@@ -62,15 +62,17 @@ type Handler interface {
 
 // Ingest saves readings on a majority, as telemetry.Service does.
 type Ingest interface {
-	Submit(site units.SiteIndex, priority telemetry.Priority, readings []telemetry.Reading, done func(error))
+	Submit(site units.SiteIndex, priority telemetry.Priority, readings []telemetry.Reading, done telemetry.Completion)
 }
 
 // Config holds the dependencies of a Table.
 type Config struct {
 	ClusterID lease.ClusterID
 	Node      units.NodeID
-	Handler   Handler
-	Ingest    Ingest
+	// Epoch is that of wire.Welcome.
+	Epoch   uint64
+	Handler Handler
+	Ingest  Ingest
 	// FlushOutput is called after calls of Output.RequestDrain that should not wait for the next poll.
 	FlushOutput func()
 }

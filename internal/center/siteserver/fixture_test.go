@@ -109,10 +109,10 @@ func (f *fixture) Submit(
 	site units.SiteIndex,
 	priority telemetry.Priority,
 	readings []telemetry.Reading,
-	done func(error),
+	done telemetry.Completion,
 ) {
 	if site == subjectIndex {
-		f.submissions <- submission{priority, slices.Clone(readings), done}
+		f.submissions <- submission{priority, slices.Clone(readings), func(err error) { done(0, err) }}
 	}
 }
 

@@ -27,7 +27,7 @@ func storeReadings(t *testing.T, readings []telemetry.Reading) []telemetry.Inter
 	defer func() { require.NoError(t, service.Close()) }()
 	results := make(chan error, 1)
 	for _, part := range [][]telemetry.Reading{readings[:1], readings[1:]} { // The first part awaits the election.
-		service.Submit(0, telemetry.Backlog, part, func(err error) { results <- err })
+		service.Submit(0, telemetry.Backlog, part, func(_ uint64, err error) { results <- err })
 		require.NoError(t, <-results)
 		service.StartAdjustments()
 	}

@@ -215,8 +215,10 @@ type Backlog struct {
 // Welcome is the first message from a node that accepts a site.
 type Welcome struct {
 	ClusterID lease.ClusterID
-	Node      units.NodeID
-	Stamp     units.Instant
+	// Epoch is that of Center.
+	Epoch uint64
+	Node  units.NodeID
+	Stamp units.Instant
 	// SpareDelay is the least mean delay before each attempt to open a spare connection.
 	SpareDelay time.Duration
 	// ChannelID, if not zero, identifies the session in datagrams.

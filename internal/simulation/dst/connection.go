@@ -224,7 +224,12 @@ func (h checkedHandler) HandleRecord(record *contact.StatusRecord, isUrgent bool
 }
 
 // Submit stands in for the telemetry log. A submission that fails may have been saved.
-func (n *node) Submit(site units.SiteIndex, priority telemetry.Priority, dated []telemetry.Reading, done func(error)) {
+func (n *node) Submit(
+	site units.SiteIndex,
+	priority telemetry.Priority,
+	dated []telemetry.Reading,
+	done telemetry.Completion,
+) {
 	s, readings := n.sim, make([]wire.Reading, len(dated))
 	for index := range dated {
 		readings[index] = dated[index].Reading
@@ -237,6 +242,6 @@ func (n *node) Submit(site units.SiteIndex, priority telemetry.Priority, dated [
 		if err == nil || s.drawBool(0.5) {
 			s.registered[site].controller.storeReadings(readings, priority)
 		}
-		done(err)
+		done(0, err)
 	})
 }

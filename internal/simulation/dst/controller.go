@@ -141,6 +141,9 @@ func (c *siteProcess) LoadBacklog(
 	return nil
 }
 
+// SetCenter implements site.Spool. The simulation has no recovery.
+func (c *siteProcess) SetCenter(wire.Center) {}
+
 // IsNearlyFull implements site.Spool.
 func (c *siteProcess) IsNearlyFull() bool { return false }
 

@@ -104,6 +104,9 @@ func (s *site) deliverBacklog() {
 // IsNearlyFull implements controller.Spool.
 func (*site) IsNearlyFull() bool { return false }
 
+// SetCenter implements controller.Spool. Synthetic sites meet no recovery.
+func (*site) SetCenter(wire.Center) {}
+
 // Dial implements dialer.Network.
 func (s *site) Dial(link *dialer.Link) dialer.Connection {
 	c := &connection{site: s, link: link}

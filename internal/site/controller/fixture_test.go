@@ -100,6 +100,8 @@ func (m *memorySpool) LoadBacklog(excluded []wire.SequenceRange, done func(Time,
 	return nil
 }
 
+func (m *memorySpool) SetCenter(wire.Center) {}
+
 func (m *memorySpool) IsNearlyFull() bool { return false }
 
 type memoryConnection struct {

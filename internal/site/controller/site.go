@@ -15,6 +15,8 @@ import (
 type Spool interface {
 	AppendReading(wire.Reading)
 	ConfirmReadings([]wire.SequenceRange)
+	// SetCenter precedes the confirmations of a session. A recovered center gets the confirmed readings again.
+	SetCenter(wire.Center)
 	// LoadBacklog later calls done, serialized with the methods of Site, with the oldest unconfirmed
 	// readings outside excluded. It does not call done if it returns an error.
 	LoadBacklog(excluded []wire.SequenceRange, done func(Time, []wire.Reading, error)) error

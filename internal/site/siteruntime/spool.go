@@ -13,8 +13,14 @@ import (
 	"zephra.example/zephra/internal/site/spool"
 )
 
-// spoolCapacity is 7 days of readings.
-const spoolCapacity = int(7 * 24 * time.Hour / lease.ReportInterval)
+const (
+	// spoolCapacity is 7 days of readings.
+	spoolCapacity = int(7 * 24 * time.Hour / lease.ReportInterval)
+	// retainedCapacity is 5 days of readings, so that the spool is not nearly full when a recovery asks for them.
+	retainedCapacity = int(5 * 24 * time.Hour / lease.ReportInterval)
+	// simulatedRetainedCapacity is an hour of readings, because thousands of simulated sites share one disk.
+	simulatedRetainedCapacity = int(time.Hour / lease.ReportInterval)
+)
 
 // asyncSpool is a site.Spool that moves disk I/O off the control path.
 type asyncSpool struct {
@@ -45,6 +51,10 @@ func (r *runner) openSpool(keepsFileOpen bool) error {
 		return err
 	}
 	store.KeepsFileOpen, store.SyncsEachReading = keepsFileOpen, isDurable
+	store.RetainedCapacity = simulatedRetainedCapacity
+	if isDurable {
+		store.RetainedCapacity = retainedCapacity
+	}
 	r.spool = &asyncSpool{
 		spool: store, diskSlots: r.process.diskSlots, callSite: r.callSite, logger: r.logger,
 		clockTag: r.process.clockTag,
@@ -98,6 +108,11 @@ func (a *asyncSpool) handleAppendResult(err error) {
 // are sent again.
 func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
 	a.saved = append(a.saved, saved...)
+}
+
+// SetCenter follows the confirmations of the previous session. After a failure, the next session repeats it.
+func (a *asyncSpool) SetCenter(center wire.Center) {
+	a.enqueueWrite(func() error { return a.spool.SetCenter(center) })
 }
 
 // completeOperations returns once all earlier calls have taken effect. No other call may overlap it.

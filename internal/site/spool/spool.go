@@ -1,7 +1,7 @@
 // Package spool keeps a site's readings on disk until the center confirms them (T1).
 //
-// Confirmations are stored only by deleting whole segments, so a reopened spool offers some confirmed readings again;
-// storing a reading is idempotent.
+// Confirmations are stored only by renaming whole segments, so a reopened spool offers some confirmed readings again;
+// storing a reading is idempotent. Confirmed segments are retained for a center that is restored from older data.
 package spool
 
 import (
@@ -11,7 +11,6 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"zephra.example/zephra/internal/platform/atomicfile"
@@ -24,11 +23,17 @@ type Spool struct {
 	KeepsFileOpen bool
 	// SyncsEachReading makes each reading survive a power loss. Otherwise only full segments of a backlog are synced.
 	SyncsEachReading bool
+	// RetainedCapacity bounds the confirmed readings that are retained. They count towards the capacity too.
+	RetainedCapacity int
 
 	directory string
 	capacity  int
 	// segments is in ordinal order. Only the last one is appended to.
 	segments []segment
+	// retained holds the confirmed segments, in ordinal order.
+	retained []retainedSegment
+	// center is the source of the present confirmations.
+	center wire.Center
 	// file is the last segment, or nil.
 	file *os.File
 	// syncedOrdinal is that of the newest segment whose directory entry is synced.
@@ -45,7 +50,7 @@ var syncFile = (*os.File).Sync
 func Open(directory string, capacity int) (*Spool, error) {
 	s := &Spool{directory: directory, capacity: capacity}
 	err := os.MkdirAll(directory, 0o700)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isDiskFull(err) {
 		return s, nil // A full disk must not keep a controller from its floors. Each append then reports it.
 	} else if err != nil {
 		return nil, err
@@ -62,9 +67,15 @@ func Open(directory string, capacity int) (*Spool, error) {
 				found.pending >>= segmentLength - min(max(info.Size()/recordSize, 1), segmentLength)
 			}
 			s.segments = append(s.segments, found)
+		} else if found, isValid := parseRetainedName(entry.Name()); isValid {
+			s.retained = append(s.retained, found)
 		}
 	}
 	return s, nil
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // AppendReading writes reading, which then survives SIGKILL. Sequence numbers of a boot must increase.
@@ -83,7 +94,13 @@ func (s *Spool) AppendReading(reading wire.Reading) error {
 		)
 		err = errors.Join(s.Close(), s.enforceCapacity())
 	}
-	return errors.Join(err, s.writeRecord(&s.segments[len(s.segments)-1], index, reading))
+	target := &s.segments[len(s.segments)-1]
+	writeErr := s.writeRecord(target, index, reading)
+	for isDiskFull(writeErr) && len(s.retained) > 0 {
+		err = errors.Join(err, s.limitRetained(len(s.retained)/2))
+		writeErr = s.writeRecord(target, index, reading)
+	}
+	return errors.Join(err, writeErr)
 }
 
 func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading) error {
@@ -135,16 +152,17 @@ func (s *Spool) Close() error {
 }
 
 func (s *Spool) enforceCapacity() error {
-	err := s.removeConfirmedSegments()
-	excessCount := s.countPending() - s.capacity
-	if excessCount <= 0 {
-		return err
+	err := s.retainConfirmedSegments()
+	freeCount := s.capacity - s.countPending()
+	err = errors.Join(err, s.limitRetained(max(min(freeCount, s.RetainedCapacity), 0)/segmentLength))
+	if freeCount < 0 {
+		err = errors.Join(err, ErrOverflow)
 	}
-	for index := 0; excessCount > 0; index++ {
-		excessCount -= bits.OnesCount64(s.segments[index].pending)
-		s.segments[index].pending = 0
+	for ; freeCount < 0; s.segments = s.segments[1:] {
+		freeCount += bits.OnesCount64(s.segments[0].pending)
+		err = errors.Join(err, ignoreMissingFile(os.Remove(s.getPath(&s.segments[0]))))
 	}
-	return errors.Join(err, ErrOverflow, s.removeConfirmedSegments())
+	return err
 }
 
 // countPending counts readings and not segments, because each boot starts a segment.
@@ -155,31 +173,12 @@ func (s *Spool) countPending() (count int) {
 	return count
 }
 
-// ConfirmReadings removes the readings in saved. It ignores readings that it does not hold.
+// ConfirmReadings removes the readings in saved from the backlog. It ignores readings that it does not hold.
 func (s *Spool) ConfirmReadings(saved []wire.SequenceRange) error {
 	for index := range s.segments {
 		s.segments[index].pending &^= s.segments[index].computeMask(saved)
 	}
-	return s.removeConfirmedSegments()
-}
-
-// removeConfirmedSegments deletes every segment without a pending record, except the newest.
-func (s *Spool) removeConfirmedSegments() error {
-	if len(s.segments) == 0 {
-		return nil
-	}
-	var result error
-	newest := s.segments[len(s.segments)-1]
-	s.segments = slices.DeleteFunc(s.segments, func(candidate segment) bool {
-		if candidate.pending != 0 || candidate == newest {
-			return false
-		}
-		if err := os.Remove(s.getPath(&candidate)); !errors.Is(err, fs.ErrNotExist) {
-			result = errors.Join(result, err)
-		}
-		return true
-	})
-	return result
+	return s.retainConfirmedSegments()
 }
 
 // LoadBacklog returns up to maxCount unconfirmed readings outside excluded, oldest first. It drops torn

@@ -119,15 +119,6 @@ func TestOpenFileFollowsTheNewestSegment(t *testing.T) {
 	require.Equal(t, expected, loadAll(t, s))
 }
 
-func TestConfirmedSegmentsAreDeleted(t *testing.T) {
-	s := openSpool(t, t.TempDir(), testCapacity)
-	appendReadings(t, s, 1, 1, 200)
-	require.NoError(t, s.ConfirmReadings([]wire.SequenceRange{{BootID: 1, Last: math.MaxUint64}}))
-	if entries, _ := os.ReadDir(s.directory); len(entries) != 1 {
-		t.Fatalf("directory has %d files, expected only the newest segment", len(entries))
-	}
-}
-
 func TestTornAndCorruptRecordsLoseNoOtherReading(t *testing.T) {
 	s := openSpool(t, t.TempDir(), testCapacity)
 	written := appendReadings(t, s, 1, 1, 5)

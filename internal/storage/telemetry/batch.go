@@ -124,7 +124,7 @@ func parseBatch(data []byte) (batch, error) {
 		parsed.successorSites = append(parsed.successorSites, site)
 		return false
 	}
-	err := parsed.visitRows(listSite, func(units.SiteIndex, *row) {})
+	err := parsed.visitRows(listSite, func(int, units.SiteIndex, *row) {})
 	return parsed, err
 }
 
@@ -132,7 +132,7 @@ func parseBatch(data []byte) (batch, error) {
 // error. It skips a successor unless loadBase sets the row that has the given checksum.
 func (b *batch) visitRows(
 	loadBase func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool,
-	visit func(units.SiteIndex, *row),
+	visit func(submissionIndex int, site units.SiteIndex, r *row),
 ) error {
 	var current, successor row
 	reader := codec.Reader{Data: b.submissions}
@@ -146,7 +146,7 @@ func (b *batch) visitRows(
 			readCompactRow(&reader, &successor)
 			isValid = !reader.HasFailed && successor[columnSequence] == sequence
 			if hasBase && isValid {
-				visit(units.SiteIndex(site), &successor)
+				visit(index, units.SiteIndex(site), &successor)
 			}
 		}
 		for ; isValid && rowCount > 0; rowCount-- {
@@ -157,7 +157,7 @@ func (b *batch) visitRows(
 			}
 			isValid = !reader.HasFailed && current[columnSequence] != 0
 			if isValid {
-				visit(units.SiteIndex(site), &current)
+				visit(index, units.SiteIndex(site), &current)
 			}
 		}
 		if !isValid || reader.HasFailed {

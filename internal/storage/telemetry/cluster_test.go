@@ -102,7 +102,7 @@ func (c *testCluster) submitRange(
 	results := make([]error, len(histories))
 	pending.Add(len(histories))
 	for site, history := range histories {
-		c.services[id].Submit(units.SiteIndex(site), priority, history[start:end], func(err error) {
+		c.services[id].Submit(units.SiteIndex(site), priority, history[start:end], func(_ uint64, err error) {
 			results[site] = err
 			pending.Done()
 		})

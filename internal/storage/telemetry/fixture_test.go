@@ -158,7 +158,7 @@ func openMemoryStore(t tester) *testStore {
 func (s *testStore) applyEntry(data []byte) (unmatched []int64) {
 	entry, err := parseBatch(data)
 	require.NoError(s.t, err)
-	return s.applyBatch(s.appliedIndex+1, &entry)
+	return s.applyBatch(s.appliedIndex+1, &entry).unmatched
 }
 
 func (s *testStore) applyReadings(site units.SiteIndex, priority Priority, readings ...Reading) {

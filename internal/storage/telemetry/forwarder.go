@@ -20,7 +20,7 @@ type forwarder struct {
 	isStopped bool
 }
 
-func (f *forwarder) addSubmission(site units.SiteIndex, priority Priority, readings []Reading, done func(error)) error {
+func (f *forwarder) addSubmission(site units.SiteIndex, priority Priority, readings []Reading, done Completion) error {
 	now := clock.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -82,9 +82,9 @@ func (f *forwarder) completeBatches(result error, removeBatches func() []submiss
 	f.mutex.Unlock()
 	for _, completed := range submissions {
 		if completed.isUnmatched {
-			completed.done(ErrUnmatchedBase)
+			completed.done(0, ErrUnmatchedBase)
 		} else {
-			completed.done(result)
+			completed.done(completed.savedUntil, result)
 		}
 	}
 }

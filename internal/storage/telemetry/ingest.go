@@ -8,7 +8,7 @@ import (
 // stateMachine completes a store's implementation of consensus.StateMachine.
 type stateMachine struct {
 	*store
-	confirmBatch func(header batchHeader, unmatched []int64)
+	confirmBatch func(header batchHeader, result batchResult)
 }
 
 // Apply implements consensus.StateMachine.
@@ -26,10 +26,10 @@ func (m stateMachine) Apply(entry consensus.Entry) error {
 }
 
 // confirmBatch reports an applied batch to its origin.
-func (s *Service) confirmBatch(header batchHeader, unmatched []int64) {
+func (s *Service) confirmBatch(header batchHeader, result batchResult) {
 	if header.origin == s.config.ID || s.leaderTerm.Load() != 0 {
 		s.sendMessage(header.origin, message{
-			kind: messageConfirmation, value: header.id, allowsCompact: s.allowsCompact.Load(), unmatched: unmatched,
+			kind: messageConfirmation, value: header.id, allowsCompact: s.allowsCompact.Load(), batchResult: result,
 		})
 	}
 }

@@ -25,11 +25,10 @@ type message struct {
 	// entry is the body of a messageProposal, and value that of the other kinds.
 	entry []byte
 	value uint64
-	// allowsCompact and unmatched belong to a messageConfirmation. They follow value, where earlier releases ignore
-	// them. allowsCompact says that every voter applies compactVersion. unmatched lists, in ascending order, the
-	// submissions that were not saved because the voters lack their base.
+	// allowsCompact and batchResult belong to a messageConfirmation. They follow value, where earlier releases ignore
+	// them. allowsCompact says that every voter applies compactVersion.
 	allowsCompact bool
-	unmatched     []int64
+	batchResult
 }
 
 func (m message) encode() []byte {
@@ -41,7 +40,7 @@ func (m message) encode() []byte {
 		entryVersion = compactVersion
 	}
 	data := appendVarints([]byte{byte(m.kind)}, formatVersion, int64(m.value), entryVersion)
-	return appendVarints(data, m.unmatched...)
+	return appendVarints(data, m.listValues()...)
 }
 
 // parseMessage also validates the entry of a proposal, because an invalid entry in the log would stop every voter.
@@ -60,7 +59,7 @@ func parseMessage(data []byte) (message, error) {
 	}
 	parsed := message{kind: kind, value: uint64(values[0])}
 	if len(values) > 1 {
-		parsed.allowsCompact, parsed.unmatched = values[1] >= compactVersion, values[2:]
+		parsed.allowsCompact, parsed.batchResult = values[1] >= compactVersion, parseBatchResult(values[2:])
 	}
 	return parsed, nil
 }

@@ -54,7 +54,8 @@ type outbox struct {
 type submission struct {
 	site        units.SiteIndex
 	isUnmatched bool
-	done        func(error)
+	savedUntil  uint64
+	done        Completion
 }
 
 // leadership names a leader and its term. The zero value means that no leader is known.
@@ -87,7 +88,7 @@ func (o *outbox) addSubmission(
 	site units.SiteIndex,
 	priority Priority,
 	readings []Reading,
-	done func(error),
+	done Completion,
 ) error {
 	if err := validateSubmission(site, priority, readings); err != nil {
 		return err
@@ -184,6 +185,11 @@ func (o *outbox) confirmBatch(confirmation message) []submission {
 		if uint64(index) < uint64(len(submissions)) {
 			submissions[index].isUnmatched = true
 			delete(o.bases, submissions[index].site)
+		}
+	}
+	for _, saved := range confirmation.savedRuns {
+		if uint64(saved.submissionIndex) < uint64(len(submissions)) {
+			submissions[saved.submissionIndex].savedUntil = uint64(saved.savedUntil)
 		}
 	}
 	return submissions

@@ -92,7 +92,7 @@ func (f *forwarder) addRecords(records []storedRecord) <-chan error {
 	f.mutex.Unlock()
 	encoded, _ := json.Marshal(recordBatch{f.outbox.origin, id, records}) // Encoding integers and bytes cannot fail.
 	pending := &pendingBatch{id: id, createdAt: clock.Now(), hasRecords: true}
-	pending.submissions = []submission{{site: fleetIndex, done: func(err error) { result <- err }}}
+	pending.submissions = []submission{{site: fleetIndex, done: func(_ uint64, err error) { result <- err }}}
 	pending.data = append([]byte(recordEntryPrefix), encoded...)
 
 	f.mutex.Lock()

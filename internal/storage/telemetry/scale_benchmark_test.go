@@ -70,7 +70,7 @@ func BenchmarkClusterReturningSites(b *testing.B) {
 		var submitBacklog func(site int)
 		submitBacklog = func(site int) {
 			backlog := histories[site][1 : backlogLength+1]
-			c.services[gatewayID].Submit(units.SiteIndex(site), Backlog, backlog, func(err error) {
+			c.services[gatewayID].Submit(units.SiteIndex(site), Backlog, backlog, func(_ uint64, err error) {
 				if err != nil {
 					time.AfterFunc(lease.ReportInterval, func() { submitBacklog(site) })
 				} else {
@@ -100,7 +100,7 @@ func BenchmarkClusterSteadyLoad(b *testing.B) {
 				c, histories := startCluster(b, 0), generateHistories(siteCount, reportCount+1)
 				c.waitForLeader()
 				var failureCount atomic.Int64
-				countFailure := func(err error) {
+				countFailure := func(_ uint64, err error) {
 					if err != nil {
 						failureCount.Add(1)
 					}

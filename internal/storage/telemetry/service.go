@@ -137,12 +137,12 @@ func (s *Service) openReplica() (err error) {
 }
 
 // Submit saves readings of site on a majority of voters. It neither blocks nor retains readings. done is
-// called once, possibly before Submit returns, and must not block. A nil error means that the readings are saved.
-func (s *Service) Submit(site units.SiteIndex, priority Priority, readings []Reading, done func(error)) {
+// called once, possibly before Submit returns.
+func (s *Service) Submit(site units.SiteIndex, priority Priority, readings []Reading, done Completion) {
 	if len(readings) == 0 {
-		done(nil)
+		done(0, nil)
 	} else if err := s.forwarder.addSubmission(site, priority, readings, done); err != nil {
-		done(err)
+		done(0, err)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestEveryNodeIngestsAndEveryVoterAnswers(t *testing.T) {
 	_, err = c.services[gatewayID].GetSiteSummary(c.ctx, 3)
 	requireEqual(t, "a gateway's error is ErrNotVoter", true, errors.Is(err, ErrNotVoter))
 
-	c.services[1].Submit(0, Live, []Reading{{}}, func(result error) { err = result })
+	c.services[1].Submit(0, Live, []Reading{{}}, func(_ uint64, result error) { err = result })
 	requireEqual(t, "the error for sequence 0 is ErrInvalidArgument", true, errors.Is(err, ErrInvalidArgument))
 }
 
@@ -72,7 +72,7 @@ func TestNothingIsConfirmedWithoutAMajority(t *testing.T) {
 	c.stopNode((leader+1)%voterCount + 1)
 
 	result := make(chan error, 1)
-	c.services[leader].Submit(0, Live, histories[0][10:], func(err error) { result <- err })
+	c.services[leader].Submit(0, Live, histories[0][10:], func(_ uint64, err error) { result <- err })
 	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
 	defer cancel()
 	if _, err := c.services[leader].GetSiteSummary(ctx, 0); err == nil {

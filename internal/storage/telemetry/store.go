@@ -180,7 +180,7 @@ func (s *store) getHasAdjustments() bool {
 
 // applyBatch applies the log entry at index. It returns the indexes of the submissions that it skipped, because
 // their base is not their site's newest reading.
-func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
+func (s *store) applyBatch(index uint64, entry *batch) (result batchResult) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.appliedIndex, s.hasAdjustments = index, s.hasAdjustments || entry.startsAdjustments
@@ -215,17 +215,20 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		// Sequence 0 means that the site has no reading, and -1 has no successor.
 		isMatched := base.computeChecksum() == checksum && base[columnSequence] != 0 && base[columnSequence] != -1
 		if !isMatched {
-			unmatched = append(unmatched, int64(submissionIndex))
+			result.unmatched = append(result.unmatched, int64(submissionIndex))
 		}
 		return isMatched
 	}
 	// parseBatch has found no error in this entry.
-	_ = entry.visitRows(loadBase, func(site units.SiteIndex, r *row) {
+	_ = entry.visitRows(loadBase, func(submissionIndex int, site units.SiteIndex, r *row) {
 		reading := r.toReading()
 		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
 		changes.isChanged, isUpdate = true, false
 		isNew := state.addReading(&reading, entry.priority, record, recordGap)
 		state.limitRuns(s.hasAdjustments)
+		if entry.priority == Backlog {
+			result.updateSavedRun(submissionIndex, &reading, isNew, state.runs)
+		}
 		if !isNew {
 			return
 		}
@@ -243,7 +246,7 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 			state.usageVersion.RecordChange(interval)
 		}
 	})
-	return unmatched
+	return result
 }
 
 // rowGrowthBytes is the least step by which a site's rows grow. Doubling would leave a third of their memory unused.

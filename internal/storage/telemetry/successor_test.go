@@ -106,7 +106,8 @@ func TestLiveReadingsAreExactWhateverHappensToTheirEntries(t *testing.T) {
 			case "old entry":
 				s.applyEntry(rapid.SampledFrom(entries).Draw(t, "entry"))
 			}
-			if node.confirmBatch(message{value: node.lastBatchID, unmatched: s.applyEntry(entry)})[0].isUnmatched {
+			result := batchResult{unmatched: s.applyEntry(entry)}
+			if node.confirmBatch(message{value: node.lastBatchID, batchResult: result})[0].isUnmatched {
 				backlog = append(backlog, reading)
 			}
 		}
@@ -129,7 +130,7 @@ func TestUnmatchedSuccessorFailsOnlyItsOwnSubmission(t *testing.T) {
 			units.SiteIndex(site),
 			Live,
 			history[2:3],
-			func(err error) { results[site] <- err },
+			func(_ uint64, err error) { results[site] <- err },
 		)
 	}
 	require.Equal(t, []error{ErrUnmatchedBase, nil, nil}, []error{<-results[0], <-results[1], <-results[2]})
