@@ -33,10 +33,11 @@ func isWorkingDay(day int) bool {
 
 // loadLog is a ring buffer of the mean load in consecutive bins. The zero value is empty.
 type loadLog struct {
-	loadKW      [logLength]float32
+	// loads is most of the center's memory for a site with a tariff.
+	loads       [logLength]compactLoad
 	first, last int
-	// sampleCount is the number of samples in the last bin.
-	sampleCount float32
+	// sampleCount and lastKW are the number and the exact mean of the samples in the last bin.
+	sampleCount, lastKW float32
 	// highestKW is the highest sample, including those that have left the buffer.
 	highestKW float32
 }
@@ -47,30 +48,30 @@ func (l *loadLog) addLoad(bin int, step time.Duration, loadKW float32) {
 		l.first, l.last = bin, bin-1
 	}
 	for missing := l.last + 1; missing < bin; missing++ {
-		l.loadKW[missing%logLength] = l.estimateMissingLoad(missing, bin-missing, loadKW)
+		l.loads[missing%logLength] = l.estimateMissingLoad(missing, bin-missing, loadKW)
 	}
 	if bin != l.last {
-		l.loadKW[bin%logLength], l.sampleCount = 0, 0
+		l.lastKW, l.sampleCount = 0, 0
 	}
 	l.sampleCount++
 	l.highestKW = max(l.highestKW, loadKW)
-	l.loadKW[bin%logLength] += (loadKW - l.loadKW[bin%logLength]) / l.sampleCount
-	l.last = bin
+	l.lastKW += (loadKW - l.lastKW) / l.sampleCount
+	l.last, l.loads[bin%logLength] = bin, newCompactLoad(l.lastKW)
 	for range int(step.Minutes())/binMinutes - 1 {
 		l.last++
-		l.loadKW[l.last%logLength] = loadKW
+		l.lastKW, l.loads[l.last%logLength] = loadKW, newCompactLoad(loadKW)
 	}
 }
 
 // estimateMissingLoad fills a bin that is distance bins before a sample of nextKW. Except in the hour before that
 // sample, it repeats the previous week or day.
-func (l *loadLog) estimateMissingLoad(bin, distance int, nextKW float32) float32 {
+func (l *loadLog) estimateMissingLoad(bin, distance int, nextKW float32) compactLoad {
 	for _, period := range [...]int{binsPerWeek, binsPerDay} {
 		if distance > binsPerHour && bin-period >= l.first {
-			return l.loadKW[(bin-period)%logLength]
+			return l.loads[(bin-period)%logLength]
 		}
 	}
-	return nextKW
+	return newCompactLoad(nextKW)
 }
 
 // countDays returns the number of whole 24-hour periods that forecasts can use.
@@ -78,7 +79,7 @@ func (l *loadLog) countDays() int { return min((l.last-l.first+1)/binsPerDay, ma
 
 // getLoad returns the first load for a bin before the first.
 func (l *loadLog) getLoad(bin int) float64 {
-	return float64(l.loadKW[uint(max(bin, l.first))%logLength])
+	return float64(l.loads[uint(max(bin, l.first))%logLength].getKW())
 }
 
 // computeMean returns the mean load of the binCount bins that end with lastBin.
