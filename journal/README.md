@@ -135,6 +135,8 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [unseen-buildings](unseen-buildings.md): The load forecast, and savings on new buildings.
 - [load-forecast](load-forecast.md): The first forecaster. **Superseded** by unseen-buildings.
 - [live-plans](live-plans.md): Running plans on the cluster.
+  **Partly superseded** by planning-on-followers.
+- [planning-on-followers](planning-on-followers.md): Load histories that outlast a failover, and a smaller leader.
 - [earnings-reports](earnings-reports.md): Reporting a month's earnings quickly.
 - [settlement](settlement.md): Settling trades against the meters.
 - [exact-settlement](exact-settlement.md): Dividing metered energy among signals, schedules and calls.

@@ -167,32 +167,52 @@ type Group struct {
 	positions []int
 }
 
-func (i *Inputs) groupSites() ([]*Group, error) {
-	type groupKey struct {
-		tariff, timeZone string
-		region           int
-	}
-	var groups []*Group
-	byKey, tariffs := map[groupKey]*Group{}, map[string]*tariff.Tariff{}
-	for position, site := range i.Sites {
-		terms := i.Saved.GetTerms(site.Index)
-		key := groupKey{terms.Tariff, terms.TimeZone, site.Region}
-		if byKey[key] == nil {
-			location, err := time.LoadLocation(terms.TimeZone)
-			if err == nil && terms.Tariff != "" && tariffs[terms.Tariff] == nil {
-				tariffs[terms.Tariff], err = tariff.ParseSaved(i.Saved.Tariffs[i.Saved.FindTariff(terms.Tariff)].Source)
-			}
-			if err != nil {
-				return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
-			}
-			byKey[key] = &Group{
-				Tariff:   tariffs[terms.Tariff],
-				Location: location,
-				prices:   i.Saved.GetPrices(site.Region),
-			}
-			groups = append(groups, byKey[key])
+type groupKey struct {
+	tariff, timeZone string
+	region           int
+}
+
+// groupSet finds the groups of sites under one value of the saved inputs.
+type groupSet struct {
+	saved   *commercial.Inputs
+	byKey   map[groupKey]*Group
+	tariffs map[string]*tariff.Tariff
+}
+
+func newGroupSet(saved *commercial.Inputs) *groupSet {
+	return &groupSet{saved: saved, byKey: map[groupKey]*Group{}, tariffs: map[string]*tariff.Tariff{}}
+}
+
+func (s *groupSet) getGroup(site *Site) (*Group, error) {
+	terms := s.saved.GetTerms(site.Index)
+	key := groupKey{terms.Tariff, terms.TimeZone, site.Region}
+	if s.byKey[key] == nil {
+		location, err := time.LoadLocation(terms.TimeZone)
+		if err == nil && terms.Tariff != "" && s.tariffs[terms.Tariff] == nil {
+			s.tariffs[terms.Tariff], err = tariff.ParseSaved(s.saved.Tariffs[s.saved.FindTariff(terms.Tariff)].Source)
 		}
-		byKey[key].positions = append(byKey[key].positions, position)
+		if err != nil {
+			return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
+		}
+		s.byKey[key] = &Group{
+			Tariff:   s.tariffs[terms.Tariff],
+			Location: location,
+			prices:   s.saved.GetPrices(site.Region),
+		}
+	}
+	return s.byKey[key], nil
+}
+
+func (i *Inputs) groupSites() (groups []*Group, _ error) {
+	set := newGroupSet(&i.Saved)
+	for position := range i.Sites {
+		group, err := set.getGroup(&i.Sites[position])
+		if err != nil {
+			return nil, err
+		}
+		if group.positions = append(group.positions, position); len(group.positions) == 1 {
+			groups = append(groups, group)
+		}
 	}
 	return groups, nil
 }

@@ -1,18 +1,19 @@
 package economics
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
-	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -31,14 +32,14 @@ const (
 	// spareDuration is the time over which an order may use a site's spare energy. It exceeds the time between plans.
 	spareDuration = 5 * time.Minute
 	// lookbacksPerTask is the number of sites, of SitesPerTask, whose earlier months one replan reads for a ratchet.
-	// Reading a year of every site at once would delay a new leader's first plans by minutes.
+	// Reading a year of every site at once would delay a Replanner's first plans by minutes.
 	lookbacksPerTask = 2
 )
 
-// Replanner computes plans. It keeps only what it can recompute from telemetry, so a new leader starts
+// Replanner computes plans. It keeps only what it can recompute from telemetry, so any voter can start
 // with the zero value. It is not safe for concurrent use.
 type Replanner struct {
-	sites []siteMemory
+	sites map[units.SiteIndex]*siteMemory
 }
 
 // siteMemory is what a Replanner keeps of one site between plans.
@@ -69,54 +70,93 @@ type setpointBasis struct {
 	isSold        bool
 }
 
-// ComputePlans returns a plan for each site of the fleet.
+// ComputePlans returns a plan for each site of the fleet, by site index.
 func (r *Replanner) ComputePlans(
 	ctx context.Context,
 	inputs *Inputs,
 	readUsage telemetry.UsageReader,
 ) ([]round.SitePlan, error) {
-	r.sites = append(r.sites, make([]siteMemory, inputs.FleetSize-len(r.sites))...)
-	plans := make([]round.SitePlan, inputs.FleetSize)
-	pastEnd := inputs.Time.Add(-ingestDelay).Truncate(telemetry.TotalInterval)
-	err := inputs.ProcessGroups(func(sites *Group) func([]int) error {
-		future, source := sites.buildHorizon(inputs.Time), ""
-		if sites.Tariff != nil {
-			source = string(sites.Tariff.Source)
+	pass := NewPass(inputs.Time, inputs.Saved)
+	batch, err := pass.PrepareBatch(inputs.Sites, inputs.Reservation)
+	if err != nil {
+		return nil, err
+	}
+	plans, err := r.PlanBatch(ctx, pass, batch, readUsage)
+	bySite := make([]round.SitePlan, inputs.FleetSize)
+	for position, plan := range plans {
+		bySite[inputs.Sites[position].Index] = plan
+	}
+	return bySite, err
+}
+
+// PlanBatch returns a plan for each of batch.Sites, which must be distinct.
+func (r *Replanner) PlanBatch(ctx context.Context, pass *Pass, batch *Batch, readUsage telemetry.UsageReader,
+) ([]round.SitePlan, error) {
+	if r.sites == nil {
+		r.sites = map[units.SiteIndex]*siteMemory{}
+	}
+	groups := make([]*planningGroup, len(batch.Sites))
+	for position := range batch.Sites {
+		site := &batch.Sites[position]
+		group, err := pass.getGroup(&site.Site)
+		if err != nil {
+			return nil, err
 		}
-		getPast := sync.OnceValue(func() planner.Calendar {
-			return sites.BuildCalendar(pastEnd.Add(-historyLength), pastEnd, telemetry.TotalInterval)
-		})
-		monthStart := tariff.GetMonthStart(pastEnd.In(sites.Location))
-		getEarlierMonths := sync.OnceValue(func() []planner.Calendar {
-			return sites.BuildMonths(sites.GetCarryoverStart(monthStart), monthStart)
-		})
-		return func(positions []int) error {
-			var solver planner.Planner
-			lookbackCount := 0
-			for _, position := range positions {
-				if ctx.Err() != nil {
-					return ctx.Err()
+		if count := len(site.Duties); count != 0 && count != len(group.future.Intervals) {
+			return nil, fmt.Errorf("site %q has %d duties, expected %d", site.ID, count, len(group.future.Intervals))
+		}
+		if groups[position] = group; r.sites[site.Index] == nil {
+			r.sites[site.Index] = &siteMemory{}
+		}
+	}
+	plans := make([]round.SitePlan, len(batch.Sites))
+	var tasks errgroup.Group
+	tasks.SetLimit(ComputeWorkerCount())
+	for first := 0; first < len(plans); first += SitesPerTask {
+		tasks.Go(func() (err error) {
+			task := planningTask{Pass: pass, readUsage: readUsage, salesRevision: batch.SalesRevision}
+			for position := first; position < min(first+SitesPerTask, len(plans)) && err == nil; position++ {
+				site := &batch.Sites[position]
+				if err = cmp.Or(
+					ctx.Err(),
+					task.updateMemory(r.sites[site.Index], &site.Site, groups[position]),
+				); err == nil {
+					plans[position] = task.planSite(r.sites[site.Index], site, groups[position].future)
 				}
-				site := &inputs.Sites[position]
-				memory := &r.sites[site.Index]
-				memory.dropOutdated(source, sites.Location.String(), inputs.Saved.GetPastLoad(site.Index).Revision)
-				if err := memory.updateHistory(site, inputs, pastEnd, getPast, readUsage); err != nil {
-					return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
-				}
-				if sites.hasRatchet() && !memory.lookbackEnd.Equal(monthStart) && lookbackCount < lookbacksPerTask {
-					lookbackCount++
-					if err := memory.readEarlierPeaks(site, inputs, getEarlierMonths(), readUsage); err != nil {
-						return err
-					}
-					memory.lookbackEnd = monthStart
-				}
-				memory.history.AddEarlierPeaks(memory.lookbackEnd, memory.earlierPeaksKW)
-				plans[site.Index] = memory.planSite(&solver, future, site, inputs)
 			}
-			return nil
+			return err
+		})
+	}
+	return plans, tasks.Wait()
+}
+
+// planningTask plans up to SitesPerTask sites in one goroutine.
+type planningTask struct {
+	*Pass
+	readUsage     telemetry.UsageReader
+	salesRevision uint64
+	lookbackCount int
+	// solver, intervals and newHistory are reused from site to site.
+	solver     planner.Planner
+	intervals  []telemetry.IntervalUsage
+	newHistory planner.History
+}
+
+// updateMemory brings the history of site up to date.
+func (t *planningTask) updateMemory(memory *siteMemory, site *Site, group *planningGroup) error {
+	memory.dropOutdated(group.tariffSource, group.Location.String(), t.inputs.Saved.GetPastLoad(site.Index).Revision)
+	if err := t.updateHistory(memory, site, group); err != nil {
+		return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
+	}
+	if group.hasRatchet() && !memory.lookbackEnd.Equal(group.monthStart) && t.lookbackCount < lookbacksPerTask {
+		t.lookbackCount++
+		if err := memory.readEarlierPeaks(site, &t.inputs, group.getEarlierMonths(), t.readUsage); err != nil {
+			return err
 		}
-	})
-	return plans, err
+		memory.lookbackEnd = group.monthStart
+	}
+	memory.history.AddEarlierPeaks(memory.lookbackEnd, memory.earlierPeaksKW)
+	return nil
 }
 
 func (g *Group) hasRatchet() bool { return g.Tariff != nil && g.Tariff.GetLookbackMonthCount() > 0 }
@@ -139,18 +179,16 @@ func (m *siteMemory) dropOutdated(tariffSource, timeZone string, pastRevision le
 }
 
 // updateHistory reads the telemetry up to pastEnd. It starts again after a backlog, or if the clock has stepped back.
-func (m *siteMemory) updateHistory(
-	site *Site, inputs *Inputs, pastEnd time.Time, getPast func() planner.Calendar, readUsage telemetry.UsageReader,
-) error {
-	isRereadDue := !m.rereadAt.IsZero() && !inputs.Time.Before(m.rereadAt)
-	if isRereadDue || m.readUntil.After(pastEnd) {
+func (t *planningTask) updateHistory(m *siteMemory, site *Site, group *planningGroup) error {
+	isRereadDue := !m.rereadAt.IsZero() && !t.inputs.Time.Before(m.rereadAt)
+	if isRereadDue || m.readUntil.After(t.pastEnd) {
 		m.history, m.basis = planner.History{}, setpointBasis{}
 		m.readUntil, m.observedUntil, m.rereadAt = time.Time{}, time.Time{}, time.Time{}
 	}
-	if !m.readUntil.Before(pastEnd) {
+	if !m.readUntil.Before(t.pastEnd) {
 		return nil
 	}
-	return m.observeUsage(site, getPast(), inputs, readUsage)
+	return t.observeUsage(m, site, group.getPast())
 }
 
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
@@ -167,17 +205,15 @@ func (g *Group) buildHorizon(now time.Time) planner.Calendar {
 }
 
 // observeUsage adds the unread part of past to the history.
-func (m *siteMemory) observeUsage(
-	site *Site, past planner.Calendar, inputs *Inputs, readUsage telemetry.UsageReader,
-) error {
-	start := past.Intervals[0].Start
+func (t *planningTask) observeUsage(m *siteMemory, site *Site, past planner.Calendar) (err error) {
+	start, inputs := past.Intervals[0].Start, &t.inputs
 	unread := newTimeRange(start, start.Add(historyLength))
 	unread.FromUnixMilli = max(unread.FromUnixMilli, m.readUntil.UnixMilli())
-	intervals, err := readUsage(site.Index, unread, nil)
+	t.intervals, err = t.readUsage(site.Index, unread, t.intervals)
 	if err != nil {
 		return err
 	}
-	for _, usage := range intervals {
+	for _, usage := range t.intervals {
 		if usage.Load.Count < minCompleteCount {
 			continue
 		}
@@ -196,22 +232,20 @@ func (m *siteMemory) observeUsage(
 	return nil
 }
 
-func (m *siteMemory) planSite(
-	solver *planner.Planner, future planner.Calendar, site *Site, inputs *Inputs,
-) round.SitePlan {
-	saved := &inputs.Saved
+func (t *planningTask) planSite(m *siteMemory, request *BatchSite, future planner.Calendar) round.SitePlan {
+	site, inputs, saved := &request.Site, &t.inputs, &t.inputs.Saved
 	sitePlan := round.SitePlan{Steps: make([]round.Step, 0, stepCount)}
 	if !site.HasStatus {
 		return sitePlan
 	}
 	history, terms := &m.history, saved.GetTerms(site.Index)
 	if m.observedUntil.IsZero() {
-		history = &planner.History{}
+		t.newHistory, history = planner.History{}, &t.newHistory
 		history.ImportPast(inputs.GetPastLoad(site), future.Intervals[0].Start)
 		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site has only its present load.
 	}
-	duties := addChargeGoals(listDuties(inputs.Reservation, site, future), site.ChargeGoals, future)
-	plan := solver.PlanSite(future, history, planner.Battery{
+	duties := addChargeGoals(request.Duties, site.ChargeGoals, future)
+	plan := t.solver.PlanSite(future, history, planner.Battery{
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.getPlannedFloor().KWh(),
 		ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
 		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
@@ -230,7 +264,7 @@ func (m *siteMemory) planSite(
 	}
 	running := &sitePlan.Steps[0]
 	isSold := len(duties) > 0 && duties[0].IsSold
-	basis := setpointBasis{running.End, saved.Revision, site.Floor, inputs.Reservation.GetRevision(), isSold}
+	basis := setpointBasis{running.End, saved.Revision, site.Floor, t.salesRevision, isSold}
 	if basis != m.basis {
 		m.basis, m.setpoint = basis, running.Plan.Setpoint
 	}

@@ -46,6 +46,7 @@ const (
 	channelFeed
 	channelPlacement
 	channelRequests
+	channelPlanning
 )
 
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through
@@ -369,8 +370,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 		logFailure = n.log.group.Done()
 		n.serveFeed()
 	}
-	replanner := &replanWorker{plane: n.plane, reads: n.backend.reads, readings: n.readings, logger: n.Logger}
-	workers.Go(func() { replanner.run(ctx) })
+	workers.Go(func() { n.runPlanning(ctx) })
 	workers.Go(func() { n.exchange.receiveBatches(ctx) })
 	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })

@@ -228,7 +228,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l.sales.earliestReservationAt = now.Add(min(max(interval, minReservationSpacing), maxReservationInterval))
 	l.sales.nextReservationAt = now.Add(min(max(interval, minReservationInterval), maxReservationInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
-	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
+	awaitsPlans := !l.sitePlans.isComplete && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
 	l.sales.isOutdated = l.sales.isOutdated || task.reservation.OverridesOrders // They resume as soon as they can.
 	l.sales.risks.hasForecast, l.sales.risks.isOutdated = !awaitsPlans, true
 }

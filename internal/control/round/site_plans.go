@@ -36,12 +36,23 @@ type SitePlan struct {
 	PeakEnergy units.WattHours
 	// Outlook is nil for a site without a reading.
 	Outlook *capability.Outlook
+	// IsPending is set for a site that has yet to be planned in this term. It keeps its saved plan.
+	IsPending bool
+}
+
+// SitePlanUpdate holds the plans of all sites, by site index, after some have been computed again.
+type SitePlanUpdate struct {
+	Plans   []SitePlan
+	Changed []units.SiteIndex
+	// HasPending is set if any of Plans is pending, and IsLast if no further update follows soon.
+	HasPending, IsLast bool
 }
 
 // sitePlanState is the leader's use of plans.
 type sitePlanState struct {
-	// bySite is nil until the first SetSitePlans of the term.
-	bySite []SitePlan
+	// bySite is nil until the first update of the term. isComplete is set while none of its plans is pending.
+	bySite     []SitePlan
+	isComplete bool
 	// savedUntil is the end of replanTimeout.
 	savedUntil units.Instant
 	// steps holds, by site, the step behind the site's dispatch input.
@@ -58,12 +69,23 @@ type replacedPlan struct {
 	version lease.Version
 }
 
-// SetSitePlans replaces the plans, by site index, if this replica still leads term. It takes ownership of them.
-func (r *Engine) SetSitePlans(term uint64, plans []SitePlan) {
+// UpdateSitePlans replaces the plans if this replica still leads term. It takes ownership of update.Plans.
+func (r *Engine) UpdateSitePlans(term uint64, update SitePlanUpdate) {
 	if r.leader != nil && r.leader.term == term {
-		r.leader.sitePlans.bySite, r.leader.sitePlans.needsSplit = plans, true
-		r.leader.dispatch.changed.addRange(0, len(r.State.Sites))
+		state := &r.leader.sitePlans
+		state.bySite, state.isComplete = update.Plans, !update.HasPending
+		state.needsSplit = state.needsSplit || update.IsLast
+		r.leader.dispatch.changed.addAll(update.Changed)
 	}
+}
+
+// SetSitePlans is UpdateSitePlans with a new plan for every site.
+func (r *Engine) SetSitePlans(term uint64, plans []SitePlan) {
+	changed := make([]units.SiteIndex, len(r.State.Sites))
+	for index := range changed {
+		changed[index] = units.SiteIndex(index)
+	}
+	r.UpdateSitePlans(term, SitePlanUpdate{Plans: plans, Changed: changed, IsLast: true})
 }
 
 // startSitePlans begins a dispatch round, and reports whether any site can have a plan.
@@ -85,7 +107,8 @@ func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli)
 	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
 		return Step{}
 	}
-	if int(index) < len(state.bySite) {
+	isPending := state.bySite == nil || int(index) < len(state.bySite) && state.bySite[index].IsPending
+	if !isPending && int(index) < len(state.bySite) {
 		sitePlan := &state.bySite[index]
 		if sitePlan.Steps == nil {
 			return Step{}
@@ -98,7 +121,7 @@ func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli)
 		}
 	}
 	plan := l.State.GetPlan(index)
-	if state.bySite != nil || view.Now >= state.savedUntil {
+	if !isPending || view.Now >= state.savedUntil {
 		plan.Setpoint = 0
 	}
 	return Step{Plan: plan}

@@ -71,6 +71,23 @@ func TestNewLeaderFollowsSavedPlansUntilItsTimeout(t *testing.T) {
 	require.Equal(t, 40, f.countDemandLimits())
 }
 
+func TestPendingSitesFollowSavedPlansBesidePlannedOnes(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	f.electLeader()
+	f.advanceTime(time.Second)
+	update := SitePlanUpdate{Plans: make([]SitePlan, 40), HasPending: true}
+	for index := range units.SiteIndex(40) {
+		update.Plans[index].IsPending, update.Changed = index < 30, append(update.Changed, index)
+	}
+	f.UpdateSitePlans(f.term, update)
+	f.advanceTime(5 * time.Second)
+	f.assertPower(40, 300*units.Kilowatt)
+	f.advanceTime(replanTimeout)
+	f.assertPower(40, 0)
+	require.Equal(t, 30, f.countDemandLimits())
+}
+
 func TestExpiredAndRemovedPlans(t *testing.T) {
 	f := newTestFleet(t)
 	f.setSitePlans(2 * time.Second)

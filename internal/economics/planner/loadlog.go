@@ -77,9 +77,12 @@ func (l *loadLog) estimateMissingLoad(bin, distance int, nextKW float32) compact
 // countDays returns the number of whole 24-hour periods that forecasts can use.
 func (l *loadLog) countDays() int { return min((l.last-l.first+1)/binsPerDay, maxDayCount) }
 
-// getLoad returns the first load for a bin before the first.
+// getLoad returns the first load for a bin before the first. The newest is exact, because it can become a demand limit.
 func (l *loadLog) getLoad(bin int) float64 {
-	return float64(l.loads[uint(max(bin, l.first))%logLength].getKW())
+	if bin = max(bin, l.first); bin == l.last {
+		return float64(l.lastKW)
+	}
+	return float64(l.loads[uint(bin)%logLength].getKW())
 }
 
 // computeMean returns the mean load of the binCount bins that end with lastBin.
