@@ -151,10 +151,10 @@ func (c *recordCoder) codeEnvelope(record, base *StatusRecord) {
 	codeValue(r, &status.Setpoint, previous.Setpoint)
 }
 
-func (r *StatusRecord) listFlags() [9]*bool {
+func (r *StatusRecord) listFlags() [10]*bool {
 	return [...]*bool{
 		&r.Status.Statement.IsInDoubt, &r.IsOverdue, &r.Disconnected, &r.IsUndated, &r.Meter.IsValid,
-		&r.Status.IsUnmetered, &r.Status.HasSolar, &r.isSpareClosed, &r.Status.TogglesDemandLimit,
+		&r.Status.IsUnmetered, &r.Status.HasSolar, &r.isSpareClosed, &r.Status.TogglesDemandLimit, &r.Status.IsRampless,
 	}
 }
 

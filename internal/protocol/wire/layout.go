@@ -188,6 +188,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, 32, &status.InverterID)
 	codec.Bool(c, 33, &status.TogglesDemandLimit)
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
+	codec.Bool(c, 60, &status.IsRampless)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

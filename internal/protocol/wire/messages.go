@@ -151,6 +151,8 @@ type Status struct {
 	TogglesDemandLimit bool
 	// AwaitsConfirmation asks the node for a Confirmation of Version.
 	AwaitsConfirmation bool
+	// IsRampless is true if the battery reaches a distant setpoint as soon as a near one.
+	IsRampless bool
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.

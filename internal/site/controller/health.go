@@ -197,6 +197,7 @@ func (r *regulator) describeDevice(status *wire.Status) {
 	status.Faults, status.Capacity, status.RatedPower = r.getFaults(), r.capacity, r.nameplate.RatedPower
 	status.Derating = r.nameplate.RatedPower - r.getDeliverable().Max
 	status.SelfDischarge, status.InverterID = r.nameplate.SelfDischarge, r.nameplate.InverterID
+	status.IsRampless = r.nameplate.IsRampless
 	status.IsUnmetered, status.HasSolar, status.Solar = r.nameplate.IsUnmetered, r.hasSolar, r.solar
 	if r.island.isActive() {
 		status.BackupPower = r.power

@@ -39,6 +39,8 @@ type Nameplate struct {
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
 	ResponseDelay time.Duration
+	// IsRampless is true if the device does not limit the rate at which its power changes.
+	IsRampless bool
 	// PowerUpdateInterval bounds the time for which Sample.Power can repeat one measurement.
 	PowerUpdateInterval time.Duration
 	// MeterDelay bounds the time from a change of the grid power until Sample.Load reflects it. It is zero only if

@@ -118,6 +118,7 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 		require.Equal(t, device.Nameplate{
 			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741,
 			MinTimeout: 2 * time.Second, ResponseDelay: time.Second, PowerUpdateInterval: 5 * time.Second,
+			IsRampless: true,
 			MeterError: 1 + 417, IsUnmetered: true, InverterID: inverterID,
 		}, f.driver.GetNameplate())
 		sample, err := f.driver.ReadSample()
