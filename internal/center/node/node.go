@@ -335,6 +335,7 @@ func (n *node) createSiteServer() error {
 	n.sites = siteserver.New(siteserver.Config{
 		Sessions: session.Config{
 			ClusterID: n.Node.ClusterID,
+			Epoch:     n.credentials.GetEpoch(),
 			Node:      n.Node.ID,
 			Handler:   handler,
 			Ingest:    n.readings,

@@ -230,6 +230,7 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Int(c, 4, &m.SpareDelay)
 	codec.Uint(c, 5, &m.ChannelID)
 	codec.Int(c, 10, &m.Wait)
+	codec.Uint(c, 12, &m.Epoch)
 }
 
 func (m *Refusal) code(c *codec.Codec) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -183,10 +184,17 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 		"not the directory of a stopped voter",
 	)
 
+	lostSequences := f.listSequences(len(f.listSequences(0)) + 2)
 	firstEpoch := f.recoverCluster(8, "restore", backupPath)
 	secondEpoch := f.recoverCluster(12, "restore", backupPath)
-	sequences = f.listSequences(len(backupSequences) + 1)
-	require.Subset(t, sequences, backupSequences)
+	f.waitUntil(
+		func(t *assert.CollectT) { // The site sends again what the backup lacks, and no reading is listed twice.
+			sequences = f.listSequences(len(lostSequences) + 1)
+			for index, sequence := range slices.Sorted(slices.Values(sequences)) {
+				require.EqualValues(t, index+1, sequence)
+			}
+		},
+	)
 
 	f.runCommand(0, "sites", "add", "late", "--region", "north", "--capacity", "600kWh", "--power", "200kW",
 		"--maker-minimum", "5%", "--client-reserve", "10%", "--wait", "0s")
