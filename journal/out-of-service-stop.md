@@ -26,7 +26,7 @@ guess. It must last for the response delay plus the update interval of `W`, 6 s 
 
 ## What remains
 
-Software is no isolation, and the manual says so. The last section has the one case in which a controller can forget a stop.
+Software is no isolation, and the manual says so. The last section has the cases in which a controller can forget a stop.
 
 ## Checks
 
@@ -44,7 +44,7 @@ mutant that shows the state too early after 5 minutes, because few reads fall in
 | No power in any boot without an envelope | It gives up S3's hold at every restart in a cut. |
 | No power in the first boot of a new directory | The second boot forgets that. |
 | Set the marker in a new directory | The status would claim a stop, and a recovery would adopt it. |
-| An empty marker until the first envelope (chosen, and later replaced by the witness) | The site rests and claims no stop. A recharge that is already running continues, because it shows that there was no stop. |
+| An empty marker until the first envelope (chosen) | The site rests and claims no stop. A recharge that is already running continues, because it shows that there was no stop. |
 
 The cost: a site in service that loses its disk and its contact replaces no self-discharge until contact returns.
 
@@ -61,21 +61,18 @@ on their return. While the leader ran a6bdb883, an idle site was shown as `out_o
 
 A copy from before the stop has no marker, and neither has the current directory of a site in service. A controller without contact
 reads the same bytes in both cases. P1 requires it to replace self-discharge in one, and S5 forbids that in the other. So no rule
-that reads only the disk keeps both. These options were argued, and only the last was built.
+that reads only the disk keeps both. The last two options were built.
 
 | Option | What it misses, or costs |
 | --- | --- |
 | No power in any boot until the first envelope | Nothing is missed. Every restart of the process in a cut ends the replacement of self-discharge. |
 | A file that records its own inode and change time | It detects `cp`, `tar` and `rsync`, but not an image of the disk or a spare controller, which a technician is likely to bring. |
 | A mark in the inverter's registers | It would cover every host. SunSpec has no point for it, and the idle timer already carries the detection of conflicts. |
-| A witness in the host's memory (chosen) | A reboot of the host loses it. |
+| A witness of service in the host's memory, without which no power starts (1b2e6a19) | It closes every copy. But a reboot in a cut, as after a blackout, ends the replacement of self-discharge, and P1 fails after 6 hours. |
+| A witness of the stop in the host's memory (chosen) | It misses an old copy together with a reboot. |
 
-The burden of proof is now reversed: a controller starts power before its first envelope only if the witness says that the site was in
-service. The stop removes the witness before the rest is confirmed. Its name depends on the site and the inverter, and not on the directory.
-This replaces the empty marker, and a site in service that loses only its disk replaces self-discharge again.
+The first witness gave up P1 in a common case to cover a rare one, so it was replaced. A controller now has a stop if its disk or its
+witness says so, and then writes the missing one. The witness's name depends on the site and the inverter, and not on the directory.
 
-The cost: after a reboot of its host, a site without contact replaces no self-discharge until contact returns. The guard band covers 6 hours
-of a simulated battery, which then loses 0.1% of its capacity a day. A person's safety was ranked above that.
-
-What no host can know is what another host was told. If a second host took over the inverter and received the stop, the first one still has
-its witness until it reboots.
+What remains cannot be known: a host without a witness and with a disk from before the stop has never heard of it. That is a rebooted host
+with an old copy, or a former host of the same inverter.

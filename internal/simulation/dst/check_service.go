@@ -7,24 +7,14 @@ import (
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
-// stopMarker is the controller.StopMarker of a site's disk and host.
-type stopMarker struct {
-	kind      lease.StopKind
-	isInDoubt bool
-}
+// stopMarker is the controller.StopMarker of a site's host, whose witness outlasts a lost disk.
+type stopMarker struct{ kind lease.StopKind }
 
-func (m *stopMarker) Load() (kind lease.StopKind, isInDoubt bool) { return m.kind, m.isInDoubt }
+func (m *stopMarker) Load() (kind lease.StopKind, isInDoubt bool) { return m.kind, false }
 
 func (m *stopMarker) Save(kind lease.StopKind) (isDurable bool) {
-	*m = stopMarker{kind: kind}
+	m.kind = kind
 	return true
-}
-
-// loseDisk keeps the host's witness, which exists only while the site is in service.
-func (m *stopMarker) loseDisk() {
-	if m.kind == lease.StopOutOfService {
-		*m = stopMarker{isInDoubt: true}
-	}
 }
 
 // checkStop checks that no command starts a battery whose newest envelope, of any boot, is a stop (S5).

@@ -223,7 +223,6 @@ func (s *simulation) crashSite() {
 			h.getReadingState(&h.spool[index]).isErased = true
 		}
 		h.spool = slices.Clone(drawElement(s.random, nil, h.spoolBackup))
-		h.stopMarker.loseDisk()
 	}
 }
 

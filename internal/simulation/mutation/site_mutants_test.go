@@ -191,8 +191,8 @@ var siteMutants = []mutant{
 	},
 	{
 		"S5 site with an old disk assumes that it is in service",
-		detector{"site/siteruntime", "TestOldDataDirectoryDoesNotEndAStop", "the doubt about a stop"},
-		[]replacement{{"site/siteruntime/stop_marker.go", "return removeIfPresent(w.path)", "return nil"}},
+		detector{"site/siteruntime", "TestOldOrEmptyDataDirectoryDoesNotEndAStop", "the loaded stop"},
+		[]replacement{{"site/siteruntime/stop_marker.go", "m.initialKind = witness.readKind()", ""}},
 	},
 	{
 		"S5 site is shown out of service without a rest",

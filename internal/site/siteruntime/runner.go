@@ -87,8 +87,8 @@ func startRunner(
 
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput = r.hasUnreadInput
-	witness := locateServiceWitness(settings, process.config.BatteryStateFile)
-	config.StopMarker = openStopMarker(settings.DataDirectory, witness, r.logger, r.spool.addOperation)
+	witness, isNewDirectory := locateStopWitness(settings, process.config.BatteryStateFile), r.spool.writeOwner != nil
+	config.StopMarker = openStopMarker(settings.DataDirectory, isNewDirectory, witness, r.logger, r.spool.addOperation)
 	if err := r.openDevice(&config); err != nil {
 		r.releaseLocks()
 		return nil, err

@@ -16,57 +16,64 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-// stopMarkerName is the file in a data directory that exists while the site is out of service.
-const stopMarkerName = "out-of-service"
+const (
+	// stopMarkerName is the file in a data directory that exists while the site is out of service. It is empty from
+	// the first start on a new directory until the first envelope, because the site may be out of service then.
+	stopMarkerName = "out-of-service"
+	// operatorStopMarkerName exists during an operator's stop. It is not synced: a controller without it only holds its
+	// charge (S3).
+	operatorStopMarkerName = "operator-stop"
+)
 
-// serviceWitness is a file that no copy of a data directory includes. It exists only while the site is in service, and
-// holds its lease.StopKind as one byte. See journal/out-of-service-stop.md.
-type serviceWitness struct {
+// stopWitness is a file that no copy of a data directory includes. During a stop it holds its lease.StopKind as one
+// byte. See journal/out-of-service-stop.md.
+type stopWitness struct {
 	path     string
 	openFile func(path string) (*os.File, error)
 }
 
-// locateServiceWitness returns a witness in the host's memory, whose name does not depend on the data directory. That of
+// locateStopWitness returns a witness in the host's memory, whose name does not depend on the data directory. That of
 // a simulated battery is beside the battery's state.
-func locateServiceWitness(settings siteconfig.Site, batteryStateFile string) serviceWitness {
+func locateStopWitness(settings siteconfig.Site, batteryStateFile string) stopWitness {
 	if inverter := settings.SunSpec; inverter != nil {
 		directory := cmp.Or(inverter.RuntimeDirectory, memoryfile.GetDefaultDirectory())
-		name := fmt.Sprintf("zephra-%x.service.v1", sha256.Sum256([]byte(settings.ID+" "+inverter.Address)))
-		return serviceWitness{filepath.Join(directory, name), memoryfile.OpenPrivate}
+		name := fmt.Sprintf("zephra-%x.stop.v1", sha256.Sum256([]byte(settings.ID+" "+inverter.Address)))
+		return stopWitness{filepath.Join(directory, name), memoryfile.OpenPrivate}
 	}
-	return serviceWitness{batteryStateFile + "." + settings.ID + ".service", func(path string) (*os.File, error) {
+	return stopWitness{batteryStateFile + "." + settings.ID + ".stop", func(path string) (*os.File, error) {
 		return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	}}
 }
 
-// readKind returns false unless the witness shows that the site was in service.
-func (w serviceWitness) readKind() (_ lease.StopKind, isInService bool) {
+// readKind returns lease.StopNone without a witness, as after a reboot of the host.
+func (w stopWitness) readKind() lease.StopKind {
+	if !exists(w.path) {
+		return lease.StopNone
+	}
 	file, err := w.openFile(w.path)
 	if err != nil {
-		return lease.StopNone, false
+		return lease.StopNone
 	}
 	defer file.Close()
 	var content [1]byte
-	if _, err := file.Read(content[:]); err != nil || lease.StopKind(content[0]) >= lease.StopOutOfService {
-		return lease.StopNone, false
+	if _, err := file.Read(content[:]); err != nil {
+		return lease.StopNone
 	}
-	return lease.StopKind(content[0]), true
+	return min(lease.StopKind(content[0]), lease.StopOutOfService)
 }
 
-// writeKind leaves no earlier kind if it fails.
-func (w serviceWitness) writeKind(kind lease.StopKind) error {
-	if kind == lease.StopOutOfService {
-		return removeIfPresent(w.path)
-	}
+func (w stopWitness) writeKind(kind lease.StopKind) error {
 	file, err := w.openFile(w.path)
-	if err == nil {
-		_, err = file.Write([]byte{byte(kind)})
-		err = errors.Join(err, file.Close())
-	}
 	if err != nil {
-		return errors.Join(err, removeIfPresent(w.path))
+		return err
 	}
-	return nil
+	_, err = file.Write([]byte{byte(kind)})
+	return errors.Join(err, file.Close())
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 func removeIfPresent(path string) error {
@@ -76,12 +83,11 @@ func removeIfPresent(path string) error {
 	return nil
 }
 
-// stopMarker is a controller.StopMarker. Its file on disk proves that the site is out of service, and its witness that
-// the site is not. An old disk lacks that file, so its absence proves nothing.
+// stopMarker is a controller.StopMarker. Its files on disk outlast a reboot, and its witness an old or empty disk.
 type stopMarker struct {
-	path    string
-	witness serviceWitness
-	logger  *slog.Logger
+	directory string
+	witness   stopWitness
+	logger    *slog.Logger
 	// addOperation runs an operation off the control path, unless it returns an error.
 	addOperation func(operation func()) error
 	// initialKind and wasInDoubt describe the start of this boot.
@@ -95,18 +101,26 @@ type stopMarker struct {
 }
 
 func openStopMarker(
-	directory string, witness serviceWitness, logger *slog.Logger, addOperation func(func()) error,
+	directory string, isNewDirectory bool, witness stopWitness, logger *slog.Logger, addOperation func(func()) error,
 ) *stopMarker {
-	m := &stopMarker{
-		path: filepath.Join(directory, stopMarkerName), witness: witness, logger: logger, addOperation: addOperation,
-	}
-	if _, err := os.Lstat(m.path); err == nil {
-		// The previous boot may have ended before it synced the file, so Save writes it again.
+	m := &stopMarker{directory: directory, witness: witness, logger: logger, addOperation: addOperation}
+	m.initialKind = witness.readKind()
+	path := filepath.Join(directory, stopMarkerName)
+	switch info, err := os.Lstat(path); {
+	case err == nil && info.Size() > 0:
 		m.initialKind = lease.StopOutOfService
-		return m
+	case m.initialKind != lease.StopNone:
+	case err == nil:
+		m.wasInDoubt = true
+	case isNewDirectory:
+		m.wasInDoubt = true
+		// The later write of ownerFileName syncs this entry too, and fails on the same faults of the disk.
+		_ = os.WriteFile(path, nil, 0o600)
+	case exists(filepath.Join(directory, operatorStopMarkerName)):
+		m.initialKind = lease.StopByOperator
+	default:
+		m.isDurable = true // In any other case a file may be missing or not synced, so Save writes them again.
 	}
-	m.kind, m.isDurable = witness.readKind()
-	m.initialKind, m.wasInDoubt = m.kind, !m.isDurable
 	return m
 }
 
@@ -127,14 +141,21 @@ func (m *stopMarker) Save(kind lease.StopKind) (isDurable bool) {
 
 // writeFiles does not sync a removal. A marker that returns stops the battery only until the next envelope.
 func (m *stopMarker) writeFiles(kind lease.StopKind) error {
-	err := m.witness.writeKind(kind)
-	if kind != lease.StopOutOfService {
-		return errors.Join(err, removeIfPresent(m.path))
+	path, operatorPath := filepath.Join(m.directory, stopMarkerName), filepath.Join(m.directory, operatorStopMarkerName)
+	if kind == lease.StopNone {
+		return errors.Join(removeIfPresent(m.witness.path), removeIfPresent(path), removeIfPresent(operatorPath))
 	}
-	return errors.Join(
-		err,
-		atomicfile.Replace(m.path, []byte("The controller starts no power while this file exists.\n")),
-	)
+	if err := m.witness.writeKind(kind); err != nil {
+		m.logger.Warn(
+			"a start on an old data directory would forget the stop: set sunspec.runtime_directory",
+			"error",
+			err,
+		)
+	}
+	if kind == lease.StopByOperator {
+		return errors.Join(os.WriteFile(operatorPath, nil, 0o600), removeIfPresent(path))
+	}
+	return atomicfile.Replace(path, []byte("The controller starts no power while this file exists.\n"))
 }
 
 // recordResult logs the first of each run of failures.

@@ -15,9 +15,10 @@ import (
 
 // markerFixture is a site with an inverter, whose operations wait for completeWrite.
 type markerFixture struct {
-	t          *testing.T
-	settings   siteconfig.Site
-	operations []func()
+	t              *testing.T
+	settings       siteconfig.Site
+	operations     []func()
+	isNewDirectory bool
 }
 
 func newMarkerFixture(t *testing.T) *markerFixture {
@@ -28,8 +29,8 @@ func newMarkerFixture(t *testing.T) *markerFixture {
 }
 
 func (f *markerFixture) openMarker() *stopMarker {
-	return openStopMarker(f.settings.DataDirectory, locateServiceWitness(f.settings, ""), slog.New(slog.DiscardHandler),
-		func(operation func()) error {
+	return openStopMarker(f.settings.DataDirectory, f.isNewDirectory, locateStopWitness(f.settings, ""),
+		slog.New(slog.DiscardHandler), func(operation func()) error {
 			f.operations = append(f.operations, operation)
 			return nil
 		})
@@ -60,7 +61,6 @@ func (f *markerFixture) requireLoaded(expectedKind lease.StopKind, expectsDoubt 
 func TestStopMarkerIsDurableOnlyAfterItsNewestWrite(t *testing.T) {
 	f := newMarkerFixture(t)
 	f.settings.DataDirectory = filepath.Join(f.settings.DataDirectory, "data")
-	f.saveKind(lease.StopNone)
 	marker := f.openMarker()
 	require.True(t, marker.Save(lease.StopNone))
 	require.False(t, marker.Save(lease.StopOutOfService))
@@ -80,38 +80,37 @@ func TestStopMarkerIsDurableOnlyAfterItsNewestWrite(t *testing.T) {
 	require.True(t, marker.Save(lease.StopOutOfService))
 }
 
-func TestStopIsInDoubtUntilItIsSaved(t *testing.T) {
+func (f *markerFixture) rebootHost() {
+	f.settings.SunSpec.RuntimeDirectory = sunspectest.CreateRuntimeDirectory(f.t)
+}
+
+func TestStopIsInDoubtFromANewDirectoryUntilItIsSaved(t *testing.T) {
 	for _, kind := range []lease.StopKind{lease.StopNone, lease.StopByOperator, lease.StopOutOfService} {
 		f := newMarkerFixture(t)
+		f.isNewDirectory = true
 		f.requireLoaded(lease.StopNone, true)
+		f.isNewDirectory = false
 		f.requireLoaded(lease.StopNone, true)
 		f.saveKind(kind)
+		f.requireLoaded(kind, false)
+		f.rebootHost()
 		f.requireLoaded(kind, false)
 	}
 }
 
-func TestOldDataDirectoryDoesNotEndAStop(t *testing.T) {
-	for name, hasRebooted := range map[string]bool{"same boot of the host": false, "after a reboot": true} {
-		t.Run(name, func(t *testing.T) {
-			f, oldCopy := newMarkerFixture(t), t.TempDir()
+func TestOldOrEmptyDataDirectoryDoesNotEndAStop(t *testing.T) {
+	for _, kind := range []lease.StopKind{lease.StopByOperator, lease.StopOutOfService} {
+		for _, isNewDirectory := range []bool{false, true} {
+			f := newMarkerFixture(t)
+			f.saveKind(kind)
+			f.settings.DataDirectory, f.isNewDirectory = t.TempDir(), isNewDirectory
+			f.requireLoaded(kind, false)
+			f.saveKind(kind) // The first step of that boot.
+			f.isNewDirectory = false
+			f.rebootHost()
+			f.requireLoaded(kind, false)
 			f.saveKind(lease.StopNone)
-			require.NoError(t, os.CopyFS(oldCopy, os.DirFS(f.settings.DataDirectory)))
-			f.saveKind(lease.StopOutOfService)
-			if hasRebooted {
-				f.settings.SunSpec.RuntimeDirectory = sunspectest.CreateRuntimeDirectory(t)
-			}
-			f.requireLoaded(lease.StopOutOfService, false)
-			f.settings.DataDirectory = oldCopy
-			f.requireLoaded(lease.StopNone, true)
-		})
-	}
-}
-
-func TestWitnessOutlastsTheDataDirectory(t *testing.T) {
-	for _, kind := range []lease.StopKind{lease.StopNone, lease.StopByOperator} {
-		f := newMarkerFixture(t)
-		f.saveKind(kind)
-		f.settings.DataDirectory = t.TempDir()
-		f.requireLoaded(kind, false)
+			f.requireLoaded(lease.StopNone, false)
+		}
 	}
 }
