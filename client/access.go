@@ -18,18 +18,20 @@ func GenerateSecret() (secret, sha256 string) {
 
 // TokenRequest describes an API token to create.
 type TokenRequest struct {
-	Name    string   `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
-	Role    string   `json:"role" enum:"operator,read-only,trader,client"`
-	SHA256  string   `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
-	SiteIDs []string `json:"site_ids,omitempty" maxItems:"1000" doc:"Required for role client, and refused otherwise."`
+	Name       string   `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Role       string   `json:"role" enum:"operator,read-only,trader,client"`
+	SHA256     string   `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
+	SiteIDs    []string `json:"site_ids,omitempty" maxItems:"1000" doc:"Required for role client, and refused otherwise."`
+	LifetimeMS int64    `json:"lifetime_ms,omitempty" minimum:"0" maximum:"315360000000" doc:"Up to 10 years. Without it the token never expires."`
 }
 
 // Token describes an API token.
 type Token struct {
-	Name      string   `json:"name"`
-	Role      string   `json:"role" enum:"operator,read-only,trader,client"`
-	IsRevoked bool     `json:"revoked"`
-	SiteIDs   []string `json:"site_ids,omitempty" doc:"The sites that a token with role client may read."`
+	Name      string    `json:"name"`
+	Role      string    `json:"role" enum:"operator,read-only,trader,client"`
+	IsRevoked bool      `json:"revoked"`
+	SiteIDs   []string  `json:"site_ids,omitempty" doc:"The sites that a token with role client may read."`
+	ExpiresAt time.Time `json:"expires_at,omitzero" doc:"Absent if the token never expires."`
 }
 
 // OwnToken describes the token of a request.
@@ -78,7 +80,7 @@ func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (Change, e
 	return c.submitChange(ctx, http.MethodPost, "/v1/tokens", token)
 }
 
-// RevokeToken revokes an API token permanently, unless it is the last with role operator.
+// RevokeToken revokes an API token permanently, unless it is the last valid one with role operator.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Change, error) {
 	return c.submitChange(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
 }

@@ -42,6 +42,7 @@ type fixture struct {
 	directory string
 	config    siteconfig.Config
 	serverTLS *tls.Config
+	authority *auth.Authority
 
 	mutex      sync.Mutex // guards the fields below
 	version    lease.Version
@@ -58,7 +59,7 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 	require.NoError(f.t, err)
 	credentials, err := auth.ParseCredentials(authority.Certificate, pair)
 	require.NoError(f.t, err)
-	f.serverTLS = credentials.NewMutualServerConfig()
+	f.serverTLS, f.authority = credentials.NewMutualServerConfig(), authority
 	f.config = siteconfig.Config{
 		CAFile:           f.writeFile("ca.pem", authority.Certificate),
 		BatteryStateFile: "batteries",

@@ -28,6 +28,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down, cut off or catching up"}
+      # A node renews its certificate 243 days before the end.
+      - alert: ZephraNodeCertificateExpiring
+        expr: zephra_certificate_expiry_timestamp_seconds - time() < 236 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot renew its certificate, and its log has the cause"}
       - alert: ZephraLeasedReserveLow
         expr: max by (job) (sum without (region) (zephra_leased_reserve_watthours) - zephra_commitment_watthours) < 0
         for: 1m

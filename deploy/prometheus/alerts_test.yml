@@ -16,6 +16,7 @@ tests:
       - {series: 'zephra_leased_reserve_watthours{job="zephra",instance="a",region="north"}', values: 200x2 0x4}
       - {series: 'zephra_leased_reserve_watthours{job="zephra",instance="a",region="south"}', values: 400x6}
       - {series: 'zephra_order_unmet{job="zephra",instance="a"}', values: 0x2 1x4}
+      - {series: 'zephra_certificate_expiry_timestamp_seconds{job="zephra",instance="a"}', values: 20390600x6}
       - {series: 'zephra_audit_dropped_requests_total{job="zephra",instance="a"}', values: 0x2 1x4}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 2m, exp_samples: []}
@@ -29,4 +30,5 @@ tests:
           - {labels: '{alertname="ZephraNodeNotReady"}', value: 1}
           - {labels: '{alertname="ZephraLeasedReserveLow"}', value: 1}
           - {labels: '{alertname="ZephraOrderUnmet"}', value: 1}
+          - {labels: '{alertname="ZephraNodeCertificateExpiring"}', value: 1}
           - {labels: '{alertname="ZephraAuditLogIncomplete"}', value: 1}

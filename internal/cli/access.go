@@ -97,9 +97,13 @@ func newTokensCommand() *cobra.Command {
 func writeTokens(output io.Writer, list client.TokenList) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("NAME", "ROLE", "REVOKED", "SITES")
+	table.addRow("NAME", "ROLE", "REVOKED", "SITES", "EXPIRES")
 	for _, token := range list.Tokens {
-		table.addRow(token.Name, token.Role, token.IsRevoked, token.SiteIDs)
+		var expiry any = "never"
+		if !token.ExpiresAt.IsZero() {
+			expiry = token.ExpiresAt
+		}
+		table.addRow(token.Name, token.Role, token.IsRevoked, token.SiteIDs, expiry)
 	}
 }
 
@@ -111,8 +115,12 @@ func newCreateTokenCommand() *cobra.Command {
 	}
 	role := command.Flags().String("role", string(config.RoleReadOnly), "operator, read-only, trader or client")
 	siteIDs := command.Flags().StringSlice("sites", nil, "the `IDs` of the sites that role client may read")
+	lifetime := command.Flags().Duration("valid-for", 0, "lifetime of the token; by default it never expires")
 	path := command.Flags().String("output", "", "new profile `file`")
 	generate := func(ctx context.Context, _ *client.Client, _ []string) ([]byte, error) {
+		if command.Flags().Changed("valid-for") && *lifetime < time.Second {
+			return nil, fmt.Errorf("--valid-for is %v, expected at least 1s", *lifetime)
+		}
 		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, generateChangeSecret(ctx))
 	}
 	return bindSecretChange(
@@ -129,6 +137,7 @@ func newCreateTokenCommand() *cobra.Command {
 			}
 			return api.CreateToken(ctx, client.TokenRequest{
 				Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token), SiteIDs: *siteIDs,
+				LifetimeMS: lifetime.Milliseconds(),
 			})
 		},
 	)

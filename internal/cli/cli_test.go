@@ -204,6 +204,14 @@ func TestTokenFileIsReusedOnlyByARepetition(t *testing.T) {
 	assertError(t, create+"second clinic", "name a new file")
 }
 
+func TestTokenListShowsTheExpiry(t *testing.T) {
+	startCluster(t)
+	create := "tokens create alice --output " + filepath.Join(t.TempDir(), "alice.yaml") + " --valid-for "
+	assertError(t, create+"0s", "expected at least 1s")
+	assertOutput(t, create+"48h", "enforced")
+	assertOutput(t, "tokens list", "2027-07-16")
+}
+
 func TestTableEscapesControlCharacters(t *testing.T) {
 	var output strings.Builder
 	writeCalls(&output, client.StandbyCallList{Calls: []client.StandbyCall{{Reference: "a\x1b[2J\nb"}}})

@@ -33,6 +33,9 @@ const (
 // Recorder saves alarms in the control state, and moves ended ones to the record store.
 // Its methods do nothing unless this node leads. Neither may run concurrently with itself.
 type Recorder struct {
+	// AuthorityExpiry, unless zero, is the end of the validity of this node's authorities. Set it before any call.
+	AuthorityExpiry time.Time
+
 	backend controllog.Backend
 	store   recordstore.Writer
 	// pending and recovering are indexed like alarmRules. recovering is for the part of an open alarm that has
@@ -117,6 +120,7 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
 		findCondition(conditions, settlementFailingName).Message = r.describeSettlementFailure(view)
+		findCondition(conditions, authorityExpiringName).Message = describeExpiringAuthority(view, r.AuthorityExpiry)
 		if deficit := units.WattHours(peakDeficit); deficit > view.State.ComputeKnownDeficit() {
 			findCondition(conditions, reserveDeficitName).Message = describeDeficit(deficit)
 			open := view.State.Alarms.FindOpen(reserveDeficitName)

@@ -33,7 +33,7 @@ type serverMetrics struct {
 	droppedAuditCount prometheus.Counter
 }
 
-func newServerMetrics(s *Server) serverMetrics {
+func newServerMetrics(s *Server, gauges ...prometheus.Collector) serverMetrics {
 	registry := prometheus.NewRegistry()
 	metrics := serverMetrics{
 		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
@@ -47,7 +47,19 @@ func newServerMetrics(s *Server) serverMetrics {
 	}
 	registry.MustRegister(stateCollector{s}, metrics.requestDuration, metrics.droppedAuditCount,
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(gauges...)
 	return metrics
+}
+
+func newExpiryGauges(settings Config) []prometheus.Collector {
+	return []prometheus.Collector{
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zephra_certificate_expiry_timestamp_seconds", Help: "End of the validity of the node's certificate.",
+		}, func() float64 { return float64(settings.GetCertificateExpiry().Unix()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "zephra_authority_expiry_timestamp_seconds", Help: "End of the validity of the node's authorities.",
+		}, func() float64 { return float64(settings.AuthorityExpiry.Unix()) }),
+	}
 }
 
 func (s *Server) isReady() bool {

@@ -73,6 +73,8 @@ func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {
 	getBody(http.StatusOK, "", "/readyz")
 	getBody(http.StatusUnauthorized, "", "/metrics")
 	metrics := getBody(http.StatusOK, cluster.ReadOnlyToken, "/metrics")
+	require.Contains(t, metrics, "zephra_certificate_expiry_timestamp_seconds 1.8472032e+09")
+	require.Contains(t, metrics, "zephra_authority_expiry_timestamp_seconds 2.4467328e+09")
 	require.Contains(t, metrics, `zephra_power_watts{region="north"} 7000`)
 	require.Contains(t, metrics, `zephra_alarm_active{alarm="site_below_floor",severity="critical"} 1`)
 	rules := string(requireValue(os.ReadFile("../../../deploy/prometheus/alerts.yml"))(t))

@@ -27,6 +27,8 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	switch {
 	case change.HasExpectedValue():
 		return bindCheck(checkExpectedValueSupport, change)
+	case change.Tokens != nil && change.Tokens.Create != nil:
+		return bindCheck(checkTokenLifetime, change.Tokens.Create)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.EditSite != nil:

@@ -73,12 +73,15 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config
 	// CertificateEpoch is the recovery epoch in the node's certificate.
 	CertificateEpoch uint64
+	// GetCertificateExpiry and AuthorityExpiry are exported as metrics.
+	GetCertificateExpiry func() time.Time
+	AuthorityExpiry      time.Time
 	// OpenStream opens an authenticated stream to Server.ServeStream of another node, on its peer port.
 	OpenStream func(ctx context.Context, to units.NodeID) (net.Conn, error)
 	// Dial opens a TCP connection to the API of another node, if OpenStream fails.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
-	// GetCalendarTime dates audit records. It must not block, because refused requests call it too.
+	// GetCalendarTime dates audit records and expires tokens. It must not block, because refused requests call it too.
 	GetCalendarTime func() time.Time
 }
 
@@ -127,7 +130,7 @@ func New(settings Config) *Server {
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter = newCapabilityLimiter()
-	s.metrics = newServerMetrics(s)
+	s.metrics = newServerMetrics(s, newExpiryGauges(settings)...)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{

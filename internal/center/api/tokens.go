@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -40,11 +41,15 @@ func (s *Server) listLocalTokens() credential.Tokens {
 }
 
 func convertToken(token credential.Token) client.Token {
-	return client.Token{Name: token.Name, Role: token.Role, SiteIDs: token.Sites, IsRevoked: token.IsRevoked}
+	converted := client.Token{Name: token.Name, Role: token.Role, SiteIDs: token.Sites, IsRevoked: token.IsRevoked}
+	if token.ExpiresAt != 0 {
+		converted.ExpiresAt = token.ExpiresAt.Time()
+	}
+	return converted
 }
 
-// acceptToken returns tokens[index], unless index is negative or the token is revoked.
-func acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Error) {
+// acceptToken returns tokens[index], unless index is negative or the token is revoked or expired.
+func (s *Server) acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Error) {
 	switch {
 	case index < 0:
 		return client.Token{}, newRefusal(
@@ -54,6 +59,10 @@ func acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Err
 	case tokens[index].IsRevoked:
 		token := tokens[index]
 		return convertToken(token), newRefusal(client.CodeUnauthenticated, "token %q is revoked", token.Name)
+	case !tokens[index].IsValid(fleet.UnixMilli(s.getCalendarTime().UnixMilli())):
+		token := tokens[index]
+		return convertToken(token), newRefusal(
+			client.CodeUnauthenticated, "token %q expired at %s", token.Name, token.ExpiresAt.FormatRFC3339())
 	default:
 		return convertToken(tokens[index]), nil
 	}
@@ -65,11 +74,11 @@ func acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Err
 func (s *Server) authenticateRequest(request *http.Request) (client.Token, *client.Error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return acceptToken(nil, -1)
+		return s.acceptToken(nil, -1)
 	}
 	// The comparison is of hashes, so its timing reveals nothing about a secret.
 	hash, tokens := auth.HashSecret(secret), s.listLocalTokens()
-	token, failure := acceptToken(tokens, tokens.FindHash(hash))
+	token, failure := s.acceptToken(tokens, tokens.FindHash(hash))
 	isRead := request.Method == http.MethodGet || request.URL.Path == backupPath
 	readsReplica := isRead && !s.node.IsGateway() && !isNodeLocalPath(request.URL.Path)
 	if token.IsRevoked || failure == nil && !readsReplica {
@@ -84,7 +93,7 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 		return token, failure
 	}
 	tokens = s.listLocalTokens()
-	return acceptToken(tokens, tokens.FindHash(hash))
+	return s.acceptToken(tokens, tokens.FindHash(hash))
 }
 
 // isNodeLocalPath reports whether path describes the responding node, and so must work without a quorum.
@@ -106,7 +115,7 @@ func (s *Server) authenticateAtLeader(request *http.Request) (token client.Token
 func (s *Server) checkActor(ctx context.Context) (client.Token, *client.Error) {
 	actor, _ := ctx.Value(actorKey{}).(string)
 	tokens := s.listLocalTokens()
-	return acceptToken(tokens, tokens.FindName(actor))
+	return s.acceptToken(tokens, tokens.FindName(actor))
 }
 
 func (s *Server) getOwnToken(ctx context.Context, _ *struct{}) (client.OwnToken, error) {
@@ -134,8 +143,21 @@ func (s *Server) createToken(ctx context.Context, input *changeInput[client.Toke
 			len(body.SiteIDs),
 		)
 	}
-	token := &credential.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
+	token := &credential.Token{
+		Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs,
+		Lifetime: time.Duration(body.LifetimeMS) * time.Millisecond,
+	}
 	return s.submitTokenUpdate(ctx, input.Key, credential.TokenUpdate{Create: token})
+}
+
+func checkTokenLifetime(view *round.View, token *credential.Token) ([]string, error) {
+	if token.Lifetime != 0 && !view.State.ExpiresTokens() {
+		return nil, newFinalRefusal(
+			client.CodeConflict,
+			"a token with a lifetime is refused until every voter is upgraded",
+		)
+	}
+	return nil, nil
 }
 
 // submitTokenUpdate adds the configured tokens, which may differ between nodes, and so do not identify the change.

@@ -124,9 +124,10 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	case change.AcknowledgeAlarm != nil:
 		addPart("", formatFields("alarm_id", change.AcknowledgeAlarm.ID, "note", change.AcknowledgeAlarm.Note))
 	case change.Tokens != nil && change.Tokens.Create != nil:
-		detail := formatFields("name", change.Tokens.Create.Name, "role", change.Tokens.Create.Role)
+		token := change.Tokens.Create
+		detail := formatFields("name", token.Name, "role", token.Role, "lifetime", token.Lifetime)
 		addPart("", detail)
-		for _, siteID := range change.Tokens.Create.Sites {
+		for _, siteID := range token.Sites {
 			addPart(siteID, detail)
 		}
 	case change.Tokens != nil:

@@ -71,11 +71,12 @@ type Options struct {
 // node connects the parts of a running node, each of which has one job, and starts their workers.
 type node struct {
 	Options
-	credentials *auth.Credentials
-	issuer      *auth.Authority
-	transport   *peer.Transport
-	readings    *telemetry.Service
-	log         controlLog
+	credentials     *auth.Credentials
+	issuer          *auth.Authority
+	authorityExpiry time.Time
+	transport       *peer.Transport
+	readings        *telemetry.Service
+	log             controlLog
 
 	plane      *controlplane.Node
 	host       *controlHost
@@ -154,6 +155,9 @@ func runNode(ctx context.Context, options Options) error {
 	peerListener, siteListener, apiListener := listeners[0], listeners[1], listeners[2]
 
 	n := &node{Options: options, credentials: credentials, issuer: issuer}
+	if n.authorityExpiry, err = issuer.ReadExpiry(settings.CAFile); err != nil {
+		return err
+	}
 	n.transport = peer.Start(
 		peer.Config{
 			ID:          settings.ID,
@@ -231,6 +235,7 @@ func (n *node) createControlParts() {
 		watchdog: &n.watchdog, reads: reads,
 	}
 	standbyLog.alarms = alarming.NewRecorder(n.backend, n.readings)
+	standbyLog.alarms.AuthorityExpiry = n.authorityExpiry
 	n.machine = &stateMachine{
 		plane:     replica,
 		admission: admission,
@@ -265,20 +270,22 @@ func (n *node) createOperatorAPI() {
 	sampler := sampling.NewSampler(n.backend, n.Logger)
 	reports := reporting.NewService(n.backend, n.readings, settlements)
 	n.operatorAPI = api.New(api.Config{
-		Node:             n.Node,
-		Backend:          n.backend,
-		Cluster:          n.supervisor,
-		Telemetry:        n.readings,
-		Records:          recordStore{n.readings, n},
-		Sampler:          sampler,
-		Reports:          reports,
-		Settlement:       settlements,
-		AuditQueue:       auditQueue,
-		Logger:           n.Logger,
-		GetCalendarTime:  n.backend.plane.GetCalendarTime,
-		CertificateEpoch: n.credentials.GetEpoch(),
-		ServerTLS:        n.credentials.NewAPIServerConfig(),
-		ClientTLS:        n.credentials.NewClientConfig(),
+		Node:                 n.Node,
+		Backend:              n.backend,
+		Cluster:              n.supervisor,
+		Telemetry:            n.readings,
+		Records:              recordStore{n.readings, n},
+		Sampler:              sampler,
+		Reports:              reports,
+		Settlement:           settlements,
+		AuditQueue:           auditQueue,
+		Logger:               n.Logger,
+		GetCalendarTime:      n.backend.plane.GetCalendarTime,
+		CertificateEpoch:     n.credentials.GetEpoch(),
+		GetCertificateExpiry: n.credentials.GetExpiry,
+		AuthorityExpiry:      n.authorityExpiry,
+		ServerTLS:            n.credentials.NewAPIServerConfig(),
+		ClientTLS:            n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},

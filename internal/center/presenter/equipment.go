@@ -10,9 +10,9 @@ import (
 const (
 	// mismatchDivisor is the ratio of a registered rating to the difference that is no battery_mismatch.
 	mismatchDivisor = 10
-	// BatteryFaults leaves out the timer test, which follows each start, the faults of the alarm meter_lost, and the
+	// BatteryFaults leaves out the timer test, which follows each start, the faults with their own alarm, and the
 	// solar inverter, which is only displayed and may switch off every night.
-	BatteryFaults = ^(wire.FaultTimerUntested | MeterFaults | wire.FaultSolarLost)
+	BatteryFaults = ^(wire.FaultTimerUntested | MeterFaults | wire.FaultSolarLost | wire.FaultRenewalOverdue)
 	// MeterFaults are the faults of the alarm meter_lost.
 	MeterFaults = wire.FaultMeterLost | wire.FaultMeterUnresponsive
 )

@@ -5,8 +5,10 @@ package credential
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/refusal"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // RoleOperator is the role of a token that may make every change.
@@ -21,6 +23,14 @@ type Token struct {
 	IsRevoked          bool `json:",omitempty"`
 	// Sites holds the IDs of the sites that a client's token may read.
 	Sites []string `json:",omitempty"`
+	// Lifetime is zero for a token that never expires. Otherwise the entry that creates the token sets ExpiresAt.
+	Lifetime  time.Duration   `json:",omitempty"`
+	ExpiresAt units.UnixMilli `json:",omitempty"`
+}
+
+// IsValid reports whether the token is neither revoked nor expired at the calendar time now.
+func (t *Token) IsValid(now units.UnixMilli) bool {
+	return !t.IsRevoked && (t.ExpiresAt == 0 || now < t.ExpiresAt)
 }
 
 // Tokens is never modified in place, so a reader may retain it. Names and hashes are unique.
@@ -60,12 +70,14 @@ type TokenUpdate struct {
 
 // ApplyUpdate saves update, whose token may name only the sites for which hasSite is true. An error changes nothing.
 // countsRevoked selects the limit of cluster versions before 4, which includes the revoked tokens.
-func (t *Tokens) ApplyUpdate(update *TokenUpdate, hasSite func(id string) bool, countsRevoked bool) (err error) {
+func (t *Tokens) ApplyUpdate(
+	update *TokenUpdate, now units.UnixMilli, hasSite func(id string) bool, countsRevoked bool,
+) (err error) {
 	tokens := slices.Clone(t.MergeConfigured(update.Configured))
 	if update.Create != nil {
-		err = tokens.addToken(*update.Create, hasSite, countsRevoked)
+		err = tokens.addToken(*update.Create, now, hasSite, countsRevoked)
 	} else {
-		err = tokens.revokeToken(update.Revoke)
+		err = tokens.revokeToken(update.Revoke, now)
 	}
 	if err == nil {
 		*t = tokens
@@ -73,14 +85,14 @@ func (t *Tokens) ApplyUpdate(update *TokenUpdate, hasSite func(id string) bool, 
 	return err
 }
 
-func (t *Tokens) addToken(token Token, hasSite func(id string) bool, countsRevoked bool) error {
+func (t *Tokens) addToken(token Token, now units.UnixMilli, hasSite func(id string) bool, countsRevoked bool) error {
 	if t.hasConflict(token) {
 		return refusal.Errorf(refusal.Conflict,
 			"a token with the name %q or the same secret exists or was revoked; neither is reused", token.Name)
 	}
 	count := 0
 	for _, saved := range *t {
-		if countsRevoked || !saved.IsRevoked {
+		if countsRevoked || saved.IsValid(now) {
 			count++
 		}
 	}
@@ -92,18 +104,21 @@ func (t *Tokens) addToken(token Token, hasSite func(id string) bool, countsRevok
 			return refusal.Errorf(refusal.NotFound, "site %q does not exist", siteID)
 		}
 	}
+	if token.Lifetime != 0 {
+		token.ExpiresAt = now.Add(token.Lifetime)
+	}
 	*t = append(*t, token)
 	return nil
 }
 
 // revokeToken modifies t in place, even if it returns an error.
-func (t Tokens) revokeToken(name string) error {
+func (t Tokens) revokeToken(name string, now units.UnixMilli) error {
 	index := t.FindName(name)
 	if index < 0 {
 		return refusal.Errorf(refusal.NotFound, "token %q does not exist", name)
 	}
 	t[index].IsRevoked = true
-	if !slices.ContainsFunc(t, func(token Token) bool { return token.Role == RoleOperator && !token.IsRevoked }) {
+	if !slices.ContainsFunc(t, func(token Token) bool { return token.Role == RoleOperator && token.IsValid(now) }) {
 		return refusal.Errorf(refusal.Conflict,
 			"token %q is the last with role %s; create another first", name, RoleOperator)
 	}

@@ -35,12 +35,15 @@ func (s *State) ListRevokedSites(previous *State) (sites []units.SiteIndex) {
 	return sites
 }
 
+// ExpiresTokens reports whether an API token may have a lifetime.
+func (s *State) ExpiresTokens() bool { return s.HasCurrentVersion() }
+
 func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *Refusal) {
 	operation := OperationRevokeToken
 	if update.Create != nil {
 		operation = OperationCreateToken
 	}
-	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, func(id string) bool {
+	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, t.command.Time, func(id string) bool {
 		_, exists := t.FindSite(id)
 		return exists
 	}, !t.HasVersion4()))

@@ -27,6 +27,8 @@ const (
 	FaultSharedInverter
 	// FaultLocalControl accompanies FaultStopped if the inverter is not also off, and so may run at any power.
 	FaultLocalControl
+	// FaultRenewalOverdue concerns the controller's certificate, and does not affect its power.
+	FaultRenewalOverdue
 )
 
 const (
@@ -60,6 +62,7 @@ var faultDescriptions = []FaultDescription{
 	{"power_unknown", "the inverter reports no value for its power"},
 	{"shared_inverter", "a second controller or another client keeps commanding the inverter"},
 	{"local_control", "its power is set at the inverter itself"},
+	{"renewal_overdue", "the controller cannot renew its certificate, and its log has the cause"},
 }
 
 // ListDescriptions describes each member of f. It omits members that only a newer release defines.

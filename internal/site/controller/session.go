@@ -251,5 +251,8 @@ func (s *Site) createStatus() wire.Status {
 		status.InheritedFloors = s.controller.envelope.Floors
 	}
 	status.Flags |= s.getSpoolFlags()
+	if s.config.IsRenewalOverdue != nil && s.config.IsRenewalOverdue() {
+		status.Faults |= wire.FaultRenewalOverdue
+	}
 	return status
 }

@@ -38,6 +38,8 @@ type Config struct {
 	Record func(history.Record)
 	// HasUnreadInput, if set, reports whether data of the session has arrived that the process has yet to read.
 	HasUnreadInput func() bool
+	// IsRenewalOverdue, if set, selects wire.FaultRenewalOverdue.
+	IsRenewalOverdue func() bool
 	// DefersSteps leaves the step that a message needs to the next HandleTimer, so that all messages that arrive during
 	// the calls of a slow Battery share one step.
 	DefersSteps bool

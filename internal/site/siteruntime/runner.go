@@ -86,7 +86,7 @@ func startRunner(
 	}
 
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
-	config.HasUnreadInput = r.hasUnreadInput
+	config.HasUnreadInput, config.IsRenewalOverdue = r.hasUnreadInput, credentials.IsRenewalOverdue
 	witness, isNewDirectory := locateStopWitness(settings, process.config.BatteryStateFile), r.spool.writeOwner != nil
 	config.StopMarker = openStopMarker(settings.DataDirectory, isNewDirectory, witness, r.logger, r.spool.addOperation)
 	if err := r.openDevice(&config); err != nil {

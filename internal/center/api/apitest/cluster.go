@@ -53,6 +53,8 @@ type Cluster struct {
 	// IsAPIPortBlocked makes a node's connections to another's API port fail. IgnoresStreams makes each node close
 	// the streams on its peer port, as earlier releases do. Set them before the first request.
 	IsAPIPortBlocked, IgnoresStreams bool
+	// ServersUseCalendar replaces the wall clock, which orders audit records, with the calendar of AdvanceTime.
+	ServersUseCalendar atomic.Bool
 	// FleetReadCount is the number of reads that needed a pass over the fleet.
 	FleetReadCount atomic.Int64
 
@@ -115,7 +117,9 @@ func StartCluster(t testing.TB) *Cluster {
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial: c.dialNode, OpenStream: c.openStream,
 			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}, settlements),
-			Settlement: settlements, AuditQueue: auditQueue, Logger: logger, GetCalendarTime: time.Now,
+			Settlement: settlements, AuditQueue: auditQueue, Logger: logger, GetCalendarTime: c.getCalendarTime,
+			GetCertificateExpiry: func() time.Time { return StartTime.AddDate(1, 0, 0) },
+			AuthorityExpiry:      StartTime.AddDate(20, 0, 0),
 		})
 		c.servers = append(c.servers, server)
 		c.samplers = append(c.samplers, sampler)
@@ -185,6 +189,14 @@ func (c *Cluster) UpdateView(update func(*round.View)) {
 // AdvanceTime advances both clocks.
 func (c *Cluster) AdvanceTime(duration time.Duration) {
 	c.UpdateView(func(view *round.View) { view.Now, view.Time = view.Now.Add(duration), view.Time.Add(duration) })
+}
+
+func (c *Cluster) getCalendarTime() (now time.Time) {
+	if !c.ServersUseCalendar.Load() {
+		return time.Now()
+	}
+	c.UpdateView(func(view *round.View) { now = view.Time })
+	return now
 }
 
 // RecordSamples makes each voter add a sample to its fleet series.
