@@ -13,6 +13,7 @@ Each name follows `TestKnownIssue`.
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 
 `TestLongProfiles/day` is expected to fail too: [an order yields to a sale two hours early](failing-seeds.md).
+`TestFirstSeeds` of `claimcheck` expects three seeds to fail: [calls that are short of their forecast](claim-check.md).
 
 ## Without a test
 

@@ -32,6 +32,7 @@ var runsMutants = flag.Bool("mutants", false, "compile and test every mutant")
 var allMutants = slices.Concat(
 	callMutants,
 	centerMutants,
+	claimMutants,
 	contactMutants,
 	ledgerMutants,
 	positionMutants,

@@ -1,0 +1,120 @@
+package claimcheck
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seeds", 0, "number of seeds of TestSeeds")
+	tracePeriod = flag.Duration("trace", 0, "print the requests, and the state at this period")
+)
+
+func checkSeeds(seeds []uint64) []Verdict {
+	verdicts := make([]Verdict, len(seeds))
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for index, seed := range seeds {
+		runs.Go(func() error {
+			verdicts[index] = CheckSeed(seed, *tracePeriod)
+			return nil
+		})
+	}
+	_ = runs.Wait() // No run returns an error.
+	return verdicts
+}
+
+// formatSummary counts the checks and the failing seeds of each kind, and sums the energies.
+func formatSummary(seeds []uint64, verdicts []Verdict) string {
+	total, failingSeeds, failingCount := Verdict{CheckCounts: map[string]int{}}, map[string][]uint64{}, 0
+	for index, verdict := range verdicts {
+		total.SoldWh += verdict.SoldWh
+		total.DeliveredSaleWh += verdict.DeliveredSaleWh
+		total.DeliveredCallWh += verdict.DeliveredCallWh
+		total.DeliveredOrderWh += verdict.DeliveredOrderWh
+		failingCount += min(len(verdict.Failures), 1)
+		for kind, count := range verdict.CheckCounts {
+			total.CheckCounts[kind] += count
+		}
+		for _, failure := range verdict.Failures {
+			failingSeeds[failure.Kind] = slices.Compact(append(failingSeeds[failure.Kind], seeds[index]))
+		}
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d of %d seeds fail\n", failingCount, len(seeds))
+	fmt.Fprintf(&text, "accepted schedules: %.1f MWh; delivered: schedules %.1f, calls %.1f, orders %.1f MWh\n",
+		total.SoldWh/1e6, total.DeliveredSaleWh/1e6, total.DeliveredCallWh/1e6, total.DeliveredOrderWh/1e6)
+	fmt.Fprintf(&text, "%-32s %7s %7s  first failing seeds\n", "kind", "checks", "failing")
+	for _, kind := range slices.Sorted(maps.Keys(total.CheckCounts)) {
+		failing := failingSeeds[kind]
+		fmt.Fprintf(
+			&text,
+			"%-32s %7d %7d  %v\n",
+			kind,
+			total.CheckCounts[kind],
+			len(failing),
+			failing[:min(len(failing), 8)],
+		)
+	}
+	return text.String()
+}
+
+func listSeeds(first, count uint64) (seeds []uint64) {
+	for offset := range count {
+		seeds = append(seeds, first+offset)
+	}
+	return seeds
+}
+
+// knownFailures holds, by seed, the kinds of failure in TestFirstSeeds that are known issues.
+var knownFailures = map[int][]string{3: {"call_short"}, 4: {"call_short", "call_yields_to_trade"}, 6: {"call_short"}}
+
+func TestFirstSeeds(t *testing.T) {
+	for seed, verdict := range checkSeeds(listSeeds(0, 12)) {
+		var kinds []string
+		for _, failure := range verdict.Failures {
+			kinds = append(kinds, failure.Kind)
+			if !slices.Contains(knownFailures[seed], failure.Kind) {
+				t.Errorf("seed %d: %s: %s", seed, failure.Kind, failure.Detail)
+			}
+		}
+		for _, kind := range knownFailures[seed] {
+			expectedfailure.Run(t, fmt.Sprintf("seed %d: %s", seed, kind), func(t require.TestingT) {
+				require.NotContains(t, kinds, kind, "seed %d: %s", seed, kind)
+			})
+		}
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("needs -seeds")
+	}
+	seeds := listSeeds(*firstSeed, *seedCount)
+	verdicts := checkSeeds(seeds)
+	for index, verdict := range verdicts {
+		if verdict.Trace != "" {
+			t.Log("\n" + verdict.Trace)
+		}
+		for _, failure := range verdict.Failures {
+			t.Errorf("seed %d: %s: %s", seeds[index], failure.Kind, failure.Detail)
+		}
+	}
+	t.Log("\n" + formatSummary(seeds, verdicts))
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	require.Equal(t, CheckSeed(1, time.Minute), CheckSeed(1, time.Minute))
+}
