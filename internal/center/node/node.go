@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -332,6 +333,9 @@ func (n *node) createSiteServer() error {
 	descriptorLimit, err := siteserver.ReadDescriptorLimit()
 	if err != nil {
 		return err
+	}
+	if n.ServeSites != nil {
+		descriptorLimit = math.MaxInt32 // Such sessions have no sockets.
 	}
 	var handler session.Handler = n.plane
 	if n.follower != nil {

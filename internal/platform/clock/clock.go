@@ -42,8 +42,10 @@ func New(wallOffset time.Duration, driftPPM float64) *Clock {
 }
 
 // Now returns the monotonic time.
-func (c *Clock) Now() units.Instant {
-	host := Now()
+func (c *Clock) Now() units.Instant { return c.ConvertFromHost(Now()) }
+
+// ConvertFromHost returns what this clock reads at the host's monotonic time host.
+func (c *Clock) ConvertFromHost(host units.Instant) units.Instant {
 	return host + units.Instant(math.Round(float64(host)*c.drift))
 }
 

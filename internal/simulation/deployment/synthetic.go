@@ -29,8 +29,15 @@ func (d *Deployment) configureSyntheticSites() (err error) {
 	return ForEach(gatewayIndexes, func(gatewayIndex int) error {
 		nodeID := plan.Replicas + gatewayIndex + 1
 		config := synthetic.Config{
-			NodeID: nodeID, ControlFile: controlPath, CohortCount: len(plan.Cohorts), Link: newSiteRule(plan.Network),
-			HistoryFile: filepath.Join(d.options.HistoryDirectory, fmt.Sprint("gateway-", nodeID, history.Extension)),
+			NodeID:           nodeID,
+			ControlFile:      controlPath,
+			CohortCount:      len(plan.Cohorts),
+			Link:             newSiteRule(plan.Network),
+			DisableDatagrams: plan.Fleet.DisableDatagrams,
+			HistoryFile: filepath.Join(
+				d.options.HistoryDirectory,
+				fmt.Sprint("gateway-", nodeID, history.Extension),
+			),
 		}
 		for index := gatewayIndex; index < len(plan.Sites); index += plan.Gateways {
 			planned := &plan.Sites[index]

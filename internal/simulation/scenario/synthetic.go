@@ -26,7 +26,6 @@ func (s *Scenario) validateSynthetic() error {
 	}
 	refuseField("churn", s.Churn.OfflinePercent > 0)
 	refuseField("fleet.initial_headroom_kwh", s.Fleet.InitialHeadroomKWh != nil)
-	refuseField("fleet.disable_datagrams", s.Fleet.DisableDatagrams)
 	refuseField("network.tcp_min_timeout", s.Network.TCPMinTimeout > 0)
 	for index, event := range s.Events {
 		name := fmt.Sprintf("events[%d]", index)

@@ -24,8 +24,10 @@ type Config struct {
 	HistoryFile, ControlFile string
 	CohortCount              int
 	// Link has the delay, the jitter and the loss of each direction.
-	Link  relay.Rule
-	Sites []Site
+	Link relay.Rule
+	// DisableDatagrams keeps every message on the stream.
+	DisableDatagrams bool
+	Sites            []Site
 }
 
 // Site describes one synthetic site.

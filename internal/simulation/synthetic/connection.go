@@ -1,15 +1,14 @@
 package synthetic
 
 import (
-	"bytes"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
-	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -56,7 +55,12 @@ func (c *connection) WriteFrames(frames []byte) {
 }
 
 // OpenDatagrams implements dialer.Connection.
-func (c *connection) OpenDatagrams() *datagram.Secret { return &c.secret }
+func (c *connection) OpenDatagrams() *datagram.Secret {
+	if c.site.shard.config.DisableDatagrams {
+		return nil
+	}
+	return &c.secret
+}
 
 // SendDatagram implements dialer.Connection.
 func (c *connection) SendDatagram(packet []byte) { c.sendDatagram(uplink, packet) }
@@ -73,7 +77,7 @@ func (c *connection) handleConnect() {
 	if !c.completesRoundTrip(connected) {
 		return
 	}
-	s, now := c.site.shard, clock.Now()
+	s, now := c.site.shard, c.site.shard.now
 	c.site.dialer.HandleConnect(c.link)
 	if s.nextHandshakeAt.Sub(now) > maxHandshakeWait {
 		c.closeAtSite(errOverloaded)
@@ -89,7 +93,7 @@ func (c *connection) handleHandshake() {
 	}
 	s := c.site.shard
 	_, _ = rand.Read(c.secret[:]) // It never fails.
-	c.session = s.table.OpenSession(clock.Now(), c.site.id, auth.SiteKey{}, &c.secret, sessionOutput{c})
+	c.session = s.table.OpenSession(s.now, c.site.id, auth.SiteKey{}, &c.secret, sessionOutput{c})
 	s.sessions = append(s.sessions, c)
 	c.site.callSite(func(now controller.Time) { c.site.dialer.HandleHandshake(now, c.link) })
 }
@@ -104,7 +108,7 @@ func (c *connection) handleDatagram(d direction, packet []byte) {
 	case d == downlink:
 		c.site.callSite(func(now controller.Time) { c.site.dialer.HandleDatagram(now, c.link, packet) })
 	default:
-		if _, err := c.session.HandleDatagram(clock.Now(), packet); err != nil {
+		if _, err := c.session.HandleDatagram(c.site.shard.now, packet); err != nil {
 			c.session.Refuse(err)
 		}
 		c.flushSession()
@@ -115,6 +119,7 @@ func (c *connection) handleSegment(d direction) {
 	if c.isReceiverClosed(d) {
 		return
 	}
+	s := c.site.shard
 	switch frames, hasArrived := c.takeSegment(d); {
 	case !hasArrived:
 	case len(frames) == 0 && d == uplink:
@@ -122,20 +127,23 @@ func (c *connection) handleSegment(d direction) {
 	case len(frames) == 0:
 		c.closeAtSite(io.EOF)
 	case d == uplink:
-		if err := readMessages(frames, c.passToSession); err != nil {
+		if err := s.readMessages(frames, c.passToSession); err != nil {
 			c.session.Refuse(err)
 		}
 		c.flushSession()
 	default:
-		if err := readMessages(frames, c.passToSite); err != nil {
+		if err := s.readMessages(frames, c.passToSite); err != nil {
 			c.closeAtSite(err)
 		}
 	}
 }
 
-func readMessages(frames []byte, handle func(wire.Message) error) error {
-	for reader := bytes.NewReader(frames); reader.Len() > 0; {
-		message, err := wire.ReadFrame(reader)
+func (s *shard) readMessages(frames []byte, handle func(wire.Message) error) error {
+	for len(frames) > 0 {
+		messageType, rest := wire.SplitFrame(frames)
+		size := binary.BigEndian.Uint16(frames)
+		message, err := s.coder.DecodeMessage(messageType, rest[:size], s.reusable...)
+		frames = rest[size:]
 		if err == nil {
 			err = handle(message)
 		}
@@ -150,7 +158,7 @@ func (c *connection) passToSession(message wire.Message) error {
 	if hello, isHello := message.(*wire.Hello); isHello {
 		hello.CanMove = false // The site cannot leave this process.
 	}
-	return c.session.HandleMessage(clock.Now(), message)
+	return c.session.HandleMessage(c.site.shard.now, message)
 }
 
 func (c *connection) passToSite(message wire.Message) error {
@@ -172,7 +180,7 @@ func (c *connection) flushSession() {
 	}
 	s := c.site.shard
 	var refusal error
-	s.frames, refusal = c.session.DrainOutbox(clock.Now(), s.frames[:0])
+	s.frames, refusal = c.session.DrainOutbox(s.now, s.frames[:0])
 	if len(s.frames) > 0 {
 		c.sendSegment(downlink, s.frames)
 	}
@@ -186,7 +194,7 @@ func (c *connection) flushSession() {
 
 func (c *connection) closeAtNode(reason error) {
 	c.isClosedAtNode = true
-	c.session.Close(clock.Now(), reason)
+	c.session.Close(c.site.shard.now, reason)
 	c.sendSegment(downlink, nil)
 }
 

@@ -2,9 +2,9 @@ package synthetic
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -29,7 +29,7 @@ func (s *shard) drawDelay() time.Duration {
 func (s *site) drawArrival(d direction) (arrival units.Instant, isLost bool) {
 	p := &s.paths[d]
 	p.wasPreviousLost = s.shard.random.Float64() < s.shard.config.Link.Loss.GetProbability(p.wasPreviousLost)
-	p.newestArrival = max(p.newestArrival, clock.Now().Add(s.shard.drawDelay()))
+	p.newestArrival = max(p.newestArrival, s.shard.now.Add(s.shard.drawDelay()))
 	return p.newestArrival, p.wasPreviousLost
 }
 
@@ -56,11 +56,12 @@ func (c *connection) sendSegment(d direction, frames []byte) {
 // takeSegment returns the oldest segment of the stream. During a cut it repeats the event later instead.
 func (c *connection) takeSegment(d direction) (frames []byte, hasArrived bool) {
 	if c.site.isCut(d) {
-		retryAt := clock.Now().Add(cutRetryInterval)
+		retryAt := c.site.shard.now.Add(cutRetryInterval)
 		c.site.shard.wheel.addEvent(event{kind: segmentArrived, connection: c, direction: d, dueAt: retryAt})
 		return nil, false
 	}
-	frames, c.segments[d] = c.segments[d][0], c.segments[d][1:]
+	frames = c.segments[d][0]
+	c.segments[d] = slices.Delete(c.segments[d], 0, 1)
 	return frames, true
 }
 
@@ -75,7 +76,7 @@ func (c *connection) scheduleRoundTrip(kind eventKind, start units.Instant) {
 func (c *connection) completesRoundTrip(kind eventKind) bool {
 	isCut := c.site.isCut(uplink) || c.site.isCut(downlink)
 	if isCut && !c.isClosedAtSite {
-		c.scheduleRoundTrip(kind, clock.Now().Add(cutRetryInterval))
+		c.scheduleRoundTrip(kind, c.site.shard.now.Add(cutRetryInterval))
 	}
 	return !isCut && !c.isClosedAtSite
 }

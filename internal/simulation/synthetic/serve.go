@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/hugepages"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -41,6 +42,7 @@ func Serve(ctx context.Context, config *Config, table *session.Table) (err error
 	defer func() { err = errors.Join(err, writer.Close()) }()
 
 	group, ctx := errgroup.WithContext(ctx)
+	go hugepages.CollapseHeap(ctx)
 	shardCount := len(config.Sites)/maxShardSize + 1
 	var shards []*shard
 	for sites := range slices.Chunk(config.Sites, len(config.Sites)/shardCount+1) {

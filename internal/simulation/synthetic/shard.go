@@ -13,11 +13,17 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// drainBatchSize is the most sessions that a shard drains between two slots.
-const drainBatchSize = 256
+const (
+	// drainBatchSize is the most sessions that a shard drains between two slots.
+	drainBatchSize = 256
+	// eventsPerClockRead saves system calls, and leaves the clock at most about 0.1 ms behind.
+	eventsPerClockRead = 8
+)
 
 // shard runs both ends of the links of some sites on one goroutine.
 type shard struct {
@@ -27,11 +33,18 @@ type shard struct {
 	control     controlState
 	random      *rand.Rand
 	wheel       wheel
-	totals      *totalsRecorder
+	// now and wallTime are the host's clocks at the start of the newest eventsPerClockRead events.
+	now        units.Instant
+	wallTime   time.Time
+	eventCount int
+	totals     *totalsRecorder
 	// sessions holds the connections that the gateway has accepted, until the sweep after their close.
 	sessions                     []*connection
 	handshakeInterval            time.Duration
 	nextHandshakeAt, nextSweepAt units.Instant
+	coder                        wire.Coder
+	// reusable holds the messages that a session does not retain.
+	reusable []wire.Message
 	// frames is a buffer, and draining holds the connections that were taken from queue.
 	frames   []byte
 	draining []*connection
@@ -47,18 +60,19 @@ func newShard(config *Config, table *session.Table, controlFile *os.File, record
 	return &shard{
 		config: config, table: table, controlFile: controlFile, control: newControlState(config.CohortCount),
 		random: rand.New(rand.NewPCG(rand.Uint64(), 0)), totals: newTotalsRecorder(config, recorder),
+		reusable: []wire.Message{new(wire.Report), new(wire.Status)},
 	}
 }
 
 // run starts the sites of unstarted at the rate of the handshakes, and runs them until ctx ends.
 func (s *shard) run(ctx context.Context, unstarted []Site) error {
-	nextStartAt := clock.Now()
+	nextStartAt, siteCount := clock.Now(), len(unstarted)
 	s.wheel.nextSlot = nextStartAt / slotDuration
 	for ctx.Err() == nil {
 		if _, err := s.controlFile.ReadAt(s.control, 0); err != nil {
 			return fmt.Errorf("read %s: %w", s.config.ControlFile, err)
 		}
-		now, dueAt := clock.Now(), s.wheel.getNextTime()
+		now, dueAt := s.readClocks(), s.wheel.getNextTime()
 		if now >= dueAt {
 			s.table.RecordLag(now, dueAt)
 			s.totals.recordLag(now.Sub(dueAt))
@@ -69,7 +83,9 @@ func (s *shard) run(ctx context.Context, unstarted []Site) error {
 			nextStartAt = now
 		}
 		for ; len(unstarted) > 0 && nextStartAt < dueAt && s.control.isStarted(); unstarted = unstarted[1:] {
-			if err := s.startSite(&unstarted[0]); err != nil {
+			// Sites that start together are adjacent in memory, so they also report together.
+			phase := lease.ReportInterval * time.Duration(siteCount-len(unstarted)) / time.Duration(siteCount)
+			if err := s.startSite(&unstarted[0], phase); err != nil {
 				return fmt.Errorf("site %q: %w", unstarted[0].ID, err)
 			}
 			nextStartAt = nextStartAt.Add(s.handshakeInterval)
@@ -84,7 +100,19 @@ func (s *shard) run(ctx context.Context, unstarted []Site) error {
 	return nil
 }
 
+func (s *shard) readClocks() units.Instant {
+	s.now, s.wallTime = clock.Now(), time.Now()
+	return s.now
+}
+
+func (s *shard) countEvent() {
+	if s.eventCount++; s.eventCount%eventsPerClockRead == 0 {
+		s.readClocks()
+	}
+}
+
 func (s *shard) handleEvent(due *event) {
+	s.countEvent()
 	switch c := due.connection; due.kind {
 	case siteTimer:
 		due.site.handleTimer(due.dueAt)
@@ -122,6 +150,7 @@ func (s *shard) drainSessions() {
 	}
 	count := min(len(s.draining), drainBatchSize)
 	for _, c := range s.draining[:count] {
+		s.countEvent()
 		c.isQueued.Store(false)
 		c.flushSession()
 	}

@@ -3,6 +3,7 @@ package synthetic
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -15,32 +16,41 @@ import (
 
 // site is the controller.Spool and the dialer.Network of one synthetic site. It knows only its own gateway.
 type site struct {
-	shard   *shard
-	id      string
-	clock   *clock.Clock
-	battery *simulated.Battery
-	dialer  *dialer.Dialer
-	timerAt units.Instant
-	paths   [2]path
+	shard *shard
+	id    string
+	// clock has only the drift.
+	clock       *clock.Clock
+	clockOffset time.Duration
+	battery     *simulated.Battery
+	dialer      *dialer.Dialer
+	timerAt     units.Instant
+	paths       [2]path
 	observer
 	spool []wire.Reading
 	// finishLoad is set from LoadBacklog until its event.
 	finishLoad func(controller.Time)
 }
 
-func (s *shard) startSite(settings *Site) (err error) {
-	started := &site{shard: s, id: settings.ID, clock: clock.New(settings.ClockOffset, settings.ClockDriftPPM)}
+// startSite starts a site whose reports are due at phase, modulo the report interval.
+func (s *shard) startSite(settings *Site, phase time.Duration) (err error) {
+	started := &site{
+		shard:       s,
+		id:          settings.ID,
+		clock:       clock.New(0, settings.ClockDriftPPM),
+		clockOffset: settings.ClockOffset,
+	}
 	started.observer = newObserver(settings, s.totals)
 	started.battery, err = simulated.New(simulated.Config{
-		SiteID: settings.ID, Parameters: settings.Battery, Now: clock.Now, ConvertToTrue: started.clock.ConvertToHost,
-		ReadWall: started.clock.ReadWall, SaveState: func(simulated.State) error { return nil },
+		SiteID: settings.ID, Parameters: settings.Battery, Now: func() units.Instant { return s.now },
+		ConvertToTrue: started.clock.ConvertToHost,
+		ReadWall:      started.readWall, SaveState: func(simulated.State) error { return nil },
 	}, simulated.State{})
 	if err != nil {
 		return err
 	}
 	started.callSite(func(now controller.Time) {
 		logic := controller.New(now, controller.Config{
-			BootID: lease.BootID(s.random.Uint64() | 1), Battery: started.battery, Spool: started,
+			BootID: s.drawBootID(phase), Battery: started.battery, Spool: started,
 			Record: started.handleRecord,
 		})
 		started.dialer = dialer.New(now.Instant, dialer.Config{
@@ -50,9 +60,17 @@ func (s *shard) startSite(settings *Site) (err error) {
 	return nil
 }
 
+// drawBootID returns an ID from which a controller that starts now derives phase.
+func (s *shard) drawBootID(phase time.Duration) lease.BootID {
+	delay := (phase + lease.ReportInterval - time.Duration(s.now)%lease.ReportInterval) % lease.ReportInterval
+	return lease.BootID(delay) + lease.BootID(lease.ReportInterval)*(1+lease.BootID(s.random.Uint32()))
+}
+
+func (s *site) readWall() time.Time { return s.shard.wallTime.Add(s.clockOffset) }
+
 // callSite runs call, observes the battery, and sets the timer to the next step of the site or of its battery.
 func (s *site) callSite(call func(controller.Time)) {
-	call(controller.Time{Instant: s.clock.Now(), UnixMilli: s.clock.ReadWall().UnixMilli()})
+	call(controller.Time{Instant: s.clock.ConvertFromHost(s.shard.now), UnixMilli: s.readWall().UnixMilli()})
 	state := s.battery.ComputeState()
 	s.observeBattery(&state)
 	deadline := s.clock.ConvertToHost(s.dialer.GetDeadline())
@@ -110,7 +128,7 @@ func (*site) SetCenter(wire.Center) {}
 // Dial implements dialer.Network.
 func (s *site) Dial(link *dialer.Link) dialer.Connection {
 	c := &connection{site: s, link: link}
-	c.scheduleRoundTrip(connected, clock.Now())
+	c.scheduleRoundTrip(connected, s.shard.now)
 	return c
 }
 
