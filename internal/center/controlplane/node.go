@@ -57,6 +57,8 @@ type Node struct {
 	// A change of State holds stateMutex too. Sessions take only that, so they never wait for a pass over the fleet.
 	stateMutex sync.RWMutex
 
+	submissions submissionQueue
+
 	clusterID lease.ClusterID
 	host      Host
 	logger    *slog.Logger
@@ -171,6 +173,7 @@ func (n *Node) setLeaderTerm(term uint64) {
 // If the log refuses one, the leader forgets its rounds in flight, and waiting requests are repeated.
 func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
 	n.Lock()
+	n.submissions.runSteps()
 	term, plan := n.GetLeaderTerm(), n.Plan(n.host.ReadClocks())
 	for _, change := range n.TakeAbandonedChanges() {
 		n.host.AbandonChange(&change)

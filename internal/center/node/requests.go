@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/controllog"
@@ -37,8 +36,6 @@ type waiter struct {
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
 type changeQueue struct {
 	plane *controlplane.Node
-	// submitMutex lets one change at a time wait for the replica's lock, so that planning never queues behind all.
-	submitMutex sync.Mutex
 	// waiters is protected by the replica's lock.
 	waiters map[changeIdentity]*waiter
 	// waitingByteCount sums waiter.byteCount, under the same lock.
@@ -47,9 +44,30 @@ type changeQueue struct {
 	auditedSequence *atomic.Uint64
 }
 
+// submission is a change with what can be computed of it without the replica's lock.
+type submission struct {
+	change   fleet.Change
+	identity changeIdentity
+	// byteCount is the size of the encoded change.
+	byteCount int
+}
+
+func newSubmission(change fleet.Change) (*submission, error) {
+	digest, err := change.ComputeDigest()
+	if err != nil {
+		return nil, err
+	}
+	encoded, _ := json.Marshal(&change) // It succeeded in ComputeDigest.
+	return &submission{change, changeIdentity{key: change.Key, digest: digest}, len(encoded)}, nil
+}
+
 // Submit implements api.Backend.
 func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
-	pending, err := retryWhileBacklogged(ctx, func() (*waiter, error) { return q.queueChange(change) })
+	submitted, err := newSubmission(change)
+	if err != nil {
+		return nil, err
+	}
+	pending, err := retryWhileBacklogged(ctx, func() (*waiter, error) { return q.waitForAdmission(ctx, submitted) })
 	if err != nil {
 		return nil, err
 	}
@@ -61,18 +79,27 @@ func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.R
 	return pending.result, pending.err
 }
 
-func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
-	digest, err := change.ComputeDigest()
-	if err != nil {
-		return nil, err
+// waitForAdmission returns the result of admitChange, which the planner's goroutine calls.
+func (q *changeQueue) waitForAdmission(ctx context.Context, submitted *submission) (*waiter, error) {
+	var pending *waiter
+	admission := make(chan error, 1)
+	q.plane.QueueSubmission(func() {
+		var err error
+		pending, err = q.admitChange(submitted)
+		admission <- err
+	})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-admission:
+		return pending, err
 	}
-	identity := changeIdentity{key: change.Key, digest: digest}
-	encoded, _ := json.Marshal(&change) // It succeeded in ComputeDigest.
-	q.submitMutex.Lock()
-	defer q.submitMutex.Unlock()
-	q.plane.Lock()
-	defer q.plane.Unlock()
-	backlogErr := q.checkBacklogs(&change, len(encoded))
+}
+
+// admitChange hands a change to the leader, unless an attempt of it is waiting. The caller holds the replica's lock.
+func (q *changeQueue) admitChange(submitted *submission) (*waiter, error) {
+	change, identity := submitted.change, submitted.identity
+	backlogErr := q.checkBacklogs(&change, submitted.byteCount)
 	switch {
 	case q.waiters[identity] != nil:
 	case backlogErr != nil:
@@ -85,9 +112,8 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 	case !q.plane.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
-		q.waiters[identity] = &waiter{done: make(chan struct{}), byteCount: len(encoded)}
-		q.waitingByteCount += len(encoded)
-		q.plane.RequestPlan()
+		q.waiters[identity] = &waiter{done: make(chan struct{}), byteCount: submitted.byteCount}
+		q.waitingByteCount += submitted.byteCount
 	}
 	return q.waiters[identity], nil
 }
@@ -113,7 +139,7 @@ func (q *changeQueue) abandonChange(abandoned *round.AbandonedChange) {
 	if abandoned.Split != "" {
 		err = fmt.Errorf("%w: %s", controllog.ErrSplit, abandoned.Split)
 	}
-	digest, _ := abandoned.Change.ComputeDigest() // It succeeded in queueChange.
+	digest, _ := abandoned.Change.ComputeDigest() // It succeeded in newSubmission.
 	q.completeWaiter(changeIdentity{key: abandoned.Change.Key, digest: digest}, nil, err)
 }
 

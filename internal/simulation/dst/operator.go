@@ -44,11 +44,12 @@ func (s *simulation) findRequest(key string) *request {
 // A repeat can follow the result.
 func (s *simulation) sendRequest(r *request) {
 	for _, v := range s.voters {
-		if v.node.isRunning() && v.node.control.Submit(r.change) {
-			v.node.RequestPlan()
-			if r.acceptedAt == 0 {
-				r.acceptedAt = s.now
-			}
+		if control := v.node.control; v.node.isRunning() && control.GetLeaderTerm() != 0 {
+			control.QueueSubmission(func() {
+				if control.Submit(r.change) && r.acceptedAt == 0 {
+					r.acceptedAt = s.now
+				}
+			})
 		}
 	}
 	s.scheduleAfter(nil, s.drawDuration(time.Second, max(4*time.Second, s.profile.FaultPeriod/5000)), func() {
