@@ -68,25 +68,37 @@ type Incoming struct {
 	ReceivedAt units.Instant
 }
 
-// HandleBatches processes batches in order. It changes batches. It takes the lock once: each wait for it can last a
-// whole plan, so a backlog would otherwise grow, and plans on old records cause further records.
+// maxStoredRecordCount is the number of records after which HandleBatches releases the lock, for about 1 ms of work.
+const maxStoredRecordCount = 4096
+
+// HandleBatches processes batches in order. It changes batches. Small batches share one hold of the lock: each wait
+// for it can last a whole plan, so a backlog would otherwise grow.
 func (n *Node) HandleBatches(batches ...Incoming) {
 	batches = slices.DeleteFunc(batches, func(incoming Incoming) bool { return n.host.IsNodeRemoved(incoming.From) })
+	for len(batches) > 0 {
+		var decoded []Incoming
+		for decoded, batches = n.decodeBatches(batches); len(decoded) > 0; {
+			decoded = n.storeBatches(decoded)
+		}
+	}
+}
+
+// storeBatches processes the first of the decoded batches in one hold of the lock, and returns the others.
+func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var orphans []contact.StatusRecord
 	var divergences []contact.Divergence
 	var probeToken uint64
-	decoded, remaining := n.decodeBatches(batches)
 	n.Lock()
-	for ; len(decoded)+len(remaining) > 0; decoded, remaining = n.decodeBatches(remaining) {
-		for _, incoming := range decoded {
-			if incoming.Batch == nil {
-				n.Contacts.HandleReset(incoming.From)
-				continue
-			}
-			orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)
-			divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
-			probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
+	for recordCount := 0; len(batches) > 0 && recordCount < maxStoredRecordCount; batches = batches[1:] {
+		incoming := batches[0]
+		if incoming.Batch == nil {
+			n.Contacts.HandleReset(incoming.From)
+			continue
 		}
+		recordCount += len(incoming.Batch.Records)
+		orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)
+		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
+		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
 	}
 	n.Unlock()
 	for index := range orphans {
@@ -97,4 +109,5 @@ func (n *Node) HandleBatches(batches ...Incoming) {
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}
+	return batches
 }

@@ -1,5 +1,5 @@
 // Package controlplane is the logic of one node between the control log, its sites' sessions and the other nodes.
-// It starts no goroutine and performs no I/O; package node and the deterministic simulation drive it.
+// It leaves no goroutine running and performs no I/O; package node and the deterministic simulation drive it.
 package controlplane
 
 import (
@@ -67,8 +67,8 @@ type Node struct {
 	outboxMutex, streamsMutex sync.Mutex
 	outbox                    contact.Outbox
 	streams                   *contact.Streams
-	// decodedRecords is a buffer of HandleBatches.
-	decodedRecords []contact.StatusRecord
+	// decodedRecords holds the buffers of decodeBatches.
+	decodedRecords [maxDecodedChunkCount][]contact.StatusRecord
 	// ownRecords is a buffer, and outboxCursor marks what Contacts has of outbox. Only FlushRecords uses them.
 	ownRecords   []contact.StatusRecord
 	outboxCursor uint64

@@ -50,7 +50,8 @@ type Streams struct {
 	outbox      *Outbox
 	incarnation uint64
 	peers       map[units.NodeID]*streamPeer
-	lastID      uint64
+	// lastID is at least the streamPeer.lastID of every peer that was removed.
+	lastID uint64
 }
 
 // NewStreams returns the streams of the node that owns exchange.
@@ -61,8 +62,10 @@ func NewStreams(exchange *Exchange, outbox *Outbox) *Streams {
 type streamPeer struct {
 	incarnation uint64
 	isVersion2  bool
-	sender      streamSender
-	receiver    streamReceiver
+	// lastID is that of the newest request to the node.
+	lastID   uint64
+	sender   streamSender
+	receiver streamReceiver
 }
 
 type streamSender struct {
@@ -85,21 +88,25 @@ type streamReceiver struct {
 	gapAt       units.Instant
 }
 
+// AddPeer lets DecodeBatch for node run concurrently with that for other nodes, until the next FillBatches.
+func (s *Streams) AddPeer(node units.NodeID) { s.getPeer(node) }
+
 func (s *Streams) getPeer(node units.NodeID) *streamPeer {
 	if s.peers[node] == nil {
-		s.peers[node] = &streamPeer{}
+		s.peers[node] = &streamPeer{lastID: s.lastID}
 	}
 	return s.peers[node]
 }
 
-func (s *Streams) restartReceiver(peer *streamPeer, isActive bool) {
-	s.lastID++
-	peer.receiver = streamReceiver{request: StreamRequest{ID: s.lastID, IsActive: isActive}}
+func (p *streamPeer) restartReceiver(isActive bool) {
+	p.lastID++
+	p.receiver = streamReceiver{request: StreamRequest{ID: p.lastID, IsActive: isActive}}
 }
 
 // FillBatches adds this node's requests and changed records to the result of Exchange.Publish.
 func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
-	maps.DeleteFunc(s.peers, func(node units.NodeID, _ *streamPeer) bool {
+	maps.DeleteFunc(s.peers, func(node units.NodeID, peer *streamPeer) bool {
+		s.lastID = max(s.lastID, peer.lastID)
 		return !slices.ContainsFunc(heartbeats, func(heartbeat Outgoing) bool { return heartbeat.To == node })
 	})
 	for _, next := range heartbeats {
@@ -109,7 +116,7 @@ func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
 			continue
 		}
 		if peer.receiver.request.IsActive != batch.Request.IsActive {
-			s.restartReceiver(peer, batch.Request.IsActive)
+			peer.restartReceiver(batch.Request.IsActive)
 		}
 		batch.Request = peer.receiver.request
 		// A voter can date records only by an echo of its own stamp.
@@ -170,7 +177,7 @@ func (s *Streams) DecodeBatch(from units.NodeID, batch *Batch, now units.Instant
 	peer := s.getPeer(from)
 	if peer.incarnation != batch.Incarnation {
 		peer.incarnation, peer.sender, needsFlush = batch.Incarnation, streamSender{}, true
-		s.restartReceiver(peer, peer.receiver.request.IsActive)
+		peer.restartReceiver(peer.receiver.request.IsActive)
 	}
 	if peer.isVersion2 = batch.isVersion2; batch.isVersion2 {
 		batch.convertVersion2()
@@ -188,7 +195,7 @@ func (s *Streams) DecodeBatch(from units.NodeID, batch *Batch, now units.Instant
 	}
 	isBroken, err := peer.receiver.decodePart(batch, now)
 	if isBroken {
-		s.restartReceiver(peer, true)
+		peer.restartReceiver(true)
 	}
 	return needsFlush || isBroken, err
 }

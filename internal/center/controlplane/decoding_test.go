@@ -1,0 +1,103 @@
+package controlplane
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// testSender is a gateway whose stream the leader has requested.
+type testSender struct {
+	id       units.NodeID
+	exchange *contact.Exchange
+	streams  *contact.Streams
+	outbox   contact.Outbox
+}
+
+func (s *testSender) listBatches() (batches []Incoming) {
+	for _, outgoing := range s.streams.FillBatches(s.exchange.Publish(0, contact.Time{Now: 1})) {
+		batches = append(batches, Incoming{From: s.id, Batch: &outgoing.Batch, ReceivedAt: 1})
+	}
+	return batches
+}
+
+// connectSenders returns a leader, and senders that are numbered from 3.
+func connectSenders(tb testing.TB, senderCount int) (leader *Node, senders []*testSender) {
+	tb.Helper()
+	leader = New(1, contact.NewExchange(1, 1), removalHost{}, slog.New(slog.DiscardHandler))
+	leader.Sessions = session.NewTable(session.Config{})
+	leader.StartLeading(1, 1, 1)
+	for index := range senderCount {
+		sender := &testSender{id: units.NodeID(3 + index)}
+		sender.exchange = contact.NewExchange(sender.id, 2)
+		sender.streams = contact.NewStreams(sender.exchange, &sender.outbox)
+		sender.exchange.SetVoters([]units.NodeID{1})
+		leader.HandleBatches(sender.listBatches()...)
+		senders = append(senders, sender)
+	}
+	for index, request := range leader.fillBatches(leader.Contacts.Publish(0, contact.Time{Now: 1})) {
+		_, err := senders[index].streams.DecodeBatch(1, &request.Batch, 1)
+		require.NoError(tb, err)
+		senders[index].exchange.Receive(1, &request.Batch, 1)
+	}
+	return leader, senders
+}
+
+// reportSites returns a backlog with one status of each site. The senders' batches alternate.
+func reportSites(senders []*testSender, siteCount int, sequence uint64) (backlog []Incoming) {
+	for site := range units.SiteIndex(siteCount) {
+		sender := senders[int(site)%len(senders)]
+		status := wire.Status{Anchor: lease.Anchor{BootID: 1, Sequence: sequence}, Sequence: sequence}
+		status.Charge = units.WattHours(site) + units.WattHours(sequence)
+		sender.outbox.AddRecord(new(contact.NewStatusRecord(site, sender.id, &status, 1)))
+	}
+	var bySender [][]Incoming
+	for _, sender := range senders {
+		bySender = append(bySender, sender.listBatches())
+	}
+	for position := range bySender[0] {
+		for _, batches := range bySender {
+			backlog = append(backlog, batches[min(position, len(batches)):min(position+1, len(batches))]...)
+		}
+	}
+	return backlog
+}
+
+func TestBacklogOfSeveralSendersIsStoredWhole(t *testing.T) {
+	const siteCount = 100_000
+	leader, senders := connectSenders(t, 5)
+	for sequence := uint64(1); sequence <= 2; sequence++ {
+		backlog := reportSites(senders, siteCount, sequence)
+		require.Greater(t, len(backlog), maxDecodedChunkCount)
+		require.Greater(t, len(backlog[0].Batch.Part.Chunk), minParallelByteCount)
+		leader.HandleBatches(backlog...)
+		require.Len(t, leader.Contacts.Records, siteCount)
+		for site := range leader.Contacts.Records {
+			if charge := leader.Contacts.Records[site].Status.Charge; int(charge) != site+int(sequence) {
+				t.Fatalf("site %d has a charge of %d Wh after status %d", site, charge, sequence)
+			}
+		}
+	}
+}
+
+// BenchmarkStatusBacklog times one status of each of 250,000 sites, from 12 gateways.
+func BenchmarkStatusBacklog(b *testing.B) {
+	const siteCount = 250_000
+	leader, senders := connectSenders(b, 12)
+	leader.State.Sites = make([]fleet.Site, siteCount)
+	leader.HandleBatches(reportSites(senders, siteCount, 1)...)
+	for sequence := uint64(2); b.Loop(); sequence++ {
+		b.StopTimer()
+		backlog := reportSites(senders, siteCount, sequence)
+		b.StartTimer()
+		leader.HandleBatches(backlog...)
+	}
+}
