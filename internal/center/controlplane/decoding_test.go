@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"log/slog"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -99,5 +101,34 @@ func BenchmarkStatusBacklog(b *testing.B) {
 		backlog := reportSites(senders, siteCount, sequence)
 		b.StartTimer()
 		leader.HandleBatches(backlog...)
+	}
+}
+
+func TestStatusesAreCopiedBesideStoresWithoutTheReplicaLock(t *testing.T) {
+	const siteCount, lastSequence = 3_000, 20
+	leader, senders := connectSenders(t, 2)
+	state, copier := &fleet.State{
+		Sites: make([]fleet.Site, siteCount),
+	}, round.ViewCopier{
+		ReadRecords: leader.ReadRecords,
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for sequence := range uint64(lastSequence) {
+			leader.HandleBatches(reportSites(senders, siteCount, sequence+1)...)
+		}
+	})
+	for isDone := false; !isDone; {
+		holdCount := 0
+		records := copier.CopyView(func(read func(*round.View)) { holdCount++; leader.ReadView(read) }, state).Records
+		require.Equal(t, 2, holdCount, "holds of the replica's lock")
+		for site := range records {
+			if status := &records[site].Status; status.Sequence != 0 &&
+				int(status.Charge) != site+int(status.Sequence) {
+				t.Fatalf("site %d has a charge of %d Wh in status %d", site, status.Charge, status.Sequence)
+			}
+		}
+		isDone = records[siteCount-1].Status.Sequence == lastSequence
 	}
 }

@@ -34,7 +34,9 @@ func (n *Node) FlushRecords() {
 		n.outboxMutex.Unlock()
 	}
 	n.Lock()
+	n.recordsMutex.Lock()
 	n.Contacts.Store(n.ownRecords)
+	n.recordsMutex.Unlock()
 	n.Contacts.SetWatermark(watermark)
 	at := n.host.ReadClocks()
 	outgoing := n.Contacts.Publish(probeToken, at)
@@ -89,6 +91,7 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var divergences []contact.Divergence
 	var probeToken uint64
 	n.Lock()
+	n.recordsMutex.Lock()
 	for recordCount := 0; len(batches) > 0 && recordCount < maxStoredRecordCount; batches = batches[1:] {
 		incoming := batches[0]
 		if incoming.Batch == nil {
@@ -100,6 +103,7 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
 		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
 	}
+	n.recordsMutex.Unlock()
 	n.Unlock()
 	for index := range orphans {
 		n.HandleRecord(&orphans[index], false)
@@ -110,4 +114,12 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 		n.Sessions.SendProbe(probeToken)
 	}
 	return batches
+}
+
+// ReadRecords calls read with the statuses by site index. It takes no lock that a plan holds, but new statuses and
+// entries wait for read, so that must not pass over the fleet.
+func (n *Node) ReadRecords(read func([]contact.StatusRecord)) {
+	n.recordsMutex.RLock()
+	defer n.recordsMutex.RUnlock()
+	read(n.Contacts.Records)
 }

@@ -56,6 +56,8 @@ type Node struct {
 
 	// A change of State holds stateMutex too. Sessions take only that, so they never wait for a pass over the fleet.
 	stateMutex sync.RWMutex
+	// A change of Contacts.Records holds recordsMutex too. A copy of them takes only that, so it never waits for a plan.
+	recordsMutex sync.RWMutex
 
 	submissions submissionQueue
 
@@ -115,7 +117,9 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 	}
 	n.Lock()
 	n.stateMutex.Lock()
+	n.recordsMutex.Lock() // An entry can add sites.
 	effect := n.Apply(index, term, command, n.host.ReadClocks().Now)
+	n.recordsMutex.Unlock()
 	n.stateMutex.Unlock()
 	n.host.HandleEntry(command, &effect)
 	n.Unlock()
@@ -143,7 +147,9 @@ func (n *Node) RestoreState(state *fleet.State) {
 	defer n.stateMutex.Unlock()
 	n.setLeaderTerm(0)
 	n.deliverChanges(nil, state.ListRevokedSites(n.State), nil)
+	n.recordsMutex.Lock()
 	n.Restore(state, n.host.ReadClocks().Now)
+	n.recordsMutex.Unlock()
 	n.Publisher.RestoreState(state)
 }
 

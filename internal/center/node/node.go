@@ -230,7 +230,7 @@ func (n *node) createControlParts() {
 	standbyLog := &standbyRecorder{
 		plane: replica, log: log, store: n.readings, nodeID: n.Node.ID, saveLock: make(chan struct{}, 1),
 	}
-	reads := readreplica.New(replica.ReadView)
+	reads := readreplica.New(replica.ReadView, replica.ReadRecords)
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, plane: replica, barrier: statusBarrier{plane: replica, log: log},
 		watchdog: &n.watchdog, reads: reads,

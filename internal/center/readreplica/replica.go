@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -53,9 +54,13 @@ type Replica struct {
 	readerCount atomic.Int32
 }
 
-// New returns a replica with the state of a new cluster. readLive is the argument of round.VisitSites.
-func New(readLive func(func(*round.View))) *Replica {
-	return &Replica{readLive: readLive, state: fleet.NewState(), readTurn: semaphore.NewWeighted(1)}
+// New returns a replica with the state of a new cluster. readLive is the argument of round.VisitSites, and readRecords
+// is round.ViewCopier.ReadRecords.
+func New(readLive func(func(*round.View)), readRecords func(func([]contact.StatusRecord))) *Replica {
+	return &Replica{
+		readLive: readLive, copier: round.ViewCopier{ReadRecords: readRecords},
+		state: fleet.NewState(), readTurn: semaphore.NewWeighted(1),
+	}
 }
 
 func (r *Replica) queueStep(step func()) {

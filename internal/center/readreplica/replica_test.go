@@ -26,7 +26,8 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	live := round.NewEngine(contact.NewExchange(1, 1))
 	readLive := func(read func(*round.View)) { read(live.GetView(contact.Time{Now: 1, Wall: time.Now()})) }
-	return &fixture{Replica: New(readLive), t: t, live: live}
+	readRecords := func(read func([]contact.StatusRecord)) { read(live.Contacts.Records) }
+	return &fixture{Replica: New(readLive, readRecords), t: t, live: live}
 }
 
 // addSites applies an entry that adds count sites.

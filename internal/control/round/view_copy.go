@@ -10,7 +10,11 @@ import (
 )
 
 // ViewCopier builds views that need no lock of the replica. Each one is valid until the next.
-type ViewCopier struct{ records []contact.StatusRecord }
+type ViewCopier struct {
+	// ReadRecords, if set, passes the live statuses under a lock for which no round waits.
+	ReadRecords func(read func([]contact.StatusRecord))
+	records     []contact.StatusRecord
+}
 
 // CopyView returns a view of state, which is the caller's own copy, and of the present statuses.
 // read is that of VisitSites.
@@ -22,7 +26,12 @@ func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View 
 	c.records = slices.Grow(c.records[:0], len(state.Sites))[:len(state.Sites)]
 	for first := 0; first < len(c.records); first += supplyPageSize {
 		page := c.records[first:min(first+supplyPageSize, len(c.records))]
-		read(func(live *View) { clear(page[copy(page, live.Records[min(first, len(live.Records)):]):]) })
+		copyPage := func(live []contact.StatusRecord) { clear(page[copy(page, live[min(first, len(live)):]):]) }
+		if c.ReadRecords != nil {
+			c.ReadRecords(copyPage)
+		} else {
+			read(func(live *View) { copyPage(live.Records) })
+		}
 	}
 	read(func(live *View) { // The clocks are read last, so that no age is understated (T4).
 		copied = *live
