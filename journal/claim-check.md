@@ -20,7 +20,25 @@ that a sale is sized by their own offer. [The manual](../docs/simulation.md#ener
 
 ## The present solver
 
-Of the first 150 seeds at a90cd2f1, 20 fail.
+At a90cd2f1, 120 of the first 1,000 seeds fail. The center accepted 414.0 MWh of schedules, and delivered 325.4 MWh of
+them, 232.6 MWh of calls and 258.0 MWh of orders. Orders and higher claims displaced most of the rest.
+
+| Kind | Checks | Failing seeds | An example that was read |
+| --- | ---: | ---: | --- |
+| `order_estimate_optimistic` | 519 | 49 | A charging order is called complete, although a running call suspends it. |
+| `order_estimate_pessimistic` | 519 | 21 | An estimate of 12 ms for an order that runs for half an hour beside a refill. |
+| `call_short` | 477 | 14 | 3: a raise takes the released energy, and the forecast stays at zero. |
+| `sale_short` | 617 | 12 | 272: a later order takes the energy that the sale needs beside a call. |
+| `order_yields_to_delivered_sale` | 371 | 8 | 842: an order rests for 27 minutes to keep energy for a sale that it displaces. |
+| `sale_risk_false` | 68 | 8 | |
+| `offer_refused` | 848 | 6 | 576: 99.5% of what would fit is refused, and now 96.5% of that would. |
+| `call_yields_to_trade` | 162 | 5 | 406: two announced calls lack 489 kWh, and nothing without the earlier sale and order. |
+| `call_forecast_pessimistic` | 458 | 4 | |
+| `sale_yields_to_order` | 54 | 2 | 565: an order goes on beside a call, and the refill then takes the sale's charging time. |
+| `order_yields_needlessly` | 772 | 1 | 842 |
+| `sale_risk_late` | 34 | 1 | |
+
+No seed failed another kind.
 
 ## Errors of the check
 
