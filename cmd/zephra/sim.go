@@ -45,7 +45,7 @@ func newSimRunCommand() *cobra.Command {
 				}
 				source.SignalPath = signalPath
 			})
-			if err == nil && source.RelaysPackets() && !relay.IsInPrivateNetwork() {
+			if err == nil && (source.RelaysPackets() || source.Network.RoutesCuts) && !relay.IsInPrivateNetwork() {
 				return rerunInPrivateNetwork(command)
 			}
 			if err == nil {

@@ -173,17 +173,3 @@ func describeBattery(planned *scenario.Site) siteconfig.Battery {
 		ResponseDelayMillis: planned.ResponseDelay.Milliseconds(),
 	}
 }
-
-// sitesPerSourceAddress keeps the UDP sockets of one address, two for each site, far below Linux's 28,232 ephemeral
-// ports.
-const sitesPerSourceAddress = 2_500
-
-// getSourceAddress returns the loopback address of a site, or the zero value if the kernel must select the address.
-// An earlier release would refuse that setting.
-func (d *Deployment) getSourceAddress(siteIndex int) netip.Addr {
-	if d.options.Cluster != nil || d.options.ProductDirectory != "" || d.Plan.Network.RelaysPackets() {
-		return netip.Addr{}
-	}
-	group := siteIndex / sitesPerSourceAddress
-	return netip.AddrFrom4([4]byte{127, 1, byte(group >> 7), 1 + byte(group&127)})
-}

@@ -69,6 +69,8 @@ type Deployment struct {
 	// nodeRelay, and the element of siteRelays for a site index, are nil if that traffic is direct.
 	nodeRelay  *relay.Controller
 	siteRelays []*relay.Controller
+	// router is nil without scenario.Network.RoutesCuts.
+	router *relay.Router
 	// syntheticControl replaces siteProcesses and siteRelays in a synthetic fleet.
 	syntheticControl *synthetic.Control
 }
@@ -184,6 +186,10 @@ func (d *Deployment) Stop() {
 		node.removeWitnesses()
 	}
 	d.ports.Close()
+	if d.router != nil {
+		_ = d.router.Close()
+		d.router = nil
+	}
 }
 
 // ForEach calls function on every item, with bounded parallelism, and returns the first error.

@@ -37,6 +37,10 @@ func (d *Deployment) startNodeRelay() (err error) {
 func (d *Deployment) startSiteRelays() error {
 	plan := d.Plan
 	allSitesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0 || plan.Network.RelaysPackets()
+	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
+	if plan.Network.RoutesCuts {
+		return d.openRouter()
+	}
 	siteRelayed := make([]bool, len(plan.Sites))
 	for _, outage := range plan.Outages {
 		siteRelayed[outage.SiteIndex] = true
@@ -51,7 +55,6 @@ func (d *Deployment) startSiteRelays() error {
 			}
 		}
 	}
-	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
 	relayedSites := plan.FilterSites(func(index int) bool { return allSitesRelayed || siteRelayed[index] })
 	groupSize, flags := sitesPerRelay, []string(nil)
 	if plan.Network.RelaysPackets() {
@@ -111,6 +114,10 @@ func (d *Deployment) getRelayClient(siteIndex int) string {
 func (d *Deployment) ImpairSites(siteIndexes []int, rule relay.Rule) (Undo, error) {
 	if d.syntheticControl != nil {
 		undo, err := d.syntheticControl.CutCohorts(d.Plan.ListCohorts(siteIndexes), rule)
+		return Undo{undo}, err
+	}
+	if d.router != nil {
+		undo, err := d.cutRoutes(siteIndexes, rule)
 		return Undo{undo}, err
 	}
 	clients := map[*relay.Controller][]string{}

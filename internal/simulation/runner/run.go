@@ -114,6 +114,9 @@ func measureRun(
 		Calendar:    target.NewCalendar(),
 	}
 	run := describeRun(plan, status.Settings)
+	if plan.Fleet.IsSynthetic {
+		run.Cohorts = plan.Cohorts
+	}
 
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
 	run.Start = clock.Now()
@@ -128,7 +131,7 @@ func measureRun(
 	}
 	group, loadContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return RunEvents(ctx, target, operator, run.Start, includeEvent) })
-	if relay.IsInPrivateNetwork() {
+	if relay.IsInPrivateNetwork() && !plan.Network.RoutesCuts {
 		group.Go(func() error { return measureSiteTraffic(loadContext, run) })
 	}
 	load.Generate(loadContext, operator, plan, run.Start)
@@ -158,7 +161,6 @@ func describeRun(plan *scenario.Setup, settings client.Settings) *history.Run {
 		Seed:             uint64(plan.Seed),
 		ReplicaCount:     plan.Replicas,
 		SiteProcessCount: plan.CountSiteProcesses(),
-		Cohorts:          plan.Cohorts,
 		RoundTrip:        plan.Network.RoundTrip + plan.Network.Jitter,
 		HasPlans:         len(plan.Economics) > 0,
 		EventCount:       len(plan.Events),

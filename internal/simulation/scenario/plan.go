@@ -29,7 +29,7 @@ type Setup struct {
 	EventSites [][]int
 	// Outages is the churn schedule, ordered by start.
 	Outages []Outage
-	// Cohorts replaces ProcessSites in a synthetic fleet.
+	// Cohorts is empty unless the fleet is synthetic or its cuts are routed. A synthetic fleet has no ProcessSites.
 	Cohorts []history.Cohort
 }
 
@@ -80,7 +80,7 @@ func NewSetup(scenario *Scenario) *Setup {
 			scenario.NewRandom(fmt.Sprint("event sites ", index)),
 		)
 	}
-	if scenario.Fleet.IsSynthetic {
+	if scenario.Fleet.IsSynthetic || scenario.Network.RoutesCuts {
 		plan.assignCohorts()
 	}
 	plan.assignLoads()

@@ -89,6 +89,10 @@ type Network struct {
 	LossBurst   float64 `yaml:"loss_burst"`
 	// IsPacketLevel selects the packet relay for a link without loss.
 	IsPacketLevel bool `yaml:"packet_level"`
+	// RoutesCuts applies cuts in the kernel of a private network namespace, and relays no site's traffic. It is off because
+	// it needs privileges and cannot delay packets. A stream relay costs about 250 µs a site and second, so set it from
+	// about 10,000 cut-off sites on. See journal/large-runs-on-one-machine.md.
+	RoutesCuts bool `yaml:"routed_cuts"`
 	// TCPMinTimeout, if not zero, replaces the kernel's least retransmission timeout of 200 ms.
 	TCPMinTimeout time.Duration `yaml:"tcp_min_timeout"`
 }

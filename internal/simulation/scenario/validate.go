@@ -77,6 +77,7 @@ func (s *Scenario) Validate() error {
 		checkBounds("the maximum of churn.outage", s.Churn.Outage.Max, time.Millisecond, maxDuration),
 		s.Load.validate(),
 		s.validateSynthetic(),
+		s.validateRoutedCuts(),
 		checkBounds("the number of events", len(s.Events), 0, maxEventCount),
 	}
 	if meanOutage := (s.Churn.Outage.Min + s.Churn.Outage.Max) / 2; meanOutage > 0 {

@@ -18,25 +18,54 @@ func (s *Scenario) validateSynthetic() error {
 	if !s.Fleet.IsSynthetic {
 		return nil
 	}
-	problems := []error{checkBounds("gateways", s.Gateways, 1, maxGatewayCount)}
-	refuseField := func(field string, isSet bool) {
-		if isSet {
-			problems = append(problems, fmt.Errorf("%s is not supported", field))
-		}
+	problems := []error{
+		checkBounds("gateways", s.Gateways, 1, maxGatewayCount),
+		refuseField("fleet.initial_headroom_kwh", s.Fleet.InitialHeadroomKWh != nil),
+		refuseField("network.tcp_min_timeout", s.Network.TCPMinTimeout > 0),
+		refuseField("network.routed_cuts", s.Network.RoutesCuts),
 	}
-	refuseField("churn", s.Churn.OfflinePercent > 0)
-	refuseField("fleet.initial_headroom_kwh", s.Fleet.InitialHeadroomKWh != nil)
-	refuseField("network.tcp_min_timeout", s.Network.TCPMinTimeout > 0)
 	for index, event := range s.Events {
 		name := fmt.Sprintf("events[%d]", index)
 		nodeIndex, isIndex := event.Replica.ParseIndex()
-		problems = append(problems, checkChoice(name+".action", event.Action, syntheticActions...))
-		refuseField(name+".position", event.Position != nil)
-		refuseField(name+".replica with a gateway",
-			event.Replica == Gateway || event.Replica == All || isIndex && nodeIndex >= s.Replicas)
+		isGateway := event.Replica == Gateway || event.Replica == All || isIndex && nodeIndex >= s.Replicas
+		problems = append(problems,
+			checkChoice(name+".action", event.Action, syntheticActions...),
+			refuseField(name+".replica with a gateway", isGateway))
+	}
+	return s.validateCohorts("fleet.synthetic", problems)
+}
+
+// validateRoutedCuts returns an error that names each field that needs a relay.
+func (s *Scenario) validateRoutedCuts() error {
+	if !s.Network.RoutesCuts {
+		return nil
+	}
+	problems := []error{
+		refuseField("a delay of network.round_trip or network.jitter", s.Network.RoundTrip+s.Network.Jitter > 0),
+		refuseField("a packet relay", s.Network.RelaysPackets()),
+	}
+	for index, event := range s.Events {
+		problems = append(problems, refuseField(fmt.Sprintf("events[%d].action %s", index, event.Action),
+			event.Action == DelaySites || event.Action == IsolateMinority))
+	}
+	return s.validateCohorts("network.routed_cuts", problems)
+}
+
+// validateCohorts returns problems, and those of each cut that treats the sites of a cohort differently, for field.
+func (s *Scenario) validateCohorts(field string, problems []error) error {
+	problems = append(problems, refuseField("churn", s.Churn.OfflinePercent > 0))
+	for index, event := range s.Events {
+		problems = append(problems, refuseField(fmt.Sprintf("events[%d].position", index), event.Position != nil))
 	}
 	if err := errors.Join(problems...); err != nil {
-		return fmt.Errorf("with fleet.synthetic: %w", err)
+		return fmt.Errorf("with %s: %w", field, err)
+	}
+	return nil
+}
+
+func refuseField(field string, isSet bool) error {
+	if isSet {
+		return fmt.Errorf("%s is not supported", field)
 	}
 	return nil
 }
