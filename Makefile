@@ -46,13 +46,13 @@ CORE_COUNT := $(shell nproc)
 REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 8)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
 test:
-	@go test -vet=off -timeout $(TEST_TIMEOUT) -skip TestLongProfiles \
+	@go test -vet=off -timeout $(TEST_TIMEOUT) \
 	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -vet=off $(REAL_TIME_FLAGS) -timeout $(TEST_TIMEOUT) $(REAL_TIME_PACKAGES)
 
 # The simulated day is one thread, and takes from a quarter of an hour on a fast core to an hour on a shared one.
 test-long-profiles:
-	go test -vet=off -timeout $(TEST_TIMEOUT) -run TestLongProfiles ./internal/simulation/dst
+	go test -vet=off -timeout $(TEST_TIMEOUT) -run TestLongProfiles ./internal/simulation/dst -long-profiles
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute

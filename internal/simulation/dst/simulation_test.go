@@ -145,9 +145,11 @@ func TestMarketSeeds(t *testing.T) {
 	}
 }
 
+var runsLongProfiles = flag.Bool("long-profiles", false, "run TestLongProfiles")
+
 func TestLongProfiles(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes about 15 minutes of CPU time")
+	if !*runsLongProfiles {
+		t.Skip("takes about 15 minutes of CPU time; run make test-long-profiles")
 	}
 	t.Run(Hour.Name, func(t *testing.T) {
 		t.Parallel()
