@@ -58,6 +58,26 @@ func (c *Client) RemoveGateway(ctx context.Context, nodeID uint64) (ClusterStatu
 	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodDelete, path: path})
 }
 
+// TrustDisksRequest is the body of Client.TrustDisks.
+type TrustDisksRequest struct {
+	MissingNodeIDs []uint64 `json:"missing_node_ids" minItems:"1" maxItems:"7" nullable:"false" doc:"The voters that cannot start."`
+	Reason         string   `json:"reason" minLength:"1" maxLength:"200" doc:"For the audit log."`
+}
+
+// TrustDisks states that each running voter has the disk that it last wrote, so that a majority stops waiting for the
+// missing voters. A false statement can lose saved changes. Repeating the call is harmless.
+func (c *Client) TrustDisks(ctx context.Context, statement TrustDisksRequest) (ClusterStatus, error) {
+	body, err := json.Marshal(statement)
+	if err != nil {
+		return ClusterStatus{}, err
+	}
+	return callOperation[ClusterStatus](
+		ctx,
+		c,
+		request{method: http.MethodPost, path: "/v1/cluster/trust-disks", body: body},
+	)
+}
+
 // TransferLeadership makes an active voter the leader of the control log.
 func (c *Client) TransferLeadership(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
 	return callOperation[ClusterStatus](

@@ -49,6 +49,7 @@ func newClusterCommand() *cobra.Command {
 		newAddGatewayCommand(),
 		newRemoveNodeCommand(),
 		newNodeCommand("transfer-leadership NODE", "Make a replica the leader", (*client.Client).TransferLeadership),
+		newTrustDisksCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newForceRecoveryCommand(),
@@ -66,6 +67,28 @@ func newRemoveNodeCommand() *cobra.Command {
 		})
 	command.Flags().BoolVar(&isGateway, "gateway", false, "NODE is a gateway, even if the leader has not seen it")
 	return command
+}
+
+func newTrustDisksCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "trust-disks", Short: "Let a majority serve after a power loss, without voters that cannot start",
+		Long: "State that every running voter has the disk that it last wrote.\n" +
+			"If one has an older copy, such as a restored snapshot, this can lose saved changes.",
+		Example: `  zephra cluster trust-disks --missing 5 --reason "power loss; no disk was restored"`,
+		Args:    cobra.NoArgs,
+	}
+	missing := command.Flags().UintSlice("missing", nil, "the `IDs` of the voters that cannot start")
+	reason := command.Flags().String("reason", "", "`text` for the audit log")
+	requireFlags(command, "missing", "reason")
+	return bindQuery(command, writeClusterStatus,
+		func(ctx context.Context, api *client.Client, _ []string) (client.ClusterStatus, error) {
+			statement := client.TrustDisksRequest{Reason: *reason}
+			for _, id := range *missing {
+				statement.MissingNodeIDs = append(statement.MissingNodeIDs, uint64(id))
+			}
+			status, err := api.TrustDisks(ctx, statement)
+			return status, markUnknownOutcome(err, "check zephra cluster status")
+		})
 }
 
 func newNodeCommand(

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -32,6 +31,8 @@ type Cluster interface {
 	WaitForTelemetryMembership(ctx context.Context) error
 	// ListAwaitedTelemetryVoters returns replica.Progress.AwaitedVoters of that log.
 	ListAwaitedTelemetryVoters() []units.NodeID
+	// TrustDisks calls replica.Replica.TrustDisks for both logs. It needs a voter.
+	TrustDisks(missingVoters []units.NodeID)
 	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
 	ChangeMembers(ctx context.Context, target []replica.Member) error
 	TransferLeadership(ctx context.Context, target units.NodeID) error
@@ -75,6 +76,8 @@ func (s *Server) registerClusterOperations(api huma.API) {
 		"Make a replica the leader",
 		s.transferLeadership,
 	)
+	registerOperation(api, http.MethodPost, trustDisksPath, "trust-disks",
+		"State that the disks of the running voters are current", s.trustDisks)
 	api.OpenAPI().AddOperation(&huma.Operation{
 		Method:      http.MethodPost,
 		Path:        backupPath,
@@ -192,22 +195,6 @@ func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (cl
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
 	return s.getClusterStatus(ctx, nil)
-}
-
-// describeWait returns client.ClusterStatus.WaitingReason.
-func (s *Server) describeWait(control replica.Progress) string {
-	awaited := control.AwaitedVoters
-	if len(awaited) == 0 {
-		awaited = s.cluster.ListAwaitedTelemetryVoters()
-	}
-	if len(awaited) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(
-		"a running voter cannot yet prove that its disk has every saved change, and waits for voters %d. "+
-			"Start them, with an empty data directory if a disk is lost",
-		awaited,
-	)
 }
 
 // listMembers returns the members of either log.

@@ -119,6 +119,7 @@ var restrictedRoles = map[string][]config.Role{
 	"add-member":          noRestrictedRole,
 	"remove-member":       noRestrictedRole,
 	"transfer-leadership": noRestrictedRole,
+	"trust-disks":         noRestrictedRole,
 	"create-backup":       noRestrictedRole,
 }
 

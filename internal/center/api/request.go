@@ -88,7 +88,11 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		// routeToLeader may send the change twice, so it needs a key.
 		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
 	}
-	response, failure := s.routeWithAudit(request, actor, body.Bytes())
+	route := s.routeWithAudit
+	if request.URL.Path == trustDisksPath { // No node leads.
+		route = s.executeWithAudit
+	}
+	response, failure := route(request, actor, body.Bytes())
 	body.isRefused = failure != nil && failure.Final
 	s.setLeaderHeader(writer)
 	if failure != nil {

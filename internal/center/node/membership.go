@@ -221,6 +221,14 @@ func (s *supervisor) WaitForTelemetryMembership(ctx context.Context) error {
 	return group.WaitForRead(ctx)
 }
 
+// TrustDisks implements api.Cluster.
+func (s *supervisor) TrustDisks(missingVoters []units.NodeID) {
+	s.log.group.TrustDisks(missingVoters)
+	if group := s.readings.Group(); group != nil {
+		group.TrustDisks(missingVoters)
+	}
+}
+
 // ListAwaitedTelemetryVoters implements api.Cluster.
 func (s *supervisor) ListAwaitedTelemetryVoters() []units.NodeID {
 	if group := s.readings.Group(); s.log.group != nil && group != nil {

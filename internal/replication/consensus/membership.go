@@ -94,3 +94,8 @@ func (g *Group) IsDiskSlowerThanMajority() (isSlow bool) {
 	g.runReplica(func() { isSlow = g.replica.IsDiskSlowerThanMajority() })
 	return isSlow
 }
+
+// TrustDisks calls replica.Replica.TrustDisks.
+func (g *Group) TrustDisks(missingVoters []units.NodeID) {
+	g.runReplica(func() { g.replica.TrustDisks(missingVoters) })
+}

@@ -36,6 +36,7 @@ type encodedMembership struct {
 	HasWitness    bool            `json:"has_witness,omitempty"`
 	Fences        []replica.Fence `json:"fences,omitempty"`
 	AwaitedVoters []units.NodeID  `json:"awaited_voters,omitempty"`
+	MissingVoters []units.NodeID  `json:"missing_voters,omitempty"`
 }
 
 func encodeMessage(message replica.Message) ([]byte, error) {
@@ -50,7 +51,7 @@ func encodeMessage(message replica.Message) ([]byte, error) {
 			encoded[index].Membership = membership
 		}
 		encoded[0].HasWitness, encoded[0].Fences = message.HasWitness, message.Fences
-		encoded[0].AwaitedVoters = message.AwaitedVoters
+		encoded[0].AwaitedVoters, encoded[0].MissingVoters = message.AwaitedVoters, message.MissingVoters
 		memberships, err := json.Marshal(encoded)
 		return append(payload, memberships...), err
 	}
@@ -86,6 +87,7 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 			if index == 0 {
 				message.HasWitness, message.Fences = element.HasWitness, append(message.Fences, element.Fences...)
 				message.AwaitedVoters = append(message.AwaitedVoters, element.AwaitedVoters...)
+				message.MissingVoters = append(message.MissingVoters, element.MissingVoters...)
 			}
 		}
 	}

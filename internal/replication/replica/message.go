@@ -41,6 +41,8 @@ type Message struct {
 	Fences []Fence
 	// AwaitedVoters, in a request, holds the voters whose responses the sender lacks.
 	AwaitedVoters []units.NodeID
+	// MissingVoters, in a request, is the argument of Replica.TrustDisks.
+	MissingVoters []units.NodeID
 }
 
 // Position identifies a log entry.

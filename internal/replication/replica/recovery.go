@@ -24,6 +24,7 @@ type recoveryState struct {
 	voteFloor Position
 	// isComplete is true once the durable log has reached voteFloor.
 	isComplete bool
+	statement  diskStatement
 
 	// The round in progress. requestKind is zero between rounds.
 	requestKind Kind
@@ -96,6 +97,7 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 	if len(message.AwaitedVoters) > 0 && !slices.Contains(message.AwaitedVoters, r.config.ID) {
 		r.peerWait = peerWait{voters: message.AwaitedVoters, expiresAt: r.now.Add(LeaderTimeout)}
 	}
+	r.acceptDiskStatement(message.MissingVoters)
 	switch {
 	case message.Kind == KindTermRequest:
 		r.sendRecoveryResponse(message, KindTermResponse)
@@ -154,7 +156,7 @@ func (r *Replica) coversVoters(membership Membership) bool {
 	if membership.Promoted == r.config.ID {
 		requiredCount = (len(voters) + 1) / 2
 	}
-	return !slices.ContainsFunc(voters, r.isAwaited) ||
+	return !slices.ContainsFunc(voters, r.isAwaited) || r.isCoveredByStatement(voters) ||
 		r.countResponses(voters, func(response Message) bool { return !response.IsRecovering }) >= requiredCount
 }
 

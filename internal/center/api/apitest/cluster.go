@@ -257,6 +257,8 @@ type fixedMembership struct {
 
 func (fixedMembership) ListAwaitedTelemetryVoters() []units.NodeID { return nil }
 
+func (fixedMembership) TrustDisks([]units.NodeID) {}
+
 func (fixedMembership) IsKnownGateway(units.NodeID) bool { return false }
 
 func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// trustDisks repeats a statement for 2 s at receiver, as the API does.
+func (c *simulatedCluster) trustDisks(receiver *simulatedNode, missing ...*simulatedNode) {
+	var ids []units.NodeID
+	for _, node := range missing {
+		ids = append(ids, node.id)
+	}
+	for range 20 {
+		c.runInput(receiver, func() { receiver.replica.TrustDisks(ids) })
+		c.runFor(100 * time.Millisecond)
+	}
+}
+
+// cutPower leaves the newest entries on only the leader and the first half of the followers, and stops every node.
+func cutPower(t *testing.T, voterCount int) (c *simulatedCluster, leader *simulatedNode, followers []*simulatedNode) {
+	c, leader, followers = startConvergedCluster(t, voterCount)
+	c.isolateNodes(followers[voterCount/2:]...)
+	c.commitEntries(leader, 3)
+	for _, node := range c.nodes {
+		node.replica = nil
+	}
+	c.isolateNodes()
+	return c, leader, followers
+}
+
+// The missing voters are the leader and, among five, a follower with the newest entries. One running voter has them.
+func TestStatedMajorityServesWithEveryCommittedEntry(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c, leader, followers := cutPower(t, voterCount)
+		missing, running := append(followers[:voterCount/2-1:voterCount/2-1], leader), followers[voterCount/2-1:]
+		for _, node := range running {
+			c.startNode(node)
+		}
+		c.requireUnavailable(running...)
+
+		c.trustDisks(running[len(running)-1], missing...)
+		successor, _ := c.waitForLeader(0, time.Second)
+		c.commitEntries(successor, 1)
+		for _, node := range missing {
+			c.startNode(node)
+		}
+		c.waitForConvergence(5 * time.Second)
+	}
+}
+
+func TestStatementCoversNoEmptyDisk(t *testing.T) {
+	c, leader, followers := cutPower(t, 3)
+	followers[0].disk = simulatedDisk{}
+	c.startNode(followers[0])
+	c.startNode(followers[1])
+	c.trustDisks(followers[0], leader)
+	c.trustDisks(followers[1], leader)
+	c.requireUnavailable(followers...)
+	c.startNode(leader)
+	c.waitForConvergence(5 * time.Second)
+}
+
+func TestStatementDoesNotCoverALaterStart(t *testing.T) {
+	c, leader, followers := cutPower(t, 3)
+	c.startNode(followers[1])
+	c.trustDisks(followers[1], leader)
+	c.runFor(diskStatementLifetime)
+	c.startNode(followers[0])
+	c.requireUnavailable(followers...)
+	require.Equal(t, []units.NodeID{leader.id}, followers[1].replica.GetProgress().AwaitedVoters)
+}
+
+func TestStatementWaitsForEveryVoterThatItDoesNotName(t *testing.T) {
+	c, leader, followers := cutPower(t, 5)
+	for _, node := range followers[1:] {
+		c.startNode(node)
+	}
+	c.trustDisks(followers[1], leader)
+	c.requireUnavailable(followers[1:]...)
+}
