@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -26,14 +27,21 @@ func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
 			orders = append(orders, r)
 		}
 	}
-	applies := slices.Concat(checkParts(a, func(part *analysis) sampleGroups { return part.measureApplies(orders) })...)
+	var applies, changedApplies sampleGroups
+	nextVersions := listNextVersions(orders)
+	measurePart := func(part *analysis) applyGroups { return part.measureApplies(orders, nextVersions) }
+	for _, groups := range checkParts(a, measurePart) {
+		applies, changedApplies = append(applies, groups.all...), append(changedApplies, groups.changed...)
+	}
 	for _, scope := range fleet.Scopes {
 		deliveries = append(deliveries, a.measureDeliveries(fleet, scope, orders)...)
 	}
-	sets := [...]sampleGroups{deliveries.group(), applies, reserveChanges.group(), reads.group()}
+	deliveryGroups, reserveGroups, readGroups := deliveries.group(), reserveChanges.group(), reads.group()
 	summarizeWindow := func(window interval) Latencies {
 		return Latencies{
-			sets[0].summarize(window), sets[1].summarize(window), sets[2].summarize(window), sets[3].summarize(window),
+			Delivery: deliveryGroups.summarize(window), Apply: applies.summarize(window),
+			ChangedApply: changedApplies.summarize(window), ReserveChange: reserveGroups.summarize(window),
+			Read: readGroups.summarize(window),
 		}
 	}
 	a.report.Latencies = summarizeWindow(interval{0, endOfTime})
@@ -45,11 +53,15 @@ func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
 	}
 }
 
-// measureApplies returns one group for each order.
-func (a *analysis) measureApplies(orders []request) sampleGroups {
-	groups := make(sampleGroups, len(orders))
+// applyGroups holds one group for each order: of all sites of its scope, and of those whose setpoint it changes.
+type applyGroups struct{ all, changed sampleGroups }
+
+// measureApplies takes the result of listNextVersions.
+func (a *analysis) measureApplies(orders []request, nextVersions []history.Version) applyGroups {
+	all, changed := make(sampleGroups, len(orders)), make(sampleGroups, len(orders))
 	for index, r := range orders {
-		groups[index] = sampleGroup{r.ScheduledAt, make([]time.Duration, 0, len(a.sites))}
+		all[index] = sampleGroup{r.ScheduledAt, make([]time.Duration, 0, len(a.sites))}
+		changed[index].start = r.ScheduledAt
 	}
 	var buffer [1]interval
 	for _, s := range a.sites {
@@ -58,14 +70,49 @@ func (a *analysis) measureApplies(orders []request) sampleGroups {
 				continue
 			}
 			for _, sample := range a.appendApplySample(buffer[:0], r, s) {
-				groups[index].durations = append(groups[index].durations, sample.end.Sub(sample.start))
+				all[index].durations = append(all[index].durations, sample.end.Sub(sample.start))
+				if s.changesSetpoint(r, nextVersions[index]) {
+					changed[index].durations = append(changed[index].durations, sample.end.Sub(sample.start))
+				}
 			}
 		}
 	}
-	for _, group := range groups {
-		slices.Sort(group.durations)
+	for index := range orders {
+		slices.Sort(all[index].durations)
+		slices.Sort(changed[index].durations)
 	}
-	return groups
+	return applyGroups{all, changed}
+}
+
+// listNextVersions returns, for each saved order, the version of the next one that shares a site with it.
+// It is the highest version if there is none.
+func listNextVersions(orders []request) []history.Version {
+	versions := slices.Repeat([]history.Version{{math.MaxUint64, math.MaxUint64}}, len(orders))
+	var saved []int
+	for index, r := range orders {
+		if r.Outcome == history.Saved {
+			saved = append(saved, index)
+		}
+	}
+	slices.SortFunc(saved, func(x, y int) int { return slices.Compare(orders[x].Version[:], orders[y].Version[:]) })
+	for position, index := range saved {
+		region := orders[index].Order.Region
+		for _, later := range saved[position+1:] {
+			if next := orders[later].Order.Region; region == "" || next == "" || next == region {
+				versions[index] = orders[later].Version
+				break
+			}
+		}
+	}
+	return versions
+}
+
+// changesSetpoint reports whether the envelope with which s applied the order r has a new setpoint. One from
+// nextVersion on counts for that later order, because the history does not show which of the two moved the site.
+func (s *site) changesSetpoint(r request, nextVersion history.Version) bool {
+	index, exists := s.findApplyIndex(r.SentAt.Add(-s.clockError), r.Version)
+	return exists && index > 0 && s.states[index].Version.Before(nextVersion) &&
+		s.states[index].Setpoint != s.states[index-1].Setpoint
 }
 
 // schedulingSlack lets a window include a request that was scheduled for the same instant as its event.

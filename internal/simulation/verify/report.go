@@ -108,8 +108,10 @@ type Latency struct {
 
 // Latencies are measured from each request's scheduled send time.
 type Latencies struct {
-	Delivery      Latency `json:"delivery_latency_ms"`
-	Apply         Latency `json:"apply_latency_ms"`
+	Delivery Latency `json:"delivery_latency_ms"`
+	Apply    Latency `json:"apply_latency_ms"`
+	// ChangedApply is Apply for only the sites whose setpoint an order changes.
+	ChangedApply  Latency `json:"changed_apply_latency_ms"`
 	ReserveChange Latency `json:"reserve_change_latency_ms"`
 	Read          Latency `json:"read_latency_ms"`
 }

@@ -151,12 +151,20 @@ func (s *site) getStateEnd(index int) units.Instant {
 
 // findApplyTime returns when the site first applied version, or a newer one, from t on, or endOfTime.
 func (s *site) findApplyTime(t units.Instant, version history.Version) units.Instant {
-	for index := s.findStateIndex(t-1) + 1; index < len(s.states); index++ {
-		if current := &s.states[index]; current.mode == modeLeased && !current.Version.Before(version) {
-			return current.start
-		}
+	if index, exists := s.findApplyIndex(t, version); exists {
+		return s.states[index].start
 	}
 	return endOfTime
+}
+
+// findApplyIndex returns the index of the state that starts at the result of findApplyTime.
+func (s *site) findApplyIndex(t units.Instant, version history.Version) (index int, exists bool) {
+	for index = s.findStateIndex(t-1) + 1; index < len(s.states); index++ {
+		if current := &s.states[index]; current.mode == modeLeased && !current.Version.Before(version) {
+			return index, true
+		}
+	}
+	return 0, false
 }
 
 // getUsableCapacity returns a total floor that the battery can surely hold with its guard band.

@@ -19,7 +19,8 @@ settling       {{template "latency" .Tracking.Settling}}
 {{end -}}
 known changes  {{template "latency" .Tracking.KnownSettling}}
 delivery       {{template "latency" .Delivery}}
-{{with .Synthetic}}lag of sites   {{template "latency" .Lag}}{{else}}apply          {{template "latency" .Apply}}{{end}}
+{{with .Synthetic}}lag of sites   {{template "latency" .Lag}}{{else}}apply          {{template "latency" .Apply}}
+changed sites  {{template "latency" .ChangedApply}}{{end}}
 reserve change {{template "latency" .ReserveChange}}
 read           {{template "latency" .Read}}
 
