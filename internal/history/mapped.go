@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -86,14 +88,25 @@ func (w *MappedWriter) Close() error {
 	return err
 }
 
+// frequentRecord has the fields of Record that a site writes all the time. It saves the encoder the test of all others.
+type frequentRecord struct {
+	Time      units.Instant `json:"t"`
+	Site      string        `json:"site,omitempty"`
+	Battery   *Battery      `json:"battery,omitempty"`
+	Apply     *Apply        `json:"apply,omitempty"`
+	Reading   *Reading      `json:"reading,omitempty"`
+	Confirmed *Confirmed    `json:"confirmed,omitempty"`
+}
+
 // Shard is a Recorder whose records stay in order. Different shards share a lock only once for each block.
 type Shard struct {
 	parent *MappedWriter
 
-	mutex   sync.Mutex // guards the fields below
-	record  Record     // a field, so that encoding allocates nothing
-	line    bytes.Buffer
-	encoder *json.Encoder
+	mutex    sync.Mutex // guards the fields below
+	record   Record     // a field, so that encoding allocates nothing
+	frequent frequentRecord
+	line     bytes.Buffer
+	encoder  *json.Encoder
 	// free is the unused part of the shard's newest block.
 	free []byte
 }
@@ -110,8 +123,21 @@ func (s *Shard) Append(record Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.line.Reset()
-	s.record = record
-	err := s.encoder.Encode(&s.record)
+	var err error
+	if record.Battery != nil || record.Apply != nil || record.Reading != nil || record.Confirmed != nil {
+		s.frequent = frequentRecord{
+			record.Time,
+			record.Site,
+			record.Battery,
+			record.Apply,
+			record.Reading,
+			record.Confirmed,
+		}
+		err = s.encoder.Encode(&s.frequent)
+	} else {
+		s.record = record
+		err = s.encoder.Encode(&s.record)
+	}
 	line := bytes.TrimSpace(s.line.Bytes())
 	if err == nil && len(line) < len(s.free) {
 		s.storeLine(line)
