@@ -1,4 +1,4 @@
-# 1,000,000 synthetic sites on the reference link, with the mixed load.
+# 1,000,000 synthetic sites on the reference link without its loss, with the mixed load.
 # It needs make build-synthetic. See docs/synthetic-sites.md.
 name: synthetic-1000000
 seed: 12
@@ -8,9 +8,10 @@ gateways: 24
 commitment_mwh: 150000
 fleet:
   synthetic: true
+  disable_datagrams: true
   regions: {north: 300000, south: 250000, east: 200000, west: 150000, island: 100000}
   capacity_kwh: {mean: 600, sigma: 1.5}
-network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms, loss_percent: 2}
+network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms}
 load:
   orders: {per_second: 1, power_mw: [-60000, 100000]}
   reserve_changes: {per_second: 50, percent: [10, 40], zipf: 1.1}

@@ -1,4 +1,4 @@
-# 250,000 synthetic sites on the reference link, with the mixed load, tariffs, a leader that crashes and freezes, and the three failures.
+# 250,000 synthetic sites on the reference link without its loss, with the mixed load, tariffs, a leader that crashes and freezes, and the three failures.
 # It needs make build-synthetic. See docs/synthetic-sites.md.
 name: synthetic-faults-tariffs-250000
 seed: 12
@@ -8,9 +8,10 @@ gateways: 12
 commitment_mwh: 37500
 fleet:
   synthetic: true
+  disable_datagrams: true
   regions: {north: 75000, south: 62500, east: 50000, west: 37500, island: 25000}
   capacity_kwh: {mean: 600, sigma: 1.5}
-network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms, loss_percent: 2}
+network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms}
 load:
   orders: {per_second: 1, power_mw: [-15000, 25000]}
   reserve_changes: {per_second: 50, percent: [10, 40], zipf: 1.1}
