@@ -2,7 +2,7 @@
 # memory, /dev/net/tun and the program ip.
 name: faults-100000
 seed: 12
-duration: 60s
+duration: 45s
 warm_up: 5s
 gateways: 12
 commitment_mwh: 15000
@@ -16,5 +16,5 @@ load:
   reserve_changes: {per_second: 50, percent: [10, 40], zipf: 1.1}
   reads: {per_second: 200, zipf: 1.1}
 events:
-  - {at: 10s, action: isolate_sites, sites: {region: north}, for: 25s}
-  - {at: 50s, action: kill_replica, replica: leader, for: 5s}
+  - {at: 6s, action: isolate_sites, sites: {region: north}, for: 25s}
+  - {at: 39s, action: kill_replica, replica: leader, for: 5s}
