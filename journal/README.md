@@ -61,6 +61,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [incremental-dispatch](incremental-dispatch.md): Corrections whose cost grows with what changed, and ramps.
 - [round-format](round-format.md): Whether setpoints belong in the log.
 - [staying-on-target](staying-on-target.md): Why power left a met target, and where an order spends its time.
+- [pooled-dispatch](pooled-dispatch.md): Moving only the sites that a step needs, and what that costs in wear and doubt.
 - [claim-check](claim-check.md): Judging sales, forecasts and ranks over hours, without a model of the planner.
 - [position](position.md): One list of all claims on energy and power.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.

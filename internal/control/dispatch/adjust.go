@@ -44,7 +44,7 @@ func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }
 
 // selectLargest takes amount from the largest headrooms. It groups them by bit length instead of sorting,
 // so it runs in linear time and uses at most twice the least possible number of headrooms.
-func selectLargest(headrooms []units.Watts, _, amount units.Watts) {
+func selectLargest(_ *scope, headrooms []units.Watts, _, amount units.Watts) {
 	var budgets [64]units.Watts
 	for _, headroom := range headrooms {
 		budgets[bits.Len64(uint64(headroom))] += headroom

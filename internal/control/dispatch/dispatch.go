@@ -4,6 +4,7 @@ package dispatch
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -31,8 +32,11 @@ type Site struct {
 	// MergedWidth is the summed width of the Available ranges of the sites that this element stands for, if it is the
 	// sum of several that keep their setpoints. It widens the deadband.
 	MergedWidth units.Watts
+	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that Split could add to its pool.
+	IdleHeadroom [2]units.Watts
 	// IsRegionFailed is set if no battery of the region works. Available cannot tell that from silent or empty ones.
 	IsRegionFailed bool
+	Pooling        Pooling
 }
 
 // Restrict returns the setpoint that replaces power without regard to other sites. It is Preferred unless the site is
@@ -100,8 +104,11 @@ type scope struct {
 	reach lease.PowerRange
 	// nettedPower is the power that regions cannot reach, and that an opposite OnTop cancels there.
 	nettedPower units.Watts
-	// hasOffers is set if any member has an Offer.
-	hasOffers bool
+	// hasOffers is set if any member has an Offer, and hasPooling if any has Pooling.
+	hasOffers, hasPooling bool
+	// idleHeadroom sums the IdleHeadroom of the members. needsIdleSites is set once the members lack power without it.
+	idleHeadroom   [2]units.Watts
+	needsIdleSites bool
 	// isFailed is the IsRegionFailed of a region's members.
 	isFailed bool
 	// regions lists the solved regional scopes, for a fleet target with OnTop.
@@ -141,6 +148,9 @@ func solveScopes(
 		s.members = append(s.members, units.SiteIndex(index))
 		s.shortfall -= setpoints[index]
 		s.hasOffers = s.hasOffers || site.Offer != nil
+		s.hasPooling = s.hasPooling || site.Pooling.IsEnabled
+		s.idleHeadroom[Discharge] += site.IdleHeadroom[Discharge]
+		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
 		s.isFailed = site.IsRegionFailed
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 		s.reach.Min += site.getPhysical().Min - site.MergedWidth
@@ -188,9 +198,50 @@ func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (flee
 	return fleet, regions
 }
 
-// selectFunc is a policy that chooses the sites within a tier. It reduces the elements of headrooms, whose
-// sum is headroomSum, until they sum to amount. 0 < amount < headroomSum.
-type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
+// selectFunc is a policy that chooses the members of s within a tier. It reduces the elements of headrooms, whose
+// sum is headroomSum, until they sum to amount. 0 <= amount < headroomSum.
+type selectFunc func(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts)
+
+func selectProportionally(_ *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
+	units.ScaleProportionally(headrooms, headroomSum, amount)
+}
+
+// selectByClass reduces headrooms until they sum to amount, which is at most their sum. It keeps those of the lowest
+// classes whole, and leaves the choice within the marginal class to selectHeadrooms. classes is indexed like headrooms.
+func (s *scope) selectByClass(
+	headrooms []units.Watts,
+	classes []uint8,
+	amount units.Watts,
+	selectHeadrooms selectFunc,
+) {
+	var sums [math.MaxUint8 + 1]units.Watts
+	for position, class := range classes {
+		sums[class] += headrooms[position]
+	}
+	var marginal uint8
+	for ; sums[marginal] < amount; marginal++ {
+		amount -= sums[marginal]
+	}
+	marginalHeadrooms := make([]units.Watts, len(headrooms))
+	for position, class := range classes {
+		if class == marginal {
+			marginalHeadrooms[position], headrooms[position] = headrooms[position], 0
+		} else if class > marginal {
+			headrooms[position] = 0
+		}
+	}
+	if amount < sums[marginal] {
+		selectHeadrooms(s, marginalHeadrooms, sums[marginal], amount)
+	}
+	for position, headroom := range marginalHeadrooms {
+		headrooms[position] += headroom
+	}
+}
+
+// getHeadroom returns the magnitude by which setpoint can move toward the end of limits that has the given sign.
+func getHeadroom(limits lease.PowerRange, setpoint, sign units.Watts) units.Watts {
+	return max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
+}
 
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
@@ -222,15 +273,16 @@ func (s *scope) useTier(getRange func(*Site) lease.PowerRange, headrooms []units
 	sign := s.shortfall / s.shortfall.Abs()
 	var headroomSum units.Watts
 	for position, index := range s.members {
-		limits, setpoint := getRange(&s.sites[index]), s.setpoints[index]
-		headrooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
+		headrooms[position] = getHeadroom(getRange(&s.sites[index]), s.setpoints[index], sign)
 		headroomSum += headrooms[position]
 	}
 	amount := min(s.shortfall.Abs(), headroomSum)
-	if amount < headroomSum && s.hasOffers {
-		s.selectCheapest(headrooms, amount, sign, selectHeadrooms)
+	if amount == headroomSum && s.idleHeadroom[GetDirection(sign)] > 0 {
+		s.needsIdleSites = true
+	} else if amount < headroomSum && s.hasOffers {
+		s.selectByClass(headrooms, s.listCostIndexes(sign), amount, selectHeadrooms)
 	} else if amount < headroomSum {
-		selectHeadrooms(headrooms, headroomSum, amount)
+		selectHeadrooms(s, headrooms, headroomSum, amount)
 	}
 	for position, index := range s.members {
 		s.setpoints[index] += sign * headrooms[position]

@@ -60,40 +60,22 @@ func (s *Site) getPhysical() lease.PowerRange {
 }
 
 // getCostIndex returns the site's cost class for a change of power with the given sign, counted from 0.
-func (s *Site) getCostIndex(sign units.Watts) int {
+func (s *Site) getCostIndex(sign units.Watts) uint8 {
 	switch {
 	case s.Offer == nil:
 		return -math.MinInt8
 	case sign > 0:
-		return int(s.Offer.DischargeCost) - math.MinInt8
+		return uint8(int(s.Offer.DischargeCost) - math.MinInt8)
 	default:
-		return int(s.Offer.ChargeCost) - math.MinInt8
+		return uint8(int(s.Offer.ChargeCost) - math.MinInt8)
 	}
 }
 
-// selectCheapest is a selectFunc that keeps the headrooms of the cheapest classes whole, and leaves the
-// choice within the marginal class to selectHeadrooms.
-func (s *scope) selectCheapest(headrooms []units.Watts, amount, sign units.Watts, selectHeadrooms selectFunc) {
-	var sums [1 << 8]units.Watts
+// listCostIndexes returns the getCostIndex of each member.
+func (s *scope) listCostIndexes(sign units.Watts) []uint8 {
+	indexes := make([]uint8, len(s.members))
 	for position, index := range s.members {
-		sums[s.sites[index].getCostIndex(sign)] += headrooms[position]
+		indexes[position] = s.sites[index].getCostIndex(sign)
 	}
-	marginal := 0
-	for ; sums[marginal] < amount; marginal++ {
-		amount -= sums[marginal]
-	}
-	marginalHeadrooms := make([]units.Watts, len(headrooms))
-	for position, index := range s.members {
-		if class := s.sites[index].getCostIndex(sign); class == marginal {
-			marginalHeadrooms[position], headrooms[position] = headrooms[position], 0
-		} else if class > marginal {
-			headrooms[position] = 0
-		}
-	}
-	if amount < sums[marginal] {
-		selectHeadrooms(marginalHeadrooms, sums[marginal], amount)
-	}
-	for position, headroom := range marginalHeadrooms {
-		headrooms[position] += headroom
-	}
+	return indexes
 }

@@ -56,7 +56,7 @@ func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
 		s.useTier(func(site *Site) lease.PowerRange {
 			preferred := site.getSustained().Clamp(site.Preferred)
 			return lease.PowerRange{Min: preferred, Max: preferred}
-		}, make([]units.Watts, len(s.members)), units.ScaleProportionally)
+		}, make([]units.Watts, len(s.members)), selectProportionally)
 	}
 	for _, region := range s.regions {
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(region.shortfall, -s.target.OnTop))

@@ -46,8 +46,8 @@ func moveWithinScopes(
 			amount = remainder
 		}
 		isComplete = isComplete && amount == remainder
-		selectLargest(raises, raiseSum, amount)
-		selectLargest(cuts, cutSum, amount)
+		selectLargest(s, raises, raiseSum, amount)
+		selectLargest(s, cuts, cutSum, amount)
 		for position, index := range s.members {
 			sites[index].Current = s.setpoints[index] + raises[position] - cuts[position]
 		}

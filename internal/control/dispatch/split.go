@@ -10,11 +10,22 @@ import (
 // from Preferred in proportion to their room, first within Sustained and then within Available. Each
 // scope's sum equals its target exactly, or is the nearest feasible value. Sites under no order get
 // Preferred. Every setpoint is within Available, extended by Offer.PeakHeadroom.
-// Offers put the cheapest sites first within each range.
+// Offers put the cheapest sites first within each range, and Pooling joins small parts.
 func Split(sites []Site, targets []Target, setpoints []units.Watts) {
+	SplitWithoutIdleSites(sites, targets, setpoints)
+}
+
+// SplitWithoutIdleSites is Split for a part of the fleet, with elements whose IdleHeadroom stands for the sites that
+// stay at zero. It reports whether that part suffices. Otherwise setpoints are invalid.
+func SplitWithoutIdleSites(sites []Site, targets []Target, setpoints []units.Watts) (isComplete bool) {
+	isComplete = true
 	solveScopes(sites, targets, setpoints, false,
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
-		func(s *scope) { s.removeShortfall(units.ScaleProportionally) })
+		func(s *scope) {
+			s.removeShortfall(selectPooled)
+			isComplete = isComplete && !s.needsIdleSites
+		})
+	return isComplete
 }
 
 // IsRegionAffected reports whether the sites of region have another share of next than of previous.

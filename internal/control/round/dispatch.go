@@ -43,6 +43,8 @@ type dispatchState struct {
 	// intervals are those of the newest round.
 	intervals []fleet.TargetInterval
 	split     splitState
+	rotation  rotation
+	idle      idleSites
 	// outdatedSteps holds the offsets of the stated changes that have been withdrawn since the last correction.
 	outdatedSteps []time.Duration
 	// targetChangedAt is the time of the newest change of target that was known in advance.
@@ -75,7 +77,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower = nil // This command closes that call, and the next sample stands for the gap.
 	}
-	maxSliceCount := state.split.startSlice(view.Now, needsSplit || l.sitePlans.needsSplit)
+	hasEndedTurn := state.rotateSites(view.Now)
+	maxSliceCount := state.split.startSlice(view.Now, needsSplit || hasEndedTurn || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false
 	isSmallChange := hasNewRequest && state.isSmallChange(previous)
 	if !isSmallChange && l.splitChangedTargets(view, previous) {

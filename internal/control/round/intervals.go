@@ -114,6 +114,10 @@ func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duratio
 // position anew. It also selects a region that is below its target, because only its sites show what it cannot reach.
 func (l *leader) splitRegions(view *View, position int, at time.Duration, isSelected []bool) {
 	state, interval := &l.dispatch, &l.dispatch.intervals[position]
+	if l.selectBusySites(position, at, isSelected) &&
+		dispatch.SplitWithoutIdleSites(state.sites, interval.Targets, state.setpoints) {
+		return
+	}
 	l.selectSites(view, position, at, func(region int) int {
 		if isSelected[region] || state.isBelowTarget(region, interval.Targets, at) {
 			return len(state.inputs)

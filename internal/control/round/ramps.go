@@ -64,7 +64,11 @@ func newRampTimetable(from, to units.Watts, firstStep time.Duration, stepCount i
 
 // findRampTarget returns the present target of the scope that makes up for a change in region, or nil.
 func (s *dispatchState) findRampTarget(region int) *dispatch.Target {
-	targets := s.intervals[0].Targets
+	return findScopeTarget(s.intervals[0].Targets, region)
+}
+
+// findScopeTarget returns the element of targets that steers the sites of region, or nil.
+func findScopeTarget(targets []dispatch.Target, region int) *dispatch.Target {
 	return cmp.Or(dispatch.FindTarget(targets, region), dispatch.FindTarget(targets, dispatch.FleetRegion))
 }
 

@@ -66,7 +66,7 @@ func (l *leader) selectSites(view *View, position int, at time.Duration, countSi
 		limits = lease.PowerRange{Min: min(limits.Min, site.Current), Max: max(limits.Max, site.Current)}
 		site.Available = site.Available.ClampRange(limits)
 	}
-	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
+	state.resizeSetpoints()
 	return isAll
 }
 
@@ -86,7 +86,11 @@ func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
 		reservation: l.sales.reservation,
 		second:      view.Time.Unix(),
 	}
-	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
+	state.resizeSetpoints()
+}
+
+func (s *selection) resizeSetpoints() {
+	s.setpoints = slices.Grow(s.setpoints[:0], len(s.sites))[:len(s.sites)]
 }
 
 // selectFleet makes every site a member, by site index, so that a pass reads memory in order.
@@ -104,6 +108,7 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 	for member, index := range state.members {
 		site := &state.sites[member]
 		l.describeSiteAt(index, position, at, site)
+		state.rotation.describePooling(index, &site.Pooling)
 		site.IsRegionFailed = state.regions[site.Region].workingCount == 0
 	}
 }

@@ -190,6 +190,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	}
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
+	state.idle.update(index, input)
 }
 
 // moveSite moves a site and its timetable from previousRegion to the region of its input.
@@ -213,6 +214,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 	sum.add(&timetable, 1)
 	input.timetable = timetable
 	s.unsaved.add(index)
+	s.idle.update(index, input)
 }
 
 // countStatement counts a site that takes no envelope at its statement (D3).
@@ -264,6 +266,8 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
+	// A ramp takes longer for a block than for a proportional part.
+	site.Pooling.IsEnabled = record.Status.IsRampless && len(view.Records) >= minPooledSiteCount
 	input.hasLapsed = view.hasLapsed(index)
 	input.togglesDemandLimit = record.Status.TogglesDemandLimit && l.State.TogglesDemandLimits()
 	sweep, roundTrip := &state.sweep, record.GetRoundTrip()

@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -16,8 +17,7 @@ const (
 
 // contactEvidence is the contact that had truly occurred when a command was proposed (E5).
 type contactEvidence struct {
-	// isSilent is indexed by units.SiteIndex.
-	isSilent [maxSiteCount]bool
+	isSilent map[units.SiteIndex]bool
 	isSplit  bool
 }
 
@@ -37,26 +37,29 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 	for index := range command.Requests {
 		since = max(since, s.findRequest(command.Requests[index].Change.Key).acceptedAt)
 	}
-	evidence := &contactEvidence{}
+	evidence := &contactEvidence{isSilent: map[units.SiteIndex]bool{}}
 	// The last element of each slice is for the whole fleet.
 	fleetIndex := len(state.Regions)
 	siteCounts, silentCounts := make([]float64, fleetIndex+1), make([]float64, fleetIndex+1)
 	var shareWh, silentShareWh float64
 	for index := range state.Ledger.Rows {
 		row := &state.Ledger.Rows[index]
-		evidence.isSilent[index] = s.registered[index].contactAt < since
+		isSilent := s.registered[index].contactAt < since
+		if isSilent {
+			evidence.isSilent[units.SiteIndex(index)] = true
+		}
 		isRemoved := row.Service == escrow.OutOfService || row.Service == escrow.Draining && row.State == escrow.Expired
 		if row.State == escrow.NeverLeased || row.State == escrow.Retired || isRemoved {
 			continue
 		}
 		share := max(row.Confirmed, state.Sites[index].ShareBeforeCalls) // A call's release counts until the refill.
 		shareWh += float64(share)
-		if evidence.isSilent[index] {
+		if isSilent {
 			silentShareWh += float64(share)
 		}
 		for _, scope := range []int{row.Region, fleetIndex} {
 			siteCounts[scope]++
-			if evidence.isSilent[index] {
+			if isSilent {
 				silentCounts[scope]++
 			}
 		}

@@ -42,7 +42,7 @@ type gatewayRole struct {
 func (s *simulation) addGateways() {
 	for index := range 1 + s.random.IntN(maxGatewayCount) {
 		added := &voter{id: units.NodeID(len(s.machines) + 1), isGateway: true, host: host{
-			address: maxVoterCount + maxSiteCount + index, latency: s.voters[0].latency,
+			address: maxVoterCount + maxLargeSiteCount + index, latency: s.voters[0].latency,
 			wallOffset: s.drawWallOffset(5 * time.Second),
 		}}
 		s.machines, s.gateways = append(s.machines, added), append(s.gateways, added)

@@ -152,7 +152,7 @@ func (n *node) flushRecords() {
 	n.control.DetectTimeouts(n.readClock())
 	n.control.FlushRecords()
 	requireNoError(n.control.RunSalesTask(context.Background()))
-	n.control.Sessions.HandOverSites(n.ReadClocks().Now, maxSiteCount)
+	n.control.Sessions.HandOverSites(n.ReadClocks().Now, maxSiteCount+n.sim.profile.AddedSiteCount)
 	for _, c := range n.connections {
 		c.session.RefuseIfSilent(n.readClock())
 	}

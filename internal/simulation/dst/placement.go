@@ -22,7 +22,7 @@ const (
 
 // startPlacement runs the node's Balancer as package node does. The address of a node is its index.
 func (n *node) startPlacement(voters []units.NodeID) {
-	s, load := n.sim, placement.Load{Capacity: 2 * maxSiteCount}
+	s, load := n.sim, placement.Load{Capacity: 2 * (maxSiteCount + n.sim.profile.AddedSiteCount)}
 	// Placement has its own random numbers, so that its heartbeats change no fleet or fault that a seed draws.
 	random := rand.New(rand.NewPCG(uint64(n.readClock()), uint64(n.id)))
 	config := placement.Config{

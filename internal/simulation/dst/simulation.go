@@ -24,6 +24,8 @@ type Profile struct {
 	// MaxChargeTime is the highest ratio of a battery's capacity to its rated power.
 	MaxChargeTime time.Duration
 	MaxSiteCount  int
+	// AddedSiteCount is the number of sites beyond those that MaxSiteCount bounds.
+	AddedSiteCount int
 	// SkipsTracking disables the check of true power against the targets.
 	SkipsTracking bool
 	// IsMarket selects trades, calls, raises and drains, and the checks of sales and settlement.
@@ -52,6 +54,11 @@ var (
 		BurstCount:    200,
 		MaxChargeTime: 4 * time.Hour,
 		MaxSiteCount:  12,
+	}
+	// Large has enough sites for dispatch to pool the parts of the small ones.
+	Large = Profile{
+		Name: "large", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 12,
+		AddedSiteCount: 256,
 	}
 	Market = Profile{
 		Name: "market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 14,

@@ -61,7 +61,7 @@ var expectedMarketEvents = []string{
 }
 
 var (
-	profileName     = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day or market")
+	profileName     = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day, market or large")
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
 	checksTracking  = flag.Bool("tracking", true, "check true power against the targets in every seed")
@@ -124,6 +124,7 @@ func formatReplayCommand(profile Profile, seed uint64) string {
 
 func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
+	profiles[Large.Name] = Large
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -154,6 +155,10 @@ func TestLongProfiles(t *testing.T) {
 	t.Run(Hour.Name, func(t *testing.T) {
 		t.Parallel()
 		runSeeds(t, Hour, 0, 4)
+	})
+	t.Run(Large.Name, func(t *testing.T) {
+		t.Parallel()
+		runSeeds(t, Large, 0, 4)
 	})
 	// A known issue: a region's order yields to a sale two hours early. Tracking is judged last, so any other violation
 	// still fails this test, as does an earlier one of tracking.

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	minSiteCount  = 3
-	maxSiteCount  = 32
-	maxVoterCount = 5
-	maxHostCount  = maxVoterCount + maxSiteCount + maxGatewayCount
+	minSiteCount = 3
+	maxSiteCount = 32
+	// maxLargeSiteCount replaces maxSiteCount in the runs of a large fleet.
+	maxLargeSiteCount = 300
+	maxVoterCount     = 5
+	maxHostCount      = maxVoterCount + maxLargeSiteCount + maxGatewayCount
 )
 
 func (s *simulation) createCluster() {
@@ -52,7 +54,7 @@ func (s *simulation) drawEnergy(total units.WattHours, lowFraction, highFraction
 func (s *simulation) createFleet() {
 	s.regionCount = 1 + s.random.IntN(4)
 	extraLimit := s.profile.MaxSiteCount - minSiteCount + 1
-	s.addSites(minSiteCount + s.random.IntN(drawElement(s.random, extraLimit/2, extraLimit)))
+	s.addSites(s.profile.AddedSiteCount + minSiteCount + s.random.IntN(drawElement(s.random, extraLimit/2, extraLimit)))
 	s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
 		Commitment: new(s.drawEnergy(s.sumCapacity(), 0.1, 0.3)), Contingency: s.drawContingency(),
 		Accounting: new(drawElement(s.random, lease.Stacked, lease.Stacked, lease.Overlapping)),

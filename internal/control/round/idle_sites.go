@@ -1,0 +1,155 @@
+package round
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// spareDivisor is the ratio of a target to the power that a split finds at idle sites beyond its step. It replaces
+	// the sites whose turn has ended.
+	spareDivisor = 6
+	// busyHeadroom is the element of idleSites for a site that every split must consider.
+	busyHeadroom = math.MaxInt32
+)
+
+// idleSites holds, by site and direction, the sustained power in watts of each site that rests throughout its timetable
+// and can take a part of a pool. It is zero for an unresponsive site. A split scans these few bytes for each site, and
+// reads the inputs of only those that it may move.
+type idleSites [][2]int32
+
+func (s *idleSites) update(index units.SiteIndex, input *siteInput) {
+	if missingCount := int(index) + 1 - len(*s); missingCount > 0 {
+		*s = append(*s, make(idleSites, missingCount)...)
+	}
+	headroom, limits := &(*s)[index], input.Available.ClampRange(input.Sustained)
+	switch {
+	case !input.isResponsive:
+		*headroom = [2]int32{}
+	case !input.Pooling.IsEnabled || input.isSlow || input.projection != nil || input.fixedFrom != lease.Never ||
+		input.timetable.Initial != 0 || len(input.timetable.Changes) > 0 || limits.Clamp(input.Preferred) != 0:
+		*headroom = [2]int32{busyHeadroom, busyHeadroom}
+	default:
+		*headroom = [2]int32{int32(min(limits.Max, busyHeadroom)), int32(min(-limits.Min, busyHeadroom))}
+	}
+}
+
+// idleDemand is the power that one target needs from idle sites.
+type idleDemand struct {
+	direction dispatch.Direction
+	// A site with more headroom than blockSize may be outside the pool. The step gives a site at most stepBlockSize.
+	power, blockSize, stepBlockSize units.Watts
+	// powerByRank is what those sites can give, and maxRank the last rank that the target needs.
+	powerByRank [rankCount]units.Watts
+	maxRank     uint8
+}
+
+// selectBusySites is selectSites for the marked regions, without the idle sites that the targets are unlikely to need.
+// It returns false, and no valid selection, if plans, sales or calls make every site matter, or if most sites do anyway.
+func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bool) bool {
+	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
+	hasOnTop := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.OnTop != 0 })
+	if len(state.inputs) < minPooledSiteCount || state.policy.hasPlans || state.policy.hasCall ||
+		state.allowances.reservation != nil || hasOnTop && len(targets) > 1 {
+		return false
+	}
+	var members siteSet
+	var idleCount, siteCount int
+	idleHeadrooms := make([][2]units.Watts, len(state.regions))
+	for region, demand := range state.listIdleDemands(targets, at, isSelected) {
+		if demand == nil {
+			continue
+		}
+		siteCount += len(state.regions[region].sites)
+		for _, index := range state.regions[region].sites {
+			headroom, rank := state.idle[index], state.rotation.pooling[index].Ranks[demand.direction]
+			if needed := units.Watts(headroom[demand.direction]); needed > demand.blockSize ||
+				needed > 0 && rank <= demand.maxRank && demand.power > 0 {
+				members.add(index)
+				continue
+			}
+			idleCount++
+			idleHeadrooms[region][dispatch.Discharge] += units.Watts(headroom[dispatch.Discharge])
+			idleHeadrooms[region][dispatch.Charge] += units.Watts(headroom[dispatch.Charge])
+		}
+	}
+	if idleCount <= siteCount/4 {
+		return false
+	}
+	state.members = slices.AppendSeq(state.members[:0], members.listBelow(len(state.inputs)))
+	l.describeMembers(position, at)
+	state.appendOtherSites(at)
+	for region, headroom := range idleHeadrooms {
+		state.sites[len(state.members)+region].IdleHeadroom = headroom
+	}
+	state.resizeSetpoints()
+	return true
+}
+
+// listIdleDemands returns the demand of each marked region, and nil for the others. The regions of a scope share one.
+func (s *dispatchState) listIdleDemands(targets []dispatch.Target, at time.Duration, isSelected []bool) []*idleDemand {
+	byRegion, byTarget := make([]*idleDemand, len(s.regions)), map[*dispatch.Target]*idleDemand{}
+	for region := range s.regions {
+		if !isSelected[region] {
+			continue
+		}
+		target := findScopeTarget(targets, region)
+		if byTarget[target] == nil {
+			byTarget[target] = s.newIdleDemand(targets, target, at)
+		}
+		demand := byTarget[target]
+		byRegion[region] = demand
+		for _, index := range s.regions[region].sites {
+			if headroom := units.Watts(s.idle[index][demand.direction]); headroom <= demand.blockSize {
+				rank := s.rotation.pooling[index].Ranks[demand.direction]
+				demand.powerByRank[rank] += min(headroom, demand.stepBlockSize)
+			}
+		}
+	}
+	for _, demand := range byRegion {
+		if demand == nil {
+			continue
+		}
+		demand.maxRank = 0
+		for sum := demand.powerByRank[0]; sum < demand.power && demand.maxRank < rankCount-1; {
+			demand.maxRank++
+			sum += demand.powerByRank[demand.maxRank]
+		}
+	}
+	return byRegion
+}
+
+// newIdleDemand returns the demand of target, which is nil or an element of targets, without its ranks.
+func (s *dispatchState) newIdleDemand(
+	targets []dispatch.Target,
+	target *dispatch.Target,
+	at time.Duration,
+) *idleDemand {
+	if target == nil {
+		return &idleDemand{blockSize: busyHeadroom - 1}
+	}
+	power := target.Power
+	var current, width units.Watts
+	for region := range s.regions {
+		own := findScopeTarget(targets, region)
+		if own == target {
+			current += s.regions[region].timetable.getPower(at)
+		} else if target.Region == dispatch.FleetRegion {
+			power -= own.Power
+		}
+		if own == target || target.Region == dispatch.FleetRegion {
+			width += s.regions[region].width
+		}
+	}
+	needed := power + power/spareDivisor
+	step := (needed - units.LimitAmount(current, needed)).Abs()
+	return &idleDemand{
+		direction: dispatch.GetDirection(power), power: step, stepBlockSize: dispatch.LimitBlockSize(width/2, step),
+		blockSize: min(dispatch.ComputeBlockSize(width/2), busyHeadroom-1),
+	}
+}

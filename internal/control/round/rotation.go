@@ -1,0 +1,178 @@
+package round
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// A pool goes to the largest sites first, because that moves the fewest. So that those neither wear nor empty before
+// the others, sites take turns, separately in each direction. See journal/pooled-dispatch.md.
+const (
+	// minPooledSiteCount is the size from which a fleet has pools. Moving every site of a smaller one costs under 1 ms.
+	minPooledSiteCount = 256
+	// turnDuration is the length of a turn at rated power. A tenth of a pool then moves in each rotationInterval, which
+	// the slices of one split do within the tolerance.
+	turnDuration     = 10 * time.Minute
+	rotationInterval = time.Minute
+	// The smallest sites, with up to 1/tailDivisor of the fleet's rated power, take a part only if the others do not
+	// suffice. In an unequal fleet they are most of the sites, so their turn would move nearly all.
+	tailDivisor = 10
+	// A site's sort key consists of a bit for that tail, its count of turns, its size class, and a hash that mixes the
+	// regions.
+	turnCountBits, sizeClassBits, hashBits = 4, 7, 4
+	tailKey                                = 1 << (turnCountBits + sizeClassBits + hashBits)
+	maxTurnCount                           = 1<<turnCountBits - 1
+	// sizeClassesPerDoubling gives classes to ratings of up to 4 GW.
+	sizeClassesPerDoubling = 4
+	rankCount              = math.MaxUint8 + 1
+)
+
+// rotation holds the order in which sites take the power of a pool. Its slices are indexed by site.
+type rotation struct {
+	pooling []dispatch.Pooling
+	turns   [][2]turns
+	nextAt  units.Instant
+}
+
+// turns is the work of one site in one direction.
+type turns struct {
+	// progress is the completed fraction of the present turn.
+	progress float32
+	// count is the number of completed turns, less an offset that the sites of a scope share.
+	count uint8
+}
+
+// hashSite spreads consecutive indexes evenly over all values.
+func hashSite(index int) uint32 {
+	const goldenRatio = 0x9e3779b9
+	return uint32(index) * goldenRatio
+}
+
+// rotateSites ranks the sites when that is due. It reports whether a turn has ended, which needs a new split.
+func (s *dispatchState) rotateSites(now units.Instant) (hasEndedTurn bool) {
+	state := &s.rotation
+	isDue, hasNewSites := now >= state.nextAt, len(state.turns) < len(s.inputs)
+	if isDue && state.nextAt != 0 {
+		hasEndedTurn = s.advanceTurns()
+	}
+	if isDue {
+		state.nextAt = now.Add(rotationInterval)
+	}
+	for index := len(state.turns); index < len(s.inputs); index++ {
+		// The first turns differ in length, so that they do not end together.
+		first := turns{progress: float32(hashSite(index)<<hashBits) / math.MaxUint32}
+		state.turns, state.pooling = append(
+			state.turns,
+			[2]turns{first, first},
+		), append(
+			state.pooling,
+			dispatch.Pooling{},
+		)
+	}
+	if (isDue || hasNewSites) && len(s.inputs) >= minPooledSiteCount {
+		s.rankSites()
+	}
+	return hasEndedTurn
+}
+
+// turnMean is the mean count of turns in one scope and direction, weighted by rated power.
+type turnMean struct{ sum, ratedPower units.Watts }
+
+// advanceTurns counts each site's present departure from its plan as its work in the last rotationInterval.
+func (s *dispatchState) advanceTurns() (hasEndedTurn bool) {
+	// The last element is that of the regions without a target of their own.
+	means, scopes := make([][2]turnMean, len(s.regions)+1), make([]int, len(s.regions))
+	for region := range scopes {
+		scopes[region] = len(s.regions)
+		if dispatch.FindTarget(s.intervals[0].Targets, region) != nil {
+			scopes[region] = region
+		}
+	}
+	for index := range s.rotation.turns {
+		input, siteTurns, pooling := &s.inputs[index], &s.rotation.turns[index], &s.rotation.pooling[index]
+		pooling.Yields = [2]bool{}
+		if !input.Pooling.IsEnabled {
+			continue
+		}
+		if s.findRampTarget(input.Region) != nil {
+			power := input.timetable.GetPower(s.getNow()) - input.Sustained.Clamp(input.Preferred)
+			direction := dispatch.GetDirection(power)
+			pooling.Yields[direction] = siteTurns[direction].addWork(power.Abs(), input.ratedPower)
+			hasEndedTurn = hasEndedTurn || pooling.Yields[direction]
+		}
+		for direction := range siteTurns {
+			mean := &means[scopes[input.Region]][direction]
+			mean.sum += input.ratedPower * units.Watts(siteTurns[direction].count)
+			mean.ratedPower += input.ratedPower
+		}
+	}
+	// Each mean stays below 2, so a site that was absent for long catches up for at most two turns.
+	for index := range s.rotation.turns {
+		for direction, mean := range means[scopes[s.inputs[index].Region]] {
+			count, offset := &s.rotation.turns[index][direction].count, max(mean.sum/max(mean.ratedPower, 1), 1)-1
+			*count -= min(*count, uint8(offset))
+		}
+	}
+	return hasEndedTurn
+}
+
+// addWork adds one rotationInterval at power, and reports whether that ends the turn.
+func (t *turns) addWork(power, ratedPower units.Watts) (hasEnded bool) {
+	t.progress += float32(power) / float32(max(ratedPower, 1)) / float32(turnDuration/rotationInterval)
+	if t.progress < 1 {
+		return false
+	}
+	t.progress, t.count = t.progress-1, min(t.count+1, maxTurnCount)
+	return true
+}
+
+// listSizeKeys returns the sort key of each site without its count of turns. Large sites come first.
+func (s *dispatchState) listSizeKeys() []int32 {
+	const maxClass = 1<<sizeClassBits - 1
+	var powerByClass [maxClass + 1]units.Watts
+	keys := make([]int32, len(s.inputs))
+	for index := range s.inputs {
+		power := s.inputs[index].ratedPower
+		keys[index] = min(int32(sizeClassesPerDoubling*math.Log2(float64(power+1))), maxClass)
+		powerByClass[keys[index]] += power
+	}
+	var tailEnd int32
+	for rest := s.sumRatedPower(dispatch.FleetRegion) / tailDivisor; powerByClass[tailEnd] < rest; tailEnd++ {
+		rest -= powerByClass[tailEnd]
+	}
+	for index, class := range keys {
+		keys[index] = (maxClass-class)<<hashBits | int32(hashSite(index)>>(32-hashBits))
+		if class < tailEnd {
+			keys[index] |= tailKey
+		}
+	}
+	return keys
+}
+
+// rankSites divides the sites into rankCount groups of equal number, by ascending sort key.
+func (s *dispatchState) rankSites() {
+	state, sizeKeys, positions := &s.rotation, s.listSizeKeys(), make([]int32, 2*tailKey+1)
+	for direction := range 2 {
+		getKey := func(index int) int32 {
+			return int32(state.turns[index][direction].count)<<(sizeClassBits+hashBits) | sizeKeys[index]
+		}
+		clear(positions)
+		for index := range sizeKeys {
+			positions[getKey(index)+1]++
+		}
+		for key := 1; key < len(positions); key++ {
+			positions[key] += positions[key-1]
+		}
+		for index := range sizeKeys {
+			state.pooling[index].Ranks[direction] = uint8(int(positions[getKey(index)]) * rankCount / len(sizeKeys))
+		}
+	}
+}
+
+// describePooling adds the ranks of a site to its description.
+func (r *rotation) describePooling(index units.SiteIndex, pooling *dispatch.Pooling) {
+	pooling.Ranks, pooling.Yields = r.pooling[index].Ranks, r.pooling[index].Yields
+}
