@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
@@ -71,15 +68,7 @@ func newBacktestCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		bar := progressbar.NewOptions(
-			options.CountReplays(len(sites)),
-			progressbar.OptionSetWriter(command.ErrOrStderr()),
-			progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-			progressbar.OptionSetRenderBlankState(true),
-			progressbar.OptionSetDescription("Replaying"),
-			progressbar.OptionShowCount(),
-			progressbar.OptionClearOnFinish(),
-		)
+		bar := newProgressBar(command, options.CountReplays(len(sites)), "Replaying")
 		options.ReportProgress = func() { _ = bar.Add(1) }
 		report, err := backtest.Run(command.Context(), sites, options)
 		report.Notes = append(report.Notes, slices.Compact(slices.Sorted(slices.Values(inputs.notes)))...)

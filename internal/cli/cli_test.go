@@ -106,6 +106,11 @@ func TestOperatorWorkflow(t *testing.T) {
 	assertOutput(t, "sites show clinic", `Maker minimum +30.0 kWh.*weight 2.5.*`+freshness)
 	assertOutput(t, "sites history clinic --to 2027-07-14T09:00:00-07:00", `15:59:00.000Z +1m\S+ +321.0 kWh`)
 	assertOutput(t, "energy clinic --to 2027-07-14T16:00:00Z", `15:55:00.000Z +1.5 kWh +2.5 kWh\nLifetime.*oldest`)
+	assertOutput(
+		t,
+		"energy clinic --to 2027-07-14T16:00:00Z --csv",
+		`gap_discharged_wh\n\S+15:55:00.000Z,1500,2500,0,0\n$`,
+	)
 	assertOutput(t, "energy --to 2027-07-14T16:00:00Z --json", `"charged_wh": 1500.*"staleness_ms": 6\d{4},`)
 	assertOutput(t, "orders cancel 1 --wait 0s", `State +saved`)
 	assertOutput(t, "orders list", `1 +north +cancelled`)

@@ -56,6 +56,7 @@ func NewCommands() []*cobra.Command {
 		newCallsCommand(),
 		newClockCommand(),
 		newEnergyCommand(),
+		newExportCommand(),
 		newBillCommand(),
 		newBacktestCommand(),
 		newTariffsCommand(),

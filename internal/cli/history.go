@@ -2,13 +2,18 @@ package cli
 
 import (
 	"context"
+	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/cli/export"
 )
 
 // addPeriodFlags adds --from and --to. The result returns their values; to is zero if it is absent.
@@ -44,18 +49,75 @@ func newHistoryCommand() *cobra.Command {
 	getPeriod := addPeriodFlags(command, 5*time.Minute)
 	command.Flags().IntVar(&query.Limit, "limit", 1000, "page size, at most 50000")
 	command.Flags().StringVar(&query.PageToken, "page-token", "", "continue an earlier listing")
-	return bindQuery(
+	useCSV := command.Flags().Bool("csv", false, "print the whole period as CSV")
+	writeCSV := func(page client.ReadingPage, output io.Writer) error {
+		return writeReadingsCSV(output, command.Flags().Arg(0), page.Readings)
+	}
+	return bindReport(
 		command,
+		useCSV,
 		writeReadings,
+		writeCSV,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.ReadingPage, error) {
 			query.From, query.To = getPeriod()
 			if query.PageToken != "" {
 				// A relative start has advanced since the previous page, and would skip readings.
 				query.From = time.Time{}
 			}
-			return api.ListReadings(ctx, arguments[0], query)
+			page, err := api.ListReadings(ctx, arguments[0], query)
+			for *useCSV && err == nil && page.NextPageToken != "" { // A CSV file has no place for the token.
+				earlier := page.Readings
+				query.PageToken = page.NextPageToken
+				page, err = api.ListReadings(ctx, arguments[0], query)
+				page.Readings = append(earlier, page.Readings...)
+			}
+			return page, err
 		},
 	)
+}
+
+func writeReadingsCSV(output io.Writer, siteID string, readings []client.Reading) error {
+	rows := make([]client.ExportedReading, len(readings))
+	for index, reading := range readings {
+		rows[index] = client.ExportedReading{
+			SiteID:        siteID,
+			UnixMilli:     reading.Timestamp.UnixMilli(),
+			SiteUnixMilli: reading.SiteTimestamp.UnixMilli(),
+			BootID:        reading.BootID,
+			Sequence:      reading.Sequence,
+			MeterEpoch:    reading.MeterEpoch,
+			Charge:        int64(reading.Charge),
+			Power:         int64(reading.Power),
+			Load:          int64(reading.Load),
+			Charged: int64(
+				reading.Charged,
+			),
+			Discharged: int64(reading.Discharged),
+			Flags:      strings.Join(reading.Flags, " "),
+		}
+	}
+	writer := export.NewCSVWriter(output)
+	_, err := writer.Write(rows)
+	return errors.Join(err, writer.Close())
+}
+
+func writeEnergyCSV(history client.EnergyHistory, output io.Writer) error {
+	rows := [][]string{{"start", "charged_wh", "discharged_wh", "gap_charged_wh", "gap_discharged_wh"}}
+	for _, interval := range history.Intervals {
+		row := []string{export.FormatTime(interval.Start)}
+		for _, energy := range []client.WattHours{
+			interval.Charged, interval.Discharged, interval.Gap.Charged, interval.Gap.Discharged,
+		} {
+			row = append(row, strconv.FormatInt(int64(energy), 10))
+		}
+		rows = append(rows, row)
+	}
+	if history.Lifetime == nil { // The fleet's totals do not name their gaps.
+		for index := range rows {
+			rows[index] = rows[index][:3]
+		}
+	}
+	return csv.NewWriter(output).WriteAll(rows)
 }
 
 func writeReadings(output io.Writer, page client.ReadingPage) {
@@ -87,9 +149,11 @@ func newEnergyCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	getPeriod := addPeriodFlags(command, time.Hour)
-	return bindQuery(
+	return bindReport(
 		command,
+		command.Flags().Bool("csv", false, "print CSV"),
 		writeEnergy,
+		writeEnergyCSV,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.EnergyHistory, error) {
 			from, to := getPeriod()
 			if len(arguments) == 0 {

@@ -96,12 +96,12 @@ func convertReportError(err error) error {
 
 const csvMediaType = "text/csv; charset=utf-8"
 
-type csvOutput struct {
+type fileOutput struct {
 	ContentType string `header:"Content-Type"`
 	Body        []byte
 }
 
-func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csvOutput, error) {
+func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*fileOutput, error) {
 	input.IncludeSites = true
 	report, err := s.getEarnings(ctx, input)
 	if err != nil {
@@ -110,10 +110,10 @@ func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csv
 	return newCSVOutput(report.ListRows())
 }
 
-func newCSVOutput(rows [][]string) (*csvOutput, error) {
+func newCSVOutput(rows [][]string) (*fileOutput, error) {
 	var body bytes.Buffer
 	err := csv.NewWriter(&body).WriteAll(rows)
-	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
+	return &fileOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
 func convertEarnings(site *earnings.Earnings, completeness earnings.Completeness) client.SiteEarnings {

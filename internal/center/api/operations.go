@@ -189,6 +189,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerImport(api)
 	s.registerEnrollment(api)
 	s.registerTokens(api)
+	s.registerExport(api)
 	s.registerAlarms(api)
 	s.registerClock(api)
 	s.registerEconomics(api)
@@ -236,7 +237,7 @@ func registerOperation[Input, Body any](
 func registerCSV[Input any](
 	api huma.API,
 	path, id, summary string,
-	handler func(context.Context, *Input) (*csvOutput, error),
+	handler func(context.Context, *Input) (*fileOutput, error),
 ) {
 	huma.Register(api, huma.Operation{
 		Method:      http.MethodGet,

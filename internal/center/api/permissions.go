@@ -119,6 +119,7 @@ var restrictedRoles = map[string][]config.Role{
 	"add-member":          noRestrictedRole,
 	"remove-member":       noRestrictedRole,
 	"transfer-leadership": noRestrictedRole,
+	exportOperation:       noRestrictedRole,
 	"trust-disks":         noRestrictedRole,
 	"create-backup":       noRestrictedRole,
 }
@@ -126,7 +127,7 @@ var restrictedRoles = map[string][]config.Role{
 func isPermitted(token client.Token, method, operationID string) bool {
 	role := config.Role(token.Role)
 	return role == config.RoleOperator ||
-		role == config.RoleReadOnly && method == http.MethodGet ||
+		role == config.RoleReadOnly && (method == http.MethodGet || operationID == exportOperation) ||
 		slices.Contains(restrictedRoles[operationID], role)
 }
 

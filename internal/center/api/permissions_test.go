@@ -51,7 +51,7 @@ func TestEveryRouteEnforcesItsRoles(t *testing.T) {
 		assert.True(t, isDecided, "add %q to restrictedRoles in permissions.go", operationID)
 		for role, secret := range secrets {
 			isPermitted := slices.Contains(roles, role) || role == config.RoleOperator ||
-				role == config.RoleReadOnly && strings.HasPrefix(route, "GET ")
+				role == config.RoleReadOnly && (strings.HasPrefix(route, "GET ") || operationID == "export-readings")
 			status, body := sendRequest(t, cluster, apitest.GatewayID, secret, route)
 			assert.Equal(t, isPermitted, status != http.StatusForbidden, "%s with role %s: %s", route, role, body)
 			if !isPermitted {

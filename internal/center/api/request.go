@@ -89,8 +89,11 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
 	}
 	route := s.routeWithAudit
-	if request.URL.Path == trustDisksPath { // No node leads.
+	switch request.URL.Path {
+	case trustDisksPath: // No node leads.
 		route = s.executeWithAudit
+	case exportPath:
+		route = s.routeExport
 	}
 	response, failure := route(request, actor, body.Bytes())
 	body.isRefused = failure != nil && failure.Final
@@ -102,6 +105,8 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	writer.Header().Set("Content-Type", "application/json")
 	if strings.HasSuffix(pattern, ".csv") {
 		writer.Header().Set("Content-Type", csvMediaType)
+	} else if request.URL.Path == exportPath {
+		writer.Header().Set("Content-Type", parquetMediaType)
 	}
 	_, _ = writer.Write(response)
 }

@@ -99,7 +99,7 @@ func (s *Server) getSettlement(ctx context.Context, input *settlementInput) (rep
 	return report, nil
 }
 
-func (s *Server) exportSettlement(ctx context.Context, input *settlementInput) (*csvOutput, error) {
+func (s *Server) exportSettlement(ctx context.Context, input *settlementInput) (*fileOutput, error) {
 	report, err := s.getSettlement(ctx, input)
 	if err != nil {
 		return nil, err

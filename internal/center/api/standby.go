@@ -22,13 +22,13 @@ type standbyReportInput struct {
 	IntervalMinutes int `query:"interval_minutes" default:"15" enum:"1,5,10,15,30,60"`
 }
 
-func (s *Server) exportStandbyReport(ctx context.Context, input *standbyReportInput) (*csvOutput, error) {
+func (s *Server) exportStandbyReport(ctx context.Context, input *standbyReportInput) (*fileOutput, error) {
 	var body bytes.Buffer
 	report, err := s.getStandbyReport(ctx, input)
 	if err == nil {
 		err = report.WriteCSV(&body)
 	}
-	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
+	return &fileOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
 func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput) (client.StandbyReport, error) {

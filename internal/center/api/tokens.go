@@ -79,7 +79,7 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 	// The comparison is of hashes, so its timing reveals nothing about a secret.
 	hash, tokens := auth.HashSecret(secret), s.listLocalTokens()
 	token, failure := s.acceptToken(tokens, tokens.FindHash(hash))
-	isRead := request.Method == http.MethodGet || request.URL.Path == backupPath
+	isRead := request.Method == http.MethodGet || request.URL.Path == backupPath || request.URL.Path == exportPath
 	readsReplica := isRead && !s.node.IsGateway() && !isNodeLocalPath(request.URL.Path)
 	if token.IsRevoked || failure == nil && !readsReplica {
 		return token, failure
