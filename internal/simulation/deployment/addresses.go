@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/simulation/relay"
 )
 
@@ -31,6 +33,33 @@ func (d *Deployment) getSourceAddress(siteIndex int) netip.Addr {
 		return netip.Addr{}
 	}
 	return getCohortAddress(d.Plan.Sites[siteIndex].Cohort, siteIndex/sitesPerSourceAddress)
+}
+
+// checkPorts refuses more UDP sockets on the machine's own address than it has ports, which would make the run invalid.
+func (d *Deployment) checkPorts() error {
+	plan := d.Plan
+	if len(plan.Sites) == 0 || plan.Fleet.DisableDatagrams || d.getSourceAddress(0).IsValid() {
+		return nil
+	}
+	socketCount := len(plan.FilterSites(func(index int) bool {
+		return d.siteRelays[index] == nil || plan.Network.RelaysPackets()
+	}))
+	if plan.Fleet.CountSites() > placement.MaxSpareSiteCount && !plan.Fleet.DisableSpare {
+		socketCount *= 2 // Each site also has a watch.
+	}
+	text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if err != nil {
+		return err
+	}
+	var first, last int
+	if _, err := fmt.Sscan(string(text), &first, &last); err != nil {
+		return fmt.Errorf("parse net.ipv4.ip_local_port_range: %w", err)
+	}
+	if portCount := last - first + 1; socketCount > portCount {
+		return fmt.Errorf("the sites of this machine need %d UDP ports, but net.ipv4.ip_local_port_range has %d; "+
+			"widen it, or use more site machines", socketCount, portCount)
+	}
+	return nil
 }
 
 func (d *Deployment) openRouter() (err error) {

@@ -85,6 +85,7 @@ func Prepare(plan *scenario.Setup, options Options) (*Deployment, error) {
 		d.configureNodes,
 		d.startNodeRelay,
 		d.startSiteRelays,
+		d.checkPorts,
 		d.configureSites,
 	}
 	if plan.Fleet.IsSynthetic {

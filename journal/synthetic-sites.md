@@ -1,0 +1,53 @@
+# Synthetic sites
+
+32 cores cannot run 250,000 site processes beside the center: a real site costs about 100 µs of CPU a second and 200 KiB. The voters'
+limits at that size were therefore known only from runs on many machines.
+
+## What a synthetic site keeps
+
+| Option | For | Against |
+| --- | --- | --- |
+| An ideal battery that writes statuses straight into the gateway's outbox | A prototype took 6 to 7 cores at 250,000 sites, of which the voters took about 4. | It has no session, lapse, confirmation, backlog or recharge, and is a second model of the site that each change of the protocol outdates. A check of its floors cannot fail. |
+| The real controller, dialer and session, on a link in memory | Every change of a site or a session is in the benchmark at once. | Its gateways cost several times as much. |
+| The same with a history of each site | Every check applies. | About 700 B a site and second: 16 GB for 90 s at 250,000 sites. Not built. |
+
+The second is built. The gateway gets one hook, which replaces its site listener.
+
+My estimate for it was 20 µs, and the first version took 54 µs at 0.35 orders a second. The profile was flat: the datagram channel and the codec 37%, the
+controller 22%, reading the clock 7%.
+
+## Making it cheaper
+
+15,000 sites behind one gateway, with the reference link and 9 orders in 12 s. Each row adds its change to the one before. All five ran once, side by side on an overloaded
+machine, so differences below 10% mean nothing.
+
+| Change | Cores of the gateway | Longest lag |
+| --- | --- | --- |
+| None | 0.93 | 1.6 s |
+| One read of the clock for 8 events | 0.93 | 1.4 s |
+| Sites that are adjacent in memory report together | 0.76 | 0.7 s |
+| Huge pages | 0.74 | 0.6 s |
+| No datagram channel, and no loss | 0.52 | 0.5 s |
+
+The benchmarks use the last row. 250,000 such sites without an order took 4 cores, or 16 µs each. The order of the reports affects only the gateway's
+own memory: the sites are shuffled before, so the leader still meets their indexes at random.
+
+One cost was my mistake. A gateway with 20,800 sites is above the capacity that its open-file limit gives it, so the balancer searched all sessions for one to move, ten
+times a second. That was 5% of all CPU time.
+
+## Checks on sums
+
+Sites that all events treat alike form a cohort, and each gateway records the changes of its cohorts' sums. The tracking check takes a cohort for one site, so settling has the
+same definition and code as for real sites. A change of power is written at the end of its batch of events, which errs on the late side.
+
+Floors and renewals cannot be summed, so the gateway checks the floors, and records each gap of 9 s or more between two renewals. Only the checker knows the faults, so it judges those gaps.
+
+## Why only in a test build
+
+These sites open sessions without a certificate. The build tag changes one constant, so every build compiles and lints all of the code, and the linker drops it from a release.
+
+## What the first runs found
+
+At first, 250,000 sites started at 24,000 a second. On starved cores the leader then fell behind its statuses, took the gateways for stalled, and spent 63% of its time in
+dispatch under its lock. In one run it granted no lease for 150 s, and did not recover. Real handshakes permit no such rate, so the start is now a third as fast. The
+return from a cut keeps the full rate.
