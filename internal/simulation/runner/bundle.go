@@ -138,6 +138,9 @@ func checkDistributable(source *scenario.Scenario, layout Layout) error {
 			"commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine",
 		)
 	}
+	if source.Fleet.IsSynthetic || source.Network.RoutesCuts {
+		return errors.New("fleet.synthetic and network.routed_cuts work only on one machine")
+	}
 	if source.Network.RelaysPackets() && !layout.HasExternalNetwork {
 		return errors.New("network.loss_percent works only on one machine; apply it yourself, with --external-network")
 	}
