@@ -89,7 +89,7 @@ and 9263. Only the two that broke a promise were traced:
 planner holds its charge for a fleet sale of 428 kW two hours later. The site has a raise, whose forced recharge of 225 kW would cover that sale, and the
 others have 487 kW. So it must charge before the sale. 4e08af67 made the check count the raise's whole target in that case. A second reader rejected that as a new
 excuse, because the site has the time to recharge later, and it was reverted. This is the open kind in which an order yields to a later sale. It needs
-a planner with a finer model of time. Meanwhile the test judges no tracking after that violation.
+a planner with a finer model of time. The seed passed again at b98f3e04, after the patch for the case below, and is a regular test since.
 
 The scripted case for it confirmed the physics, and found a bug that a6bdb883 has too: a sale got 67%, with 7, 10 or 20 minutes of notice. The planner
 assumed that a site charges for its raise under an order, whereas the leader makes it charge only once the raise is forced. That recharge then fell into

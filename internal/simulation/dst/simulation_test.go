@@ -15,8 +15,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 const (
@@ -160,12 +158,9 @@ func TestLongProfiles(t *testing.T) {
 		t.Parallel()
 		runSeeds(t, Large, 0, 4)
 	})
-	// A known issue: a region's order yields to a sale two hours early. Tracking is judged last, so any other violation
-	// still fails this test, as does an earlier one of tracking.
 	t.Run(Day.Name, func(t *testing.T) {
 		t.Parallel()
-		_, err := Run(Day, 0, nil)
-		expectedfailure.Run(t, "tracking: from 18h18m49", func(t require.TestingT) { require.NoError(t, err) })
+		runSeeds(t, Day, 0, 1)
 	})
 }
 
