@@ -69,6 +69,7 @@ const (
 	StepClock       Action = "step_clock"
 	KillReplica     Action = "kill_replica"
 	PauseReplica    Action = "pause_replica"
+	SlowReplica     Action = "slow_replica"
 	IsolateReplica  Action = "isolate_replica"
 	IsolateMinority Action = "isolate_minority"
 )

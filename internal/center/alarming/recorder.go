@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -35,6 +36,8 @@ const (
 type Recorder struct {
 	// AuthorityExpiry, unless zero, is the end of the validity of this node's authorities. Set it before any call.
 	AuthorityExpiry time.Time
+	// GetNodeHealth, unless nil, returns that of every reachable node. Set it before any call.
+	GetNodeHealth func() map[units.NodeID]placement.Health
 
 	backend controllog.Backend
 	store   recordstore.Writer
@@ -121,6 +124,7 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 		conditions := findConditions(view, members)
 		findCondition(conditions, settlementFailingName).Message = r.describeSettlementFailure(view)
 		findCondition(conditions, authorityExpiringName).Message = describeExpiringAuthority(view, r.AuthorityExpiry)
+		r.addSlowNodes(conditions)
 		if deficit := units.WattHours(peakDeficit); deficit > view.State.ComputeKnownDeficit() {
 			findCondition(conditions, reserveDeficitName).Message = describeDeficit(deficit)
 			open := view.State.Alarms.FindOpen(reserveDeficitName)

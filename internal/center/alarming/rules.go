@@ -95,6 +95,8 @@ var alarmRules = []alarmRule{
 	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
 	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
 	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
+	{name: nodeSlowName, severity: "warning", delay: time.Second},
+	{name: logSlowName, severity: "warning", delay: 15 * time.Second},
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
 	{name: settlementFailingName, severity: "critical", delay: time.Minute},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
@@ -76,6 +77,8 @@ type Config struct {
 	// GetCertificateExpiry and AuthorityExpiry are exported as metrics.
 	GetCertificateExpiry func() time.Time
 	AuthorityExpiry      time.Time
+	// Collectors supply further metrics.
+	Collectors []prometheus.Collector
 	// OpenStream opens an authenticated stream to Server.ServeStream of another node, on its peer port.
 	OpenStream func(ctx context.Context, to units.NodeID) (net.Conn, error)
 	// Dial opens a TCP connection to the API of another node, if OpenStream fails.
@@ -130,7 +133,7 @@ func New(settings Config) *Server {
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter = newCapabilityLimiter()
-	s.metrics = newServerMetrics(s, newExpiryGauges(settings)...)
+	s.metrics = newServerMetrics(s, append(newExpiryGauges(settings), settings.Collectors...)...)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{

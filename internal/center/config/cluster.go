@@ -31,6 +31,8 @@ const (
 type ClusterSpec struct {
 	Voters, Gateways []Addresses
 	Retention        Retention
+	// Zones, unless empty, are given to the nodes in turn.
+	Zones []string
 }
 
 // GetNodeFile returns the path of a node's node.yaml in a cluster directory.
@@ -156,6 +158,9 @@ func (s ClusterSpec) buildNodesFrom(node Node, firstID units.NodeID) (nodes []No
 	isUsed := map[string]bool{}
 	for index, addresses := range slices.Concat(s.Voters, s.Gateways) {
 		node.ID, node.Listen = firstID+units.NodeID(index), addresses
+		if len(s.Zones) > 0 {
+			node.Zone = s.Zones[index%len(s.Zones)]
+		}
 		if err := node.validate(); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	ControlDirectory   = "control"
 	TelemetryDirectory = "telemetry"
 )
+
+// zonePattern keeps a name within placement.MaxZoneLength.
+var zonePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{0,64}$`)
 
 // Addresses are the HOST:PORT addresses of a node's three listeners.
 type Addresses struct {
@@ -71,6 +75,8 @@ type Node struct {
 	Retention       Retention    `yaml:"retention"`
 	// PublicSiteAddress is where sites reach a gateway, if that is not Listen.Site.
 	PublicSiteAddress string `yaml:"public_site_address,omitempty"`
+	// Zone names the nodes that can fail together, such as those of one data center.
+	Zone string `yaml:"zone,omitempty"`
 }
 
 // LoadNode reads and validates the node.yaml at path.
@@ -96,6 +102,8 @@ func (n *Node) validate() error {
 		return fmt.Errorf("cluster_id %d and node_id %d must both be nonzero", n.ClusterID, n.ID)
 	case slices.Contains([]string{n.DataDirectory, n.CAFile, n.CertificateFile, n.KeyFile}, ""):
 		return errors.New("data_directory, ca_file, certificate_file and key_file are required")
+	case !zonePattern.MatchString(n.Zone):
+		return fmt.Errorf("zone %q does not match %s", n.Zone, zonePattern)
 	case len(n.Members) < 3:
 		return fmt.Errorf("expected at least 3 voters, actual %d", len(n.Members))
 	}

@@ -270,6 +270,25 @@ func TestGatewaysSpreadOverTheAvailableVoters(t *testing.T) {
 	require.Equal(t, []int{0, 6, 6}, countGateways())
 }
 
+func TestGatewayLeavesSlowVoterUnlessNoOtherIsAvailable(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	gateway := c.gateways[0]
+	gateway.connectSites(0)
+	slow := gateway.getVoter()
+	gateway.AvoidVoter(c.now, slow.id)
+	c.advanceTime(2 * replica.HeartbeatInterval)
+	require.NotEqual(t, slow.id, gateway.getVoter().id)
+	for _, voter := range c.voters {
+		if voter != slow {
+			voter.SetStatus(replica.Status{})
+		}
+	}
+	c.commitCommand(createStep(1, 100))
+	c.advanceTime(2 * replica.HeartbeatInterval)
+	require.Equal(t, slow.id, gateway.getVoter().id)
+	gateway.requireCurrentEnvelope(0)
+}
+
 func FuzzMessages(f *testing.F) {
 	seed := startCluster(f, 2, 1)
 	seed.gateways[0].Sites.FindAccess(formatSiteID(0))

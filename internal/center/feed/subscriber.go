@@ -123,6 +123,15 @@ func (s *Subscriber) sendRequest(voter units.NodeID, interests []interest) {
 	s.gateway.SendRequest(voter, codec.Append(nil, sent.code))
 }
 
+// AvoidVoter makes the gateway prefer the other voters for a while, because voter would delay every envelope.
+func (s *Subscriber) AvoidVoter(now units.Instant, voter units.NodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.voters.findVoter(voter); state != nil {
+		state.slowUntil = now.Add(returnDelay)
+	}
+}
+
 // HandleReset notes that a voter has reset its connection.
 func (s *Subscriber) HandleReset(voter units.NodeID) {
 	s.mutex.Lock()

@@ -22,6 +22,8 @@ type voterState struct {
 	// leaderTerm is the newest term in which the voter knew a leader, and leaderTermAt the first answer that said so.
 	leaderTerm   uint64
 	leaderTermAt units.Instant
+	// slowUntil is returnDelay after the voter last reported that it is much slower than its peers.
+	slowUntil units.Instant
 }
 
 func (v *voterState) isAvailable(now units.Instant) bool {
@@ -76,7 +78,7 @@ func (s *voterSelector) markAvailable(id units.NodeID, status replica.Status, no
 
 func (s *voterSelector) markUnavailable(id units.NodeID) {
 	if voter := s.findVoter(id); voter != nil {
-		*voter = voterState{id: id}
+		*voter = voterState{id: id, slowUntil: voter.slowUntil}
 	}
 }
 
@@ -87,13 +89,21 @@ func (s *voterSelector) isOutdated(voter *voterState, now units.Instant) bool {
 	})
 }
 
+// hasBetterAlternative reports whether voter is outdated, or is slow while one that is not is available.
+func (s *voterSelector) hasBetterAlternative(voter *voterState, now units.Instant) bool {
+	return s.isOutdated(voter, now) ||
+		now < voter.slowUntil && slices.ContainsFunc(s.voters, func(other voterState) bool {
+			return now >= other.slowUntil && other.isAvailable(now) && !s.isOutdated(&other, now)
+		})
+}
+
 // selectVoter returns the voter to follow instead of current, which is 0 if there is none.
 func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) units.NodeID {
 	followed := s.findVoter(current)
-	mustMove := followed == nil || s.isOutdated(followed, now)
+	mustMove := followed == nil || s.hasBetterAlternative(followed, now)
 	for _, voter := range s.voters {
 		isReady := voter.isAvailable(now) && (mustMove || now.Sub(voter.availableAt) >= returnDelay)
-		if (isReady || voter.id == current) && !s.isOutdated(&voter, now) {
+		if (isReady || voter.id == current) && !s.hasBetterAlternative(&voter, now) {
 			return voter.id
 		}
 	}

@@ -45,6 +45,8 @@ type supervisor struct {
 	controlIndex, telemetryIndex uint64
 	// readyNodes holds the newest placement.Output.ReadyNodes.
 	readyNodes atomic.Value
+	// isSlow is the newest placement.Health.IsSlow of this node.
+	isSlow atomic.Bool
 	// unreadySince is when this node last became a leader that should resign, or zero if it is none.
 	unreadySince units.Instant
 }
@@ -62,7 +64,7 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 			s.readings.SetVoters(peers)
 			operatorAPI.SetMembers(control.Members)
 		}
-		needsDrain := isStalled
+		needsDrain := isStalled || s.isSlow.Load()
 		if s.log.group != nil {
 			if control.IsRemoved(s.nodeID) && replica.FindMember(readings.Members, s.nodeID) == nil {
 				return ErrRemoved

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/audit"
@@ -86,6 +88,7 @@ type node struct {
 	proposer   *proposer
 	supervisor *supervisor
 	watchdog   watchdog
+	timings    *nodeTimings
 	backend    *apiBackend
 	// follower is nil on a voter.
 	follower *feedFollower
@@ -169,7 +172,7 @@ func runNode(ctx context.Context, options Options) error {
 		},
 	)
 	defer n.transport.Close()
-	n.host = &controlHost{}
+	n.host, n.timings = &controlHost{}, &nodeTimings{node: n, logs: map[string]*logTimings{}}
 	n.plane = controlplane.New(
 		settings.ClusterID,
 		contact.NewExchange(settings.ID, rand.Uint64()|1),
@@ -236,7 +239,7 @@ func (n *node) createControlParts() {
 		watchdog: &n.watchdog, reads: reads,
 	}
 	standbyLog.alarms = alarming.NewRecorder(n.backend, n.readings)
-	standbyLog.alarms.AuthorityExpiry = n.authorityExpiry
+	standbyLog.alarms.AuthorityExpiry, standbyLog.alarms.GetNodeHealth = n.authorityExpiry, n.timings.getHealth
 	n.machine = &stateMachine{
 		plane:     replica,
 		admission: admission,
@@ -285,6 +288,7 @@ func (n *node) createOperatorAPI() {
 		CertificateEpoch:     n.credentials.GetEpoch(),
 		GetCertificateExpiry: n.credentials.GetExpiry,
 		AuthorityExpiry:      n.authorityExpiry,
+		Collectors:           []prometheus.Collector{n.timings},
 		ServerTLS:            n.credentials.NewAPIServerConfig(),
 		ClientTLS:            n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/placement"
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
@@ -19,7 +20,7 @@ func (n *node) runPlacement(ctx context.Context) {
 			n.Logger.Error("cannot decode a placement report", "from", from, "error", err)
 			return
 		}
-		n.sites.Balancer.HandleReport(from, report)
+		n.sites.Balancer.HandleReport(clock.Now(), from, report)
 	})
 	for ticks := time.Tick(placement.TickInterval); ; {
 		select {
@@ -28,10 +29,21 @@ func (n *node) runPlacement(ctx context.Context) {
 		case <-ticks:
 		}
 		n.sites.Balancer.SetCatchingUp(!n.readings.IsCaughtUp())
+		n.sites.Balancer.DescribeNode(n.Node.Zone, n.timings.updateMeans())
 		output := n.sites.RunPlacementTick()
+		n.timings.health.Store(&output.Health)
+		if own := output.Health[n.Node.ID]; n.supervisor.isSlow.Swap(own.IsSlow) != own.IsSlow {
+			n.Logger.Warn("the node's speed relative to its peers has changed",
+				"is_slow", own.IsSlow, "round_trip", own.RoundTrip.String())
+		}
 		n.supervisor.readyNodes.Store(output.ReadyNodes)
 		if n.follower != nil {
 			n.follower.setUnreachableVoters(output.UnreachableVoters)
+			for id, health := range output.Health {
+				if health.IsSlow {
+					n.follower.gateway.Subscriber.AvoidVoter(clock.Now(), id)
+				}
+			}
 		}
 		n.exchange.nodeCount.Store(int64(output.NodeCount))
 		payload := codec.Append(nil, output.Report.Code)

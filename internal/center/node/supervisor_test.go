@@ -79,7 +79,7 @@ func TestPlacementCountsOnlyVoters(t *testing.T) {
 	}
 	require.NoError(t, n.updatePlacementVoters(t.Context()))
 	for _, voter := range []units.NodeID{1, 2} {
-		n.sites.Balancer.HandleReport(voter,
+		n.sites.Balancer.HandleReport(0, voter,
 			placement.Report{Nodes: []placement.NodeStatus{{Node: voter}, {Node: 3, IsSilent: true}}})
 	}
 	require.Equal(t, []units.NodeID{3}, n.sites.RunPlacementTick().LostNodes)

@@ -51,6 +51,8 @@ type Output struct {
 	NodeCount int
 	// HasLargeSurplus is set while this node should leave new sites to the others.
 	HasLargeSurplus bool
+	// Health holds that of this node, and of each other that any voter has heard recently.
+	Health map[units.NodeID]Health
 }
 
 // Balancer is one node's part of the placement. It is safe for concurrent use.
@@ -63,6 +65,12 @@ type Balancer struct {
 	directory directory
 	view      view
 	watches   watchTable
+	// zone and logTimes are those of this node's status.
+	zone          string
+	logTimes      LogTimes
+	roundTrip     roundTripMeter
+	slowness      slowness
+	spareRefusals spareRefusals
 	// watchers holds the nodes among which those of this node's sites were last selected.
 	watchers []NodeStatus
 	// servedAtTick is the newest tick in which any known node served.
@@ -71,7 +79,10 @@ type Balancer struct {
 
 // NewBalancer returns a Balancer that knows no other node.
 func NewBalancer(config Config) *Balancer {
-	return &Balancer{config: config, watches: watchTable{}, directory: directory{listedAtTicks: map[units.NodeID]int{}}}
+	return &Balancer{
+		config: config, watches: watchTable{}, spareRefusals: spareRefusals{},
+		directory: directory{listedAtTicks: map[units.NodeID]int{}},
+	}
 }
 
 // SetVoters sets the nodes that relay reports, and the former voters, whose reports are ignored.
@@ -89,12 +100,25 @@ func (b *Balancer) SetVoters(voters, removedVoters []units.NodeID) {
 // SetCatchingUp sets this node's NodeStatus.IsCatchingUp.
 func (b *Balancer) SetCatchingUp(isCatchingUp bool) { b.isCatchingUp.Store(isCatchingUp) }
 
-// HandleReport stores a report of the node from, unless it claims another sender or from is a removed voter.
-func (b *Balancer) HandleReport(from units.NodeID, report Report) {
+// DescribeNode sets this node's NodeStatus.Zone and Health.LogTimes.
+func (b *Balancer) DescribeNode(zone string, logTimes LogTimes) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(report.Nodes) > 0 && report.Nodes[0].Node == from && !slices.Contains(b.directory.removedVoters, from) {
-		b.directory.storeReport(report.Nodes)
+	b.zone, b.logTimes = zone, logTimes
+}
+
+// HandleReport stores a report of the node from, unless it claims another sender or from is a removed voter.
+func (b *Balancer) HandleReport(now units.Instant, from units.NodeID, report Report) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(report.Nodes) == 0 || report.Nodes[0].Node != from || slices.Contains(b.directory.removedVoters, from) {
+		return
+	}
+	b.directory.storeReport(now, report.Nodes)
+	// TicketKey tells this process from an earlier one. A voter of an earlier release returns no SentAt.
+	index := slices.IndexFunc(report.Nodes, func(node NodeStatus) bool { return node.Node == b.config.Own.Node })
+	if index > 0 && report.Nodes[index].SentAt != 0 && report.Nodes[index].TicketKey == b.config.Own.TicketKey {
+		b.roundTrip.recordEcho(now, from, &report.Nodes[index])
 	}
 }
 
@@ -113,6 +137,11 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.tick++
+	own.Zone, own.SentAt, own.Health = b.zone, now, Health{LogTimes: b.logTimes}
+	own.RoundTrip = b.roundTrip.updateRoundTrip(now, b.directory.countMajorityPeers(own.Node))
+	if own.IsGateway || b.directory.isVoter(own.Node) { // A joining voter must serve in order to be promoted.
+		own.IsSlow = b.slowness.updateSlowness(now, &own, &b.view)
+	}
 	b.directory.ageReports()
 	output.Report, output.Receivers = b.directory.createReport(own)
 	output.ReadyNodes, output.UnreachableVoters = b.directory.listReadyNodes(), b.directory.listUnreachableVoters(
@@ -127,10 +156,17 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 		}
 	}
 	output.NodeCount, output.HasLargeSurplus = len(b.view.reachable), hasLargeSurplus(b.view.reachable, own.Node)
+	output.Health = make(map[units.NodeID]Health, len(b.view.known))
+	for index := range b.view.known {
+		output.Health[b.view.known[index].Node] = b.view.known[index].Health
+	}
 	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
-	if b.tick%assignmentTickCount == 0 && countSites(b.view.reachable) > b.config.MaxSpareSiteCount {
-		b.assignWatchers()
+	if b.tick%assignmentTickCount == 0 {
+		b.refuseSparesInZone(&own)
+		if countSites(b.view.reachable) > b.config.MaxSpareSiteCount {
+			b.assignWatchers(&own)
+		}
 	}
 	return output
 }
@@ -151,8 +187,8 @@ func (b *Balancer) drawDestinations() (addresses []string) {
 }
 
 // assignWatchers spreads the watches of this node's sites over the other gateways or, without any, over the voters.
-func (b *Balancer) assignWatchers() {
-	own := &b.config.Own
+// It selects those outside this node's zone, if there are any.
+func (b *Balancer) assignWatchers(own *NodeStatus) {
 	others := slices.DeleteFunc(slices.Clone(b.view.reachable), func(n NodeStatus) bool { return n.Node == own.Node })
 	candidates, voters := listHosts(others)
 	if len(candidates) == 0 {
@@ -161,6 +197,7 @@ func (b *Balancer) assignWatchers() {
 	if len(candidates) == 0 {
 		return
 	}
+	candidates = preferOtherZones(own, candidates)
 	isSameNode := func(a, b NodeStatus) bool { return a.Node == b.Node && a.Address == b.Address }
 	b.config.Sessions.AssignWatchers(!slices.EqualFunc(candidates, b.watchers, isSameNode),
 		func(site units.SiteIndex) string { return selectWatcher(candidates, site).Address },

@@ -82,6 +82,7 @@ func TestSmallDifferenceMovesNoSite(t *testing.T) {
 type testCluster struct {
 	t         *testing.T
 	balancers []*Balancer
+	now       units.Instant
 	isCut     func(from, to units.NodeID) bool
 	// pausedNodes run no tick.
 	pausedNodes []units.NodeID
@@ -109,7 +110,7 @@ func (c *testCluster) runTicks(count int) (lost map[units.NodeID][]units.NodeID,
 		if slices.Contains(c.pausedNodes, from) {
 			continue
 		}
-		output := balancer.RunTick(0, Load{})
+		output := balancer.RunTick(c.now, Load{})
 		notices = append(notices, output.Notices...)
 		if len(output.LostNodes) > 0 {
 			lost[from] = append(lost[from], output.LostNodes...)
@@ -118,7 +119,7 @@ func (c *testCluster) runTicks(count int) (lost map[units.NodeID][]units.NodeID,
 			var report Report
 			require.NoError(c.t, codec.Decode(codec.Append(nil, output.Report.Code), report.Code))
 			if !c.isCut(from, to) {
-				c.balancers[to-1].HandleReport(from, report)
+				c.balancers[to-1].HandleReport(c.now, from, report)
 			}
 		}
 	}
@@ -209,7 +210,7 @@ func FuzzReportAndTicket(f *testing.F) {
 		c := newTestCluster(t)
 		var report Report
 		if codec.Decode(payload, report.Code) == nil {
-			c.balancers[1].HandleReport(1, report)
+			c.balancers[1].HandleReport(c.now, 1, report)
 			c.balancers[1].RunTick(0, Load{})
 		}
 		if IsTicket(packet) {

@@ -21,6 +21,7 @@ const (
 // receivedReport is the newest report of one node.
 type receivedReport struct {
 	nodes        []NodeStatus
+	receivedAt   units.Instant
 	ageTickCount int
 }
 
@@ -34,17 +35,27 @@ type directory struct {
 	listedAtTicks map[units.NodeID]int
 }
 
-// view is the cluster as one node knows it. Both lists ascend by node.
+// view is the cluster as one node knows it. Its lists ascend by node.
 type view struct {
 	// reachable holds the nodes that any voter hears, and this node.
 	reachable []NodeStatus
 	// lost holds the nodes that a majority of all voters have stopped hearing.
 	lost []units.NodeID
+	// known holds the newest status of every node, also of one that is silent at present.
+	known []NodeStatus
 }
 
 func (d *directory) isVoter(node units.NodeID) bool { return slices.Contains(d.voters, node) }
 
-func (d *directory) storeReport(nodes []NodeStatus) {
+// countMajorityPeers returns the number of other voters that make a majority with node.
+func (d *directory) countMajorityPeers(node units.NodeID) int {
+	if d.isVoter(node) {
+		return len(d.voters) / 2
+	}
+	return len(d.voters)/2 + 1
+}
+
+func (d *directory) storeReport(now units.Instant, nodes []NodeStatus) {
 	index, exists := slices.BinarySearchFunc(
 		d.reports,
 		nodes[0].Node,
@@ -55,7 +66,7 @@ func (d *directory) storeReport(nodes []NodeStatus) {
 	if !exists {
 		d.reports = slices.Insert(d.reports, index, receivedReport{})
 	}
-	d.reports[index] = receivedReport{nodes: nodes}
+	d.reports[index] = receivedReport{nodes: nodes, receivedAt: now}
 }
 
 func (d *directory) ageReports() {
@@ -97,6 +108,7 @@ func (d *directory) createReport(own NodeStatus) (report Report, receivers []uni
 	}
 	for _, received := range d.reports {
 		status := received.nodes[0]
+		status.HoldTime = own.SentAt.Sub(received.receivedAt)
 		status.IsSilent = received.ageTickCount > silentTickCount && !status.IsBusy ||
 			received.ageTickCount > busySilentTickCount
 		report.Nodes = append(report.Nodes, status)
@@ -125,7 +137,7 @@ func (d *directory) mergeReports(own Report) (merged view) {
 	merged.reachable = make([]NodeStatus, 0, len(own.Nodes))
 	for len(statuses) > 0 {
 		var reachable *NodeStatus
-		node, silentCount := statuses[0].Node, 0
+		first, node, silentCount := statuses[0], statuses[0].Node, 0
 		for ; len(statuses) > 0 && statuses[0].Node == node; statuses = statuses[1:] {
 			if statuses[0].IsSilent {
 				silentCount++
@@ -133,6 +145,7 @@ func (d *directory) mergeReports(own Report) (merged view) {
 				reachable = statuses[0]
 			}
 		}
+		merged.known = append(merged.known, *cmp.Or(reachable, first))
 		if silentCount >= len(d.voters)/2+1 {
 			merged.lost = append(merged.lost, node)
 		} else if reachable != nil {

@@ -1,12 +1,18 @@
 package placement
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-const maxNodeCount = 1024
+const (
+	maxNodeCount = 1024
+	// MaxZoneLength is the longest name of a zone in bytes.
+	MaxZoneLength = 64
+)
 
 // Load is the state of a node's site listener.
 type Load struct {
@@ -17,15 +23,33 @@ type Load struct {
 	IsBusy bool
 }
 
+// LogTimes holds a voter's recent mean times to save a write of a log, and to commit a proposal. Each is 0 without any.
+type LogTimes struct{ Sync, Commit time.Duration }
+
+// Health is how fast a node works.
+type Health struct {
+	LogTimes
+	// RoundTrip is the time in which a majority of the voters answers the node, or 0 if that is unknown.
+	RoundTrip time.Duration
+	// IsSlow means that the node leaves its sites and its leadership to faster ones.
+	IsSlow bool
+}
+
 // NodeStatus is what the other nodes know of one node.
 type NodeStatus struct {
 	Node      units.NodeID
 	IsGateway bool
+	// Zone names the nodes that can fail together. It is empty for a node that shares no zone.
+	Zone string
 	// Address is where sites reach the node. It is empty if the node does not know that.
 	Address string
 	// TicketKey is secret and random for each process. It authenticates the watch tickets that the node issues.
 	TicketKey string
 	Load
+	Health
+	// SentAt is the time of the status on its node's clock, and HoldTime its age at the reporting voter.
+	SentAt   units.Instant
+	HoldTime time.Duration
 	// IsCatchingUp means that the node has not caught up on the telemetry log.
 	IsCatchingUp bool
 	// IsSilent means that the reporting voter no longer hears the node.
@@ -49,4 +73,11 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Bool(c, 8, &status.IsSilent)
 	codec.Bool(c, 9, &status.IsGateway)
 	codec.Bool(c, 10, &status.IsCatchingUp)
+	codec.String(c, 11, &status.Zone, MaxZoneLength)
+	codec.Int(c, 12, &status.SentAt)
+	codec.Int(c, 13, &status.HoldTime)
+	codec.Int(c, 14, &status.RoundTrip)
+	codec.Int(c, 15, &status.Sync)
+	codec.Int(c, 16, &status.Commit)
+	codec.Bool(c, 17, &status.IsSlow)
 }

@@ -13,7 +13,7 @@ func TestBusyNodeMayBeSilentForLonger(t *testing.T) {
 		nodes := createStatuses(0, 0, 0, 5000)
 		nodes[3].IsBusy = isBusy
 		voter := directory{voters: []units.NodeID{1, 2, 3}}
-		voter.storeReport(nodes[3:])
+		voter.storeReport(0, nodes[3:])
 		for tickCount := 1; tickCount <= expectedTickCount; tickCount++ {
 			voter.ageReports()
 			report, _ := voter.createReport(nodes[0])

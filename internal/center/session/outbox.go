@@ -147,6 +147,7 @@ func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 			s.solicitedCount++
 			if s.record.IsKnown() { // The envelope that follows Welcome may be for an earlier boot.
 				s.table.config.Handler.HandleEnvelopeSent(s.site.Index, envelope.Version, now)
+				s.delivery.recordEnvelope(envelope.Version, now)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// maxAssignmentCount bounds the messages of one AssignWatchers, so that they delay no order.
 	maxAssignmentCount = 1000
 )
+
+var errSpareInZone = errors.New("this node is in the same zone as the node of the site's session")
 
 // placementState is a session's part of the placement. Table.mutex protects it once the session is registered.
 type placementState struct {
@@ -76,6 +79,18 @@ func (t *Table) AssignWatchers(isSelectionNew bool, selectAddress, createTicket 
 		}
 	}
 	t.areWatchersAssigned = true
+}
+
+// RefuseSpares closes the spare connections that satisfy isInZone. primary is the node of the site's session.
+func (t *Table) RefuseSpares(isInZone func(site units.SiteIndex, primary units.NodeID) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for session := range t.spares.iterateSessions {
+		if isInZone(session.site.Index, session.primary) {
+			t.spares.removeSession(session)
+			session.Refuse(errSpareInZone)
+		}
+	}
 }
 
 func (s *Session) queuePlacement(message wire.Message) {

@@ -61,6 +61,7 @@ type Session struct {
 	sentAnchor       lease.Anchor
 	solicitedVersion lease.Version
 	prolongation     prolongation
+	delivery         pendingDelivery
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site      Site
 	primary   units.NodeID
@@ -250,5 +251,5 @@ func classifyClosure(failure error) contact.Closure {
 // IsRoutine reports whether failure is an ordinary end of a session, which needs no log record.
 func IsRoutine(failure error) bool {
 	return classifyClosure(failure) == contact.ClosureStopped || errors.Is(failure, errClosedBySite) ||
-		errors.Is(failure, errNotServing)
+		errors.Is(failure, errNotServing) || errors.Is(failure, errSpareInZone)
 }

@@ -12,6 +12,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/latency"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -118,8 +119,9 @@ func (s *sessionSet) iterateSessions(yield func(*Session) bool) {
 
 // Table holds the sessions of one node. It admits no site until SetServing(true). It is safe for concurrent use.
 type Table struct {
-	config Config
-	loss   lossEstimate
+	config     Config
+	loss       lossEstimate
+	deliveries latency.Meter
 	// isIsolated is the value of wire.Receipt.IsIsolated.
 	isIsolated atomic.Bool
 	// overloadedUntil holds a units.Instant.

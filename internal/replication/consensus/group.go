@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/latency"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
@@ -30,6 +31,7 @@ type Group struct {
 	writeSignal, taskSignal chan struct{}
 	closeStore              func() error
 	diskAppends             chan replica.Message
+	syncMeter               latency.Meter
 	// readMutex lets one read at a time wait for mutex, so that a burst of reads delays no heartbeat.
 	readMutex sync.Mutex
 
@@ -122,6 +124,12 @@ func (g *Group) Progress() Progress {
 	return g.replica.GetProgress()
 }
 
+// GetSyncTotal returns the durations of this voter's writes of the log.
+func (g *Group) GetSyncTotal() latency.Total { return g.syncMeter.GetTotal() }
+
+// GetCommitTotal returns the commit times of a sample of this voter's proposals.
+func (g *Group) GetCommitTotal() latency.Total { return g.replica.GetCommitTotal() }
+
 // Close stops the Group and waits until it no longer uses the state machine.
 func (g *Group) Close() error {
 	g.mutex.Lock()
@@ -179,9 +187,11 @@ func (g *Group) writeLog(store *logstore.Store) error {
 		if !isRunning || !exists {
 			continue
 		}
+		startedAt := clock.Now()
 		if err := store.Save(write); err != nil {
 			return fmt.Errorf("write the log in %s: %w", g.config.Directory, err)
 		}
+		g.syncMeter.RecordDuration(clock.Now().Sub(startedAt))
 		g.runReplica(g.replica.CompleteWrite)
 	}
 }

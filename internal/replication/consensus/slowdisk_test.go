@@ -45,3 +45,22 @@ func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
 	c.saveValues(1, 100)
 	c.requireSavedValues()
 }
+
+func TestSyncAndCommitTimesIncludeTheDisksDelay(t *testing.T) {
+	const delay = 50 * time.Millisecond
+	c := startCluster(t, 0)
+	leader, followers := c.waitForLeader()
+	for _, voter := range append(followers, leader) {
+		voter.syncDelay.Store(int64(delay))
+		defer voter.syncDelay.Store(0)
+	}
+	previousSyncs := followers[0].group.GetSyncTotal()
+	for range 5 {
+		c.saveValues(1, 100)
+	}
+	syncs, commits := followers[0].group.GetSyncTotal(), leader.group.GetCommitTotal()
+	require.GreaterOrEqual(t, syncs.Sum-previousSyncs.Sum, 2*delay)
+	require.EqualValues(t, 5, commits.Count)
+	require.GreaterOrEqual(t, commits.Sum, 5*delay)
+	require.Zero(t, followers[0].group.GetCommitTotal())
+}

@@ -87,6 +87,8 @@ type Replica struct {
 	election electionState
 	reads    readState
 
+	commitTimer commitTimer
+
 	// applying is the last entry that was queued as a Task; appliedIndex, the last one completed.
 	applying     Position
 	appliedIndex uint64
@@ -251,6 +253,7 @@ func (r *Replica) Propose(term uint64, data []byte) error {
 		return ErrOverloaded
 	}
 	r.processReady()
+	r.commitTimer.recordProposal(r.log.getLastPosition(), r.now)
 	return nil
 }
 
@@ -305,6 +308,7 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raft.LocalApplyThread:
 		previousTerm := r.applying.Term
 		r.applying = getEntryPosition(message.Entries[len(message.Entries)-1])
+		r.commitTimer.recordCommit(r.applying, r.now)
 		r.tasks = append(r.tasks, Task{Entries: message.Entries, responses: message.Responses})
 		r.applyConfChanges(message.Entries, previousTerm) // It can request a snapshot at r.applying.
 	case uint64(r.config.ID):

@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,11 +33,12 @@ func NewCluster(source *scenario.Scenario) (cluster Cluster) {
 }
 
 // Initialize fills Directory.
-func (c *Cluster) Initialize(voterCount int) error {
-	return config.InitCluster(
-		c.Directory,
-		config.ClusterSpec{Voters: c.Nodes[:voterCount], Gateways: c.Nodes[voterCount:]},
-	)
+func (c *Cluster) Initialize(source *scenario.Scenario) error {
+	spec := config.ClusterSpec{Voters: c.Nodes[:source.Replicas], Gateways: c.Nodes[source.Replicas:]}
+	for zone := range source.Zones {
+		spec.Zones = append(spec.Zones, fmt.Sprint("zone-", zone))
+	}
+	return config.InitCluster(c.Directory, spec)
 }
 
 // CopyInitialData durably copies a node's empty logs to dataDirectory, which must be absent or empty.

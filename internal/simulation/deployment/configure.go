@@ -40,7 +40,7 @@ func (d *Deployment) createCluster() error {
 		}
 		d.cluster.Nodes = append(d.cluster.Nodes, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
 	}
-	return d.cluster.Initialize(d.Plan.Replicas)
+	return d.cluster.Initialize(d.Plan.Scenario)
 }
 
 func (d *Deployment) configureNodes() error {

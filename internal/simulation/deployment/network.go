@@ -25,7 +25,8 @@ func (u Undo) Run() error { return ForEach(u, func(step func() error) error { re
 // startNodeRelay routes the traffic between nodes through a relay, if the plan cuts or delays it.
 func (d *Deployment) startNodeRelay() (err error) {
 	isolatesNodes := func(event scenario.Event) bool {
-		return event.Action == scenario.IsolateMinority || event.Action == scenario.IsolateReplica
+		return event.Action == scenario.IsolateMinority || event.Action == scenario.IsolateReplica ||
+			event.Action == scenario.SlowReplica && event.Delay != nil
 	}
 	if d.Plan.Network.ReplicaRoundTrip > 0 || slices.ContainsFunc(d.Plan.Events, isolatesNodes) {
 		d.nodeRelay, err = d.startRelay(newReplicaRule(d.Plan.Network))

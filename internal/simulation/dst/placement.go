@@ -57,7 +57,7 @@ func (n *node) sendPlacementOutput(output placement.Output) {
 	for _, id := range output.Receivers {
 		receiver := s.machines[id-1].node
 		s.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
-			receiver.balancer.HandleReport(n.id, output.Report)
+			receiver.balancer.HandleReport(receiver.readClock(), n.id, output.Report)
 		})
 	}
 	for _, notice := range output.Notices {

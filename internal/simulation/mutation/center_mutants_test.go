@@ -38,7 +38,7 @@ var centerMutants = []mutant{
 	},
 	{"removed voter takes part in the placement",
 		detector{"center/placement", "TestRemovedVoterIsNoDestinationAndReceivesNoTicketKey", "should not contain"},
-		[]replacement{{"center/placement/balancer.go", " && !slices.Contains(b.directory.removedVoters, from)", ""}},
+		[]replacement{{"center/placement/balancer.go", " || slices.Contains(b.directory.removedVoters, from)", ""}},
 	},
 	{"TLS records may be replayed",
 		detector{"identity/tlsstream", "TestInvalidRecordsDeliverNoDataAndGetTheirAlert", "An error is expected"},

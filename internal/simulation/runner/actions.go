@@ -46,6 +46,11 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 			func(host *deployment.Host) error { return host.RestartWithDisk(event.Disk) })
 	case scenario.PauseSites, scenario.PauseReplica:
 		return applyToHosts(hosts, (*deployment.Host).Pause, (*deployment.Host).Resume)
+	case scenario.SlowReplica:
+		if event.Delay != nil {
+			return s.deployment.DelayNodes(event.nodeIndexes, *event.Delay)
+		}
+		return s.deployment.ThrottleNodes(event.nodeIndexes, *event.Percent), nil
 	case scenario.FailBatteries:
 		repair := func() error {
 			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRepair})

@@ -62,7 +62,7 @@ func WriteBundle(scenarioPath, directory string, layout Layout) (*Bundle, error)
 	}
 	bundle.Cluster.Directory = filepath.Join(directory, clusterDirectoryName)
 	if err := errors.Join(
-		bundle.Cluster.Initialize(source.Replicas),
+		bundle.Cluster.Initialize(source),
 		copyDataFiles(source, filepath.Dir(scenarioPath), directory),
 		os.WriteFile(filepath.Join(directory, scenarioName), text, 0o600),
 		os.WriteFile(filepath.Join(directory, manifestName), manifest, 0o600),

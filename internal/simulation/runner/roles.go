@@ -18,8 +18,8 @@ const electionTimeout = 3 * time.Second
 
 // roleTracker resolves the replica parameter of events.
 type roleTracker struct {
-	nodes      []*deployment.Node
-	voterCount int
+	nodes                 []*deployment.Node
+	voterCount, zoneCount int
 
 	// mutex protects the fields below.
 	mutex        sync.Mutex
@@ -28,7 +28,7 @@ type roleTracker struct {
 }
 
 func newRoleTracker(ctx context.Context, target *deployment.Deployment) *roleTracker {
-	tracker := &roleTracker{nodes: target.Nodes, voterCount: target.Plan.Replicas}
+	tracker := &roleTracker{nodes: target.Nodes, voterCount: target.Plan.Replicas, zoneCount: target.Plan.Zones}
 	if slices.ContainsFunc(target.Plan.Events, dependsOnLeader) {
 		tracker.refreshLeader(ctx)
 	}
@@ -36,7 +36,9 @@ func newRoleTracker(ctx context.Context, target *deployment.Deployment) *roleTra
 }
 
 func dependsOnLeader(event scenario.Event) bool {
-	return event.Replica == scenario.Leader || event.Replica == scenario.Follower
+	return slices.Contains([]scenario.ReplicaSelector{
+		scenario.Leader, scenario.Follower, scenario.LeaderZone, scenario.FollowerZone,
+	}, event.Replica)
 }
 
 func disablesNode(event *firing) bool { return event.Action != scenario.StepClock }
@@ -95,6 +97,10 @@ func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 		return r.listUnaffected(0, len(r.nodes), func(*firing) bool { return false })
 	case scenario.Leader:
 		return []int{r.leaderIndex}
+	case scenario.LeaderZone:
+		return r.listZone(r.leaderIndex)
+	case scenario.FollowerZone:
+		return r.listZone(r.leaderIndex + 1)
 	case scenario.Follower:
 		// An election decides which voters are followers, so all of them may have a stepped clock.
 		candidates = append(
@@ -108,6 +114,14 @@ func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 		return []int{index}
 	}
 	return candidates[:min(1, len(candidates))]
+}
+
+// listZone returns the indexes of the nodes in the zone of nodeIndex. Nodes get the zones in turn.
+func (r *roleTracker) listZone(nodeIndex int) (indexes []int) {
+	for index := nodeIndex % r.zoneCount; index < len(r.nodes); index += r.zoneCount {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }
 
 // listUnaffected returns the node indexes in [from, to) that no active event matching filter affects.

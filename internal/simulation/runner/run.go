@@ -122,7 +122,7 @@ func measureRun(
 	run.Start = clock.Now()
 	run.StartUnixMilli = operator.Calendar.ReadWall().UnixMilli()
 	run.End = run.Start.Add(plan.Duration)
-	if hasSchedules(plan) {
+	if needsAlarms(plan) {
 		alarmContext, stopAlarms := context.WithCancel(ctx)
 		var alarmReader sync.WaitGroup
 		alarmReader.Go(func() { recordAlarms(alarmContext, operator) })

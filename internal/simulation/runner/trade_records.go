@@ -34,7 +34,15 @@ func stopsSites(plan *scenario.Setup) bool {
 	})
 }
 
-// recordAlarms records the alarms on schedules, until ctx ends.
+func needsAlarms(plan *scenario.Setup) bool {
+	return hasSchedules(plan) ||
+		slices.ContainsFunc(
+			plan.Events,
+			func(event scenario.Event) bool { return event.Action == scenario.SlowReplica },
+		)
+}
+
+// recordAlarms records the alarms on schedules and on slow nodes, until ctx ends.
 func recordAlarms(ctx context.Context, operator *load.Operator) {
 	var previous *history.Alarms
 	for readAt := clock.Now(); load.SleepUntil(ctx, readAt); readAt = max(readAt.Add(alarmReadInterval), clock.Now()) {
@@ -43,7 +51,7 @@ func recordAlarms(ctx context.Context, operator *load.Operator) {
 		cancel()
 		alarms := &history.Alarms{}
 		for _, alarm := range list.Alarms {
-			if strings.HasPrefix(alarm.Name, "schedule_") {
+			if strings.HasPrefix(alarm.Name, "schedule_") || strings.HasSuffix(alarm.Name, "_slow") {
 				alarms.Active = append(alarms.Active, history.Alarm{Name: alarm.Name, Message: alarm.Message})
 			}
 		}

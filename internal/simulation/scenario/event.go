@@ -20,6 +20,7 @@ const (
 	StepClock        Action = "step_clock"
 	KillReplica      Action = "kill_replica"
 	PauseReplica     Action = "pause_replica"
+	SlowReplica      Action = "slow_replica"
 	IsolateReplica   Action = "isolate_replica"
 	IsolateMinority  Action = "isolate_minority"
 	Order            Action = "order"
@@ -84,6 +85,9 @@ const (
 	Follower ReplicaSelector = "follower"
 	Gateway  ReplicaSelector = "gateway"
 	All      ReplicaSelector = "all"
+	// LeaderZone selects the nodes of the leader's zone, and FollowerZone those of the next zone.
+	LeaderZone   ReplicaSelector = "leader_zone"
+	FollowerZone ReplicaSelector = "follower_zone"
 )
 
 // ParseIndex returns the node index that r names, and false if r is not an index.

@@ -29,6 +29,7 @@ type Scenario struct {
 	StartTime     time.Time     `yaml:"start_time"`
 	Replicas      int           `yaml:"replicas"`
 	Gateways      int           `yaml:"gateways"`
+	Zones         int           `yaml:"zones"`
 	CommitmentMWh float64       `yaml:"commitment_mwh"`
 	Settings      Settings      `yaml:"settings"`
 	Fleet         Fleet         `yaml:"fleet"`

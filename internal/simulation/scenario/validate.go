@@ -39,6 +39,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	StepClock:        {required: []string{"offset"}, optional: []string{"sites", "replica"}},
 	KillReplica:      {required: []string{"replica"}, optional: []string{"disk", "cause"}},
 	PauseReplica:     {required: []string{"replica"}},
+	SlowReplica:      {required: []string{"replica"}, optional: []string{"delay", "percent"}},
 	IsolateReplica:   {required: []string{"replica"}},
 	IsolateMinority:  {required: []string{"replica", "sites"}},
 	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
@@ -63,6 +64,7 @@ func (s *Scenario) Validate() error {
 		checkBounds("warm_up", s.WarmUp, 0, maxDuration),
 		checkChoice("replicas", s.Replicas, 3, 5),
 		checkBounds("gateways", s.Gateways, 0, maxGatewayCount),
+		checkBounds("zones", s.Zones, 0, s.Replicas),
 		checkBounds("commitment_mwh", s.CommitmentMWh, 0, maxMagnitude),
 		s.Settings.validate(),
 		s.Fleet.validate(),
@@ -208,6 +210,9 @@ func (e *Event) checkParameterNames() error {
 	if e.Action == RaiseReserve && (*e.Percent == 0 || e.For != 0 && e.For <= *e.ReadyIn) {
 		return fmt.Errorf("action %s requires a positive percent, and a for that exceeds ready_in", e.Action)
 	}
+	if e.Action == SlowReplica && present["delay"] == present["percent"] {
+		return fmt.Errorf("action %s requires exactly one of the parameters delay and percent", e.Action)
+	}
 	if e.Action == StepClock && present["sites"] == present["replica"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters sites and replica", e.Action)
 	}
@@ -239,8 +244,11 @@ func (s *Scenario) checkReplica(replica ReplicaSelector) error {
 	if index, isIndex := replica.ParseIndex(); isIndex {
 		return checkBounds("replica", index, 0, s.Replicas+s.Gateways-1)
 	}
-	if err := checkChoice("replica", replica, Leader, Follower, Gateway, All); err != nil {
+	if err := checkChoice("replica", replica, Leader, Follower, Gateway, All, LeaderZone, FollowerZone); err != nil {
 		return fmt.Errorf("%w or an index", err)
+	}
+	if (replica == LeaderZone || replica == FollowerZone) && s.Zones < 2 {
+		return fmt.Errorf("replica is %s, but zones is %d", replica, s.Zones)
 	}
 	if replica == Gateway && s.Gateways == 0 {
 		return errors.New("replica is gateway, but gateways is 0")

@@ -105,6 +105,9 @@ func (s *site) isDisturbed(window interval, excluded *history.Fault) bool {
 func (a *analysis) indexNodeFaults() {
 	downtimes := make([]intervalSet, a.run.ReplicaCount)
 	for _, fault := range a.events {
+		if fault.Action == history.SlowReplica { // A slow node may lose its sites and its leadership, and still votes.
+			a.disruptions = append(a.disruptions, getOuterInterval(fault))
+		}
 		if !disablesNodes(fault) {
 			continue
 		}
