@@ -28,6 +28,7 @@ type Totals struct {
 	EnforcedReserve  WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
 	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
+	Undeliverable    WattHours `json:"undeliverable_reserve_wh,omitempty" doc:"Part of the enforced reserve that stops keep from the grid."`
 	Charge           WattHours `json:"charge_wh" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors, less what a call is owed."`
 	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum of valid measurements; see coverage."`
@@ -119,22 +120,24 @@ type FleetStatus struct {
 	Version Version   `json:"version"`
 	Time    time.Time `json:"time" doc:"The fleet's calendar time."`
 	Totals
-	Settings         Settings          `json:"settings"`
-	ActiveCommitment WattHours         `json:"active_commitment_wh" doc:"Follows the confirmed shares up to a raised commitment."`
-	CommitmentState  ChangeState       `json:"commitment_state" enum:"pending,enforced"`
-	Callable         WattHours         `json:"callable_wh" doc:"Part of the active commitment that a standby call can spend."`
-	Deficit          WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
-	Contingency      ContingencyStatus `json:"contingency"`
-	ShareCapacity    WattHours         `json:"share_capacity_wh" doc:"Largest reserve that the sites can hold."`
-	Split            bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
-	AwaitsCommitment bool              `json:"awaits_commitment" doc:"The cluster was recovered, and lowers no share until the commitment is set again."`
-	SplitReason      string            `json:"split_reason,omitempty"`
-	Rebalance        RebalanceStatus   `json:"rebalance"`
-	Refill           *Refill           `json:"refill,omitempty" doc:"What standby calls have spent of the commitment."`
-	Regions          []Region          `json:"regions"`
-	Orders           []Order           `json:"orders" doc:"Active and scheduled orders."`
-	Claims           []Claim           `json:"claims" doc:"The calls, schedules, orders and signals that apply now."`
-	Target           *Watts            `json:"target_w,omitempty" doc:"The power that they add up to. Absent without any."`
+	Settings                Settings          `json:"settings"`
+	ActiveCommitment        WattHours         `json:"active_commitment_wh" doc:"Follows the confirmed shares up to a raised commitment."`
+	CommitmentState         ChangeState       `json:"commitment_state" enum:"pending,enforced"`
+	Callable                WattHours         `json:"callable_wh" doc:"Part of the active commitment that a standby call can spend."`
+	Deficit                 WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
+	Contingency             ContingencyStatus `json:"contingency"`
+	ShareCapacity           WattHours         `json:"share_capacity_wh" doc:"Largest reserve that the sites can hold."`
+	Split                   bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
+	AwaitsCommitment        bool              `json:"awaits_commitment" doc:"The cluster was recovered, and lowers no share until the commitment is set again."`
+	SplitReason             string            `json:"split_reason,omitempty"`
+	Rebalance               RebalanceStatus   `json:"rebalance"`
+	Refill                  *Refill           `json:"refill,omitempty" doc:"What standby calls have spent of the commitment."`
+	Stops                   []Stop            `json:"stops,omitempty" doc:"The stops that are in force."`
+	UndeliverableCommitment WattHours         `json:"undeliverable_commitment_wh,omitempty" doc:"Part of the active commitment that only stopped sites hold."`
+	Regions                 []Region          `json:"regions"`
+	Orders                  []Order           `json:"orders" doc:"Active and scheduled orders."`
+	Claims                  []Claim           `json:"claims" doc:"The calls, schedules, orders and signals that apply now."`
+	Target                  *Watts            `json:"target_w,omitempty" doc:"The power that they add up to. Absent without any."`
 }
 
 // SiteWeight is an allocation weight. A site with a higher weight gets a larger share. The default is 1.

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -18,6 +19,9 @@ type StandbyReserve struct {
 	MaxCalled     WattHours `json:"max_called_wh" doc:"Commitment that standby calls had spent, until refilled."`
 
 	MaxPossibleDeficit WattHours `json:"max_possible_deficit_wh,omitempty" doc:"max_deficit_wh if expired sites held nothing, as in a blackout."`
+
+	MaxUndeliverable           WattHours `json:"max_undeliverable_wh,omitempty" doc:"Enforced reserve that stops kept from the grid."`
+	MaxUndeliverableCommitment WattHours `json:"max_undeliverable_commitment_wh,omitempty" doc:"The part of it that the commitment needed."`
 }
 
 // StandbyStatus is the verdict on one interval of a StandbyReport.
@@ -27,6 +31,8 @@ type StandbyStatus string
 const (
 	// StandbyDeficit means that the enforced reserve was below the commitment at some moment.
 	StandbyDeficit StandbyStatus = "deficit"
+	// StandbyUndeliverable means that the commitment rested on sites that an operator had stopped.
+	StandbyUndeliverable StandbyStatus = "undeliverable"
 	// StandbyUncertain means that the commitment rested on expired sites, whose shares a blackout may have released.
 	StandbyUncertain StandbyStatus = "uncertain"
 	// StandbyCalled means that a standby call had spent a part of the commitment, and that the rest was met.
@@ -47,7 +53,7 @@ const (
 type StandbyInterval struct {
 	Start  time.Time     `json:"start"`
 	End    time.Time     `json:"end"`
-	Status StandbyStatus `json:"status" enum:"deficit,uncertain,called,in_progress,before_records,unobserved,met_while_observed,met"`
+	Status StandbyStatus `json:"status" enum:"deficit,undeliverable,uncertain,called,in_progress,before_records,unobserved,met_while_observed,met"`
 
 	UnobservedMS int64           `json:"unobserved_ms" doc:"Past time for which no leader saved an observation."`
 	Reserve      *StandbyReserve `json:"reserve,omitempty" doc:"Over the observed time. Absent if there is none."`
@@ -63,23 +69,29 @@ type StandbyReport struct {
 func (r StandbyReport) WriteCSV(output io.Writer) error {
 	rows := [][]string{{
 		"start", "end", "unobserved_ms", "max_commitment_wh", "min_enforced_wh", "min_leased_wh", "max_deficit_wh",
-		"min_commitment_wh", "max_called_wh", "status",
+		"min_commitment_wh", "max_called_wh", "status", "max_undeliverable_wh", "max_undeliverable_commitment_wh",
 	}}
 	for _, interval := range r.Intervals {
 		row := []string{
 			interval.Start.Format(time.RFC3339), interval.End.Format(time.RFC3339), fmt.Sprint(interval.UnobservedMS),
 		}
-		row = append(row, interval.Reserve.formatCells()...)
-		rows = append(rows, append(row, string(interval.Status)))
+		const statusPosition = 6 // Columns are only ever appended.
+		rows = append(
+			rows,
+			append(row, slices.Insert(interval.Reserve.formatCells(), statusPosition, string(interval.Status))...),
+		)
 	}
 	return csv.NewWriter(output).WriteAll(rows)
 }
 
 // formatCells returns empty cells for a nil reserve.
 func (r *StandbyReserve) formatCells() []string {
-	cells := make([]string, 6)
+	cells := make([]string, 8)
 	if r != nil {
-		energies := []WattHours{r.MaxCommitment, r.MinEnforced, r.MinLeased, r.MaxDeficit, r.MinCommitment, r.MaxCalled}
+		energies := []WattHours{
+			r.MaxCommitment, r.MinEnforced, r.MinLeased, r.MaxDeficit, r.MinCommitment, r.MaxCalled,
+			r.MaxUndeliverable, r.MaxUndeliverableCommitment,
+		}
 		for index, energy := range energies {
 			cells[index] = fmt.Sprint(int64(energy))
 		}

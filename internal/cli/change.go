@@ -140,7 +140,7 @@ func waitUntilEnforced(
 		case <-time.After(delay):
 		}
 		if newest, err := api.GetChange(ctx, change.Key); err == nil {
-			change.State = newest.State
+			change.State, change.Stop = newest.State, newest.Stop
 			change.Warnings = slices.Compact(slices.Sorted(slices.Values(append(newest.Warnings, savedWarnings...))))
 		}
 	}
@@ -173,6 +173,9 @@ func writeChange(output io.Writer, change client.Change) {
 	if change.RaiseID != 0 {
 		table.addRow("Raise", change.RaiseID)
 	}
+	if change.StopID != 0 {
+		table.addRow("Stop", change.StopID)
+	}
 	if change.LoweredCount != 0 {
 		table.addRow("Sites lowered", change.LoweredCount)
 	}
@@ -187,5 +190,9 @@ func writeChange(output io.Writer, change client.Change) {
 	}
 	for _, refusal := range change.RefusedSites {
 		table.addField("Refused", "%v: %v: %v", refusal.SiteID, refusal.Code, refusal.Reason)
+	}
+	if change.Stop != nil {
+		table.addRow()
+		writeStopReport(table, *change.Stop)
 	}
 }

@@ -31,6 +31,9 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(),
+		newStopCommand(),
+		newResumeCommand(),
+		newStopsCommand(),
 		newConsoleCommand(),
 		newGroup(
 			"sites",

@@ -59,6 +59,10 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	if status.Deficit > 0 {
 		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
 	}
+	if status.Undeliverable > 0 {
+		table.addField("UNDELIVERABLE", "stops keep %v of the reserve from the grid, and the commitment needs %v of it",
+			status.Undeliverable, status.UndeliverableCommitment)
+	}
 	if status.Refill != nil {
 		table.addRow("Refill", formatRefill(status.Refill))
 	}
@@ -67,6 +71,10 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	}
 	if status.Split {
 		table.addField("SPLIT", "%v; changes that lower a reserve are refused", status.SplitReason)
+	}
+	if len(status.Stops) > 0 {
+		table.addRow()
+		writeStops(table, client.StopList{Stops: status.Stops})
 	}
 	table.addRow()
 	table.addRow("REGION", "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")

@@ -36,6 +36,8 @@ type Request struct {
 	Reserve           *ReserveChange   `json:"reserve,omitempty"`
 	Raise             *Raise           `json:"raise,omitempty"`
 	Service           *ServiceChange   `json:"service,omitempty"`
+	Stop              *Stop            `json:"stop,omitempty"`
+	ResumedStop       uint64           `json:"resumed_stop,omitempty"`
 	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance         bool             `json:"rebalance,omitempty"`
 	Decommission      *Decommission    `json:"decommission,omitempty"`
@@ -89,6 +91,24 @@ type Raise struct {
 type ServiceChange struct {
 	Site        string `json:"site"`
 	IsInService bool   `json:"in_service,omitempty"`
+}
+
+// Stop sets the batteries of Site, or else of Region, or else of the fleet to 0 W.
+type Stop struct {
+	// ID is zero unless the stop was saved.
+	ID     uint64 `json:"id,omitempty"`
+	Region string `json:"region,omitempty"`
+	Site   string `json:"site,omitempty"`
+	// Running holds, by ID, the sites that the reply listed as not reached. It is valid with HasReport.
+	HasReport bool                   `json:"has_report,omitempty"`
+	Running   map[string]RunningSite `json:"running,omitempty"`
+}
+
+// RunningSite is what the reply to a stop said that a site may still do.
+type RunningSite struct {
+	// TradesUntil is zero if the site may follow no setpoint.
+	TradesUntil units.Instant `json:"trades_until,omitempty"`
+	ShavesPeaks bool          `json:"shaves_peaks,omitempty"`
 }
 
 // Decommission retires one site, or revokes its certificate.

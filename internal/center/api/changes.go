@@ -136,7 +136,7 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
 		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites,
-		RaiseID: uint64(result.Raise), LoweredCount: result.LoweredCount,
+		RaiseID: uint64(result.Raise), StopID: uint64(result.Stop), LoweredCount: result.LoweredCount,
 		ScheduleID: uint64(result.Schedule), Warnings: slices.Concat(result.Warnings, warnings),
 	}, nil
 }
@@ -169,10 +169,15 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			failure.Outcome = client.OutcomeUnknown
 			return client.Change{}, failure
 		}
-		if !needsPass && (result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0) {
+		if !needsPass &&
+			(result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0 || result.Stop != 0) {
 			return client.Change{}, errNeedsPass
 		}
-		return convertResult(result, view.GetProgress(result), listWarnings(view, result))
+		change, err := convertResult(result, view.GetProgress(result), listWarnings(view, result))
+		if result.Operation == fleet.OperationStop {
+			change.Stop = presenter.ReportStop(view, result.Stop)
+		}
+		return change, err
 	}
 	change, err := readAppliedView(s.backend, convert)
 	needsPass = errors.Is(err, errNeedsPass)

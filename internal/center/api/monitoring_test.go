@@ -168,9 +168,10 @@ func TestStandbyReportAlignsAndLimitsItsPeriod(t *testing.T) {
 	)
 	require.Equal(
 		t,
-		"start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,max_called_wh,status\n"+
-			"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,,before_records\n"+
-			"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,,before_records\n",
+		"start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,max_called_wh,status,"+
+			"max_undeliverable_wh,max_undeliverable_commitment_wh\n"+
+			"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,,before_records,,\n"+
+			"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,,before_records,,\n",
 		string(body),
 	)
 	_, err := operator.GetStandbyReport(t.Context(), time.Time{}, time.Time{}, 7)

@@ -185,6 +185,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerCalls(api)
 	s.registerMaintenance(api)
 	s.registerRaises(api)
+	s.registerStops(api)
 	s.registerTrading(api)
 	s.registerImport(api)
 	s.registerEnrollment(api)

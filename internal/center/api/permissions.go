@@ -75,6 +75,7 @@ var restrictedRoles = map[string][]config.Role{
 	"set-prices":          traderOnly,
 	"list-standby-calls":  traderOnly,
 	"get-standby-call":    traderOnly,
+	"list-stops":          traderOnly,
 
 	"update-settings":     noRestrictedRole,
 	"get-rebalance":       noRestrictedRole,
@@ -82,6 +83,9 @@ var restrictedRoles = map[string][]config.Role{
 	"set-client-reserves": noRestrictedRole,
 	"place-standby-call":  noRestrictedRole,
 	"end-standby-call":    noRestrictedRole,
+	"stop":                noRestrictedRole,
+	"get-stop":            noRestrictedRole,
+	"resume":              noRestrictedRole,
 
 	"select-sites":             noRestrictedRole,
 	"list-meter-data":          noRestrictedRole,

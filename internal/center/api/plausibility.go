@@ -29,6 +29,8 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkExpectedValueSupport, change)
 	case change.Tokens != nil && change.Tokens.Create != nil:
 		return bindCheck(checkTokenLifetime, change.Tokens.Create)
+	case change.Stop != nil || change.Resume != 0:
+		return bindCheck(checkStopSupport, change)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.EditSite != nil:

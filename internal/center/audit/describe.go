@@ -70,6 +70,11 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		for _, siteID := range append([]string{""}, raise.Sites...) {
 			addPart(siteID, detail)
 		}
+	case change.Stop != nil:
+		addPart(change.Stop.Scope.SiteID,
+			formatFields("stop_id", result.Stop, "scope", change.Stop.Scope.String(), "reason", change.Stop.Reason))
+	case change.Resume != 0:
+		addPart("", formatFields("stop_id", change.Resume))
 	case change.EndRaise != 0:
 		addPart("", formatFields("raise_id", change.EndRaise))
 	case change.SetSchedule != nil:

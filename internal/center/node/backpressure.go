@@ -42,6 +42,9 @@ func isUrgent(change *fleet.Change) bool {
 func (q *changeQueue) checkBacklogs(change *fleet.Change, byteCount int) error {
 	state := q.plane.State
 	isUnaudited := change.UpdateAlarms != nil || change.MeterCall != nil || change.UpdateSettlement != nil
+	if change.Stop != nil { // Only a missing majority refuses a stop (G3).
+		return nil
+	}
 	if isUnaudited || q.plane.GetLeaderTerm() == 0 || state.Results.FindForActor(change.Actor, change.Key) != nil {
 		return nil
 	}

@@ -50,6 +50,21 @@ func TestFullHistoryRefusesOrdersButNotCalls(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestNoBacklogRefusesAStop(t *testing.T) {
+	queue := newLeadingQueue()
+	queue.plane.State.Apply(1, 1, &fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	for range urgentChangeFactor * maxUnauditedCount {
+		queue.plane.State.Audit.AddChange(&fleet.Change{}, &fleet.Result{}, nil)
+	}
+	for digest := range uint64(2 * maxWaiterCount) {
+		queue.waiters[changeIdentity{digest: digest}] = &waiter{}
+	}
+	_, err := queue.queueChange(fleet.Change{Key: "call", PlaceCall: &fleet.CallRequest{}})
+	require.ErrorIs(t, err, errAuditBacklog)
+	_, err = queue.queueChange(fleet.Change{Key: "stop", Stop: &fleet.StopRequest{}})
+	require.NoError(t, err)
+}
+
 func TestSmallChangeWaitsForTheAuditLogDuringAnUpgrade(t *testing.T) {
 	queue := newLeadingQueue()
 	state := queue.plane.State

@@ -104,7 +104,7 @@ func (q *changeQueue) admitChange(submitted *submission) (*waiter, error) {
 	case q.waiters[identity] != nil:
 	case backlogErr != nil:
 		return nil, backlogErr
-	case len(q.waiters) >= maxWaiterCount && !change.IsDispatch(), len(q.waiters) >= 2*maxWaiterCount:
+	case change.Stop == nil && (len(q.waiters) >= maxWaiterCount && !change.IsDispatch() || len(q.waiters) >= 2*maxWaiterCount):
 		return nil, consensus.ErrOverloaded
 	case !q.plane.CanWriteEntries():
 		return nil, fmt.Errorf("%w: nodes %d are down or run an older version",

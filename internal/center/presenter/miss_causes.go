@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // findBindingClaim names the other claim that keeps a missed order from power that its sites could deliver, if any.
@@ -16,6 +17,8 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 	attainable := f.limitToRegionTargets(order.Scope, scope.available).Clamp(remaining)
 	withheld := attainable - scope.dispatchedPower
 	switch {
+	case scope.countByLimit[wire.LimitOperatorStop] > 0 && scope.available.Clamp(remaining) != remaining:
+		return "an operator's stop holds sites of its scope at 0 W"
 	case withheld > tolerance && f.chargesForReserve:
 		return "the standby commitment needs the remaining charge, and takes precedence"
 	case units.LimitAmount(withheld, target).Abs() > tolerance && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy:

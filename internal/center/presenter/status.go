@@ -41,9 +41,10 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 		SplitReason:      split,
 		Rebalance:        ConvertRebalance(&state.Rebalance),
 		Refill:           ConvertRefill(state),
-		Regions:          regions,
-		Orders:           ConvertOrders(view, state.Orders.Open...),
-		Claims:           listActiveClaims(view), Target: summary.sumTargets(),
+		Stops:            ListStops(view).Stops, UndeliverableCommitment: ledger.GetBlockedCommitment(),
+		Regions: regions,
+		Orders:  ConvertOrders(view, state.Orders.Open...),
+		Claims:  listActiveClaims(view), Target: summary.sumTargets(),
 	}
 }
 
@@ -69,13 +70,13 @@ func convertSettings(state *fleet.State) client.Settings {
 func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 	required, outsideRegion := ledger.Policy.GetRequirement()
 	if outsideRegion > 0 {
-		for _, regionConfirmed := range ledger.RegionConfirmed {
-			required = max(required, outsideRegion+regionConfirmed)
+		for region := range ledger.RegionConfirmed {
+			required = max(required, outsideRegion+ledger.GetRegionDeliverable(region))
 		}
 	}
 	commitment, shortfall := ledger.Policy.GetCommitment(), ledger.GetContingencyShortfall()
 	return client.ContingencyStatus{
-		Required: required - commitment, Held: max(ledger.Confirmed-commitment, 0),
+		Required: required - commitment, Held: max(ledger.GetDeliverable()-commitment, 0),
 		Met: shortfall == 0, Shortfall: shortfall,
 	}
 }

@@ -128,6 +128,9 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 		s.releasableReserve += view.GetCallableReserve(index)
 		s.LeasedReserve += view.GetLeasedShare(index)
 	}
+	if row.IsBlocked {
+		s.Undeliverable += row.GetReserve()
+	}
 	if hasLease {
 		s.LeasedCount++
 	}
@@ -149,7 +152,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
 		isTrading := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault) == 0
-		if isTrading && view.State.Ledger.Rows[index].Service != escrow.OutOfService {
+		if isTrading && row.Service != escrow.OutOfService && !row.IsBlocked {
 			s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 		}
 	}

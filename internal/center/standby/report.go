@@ -60,6 +60,8 @@ func classifyInterval(row client.StandbyInterval, now time.Time, hasRecords bool
 	switch {
 	case row.Reserve != nil && row.Reserve.MaxDeficit > 0:
 		return client.StandbyDeficit
+	case row.Reserve != nil && row.Reserve.MaxUndeliverableCommitment > 0:
+		return client.StandbyUndeliverable
 	case row.Reserve != nil && row.Reserve.MaxPossibleDeficit > 0:
 		return client.StandbyUncertain
 	case row.Reserve != nil && row.Reserve.MaxCalled > 0:

@@ -128,6 +128,7 @@ func (t *Tracker) measureReserve(view *round.View, unheard units.WattHours) clie
 		MinEnforced: ledger.Enforced + unheard, MaxDeficit: ledger.GetDeficit() - unheard,
 		MaxCalled: t.spending.measureSpending(view.State, fleet.UnixMilli(view.Time.UnixMilli())),
 		MinLeased: t.sumLeasedShares(view), MaxPossibleDeficit: ledger.GetPossibleDeficit(),
+		MaxUndeliverable: ledger.Blocked.Enforced, MaxUndeliverableCommitment: ledger.GetBlockedCommitment(),
 	}
 }
 
@@ -136,7 +137,9 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 		MaxCommitment: max(a.MaxCommitment, b.MaxCommitment), MaxDeficit: max(a.MaxDeficit, b.MaxDeficit),
 		MinEnforced: min(a.MinEnforced, b.MinEnforced), MinLeased: min(a.MinLeased, b.MinLeased),
 		MinCommitment: min(a.MinCommitment, b.MinCommitment), MaxCalled: max(a.MaxCalled, b.MaxCalled),
-		MaxPossibleDeficit: max(a.MaxPossibleDeficit, b.MaxPossibleDeficit),
+		MaxPossibleDeficit:         max(a.MaxPossibleDeficit, b.MaxPossibleDeficit),
+		MaxUndeliverable:           max(a.MaxUndeliverable, b.MaxUndeliverable),
+		MaxUndeliverableCommitment: max(a.MaxUndeliverableCommitment, b.MaxUndeliverableCommitment),
 	}
 }
 

@@ -104,11 +104,13 @@ func TestStandbyReportSeparatesADeficitFromOtherIntervals(t *testing.T) {
 	f.cluster.ObserveReserve(5 * time.Minute)
 	f.cluster.AdvanceTime(21 * time.Minute)
 	f.signIn(1, "/standby", f.cluster.ReadOnlyToken)
-	f.WaitForText("Unobserved Called 2027-07-14 17:00:00 to 17:01:00 In progress .* 17:00:00 Unobserved – .* " +
-		"16:45:00 Deficit 150 kWh 57 kWh 0 kWh 93 kWh 5 min .* 16:30:00 Met 100 kWh to 150 kWh .* " +
-		"16:15:00 Met 100 kWh 190 kWh .* 16:00:00 Before records")
-	require.Regexp(t, `,300000,150000,57000,0,93000,150000,0,deficit\n.*,900000,,,,,,,unobserved\n`+
-		`.*T17:01:00Z,60000,,,,,,,in_progress\n$`, f.DownloadFile("Download CSV"))
+	f.WaitForText(
+		"Unobserved Called Undeliverable 2027-07-14 17:00:00 to 17:01:00 In progress .* 17:00:00 Unobserved – .* " +
+			"16:45:00 Deficit 150 kWh 57 kWh 0 kWh 93 kWh 5 min .* 16:30:00 Met 100 kWh to 150 kWh .* " +
+			"16:15:00 Met 100 kWh 190 kWh .* 16:00:00 Before records",
+	)
+	require.Regexp(t, `,300000,150000,57000,0,93000,150000,0,deficit,0,0\n.*,900000,,,,,,,unobserved,,\n`+
+		`.*T17:01:00Z,60000,,,,,,,in_progress,,\n$`, f.DownloadFile("Download CSV"))
 
 	f.FillField("day", "2027-07-15")
 	f.WaitForText("This period is in the future")

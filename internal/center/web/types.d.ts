@@ -7,6 +7,7 @@ interface Totals {
   capacity_wh: number; charge_wh: number; tradable_wh: number; power_w: number;
   enforced_reserve_wh: number; confirmed_reserve_wh: number; leased_reserve_wh: number; coverage: Coverage;
   min_power_w: number; max_power_w: number; free_capacity_wh: number; unknown_charge_count: number;
+  undeliverable_reserve_wh?: number;
   last_contact?: { timestamp: string; staleness_ms: number };
 }
 
@@ -18,6 +19,17 @@ interface FleetStatus extends Totals {
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
   regions: (Totals & { name: string })[]; orders: Order[]; claims?: Claim[]; target_w?: number;
+  stops?: Stop[]; undeliverable_commitment_wh?: number;
+}
+
+interface Stop {
+  id: number; scope: string; reason: string; actor: string; saved_at: string;
+  site_count: number; running_count: number; undeliverable_reserve_wh: number;
+}
+
+interface StopReport extends Stop {
+  time: string; running_sites: { site_id: string; cause: string; activity: string }[];
+  trades: (Claim & { effect: string })[];
 }
 
 interface FleetSample {
@@ -110,7 +122,7 @@ interface StandbyCall {
 interface Refill { missing_wh: number; due_wh?: number; overrides_orders_at?: string; deadline?: string }
 
 interface StandbyReserve {
-  min_commitment_wh: number; max_commitment_wh: number; max_called_wh: number;
+  min_commitment_wh: number; max_commitment_wh: number; max_called_wh: number; max_undeliverable_wh?: number;
   min_enforced_wh: number; min_leased_wh: number; max_deficit_wh: number;
 }
 
@@ -119,6 +131,7 @@ interface StandbyInterval {
 }
 
 interface Change {
+  stop?: StopReport;
   state: "saved" | "pending" | "enforced" | "partly_superseded" | "superseded" | "cancelled" | "completed";
   version: { epoch: number; index: number }; warnings?: string[];
 }

@@ -87,7 +87,8 @@ func (l *Ledger) IsCoveredBy(next *Ledger) bool {
 	if next.ShareCapacity < total {
 		total = l.Policy.GetCommitment()
 	}
-	if next.Enforced < min(l.Enforced, total) || next.Confirmed < min(l.Confirmed, total) {
+	if next.Enforced < min(l.Enforced, total) || next.Confirmed < min(l.Confirmed, total) ||
+		next.GetDeliverable() < min(l.GetDeliverable(), total) {
 		return false
 	}
 	capacities := make([]units.WattHours, len(next.RegionConfirmed))

@@ -17,6 +17,12 @@ func (l *Ledger) CheckInvariants() error {
 		}
 		expected.addToTotals(row, 1)
 	}
+	for region := range l.RegionConfirmed {
+		if actual, sum := l.GetRegionDeliverable(region), expected.GetRegionDeliverable(region); actual != sum &&
+			l.RegionConfirmed[region] == expected.RegionConfirmed[region] {
+			return fmt.Errorf("the deliverable total of region %d is %d Wh, expected %d Wh", region, actual, sum)
+		}
+	}
 	switch shareCapacity := l.computeShareCapacity(l.Policy.Accounting); {
 	case l.Confirmed != expected.Confirmed:
 		return fmt.Errorf("the confirmed total is %d Wh, expected %d Wh", l.Confirmed, expected.Confirmed)
@@ -24,6 +30,8 @@ func (l *Ledger) CheckInvariants() error {
 		return fmt.Errorf("the enforced total is %d Wh, expected %d Wh", l.Enforced, expected.Enforced)
 	case !slices.Equal(l.RegionConfirmed, expected.RegionConfirmed):
 		return fmt.Errorf("the regional totals are %d Wh, expected %d Wh", l.RegionConfirmed, expected.RegionConfirmed)
+	case l.Blocked.Confirmed != expected.Blocked.Confirmed || l.Blocked.Enforced != expected.Blocked.Enforced:
+		return fmt.Errorf("the blocked totals are %+v Wh, expected %+v Wh", l.Blocked, expected.Blocked)
 	case l.ShareCapacity != shareCapacity:
 		return fmt.Errorf("the share capacity is %d Wh, expected %d Wh", l.ShareCapacity, shareCapacity)
 	case l.ActiveCommitment > l.Policy.Commitment:

@@ -55,6 +55,8 @@ type Row struct {
 	Delivery Delivery
 	Service  ServiceState
 	Deferral Deferral
+	// IsBlocked is set while an operator's stop keeps the share from the grid. It is then neither raised nor lowered (G3).
+	IsBlocked bool
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.

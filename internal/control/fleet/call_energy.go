@@ -202,6 +202,7 @@ func (t *transaction) applyCallRound() {
 	}
 	confirmed := t.Ledger.Confirmed
 	extraDeficit = max(extraDeficit, t.GetPermittedCallDeficit()-t.Ledger.CallDeficit)
+	extraDeficit += t.Ledger.Blocked.Confirmed // A stop withholds no other site's share from a call (G3).
 	t.Ledger.CallDeficit += extraDeficit
 	t.applyAllocation()
 	t.Ledger.CallDeficit -= extraDeficit

@@ -42,6 +42,10 @@ type Change struct {
 	StartRaise *RaiseRequest  `json:",omitempty"`
 	EndRaise   RaiseID        `json:",omitempty"`
 
+	// Stop and Resume need State.AcceptsStops.
+	Stop   *StopRequest `json:",omitempty"`
+	Resume StopID       `json:",omitempty"`
+
 	SetSchedule      *ScheduleRequest         `json:",omitempty"`
 	WithdrawSchedule ScheduleID               `json:",omitempty"`
 	SetSignal        *SignalValue             `json:",omitempty"`

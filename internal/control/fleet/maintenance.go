@@ -84,6 +84,7 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	t.issueEnvelope(index)
 	result.Sites = []units.SiteIndex{index}
 	t.updateRaiseTargets(result.Sites)
+	t.applyStops(slices.Values(result.Sites))
 	return nil
 }
 
@@ -147,32 +148,6 @@ func (t *transaction) finishDraining(site units.SiteIndex) bool {
 
 // StopsSitesOutOfService reports whether the envelope of a site that is out of service is a stop (S5).
 func (s *State) StopsSitesOutOfService() bool { return s.hasVersion6() }
-
-// HasStop reports whether the site's newest envelope is a stop.
-func (s *Site) HasStop() bool { return s.StopVersion != lease.Version{} }
-
-// GetStopKind returns the stop of the site's newest envelope.
-func (s *Site) GetStopKind() lease.StopKind {
-	if s.HasStop() {
-		return lease.StopOutOfService
-	}
-	return lease.StopNone
-}
-
-// updateStop makes a site's envelope follow its service state. A renewal calls it too, for a site that left service
-// before the cluster was upgraded.
-func (t *transaction) updateStop(index units.SiteIndex) {
-	site := &t.Sites[index]
-	needsStop := t.Ledger.Rows[index].Service == escrow.OutOfService && t.StopsSitesOutOfService()
-	if needsStop == site.HasStop() {
-		return
-	}
-	site.StopVersion = lease.Version{}
-	if needsStop {
-		site.StopVersion = t.Version
-	}
-	t.issueEnvelope(index)
-}
 
 // getRemovedSite returns the ID of the site that the change retires or takes out of service, or "".
 func (c *Change) getRemovedSite() string {

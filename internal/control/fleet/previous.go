@@ -21,6 +21,8 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 			SplitFleetPercent: &t.Split.FleetPercent, SplitRegionPercent: &t.Split.RegionPercent,
 			CallDuration: new(t.Standby.GetCallDuration()), AllowsCallInSplit: &t.Standby.AllowsCallInSplit,
 		})}}
+	case t.Stops.Find(change.Resume) != nil:
+		return []Change{{Stop: new(t.Stops.Find(change.Resume).StopRequest)}}
 	case change.EditSite != nil:
 		return []Change{{EditSite: selectFields(change.EditSite, t.readRegistration(change.EditSite.Site))}}
 	case change.Rebalance != nil:

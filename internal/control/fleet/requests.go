@@ -72,7 +72,9 @@ func (t *transaction) applyRequest(request *Request) {
 		}
 		previous := t.readPreviousValues(change)
 		result.Operation, result.Refusal = t.executeChange(request, result)
-		outranksSales := change.PlaceCall != nil || change.StartRaise != nil || change.SetService != nil
+		t.warnOfStops(change, result)
+		outranksSales := change.PlaceCall != nil || change.StartRaise != nil || change.SetService != nil ||
+			result.Stop != 0
 		if outranksSales && result.Refusal == nil && t.HasVersion3() {
 			t.Schedules.Revision++ // A verdict that is in flight has not seen this change (D4).
 		}
@@ -133,6 +135,10 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationEditSite, t.editSite(change.EditSite, result)
 	case change.SetService != nil:
 		return OperationSetService, t.setService(change.SetService, evidence, result)
+	case change.Stop != nil:
+		return OperationStop, t.startStop(change, result)
+	case change.Resume != 0:
+		return OperationResume, t.endStop(change.Resume, result)
 	case change.StartRaise != nil:
 		return OperationStartRaise, t.startRaise(change, result)
 	case change.EndRaise != 0:

@@ -87,6 +87,8 @@ type Result struct {
 	Call CallID
 	// Raise is the temporary raise that the change started or ended.
 	Raise RaiseID
+	// Stop is the stop that the change started, joined or ended.
+	Stop StopID `json:",omitempty"`
 	// LoweredCount is the number of sites at which SetReserves lowered a floor.
 	LoweredCount int
 	// Schedule is the schedule that the change saved or withdrew. Warnings are those of its Admission.

@@ -95,6 +95,7 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 		}
 		result.Sites = append(result.Sites, index)
 	}
+	t.applyStops(slices.Values(result.Sites))
 	return nil
 }
 

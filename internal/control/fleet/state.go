@@ -60,8 +60,9 @@ type Site struct {
 	ShareBeforeCalls units.WattHours
 	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.
 	IsIslandLossSaved bool
-	// StopVersion is that of the first of the present run of envelopes that are stops (S5), or else zero.
-	StopVersion lease.Version
+	// StopVersion is that of the first of the present run of envelopes with lease.StopOutOfService (S5), or else zero.
+	// RestVersion is the same for a stop of either kind (G3).
+	StopVersion, RestVersion lease.Version
 	// InverterID is the wire.Status.InverterID of the newest renewal. It is zero before cluster version 6.
 	InverterID int64
 	// InverterSince is the AnchorTime from which the site has been leased with a nonzero InverterID without a pause.
@@ -167,6 +168,7 @@ type State struct {
 	OpenADR      openadrstate.State
 	ClosedMonths commercial.ClosedMonths
 	Raises       RaiseBook
+	Stops        StopBook
 	Calendar     Calendar
 	// DrainingSites lists the rows whose Service is escrow.Draining.
 	DrainingSites []units.SiteIndex

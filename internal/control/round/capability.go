@@ -63,7 +63,7 @@ func readCapability(
 	var surplus units.WattHours
 	read(func(view *View) {
 		siteCount, yield = len(view.Records), view.getRaiseYield()
-		surplus = max(view.State.Ledger.Confirmed-view.getUrgentCommitment(), 0)
+		surplus = max(view.State.Ledger.GetDeliverable()-view.getUrgentCommitment(), 0)
 		if l := view.leader; l != nil {
 			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
 			maxAge := supplyAgePerSite * time.Duration(siteCount)
@@ -88,7 +88,7 @@ func readCapability(
 				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
 				site := view.describeShare(index, yieldNothing, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
-			} else if row.Counted {
+			} else if row.Counted && !row.IsBlocked {
 				silentReserve += row.Delivery.ComputeReserve(row.Granted)
 			}
 		})
@@ -117,7 +117,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
 	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-	if row.State != escrow.Leased || isFaulted || !v.staysInContact(index) {
+	if row.State != escrow.Leased || row.IsBlocked || isFaulted || !v.staysInContact(index) {
 		return sites
 	}
 	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.

@@ -84,10 +84,11 @@ func (v *View) getCountableEnergy(site units.SiteIndex) units.WattHours {
 	return status.Held
 }
 
-// canHoldShare reports whether a site's equipment would let it confirm a larger share.
+// canHoldShare reports whether a site's equipment and stops would let it confirm a larger share.
 func (v *View) canHoldShare(site units.SiteIndex) bool {
 	status := &v.Records[site].Status
-	if status.Faults&wire.FaultMeterLost != 0 && v.State.Economics.GetTerms(site).Export.IsSet {
+	if v.State.Ledger.Rows[site].IsBlocked ||
+		status.Faults&wire.FaultMeterLost != 0 && v.State.Economics.GetTerms(site).Export.IsSet {
 		return false
 	}
 	return !status.HasLastingChargeFault() && status.Faults&wire.FaultTimerUntested == 0 &&

@@ -80,7 +80,7 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	if v.mayRechargeUnseen(index, now) {
 		powers = powers.Extend(-site.RatedPower).Extend(0)
 	}
-	return UnconfirmedPower{Expected: stated.Expected, Range: powers}
+	return UnconfirmedPower{Expected: stated.Expected, Range: v.extendForUnseenStop(index, powers)}
 }
 
 // isDoubtOpen reports whether no status shows which of the envelopes of its saved doubt a site has applied.

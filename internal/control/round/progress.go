@@ -55,6 +55,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Call != 0 {
 		return v.getCallProgress(result)
 	}
+	if result.Stop != 0 {
+		return v.getStopProgress(result)
+	}
 	if result.Raise != 0 {
 		return v.getRaiseProgress(result)
 	}

@@ -159,7 +159,7 @@ func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 	status := &v.Records[index].Status
 	canCharge := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault|wire.FlagChargeInvalid) == 0 &&
 		status.Faults&wire.FaultsWithoutPower == 0
-	return canCharge && !v.State.Sites[index].HasStop() && status.Available.Max >= 0 &&
+	return canCharge && v.State.Sites[index].GetStopKind() == lease.StopNone && status.Available.Max >= 0 &&
 		max(status.Charge, status.RestLevel) < floor
 }
 

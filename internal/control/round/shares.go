@@ -193,7 +193,7 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 	if row.Service == escrow.OutOfService && !record.IsReachable(v.Now) {
 		row.Counted = false // It will not confirm the share that it has kept.
 	}
-	if !row.Counted {
+	if !row.Counted || row.IsBlocked {
 		site.State = allocator.Excluded
 	} else if !record.IsReachable(v.Now) {
 		site.State, site.Granted = allocator.Frozen, delivery.ComputeReserve(row.Granted)

@@ -165,7 +165,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
 			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
 	}
-	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService &&
+	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService && !row.IsBlocked &&
 		(!input.isResponsive || !isHeldAtZero(&view.Records[index].Status))
 	if row.Region != previous.Region {
 		state.moveSite(index, previous.Region)
@@ -276,9 +276,9 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 	if state.policy.hasPlans {
 		l.applySitePlan(view, index, state.intervals[0].Start, site)
 	}
-	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
+	if row := &l.State.Ledger.Rows[index]; row.Service == escrow.OutOfService || row.IsBlocked {
 		idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}
-		site.Available, site.Sustained = idle, idle
+		site.Available, site.Sustained, site.Preferred, site.Offer = idle, idle, 0, nil
 		return
 	}
 	reported := site.Available

@@ -153,7 +153,7 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 
 func isHeldAtZero(status *wire.Status) bool {
 	return status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault|wire.FlagIslanded) != 0 ||
-		status.Faults&wire.FaultsWithoutPower != 0
+		status.Faults&wire.FaultsWithoutPower != 0 || status.Limit == wire.LimitOperatorStop
 }
 
 // estimateLowestPower returns the lowest power of a responsive site without its demand limit.

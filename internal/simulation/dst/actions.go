@@ -44,6 +44,7 @@ var actions = []action{
 	{1, (*simulation).setCallInSplit},
 	{1, (*simulation).startMaintenance},
 	{1, (*simulation).startRaise},
+	{1, (*simulation).stopScope},
 }
 
 // drawActions disables a random third of the actions, so that the others combine more often in this

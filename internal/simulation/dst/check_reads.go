@@ -35,6 +35,7 @@ func (n *node) completeReads(sequence uint64) {
 		view := n.control.GetView(n.ReadClocks())
 		n.sim.checkProgress(view)
 		n.sim.checkShownService(view)
+		n.sim.checkShownStops(view)
 	}
 }
 

@@ -116,6 +116,7 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 			}
 		}
 	}
+	s.checkStopTransition(state)
 	calledEnergy, evidence := s.checkCall(state, evidence)
 	for index := range before.Rows {
 		if before.Rows[index] != after.Rows[index] {

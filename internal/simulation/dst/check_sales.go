@@ -37,7 +37,7 @@ func (o *saleObserver) takeSample() {
 	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
 }
 
-// hasDisruption reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
+// hasDisruption reports whether a fault, raise, drain or stop may have taken what a sale relied on when it was accepted.
 func (o *saleObserver) hasDisruption(sale tracking.Interval) bool {
 	var raisedUntil fleet.UnixMilli
 	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
@@ -48,7 +48,8 @@ func (o *saleObserver) hasDisruption(sale tracking.Interval) bool {
 			raisedUntil = max(raisedUntil, raise.Until)
 		}
 		// A site that returns to service takes the floors of the raises that have not ended.
-		isHigher := r.change.StartRaise != nil ||
+		isHigher := r.change.StartRaise != nil || r.change.Stop != nil ||
+			r.change.Resume != 0 && r.result.Time < raisedUntil ||
 			r.change.SetService != nil && (r.result.Time < raisedUntil || !r.change.SetService.IsInService)
 		return isHigher && sale.Start <= r.answeredAt && r.answeredAt <= sale.End
 	})

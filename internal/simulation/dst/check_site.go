@@ -88,6 +88,7 @@ func (h *siteHost) checkFloor() {
 func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
 	h.checkStop(next)
+	h.checkOperatorStop(next)
 	h.sim.checkReserve()
 	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
 		reportViolation(
@@ -127,6 +128,7 @@ func (c *siteProcess) checkRecord(record history.Record) {
 		c.readings = append(c.readings, readingState{sampledAt: c.sim.now})
 		c.checkFloor()
 		c.checkFallback()
+		c.checkOperatorStop(c.battery.ComputeState())
 	}
 }
 

@@ -30,6 +30,7 @@ var marketActions = []action{
 	{1, (*simulation).announceCall},
 	{1, (*simulation).startRaise},
 	{1, (*simulation).startMaintenance},
+	{1, (*simulation).stopScope},
 }
 
 var marketFaults = []func(*simulation){

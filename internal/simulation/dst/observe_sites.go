@@ -86,6 +86,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
+		o.applied.IsOperatorStop || o.sim.reserve.published.Rows[o.index].IsBlocked ||
 		now < o.chargeInvalidUntil || !state.IsLeased && state.SilentSince != 0 {
 		return 0
 	}
@@ -225,7 +226,7 @@ func (o *siteObserver) updateReachedShare(chargeWh float64) {
 
 func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated.State) {
 	o.updateReachedShare(battery.ChargeWh)
-	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() ||
+	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() || o.applied.IsOperatorStop ||
 		o.sim.now < o.chargeInvalidUntil {
 		state.MustCharge = state.Power < 0
 		return

@@ -51,6 +51,8 @@ var expectedEvents = []string{
 	"saved rebalance",
 	"saved retire_site",
 	"saved cancel_order",
+	"saved stop",
+	"saved resume",
 }
 
 var expectedMarketEvents = []string{

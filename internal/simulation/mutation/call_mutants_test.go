@@ -68,9 +68,13 @@ var callMutants = []mutant{
 			"control/fleet/call_energy.go",
 			"min(unreleased, ledger.Enforced+ledger.EnforcedCallDeficit-ledger.ActiveCommitment)", "unreleased",
 		}}},
-	{"E3 a share beside a pending base leaves the active commitment",
+	{
+		"E3 a share beside a pending base leaves the active commitment",
 		detector{"control/escrow", "TestShareBesideAPendingBaseRespectsOnlyTheActiveCommitment", "actual <nil>"},
-		[]replacement{{"control/escrow/ledger.go", " && l.Confirmed-decrease >= l.GetUncalledCommitment()", ""}}},
+		[]replacement{
+			{"control/escrow/ledger.go", " && l.GetDeliverable()-decrease >= l.GetUncalledCommitment()", ""},
+		},
+	},
 	{"E5 an overdue share is lowered without contact",
 		detector{
 			"control/allocator",

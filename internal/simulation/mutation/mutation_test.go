@@ -35,6 +35,7 @@ var allMutants = slices.Concat(
 	claimMutants,
 	contactMutants,
 	ledgerMutants,
+	stopMutants,
 	positionMutants,
 	readingMutants,
 	replicationMutants,

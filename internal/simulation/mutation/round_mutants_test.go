@@ -50,7 +50,7 @@ var roundMutants = []mutant{
 		"E4 silent site is replaced before its expiry",
 		detector{"control/round", "TestSharesMoveOnlyAfterSureExpiryDespiteElections", "before sure expiry"},
 		[]replacement{
-			{"control/round/shares.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(v.Now) {"},
+			{"control/round/shares.go", "if !row.Counted ||", "if !row.Counted || !record.IsReachable(v.Now) ||"},
 		},
 	},
 	{

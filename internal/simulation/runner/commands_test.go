@@ -32,6 +32,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 		"earning",
 		"replica-disks",
 		"maintenance",
+		"stop",
 		"lossy-link",
 		"overlapping-faults",
 		"second-restart",

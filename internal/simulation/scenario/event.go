@@ -31,6 +31,7 @@ const (
 	SetClientReserve Action = "set_client_reserve"
 	RaiseReserve     Action = "raise_reserve"
 	DrainSites       Action = "drain_sites"
+	Stop             Action = "stop"
 	RetireSites      Action = "retire_sites"
 	RevokeSites      Action = "revoke_sites"
 	Rebalance        Action = "rebalance"
@@ -40,7 +41,7 @@ const (
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
 		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RaiseReserve, DrainSites,
-		RetireSites, RevokeSites, Rebalance,
+		Stop, RetireSites, RevokeSites, Rebalance,
 	}, a)
 }
 

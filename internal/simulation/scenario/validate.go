@@ -50,6 +50,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	RaiseReserve:     {required: []string{"sites", "percent", "ready_in"}},
 	DrainSites:       {required: []string{"sites"}},
+	Stop:             {optional: []string{"region", "sites"}},
 	FailBatteries:    {required: []string{"sites"}},
 	Blackout:         {required: []string{"sites", "load_percent"}},
 	RetireSites:      {required: []string{"sites"}},
@@ -212,6 +213,9 @@ func (e *Event) checkParameterNames() error {
 	}
 	if e.Action == SlowReplica && present["delay"] == present["percent"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters delay and percent", e.Action)
+	}
+	if e.Action == Stop && present["sites"] && present["region"] {
+		return fmt.Errorf("action %s takes at most one of the parameters sites and region", e.Action)
 	}
 	if e.Action == StepClock && present["sites"] == present["replica"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters sites and replica", e.Action)

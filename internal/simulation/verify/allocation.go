@@ -187,7 +187,7 @@ func (s *site) appendUnexplainedRaises(
 	if s.battery.hasInjectedEvent(window.extendBack(replacementTimeout)) {
 		explainLoss(window.start, float64(s.findState(window.start).Share))
 	}
-	for _, drain := range s.listDrains() {
+	for _, drain := range s.listSuspensions() {
 		if drain.overlaps(window.extendBack(recoveryTime)) {
 			explainLoss(drain.start, s.getHighestShare(window.extendBack(recoveryTime)))
 		}

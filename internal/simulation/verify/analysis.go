@@ -105,6 +105,8 @@ func (a *analysis) indexRequests(requests []request) error {
 			return fmt.Errorf("request record: t=%d precedes sent_at=%d", r.repliedAt, r.SentAt)
 		case r.Call != nil && r.Outcome != history.Refused:
 			a.calls = append(a.calls, call{r})
+		case r.Stop != nil && r.Outcome != history.Refused:
+			a.indexStop(r)
 		case r.Raise != nil || r.Service != nil:
 			err := a.indexMaintenance(r)
 			if err != nil {

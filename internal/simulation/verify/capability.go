@@ -42,7 +42,7 @@ type capability struct {
 func (a *analysis) newCapability(s *site) *capability {
 	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
 	c.efficiency, c.outageLapses = 1/a.addLosses(1), a.listOutageLapses(s)
-	c.drains = s.listDrains()
+	c.drains = s.listSuspensions()
 	c.reachedShares = make([]units.WattHours, 0, len(s.states))
 	var reached units.WattHours
 	for index := range s.states {
@@ -104,7 +104,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 			}
 		}
 	}
-	if part.isOffGrid() || c.drains.overlaps(now) {
+	if part.isOffGrid() || c.drains.overlaps(now) || c.states[stateIndex].IsOperatorStop {
 		result.MustCharge = result.Power < 0
 		return result
 	}

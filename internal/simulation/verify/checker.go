@@ -140,6 +140,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkAllocation()
 	a.checkRequests()
 	a.checkMaintenance()
+	a.checkStops()
 	a.checkStaleness()
 	fleet := a.buildFleet()
 	a.checkCalls(fleet)

@@ -12,7 +12,10 @@ import (
 const maintenanceTimeout = 30 * time.Second
 
 // maintenance holds a site's temporary raises and changes of service, refused ones included, by ScheduledAt.
-type maintenance struct{ raises, serviceChanges []request }
+type maintenance struct {
+	raises, serviceChanges []request
+	operatorStops          []*stop
+}
 
 func (a *analysis) indexMaintenance(r request) error {
 	if r.Service != nil {
@@ -56,7 +59,8 @@ func (s *site) findReturn(drain request) interval {
 	return bound
 }
 
-func (s *site) mayBeDrained(window interval) bool { return s.listDrains().overlaps(window) }
+// mayBeDrained includes an operator's stop, under which the site serves no trade and no call either.
+func (s *site) mayBeDrained(window interval) bool { return s.listSuspensions().overlaps(window) }
 
 func (s *site) getRaiseTarget(r request) units.WattHours {
 	return units.WattHours(r.Raise.Percent/100*float64(s.Capacity) + roundingWh)
@@ -119,7 +123,7 @@ func (a *analysis) checkMaintenance() {
 		for _, r := range s.serviceChanges {
 			window := interval{r.SentAt, r.repliedAt.Add(maintenanceTimeout)}
 			if r.Service.IsInService || r.Outcome != history.Saved || s.findReturn(r).start < window.end ||
-				!isUndisturbed(s, window) || splits.overlaps(window) {
+				!isUndisturbed(s, window) || splits.overlaps(window) || s.mayBeStopped(window) {
 				continue
 			}
 			if _, isKnown := hasFreeCharge[r.ScheduledAt]; !isKnown {

@@ -24,6 +24,7 @@ const (
 	Maintenance Promise = "maintenance"
 	Sale        Promise = "sale"
 	Settlement  Promise = "settlement"
+	Stop        Promise = "stop"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
 	Tracking    Promise = "tracking"
@@ -57,6 +58,8 @@ type Report struct {
 	Reconnect             Reconnect     `json:"reconnect"`
 	Readings              ReadingCounts `json:"readings"`
 	EnergyErrorWh         float64       `json:"energy_error_wh"`
+	// StopLatencies holds, for each event, the time from its stop until each undisturbed site has it and rests.
+	StopLatencies []Latency `json:"stop_latencies_ms,omitempty"`
 	// RebalanceMS is the time from the last saved rebalance request until the run's last share change at any site.
 	RebalanceMS float64 `json:"rebalance_ms"`
 	// RebalancedSiteCount counts the sites whose final share differs from that before the last saved rebalance.

@@ -106,6 +106,10 @@ func (r request) String() string {
 		return fmt.Sprintf("the raise of %d sites to %g%%", len(r.Raise.Sites), r.Raise.Percent)
 	case r.Service != nil:
 		return "the change of service of site " + r.Service.Site
+	case r.Stop != nil:
+		return "the stop"
+	case r.ResumedStop != 0:
+		return fmt.Sprintf("the end of stop %d", r.ResumedStop)
 	case r.Decommission != nil:
 		return "the retirement or revocation of site " + r.Decommission.Site
 	default:
@@ -210,6 +214,8 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	_, commitment := u.commitment.getRange(window, nil)
 	exceedsCapacity := false
 	switch {
+	case r.Stop != nil || r.ResumedStop != 0:
+		return u.disruptions.overlaps(window)
 	case r.Schedule != nil && !u.isSurelyDeliverable(r):
 		return true
 	case r.Schedule != nil && u.mayHaveCall(r.getInterval()):

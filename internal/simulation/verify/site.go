@@ -34,7 +34,7 @@ type state struct {
 	// anchorSequence serves only the text of a violation.
 	anchorSequence                                 uint32
 	Overlapping, HasImportLimit, IsIslandLossSaved bool
-	IsStop                                         bool
+	IsStop, IsOperatorStop                         bool
 	mode                                           mode
 }
 
@@ -44,6 +44,7 @@ func newLeasedState(t units.Instant, apply *history.Apply) state {
 		MakerMinimum: apply.MakerMinimum, ClientReserve: apply.ClientReserve, Share: apply.Share,
 		Overlapping: apply.Overlapping, Setpoint: apply.Setpoint, IsIslandLossSaved: apply.IsIslandLossSaved,
 		HasImportLimit: apply.HasImportLimit, ImportLimit: apply.ImportLimit, IsStop: apply.IsStop,
+		IsOperatorStop: apply.IsOperatorStop,
 	}
 }
 

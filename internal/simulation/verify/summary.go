@@ -23,6 +23,9 @@ delivery       {{template "latency" .Delivery}}
 changed sites  {{template "latency" .ChangedApply}}{{end}}
 reserve change {{template "latency" .ReserveChange}}
 read           {{template "latency" .Read}}
+{{- range .StopLatencies}}
+stop           {{template "latency" .}}
+{{- end}}
 
 {{with .Tracking -}}
 Tracking:  {{printf "off target for %.1f s, at most %.2f s at a time" .OffTargetS .LongestOffTargetS -}}

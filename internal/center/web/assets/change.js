@@ -4,11 +4,12 @@ import { describeError, requestRefresh, Resource, sendRequest } from "./api.js";
 import { ACTIVATION_DELAY_MS } from "./clicks.js";
 import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatExactQuantity } from "./format.js";
+import { createStopReport } from "./stop-report.js";
 import { createBadge, createButton, createGroup } from "./widgets.js";
 
 const EXPLANATIONS = {
   saved: "A majority of replicas has the change. Sites have yet to apply it.",
-  pending: "The change is saved. Batteries must still charge, or shares must still move.",
+  pending: "The change is saved. Batteries must still charge or stop, or shares must still move.",
   enforced: "The change is in effect.",
   partly_superseded: "Later changes overwrote a part of the change. The rest is in effect.",
   superseded: "The change is no longer in effect. A later change replaced it.",
@@ -98,12 +99,16 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     activationTimer = setTimeout(() => actions.removeAttribute("disabled"), ACTIVATION_DELAY_MS);
   }
 
-  /** @param {string} state @param {string} text @param {string[]} [stateWarnings] @returns {void} */
-  function showState(state, text, stateWarnings = []) {
+  /**
+   * @param {string} state @param {string} text @param {string[]} [stateWarnings] @param {StopReport} [stop]
+   * @returns {void}
+   */
+  function showState(state, text, stateWarnings = [], stop = undefined) {
     if (closed.signal.aborted) return;
     dialog.oncancel = state === "sending" ? (event) => event.preventDefault() : null;
     updateChildren(content, createHtml("p", {}, createBadge(state), " ", text),
-      ...createParagraphs(stateWarnings.map((warning) => `Warning: ${warning}.`), "banner warning"));
+      ...createParagraphs(stateWarnings.map((warning) => `Warning: ${warning}.`), "banner warning"),
+      stop && createStopReport(stop));
   }
 
   /** @param {Change} change @returns {void} */
@@ -112,7 +117,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     savedWarnings ??= change.warnings ?? [];
     const texts = [...savedWarnings, ...(change.warnings ?? [])];
     versionText = `Version ${version.epoch}.${version.index}.`;
-    showState(state, `${EXPLANATIONS[state]} ${versionText}`, [...new Set(texts)]);
+    showState(state, `${EXPLANATIONS[state]} ${versionText}`, [...new Set(texts)], change.stop);
     if (state === shownState) return;
     shownState = state;
     requestRefresh();

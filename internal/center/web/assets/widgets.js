@@ -17,7 +17,7 @@ const SEVERITY_BY_STATE = {
   draining: "warning", late: "warning", complete: "good", incomplete: "warning", not_met: "critical",
   below_floor: "critical", device_fault: "critical",
   expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical",
-  disconnected: "critical",
+  disconnected: "critical", undeliverable: "critical",
 };
 
 /** @param {string} state @returns {HTMLElement} */

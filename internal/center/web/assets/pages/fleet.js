@@ -10,6 +10,7 @@ import { isPermitted } from "../permissions.js";
 import {
   createEarningsMetric, createStatusAge, createTotalsAge, formatSiteCoverage, formatSum, getCurrentState,
 } from "../readings.js";
+import { createStopPanel } from "../stops.js";
 import {
   createBadge, createBar, createCard, createGroup, createMetric, createNote, createPageLink, createTable,
 } from "../widgets.js";
@@ -43,7 +44,8 @@ function createMetrics(fleet) {
   const leasedSurplus = status.leased_reserve_wh - status.active_commitment_wh;
   const coveredState = status.confirmed_reserve_wh < status.active_commitment_wh ? "uncertain"
     : status.commitment_state === "pending" ? "pending" : "met";
-  const enforcedState = status.deficit_wh > 0 ? "deficit" : coveredState;
+  const enforcedState = status.deficit_wh > 0 ? "deficit"
+    : status.undeliverable_commitment_wh ? "undeliverable" : coveredState;
   /** @type {(title: string, state: string, energy: number, ...notes: Child[]) => HTMLElement} */
   const createReserveMetric = (title, state, energy, ...notes) =>
     createMetric(title, getCurrentState(state, fleet), formatEnergy(energy), ...notes, createStatusAge(fleet));
@@ -53,6 +55,8 @@ function createMetrics(fleet) {
       `Commitment ${formatEnergy(settings.commitment_wh)}`,
       settings.commitment_wh !== status.active_commitment_wh
         && `Active commitment ${formatEnergy(status.active_commitment_wh)}`,
+      status.undeliverable_reserve_wh !== undefined
+        && `${formatEnergy(status.undeliverable_reserve_wh)} undeliverable at stopped sites`,
       status.deficit_wh > 0 ? `Deficit ${formatEnergy(status.deficit_wh)}` : "Includes sites in fallback"),
     fleet.getElapsedMs() > LEASE_DURATION_MS
       ? createMetric("Leased reserve", "unknown", "Unknown", "Every known lease has run out", createStatusAge(fleet))
@@ -161,11 +165,13 @@ export function createFleetPage({ fleet, cluster, signal }) {
     ]),
   ];
   const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
+  const stops = createStopPanel({ fleet, signal });
   return {
     title: "Fleet",
-    element: createGroup("stack", heading, metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
-      tables),
+    element: createGroup("stack", heading, stops.element, metrics,
+      createGroup("columns", ...charts.map((chart) => chart.element)), tables),
     render() {
+      stops.render();
       const status = fleet.value;
       for (const chart of charts) chart.render(samples, getTimeWindow(fleet));
       updateChildren(heading, createHtml("h1", {}, "Fleet"),

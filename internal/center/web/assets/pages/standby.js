@@ -65,6 +65,7 @@ export function createStandbyPage({ fleet, signal }) {
           ["Unobserved",
             (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
           ["Called", ({ reserve }) => reserve && formatEnergy(reserve.max_called_wh), "number"],
+          ["Undeliverable", ({ reserve }) => reserve && formatEnergy(reserve.max_undeliverable_wh ?? 0), "number"],
         ])));
     },
   };

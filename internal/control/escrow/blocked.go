@@ -1,0 +1,42 @@
+package escrow
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// BlockedTotals holds the parts of a ledger's totals that stops keep from the grid (G3).
+type BlockedTotals struct {
+	Confirmed, Enforced units.WattHours
+	// RegionConfirmed lacks the last regions if they have had no blocked row.
+	RegionConfirmed []units.WattHours
+}
+
+func (b *BlockedTotals) addRow(row *Row, reserve units.WattHours) {
+	b.Enforced += reserve
+	if row.Counted {
+		for len(b.RegionConfirmed) <= row.Region {
+			b.RegionConfirmed = append(b.RegionConfirmed, 0)
+		}
+		b.Confirmed += reserve
+		b.RegionConfirmed[row.Region] += reserve
+	}
+}
+
+// SetBlocked changes no floor and no share, so it needs no evidence (G3).
+func (l *Ledger) SetBlocked(site units.SiteIndex, isBlocked bool) {
+	l.updateRow(site, func(row *Row) { row.IsBlocked = isBlocked })
+}
+
+// GetDeliverable returns the part of Confirmed that can reach the grid. Only that permits a lowering (E3).
+func (l *Ledger) GetDeliverable() units.WattHours { return l.Confirmed - l.Blocked.Confirmed }
+
+// GetRegionDeliverable is GetDeliverable for one region.
+func (l *Ledger) GetRegionDeliverable(region int) units.WattHours {
+	if region < len(l.Blocked.RegionConfirmed) {
+		return l.RegionConfirmed[region] - l.Blocked.RegionConfirmed[region]
+	}
+	return l.RegionConfirmed[region]
+}
+
+// GetBlockedCommitment returns the part of the active commitment that only blocked rows enforce.
+func (l *Ledger) GetBlockedCommitment() units.WattHours {
+	return units.LimitAmount(max(l.ActiveCommitment-l.Enforced+l.Blocked.Enforced, 0), l.Blocked.Enforced)
+}

@@ -1,0 +1,185 @@
+package fleet
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Operations of stops.
+const (
+	OperationStop   Operation = "stop"
+	OperationResume Operation = "resume"
+)
+
+// maxStopsPerScope bounds the state. A further stop of that scope joins the newest, because none is ever refused.
+const maxStopsPerScope = 16
+
+// StopID identifies a stop. The first is 1.
+type StopID uint64
+
+// StopRequest keeps every battery of Scope at rest (G3).
+type StopRequest struct {
+	Scope  scopetree.Scope
+	Reason string
+}
+
+// Stop lasts until an operator resumes it. A site runs again once no stop contains it.
+type Stop struct {
+	StopRequest
+	ID      StopID
+	Actor   string
+	SavedAt UnixMilli
+}
+
+// StopBook holds the stops that are in force, oldest first.
+type StopBook struct {
+	Open   []Stop
+	LastID StopID
+}
+
+// Find returns nil unless the stop is in force.
+func (b *StopBook) Find(id StopID) *Stop {
+	if index := slices.IndexFunc(b.Open, func(stop Stop) bool { return stop.ID == id }); index >= 0 {
+		return &b.Open[index]
+	}
+	return nil
+}
+
+// AcceptsStops reports whether a change may stop or resume a scope.
+func (s *State) AcceptsStops() bool { return s.HasCurrentVersion() }
+
+// HasStop reports whether the site's newest envelope is the stop of a site that is out of service (S5).
+func (s *Site) HasStop() bool { return s.StopVersion != lease.Version{} }
+
+// GetStopKind returns the stop of the site's newest envelope.
+func (s *Site) GetStopKind() lease.StopKind {
+	switch {
+	case s.HasStop():
+		return lease.StopOutOfService
+	case s.RestVersion != lease.Version{}:
+		return lease.StopByOperator
+	default:
+		return lease.StopNone
+	}
+}
+
+// updateStop makes a site's envelope follow its service state and the operators' stops. A renewal calls it too, for a
+// site that left service before the cluster was upgraded.
+func (t *transaction) updateStop(index units.SiteIndex) {
+	site, row := &t.Sites[index], &t.Ledger.Rows[index]
+	previous, isOutOfService := site.GetStopKind(), row.Service == escrow.OutOfService && t.StopsSitesOutOfService()
+	t.updateRunStart(&site.StopVersion, isOutOfService)
+	t.updateRunStart(&site.RestVersion, isOutOfService || row.IsBlocked)
+	if site.GetStopKind() == previous {
+		return
+	}
+	if site.GetStopKind() == lease.StopByOperator { // That spares the leader a second envelope for each site.
+		site.Setpoint, site.Changes, site.Lapse = 0, nil, SavedLapse{}
+	}
+	t.issueEnvelope(index)
+}
+
+// updateRunStart keeps start at the version of the first entry since which a condition holds, or else at zero.
+func (t *transaction) updateRunStart(start *lease.Version, holds bool) {
+	if !holds {
+		*start = lease.Version{}
+	} else if *start == (lease.Version{}) {
+		*start = t.Version
+	}
+}
+
+// applyStops blocks those of sites that an open stop contains, and releases the others.
+func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
+	if t.Stops.LastID == 0 {
+		return
+	}
+	isStopped, isRegionStopped := map[scopetree.Scope]bool{}, make([]bool, len(t.Regions))
+	for _, stop := range t.Stops.Open {
+		isStopped[stop.Scope] = true
+	}
+	for region, name := range t.Regions {
+		for _, scope := range scopetree.ListEnclosing(name) {
+			isRegionStopped[region] = isRegionStopped[region] || isStopped[scope]
+		}
+	}
+	for site := range sites {
+		isBlocked := isRegionStopped[t.Ledger.Rows[site].Region] || isStopped[scopetree.Scope{SiteID: t.Sites[site].ID}]
+		t.Ledger.SetBlocked(site, isBlocked)
+		t.updateStop(site)
+	}
+}
+
+// startStop lowers no reserve, so it needs no evidence. A repetition with the same reason joins the earlier stop.
+func (t *transaction) startStop(change *Change, result *Result) *Refusal {
+	request, sameScopeCount := *change.Stop, 0
+	if refusal := t.checkScope(request.Scope); refusal != nil {
+		return refusal
+	}
+	for _, stop := range t.Stops.Open {
+		if stop.Scope != request.Scope {
+			continue
+		}
+		if sameScopeCount++; sameScopeCount == maxStopsPerScope ||
+			stop.Reason == request.Reason && stop.Actor == change.Actor {
+			result.Stop = stop.ID
+			return nil
+		}
+	}
+	t.Stops.LastID++
+	result.Stop = t.Stops.LastID
+	t.Stops.Open = append(t.Stops.Open,
+		Stop{StopRequest: request, ID: result.Stop, Actor: change.Actor, SavedAt: t.command.Time})
+	t.applyStops(t.ListSitesIn(request.Scope))
+	return nil
+}
+
+func (t *transaction) endStop(id StopID, result *Result) *Refusal {
+	stop := t.Stops.Find(id)
+	if stop == nil {
+		return newRefusal(RefusedNotFound, "stop %d is not in force", id)
+	}
+	scope := stop.Scope
+	t.Stops.Open = slices.DeleteFunc(t.Stops.Open, func(stop Stop) bool { return stop.ID == id })
+	t.applyStops(t.ListSitesIn(scope))
+	result.Stop, result.Warnings = id, t.describeStopsOf(scope)
+	return nil
+}
+
+// describeStopsOf returns a warning if a stop holds any site of scope at rest.
+func (s *State) describeStopsOf(scope scopetree.Scope) []string {
+	overlapping := slices.DeleteFunc(slices.Clone(s.Stops.Open), func(stop Stop) bool {
+		switch {
+		case scope.SiteID == "":
+			return !s.Overlaps(stop.Scope, scope.Path)
+		case stop.Scope.SiteID == "":
+			return !s.Overlaps(scope, stop.Scope.Path)
+		default:
+			return stop.Scope != scope
+		}
+	})
+	if len(overlapping) == 0 {
+		return nil
+	}
+	warning := fmt.Sprintf("stop %d (%s) holds sites of this scope at 0 W", overlapping[0].ID, overlapping[0].Scope)
+	if len(overlapping) > 1 {
+		warning += fmt.Sprintf(", and so do %d further stops", len(overlapping)-1)
+	}
+	return []string{warning}
+}
+
+// warnOfStops adds a warning to the result of a new order or call.
+func (t *transaction) warnOfStops(change *Change, result *Result) {
+	switch {
+	case len(t.Stops.Open) == 0 || result.Refusal != nil:
+	case change.PlaceOrder != nil:
+		result.Warnings = append(result.Warnings, t.describeStopsOf(scopetree.Scope{Path: change.PlaceOrder.Region})...)
+	case change.PlaceCall != nil:
+		result.Warnings = append(result.Warnings, t.describeStopsOf(scopetree.Scope{})...)
+	}
+}

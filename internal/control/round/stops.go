@@ -1,0 +1,97 @@
+package round
+
+import (
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// RunningCause says why a site in the scope of a stop may still run.
+type RunningCause string
+
+// Values of RunningCause.
+const (
+	RunningUnacknowledged RunningCause = "unacknowledged"
+	RunningNoContact      RunningCause = "no_contact"
+	RunningOldRelease     RunningCause = "old_release"
+	RunningNotAtRest      RunningCause = "not_at_rest"
+)
+
+// GetRunningCause returns "" for a blocked site whose newest status shows a rest under its present stops, and for one
+// that has never had an envelope (G3). A status of an earlier stop proves nothing, because a resumption lies between.
+func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
+	row, record := &v.State.Ledger.Rows[site], &v.Records[site]
+	status, hasStop := &record.Status, !record.Status.Version.Before(v.State.Sites[site].RestVersion)
+	switch {
+	case row.State == escrow.NeverLeased && !row.AwaitsFloors:
+		return ""
+	case !hasStop && record.IsReachable(v.Now) && !record.Disconnected && !record.IsOverdue:
+		return RunningUnacknowledged
+	case !hasStop:
+		return RunningNoContact
+	case status.Limit != wire.LimitOperatorStop && !status.HasStop():
+		return RunningOldRelease
+	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) ||
+		status.Faults&(wire.FaultUnreachable|wire.FaultPowerUnknown) != 0:
+		return RunningNotAtRest
+	default:
+		return ""
+	}
+}
+
+// GetLatestTradeEnd returns the time from which a site that has missed stop follows no setpoint.
+func (v *View) GetLatestTradeEnd(site units.SiteIndex, stop *fleet.Stop) fleet.UnixMilli {
+	anchorTime := stop.SavedAt
+	if !v.State.Ledger.Rows[site].AwaitsFloors { // Otherwise the entries that a recovery has lost may have renewed it.
+		anchorTime = min(anchorTime, v.State.Sites[site].AnchorTime)
+	}
+	return anchorTime.Add(lease.Duration)
+}
+
+// getStopProgress returns the stage of a change that started or ended a stop.
+func (v *View) getStopProgress(result *fleet.Result) Progress {
+	if result.Operation == fleet.OperationResume {
+		return v.getResumptionProgress(result.Version)
+	}
+	stop, progress := v.State.Stops.Find(result.Stop), ProgressEnforced
+	if stop == nil {
+		return ProgressSuperseded
+	}
+	for site := range v.State.ListSitesIn(stop.Scope) {
+		if cause := v.GetRunningCause(site); cause == RunningUnacknowledged {
+			return ProgressSaved
+		} else if cause != "" {
+			progress = ProgressPending
+		}
+	}
+	return progress
+}
+
+// getResumptionProgress waits only for the sites in contact.
+func (v *View) getResumptionProgress(version lease.Version) Progress {
+	for site := range v.Records {
+		record := &v.Records[site]
+		if record.Status.Limit == wire.LimitOperatorStop && !v.State.Ledger.Rows[site].IsBlocked &&
+			record.Status.Version.Before(version) &&
+			record.IsReachable(v.Now) &&
+			!record.Disconnected {
+			return ProgressSaved
+		}
+	}
+	return ProgressEnforced
+}
+
+// extendForUnseenStop extends the powers of a silent site by those of a stop, or of its end, that it may have received.
+func (v *View) extendForUnseenStop(site units.SiteIndex, powers lease.PowerRange) lease.PowerRange {
+	saved, row := &v.State.Sites[site], &v.State.Ledger.Rows[site]
+	if row.IsBlocked {
+		return powers.Extend(0)
+	}
+	hadLease := row.State == escrow.Leased || saved.ChangeIndex <= row.FloorsVersion.Index
+	if v.Records[site].Status.Limit == wire.LimitOperatorStop && hadLease {
+		return powers.Extend(-saved.RatedPower).Extend(saved.RatedPower)
+	}
+	return powers
+}

@@ -1,0 +1,102 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func newStop(scope scopetree.Scope, reason string) fleet.Change {
+	return fleet.Change{Stop: &fleet.StopRequest{Scope: scope, Reason: reason}}
+}
+
+func (f *testFleet) countStoppedEnvelopes() (count int) {
+	for site := range units.SiteIndex(len(f.State.Sites)) {
+		if envelope, _ := f.State.GetEnvelope(1, site); envelope.GetStopKind() == lease.StopByOperator {
+			count++
+		}
+	}
+	return count
+}
+
+func TestSiteRunsOnlyOnceNoStopContainsIt(t *testing.T) {
+	f := newTestFleet(t)
+	region := scopetree.Scope{Path: "region-0"}
+	first := f.assertOutcome(newStop(region, "fire"), "").Stop
+	require.Equal(t, first, f.assertOutcome(newStop(region, "fire"), "").Stop, "a repetition")
+	second := f.assertOutcome(newStop(region, "utility"), "").Stop
+	site := f.assertOutcome(newStop(scopetree.Scope{SiteID: "site-0"}, "smoke"), "").Stop
+	require.Equal(t, testRegionSize, f.countStoppedEnvelopes())
+	warnings := f.assertOutcome(fleet.Change{Resume: first}, "").Warnings
+	require.Equal(t, testRegionSize, f.countStoppedEnvelopes(), "stopped sites")
+	require.Equal(
+		t,
+		[]string{"stop 2 (region-0) holds sites of this scope at 0 W, and so do 1 further stops"},
+		warnings,
+	)
+	f.assertOutcome(fleet.Change{Resume: first}, fleet.RefusedNotFound)
+	f.assertOutcome(fleet.Change{Resume: second}, "")
+	require.Equal(t, 1, f.countStoppedEnvelopes())
+	require.Empty(t, f.assertOutcome(fleet.Change{Resume: site}, "").Warnings)
+	require.Zero(t, f.countStoppedEnvelopes())
+	require.NoError(t, f.State.Ledger.CheckInvariants())
+	require.Zero(t, f.State.Ledger.Blocked.Enforced)
+}
+
+func TestStopsOfOneScopeAreBoundedAndNeverRefused(t *testing.T) {
+	f := newTestFleet(t)
+	for index := range 20 {
+		f.assertOutcome(newStop(scopetree.Scope{}, fmt.Sprint(index)), "")
+	}
+	require.Len(t, f.State.Stops.Open, 16)
+}
+
+func TestStopFollowsTheSitesThatEnterAndLeaveItsScope(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newStop(scopetree.Scope{Path: "region-0"}, "fire"), "")
+	f.assertOutcome(fleet.Change{AddSites: []fleet.SiteDefinition{
+		{ID: "new", Region: "region-0", Capacity: testCapacity, RatedPower: testRatedPower},
+	}}, "")
+	require.Equal(t, testRegionSize+1, f.countStoppedEnvelopes(), "stopped sites")
+	for region, expected := range map[string]int{"region-1": testRegionSize, "region-0": testRegionSize + 1} {
+		f.assertOutcome(fleet.Change{EditSite: &fleet.SiteEdit{Site: "new", Region: region}}, "")
+		require.Equal(t, expected, f.countStoppedEnvelopes(), "stopped sites")
+	}
+}
+
+func TestLedgerKeepsABlockedShareAndDoesNotCountItForALowering(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newStop(scopetree.Scope{Path: "region-0"}, "fire"), "")
+	ledger := f.State.Ledger.Clone()
+	const other = testRegionSize
+	ledger.Policy.Commitment, ledger.Policy.Contingency = ledger.GetDeliverable(), escrow.Contingency{
+		Kind: escrow.ContingencyNone,
+	}
+	require.Greater(t, ledger.Blocked.Confirmed, ledger.Rows[other].Granted)
+	require.ErrorIs(t, ledger.SetShare(other, 0, f.State.Version), escrow.ErrCommitment, "a lowering beside a stop")
+	for _, share := range []units.WattHours{0, ledger.Rows[0].Granted + 1} {
+		require.ErrorIs(t, ledger.SetShare(0, share, f.State.Version), escrow.ErrSiteState, "a blocked share")
+	}
+}
+
+func TestStopOutlastsARestore(t *testing.T) {
+	f := newTestFleet(t)
+	id := f.assertOutcome(newStop(scopetree.Scope{Path: "region-0"}, "fire"), "").Stop
+	f.State.StartEpoch(2)
+	require.NoError(t, f.State.Ledger.CheckInvariants())
+	require.Equal(t, RunningOldRelease, f.GetView(f.getTime()).GetRunningCause(0), "an ideal site ignores the stop")
+	f.electLeader()
+	f.advanceTime(10 * time.Second)
+	require.NotNil(t, f.State.Stops.Find(id))
+	require.Equal(t, escrow.Leased, f.State.Ledger.Rows[0].State)
+	require.Equal(t, testRegionSize, f.countStoppedEnvelopes())
+	require.Positive(t, f.State.Ledger.Blocked.Confirmed)
+}

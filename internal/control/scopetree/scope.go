@@ -1,0 +1,87 @@
+// Package scopetree names the sets of sites that an operator can address (G1).
+package scopetree
+
+import (
+	"fmt"
+	"strings"
+)
+
+const (
+	// MaxDepth is the number of levels below the fleet: a region, and the groups inside it.
+	MaxDepth = 4
+
+	fleetName    = "fleet"
+	regionPrefix = "region:"
+	sitePrefix   = "site:"
+	separator    = "/"
+
+	maxNameLength = 64
+	alphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+)
+
+// isValidName applies the rule for a site's ID, a region and a group.
+func isValidName(name string) bool {
+	return name != "" && len(name) <= maxNameLength && strings.Contains(alphanumerics, name[:1]) &&
+		strings.Trim(name, alphanumerics+"._-") == ""
+}
+
+// Scope is a node of the tree. The zero value is the fleet. It is part of the log's format.
+type Scope struct {
+	// Path is a region followed by its nested groups, such as "north/node-11". It is empty for one site, because a site
+	// keeps its ID when it moves.
+	Path   string `json:",omitempty"`
+	SiteID string `json:",omitempty"`
+}
+
+// Parse accepts "" or "fleet", a path with the optional prefix "region:", and "site:ID".
+func Parse(text string) (Scope, error) {
+	if text == "" || text == fleetName {
+		return Scope{}, nil
+	}
+	scope := Scope{Path: strings.TrimPrefix(text, regionPrefix)}
+	names := strings.Split(scope.Path, separator)
+	if id, isSite := strings.CutPrefix(text, sitePrefix); isSite {
+		scope, names = Scope{SiteID: id}, []string{id}
+	}
+	if len(names) > MaxDepth {
+		return Scope{}, fmt.Errorf("scope %.100q has %d levels, expected at most %d", text, len(names), MaxDepth)
+	}
+	for _, name := range names {
+		if !isValidName(name) {
+			return Scope{}, fmt.Errorf(
+				"scope %.100q has the invalid name %.70q, expected fleet, REGION or site:ID",
+				text,
+				name,
+			)
+		}
+	}
+	return scope, nil
+}
+
+// String returns the text that Parse converts to s.
+func (s Scope) String() string {
+	switch {
+	case s.SiteID != "":
+		return sitePrefix + s.SiteID
+	case s.Path == "":
+		return fleetName
+	case s.Path == fleetName:
+		return regionPrefix + s.Path
+	default:
+		return s.Path
+	}
+}
+
+// ListEnclosing returns the scope of path, and each one that contains it up to the fleet.
+func ListEnclosing(path string) (scopes []Scope) {
+	for ; path != ""; path = path[:max(strings.LastIndex(path, separator), 0)] {
+		scopes = append(scopes, Scope{Path: path})
+	}
+	return append(scopes, Scope{})
+}
+
+// ContainsPath reports whether every site under path is in s.
+func (s Scope) ContainsPath(path string) bool {
+	rest, hasPrefix := strings.CutPrefix(path, s.Path)
+	return s.SiteID == "" && hasPrefix && (s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
+}

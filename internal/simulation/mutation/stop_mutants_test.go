@@ -1,0 +1,66 @@
+package mutation
+
+// stopMutants break the rules of an operator's stop.
+var stopMutants = []mutant{
+	{"G3 site recharges to a pending floor under a stop", expectViolation("G3: .* runs at"), []replacement{
+		{"site/controller/regulator.go", "allowed.Clamp(r.getOperatorStopPower())", "allowed.Clamp(-r.rechargePower)"},
+	}},
+	{
+		"G3 site replaces no self-discharge under a stop",
+		detector{"site/controller", "TestOperatorStopReplacesOnlySelfDischarge", "charge under the stop"},
+		[]replacement{{"site/controller/regulator.go", "allowed.Clamp(r.getOperatorStopPower())", "allowed.Clamp(0)"}},
+	},
+	{
+		"G3 resumption ends the other stops of its sites",
+		detector{"control/round", "TestSiteRunsOnlyOnceNoStopContainsIt", "stopped sites"},
+		[]replacement{{
+			"control/fleet/stops.go", "t.Stops.Open, func(stop Stop) bool { return stop.ID == id }",
+			"t.Stops.Open, func(stop Stop) bool { return stop.Scope == scope }",
+		}},
+	},
+	{
+		"G3 new site misses the stop of its region",
+		detector{"control/round", "TestStopFollowsTheSitesThatEnterAndLeaveItsScope", "stopped sites"},
+		[]replacement{{"control/fleet/sites.go", "t.applyStops(slices.Values(result.Sites))", ""}},
+	},
+	{"G3 envelope lacks its stop", expectViolation("G3: .* has the stop kind"), []replacement{
+		{"control/fleet/stops.go", "isOutOfService || row.IsBlocked", "isOutOfService"},
+	}},
+	{
+		"G3 lowering counts blocked reserve",
+		detector{
+			"control/round",
+			"TestLedgerKeepsABlockedShareAndDoesNotCountItForALowering",
+			"a lowering beside a stop",
+		},
+		[]replacement{{"control/escrow/ledger.go", "remaining := l.GetDeliverable() -", "remaining := l.Confirmed -"}},
+	},
+	{
+		"G3 blocked share moves",
+		detector{"control/round", "TestLedgerKeepsABlockedShareAndDoesNotCountItForALowering", "a blocked share"},
+		[]replacement{{"control/escrow/ledger.go", "case row.IsBlocked:", "case false:"}},
+	},
+	{
+		"G3 blocked share is not replaced",
+		detector{
+			"simulation/dst",
+			"TestOtherSitesReplaceAStoppedShareUntilTheResumption",
+			"the reserve outside the stop",
+		},
+		[]replacement{{"control/round/shares.go", "!row.Counted || row.IsBlocked", "!row.Counted"}},
+	},
+	{
+		"G3 stop withholds other shares from a call",
+		detector{
+			"simulation/dst",
+			"TestCallTakesTheSharesOutsideAStopThatBlocksPartOfTheCommitment",
+			"energy of the call",
+		},
+		[]replacement{{"control/fleet/call_energy.go", "extraDeficit += t.Ledger.Blocked.Confirmed", ""}},
+	},
+	{
+		"G3 silent site is shown as stopped",
+		detector{"simulation/dst", "TestStopIsSavedInASplitAndOutlastsEveryRestart", "G3: .* shows as stopped"},
+		[]replacement{{"control/round/stops.go", "return RunningNoContact", `return ""`}},
+	},
+}

@@ -1,0 +1,36 @@
+# An operator's stop
+
+## The problem
+
+Nothing stopped the fleet. A fleet order of 0 W beside a regional order left 109 batteries running at 20 MW gross, and a trader's signal
+moved them again. Taking sites out of service takes one site at a time, lowers the reserve, and is refused in a split.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where it acts | A claim of 0 W in the position would need a dispatch round, and misses peak shaving, fallback and recharges. | The entry that saves it changes every envelope of the scope, in the function that stops a site that is out of service. |
+| How it travels | A gateway of a6bdb883 drops a new field. The empty power range would also end backup and the replacement of self-discharge. | The range from -1 W to 0 W. A controller of a6bdb883 then ends setpoints and peak shaving too, and recharges at 0.5%. It never reports the stop, so it is listed as `old_release`. |
+| Old setpoints | The leader would replace them with zero in a second wave of envelopes. | The stop's entry clears them. |
+| Trades | Removing their claims would hide the shortfall, and need a second way back. | They stay, and dispatch sees sites without power. Settlement and the alarms on sales needed no change. |
+| The reserve | Lowering `confirmed` would need evidence, and show a deficit that is none. | A flag on the row, and totals of the flagged rows. The allocator treats them like expired sites. |
+| Charging for a blocked commitment | Counting it as uncovered starts the ramp that charges against orders, although the energy is there. A resumption would find that ramp at full power. | Other sites take shares only from present charge, or from power that orders leave. |
+| A call beside a stop | With E3 on deliverable reserve alone, a stop that blocks part of the commitment withholds every other share from a call. | The blocked reserve counts as a deficit that the call has found. |
+| A pending floor | Holding the charge within a band lets the active floor follow its top, and then fall below it. | The stated self-discharge, continuously, as after a blackout. 0.5% of rated power only if the charge still falls. |
+| Two operators | With one stop for each scope, one operator would end the other's. | One record for each reason. A limit would refuse a stop, so the 17th of a scope joins the 16th. |
+| Traders | A stop suspends standby calls, which a trader may not end. | Only operators stop and resume. |
+| Scopes | An index, as for orders, names neither a site nor a group. | `scopetree.Scope`: a path of up to four names, or a site's ID. Only `State.GetPath` and the lookups beside it assume that a path is a region. |
+
+## What the checks found
+
+- One of 2,900 seeds changed to `stacked` under a stop. The recount of the shares lowered the deliverable reserve below the commitment, because
+  its check still summed the blocked rows. That check and the one for a new call duration now count deliverable reserve.
+- The audit log's backlog and the limit on waiting changes could refuse a stop. It is now exempt from both.
+- The first latency figures had equal p99 and maximum under 2% loss. The samples were not sorted, and the figures were discarded.
+- In a rolling upgrade from a6bdb883 with a gateway of that release, an old leader answered `not_found`. With all voters upgraded, every battery
+  went to 0 W, and the eight old controllers were listed as `old_release`.
+
+## What remains
+
+A resumption is one step. A restore from before a stop does not adopt it from the sites, which know neither its scope nor its reason.
+A stopped site that holds a share cannot finish draining.
