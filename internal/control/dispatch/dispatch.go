@@ -32,7 +32,7 @@ type Site struct {
 	// MergedWidth is the summed width of the Available ranges of the sites that this element stands for, if it is the
 	// sum of several that keep their setpoints. It widens the deadband.
 	MergedWidth units.Watts
-	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that Split could add to its pool.
+	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that SplitPooled could add to its pool.
 	IdleHeadroom [2]units.Watts
 	// IsRegionFailed is set if no battery of the region works. Available cannot tell that from silent or empty ones.
 	IsRegionFailed bool
@@ -100,6 +100,8 @@ type scope struct {
 	shortfall units.Watts
 	// width is the summed width of Available over the same sites.
 	width units.Watts
+	// ratedPower includes the silent sites. Only SplitPooled sets it.
+	ratedPower units.Watts
 	// reach bounds the power that the members can deliver together.
 	reach lease.PowerRange
 	// nettedPower is the power that regions cannot reach, and that an opposite OnTop cancels there.

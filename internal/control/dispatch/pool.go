@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math/bits"
 	"slices"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -11,8 +10,6 @@ const (
 	// blockDivisor is the ratio of a scope's smallest tolerance to the most power that one site takes from a pool.
 	// A lost envelope then stays within the tolerance, even if it reverses the site.
 	blockDivisor = 2
-	// blockPrecisionBits are the leading bits that a block size keeps, so that it stays the same while sites come and go.
-	blockPrecisionBits = 4
 	// A step above 1/fullStepDivisor of the rated power meets several sites whose silence is not yet known. So each
 	// doubling of the step halves its blocks, up to maxHalvingCount times.
 	fullStepDivisor = 32
@@ -36,7 +33,7 @@ func GetDirection(change units.Watts) Direction {
 	return Discharge
 }
 
-// Pooling lets Split give a site more or less than its proportional part, so that fewer sites move.
+// Pooling lets SplitPooled give a site more or less than its proportional part, so that fewer sites move.
 // The zero value keeps the site at that part. The arrays are indexed by Direction.
 type Pooling struct {
 	IsEnabled bool
@@ -48,9 +45,7 @@ type Pooling struct {
 
 // ComputeBlockSize returns the most power that one site takes from the pool of a scope of ratedPower.
 func ComputeBlockSize(ratedPower units.Watts) units.Watts {
-	size := units.Watts(ComputeTolerance(0, ratedPower)) / blockDivisor
-	shift := max(bits.Len64(uint64(size))-blockPrecisionBits, 0)
-	return size >> shift << shift
+	return units.Watts(ComputeTolerance(0, ratedPower)) / blockDivisor
 }
 
 // LimitBlockSize returns the block size for a step that adds power to the pool of a scope of ratedPower.
@@ -78,7 +73,7 @@ func selectPooled(s *scope, headrooms []units.Watts, headroomSum, amount units.W
 	selectProportionally(s, headrooms, headroomSum+idleHeadroom, amount)
 	p.collectParts(s, headrooms)
 	// A site may always take its proportional part, so the blocks of all sites cover the pool.
-	blockSize, added, addedSum := LimitBlockSize(s.width/2, p.power-p.keptSum), p.blocks, units.Watts(0)
+	blockSize, added, addedSum := LimitBlockSize(s.ratedPower, p.power-p.keptSum), p.blocks, units.Watts(0)
 	for position, block := range p.blocks {
 		if block > 0 {
 			added[position] = max(min(block, max(blockSize, headrooms[position]))-p.kept[position], 0)
@@ -113,7 +108,7 @@ type pool struct {
 // proportional parts.
 func (p *pool) collectParts(s *scope, parts []units.Watts) {
 	sign, direction := s.shortfall/s.shortfall.Abs(), GetDirection(s.shortfall)
-	blockSize := ComputeBlockSize(s.width / 2)
+	blockSize := ComputeBlockSize(s.ratedPower)
 	p.kept, p.ranks = make([]units.Watts, len(parts)), make([]uint8, len(parts))
 	for position, index := range s.members {
 		site, block := &s.sites[index], min(p.blocks[position], blockSize)

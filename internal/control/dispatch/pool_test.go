@@ -25,8 +25,13 @@ func newPooledFleet(siteCount int, sigma float64) (sites []Site, ratedPower unit
 // applySplit makes the split of a fleet target current, and returns the number of sites that it moves.
 func applySplit(t *testing.T, sites []Site, power units.Watts) (movedCount int) {
 	t.Helper()
-	var sum units.Watts
-	for index, setpoint := range computeSetpoints(Split, sites, []Target{{Region: FleetRegion, Power: power}}) {
+	var sum, ratedPower units.Watts
+	for _, site := range sites {
+		ratedPower += site.Available.Max
+	}
+	targets, setpoints := []Target{{Region: FleetRegion, Power: power}}, make([]units.Watts, len(sites))
+	require.True(t, SplitPooled(sites, targets, setpoints, func(int) units.Watts { return ratedPower }))
+	for index, setpoint := range setpoints {
 		if setpoint != sites[index].Current {
 			movedCount++
 		}
@@ -112,8 +117,23 @@ func TestPoolFollowsCostsBeforeRanks(t *testing.T) {
 }
 
 func TestLargeStepUsesSmallerBlocks(t *testing.T) {
-	for percent, expectedCount := range map[units.Watts]int{2: 82, 5: 407, 10: 1628} {
+	for percent, expectedCount := range map[units.Watts]int{2: 80, 5: 400, 10: 1600} {
 		sites, ratedPower := newPooledFleet(4000, 0)
 		require.Equal(t, expectedCount, applySplit(t, sites, ratedPower*percent/100), "sites for %d%%", percent)
 	}
+}
+
+func TestSilentSitesLeaveTheBlocksOfTheOthers(t *testing.T) {
+	sites, ratedPower := newPooledFleet(4000, 0)
+	applySplit(t, sites, ratedPower/50)
+	expected := make([]units.Watts, len(sites))
+	for index := range sites {
+		site := &sites[index]
+		if expected[index] = site.Current; index%2 == 0 {
+			site.Available.Min, site.Available.Max = site.Current, site.Current
+		}
+	}
+	targets, actual := []Target{{Region: FleetRegion, Power: ratedPower / 50}}, make([]units.Watts, len(sites))
+	SplitPooled(sites, targets, actual, func(int) units.Watts { return ratedPower })
+	require.Equal(t, expected, actual)
 }

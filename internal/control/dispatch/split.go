@@ -10,18 +10,21 @@ import (
 // from Preferred in proportion to their room, first within Sustained and then within Available. Each
 // scope's sum equals its target exactly, or is the nearest feasible value. Sites under no order get
 // Preferred. Every setpoint is within Available, extended by Offer.PeakHeadroom.
-// Offers put the cheapest sites first within each range, and Pooling joins small parts.
+// Offers put the cheapest sites first within each range.
 func Split(sites []Site, targets []Target, setpoints []units.Watts) {
-	SplitWithoutIdleSites(sites, targets, setpoints)
+	SplitPooled(sites, targets, setpoints, func(int) units.Watts { return 0 })
 }
 
-// SplitWithoutIdleSites is Split for a part of the fleet, with elements whose IdleHeadroom stands for the sites that
-// stay at zero. It reports whether that part suffices. Otherwise setpoints are invalid.
-func SplitWithoutIdleSites(sites []Site, targets []Target, setpoints []units.Watts) (isComplete bool) {
+// SplitPooled is Split with the Pooling of sites. getRatedPower takes a Target.Region. It reports whether sites suffice
+// without those that their IdleHeadroom stands for, which stay at zero. Otherwise setpoints are invalid.
+func SplitPooled(
+	sites []Site, targets []Target, setpoints []units.Watts, getRatedPower func(scope int) units.Watts,
+) (isComplete bool) {
 	isComplete = true
 	solveScopes(sites, targets, setpoints, false,
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
 		func(s *scope) {
+			s.ratedPower = getRatedPower(s.target.Region)
 			s.removeShortfall(selectPooled)
 			isComplete = isComplete && !s.needsIdleSites
 		})

@@ -133,8 +133,8 @@ func (s *dispatchState) newIdleDemand(
 	if target == nil {
 		return &idleDemand{blockSize: busyHeadroom - 1}
 	}
-	power := target.Power
-	var current, width units.Watts
+	power, ratedPower := target.Power, s.sumRatedPower(target.Region)
+	var current units.Watts
 	for region := range s.regions {
 		own := findScopeTarget(targets, region)
 		if own == target {
@@ -142,14 +142,11 @@ func (s *dispatchState) newIdleDemand(
 		} else if target.Region == dispatch.FleetRegion {
 			power -= own.Power
 		}
-		if own == target || target.Region == dispatch.FleetRegion {
-			width += s.regions[region].width
-		}
 	}
 	needed := power + power/spareDivisor
 	step := (needed - units.LimitAmount(current, needed)).Abs()
 	return &idleDemand{
-		direction: dispatch.GetDirection(power), power: step, stepBlockSize: dispatch.LimitBlockSize(width/2, step),
-		blockSize: min(dispatch.ComputeBlockSize(width/2), busyHeadroom-1),
+		direction: dispatch.GetDirection(power), power: step, stepBlockSize: dispatch.LimitBlockSize(ratedPower, step),
+		blockSize: min(dispatch.ComputeBlockSize(ratedPower), busyHeadroom-1),
 	}
 }

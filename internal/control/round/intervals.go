@@ -115,7 +115,7 @@ func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duratio
 func (l *leader) splitRegions(view *View, position int, at time.Duration, isSelected []bool) {
 	state, interval := &l.dispatch, &l.dispatch.intervals[position]
 	if l.selectBusySites(position, at, isSelected) &&
-		dispatch.SplitWithoutIdleSites(state.sites, interval.Targets, state.setpoints) {
+		dispatch.SplitPooled(state.sites, interval.Targets, state.setpoints, state.sumRatedPower) {
 		return
 	}
 	l.selectSites(view, position, at, func(region int) int {
@@ -124,7 +124,7 @@ func (l *leader) splitRegions(view *View, position int, at time.Duration, isSele
 		}
 		return 0
 	})
-	dispatch.Split(state.sites, interval.Targets, state.setpoints)
+	dispatch.SplitPooled(state.sites, interval.Targets, state.setpoints, state.sumRatedPower)
 }
 
 // isBelowTarget reports whether region lacks more than its tolerance at the offset at, beside a target of the fleet

@@ -129,7 +129,8 @@ func TestOrderVisitsFewIdleSitesAndEqualsTheSplitOfAll(t *testing.T) {
 		view, power := f.GetView(f.getTime()), pooledRatedPower*percent/100
 		f.leader.planDispatch(view)
 		f.leader.selectSites(view, 0, state.getNow(), func(int) int { return pooledSiteCount })
-		dispatch.Split(state.sites, []dispatch.Target{{Region: dispatch.FleetRegion, Power: power}}, state.setpoints)
+		targets := []dispatch.Target{{Region: dispatch.FleetRegion, Power: power}}
+		dispatch.SplitPooled(state.sites, targets, state.setpoints, state.sumRatedPower)
 		expected := slices.Clone(state.setpoints)
 		f.submitChange(newFleetOrder(power))
 		f.commitCommand(f.leader.planDispatch(view))
@@ -167,7 +168,7 @@ func TestHeldOrderRotatesAfterOneTurnWithinTheTolerance(t *testing.T) {
 		t.Skip("takes about 20 s")
 	}
 	t.Parallel()
-	const power, minuteCount = pooledRatedPower / 4, 15
+	const power, minuteCount = pooledRatedPower / 4, 20
 	f := newPooledFleet(t)
 	f.reachOrder(power)
 	energies := make([]units.WattHours, pooledSiteCount)
@@ -178,7 +179,15 @@ func TestHeldOrderRotatesAfterOneTurnWithinTheTolerance(t *testing.T) {
 			energies[index] += f.State.Sites[index].GetSetpoint(now).For(time.Minute)
 		}
 	}
-	require.LessOrEqual(t, slices.Max(energies), testRatedPower.For(turnDuration+rotationInterval))
+	// All first turns end together, and passing their blocks on takes nearly as long again.
+	require.LessOrEqual(t, slices.Max(energies), testRatedPower.For(2*turnDuration-rotationInterval))
+}
+
+// endTurns makes the turn of every discharging site end in the next rotation.
+func (f *testFleet) endTurns() {
+	for index := range f.leader.dispatch.rotation.turns {
+		f.leader.dispatch.rotation.turns[index][dispatch.Discharge].progress = 0.95
+	}
 }
 
 func TestNewLeaderKeepsTheDivisionOfAHeldOrder(t *testing.T) {
@@ -186,7 +195,8 @@ func TestNewLeaderKeepsTheDivisionOfAHeldOrder(t *testing.T) {
 	const power = pooledRatedPower / 4
 	f := newPooledFleet(t)
 	f.reachOrder(power)
-	f.holdOrder(power, 200*time.Second)
+	f.endTurns()
+	require.Positive(t, f.holdOrder(power, 80*time.Second), "setpoints of the rotation")
 	f.electLeader()
 	require.Zero(t, f.holdOrder(power, 50*time.Second), "setpoints of the new leader")
 }
@@ -214,4 +224,13 @@ func TestRanksPreferLargeSitesAndPutTheSmallestLast(t *testing.T) {
 	require.Less(t, getRank(1), getRank(0), "a site with fewer turns precedes a larger one")
 	require.Less(t, getRank(0), getRank(2), "the smallest sites follow whatever the turns")
 	require.Less(t, state.rotation.pooling[0].Ranks[dispatch.Charge], getRank(1), "turns count in one direction")
+}
+
+func TestTurnsThatEndTogetherPassTheirBlocksWithinTheTolerance(t *testing.T) {
+	t.Parallel()
+	const power = pooledRatedPower / 4
+	f := newPooledFleet(t)
+	f.reachOrder(power)
+	f.endTurns()
+	require.Greater(t, f.holdOrder(power, 70*time.Second), 100, "setpoints of the rotation")
 }

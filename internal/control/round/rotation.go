@@ -13,10 +13,12 @@ import (
 const (
 	// minPooledSiteCount is the size from which a fleet has pools. Moving every site of a smaller one costs under 1 ms.
 	minPooledSiteCount = 256
-	// turnDuration is the length of a turn at rated power. A tenth of a pool then moves in each rotationInterval, which
-	// the slices of one split do within the tolerance.
+	// turnDuration is the length of a turn at rated power.
 	turnDuration     = 10 * time.Minute
 	rotationInterval = time.Minute
+	// maxYieldStepCount bounds the power whose turns end in one rotationInterval, in units of Tolerance.GetStep.
+	// The slices of one split can move it in such steps, and have some left for other changes.
+	maxYieldStepCount = units.Watts(splitDuration/sliceInterval) * 3 / 4
 	// The smallest sites, with up to 1/tailDivisor of the fleet's rated power, take a part only if the others do not
 	// suffice. In an unequal fleet they are most of the sites, so their turn would move nearly all.
 	tailDivisor = 10
@@ -54,78 +56,89 @@ func hashSite(index int) uint32 {
 // rotateSites ranks the sites when that is due. It reports whether a turn has ended, which needs a new split.
 func (s *dispatchState) rotateSites(now units.Instant) (hasEndedTurn bool) {
 	state := &s.rotation
-	isDue, hasNewSites := now >= state.nextAt, len(state.turns) < len(s.inputs)
+	isDue, newCount := now >= state.nextAt, len(s.inputs)-len(state.turns)
 	if isDue && state.nextAt != 0 {
 		hasEndedTurn = s.advanceTurns()
 	}
 	if isDue {
 		state.nextAt = now.Add(rotationInterval)
 	}
-	for index := len(state.turns); index < len(s.inputs); index++ {
-		// The first turns differ in length, so that they do not end together.
-		first := turns{progress: float32(hashSite(index)<<hashBits) / math.MaxUint32}
-		state.turns, state.pooling = append(
-			state.turns,
-			[2]turns{first, first},
-		), append(
-			state.pooling,
-			dispatch.Pooling{},
-		)
-	}
-	if (isDue || hasNewSites) && len(s.inputs) >= minPooledSiteCount {
+	state.turns = append(state.turns, make([][2]turns, newCount)...)
+	state.pooling = append(state.pooling, make([]dispatch.Pooling, newCount)...)
+	if (isDue || newCount > 0) && len(s.inputs) >= minPooledSiteCount {
 		s.rankSites()
 	}
 	return hasEndedTurn
 }
 
-// turnMean is the mean count of turns in one scope and direction, weighted by rated power.
-type turnMean struct{ sum, ratedPower units.Watts }
+// scopeTurns holds the sums of one scope's sites in a rotation.
+type scopeTurns struct {
+	// yieldLimit is the power that may still yield.
+	yieldLimit, blockSize, ratedPower units.Watts
+	// weightedCounts sums turns.count times rated power, by direction.
+	weightedCounts [2]units.Watts
+}
+
+// listScopeTurns returns empty sums by region. The regions of a scope share one, as do those without a target.
+func (s *dispatchState) listScopeTurns() []*scopeTurns {
+	byRegion, byTarget := make([]*scopeTurns, len(s.regions)), map[*dispatch.Target]*scopeTurns{nil: {}}
+	for region := range byRegion {
+		target := s.findRampTarget(region)
+		if byTarget[target] == nil {
+			byTarget[target] = &scopeTurns{
+				yieldLimit: maxYieldStepCount * s.getTolerance(region).GetStep(),
+				blockSize:  dispatch.ComputeBlockSize(s.sumRatedPower(target.Region)),
+			}
+		}
+		byRegion[region] = byTarget[target]
+	}
+	return byRegion
+}
 
 // advanceTurns counts each site's present departure from its plan as its work in the last rotationInterval.
 func (s *dispatchState) advanceTurns() (hasEndedTurn bool) {
-	// The last element is that of the regions without a target of their own.
-	means, scopes := make([][2]turnMean, len(s.regions)+1), make([]int, len(s.regions))
-	for region := range scopes {
-		scopes[region] = len(s.regions)
-		if dispatch.FindTarget(s.intervals[0].Targets, region) != nil {
-			scopes[region] = region
-		}
-	}
+	scopes := s.listScopeTurns()
 	for index := range s.rotation.turns {
 		input, siteTurns, pooling := &s.inputs[index], &s.rotation.turns[index], &s.rotation.pooling[index]
 		pooling.Yields = [2]bool{}
 		if !input.Pooling.IsEnabled {
 			continue
 		}
-		if s.findRampTarget(input.Region) != nil {
-			power := input.timetable.GetPower(s.getNow()) - input.Sustained.Clamp(input.Preferred)
-			direction := dispatch.GetDirection(power)
-			pooling.Yields[direction] = siteTurns[direction].addWork(power.Abs(), input.ratedPower)
+		scope, power := scopes[input.Region], input.timetable.GetPower(
+			s.getNow(),
+		)-input.Sustained.Clamp(
+			input.Preferred,
+		)
+		if direction := dispatch.GetDirection(power); power != 0 && scope.blockSize > 0 {
+			pooling.Yields[direction] = siteTurns[direction].addWork(power.Abs(), input.ratedPower, scope)
 			hasEndedTurn = hasEndedTurn || pooling.Yields[direction]
 		}
+		scope.ratedPower += input.ratedPower
 		for direction := range siteTurns {
-			mean := &means[scopes[input.Region]][direction]
-			mean.sum += input.ratedPower * units.Watts(siteTurns[direction].count)
-			mean.ratedPower += input.ratedPower
+			scope.weightedCounts[direction] += input.ratedPower * units.Watts(siteTurns[direction].count)
 		}
 	}
-	// Each mean stays below 2, so a site that was absent for long catches up for at most two turns.
+	// Each mean count stays below 2, so a site that was absent for long catches up for at most two turns.
 	for index := range s.rotation.turns {
-		for direction, mean := range means[scopes[s.inputs[index].Region]] {
-			count, offset := &s.rotation.turns[index][direction].count, max(mean.sum/max(mean.ratedPower, 1), 1)-1
+		scope := scopes[s.inputs[index].Region]
+		for direction, sum := range scope.weightedCounts {
+			count, offset := &s.rotation.turns[index][direction].count, max(sum/max(scope.ratedPower, 1), 1)-1
 			*count -= min(*count, uint8(offset))
 		}
 	}
 	return hasEndedTurn
 }
 
-// addWork adds one rotationInterval at power, and reports whether that ends the turn.
-func (t *turns) addWork(power, ratedPower units.Watts) (hasEnded bool) {
+// addWork adds one rotationInterval at power, and reports whether that ends the turn. A turn that exceeds the yieldLimit
+// of scope continues, and shortens the next one.
+func (t *turns) addWork(power, ratedPower units.Watts, scope *scopeTurns) (hasEnded bool) {
 	t.progress += float32(power) / float32(max(ratedPower, 1)) / float32(turnDuration/rotationInterval)
-	if t.progress < 1 {
+	block := min(power, scope.blockSize)
+	if t.progress < 1 || block > scope.yieldLimit {
 		return false
 	}
-	t.progress, t.count = t.progress-1, min(t.count+1, maxTurnCount)
+	scope.yieldLimit -= block
+	t.progress, t.count = min(t.progress-1, 1), min(t.count+1, maxTurnCount)
 	return true
 }
 
