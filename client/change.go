@@ -118,6 +118,7 @@ const (
 	CodeTimeout         Code = "timeout"
 	CodeUnreachable     Code = "unreachable"
 	CodeInternal        Code = "internal"
+	CodeCursorExpired   Code = "cursor_expired"
 )
 
 // Error is the body of every error response, and the type of every error that a Client method returns.

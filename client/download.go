@@ -46,7 +46,7 @@ func (c *Client) requestDownload(
 ) (isRetryable bool, _ error) {
 	var failures []error
 	for _, endpoint := range c.endpoints {
-		response, err := c.sendHTTPRequest(ctx, c.newDownloadTransport(), endpoint, download)
+		response, err := c.sendHTTPRequest(ctx, c.newDownloadTransport(downloadReadTimeout), endpoint, download)
 		if err == nil && response.StatusCode == http.StatusOK {
 			_, err = io.Copy(destination, response.Body)
 			return false, errors.Join(err, response.Body.Close())
@@ -66,23 +66,26 @@ func (c *Client) requestDownload(
 }
 
 // newDownloadTransport returns a transport for HTTP/1.1, which sends a large body at over twice the rate of HTTP/2.
-func (c *Client) newDownloadTransport() *http.Transport {
+func (c *Client) newDownloadTransport(readTimeout time.Duration) *http.Transport {
 	transport := c.transport.Clone()
 	transport.Protocols = new(http.Protocols)
 	transport.TLSClientConfig.NextProtos, transport.DisableKeepAlives = nil, true
 	transport.Protocols.SetHTTP1(true)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := c.transport.DialContext(ctx, network, address)
-		return readTimeoutConn{connection}, err
+		return readTimeoutConn{connection, readTimeout}, err
 	}
 	return transport
 }
 
-// readTimeoutConn applies downloadReadTimeout to each read, because HTTP/1.1 has no ping that detects a paused node.
-type readTimeoutConn struct{ net.Conn }
+// readTimeoutConn applies timeout to each read, because HTTP/1.1 has no ping that detects a paused node.
+type readTimeoutConn struct {
+	net.Conn
+	timeout time.Duration
+}
 
 func (c readTimeoutConn) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(downloadReadTimeout)); err != nil {
+	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Read(buffer)

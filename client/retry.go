@@ -26,6 +26,7 @@ type request struct {
 	body           []byte
 	idempotencyKey string
 	fingerprint    string
+	lastEventID    string
 	// mayBeRepetition is set if an earlier call may have sent idempotencyKey.
 	mayBeRepetition bool
 }
@@ -164,6 +165,9 @@ func (c *Client) sendHTTPRequest(
 	if r.idempotencyKey != "" {
 		httpRequest.Header.Set(HeaderIdempotencyKey, r.idempotencyKey)
 		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	if r.lastEventID != "" {
+		httpRequest.Header.Set("Last-Event-ID", r.lastEventID)
 	}
 	if r.fingerprint != "" {
 		httpRequest.Header.Set(HeaderFingerprint, r.fingerprint)

@@ -12,7 +12,6 @@ Each name follows `TestKnownIssue`.
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/a-m-9-node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 
-`TestLongProfiles/day` is expected to fail too: [an order yields to a sale two hours early](failing-seeds.md).
 `TestFirstSeeds` of `claimcheck` expects three seeds to fail: [calls that are short of their forecast](claim-check.md).
 
 ## Without a test

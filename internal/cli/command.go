@@ -60,6 +60,7 @@ func NewCommands() []*cobra.Command {
 		newClockCommand(),
 		newEnergyCommand(),
 		newExportCommand(),
+		newWatchCommand(),
 		newBillCommand(),
 		newBacktestCommand(),
 		newTariffsCommand(),

@@ -24,6 +24,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeUnauthenticated: http.StatusUnauthorized,
 	client.CodeForbidden:       http.StatusForbidden,
 	client.CodeNotFound:        http.StatusNotFound,
+	client.CodeCursorExpired:   http.StatusGone,
 	client.CodeConflict:        http.StatusConflict,
 	client.CodeCommitment:      http.StatusConflict,
 	client.CodeCapacity:        http.StatusConflict,

@@ -191,6 +191,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerEnrollment(api)
 	s.registerTokens(api)
 	s.registerExport(api)
+	s.registerEvents(api)
 	s.registerAlarms(api)
 	s.registerClock(api)
 	s.registerEconomics(api)

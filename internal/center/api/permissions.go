@@ -54,6 +54,8 @@ var restrictedRoles = map[string][]config.Role{
 	"get-fleet-series":    traderOnly,
 	"get-capability":      traderOnly,
 	"get-position":        traderOnly,
+	"list-changes":        traderOnly,
+	eventsOperation:       traderOnly,
 	"get-change":          traderOnly,
 	"list-alarms":         traderOnly,
 	"list-orders":         traderOnly,
@@ -149,8 +151,11 @@ func (s *Server) enablePermissions(api huma.API) {
 func (s *Server) checkRole(token client.Token, request *http.Request) *client.Error {
 	_, pattern := s.operations.Handler(request)
 	operationID := s.operationsByPattern[pattern].OperationID
-	if request.URL.Path == metricsPath {
+	switch request.URL.Path {
+	case metricsPath:
 		operationID = metricsOperation
+	case eventsPath:
+		operationID = eventsOperation
 	}
 	if isPermitted(token, request.Method, operationID) {
 		return nil

@@ -48,6 +48,10 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		s.serveBackup(writer, request, actor)
 		return
 	}
+	if request.Method == http.MethodGet && request.URL.Path == eventsPath {
+		s.serveEvents(writer, request, actor)
+		return
+	}
 	_, pattern := s.operations.Handler(request)
 	if pattern == "" {
 		writeError(

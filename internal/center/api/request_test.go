@@ -33,6 +33,9 @@ func sendRequest(
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
+	if response.Header.Get("Content-Type") == "text/event-stream" { // It never ends.
+		return response.StatusCode, nil
+	}
 	return response.StatusCode, requireValue(io.ReadAll(response.Body))(t)
 }
 

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"fmt"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+)
+
+const (
+	changesPath = "/v1/changes"
+	// cursorFormat holds the epoch, the index and the offset of a fleet.ResultCursor.
+	cursorFormat = "%d.%d.%d"
+	// maxPageResultCount and maxChangeSiteCount bound a page, for which orders wait.
+	maxPageResultCount = 250
+	maxChangeSiteCount = 100
+)
+
+func formatCursor(cursor fleet.ResultCursor) string {
+	return fmt.Sprintf(cursorFormat, cursor.Version.Epoch, cursor.Version.Index, cursor.Offset)
+}
+
+func parseCursor(text string) (cursor fleet.ResultCursor, _ error) {
+	_, err := fmt.Sscanf(text, cursorFormat, &cursor.Version.Epoch, &cursor.Version.Index, &cursor.Offset)
+	if err != nil || formatCursor(cursor) != text {
+		return cursor, newFinalRefusal(client.CodeInvalid, "cursor %q is not the ID of an event", text)
+	}
+	return cursor, nil
+}
+
+type listChangesInput struct {
+	Cursor string `query:"cursor" maxLength:"64" doc:"next_cursor of the previous page. Without it, the list starts now."`
+}
+
+func (s *Server) listChanges(ctx context.Context, input *listChangesInput) (client.ChangePage, error) {
+	token, _ := s.checkActor(ctx) // A token that was revoked during the request keeps its name and role.
+	return readAppliedView(s.backend, func(view *round.View) (page client.ChangePage, err error) {
+		cursor := view.State.GetEndCursor()
+		if input.Cursor != "" {
+			if cursor, err = parseCursor(input.Cursor); err != nil {
+				return page, err
+			}
+		}
+		results, isKnown := view.State.ListResultsFrom(cursor)
+		if !isKnown {
+			return page, newFinalRefusal(client.CodeCursorExpired, "the changes after cursor %s are no longer kept, "+
+				"or it is from before a recovery; start without it, and read the state again", input.Cursor)
+		}
+		page = client.ChangePage{Changes: []client.SavedChange{}, HasMore: len(results) > maxPageResultCount}
+		for _, result := range results[:min(len(results), maxPageResultCount)] {
+			cursor = cursor.Advance(result)
+			if change, isVisible := convertSavedChange(view.State, result, token); isVisible {
+				change.Cursor = formatCursor(cursor)
+				page.Changes = append(page.Changes, change)
+			}
+		}
+		if !page.HasMore {
+			cursor = view.State.GetEndCursor()
+		}
+		page.NextCursor = formatCursor(cursor)
+		return page, nil
+	})
+}
+
+// convertSavedChange shows a trader its own changes, and those of the trades that it may list, without any site.
+func convertSavedChange(
+	state *fleet.State,
+	result *fleet.Result,
+	token client.Token,
+) (_ client.SavedChange, isVisible bool) {
+	change := client.SavedChange{
+		Version: client.Version(result.Version), Time: presenter.ConvertUnixMilli(int64(result.Time)),
+		Operation: string(result.Operation), Actor: result.Actor, Key: result.Key,
+		OrderID: uint64(result.Order), ScheduleID: uint64(result.Schedule), CallID: uint64(result.Call),
+	}
+	if config.Role(token.Role) == config.RoleTrader {
+		isOwn, isTrade := result.Actor == token.Name, result.Order != 0 || result.Schedule != 0 || result.Call != 0
+		if !isOwn {
+			change.Key = ""
+		}
+		return change, result.Refusal == nil && (isOwn || isTrade)
+	}
+	change.RaiseID, change.SiteCount = uint64(result.Raise), len(result.Sites)
+	for _, site := range result.Sites[:min(len(result.Sites), maxChangeSiteCount)] {
+		change.SiteIDs = append(change.SiteIDs, state.Sites[site].ID)
+	}
+	return change, result.Refusal == nil
+}
