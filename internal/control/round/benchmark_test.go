@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -12,7 +13,10 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-const benchmarkSiteCount = 250_000
+const (
+	benchmarkSiteCount  = 250_000
+	benchmarkRatedPower = benchmarkSiteCount * testRatedPower
+)
 
 // newBenchmarkFleet returns benchmarkSiteCount leased sites in ten interleaved regions.
 func newBenchmarkFleet() *testFleet {
@@ -60,6 +64,13 @@ func BenchmarkRounds(b *testing.B) {
 	f.submitChange(fleet.Change{CancelOrder: f.State.Orders.LastID})
 	f.advanceTime(time.Second)
 	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	f.setRampless(true)
+	b.Run(
+		"pooled_small_order",
+		func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Power: benchmarkRatedPower / 10}) },
+	)
+	b.Run("pooled_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	f.setRampless(false)
 	f.submitChange(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, testRatedPower))
 	f.advanceTime(time.Second)
 	b.Run("scan_beside_a_sale", func(b *testing.B) {
@@ -76,9 +87,12 @@ func BenchmarkRounds(b *testing.B) {
 	b.Run("order_with_plans_and_timetables", func(b *testing.B) {
 		f.timeOrders(b, fleet.OrderRequest{Duration: 10 * time.Second})
 	})
+	f.setRampless(true)
+	b.Run("pooled_order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
 }
 
-// timeOrders reports the time of each stage of an order, and the size of its entry.
+// timeOrders reports the time of each stage of an order, and the size of its entry. The orders alternate between a half
+// and a fifth of request.Power, or else of the rated power.
 func (f *testFleet) timeOrders(b *testing.B, request fleet.OrderRequest) {
 	b.Helper()
 	view, sums := f.GetView(f.getTime()), map[string]float64{}
@@ -89,7 +103,7 @@ func (f *testFleet) timeOrders(b *testing.B, request fleet.OrderRequest) {
 	}
 	for b.Loop() {
 		order := request
-		order.Power = benchmarkSiteCount * testRatedPower / units.Watts(2+f.changeCount%2*3)
+		order.Power = cmp.Or(request.Power, benchmarkRatedPower) / units.Watts(2+f.changeCount%2*3)
 		if order.Region != "" {
 			order.Power /= 10
 		}
