@@ -16,6 +16,8 @@ type StandbyCallRequest struct {
 	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name; unique among open calls."`
 
 	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
+
+	OfflineDurationMS int64 `json:"offline_duration_ms,omitempty" doc:"For this long a site continues its part without contact, and cannot be stopped. 0, or from 1 minute to 4 hours."`
 }
 
 // StandbyCallState is the stage of a standby call.
@@ -54,7 +56,8 @@ type StandbyCall struct {
 	Obstacle       string   `json:"obstacle,omitempty" doc:"Why an open call can release no share now."`
 	Coverage       Coverage `json:"coverage,omitzero" doc:"The readings behind the shortfall of an open call."`
 
-	PricePerMWh *float64 `json:"price_per_mwh,omitempty"`
+	PricePerMWh       *float64 `json:"price_per_mwh,omitempty"`
+	OfflineDurationMS int64    `json:"offline_duration_ms,omitempty"`
 }
 
 // Refill is the part of the commitment that standby calls have spent and that has yet to return.

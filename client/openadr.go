@@ -20,6 +20,8 @@ type OpenADRMapping struct {
 	PayloadType string  `json:"payload_type" minLength:"1" maxLength:"128"`
 	Action      string  `json:"action" enum:"standby_call,day_ahead_price,real_time_price,energy_report,ignore"`
 	Scale       float64 `json:"scale" required:"false" doc:"A value of 1 in W of discharge, price per MWh, or Wh."`
+
+	OfflineDurationMS int64 `json:"offline_duration_ms,omitempty" doc:"That of the calls of a standby_call mapping."`
 }
 
 // OpenADRSettings configure the connection to a utility's OpenADR 3.1 server.

@@ -15,12 +15,15 @@ type ScheduleInterval struct {
 	Power Watts     `json:"power_w" minimum:"-1000000000000" maximum:"1000000000000" doc:"Positive is discharge."`
 }
 
-// ScheduleRequest submits or amends a schedule. An amendment keeps the reference, region and price that it omits.
+// ScheduleRequest submits or amends a schedule. An amendment keeps the reference, region, price and offline duration
+// that it omits.
 type ScheduleRequest struct {
 	Reference   string             `json:"reference,omitempty" maxLength:"128" doc:"Required for a new schedule."`
 	Region      string             `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
 	PricePerMWh *float64           `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 	Intervals   []ScheduleInterval `json:"intervals" minItems:"1" maxItems:"2028" nullable:"false" doc:"By start."`
+
+	OfflineDurationMS *int64 `json:"offline_duration_ms,omitempty" doc:"For this long a site continues its part without contact, and cannot be stopped. 0, or from 1 minute to 4 hours."`
 
 	ReplacesVersion Version `json:"replaces_version,omitzero" doc:"An amendment is refused if the schedule has another version."`
 }
@@ -51,6 +54,8 @@ type Schedule struct {
 	Charge      WattHours          `json:"charge_wh" doc:"Energy of the intervals with a negative power."`
 	Risk        *ScheduleRisk      `json:"risk,omitempty" doc:"Set while the reachable sites cannot deliver the rest."`
 	Intervals   []ScheduleInterval `json:"intervals,omitempty" doc:"Absent in a list."`
+
+	OfflineDurationMS int64 `json:"offline_duration_ms,omitempty"`
 
 	Displacements []Displacement `json:"displacements,omitempty" doc:"The first 100, past and future."`
 	Displaced     WattHours      `json:"displaced_wh,omitempty" doc:"Sold energy that orders and calls displace."`

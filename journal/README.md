@@ -50,6 +50,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 
 ## Dispatch and trading
 
+- [offline-delivery](offline-delivery.md): Parts of trades that sites deliver without a lease, as escrow.
 - [site-statements](site-statements.md): Timetables, and what a silent site is taken to do.
   **Partly superseded** by step-lapses.
 - [step-lapses](step-lapses.md): What a site does with a step that is never confirmed.

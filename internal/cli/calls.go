@@ -42,10 +42,13 @@ func newPlaceCallCommand() *cobra.Command {
 	addFlag(command, &refillTime, quantity.ParseDuration, "refill-within",
 		"`duration` after the call within which the commitment returns; 12h by default")
 	addTradePriceFlag(command, &call.PricePerMWh)
+	offlineDurationMS := new(int64)
+	addOfflineDurationFlag(command, &offlineDurationMS)
 	command.Flags().StringVar(&call.Reference, "reference", "", "the utility's `name` for the call")
 	requireFlags(command, "power", "for")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		call.DurationMS, call.RefillMS = duration.Milliseconds(), refillTime.Milliseconds()
+		call.OfflineDurationMS = *offlineDurationMS
 		ctx = withInputs(ctx, call, start.text)
 		call.Start = start.value
 		return api.PlaceStandbyCall(ctx, call)
@@ -86,6 +89,8 @@ func listCallNotes(call *client.StandbyCall) (notes []string) {
 	addNote(!call.IsMetered && (call.State == client.CallCompleted || call.State == client.CallEndedEarly),
 		"the figures are provisional until every site's meter is read")
 	addNote(call.Obstacle != "", "no share can be released, because "+call.Obstacle)
+	addNote(call.OfflineDurationMS > 0,
+		fmt.Sprintf("sites continue for %s without contact", convertMilliseconds(call.OfflineDurationMS)))
 	addNote(call.SuspendsOrders, "orders are suspended")
 	addNote(
 		call.Uncertainty > 0,

@@ -75,6 +75,7 @@ func NewCommands() []*cobra.Command {
 		newCapabilityCommand(),
 		newPositionCommand(),
 		newSchedulesCommand(),
+		newOfflineCommand(),
 		newSignalsCommand(),
 		newSettlementCommand(),
 		newRebalanceCommand(),

@@ -50,7 +50,11 @@ func writeOpenADR(output io.Writer, status client.OpenADRStatus) {
 	table.addRow("Server", status.Settings.URL)
 	table.addRow("Program", status.Settings.ProgramID)
 	for _, mapping := range status.Settings.Mappings {
-		table.addRow("Mapping", fmt.Sprintf("%s: %s, scale %g", mapping.PayloadType, mapping.Action, mapping.Scale))
+		text := fmt.Sprintf("%s: %s, scale %g", mapping.PayloadType, mapping.Action, mapping.Scale)
+		if mapping.OfflineDurationMS > 0 {
+			text += fmt.Sprint(", offline duration ", convertMilliseconds(mapping.OfflineDurationMS))
+		}
+		table.addRow("Mapping", text)
 	}
 	table.addRow("EVENT", "RECEIVED", "REPORTED", "PROBLEM")
 	for _, event := range status.Events {

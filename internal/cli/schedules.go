@@ -44,6 +44,7 @@ type scheduleFlags struct {
 func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	values, flags := &scheduleFlags{command: command}, command.Flags()
 	addTradePriceFlag(command, &values.request.PricePerMWh)
+	addOfflineDurationFlag(command, &values.request.OfflineDurationMS)
 	flags.StringVar(&values.file.TimeZone, "schedule-time-zone", "", "time `zone` of timestamps without a UTC offset")
 	flags.StringVar(&values.file.Column, "schedule-column", "", "`name` or number of the column with the power")
 	flags.StringVar(
@@ -93,6 +94,7 @@ func (f *scheduleFlags) readRequest(
 	request.Reference = cmp.Or(f.request.Reference, request.Reference)
 	request.Region = cmp.Or(f.request.Region, request.Region)
 	request.PricePerMWh = cmp.Or(f.request.PricePerMWh, request.PricePerMWh)
+	request.OfflineDurationMS = cmp.Or(f.request.OfflineDurationMS, request.OfflineDurationMS)
 	return request, nil
 }
 
@@ -211,6 +213,10 @@ func writeSchedules(output io.Writer, list client.ScheduleList) {
 		if displaced := schedule.Displacements; len(displaced) > 0 {
 			table.addRow(fmt.Sprintf("Schedule %d is displaced by %s, first by %s %d from %s", schedule.ID,
 				formatValue(schedule.Displaced), displaced[0].Kind, displaced[0].ID, formatValue(displaced[0].Start)))
+		}
+		if schedule.OfflineDurationMS > 0 {
+			table.addRow(fmt.Sprintf("Schedule %d continues for %s without contact",
+				schedule.ID, convertMilliseconds(schedule.OfflineDurationMS)))
 		}
 		if sale := schedule.Withdrawn; sale != nil {
 			table.addRow(fmt.Sprintf("Schedule %d had sold %s of discharge and %s of charge, from %s to %s",

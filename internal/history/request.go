@@ -63,6 +63,8 @@ type Schedule struct {
 	Start    units.Instant `json:"start"`
 	Interval time.Duration `json:"interval_ns"`
 	Powers   []units.Watts `json:"w"`
+	// OfflineDuration is the time for which a site may continue its part without contact.
+	OfflineDuration time.Duration `json:"offline_ns,omitempty"`
 }
 
 // Call is a standby call that starts at once.
@@ -71,6 +73,8 @@ type Call struct {
 	Duration time.Duration `json:"duration_ns"`
 	// RefillTime is zero for the product's default.
 	RefillTime time.Duration `json:"refill_ns,omitempty"`
+	// OfflineDuration is that of Schedule.
+	OfflineDuration time.Duration `json:"offline_ns,omitempty"`
 }
 
 // ReserveChange sets one site's client reserve. A bulk request is recorded as one Request for each site.

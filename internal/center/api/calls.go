@@ -37,13 +37,14 @@ func (s *Server) placeCall(ctx context.Context, input *changeInput[client.Standb
 	if strings.ContainsFunc(body.Reference, unicode.IsControl) {
 		err = newFinalRefusal(client.CodeInvalid, "reference %q contains a control character", body.Reference)
 	}
-	if err != nil {
+	offlineDuration, offlineErr := s.parseOfflineDuration(body.OfflineDurationMS)
+	if err := cmp.Or(err, offlineErr); err != nil {
 		return client.Change{}, err
 	}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceCall: &fleet.CallRequest{
 		Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond, Start: start,
 		RefillTime: time.Duration(body.RefillMS) * time.Millisecond, Reference: body.Reference,
-		Price: parseTradePrice(body.PricePerMWh),
+		Price: parseTradePrice(body.PricePerMWh), OfflineDuration: offlineDuration,
 	}})
 	if err != nil {
 		return change, err
@@ -123,6 +124,8 @@ func convertCall(call *fleet.Call) client.StandbyCall {
 		Uncertainty:    call.GetUncertainty(),
 		UnobservedMS:   call.GetUnobservedTime().Milliseconds(),
 		SuspendsOrders: call.IsOpen() && call.SuspendsOrders,
+
+		OfflineDurationMS: call.OfflineDuration.Milliseconds(),
 	}
 	if call.IsMetered() || call.Metering.Uncertainty > 0 {
 		converted.DeliveredAt = call.End.Time()
@@ -143,6 +146,7 @@ func listCallWarnings(view *round.View, call *fleet.Call) []string {
 		warnings = append(warnings, fmt.Sprintf("the call asks for %.3f kWh and can spend %.3f kWh of the commitment; "+
 			"the rest must come from free charge", call.GetEnergy().KWh(), forecast.Spendable.KWh()))
 	}
+	warnings = presenter.AppendText(warnings, describeOfflineShortfall(view, call, forecast))
 	for _, other := range view.State.Calls.ListOpen() {
 		if other.ID != call.ID && other.Start < call.GetDueEnd() && call.Start < other.GetDueEnd() {
 			warnings = append(warnings, fmt.Sprintf("the call overlaps standby call %d, and they add up", other.ID))

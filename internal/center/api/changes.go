@@ -120,6 +120,7 @@ func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Ch
 			s.backend.ReadApplied(func(view *round.View) { warnings = listReserveWarnings(view, result) })
 		}
 		warnings = append(warnings, s.listSaleWarnings(ctx, &change, result)...)
+		warnings = append(warnings, s.listOfflineWarnings(ctx, result)...)
 	}
 	return convertResult(result, round.ProgressSaved, warnings)
 }
@@ -173,7 +174,11 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			(result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0 || result.Stop != 0) {
 			return client.Change{}, errNeedsPass
 		}
-		change, err := convertResult(result, view.GetProgress(result), listWarnings(view, result))
+		warnings := listWarnings(view, result)
+		if needsPass {
+			warnings = presenter.AppendText(warnings, describeUnreachedSites(view, result))
+		}
+		change, err := convertResult(result, view.GetProgress(result), warnings)
 		if result.Operation == fleet.OperationStop {
 			change.Stop = presenter.ReportStop(view, result.Stop)
 		}

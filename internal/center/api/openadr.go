@@ -47,6 +47,9 @@ func findOpenADRError(request *client.OpenADRRequest) string {
 		if mapping.Scale == 0 && mapping.Action != client.OpenADRIgnore || isMapped[mapping.PayloadType] {
 			return fmt.Sprintf("mappings[%d] must have a nonzero scale and a unique payload_type", index)
 		}
+		if mapping.OfflineDurationMS != 0 && mapping.Action != client.OpenADRStandbyCall {
+			return fmt.Sprintf("mappings[%d] has an offline duration, which only the action standby_call takes", index)
+		}
 		isMapped[mapping.PayloadType] = true
 	}
 	return ""
@@ -56,6 +59,11 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	body := input.Body
 	if reason := findOpenADRError(&body); reason != "" {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%s", reason)
+	}
+	for _, mapping := range body.Mappings {
+		if _, err := s.parseOfflineDuration(mapping.OfflineDurationMS); err != nil {
+			return client.Change{}, err
+		}
 	}
 	var isUpgrading bool
 	s.backend.ReadApplied(func(view *round.View) {

@@ -79,6 +79,8 @@ var restrictedRoles = map[string][]config.Role{
 	"get-standby-call":    traderOnly,
 	"list-stops":          traderOnly,
 
+	"get-offline-delivery": traderOnly,
+
 	"update-settings":     noRestrictedRole,
 	"get-rebalance":       noRestrictedRole,
 	"start-rebalance":     noRestrictedRole,

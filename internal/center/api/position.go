@@ -96,6 +96,7 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 	if inputs == nil {
 		return append(warnings, uncheckedSalesWarning)
 	}
+	inputs.Position = round.SubtractOfflineParts(s.backend.ReadApplied, inputs.Position)
 	risks := inputs.ListRisks()
 	s.backend.ReadApplied(func(view *round.View) {
 		warnings = slices.Concat(warnings, presenter.DescribeRisks(view.State, risks))

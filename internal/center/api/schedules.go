@@ -37,6 +37,8 @@ func (s *Server) registerTrading(api huma.API) {
 	registerOperation(api, http.MethodPost, "/v1/signals", "send-signal", "Set a regulation signal", s.sendSignal)
 	registerOperation(api, http.MethodGet, capabilityPath, "get-capability", "What can be sold", s.getCapability)
 	registerOperation(api, http.MethodGet, positionPath, "get-position", "Every claim, by interval", s.getPosition)
+	registerOperation(api, http.MethodGet, "/v1/offline-delivery", "get-offline-delivery",
+		"What sites deliver without contact", s.getOfflineDelivery)
 	registerOperation(api, http.MethodGet, sitePlanPath, "get-site-plan", "The 24-hour plan of a site", s.getSitePlan)
 }
 
@@ -77,6 +79,10 @@ func (s *Server) amendSchedule(ctx context.Context, input *amendScheduleInput) (
 	request, err := parseScheduleRequest(input.Body)
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
+	}
+	request.OfflineDuration, err = s.parseScheduleOfflineDuration(input.Body.OfflineDurationMS)
+	if err != nil {
+		return client.Change{}, err
 	}
 	request.ID, request.ReplacesVersion = input.ScheduleID, lease.Version(input.Body.ReplacesVersion)
 	if request.ReplacesVersion != (lease.Version{}) {
@@ -166,6 +172,7 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 	converted := client.Schedule{
 		ID: uint64(schedule.ID), State: client.ScheduleAccepted, Reference: schedule.Reference, Region: schedule.Region,
 		Actor: schedule.Actor, Version: client.Version(schedule.Version),
+		OfflineDurationMS: schedule.OfflineDuration.Milliseconds(),
 	}
 	converted.PricePerMWh = presenter.ConvertTradePrice(schedule.Price)
 	if owed := fleet.SummarizeIntervals(schedule.Intervals); owed.End != 0 {

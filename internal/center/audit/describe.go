@@ -103,6 +103,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 			call.Reference,
 			"price_per_mwh",
 			call.Price,
+			"offline_duration",
+			call.OfflineDuration,
 		))
 	case change.EndCall != 0:
 		addPart("", formatFields("call_id", change.EndCall))
@@ -151,7 +153,7 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 // describeSchedule lists the start of each run of adjacent intervals of one length, and then their powers.
 func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) string {
 	text := []byte(formatFields("schedule_id", max(request.ID, result.Schedule), "reference", request.Reference,
-		"region", request.Region, "price_per_mwh", request.Price))
+		"region", request.Region, "price_per_mwh", request.Price, "offline_duration", request.OfflineDuration))
 	var previous fleet.ScheduleInterval
 	for _, interval := range request.Intervals {
 		length := interval.End - interval.Start

@@ -52,7 +52,8 @@ func compareEnvelopes(previous, next *lease.Envelope) (fields fieldSet, isComple
 	addIf(fieldMeter, next.Meter != previous.Meter)
 	return fields, next.ClusterID == previous.ClusterID && next.Anchor.BootID == previous.Anchor.BootID &&
 		next.Duration == previous.Duration && next.Power == previous.Power &&
-		next.FallbackPower == previous.FallbackPower && next.IsIslandLossSaved == previous.IsIslandLossSaved
+		next.FallbackPower == previous.FallbackPower && next.IsIslandLossSaved == previous.IsIslandLossSaved &&
+		next.Offline.IsEqual(&previous.Offline)
 }
 
 // codeSite codes site as its distance from previous, and returns it.

@@ -85,7 +85,8 @@ func (s span) alignWithCall(call *fleet.Call) span {
 // matchesCall reports whether the open call delivers the rest of the span.
 func (s span) matchesCall(call *fleet.Call, now fleet.UnixMilli) bool {
 	isOnTime := call.Start == s.start || s.start <= now && hasStarted(call, now)
-	return isOnTime && call.Actor == actor && call.Reference == s.formatReference()
+	return isOnTime && call.Actor == actor && call.Reference == s.formatReference() &&
+		call.OfflineDuration == s.selected.offlineDuration
 }
 
 // hasStarted reports whether an open call is active, or will be with the next entry.
@@ -143,7 +144,8 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 			}
 			start := part.start + max(s.now-part.start, 0)/maxCallLength*maxCallLength
 			for ; start < min(part.end, horizon+maxCallLength); start += maxCallLength {
-				chunk := segment{part.intervalID, start, min(start+maxCallLength, part.end), part.value}
+				chunk := part
+				chunk.start, chunk.end = start, min(start+maxCallLength, part.end)
 				claims = append(claims, claim{segment: chunk, source: current})
 			}
 		}
@@ -284,7 +286,7 @@ func sumFollowingEnergy(spans []span) (energy units.WattHours) {
 func (s span) buildRequest() *fleet.CallRequest {
 	return &fleet.CallRequest{
 		Power: units.Watts(math.Round(s.selected.value)), Reference: s.formatReference(),
-		Start: s.start, Duration: (s.end - s.start).GetOffset(),
+		Start: s.start, Duration: (s.end - s.start).GetOffset(), OfflineDuration: s.selected.offlineDuration,
 	}
 }
 

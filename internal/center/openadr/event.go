@@ -69,6 +69,8 @@ type segment struct {
 	intervalID int32
 	start, end fleet.UnixMilli
 	value      float64
+	// offlineDuration is that of the value's mapping.
+	offlineDuration time.Duration
 }
 
 func (s segment) requestsPower() bool { return s.value >= 1 }
@@ -242,6 +244,7 @@ func (e *parsedEvent) addPayload(current payload, mapping openadrstate.Mapping, 
 		maxValue = maxCallWatts
 	}
 	part, valueCount := whole, fleet.UnixMilli(len(current.Values))
+	part.offlineDuration = mapping.GetOfflineDuration()
 	for index, value := range current.Values {
 		number, isNumber := value.(float64)
 		part.value = number * mapping.Scale
@@ -262,7 +265,8 @@ func (e *parsedEvent) addSegment(action string, part segment) {
 	}
 	e.valueEnds[action] = append(e.valueEnds[action], part.end)
 	segments := e.segments[action]
-	if last := len(segments) - 1; last >= 0 && segments[last].end == part.start && segments[last].value == part.value {
+	if last := len(segments) - 1; last >= 0 && segments[last].end == part.start && segments[last].value == part.value &&
+		segments[last].offlineDuration == part.offlineDuration {
 		segments[last].end = part.end
 	} else {
 		e.segments[action] = append(segments, part)

@@ -117,6 +117,7 @@ interface StandbyCall {
   id: number; state: string; reference?: string; power_w: number; duration_ms: number;
   start: string; end: string; called_wh: number; released_wh: number; delivered_wh: number; shortfall_wh: number; unobserved_ms: number;
   metered: boolean; uncertainty_wh?: number; suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
+  offline_duration_ms?: number;
 }
 
 interface Refill { missing_wh: number; due_wh?: number; overrides_orders_at?: string; deadline?: string }
@@ -170,7 +171,7 @@ interface ScheduleInterval { start: string; end: string; power_w: number }
 interface Schedule {
   id: number; state: string; reference: string; region?: string; price_per_mwh?: number; actor: string;
   version: Change["version"]; start?: string; end?: string; discharge_wh: number; charge_wh: number;
-  risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[];
+  risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[]; offline_duration_ms?: number;
   displaced_wh?: number; displacements?: { kind: string; id: number }[];
   withdrawn?: { start: string; end: string; discharge_wh: number; charge_wh: number };
 }

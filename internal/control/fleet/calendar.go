@@ -148,6 +148,7 @@ func (t *transaction) advanceCalendar() {
 			site.Statement = site.Statement.shiftChanges(step)
 		}
 	}
+	t.Offline.shiftParts(step)
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
 	t.Orders.shiftActive(steppedAt, step, t.HasVersion4())

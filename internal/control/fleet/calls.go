@@ -60,6 +60,9 @@ type CallRequest struct {
 	Replaces CallID `json:",omitempty"`
 	// FollowingEnergy, beside Replaces, is the energy of the calls that will follow the active one without a pause.
 	FollowingEnergy units.WattHours `json:",omitempty"`
+	// OfflineDuration is the time for which a site continues its part without contact (F1). It needs
+	// State.DeliversOffline.
+	OfflineDuration time.Duration `json:",omitempty"`
 
 	Price TradePrice `json:",omitzero"`
 }
@@ -146,7 +149,7 @@ func (c *Call) GetRemainingEnergy(now UnixMilli) units.WattHours {
 func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	id := max(t.Calls.getLastID(), t.LastLostCallID) + 1
 	call := Call{CallRequest: *change.PlaceCall, ID: id, Actor: change.Actor, State: CallScheduled}
-	if refusal := t.checkOpenCalls(&call); refusal != nil {
+	if refusal := cmp.Or(t.checkOpenCalls(&call), checkOfflineDuration(call.OfflineDuration)); refusal != nil {
 		return refusal
 	}
 	now := t.command.Time

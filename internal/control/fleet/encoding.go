@@ -109,6 +109,9 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
 	codec.Struct(coder, 70, c, codeCompactLists)
+	codeSiteStructs(coder, 80, &c.OfflineParts, wire.CodeOfflineTimetable)
+	codec.PackedList(coder, 81, &c.OfflineConfirmations, MaxSiteCount, codeSiteIndex)
+	codec.PackedList(coder, 82, &c.OfflineReleases, MaxSiteCount, codeSiteIndex)
 }
 
 func codeSiteIndex(coder *codec.Codec, site *units.SiteIndex) {

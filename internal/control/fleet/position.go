@@ -123,7 +123,7 @@ func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
 	for index, interval := range intervals {
 		claims[index] = position.Claim{
 			Kind: position.KindSchedule, ID: uint64(s.ID), Scope: s.Scope,
-			Start: interval.Start, End: interval.End, Power: interval.Power,
+			Start: interval.Start, End: interval.End, Power: interval.Power, OfflineDuration: s.OfflineDuration,
 		}
 	}
 	return claims
@@ -139,6 +139,7 @@ func (s *State) GetCallClaim(call *Call) position.Claim {
 		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
 		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
 		IsExclusive: call.SuspendsOrders, DisplacesWholeScope: !s.HasVersion4(), RefillTime: refillTime,
+		OfflineDuration: call.OfflineDuration,
 	}
 }
 

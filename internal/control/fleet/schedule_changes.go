@@ -32,6 +32,8 @@ type ScheduleRequest struct {
 	Reference string     `json:",omitempty"`
 	Region    string     `json:",omitempty"`
 	Price     TradePrice `json:",omitzero"`
+	// OfflineDuration, unless nil, sets Schedule.OfflineDuration. It needs State.DeliversOffline.
+	OfflineDuration *time.Duration `json:",omitempty"`
 	// Intervals ascend and do not overlap.
 	Intervals []ScheduleInterval
 	// ReplacesVersion, unless zero, is the Schedule.Version that an amendment expects. It needs cluster version 4.
@@ -106,6 +108,11 @@ func (t *transaction) setSchedule(request *Request, result *Result) (Operation, 
 		return operation, newRefusal(RefusedInvalid, "the schedule ends at %s, expected an end between %s and %s",
 			end.FormatRFC3339(), now.FormatRFC3339(), now.Add(ScheduleHorizon).FormatRFC3339())
 	}
+	if update.OfflineDuration != nil {
+		if refusal := checkOfflineDuration(*update.OfflineDuration); refusal != nil {
+			return operation, refusal
+		}
+	}
 	resolveSchedule := t.createSchedule
 	if update.ID != 0 {
 		resolveSchedule = t.findAmendedSchedule
@@ -116,6 +123,9 @@ func (t *transaction) setSchedule(request *Request, result *Result) (Operation, 
 	}
 	if update.Price.IsSet {
 		schedule.Price = update.Price
+	}
+	if update.OfflineDuration != nil {
+		schedule.OfflineDuration = *update.OfflineDuration
 	}
 	result.Schedule, result.Warnings = schedule.ID, request.Admission.Warnings
 	t.replaceRemainder(schedule, clipIntervals(update.Intervals, now, end), request.Change.Actor)

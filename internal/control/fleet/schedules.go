@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -38,6 +39,8 @@ type Schedule struct {
 	// Scope is the index of Region, or dispatch.FleetRegion.
 	Scope int
 	Price TradePrice
+	// OfflineDuration is the time for which a site continues its part without contact (F1).
+	OfflineDuration time.Duration
 	// Intervals ascend and do not overlap. Nothing is sold between them. An amendment or a withdrawal replaces the
 	// slice and keeps the time before it, so the intervals are always what was and will be owed.
 	Intervals []ScheduleInterval

@@ -151,6 +151,7 @@ type State struct {
 	Refill      Refill
 	Schedules   ScheduleBook
 	Signals     Signals
+	Offline     OfflineBook
 
 	// SignalHistory holds the values of all signals up to SignalsRecordedUntil, which is zero before cluster version 3.
 	SignalHistory        SignalHistory
@@ -208,6 +209,6 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
 		Floors: floors, Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
 		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
-		IsIslandLossSaved: site.IsIslandLossSaved,
+		IsIslandLossSaved: site.IsIslandLossSaved, Offline: s.getOfflineTimetable(index),
 	}, s.Ledger.Rows[index].State == escrow.Leased
 }

@@ -2,6 +2,7 @@
 package openadrstate
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,6 +28,21 @@ type Settings struct {
 type Mapping struct {
 	PayloadType, Action string
 	Scale               float64
+	// OfflineDurationMS is that of the mapping's standby calls. It needs cluster version 6.
+	OfflineDurationMS int64 `json:",omitempty"`
+}
+
+// String returns the mapping as audit records show it.
+func (m Mapping) String() string {
+	if m.OfflineDurationMS == 0 {
+		return fmt.Sprintf("{%s %s %v}", m.PayloadType, m.Action, m.Scale)
+	}
+	return fmt.Sprintf("{%s %s %v offline_duration=%v}", m.PayloadType, m.Action, m.Scale, m.GetOfflineDuration())
+}
+
+// GetOfflineDuration returns OfflineDurationMS as a duration.
+func (m Mapping) GetOfflineDuration() time.Duration {
+	return time.Duration(m.OfflineDurationMS) * time.Millisecond
 }
 
 // Event is an event of the utility's server, and the progress of the work for it.

@@ -55,6 +55,8 @@ type Claim struct {
 	DisplacesWholeScope bool
 	// RefillTime is the time after the End of a call within which its Energy must be back.
 	RefillTime time.Duration
+	// OfflineDuration is the time for which a site continues its part of a schedule or a call without contact (F1).
+	OfflineDuration time.Duration
 	// OverridesAt, unless zero, is the time from which a refill or a raised commitment charges against every trade.
 	OverridesAt units.UnixMilli
 }

@@ -5,10 +5,11 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// isSilentSinceBeforeCalls reports whether the site's newest status precedes the start of any active call.
+// isSilentSinceBeforeCalls reports whether the site's newest status precedes the start of any active call. A site
+// with an offline part is left out, because no other site may deliver that part again (F1).
 func (v *View) isSilentSinceBeforeCalls(site units.SiteIndex) bool {
 	call, record, saved := v.State.Calls.GetActive(), &v.Records[site], &v.State.Sites[site]
-	if call == nil || record.IsReachable(v.Now) {
+	if call == nil || record.IsReachable(v.Now) || v.State.Offline.FindPart(site) != nil {
 		return false
 	}
 	startedAt := v.Now.Add(call.Start.Time().Sub(v.Time))

@@ -25,6 +25,8 @@ type Engine struct {
 	leader *leader
 	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
 	supplyRevision uint64
+	// requestCount counts all applied requests.
+	requestCount uint64
 }
 
 // NewEngine returns an Engine with the state of a new cluster.
@@ -59,6 +61,7 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	effect := r.State.Apply(index, term, command)
 	r.Contacts.SetSavedCalendar(r.State.Calendar.GetSaved())
 	r.growToSiteCount(now)
+	r.requestCount += uint64(len(command.Requests))
 	if len(command.Requests) > 0 && command.Kind != fleet.KindDispatch || command.Call.ID != 0 {
 		r.supplyRevision++
 	}

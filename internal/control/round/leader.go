@@ -56,6 +56,7 @@ type leader struct {
 	missingReserves missingReserves
 	callMeters      callMeters
 	leases          leaseState
+	offline         offlineState
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -171,7 +172,9 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			propose(l.planLeases(view))
 		}
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
-		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge))} {
+		for _, wakeAt := range []units.Instant{
+			l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge)), l.getOfflineWakeAt(),
+		} {
 			if wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
 				plan.WakeAt = wakeAt
 			}

@@ -77,6 +77,9 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 		}
 		powers = powers.Extend(v.boundPeakShaving(index, now))
 	}
+	if v.State.Offline.FindPart(index) != nil {
+		powers = powers.Join(v.boundOfflinePower(index, 0))
+	}
 	if v.mayRechargeUnseen(index, now) {
 		powers = powers.Extend(-site.RatedPower).Extend(0)
 	}

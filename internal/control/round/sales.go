@@ -86,11 +86,12 @@ func (t *SalesTask) Run(read func(func(*View))) {
 			countsSilentShares = !t.replacesSilentShares && claims.Has(position.KindOrder, position.KindSignal)
 		})
 		inputs, reading := readCapability(read, countsSilentShares, nil)
-		inputs.SkipsAllowances = t.isUnsold
+		inputs.SkipsAllowances, inputs.Position = t.isUnsold, SubtractOfflineParts(read, inputs.Position)
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
 		if !countsSilentShares && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
 			inputs, _ = readCapability(read, true, nil) // No share is replaced from sold energy before its expiry.
+			inputs.Position = SubtractOfflineParts(read, inputs.Position)
 			t.reservation.Risks = inputs.ListRisks()
 		}
 		return

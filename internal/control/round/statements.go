@@ -18,9 +18,10 @@ const statementSaveDelay = lease.ReportInterval + time.Second
 func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contact.StatedPower {
 	site, record := &v.State.Sites[index], &v.Records[index]
 	origin := time.Duration(v.Time.UnixNano()) + delay
-	// A site has left the fleet once it is dismissed, or retired without a lease. It may still recharge.
+	// A site has left the fleet once it is dismissed, or retired without a lease or an offline part. It may still recharge.
 	if record.Closure == contact.ClosureRevoked ||
-		v.State.Ledger.Rows[index].State == escrow.Retired && origin > site.AnchorTime.GetOffset()+lease.Duration {
+		v.State.Ledger.Rows[index].State == escrow.Retired && origin > site.AnchorTime.GetOffset()+lease.Duration &&
+			v.State.Offline.FindPart(index) == nil {
 		return contact.StatedPower{ChangesIn: lease.Never}
 	}
 	if !v.isRecordOutdated(index) {
@@ -33,7 +34,8 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 		// The statement was lost before it was saved. The site is taken to follow its envelope for a lease from its
 		// last report, unless that lapses to zero.
 		timetable = lease.NewTimetable(site.Setpoint, site.Changes, origin)
-		timetable.SetPowerFrom(v.estimateLastReport(site)+lease.ContactDuration-origin, 0)
+		timetable.ReplaceFrom(
+			v.estimateLastReport(site)+lease.ContactDuration-origin, new(v.getSavedOfflineSetpoints(index, origin)))
 	}
 	power := timetable.Initial
 	return contact.StatedPower{
@@ -57,8 +59,15 @@ func (v *View) estimateLastReport(site *fleet.Site) time.Duration {
 
 // getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.
 // On the leader, it includes an envelope whose acknowledgement a regional cut has lost.
-func (v *View) getStatedTimetable(index units.SiteIndex, delay time.Duration) (timetable lease.Timetable) {
-	for offset := time.Duration(0); offset < lease.Never/2; {
+func (v *View) getStatedTimetable(index units.SiteIndex, delay time.Duration) lease.Timetable {
+	return v.getStatedTimetableWithin(index, delay, v.getStatementHorizon(index))
+}
+
+// getStatedTimetableWithin is getStatedTimetable without the changes from horizon on.
+func (v *View) getStatedTimetableWithin(
+	index units.SiteIndex, delay, horizon time.Duration,
+) (timetable lease.Timetable) {
+	for offset := time.Duration(0); offset < horizon; {
 		stated := v.GetStatedPower(index, delay+offset)
 		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)
 		offset += stated.ChangesIn
@@ -106,7 +115,7 @@ func (v *View) addStatement(index units.SiteIndex, command *fleet.Command) {
 		BootID: record.Status.Anchor.BootID, Sequence: record.Status.Sequence,
 		IsClosed: record.Closure != contact.ClosureInconclusive,
 	}
-	timetable := v.getStatedTimetable(index, 0)
+	timetable := v.getStatedTimetableWithin(index, 0, lease.Never/2)
 	timetable = timetable.MoveOrigin(-command.Time.GetOffset())
 	timetable.LimitChanges(v.getMaxChangeCount())
 	statement.Power, statement.Changes = timetable.Initial, timetable.Changes

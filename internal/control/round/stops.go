@@ -43,11 +43,11 @@ func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 
 // GetLatestTradeEnd returns the time from which a site that has missed stop follows no setpoint.
 func (v *View) GetLatestTradeEnd(site units.SiteIndex, stop *fleet.Stop) fleet.UnixMilli {
-	anchorTime := stop.SavedAt
-	if !v.State.Ledger.Rows[site].AwaitsFloors { // Otherwise the entries that a recovery has lost may have renewed it.
-		anchorTime = min(anchorTime, v.State.Sites[site].AnchorTime)
+	if v.State.Ledger.Rows[site].AwaitsFloors { // The entries that a recovery has lost may have renewed it.
+		return stop.SavedAt.Add(max(lease.Duration, v.getLongestOfflineDuration()))
 	}
-	return anchorTime.Add(lease.Duration)
+	leaseEnd := min(stop.SavedAt, v.State.Sites[site].AnchorTime).Add(lease.Duration)
+	return max(leaseEnd, fleet.UnixMilli(v.getLatestOfflineEnd(site).Milliseconds()))
 }
 
 // getStopProgress returns the stage of a change that started or ended a stop.

@@ -104,6 +104,8 @@ type Envelope struct {
 	Lapse Lapse
 	// FallbackPower bounds the battery's power after the lease ends.
 	FallbackPower PowerRange
+	// Offline replaces the fallback wherever its setpoint is not zero. FallbackPower and Floors still hold (F1).
+	Offline OfflineTimetable
 	// Meter bounds the power through the grid connection.
 	Meter MeterLimits
 	// IsIslandLossSaved states that the log holds a status, no older than Anchor, in which the site is islanded and

@@ -15,7 +15,8 @@ func (e *Envelope) IsRenewalOf(previous *Envelope) bool {
 	// Only a confirmable lapse may remain or end. Any other needs each envelope in time.
 	keepsLapse := e.Lapse.Timeout == 0 && previous.Lapse.Timeout == 0 ||
 		previous.Lapse.IsConfirmable() && (e.Lapse.Timeout == 0 || e.Lapse.Step == previous.Lapse.Step)
-	if !keepsLimits || !keepsLapse {
+	// An offline timetable ends later with each anchor.
+	if !keepsLimits || !keepsLapse || e.Offline.IsSet() || previous.Offline.IsSet() {
 		return false
 	}
 	anchorInterval := time.Duration(e.Anchor.Sequence-previous.Anchor.Sequence) * ReportInterval

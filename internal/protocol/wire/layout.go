@@ -55,6 +55,7 @@ func CodeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codeLaterChanges(c, 11, &envelope.Changes)
 	codec.Struct(c, 12, &envelope.Lapse, CodeLapse)
 	codec.Bool(c, 15, &envelope.IsIslandLossSaved)
+	codec.Struct(c, 20, &envelope.Offline, CodeOfflineTimetable)
 }
 
 // CodePowerChange is the layout of an item in a packed list of changes.

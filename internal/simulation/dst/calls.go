@@ -45,7 +45,7 @@ func (s *simulation) placeCall() {
 	duration := 5*time.Second + s.drawDuration(s.profile.MaxChargeTime/2)
 	s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
 		Power: s.drawEnergy(s.sumCapacity(), 0.01, 0.42).Over(duration), Duration: duration,
-		RefillTime: drawElement(s.random, 0, s.profile.MaxChargeTime),
+		RefillTime: drawElement(s.random, 0, s.profile.MaxChargeTime), OfflineDuration: s.drawOfflineDuration(),
 	}})
 }
 

@@ -79,6 +79,7 @@ func (s *simulation) checkEntry(n *node, entry *raftpb.Entry, command *fleet.Com
 			len(s.voters),
 		)
 	}
+	s.checkOfflineParts(n.control.State, command)
 	s.checkTransition(n.control.State, s.log.evidence[string(entry.Data)])
 }
 

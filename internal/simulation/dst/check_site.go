@@ -30,6 +30,11 @@ type siteTruth struct {
 	// leaseDeadline is leaseDuration after the anchor of applied. isLeased is false after a fallback or a restart.
 	leaseDeadline units.Instant
 	isLeased      bool
+	// offlineDeadline is the offline duration after that anchor, or zero after a restart, a blackout or a
+	// dismissal (F1).
+	offlineDeadline units.Instant
+	// offlineStatedUntil is the latest end of any offline timetable that the site has had, on the slowest clock.
+	offlineStatedUntil units.Instant
 	// activeFloorWh is the part of the total floor that the charge has reached (E7).
 	activeFloorWh float64
 	// isShareReleased is true from the sure expiry of a lease in an island until the grid returns.
@@ -100,7 +105,7 @@ func (h *siteHost) checkBatteryChange(next simulated.State) {
 		)
 	}
 	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && !next.IsIslanded &&
-		(!h.isLeased || next.Until > h.leaseDeadline) {
+		(!h.isLeased || next.Until > h.leaseDeadline) && !h.followsOfflineTimetable(next.Power, next.Until) {
 		reportViolation("S2", "%s discharges until %v with isLeased=%t and a lease deadline of %v",
 			h.definition.ID, time.Duration(next.Until), h.isLeased, time.Duration(h.leaseDeadline))
 	}
@@ -118,7 +123,7 @@ func (c *siteProcess) getFallbackDischargeLimit() units.Watts {
 func (c *siteProcess) checkRecord(record history.Record) {
 	switch {
 	case record.Boot != nil:
-		c.isLeased = false
+		c.isLeased, c.offlineDeadline = false, 0
 	case record.Fallback != nil:
 		c.isLeased = false
 		c.sim.recordEvent("fallback", "%s", c.definition.ID)
@@ -129,6 +134,9 @@ func (c *siteProcess) checkRecord(record history.Record) {
 		c.checkFloor()
 		c.checkFallback()
 		c.checkOperatorStop(c.battery.ComputeState())
+		if state := c.battery.ComputeState(); state.IsIslanded && !state.IsFailed {
+			c.offlineDeadline = 0
+		}
 	}
 }
 
@@ -141,7 +149,7 @@ func (c *siteProcess) checkFallback() {
 	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/restLevelDivisor
 	if c.isLeased ||
 		c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 &&
-			state.ChargeWh > float64(restLevel) {
+			state.ChargeWh > float64(restLevel) && !c.followsOfflineTimetable(state.Power, c.sim.now) {
 		reportViolation(
 			"P4",
 			"%s has isLeased=%t and power %d W after its lease deadline of %v",
@@ -177,6 +185,7 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 			c.expiryIndex,
 		)
 	}
+	c.recordOfflineTimetable(&envelope, deadline.Add(-leaseDuration))
 	c.checkFloor()
 	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &envelope
 	c.checkFloor()

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -103,6 +104,9 @@ func (c *siteProcess) ReleaseSocket() {}
 
 // ReportFailure implements dialer.Network.
 func (c *siteProcess) ReportFailure(nodeIndex int, reason error) {
+	if errors.Is(reason, controller.ErrRevoked) {
+		c.offlineDeadline = 0
+	}
 	if c.sim.trace != nil {
 		c.sim.writeTrace("%s has lost address %d: %v", c.definition.ID, nodeIndex, reason)
 	}

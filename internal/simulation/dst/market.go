@@ -96,6 +96,7 @@ func (s *simulation) sellAtTheEdge() {
 	region, power := s.drawTradeScope()
 	power *= drawElement[units.Watts](s.random, 1, 3)
 	sale := fleet.ScheduleRequest{Reference: strconv.Itoa(len(s.requests)), Region: region}
+	sale.OfflineDuration = s.drawScheduleOfflineDuration()
 	start := s.drawFutureTime(s.profile.FaultPeriod / 4).Add(marketOpeningTime)
 	for range 1 + s.random.IntN(3) {
 		end := start.Add(minSoldInterval + s.drawDuration(minSoldInterval))
@@ -138,5 +139,7 @@ func (s *simulation) announceCall() {
 	s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
 		Power: s.drawEnergy(s.sumCapacity(), 0.05, 0.8).Over(s.profile.MaxChargeTime), Duration: duration,
 		Start: drawElement(s.random, 0, s.drawFutureTime(s.profile.FaultPeriod/3).Add(marketOpeningTime)),
+
+		OfflineDuration: s.drawOfflineDuration(),
 	}})
 }

@@ -91,6 +91,9 @@ func (o *evidenceObserver) readLog(h *siteHost, center *centerObserver) {
 		envelope := evidence{version: site.Version, createdAt: h.sim.now, timetables: slices.Clone(o.saved)}
 		o.envelopes = append(o.envelopes, envelope)
 	}
+	if part := state.Offline.FindPart(h.index); part != nil {
+		o.saved = append(o.saved, part.Current.Setpoints.MoveOrigin(center.calendarOffset))
+	}
 	if statement := site.Statement; statement != nil {
 		o.saved = append(o.saved, lease.NewTimetable(statement.Power, statement.Changes, center.calendarOffset))
 	}

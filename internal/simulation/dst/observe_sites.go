@@ -292,7 +292,7 @@ func (o *siteObserver) measureUnobservedError(state *tracking.SiteState) {
 		if envelope := o.controller.envelope; envelope != nil && envelope.Meter.FallbackDemand.IsSet {
 			o.limitedAt = s.now
 		}
-		mustRest := s.now > o.leaseDeadline && o.limitedAt < state.SilentSince
+		mustRest := s.now > max(o.leaseDeadline, o.offlineStatedUntil) && o.limitedAt < state.SilentSince
 		isIsolated := o.hasSlowLink || !o.center.canReach(o.controller)
 		state.UnobservedError = known.boundError(s.now, state.Power, isIsolated, mustRest)
 	}

@@ -30,6 +30,8 @@ type Profile struct {
 	SkipsTracking bool
 	// IsMarket selects trades, calls, raises and drains, and the checks of sales and settlement.
 	IsMarket bool
+	// HasOfflineTrades gives most schedules and calls an offline duration.
+	HasOfflineTrades bool
 }
 
 // The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all.
@@ -63,6 +65,14 @@ var (
 	Market = Profile{
 		Name: "market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 14,
 		IsMarket: true,
+	}
+	Offline = Profile{
+		Name:             "offline",
+		FaultPeriod:      3 * time.Minute,
+		BurstCount:       20,
+		MaxChargeTime:    10 * time.Minute,
+		MaxSiteCount:     12,
+		HasOfflineTrades: true,
 	}
 )
 
@@ -98,6 +108,7 @@ type simulation struct {
 	log     logTruth
 	reserve reserveTruth
 	calls   callTruth
+	offline offlineTruth
 }
 
 // violation is the panic value that ends a run at its first failed check.
@@ -124,6 +135,9 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		if seed%gatewaySeedInterval == 0 {
 			s.addGateways()
 			candidates = slices.Concat(actions, gatewayActions)
+		}
+		if profile.HasOfflineTrades {
+			candidates = slices.Concat(candidates, offlineActions)
 		}
 		var recorder *trackingRecorder
 		if !profile.SkipsTracking {

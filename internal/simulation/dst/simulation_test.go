@@ -61,7 +61,11 @@ var expectedMarketEvents = []string{
 }
 
 var (
-	profileName     = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day, market or large")
+	profileName = flag.String(
+		"profile",
+		Minute.Name,
+		"profile of TestSeeds: minute, hour, day, market, large or offline",
+	)
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
 	checksTracking  = flag.Bool("tracking", true, "check true power against the targets in every seed")
@@ -124,7 +128,7 @@ func formatReplayCommand(profile Profile, seed uint64) string {
 
 func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
-	profiles[Large.Name] = Large
+	profiles[Large.Name], profiles[Offline.Name] = Large, Offline
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

@@ -32,6 +32,7 @@ func (s *simulation) changeSchedule() {
 	if s.drawBool(0.2) {
 		request = &fleet.ScheduleRequest{ID: s.drawScheduleID()}
 	}
+	request.OfflineDuration = s.drawScheduleOfflineDuration()
 	timeScale := min(s.profile.MaxChargeTime, 2*s.profile.FaultPeriod)
 	end := s.drawFutureTime(timeScale / 4)
 	for range 1 + s.random.IntN(6) {

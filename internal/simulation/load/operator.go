@@ -76,6 +76,7 @@ func (o *Operator) PlaceCall(ctx context.Context, scheduledAt units.Instant, cal
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Call: &call}
 	change, err := o.Client.PlaceStandbyCall(ctx, client.StandbyCallRequest{
 		Power: call.Power, DurationMS: call.Duration.Milliseconds(), RefillMS: call.RefillTime.Milliseconds(),
+		OfflineDurationMS: call.OfflineDuration.Milliseconds(),
 	})
 	o.recordRequest(request, change.Version, err)
 }

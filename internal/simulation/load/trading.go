@@ -18,6 +18,9 @@ func (o *Operator) SubmitSchedule(
 ) (uint64, *client.ScheduleFit) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Schedule: &schedule}
 	body := client.ScheduleRequest{Reference: rand.Text(), Region: schedule.Region}
+	if schedule.OfflineDuration != 0 {
+		body.OfflineDurationMS = new(schedule.OfflineDuration.Milliseconds())
+	}
 	start := o.convertToCalendar(schedule.Start)
 	for _, power := range schedule.Powers {
 		end := start.Add(schedule.Interval)

@@ -133,7 +133,12 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 	case scenario.Signal:
 		s.running.Go(func() { s.sendSignal(ctx, event) })
 	case scenario.StandbyCall:
-		call := history.Call{Power: scenario.ConvertMW(*event.PowerMW), Duration: event.For, RefillTime: event.Refill}
+		call := history.Call{
+			Power:           scenario.ConvertMW(*event.PowerMW),
+			Duration:        event.For,
+			RefillTime:      event.Refill,
+			OfflineDuration: event.OfflineDuration,
+		}
 		s.operator.PlaceCall(ctx, event.scheduledAt, call)
 	case scenario.SetCommitment:
 		s.operator.SetCommitment(ctx, event.scheduledAt, scenario.ConvertMWh(*event.CommitmentMWh))

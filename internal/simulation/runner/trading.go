@@ -24,7 +24,12 @@ const (
 // submitSchedule sends the event's schedule, and returns a function that withdraws the rest of it.
 func (s *scheduler) submitSchedule(ctx context.Context, event *firing) (withdrawSchedule func()) {
 	start := s.end.Add(*event.Start - s.plan.Duration)
-	schedule := history.Schedule{Region: event.Region, Start: start, Interval: *event.Interval}
+	schedule := history.Schedule{
+		Region:          event.Region,
+		Start:           start,
+		Interval:        *event.Interval,
+		OfflineDuration: event.OfflineDuration,
+	}
 	for _, powerMW := range event.PowersMW {
 		schedule.Powers = append(schedule.Powers, scenario.ConvertMW(powerMW))
 	}

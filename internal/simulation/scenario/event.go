@@ -133,6 +133,8 @@ type Event struct {
 	SignalValues []float64 `yaml:"-"`
 	// Refill is the time after a standby call within which the commitment must return.
 	Refill time.Duration `yaml:"refill"`
+	// OfflineDuration is the time for which a site continues a schedule or a standby call without contact.
+	OfflineDuration time.Duration `yaml:"offline_duration"`
 	// ReadyIn is the time from a temporary raise until its sites must hold the reserve.
 	ReadyIn *time.Duration `yaml:"ready_in"`
 	// Position is where a cut lies on the link, from 0 at the center to 1 at the site.

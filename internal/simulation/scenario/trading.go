@@ -20,8 +20,16 @@ const (
 	maxScheduleLength        = 7 * 24 * time.Hour
 )
 
-// checkTrade returns the first problem in the parameters of a schedule or a signal.
+// checkTrade returns the first problem in the parameters of a schedule, a standby call or a signal.
 func (e *Event) checkTrade() error {
+	if err := checkBounds(
+		"offline_duration",
+		cmp.Or(e.OfflineDuration, time.Minute),
+		time.Minute,
+		4*time.Hour,
+	); err != nil {
+		return err
+	}
 	if e.Action != Schedule || len(e.PowersMW) == 0 {
 		return checkOptional("amplitude_mw", e.AmplitudeMW, -maxMagnitude, maxMagnitude)
 	}

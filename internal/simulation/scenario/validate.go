@@ -32,20 +32,23 @@ var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}$`)
 
 // actionParameters lists the parameters of each action.
 var actionParameters = map[Action]struct{ required, optional []string }{
-	IsolateSites:     {required: []string{"sites"}, optional: []string{"direction", "position"}},
-	DelaySites:       {required: []string{"sites", "delay"}},
-	KillSites:        {required: []string{"sites"}, optional: []string{"disk"}},
-	PauseSites:       {required: []string{"sites"}},
-	StepClock:        {required: []string{"offset"}, optional: []string{"sites", "replica"}},
-	KillReplica:      {required: []string{"replica"}, optional: []string{"disk", "cause"}},
-	PauseReplica:     {required: []string{"replica"}},
-	SlowReplica:      {required: []string{"replica"}, optional: []string{"delay", "percent"}},
-	IsolateReplica:   {required: []string{"replica"}},
-	IsolateMinority:  {required: []string{"replica", "sites"}},
-	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
-	Schedule:         {required: []string{"start", "interval", "powers_mw"}, optional: []string{"region", "fit"}},
+	IsolateSites:    {required: []string{"sites"}, optional: []string{"direction", "position"}},
+	DelaySites:      {required: []string{"sites", "delay"}},
+	KillSites:       {required: []string{"sites"}, optional: []string{"disk"}},
+	PauseSites:      {required: []string{"sites"}},
+	StepClock:       {required: []string{"offset"}, optional: []string{"sites", "replica"}},
+	KillReplica:     {required: []string{"replica"}, optional: []string{"disk", "cause"}},
+	PauseReplica:    {required: []string{"replica"}},
+	SlowReplica:     {required: []string{"replica"}, optional: []string{"delay", "percent"}},
+	IsolateReplica:  {required: []string{"replica"}},
+	IsolateMinority: {required: []string{"replica", "sites"}},
+	Order:           {required: []string{"power_mw"}, optional: []string{"region", "start"}},
+	Schedule: {
+		required: []string{"start", "interval", "powers_mw"},
+		optional: []string{"region", "fit", "offline_duration"},
+	},
 	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region"}},
-	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill"}},
+	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill", "offline_duration"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	RaiseReserve:     {required: []string{"sites", "percent", "ready_in"}},
@@ -194,6 +197,7 @@ func (e *Event) checkParameterNames() error {
 		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
 		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
 		"refill": e.Refill != 0, "ready_in": e.ReadyIn != nil, "position": e.Position != nil, "fit": e.Fit,
+		"offline_duration": e.OfflineDuration != 0,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

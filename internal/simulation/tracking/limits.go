@@ -47,8 +47,10 @@ type SiteState struct {
 	// risen in the silence.
 	ShavedLoadRise units.Watts
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
-	// if it did not, and once the lease that the site then held has ended.
+	// if it did not, and once the lease and any offline timetable that the site then held have ended.
 	HiddenStopAt units.Instant
+	// OfflinePower bounds the setpoints of that timetable.
+	OfflinePower PowerRange
 	// UnobservedError bounds Power less the power that follows from the messages that have reached the center, if an
 	// event has made them differ. A recorder that sees those messages sets it instead of the two fields above.
 	UnobservedError PowerRange
@@ -293,6 +295,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && (!state.IsLeased || !wasLeased)
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power).include(state.Setpoint)
+		if state.OfflinePower != (PowerRange{}) {
+			assigned = assigned.cover(state.OfflinePower)
+		}
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
 	}
 	if state.UnobservedError != (PowerRange{}) {

@@ -29,7 +29,8 @@ const (
 	NoContact Reason = "no_contact"
 	// LapsedLease: leases ended, and the sites that could replace their power cannot receive a setpoint.
 	LapsedLease Reason = "lapsed_lease"
-	// HiddenStop: the error is at most the power of controllers that stopped without evidence, within their leases.
+	// HiddenStop: the error is at most the power of controllers that stopped without evidence, within their leases
+	// or offline timetables.
 	HiddenStop Reason = "stop_without_evidence"
 	// ReceiptInTransit: the error is at most the steps of the last round trip before contact ended.
 	ReceiptInTransit Reason = "receipt_in_transit"

@@ -62,7 +62,7 @@ func (a *analysis) newCapability(s *site) *capability {
 		isEvident := fault.Action == history.KillSites && !s.isDisturbed(onset, fault) &&
 			!a.quorumLosses.overlaps(onset)
 		if silence, _ := c.silences.findOverlap(onset); stopsSites(fault) && !isEvident {
-			end := min(silence.end, s.findState(fault.AppliedAt).getDeadline())
+			end := min(silence.end, s.getTradeDeadline(s.findState(fault.AppliedAt)))
 			c.hiddenStops = append(c.hiddenStops, interval{fault.Start, max(fault.Start, end)})
 		}
 	}
@@ -96,7 +96,8 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		result.HasSlowLink = slices.ContainsFunc(c.faults, func(fault *history.Fault) bool {
 			return fault.Action == history.DelaySites && getOuterInterval(fault).overlaps(interval{silence.start, t})
 		})
-		if t < c.findState(silence.start).getDeadline() {
+		if last := c.findState(silence.start); t < c.getTradeDeadline(last) {
+			result.OfflinePower = c.getOfflinePower(last)
 			// A battery that fails after the site's last report has stopped without evidence.
 			reportedAt := silence.start.Add(-reportInterval)
 			if part.isOffGrid() && !c.battery.findSegment(reportedAt).isOffGrid() {

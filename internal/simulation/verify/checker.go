@@ -142,6 +142,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkMaintenance()
 	a.checkStops()
 	a.checkStaleness()
+	a.checkOfflineDelivery()
 	fleet := a.buildFleet()
 	a.checkCalls(fleet)
 	a.measureLatencies(fleet)

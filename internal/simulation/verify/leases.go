@@ -130,6 +130,9 @@ func (a *analysis) checkCommands(s *site) {
 		if part.power < 0 && (mayRecharge || part.isInjected) {
 			continue
 		}
+		if s.followsOfflineTimetable(index) {
+			continue
+		}
 		if current.mode == modeFallback && current.HasImportLimit {
 			if part.power > 0 {
 				refillWh[current] = max(refillWh[current], part.chargeWh)

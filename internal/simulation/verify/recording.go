@@ -88,6 +88,7 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 			next.anchoredAt = anchor.producedAt
 		}
 		s.states = append(s.states, next)
+		s.addOfflineTimetable(record.Apply)
 	case record.Fallback != nil:
 		s.states = append(s.states, state{start: t, mode: modeFallback})
 	case record.Reading != nil:

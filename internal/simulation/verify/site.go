@@ -79,6 +79,8 @@ type site struct {
 	region  int
 	battery trajectory
 	states  []state
+	// offlineTimetables holds those of the applied envelopes that have one.
+	offlineTimetables map[history.Version]*history.OfflineTimetable
 	// maxShareWh is the largest share that the rated power delivers within the call duration (E8).
 	maxShareWh float64
 	// leases are the times with a live lease.

@@ -46,6 +46,7 @@ type controller struct {
 	// The next Receipt sets contactEnd to reportedEnd.
 	grantedEnd, contactEnd, reportedEnd units.Instant
 	timetable                           timetableFollower
+	offline                             offlineFollower
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -83,6 +84,11 @@ func newController(now Time, config Config) *controller {
 }
 
 func (c *controller) getGoal(now units.Instant) goal {
+	return c.offline.replaceFallback(now, c.getLeaseGoal(now))
+}
+
+// getLeaseGoal is getGoal without the offline timetable.
+func (c *controller) getLeaseGoal(now units.Instant) goal {
 	meter := c.envelope.Meter
 	if c.timetable.hasEnvelope {
 		meter.Demand = lease.NewMeterLimit(c.timetable.getDemands(now).Initial)
@@ -105,6 +111,9 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
+	if c.regulator.island.isActive() { // The refill after a blackout needs that energy (F1).
+		c.offline = offlineFollower{}
+	}
 	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.stop)
 }
 
@@ -129,9 +138,9 @@ func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
 	return startsRefill || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
 }
 
-// endLease ends the lease and its setpoints at once. The floors stay (L5).
+// endLease ends the lease, its setpoints and the offline timetable at once. The floors stay (L5).
 func (c *controller) endLease(now Time) {
-	c.leaseEnd = min(c.leaseEnd, now.Instant)
+	c.leaseEnd, c.offline = min(c.leaseEnd, now.Instant), offlineFollower{}
 	c.runStep(now, false)
 }
 
@@ -157,6 +166,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		c.regulator.runStep(now, transition, false)
 	}
 	c.timetable.applyEnvelope(now.Instant, c.reports[index].sentAt, &envelope, receiptWait)
+	c.offline = newOfflineFollower(c.reports[index].sentAt, &envelope)
 	if c.mode != wire.ModeLeased {
 		c.reportedEnd = max(c.reportedEnd, leaseEnd)
 		c.contactEnd = c.reportedEnd
@@ -172,14 +182,20 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		importLimit = demand
 	}
 	c.record(history.Record{Apply: &history.Apply{
-		Version:      history.Version{envelope.Version.Epoch, envelope.Version.Index},
-		MakerMinimum: floors.MakerMinimum, ClientReserve: floors.ClientReserve, Share: floors.Share,
-		Overlapping: floors.Accounting == lease.Overlapping,
-		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
-		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
-		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
+		Version:           history.Version{envelope.Version.Epoch, envelope.Version.Index},
+		MakerMinimum:      floors.MakerMinimum,
+		ClientReserve:     floors.ClientReserve,
+		Share:             floors.Share,
+		Overlapping:       floors.Accounting == lease.Overlapping,
+		Setpoint:          envelope.Setpoint,
+		AnchorSequence:    envelope.Anchor.Sequence,
+		Offline:           c.offline.describeTimetable(),
+		HasMeterLimits:    importLimit.IsSet || envelope.Meter.Export.IsSet,
+		HasImportLimit:    importLimit.IsSet,
+		ImportLimit:       importLimit.Power,
 		IsIslandLossSaved: envelope.IsIslandLossSaved,
-		IsStop:            c.stop == lease.StopOutOfService, IsOperatorStop: c.stop == lease.StopByOperator,
+		IsStop:            c.stop == lease.StopOutOfService,
+		IsOperatorStop:    c.stop == lease.StopByOperator,
 	}})
 }
 
@@ -196,7 +212,7 @@ func isEnvelopeValid(envelope lease.Envelope) bool {
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 &&
 		max(floors.Base(), floors.Share) <= maxFloor &&
 		envelope.Power.Min <= envelope.Power.Max &&
-		envelope.Duration > 0 &&
+		envelope.Duration > 0 && envelope.Offline.IsValid() &&
 		areMeterLimitsValid(envelope.Meter) &&
 		timetable.IsValid(math.MaxInt64) &&
 		envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
@@ -268,6 +284,9 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 		steppedAt := c.regulator.sampledAt.Instant
 		delay := min(c.timetable.getNextChange(steppedAt), c.regulator.getRechargeDuration())
 		deadline = min(deadline, steppedAt.Add(delay))
+	} else {
+		steppedAt := c.regulator.sampledAt.Instant
+		deadline = min(deadline, steppedAt.Add(c.offline.getNextChange(steppedAt)))
 	}
 	return c.regulator.limitDeadline(deadline)
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxProjectionStepCount covers every change of a timetable, and a level that is reached after each.
-	maxProjectionStepCount = 2 * (lease.MaxChangeCount + len(lease.Toggles{}) + 2)
+	maxProjectionStepCount = 2 * (2*lease.MaxChangeCount + len(lease.Toggles{}) + 2)
 	// minRechargeCheckInterval limits the statuses of a battery whose reported charge lags.
 	minRechargeCheckInterval = 200 * time.Millisecond
 	// tickTolerance is the amount by which timers can stretch a few report intervals.
@@ -21,7 +21,7 @@ const (
 
 // createStatement returns the battery's power from the newest step on, if the site hears nothing more (D3).
 func (c *controller) createStatement() wire.Statement {
-	r, target := c.regulator, c.getGoal(c.regulator.sampledAt.Instant)
+	r, target := c.regulator, c.getLeaseGoal(c.regulator.sampledAt.Instant)
 	now := r.sampledAt.Instant
 	if r.hasUnobservedRecharge(now, r.deviceFaults) {
 		statement := wire.Statement{Power: lease.Timetable{Initial: r.power}, CommandTimeout: r.chargeEnd.Sub(now)}
@@ -32,7 +32,7 @@ func (c *controller) createStatement() wire.Statement {
 		target.leaseEnd = min(c.grantedEnd, c.reportedEnd)
 	}
 	statement := wire.Statement{
-		Power:          r.projectPower(target, &c.timetable),
+		Power:          r.projectPower(target, &c.timetable, &c.offline),
 		IsInDoubt:      c.timetable.awaitsConfirmation(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
@@ -43,7 +43,7 @@ func (c *controller) createStatement() wire.Statement {
 		confirmed := c.timetable
 		confirmed.confirmVersion(now, c.envelope.Version)
 		statement.PowerAfterLapse = statement.Power
-		statement.Power = r.projectPower(target, &confirmed)
+		statement.Power = r.projectPower(target, &confirmed, &c.offline)
 	}
 	return statement
 }
@@ -55,8 +55,10 @@ func (c *controller) keepsStatement(envelope *lease.Envelope) bool {
 }
 
 // projectPower runs a copy of the regulator from its newest sample, at a constant load, from each change of
-// follower or of the binding level to the next. The origin of the result is that sample.
-func (r *regulator) projectPower(target goal, follower *timetableFollower) (result lease.Timetable) {
+// follower, of offline or of the binding level to the next. The origin of the result is that sample.
+func (r *regulator) projectPower(
+	target goal, follower *timetableFollower, offline *offlineFollower,
+) (result lease.Timetable) {
 	if r.refusedSince != 0 && !r.island.isActive() || r.hasInheritedRecharge {
 		result.Initial = r.power // The running command is unknown, and no command lasts longer than this.
 		result.SetPowerFrom(
@@ -74,17 +76,20 @@ func (r *regulator) projectPower(target goal, follower *timetableFollower) (resu
 		target.setpoint = setpoints.GetPower(offset)
 		target.meter.Demand = lease.NewMeterLimit(demands.GetPower(offset))
 		projected.updateRecharge(target)
-		power, _ := projected.selectPower(now, target)
+		present := offline.replaceFallback(now, target)
+		power, _ := projected.selectPower(now, present)
 		result.SetPowerFrom(offset.Round(time.Millisecond), power)
 
 		next, isLeased := min(setpoints.GetNextChange(offset), demands.GetNextChange(offset)), now < target.leaseEnd
 		if isLeased {
 			next = min(next, target.leaseEnd.Sub(start))
+		} else {
+			next = min(next, offset+offline.getNextChange(now))
 		}
 		level := r.nameplate.Capacity
 		if power > 0 || projected.rechargePower > 0 {
 			level = min(level, r.restLevel)
-		} else if !isLeased && projected.refillLevel != 0 {
+		} else if now >= present.leaseEnd && projected.refillLevel != 0 {
 			level = projected.refillLevel
 		}
 		offset += projected.transferCharge(power, level, next-offset)

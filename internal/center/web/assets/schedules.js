@@ -5,6 +5,7 @@ import { proposeChange } from "./change.js";
 import { formatClaimName } from "./claims.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatEnergy, formatName, formatPower, HOUR_MS } from "./format.js";
+import { createOfflineInput, createOfflineNote, describeOfflineRisk, parseOfflineDuration } from "./offline.js";
 import { isPermitted } from "./permissions.js";
 import { createPriceInput, createQuantityForm, FieldError } from "./quantities.js";
 import { getCurrentState } from "./readings.js";
@@ -37,7 +38,7 @@ async function parseFile(fields, file) {
 }
 
 /**
- * @param {(fields: Record<string, string>, file: ParsedSchedule) => void} onSubmit
+ * @param {(fields: Record<string, string>, file: ParsedSchedule, offlineMs?: number) => void} onSubmit
  * @param {string} buttonLabel
  * @param {Child[]} tradeFields
  * @returns {HTMLElement}
@@ -48,8 +49,9 @@ function createFileForm(onSubmit, buttonLabel, ...tradeFields) {
   const createOptionSelect = (name, ...options) =>
     createSelect(FILE_FIELD_LABELS[name], name, [["", "Detect"], ...options]);
   return createQuantityForm("schedule-form",
-    async (fields) => input.files?.[0] && onSubmit(fields, await parseFile(fields, input.files[0])),
-    createHtml("label", {}, "CSV file", input), ...tradeFields, createPriceInput(),
+    async (fields) => input.files?.[0]
+      && onSubmit(fields, await parseFile(fields, input.files[0]), await parseOfflineDuration(fields)),
+    createHtml("label", {}, "CSV file", input), ...tradeFields, createPriceInput(), createOfflineInput(),
     createInput(FILE_FIELD_LABELS.time_zone, { name: "time_zone", placeholder: "America/Chicago" }),
     createOptionSelect("date_order", ["mdy", "Month first (mdy)"], ["dmy", "Day first (dmy)"]),
     createInput(FILE_FIELD_LABELS.column, { name: "column", maxlength: 128, placeholder: "Detect" }),
@@ -72,13 +74,14 @@ function checkRegion(fileRegion, region) {
   }
 }
 
-/** @param {Record<string, string>} fields @param {ParsedSchedule} file @returns {void} */
-function proposeSubmission({ reference, region, price }, { intervals, region: fileRegion, notes }) {
+/** @param {Record<string, string>} fields @param {ParsedSchedule} file @param {number} [offlineMs] @returns {void} */
+function proposeSubmission({ reference, region, price }, { intervals, region: fileRegion, notes }, offlineMs) {
   checkRegion(fileRegion, region);
   proposeChange({
     title: `Sell a schedule in ${region || "the whole fleet"}`, method: "POST", path: "/v1/schedules",
-    body: { reference, region, intervals, price_per_mwh: price ? Number(price) : undefined },
+    body: { reference, region, intervals, price_per_mwh: price ? Number(price) : undefined, offline_duration_ms: offlineMs },
     details: [`Trade ${reference}${price && `, at ${price} per MWh`}.`, ...formatNotes(notes)],
+    warnings: [describeOfflineRisk(offlineMs)],
   });
 }
 
@@ -91,19 +94,27 @@ function describeIntervals(intervals) {
     + `${formatSum(1)} of discharge and ${formatSum(-1)} of charge`;
 }
 
-/** @param {Schedule} schedule Open. @param {string} price @param {ParsedSchedule} file @returns {void} */
-function proposeAmendment(schedule, price, { intervals, region: fileRegion, notes }) {
+/**
+ * @param {Schedule} schedule Open. @param {string} price @param {ParsedSchedule} file @param {number} [offlineMs]
+ * @returns {void}
+ */
+function proposeAmendment(schedule, price, { intervals, region: fileRegion, notes }, offlineMs) {
   const { id, reference, region, price_per_mwh: oldPrice, intervals: oldIntervals = [] } = schedule;
   checkRegion(fileRegion, region);
   proposeChange({
     title: `Replace the rest of schedule #${id}`, method: "PUT", path: `/v1/schedules/${id}`,
-    body: { intervals, price_per_mwh: price ? Number(price) : undefined, replaces_version: schedule.version },
+    body: {
+      intervals, price_per_mwh: price ? Number(price) : undefined, offline_duration_ms: offlineMs,
+      replaces_version: schedule.version,
+    },
     details: [
       `Trade ${reference} in ${region ?? "the whole fleet"}.`,
       `Sold so far: ${describeIntervals(oldIntervals)}.`, `New file: ${describeIntervals(intervals)}.`,
       price && `The price per MWh changes from ${oldPrice ?? "none"} to ${price}.`, ...formatNotes(notes),
     ],
-    warnings: ["Whatever was sold for the future and is not in this file will not be delivered."],
+    warnings: [
+      "Whatever was sold for the future and is not in this file will not be delivered.", describeOfflineRisk(offlineMs),
+    ],
   });
 }
 
@@ -123,8 +134,8 @@ export function createSubmissionCard(status) {
 /** @param {import("./api.js").Resource<Schedule>} schedule @returns {HTMLElement} */
 export function createAmendmentCard(schedule) {
   return createCard("Amend this schedule", createNote("The file replaces all of the rest"),
-    createFileForm(({ price }, file) => schedule.value && proposeAmendment(schedule.value, price, file),
-      "Amend schedule"));
+    createFileForm(({ price }, file, offlineMs) =>
+      schedule.value && proposeAmendment(schedule.value, price, file, offlineMs), "Amend schedule"));
 }
 
 /** @param {Schedule} schedule @returns {void} */
@@ -140,6 +151,7 @@ function createStateCell(schedule, source) {
   const { state, risk, displaced_wh: displaced = 0, displacements = [], withdrawn } = schedule;
   const displacers = [...new Set(displacements.map(formatClaimName))].join(", ");
   return createHtml("div", {}, createBadge(isOpen(schedule) ? getCurrentState(state, source) : state),
+    createOfflineNote(schedule),
     withdrawn && createNote(`Had sold ${formatEnergy(withdrawn.discharge_wh)} of discharge and `
       + `${formatEnergy(withdrawn.charge_wh)} of charge, ${formatDateTime(withdrawn.start)} to ${formatDateTime(withdrawn.end)}`),
     risk && createHtml("p", { class: "note critical" },

@@ -6,6 +6,9 @@ import { createHtml, updateChildren } from "../dom.js";
 import {
   formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower, HOUR_MS,
 } from "../format.js";
+import {
+  createOfflineCard, createOfflineInput, createOfflineNote, describeOfflineRisk, parseOfflineDuration, watchOfflineDelivery,
+} from "../offline.js";
 import { isPermitted } from "../permissions.js";
 import { createPriceInput, createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { createCoverage, getCurrentState } from "../readings.js";
@@ -25,6 +28,7 @@ async function proposeCall(fields, fleet) {
     power_w: await parseQuantity(fields.power_mw, "MW"),
     duration_ms: await parseQuantity(fields.minutes, "min"),
     refill_ms: await parseQuantity(fields.refill_minutes, "min"),
+    offline_duration_ms: await parseOfflineDuration(fields),
     reference: fields.reference,
     price_per_mwh: fields.price ? Number(fields.price) : undefined,
   };
@@ -41,6 +45,7 @@ async function proposeCall(fields, fleet) {
       fields.price && `Its price is ${fields.price} per MWh.`,
     ],
     warnings: [
+      describeOfflineRisk(body.offline_duration_ms),
       energy > commitment && `The called ${formatEnergy(energy)} exceed the commitment. The rest needs free charge.`,
       body.power_w > ratedPower && `This exceeds the fleet's rated power of ${formatPower(ratedPower)}.`,
       split && !settings.standby_call_in_split && "The fleet is split, so the call gets only free charge.",
@@ -90,6 +95,7 @@ function createDetailCell(call, source) {
   return createHtml("div", {}, createNote(call.reference),
     createNote(`Start ${formatDateTime(call.start)}`),
     createNote(`${isOpen(call) ? "Ends" : "Ended"} ${formatDateTime(call.end)}`),
+    createOfflineNote(call),
     call.coverage && createNote(createCoverage(call.coverage, source)),
     ...warnings.filter(Boolean).map((warning) => createHtml("p", { class: "note warning" }, warning)));
 }
@@ -108,12 +114,13 @@ function createRefillBanner({ missing_wh: missing, due_wh: due = 0, deadline, ov
 export function createCallsPage({ fleet, signal }) {
   /** @type {Resource<{time: string, calls: StandbyCall[], refill?: Refill}>} */
   const list = new Resource(() => "/v1/standby-calls", { intervalMs: 1_000, signal });
+  const offline = watchOfflineDelivery(signal);
   const form = createQuantityForm("call-form", (fields) => proposeCall(fields, fleet),
     createQuantityInput("Power (MW)", { name: "power_mw", placeholder: "150 or 500kW", required: true }),
     createQuantityInput("Duration (min)", { name: "minutes", placeholder: "30 or 4h", required: true }),
     createQuantityInput("Refill within (min)", { name: "refill_minutes", value: "12h", required: true }),
     createInput("Utility's reference", { name: "reference", maxlength: 128 }),
-    createPriceInput(),
+    createPriceInput(), createOfflineInput(),
     createHtml("button", { class: "primary" }, "Place call"));
   const setting = createNote();
   const progress = createGroup("stack");
@@ -140,7 +147,7 @@ export function createCallsPage({ fleet, signal }) {
           ["Details", (call) => createDetailCell(call, list), "wrap"],
           ["", (call) => isOpen(call) && isPermitted("end-standby-call")
             && createButton("End", () => proposeEnd(call)), "number"],
-        ])));
+        ])), createOfflineCard(offline));
     },
   };
 }

@@ -3,7 +3,8 @@
 import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatDateTime } from "../format.js";
+import { formatDateTime, formatExactDuration } from "../format.js";
+import { describeOfflineRisk } from "../offline.js";
 import { isPermitted } from "../permissions.js";
 import { getCurrentState } from "../readings.js";
 import {
@@ -23,10 +24,11 @@ import {
  * @property {OpenAdrMapping[]} mappings
  */
 
-/** @typedef {{payload_type: string, action: string, scale: number}} OpenAdrMapping */
+/** @typedef {{payload_type: string, action: string, scale: number, offline_duration_ms?: number}} OpenAdrMapping */
 /** @typedef {{id: string, received_at: string, reported: boolean, problem?: string}} OpenAdrEvent */
 
 const PATH = "/v1/openadr";
+const MINUTE_MS = 60_000;
 const ACTIONS = [
   ["standby_call", "Standby call", "W of discharge"],
   ["day_ahead_price", "Day-ahead price", "per MWh"],
@@ -53,8 +55,10 @@ function isEditable(mapping, index, mappings) {
  */
 function fillForm(form, { url, program_id, client_name, client_id, targets = [], mappings }) {
   const ignored = mappings.filter(({ action }) => action === "ignore").map((mapping) => mapping.payload_type);
+  const offlineMs = mappings.find(({ action }) => action === "standby_call")?.offline_duration_ms;
   /** @type {Record<string, string>} */
   const values = {
+    offline_minutes: offlineMs ? String(offlineMs / MINUTE_MS) : "",
     ...Object.fromEntries(mappings.filter(isEditable).flatMap(({ action, payload_type: type, scale }) =>
       [[action, type], [`${action}_scale`, String(scale)]])),
     url, program_id, client_name, client_id, targets: targets.join(", "), ignore: ignored.join(", "),
@@ -65,8 +69,12 @@ function fillForm(form, { url, program_id, client_name, client_id, targets = [],
 /** @param {Record<string, string>} fields @param {OpenAdrSettings} [saved] @returns {void} */
 function proposeSettings(fields, saved) {
   const { url, program_id, client_name, client_id, client_secret } = fields;
+  const offlineMs = Math.round(Number(fields.offline_minutes) * MINUTE_MS) || undefined;
   const mappings = ACTIONS.filter(([action]) => fields[action])
-    .map(([action]) => ({ action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]) }))
+    .map(/** @returns {OpenAdrMapping} */ ([action]) => ({
+      action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]),
+      offline_duration_ms: action === "standby_call" ? offlineMs : undefined,
+    }))
     .concat(saved?.mappings.filter((mapping, index, all) => !isEditable(mapping, index, all)) ?? [])
     .concat(splitList(fields.ignore).map((type) => ({ action: "ignore", payload_type: type, scale: 0 })));
   proposeChange({
@@ -80,6 +88,7 @@ function proposeSettings(fields, saved) {
       `${mapping.payload_type}: ${mapping.action}${mapping.scale ? `, scale ${mapping.scale}` : ""}`),
     warnings: [
       "The fleet follows this server's events without confirmation.",
+      fields.standby_call && describeOfflineRisk(offlineMs),
       saved?.ca_certificate && saved.url !== url
         && "The saved ca_certificate also applies to the new URL. Change it with `zephra openadr set`.",
     ],
@@ -109,6 +118,8 @@ export function createOpenAdrPage({ signal }) {
       createInput(`${label}: payload type`, { name: action }),
       createInput(`${label}: scale (${unit})`, { name: `${action}_scale`, type: "number", step: "any" }),
     ]),
+    createInput("Standby call: offline duration (min)",
+      { name: "offline_minutes", type: "number", min: 0, max: 240, step: "any" }),
     createInput("Ignored payload types, separated by commas", { name: "ignore" }),
     createHtml("button", { class: "primary" }, "Save settings"));
   const summary = createGroup("stack");
@@ -130,6 +141,7 @@ export function createOpenAdrPage({ signal }) {
             ["Payload type", (mapping) => mapping.payload_type],
             ["Action", (mapping) => mapping.action],
             ["Scale", ({ scale }) => (scale ? String(scale) : undefined), "number"],
+            ["Offline duration", ({ offline_duration_ms: duration }) => (duration ? formatExactDuration(duration) : undefined)],
           ])),
         settings && createCard("Events", undefined, createTable(events ?? [], "No events", [
           ["Event", (event) => event.id],

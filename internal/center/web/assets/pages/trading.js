@@ -5,6 +5,7 @@ import { createCapabilityCard } from "../capability.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatExactQuantity, formatPower } from "../format.js";
+import { createOfflineCard, watchOfflineDelivery } from "../offline.js";
 import { listLimitWarnings } from "../order-form.js";
 import { isPermitted } from "../permissions.js";
 import { createPositionCard } from "../position.js";
@@ -56,6 +57,7 @@ export function createTradingPage({ fleet, signal, query }) {
   /** @type {Resource<Schedule> | undefined} */
   const selected = selectedId
     ? new Resource(() => `/v1/schedules/${encodeURIComponent(selectedId)}`, { intervalMs: 1_000, signal }) : undefined;
+  const offline = watchOfflineDelivery(signal);
   const tables = createGroup("stack");
   const amendmentCard = selected && isPermitted("amend-schedule") && createAmendmentCard(selected);
   const scheduleCard = selected ? amendmentCard : isPermitted("submit-schedule") && createSubmissionCard(fleet.value);
@@ -74,6 +76,7 @@ export function createTradingPage({ fleet, signal, query }) {
         createErrorBanner("the schedules and signals", list.error ?? signals.error ?? selected?.error),
         createCard("Schedules", undefined, createScheduleTable(list.selectRows((value) => value.schedules), list)),
         intervals && createCard(`Intervals of schedule #${selectedId}`, undefined, createIntervalTable(intervals)),
+        createOfflineCard(offline),
         createCard("Regulation signals", undefined, createSignalTable(signals.selectRows((value) => value.signals))));
     },
   };

@@ -1,0 +1,41 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// scriptOfflineSale sells 100 kW with an offline duration of a minute. The site gets timetable, is cut off, and runs at
+// power from 40 s to endSeconds. The checks of tracking and sales are not the subject, so the sale's outcome is unknown.
+func scriptOfflineSale(
+	timetable history.OfflineTimetable, power units.Watts, endSeconds float64,
+) func(*scriptedFleet, *scriptedSite) {
+	return func(f *scriptedFleet, s *scriptedSite) {
+		f.sendRequest(history.Unknown, history.Request{Schedule: &history.Schedule{
+			Start: getInstant(40), Interval: time.Minute, Powers: []units.Watts{100_000}, OfflineDuration: time.Minute,
+		}})
+		s.envelope.Offline = &timetable
+		f.advanceTo(5.1)
+		s.envelope.Offline = nil
+		defer f.cutSites(s)()
+		f.advanceTo(40)
+		s.commandBattery(power, getInstant(endSeconds).Sub(f.now))
+		f.advanceTo(endSeconds + 1)
+	}
+}
+
+func TestOfflineTimetables(t *testing.T) {
+	valid := history.OfflineTimetable{End: 59 * time.Second, MaxPower: 100_000}
+	tooLong, tooLarge := valid, valid
+	tooLong.End, tooLarge.MaxPower = 61*time.Second, 110_000
+	runCases(t, []historyCase{
+		{"part within the timetable", "", scriptOfflineSale(valid, 100_000, 62)},
+		{"power after the timetable", "P4: without a live lease", scriptOfflineSale(valid, 100_000, 65)},
+		{"power above the timetable", "P4: without a live lease", scriptOfflineSale(valid, 110_000, 62)},
+		{"timetable beyond the duration", "P4: the requested limit is", scriptOfflineSale(tooLong, 100_000, 62)},
+		{"parts above the sale", "P6: the offline trades permit", scriptOfflineSale(tooLarge, 110_000, 62)},
+	})
+}

@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// offlineFollower holds the setpoints that apply after the lease (F1). The zero value holds none.
+type offlineFollower struct {
+	// origin is the send time of the envelope's anchor. The last change of setpoints is to zero.
+	origin    units.Instant
+	setpoints lease.Timetable
+}
+
+func newOfflineFollower(origin units.Instant, envelope *lease.Envelope) offlineFollower {
+	return offlineFollower{origin: origin, setpoints: envelope.Offline.LimitSetpoints(0)}
+}
+
+// replaceFallback returns target with the offline setpoint in place of the fallback, while that setpoint is not zero.
+// Like a trade under a lease it then outranks the demand limit (D1), and no command outlasts the timetable (S2).
+func (f *offlineFollower) replaceFallback(now units.Instant, target goal) goal {
+	if setpoint := f.setpoints.GetPower(now.Sub(f.origin)); setpoint != 0 && now >= target.leaseEnd {
+		target.setpoint, target.power, target.meter.Demand = setpoint, target.fallbackPower, lease.MeterLimit{}
+		target.leaseEnd = f.origin.Add(f.setpoints.GetLastChange())
+	}
+	return target
+}
+
+// getNextChange returns the time from now to the next change of the setpoint, or lease.Never.
+func (f *offlineFollower) getNextChange(now units.Instant) time.Duration {
+	offset := now.Sub(f.origin)
+	if next := f.setpoints.GetNextChange(offset); next != lease.Never {
+		return next - offset
+	}
+	return lease.Never
+}
+
+// describeTimetable returns the history record of the setpoints, or nil if there are none.
+func (f *offlineFollower) describeTimetable() *history.OfflineTimetable {
+	if len(f.setpoints.Changes) == 0 {
+		return nil
+	}
+	powers := f.setpoints.GetRange(0)
+	return &history.OfflineTimetable{End: f.setpoints.GetLastChange(), MinPower: powers.Min, MaxPower: powers.Max}
+}

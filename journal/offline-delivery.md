@@ -1,0 +1,60 @@
+# Offline delivery
+
+## The problem
+
+All power stopped 19.8 s after the center was lost. A call of 370 s delivered 27% of its energy through an outage of 300 s, and a blackout
+of the data center is just when a utility calls. The lease must still end within 30 s, and no floor or share may move. Rule F1 puts a
+timetable into the fallback. It had only been argued.
+
+## The design
+
+The site already states what it will do without contact (D3), and dispatch already counts that statement. So the site only had to project
+its offline timetable too. Dispatch needed no change, and the first run through a regional cut delivered 99.7%.
+
+What is new is the division into parts, in `control/offline`. These options were rejected by reasoning, and not built:
+
+- **Extend the live setpoints to hours.** Every order, correction and slice would then rewrite hours of timetable at each site, and an outage
+  in any fan-out would leave an unbounded mixture of versions.
+- **Save one fraction for each site and trade,** and derive the timetable from the trade. That is smaller, but an amendment would change an
+  envelope without a new version, and the bound on old versions would need every old trade.
+- **A status field for the ability to follow a timetable.** It would lengthen every status of a fleet that never uses it. The flag for
+  demand toggles came with the same release, and an old gateway drops both.
+
+The leader saves absolute timetables, and only for a site that has acknowledged its previous one. So a site holds one of two versions, and
+the log has both. The sum of the larger of the two is a bounded counter, and a part rises only by what that leaves. Lower, confirm, raise
+then needs no phases. The counter only falls between the survey and the assignment, so a pass can be sliced into rounds.
+
+The site cuts the timetable at the duration after its anchor, so a renewal extends it without an entry. Only the longest duration works
+that way. Shorter trades end at absolute times, which move every 1% of their duration.
+
+One weight for each site covers the whole profile: the fraction of it that the site's power and energy can carry. With too little energy, those
+weights exceed the power of the fullest sites, and the first interval would be short although it is feasible. So the weights have eight
+levels, each of which counts energy double, and the first sufficient level applies.
+
+## What the checks found
+
+A property test is the model: random amendments, cuts, charges and acknowledgements between passes. The simulation's profile `offline` checks
+the same bound against the envelopes that sites truly hold.
+
+- **A call's catch-up entered the parts,** in at least 30 of 200 seeds, as an excess of 2%. A silent site cannot learn that the call has caught up, so
+  parts now follow only the called power and duration.
+- **A part could extend without headroom,** in 2 of 150 seeds. A site counted at its highest power in a slot, and I took that for a licence to
+  hold it throughout the slot. When a boundary moved, two sites were then high at once. My first model had fixed trades, and missed it.
+- **Counting a silent site only until its own end was unsafe,** which I found by reading. Its next renewal revives the whole saved timetable.
+  It now counts in full until an entry releases it.
+- **A cut region's own sale was reported at risk** while it was being delivered. The reservation now subtracts the silent sites' parts.
+- **The first pass was quadratic in the slots:** 8.7 s for 250,000 sites and 48 intervals. A cursor made it 1.7 s.
+
+Both checkers excused a stop without evidence only until the end of the lease, and so failed 3 seeds in which a controller had died in a cut.
+That cost is inherent in F1. The excuse now lasts until the site's timetable ends, and is bounded by that timetable. Without offline trades it is unchanged.
+
+After those fixes, 1 of 200 seeds failed: a call suspends a region's sale for 5.6 s after a controller's silent crash. With every duration
+set to zero, 2 of 150 seeds of the same profile miss a target.
+
+## Left out
+
+- A part ignores the client's demand limit. Keeping the limit would add each site's peak shaving to a sale, and block a purchase. The weights
+  could prefer sites with room under their limits.
+- A call is exempt from D5's rule that it never depends on a site that fell silent before it began, if that site has a part. Otherwise an announced
+  call would get that part twice.
+- Admission and `zephra capability` count no silent site's part, so they offer too little during a cut.
