@@ -27,6 +27,11 @@ The first three were only reasoned. The store already keeps each site's ranges o
 - The site keeps 5 days and not 7. A full spool would raise `spool_nearly_full` at every site just after a recovery.
 - On a full disk the retained files yield to a new reading. A controller with little space never needed more than two files before.
 
+## The trial
+
+Forty sites ran under orders for 21 minutes, with a backup after 11. After its restore, all 25,335 readings were stored once,
+0.4 s after the sites had their leases. A resent reading that was compared had its first timestamp.
+
 ## What is left
 
 - A site that only the telemetry log knows has its readings under `lost-...`. It sends them again when it is added, so the

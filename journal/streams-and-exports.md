@@ -23,4 +23,6 @@ so a cursor has an offset within its entry. Values of signals are left out: an o
 | The API's format | CSV takes about 110 bytes a reading. The store's own chunks would make their format public. | Parquet, for at most 900,000 readings a request. The command joins the files. |
 | Which node answers? | Other reads go to the leader. | Any voter, because each has the whole store. |
 
-A second export with a cursor still scans its whole period on the voter.
+A second export with a cursor still scans its whole period on the voter: 67 s for a day of 4,000 sites, against 275 s for the
+first. The command used 420 core-seconds in the first, because it decodes and encodes every row again, so it is the limit.
+npm's `eventsource` followed a stream for 75 s, and resumed it with the missed changes after its node was killed and restarted.
