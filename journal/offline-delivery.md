@@ -51,6 +51,8 @@ That cost is inherent in F1. The excuse now lasts until the site's timetable end
 After those fixes, 1 of 200 seeds failed: a call suspends a region's sale for 5.6 s after a controller's silent crash. With every duration
 set to zero, 2 of 150 seeds of the same profile miss a target.
 
+Without an offline trade, 18 seeds of two profiles had the same log digests and event counts before and after the change.
+
 ## Left out
 
 - A part ignores the client's demand limit. Keeping the limit would add each site's peak shaving to a sale, and block a purchase. The weights

@@ -147,6 +147,23 @@ func (d *Division) ComputeCoverage() Coverage {
 	return Coverage{units.WattHours(math.Round(dueWh)), units.WattHours(math.Round(coveredWh))}
 }
 
+// HasExcess reports whether the sites of the survey may hold more than the profile in any slot.
+func (d *Division) HasExcess() bool {
+	for index := range d.profile.Slots {
+		slot := &d.profile.Slots[index]
+		for scope := range d.scopes {
+			bounds := slot.getBounds()
+			if scope < len(d.scopes)-1 {
+				bounds = slot.getRegionBounds(scope)
+			}
+			if bounds.Join(d.scopes[scope].slots[index].counted) != bounds {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // FinishSurvey takes the energy that only the active standby calls may spend. It reports whether sites hold parts that
 // they cannot deliver.
 func (d *Division) FinishSurvey(reservedForCalls units.WattHours) (hasUndeliverableParts bool) {

@@ -50,6 +50,14 @@ func (s *Site) getHeld(slot *Slot) units.Watts {
 	return s.Current.Setpoints.GetRangeWithin(slot.Start, slot.End).Clamp(0)
 }
 
+// OutlastsProfile reports whether the site may hold a power after both the end of profile and the offset now.
+func (s *Site) OutlastsProfile(profile *Profile, now time.Duration) bool {
+	if count := len(profile.Slots); count > 0 {
+		now = profile.Slots[count-1].End
+	}
+	return s.Current.Setpoints.GetRange(now).Join(s.Previous.Setpoints.GetRange(now)) != lease.PowerRange{}
+}
+
 // transferEnergy follows Current from the offset start to end, and changes Free and Room. It returns the watt-hours
 // that Current asks for, and those that the battery delivers. A silent site is taken to deliver all.
 func (s *Site) transferEnergy(start, end time.Duration) (planned, delivered float64) {

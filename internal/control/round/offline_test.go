@@ -86,3 +86,25 @@ func TestRecoveryCountsSavedOfflinePartsAndSendsNoneAgain(t *testing.T) {
 	f.advanceTime(20 * time.Second)
 	require.InEpsilon(t, (units.Megawatt - silentPower).KW(), f.sumOfflinePower(10, 40).KW(), 0.001)
 }
+
+func TestEndOfACallIsEnforcedOnlyOnceTheSitesInContactHaveLostItsParts(t *testing.T) {
+	for _, hasOtherCall := range []bool{false, true} {
+		f := newScaledFleet(t, 120)
+		f.startOfflineCall(0)
+		if hasOtherCall {
+			call := &fleet.CallRequest{Power: units.Megawatt, Duration: time.Hour, OfflineDuration: 10 * time.Minute}
+			f.assertOutcome(fleet.Change{PlaceCall: call}, "")
+			f.advanceTime(2 * time.Second)
+		}
+		f.setCut(1, true)
+		f.advanceTime(lease.RenewalInterval)
+		key, isEnforced := f.submitChange(fleet.Change{EndCall: 1}), false
+		for stepCount := 0; !isEnforced; stepCount++ {
+			require.Less(t, stepCount, 100, "the change must become enforced")
+			f.advanceTime(testStep)
+			isEnforced = f.GetView(f.getTime()).GetProgress(f.State.Results.Find(key)) == ProgressEnforced
+		}
+		expected := map[bool]units.Watts{true: units.Megawatt}[hasOtherCall]
+		require.LessOrEqual(t, f.sumOfflinePower(1, units.SiteIndex(len(f.sites))), expected)
+	}
+}

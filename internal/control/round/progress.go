@@ -53,7 +53,7 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 		return v.getOrderProgress(result)
 	}
 	if result.Call != 0 {
-		return v.getCallProgress(result)
+		return v.awaitOfflineParts(result, v.getCallProgress(result))
 	}
 	if result.Stop != 0 {
 		return v.getStopProgress(result)
@@ -62,7 +62,7 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 		return v.getRaiseProgress(result)
 	}
 	if result.Schedule != 0 {
-		return v.getScheduleProgress(result)
+		return v.awaitOfflineParts(result, v.getScheduleProgress(result))
 	}
 	if result.Operation == fleet.OperationStartSignal { // GetSignalProgress applies to the newest value.
 		return ProgressSuperseded
