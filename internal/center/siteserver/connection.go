@@ -67,7 +67,7 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 }
 
 func (c *connection) openSession(ctx context.Context) error {
-	handshake := tlsstream.NewHandshake(&c.socket, c.server.config.TLS)
+	handshake := c.server.handshakes.NewHandshake(&c.socket)
 	if err := handshake.HandshakeContext(ctx); err != nil {
 		return err
 	}

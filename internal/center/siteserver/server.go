@@ -17,6 +17,7 @@ import (
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/identity/tlsstream"
 	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -45,6 +46,7 @@ type Server struct {
 	*session.Table
 	Balancer   *placement.Balancer
 	config     Config
+	handshakes *tlsstream.Server
 	refusalLog rate.Sometimes
 	wake       chan struct{}
 	// Serve sets datagrams.
@@ -68,7 +70,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1)}
 	config.Sessions.FlushOutput = s.wakeLoop
 	s.Table = session.NewTable(config.Sessions)
-	s.waiting = newHandshakeStack()
+	s.handshakes, s.waiting = tlsstream.NewServer(config.TLS), newHandshakeStack()
 	s.Balancer = placement.NewBalancer(placement.Config{
 		Own: placement.NodeStatus{
 			Node:      config.Sessions.Node,

@@ -13,50 +13,65 @@ import (
 	"strings"
 )
 
+// Server starts handshakes of TLS 1.3. It is safe for concurrent use.
+//
+// A client that asks for no application protocol gets a session ticket, with which it can resume at this Server for
+// 7 days. crypto/tls then checks the validity periods of the client's chain again, and returns the same chain. The ticket
+// keys are random, change daily and never leave the process, so no other node can read or forge a ticket.
+type Server struct{ config tls.Config }
+
+// NewServer returns a Server that takes all but the version and the use of tickets from config.
+func NewServer(config *tls.Config) *Server {
+	return &Server{tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		selected := config
+		if config.GetConfigForClient != nil {
+			specific, err := config.GetConfigForClient(hello)
+			if err != nil {
+				return nil, err
+			}
+			selected = cmp.Or(specific, config)
+		}
+		selected = selected.Clone()
+		selected.MinVersion, selected.SessionTicketsDisabled = tls.VersionTLS13, len(hello.SupportedProtos) > 0
+		selected.KeyLogWriter = &hello.Conn.(*recordSocket).secrets
+		return selected, nil
+	}}}
+}
+
 // Handshake is a server's tls.Conn that Detach can replace with a Stream.
 type Handshake struct {
 	*tls.Conn
-	socket  recordSocket
-	secrets secretLog
+	socket recordSocket
 }
 
-// NewHandshake is tls.Server for TLS 1.3 without session tickets, so the server sends no record after its handshake.
-func NewHandshake(socket net.Conn, config *tls.Config) *Handshake {
+// NewHandshake is tls.Server.
+func (s *Server) NewHandshake(socket net.Conn) *Handshake {
 	h := &Handshake{socket: recordSocket{Conn: socket}}
-	h.Conn = tls.Server(
-		&h.socket,
-		&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			selected := config
-			if config.GetConfigForClient != nil {
-				specific, err := config.GetConfigForClient(hello)
-				if err != nil {
-					return nil, err
-				}
-				selected = cmp.Or(specific, config)
-			}
-			selected = selected.Clone()
-			selected.MinVersion, selected.SessionTicketsDisabled = tls.VersionTLS13, true
-			selected.KeyLogWriter = &h.secrets
-			return selected, nil
-		}},
-	)
+	h.Conn = tls.Server(&h.socket, &s.config)
 	return h
 }
 
 // Detach returns the Stream of a complete handshake. Conn must not be read or written before, and is nil afterwards,
 // because two writers would repeat nonces.
 func (h *Handshake) Detach() (*Stream, error) {
-	state := h.ConnectionState()
+	state, secrets := h.ConnectionState(), &h.socket.secrets
 	suite := cipherSuites[state.CipherSuite]
-	if !state.HandshakeComplete || suite == nil || h.secrets.client == nil || h.secrets.server == nil {
+	if !state.HandshakeComplete || suite == nil || secrets.client == nil || secrets.server == nil {
 		return nil, errors.New("the TLS handshake is incomplete, or has an unknown cipher suite")
 	}
-	h.Conn = nil
-	return &Stream{
+	stream := &Stream{
 		socket: h.socket.Conn,
-		input:  recordCipher{suite: suite, secret: h.secrets.client},
-		output: recordCipher{suite: suite, secret: h.secrets.server},
-	}, nil
+		input:  recordCipher{suite: suite, secret: secrets.client},
+		output: recordCipher{suite: suite, secret: secrets.server},
+	}
+	// The records of a ticket have used the first nonces. They are those that the traffic secret can open.
+	for written := h.socket.written; len(written) > 0; {
+		if _, _, err := stream.output.openRecord(takeBytes(&written, headerSize+getBodySize(written))); err != nil {
+			stream.output.sequence--
+		}
+	}
+	h.Conn, h.socket.written = nil, nil
+	return stream, nil
 }
 
 // secretLog receives the lines of an NSS key log, which is how crypto/tls exposes traffic secrets.
@@ -78,6 +93,14 @@ type recordSocket struct {
 	// header holds what has been read of the next header. bodySize is the unread part of the present record.
 	header   []byte
 	bodySize int
+	secrets  secretLog
+	// written holds all records that the tls.Conn has sent.
+	written []byte
+}
+
+func (s *recordSocket) Write(records []byte) (int, error) {
+	s.written = append(s.written, records...)
+	return s.Conn.Write(records)
 }
 
 func (s *recordSocket) Read(buffer []byte) (int, error) {

@@ -28,7 +28,7 @@ func connectClient(t *testing.T, greeting string) (*tls.Conn, *Stream) {
 	socket, err := listener.Accept()
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
-	handshake := NewHandshake(socket, issuer.IssueNode(1).NewMutualServerConfig())
+	handshake := NewServer(issuer.IssueNode(1).NewMutualServerConfig()).NewHandshake(socket)
 	_, err = handshake.Detach()
 	require.ErrorContains(t, err, "incomplete")
 	require.NoError(t, handshake.Handshake())
