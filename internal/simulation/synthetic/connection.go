@@ -78,7 +78,10 @@ func (c *connection) handleConnect() {
 		return
 	}
 	s, now := c.site.shard, c.site.shard.now
-	c.site.dialer.HandleConnect(c.link)
+	c.site.callSite(func(now controller.Time) { c.site.dialer.HandleConnect(now, c.link) })
+	if c.isClosedAtSite {
+		return
+	}
 	if s.nextHandshakeAt.Sub(now) > maxHandshakeWait {
 		c.closeAtSite(errOverloaded)
 		return

@@ -92,6 +92,7 @@ type Dialer struct {
 	spare         spareState
 	watch         watchState
 	move          moveState
+	previous      previousNode
 }
 
 // New returns a Dialer whose first attempt is due at now.
@@ -138,8 +139,12 @@ func (d *Dialer) HandleTimer(now controller.Time) {
 	}
 }
 
-// HandleConnect notes that link has a TCP connection.
-func (d *Dialer) HandleConnect(link *Link) { link.isConnected = true }
+// HandleConnect notes that link has a TCP connection. It may abort link.
+func (d *Dialer) HandleConnect(now controller.Time, link *Link) {
+	if link.isConnected = true; d.session == nil && link.closeReason == nil {
+		d.returnToPreviousNode(now.Instant, link)
+	}
+}
 
 // HandleHandshake sends the first message on link.
 func (d *Dialer) HandleHandshake(now controller.Time, link *Link) {
@@ -213,7 +218,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	if closed == nil || closed.closeReason == nil {
 		return
 	}
-	d.session = nil
+	d.session, d.previous.lostAt = nil, now.Instant
 	d.endMove(false)
 	d.closeWatch()
 	d.config.Site.HandleDisconnect()
@@ -223,7 +228,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	case errors.As(closed.closeReason, new(controller.SilenceError)):
 		// Silence without a Takeover means that the site's own link is down, for both connections.
 	case spare != nil && spare.isAuthenticated:
-		d.spare.link = nil
+		d.spare.link, d.previous.lostAt = nil, 0
 		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(now.Instant, spare.NodeIndex)
 		d.addAttempt(now.Instant, spare)

@@ -28,7 +28,7 @@ func TestTimeoutOfAnOlderAttemptIsReported(t *testing.T) {
 	d := New(start, Config{SiteID: "north-0", NodeCount: 3, Site: &controller.Site{}, Network: network})
 	for elapsed := time.Duration(0); elapsed <= HandshakeTimeout; elapsed += DialInterval {
 		d.continueSearch(controller.Time{Instant: start.Add(elapsed)})
-		d.HandleConnect(network.link)
+		d.HandleConnect(controller.Time{Instant: start.Add(elapsed)}, network.link)
 	}
 	d.continueSearch(controller.Time{Instant: start.Add(HandshakeTimeout)})
 	require.Contains(t, network.failures, errHandshakeTimeout)

@@ -77,6 +77,12 @@ func (d *schedule) setAttempt(startedAt units.Instant, nodeIndex int) {
 	d.attemptCount, d.startedAt = max(slices.Index(d.order, nodeIndex), 0), startedAt
 }
 
+// setNextAttempt notes an attempt outside the schedule, and makes one at nodeIndex follow its failure without delay.
+func (d *schedule) setNextAttempt(startedAt units.Instant, nodeIndex int) {
+	d.setAttempt(startedAt, nodeIndex)
+	d.attemptCount, d.failureCount = d.attemptCount+len(d.order)-1, 0
+}
+
 // listOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.
 func (d *schedule) listOtherNodes() []int {
 	last := d.attemptCount % len(d.order)

@@ -137,6 +137,7 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
 		d.schedule.rejectionCount = 0
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
+		d.previous = previousNode{index: link.NodeIndex, timeout: min(message.SpareDelay, maxReturnTimeout)}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
 		roundTrip := max(now.Instant.Sub(link.helloSentAt)-message.Wait, 0)
 		link.openPath(message, roundTrip)

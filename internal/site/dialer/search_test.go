@@ -35,7 +35,7 @@ func TestAttemptWithoutWelcomeIsAbortedAfterTheTimeout(t *testing.T) {
 	node, start := &silentNode{}, controller.Time{Instant: units.Instant(time.Hour)}
 	d := New(start.Instant, Config{SiteID: "north-0", NodeCount: 1, Site: &controller.Site{}, Network: node})
 	d.continueSearch(start)
-	d.HandleConnect(node.link)
+	d.HandleConnect(start, node.link)
 	d.HandleHandshake(start, node.link)
 	d.continueSearch(controller.Time{Instant: start.Instant.Add(10*time.Second - 1)})
 	require.NoError(t, node.abortReason)
@@ -49,7 +49,7 @@ func listRefusalDelays(nodeCount int, answerDelay time.Duration, hasHandshake bo
 	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: nodeCount, Site: &controller.Site{}, Network: node})
 	for range 30 {
 		d.continueSearch(now)
-		d.HandleConnect(node.link)
+		d.HandleConnect(now, node.link)
 		if hasHandshake {
 			d.HandleHandshake(now, node.link)
 		}

@@ -62,10 +62,9 @@ func (n *network) getDialAddress(nodeIndex int) string {
 
 func (n *network) Dial(link *dialer.Link) dialer.Connection {
 	ctx, cancel := context.WithCancelCause(n.ctx)
-	c := &connection{runner: n.runner, link: link, ctx: ctx, cancel: cancel}
-	address := n.getDialAddress(link.NodeIndex)
+	c := &connection{runner: n.runner, link: link, address: n.getDialAddress(link.NodeIndex), ctx: ctx, cancel: cancel}
 	go func() {
-		if err := c.openStream(address); err != nil {
+		if err := c.openStream(); err != nil {
 			c.reportClose(err)
 			return
 		}
@@ -90,6 +89,7 @@ func (n *network) ReportFailure(nodeIndex int, reason error) {
 type connection struct {
 	*runner
 	link   *dialer.Link
+	address string
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// stream is set before the handshake is reported, and so before the first write.
@@ -98,8 +98,12 @@ type connection struct {
 	datagrams *socket
 }
 
-func (c *connection) openStream(address string) error {
-	plain, err := auth.DialFromAddress(c.ctx, c.settings.SourceAddress, address, c.settings.Proxy, c.settings.ID)
+func (r *runner) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	return auth.DialFromAddress(ctx, r.settings.SourceAddress, address, r.settings.Proxy, r.settings.ID)
+}
+
+func (c *connection) openStream() error {
+	plain, err := c.dialAddress(c.ctx, c.address)
 	if err != nil {
 		return err
 	}
@@ -111,8 +115,8 @@ func (c *connection) openStream(address string) error {
 	if err != nil {
 		return err
 	}
-	c.callSite(func(controller.Time) { c.dialer.HandleConnect(c.link) })
-	c.stream = tls.Client(socket, c.tlsConfig)
+	c.callSite(func(now controller.Time) { c.dialer.HandleConnect(now, c.link) })
+	c.stream = tls.Client(socket, c.tickets.NewClientConfig(c.address))
 	if err := c.process.handshakes.runHandshake(c.ctx, c.stream, socket); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}

@@ -2,7 +2,6 @@ package siteruntime
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"os"
@@ -35,7 +34,7 @@ type runner struct {
 	settings  siteconfig.Site
 	logger    *slog.Logger
 	clock     *clock.Clock
-	tlsConfig *tls.Config
+	tickets *auth.TicketStore
 	spool     *asyncSpool
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder     history.Recorder
@@ -79,7 +78,7 @@ func startRunner(
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
 	}
-	r.tlsConfig = credentials.NewClientConfig()
+	r.tickets = credentials.NewTicketStore()
 	enrollment.StartRenewal(ctx, process.config.GetEnrollmentSettings(settings), credentials, r.logger)
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
@@ -96,9 +95,10 @@ func startRunner(
 	r.callSite(func(now controller.Time) {
 		r.site = controller.New(now, config)
 		nodeCount := len(process.config.Nodes)
+		nodes := &network{runner: r, ctx: ctx, loggedAt: make([]units.Instant, nodeCount+1)}
+		nodes.scheduleTicketRefresh()
 		r.dialer = dialer.New(now.Instant, dialer.Config{
-			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site,
-			Network: &network{runner: r, ctx: ctx, loggedAt: make([]units.Instant, nodeCount+1)},
+			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site, Network: nodes,
 		})
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
