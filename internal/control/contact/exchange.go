@@ -70,6 +70,9 @@ type Exchange struct {
 	isLeading       bool
 	// recordDeadline ends a new leader's wait for records. It is zero once that wait is over.
 	recordDeadline units.Instant
+	// expectsElection is set while the newest flush was before successionEnd.
+	expectsElection bool
+	successionEnd   units.Instant
 	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.
 	appliedIndex, publishedIndex uint64
 	publishedAt                  units.Instant
@@ -128,6 +131,7 @@ func (e *Exchange) HandleReset(node units.NodeID) {
 // Call it at least every FlushInterval.
 func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
+	e.updateSuccession(at.Now)
 	for _, link := range e.links {
 		link.hasRecords = link.hasRecords && e.needsRecords(link)
 		if link.isLost() && !slices.Contains(e.members, link.node) {

@@ -31,6 +31,8 @@ type nodeProgress struct {
 	isServing bool
 	// hasRecords is set once the node has sent all of its records, for as long as this node asks for them.
 	hasRecords bool
+	// recordsAsOf is a local time that preceded the newest batch with which the node's stream was current.
+	recordsAsOf units.Instant
 }
 
 // IsResponsive reports whether an envelope for the site can be expected to take effect at once.
@@ -64,14 +66,14 @@ func (e *Exchange) StopLeading() {
 // Its table then says nothing about which sites are silent.
 func (e *Exchange) IsAwaitingRecords(now units.Instant) bool {
 	return now < e.recordDeadline && slices.ContainsFunc(e.links, func(link *link) bool {
-		return link.incarnation != 0 && !link.isReset && link.lag < nodeTimeout && !link.hasRecords
+		return link.incarnation != 0 && !link.isReset && link.lag < nodeTimeout && !e.hasRecentRecords(link)
 	})
 }
 
 // needsRecords reports whether this node asks another for its records. The leader's own go to every voter, so that
 // no record is lost with one node.
 func (e *Exchange) needsRecords(link *link) bool {
-	return e.isLeading || !e.isGateway && link.isLeading
+	return e.isLeading || !e.isGateway && (link.isLeading || e.expectsElection)
 }
 
 // advanceInputTime adds the time since the arrival of the previous batch, from any node, to the lag of every node.
@@ -90,7 +92,9 @@ func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 }
 
 func (e *Exchange) recordProgress(link *link, batch *Batch, arrivedAt units.Instant) {
-	link.hasRecords = link.hasRecords || batch.isStreamCurrent
+	if batch.isStreamCurrent {
+		link.hasRecords, link.recordsAsOf = true, max(link.recordsAsOf, batch.Echo.Stamp)
+	}
 	if batch.AppliedIndex >= link.awaitedIndex && (batch.isStreamCurrent || !link.hasRecords) {
 		switch {
 		case link.lag < nodeTimeout:

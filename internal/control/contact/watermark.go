@@ -95,7 +95,7 @@ func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 		}
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark})
 		watermarks.isIncomplete = watermarks.isIncomplete ||
-			!link.hasRecords && now.Sub(e.leadingSince) < maxWatermarkAge
+			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge
 	}
 	return watermarks
 }

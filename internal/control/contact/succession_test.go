@@ -1,0 +1,46 @@
+package contact
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *testCluster) isSuccessorAwaitingRecords() bool {
+	return c.another.IsAwaitingRecords(c.another.getTime(c.elapsed).Now)
+}
+
+func TestSuccessorOfAFrozenLeaderHasAllRecordsAtItsElection(t *testing.T) {
+	c := startTestCluster(t)
+	c.runFor(2*FlushInterval, c.host, c.another)
+	require.False(t, c.another.Records[0].IsKnown())
+	c.runFor(6*FlushInterval, c.host, c.another)
+	c.another.StartLeading(c.another.getTime(c.elapsed).Now)
+	require.False(t, c.isSuccessorAwaitingRecords())
+	require.EqualValues(t, 1, c.another.Records[0].Status.Sequence)
+	require.True(t, c.another.IsResponsive(0, c.another.getTime(c.elapsed).Now))
+}
+
+func TestSuccessorThatWasPausedWaitsForNewRecords(t *testing.T) {
+	c := startTestCluster(t)
+	c.runFor(8*FlushInterval, c.host, c.another)
+	delayed := c.host.encodeBatches(c.another.self, c.elapsed)
+	c.runFor(10*time.Second, c.host)
+	c.another.StartLeading(c.another.getTime(c.elapsed).Now)
+	c.another.receivePayloads(t, c.host.self, delayed, c.elapsed)
+	require.True(t, c.isSuccessorAwaitingRecords())
+	c.runFor(2*FlushInterval, c.host, c.another)
+	require.False(t, c.isSuccessorAwaitingRecords())
+}
+
+func TestFollowerStopsItsTransferOnceTheLeaderIsBack(t *testing.T) {
+	c := startTestCluster(t)
+	c.runFor(5*FlushInterval, c.host, c.another)
+	require.EqualValues(t, 1, c.another.Records[0].Status.Sequence)
+	c.runAllFor(minSuccessionTime + 2*FlushInterval)
+	c.host.addRecords(c.host.newRecord(1, 2, c.elapsed))
+	c.runAllFor(FlushInterval)
+	require.EqualValues(t, 1, c.another.Records[0].Status.Sequence)
+	require.EqualValues(t, 2, c.leader.Records[0].Status.Sequence)
+}
