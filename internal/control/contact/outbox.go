@@ -82,8 +82,8 @@ func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
 		return false
 	}
 	wasOverdue := entry.record.IsOverdue
-	if record.Status.Anchor.BootID != entry.record.Status.Anchor.BootID {
-		// A new boot cannot answer the envelopes of an earlier one, and an overdue site would get no first lease.
+	if record.Status.Anchor.BootID != entry.record.Status.Anchor.BootID || entry.record.Disconnected {
+		// A new boot or session cannot answer the envelopes of an earlier one, and an overdue site would get no lease.
 		entry.oldest, entry.newest = sentEnvelope{}, sentEnvelope{}
 	}
 	entry.record = *record

@@ -96,6 +96,21 @@ func TestLaterContactWithoutTheEnvelopeMakesASiteUnresponsive(t *testing.T) {
 	c.requireChange(true)
 }
 
+// An overdue site gets no lease until its next report.
+func TestSiteThatReturnsToItsNodeOwesNoAnswerOfItsEarlierSession(t *testing.T) {
+	c := startTestCluster(t)
+	c.host.outbox.RecordEnvelope(0, lease.Version{Epoch: 1, Index: 5}, c.host.getTime(c.elapsed).Now)
+	closed := c.host.newRecord(1, 1, c.elapsed)
+	c.runAllFor(15 * time.Second)
+	closed[0].RecordDisconnect(ClosureInconclusive, c.host.getTime(c.elapsed).Now)
+	c.host.addRecords(closed)
+	c.runAllFor(15 * time.Second)
+	c.requireChange(false)
+	c.host.addRecords(c.host.newRecord(1, 2, c.elapsed))
+	c.runAllFor(FlushInterval)
+	c.requireChange(true)
+}
+
 func TestNodeTimesOutARepeatedEnvelope(t *testing.T) {
 	c := startTestCluster(t)
 	c.runAllFor(FlushInterval)
