@@ -95,6 +95,9 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [slow-nodes-and-zones](slow-nodes-and-zones.md): Taking work from a slow node, and alternatives in another zone.
 - [site-placement](site-placement.md): Spreading sites over the gateways.
 - [site-connections](site-connections.md): Handshakes, tickets and memory in a large fleet.
+  **Partly superseded** by returning-sites.
+- [returning-sites](returning-sites.md): TLS resumption at a site's previous node.
+- [succession](succession.md): Fetching the statuses during an election.
 - [site-standby](site-standby.md): The spare connection, under its earlier name.
   **Partly superseded** by site-connections.
 - [datagram-transport](datagram-transport.md): UDP beside the TLS stream.

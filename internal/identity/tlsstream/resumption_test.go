@@ -95,7 +95,9 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 	leaf := site.GetCertificate().Leaf
 	leaf.NotAfter = time.Now() // This makes the renewal due.
 	auth.Renewal{
-		Credentials: site, CertificateFile: filepath.Join(t.TempDir(), "site.crt"), Logger: slog.New(slog.DiscardHandler),
+		Credentials:     site,
+		CertificateFile: filepath.Join(t.TempDir(), "site.crt"),
+		Logger:          slog.New(slog.DiscardHandler),
 		RequestCertificate: func(context.Context) ([]byte, error) {
 			authority, err := node.OpenIssuer()
 			require.NoError(t, err)
@@ -103,6 +105,10 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 		},
 	}.Start(t.Context())
 	for _, isResumed := range []bool{false, true} {
-		require.EqualValues(t, 2, auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig(""))).Issuer)
+		require.EqualValues(
+			t,
+			2,
+			auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig(""))).Issuer,
+		)
 	}
 }

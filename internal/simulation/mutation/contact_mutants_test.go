@@ -2,6 +2,12 @@ package mutation
 
 // contactMutants break the rules of statuses and contact.
 var contactMutants = []mutant{
+	{"D3 a new leader plans from the records that it fetched before a pause",
+		detector{"control/contact", "TestSuccessorThatWasPausedWaitsForNewRecords", "Should be true"},
+		[]replacement{{"control/contact/succession.go", "< maxInheritedRecordAge", "< time.Hour"}}},
+	{"R5 a ticket outlasts the renewal of a site's certificate",
+		detector{"identity/tlsstream", "TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate", "Not equal"},
+		[]replacement{{"identity/auth/tickets.go", "certificate != s.certificate", "s.certificate == nil"}}},
 	{
 		"R6 one clock moves calendar time",
 		detector{"control/contact", "TestOneWrongClockDoesNotMoveCalendarTime", "Max difference"},

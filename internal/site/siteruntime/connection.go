@@ -88,10 +88,10 @@ func (n *network) ReportFailure(nodeIndex int, reason error) {
 // connection is the TLS stream of a dialer.Link.
 type connection struct {
 	*runner
-	link   *dialer.Link
+	link    *dialer.Link
 	address string
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
 	// stream is set before the handshake is reported, and so before the first write.
 	stream *tls.Conn
 	// datagrams is set by OpenDatagrams.

@@ -30,12 +30,12 @@ const inputWindow = 20 * time.Millisecond
 
 // runner drives one controller.Site and its dialer. It has a permanent goroutine for each connection.
 type runner struct {
-	process   *Process
-	settings  siteconfig.Site
-	logger    *slog.Logger
-	clock     *clock.Clock
-	tickets *auth.TicketStore
-	spool     *asyncSpool
+	process  *Process
+	settings siteconfig.Site
+	logger   *slog.Logger
+	clock    *clock.Clock
+	tickets  *auth.TicketStore
+	spool    *asyncSpool
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder     history.Recorder
 	hasDatagrams bool

@@ -1,0 +1,54 @@
+# The return of many sites
+
+## Problem
+
+After a cut of 30% of 250,000 sites, the last lease took 22 s. A starting site seemed to cost the center 3 to 6 ms of CPU, but that
+included its ordinary work meanwhile. A gateway's profile shows about 1 ms for a full handshake, and 0.4 ms for the session and its backlog.
+Of the handshake, the key exchange takes 38%, checking two signatures 23%, and signing 10%.
+
+A returning site also took whichever node it happened to dial. A voter then moved it, which is a second handshake. A site that lists only the
+voters always paid both.
+
+## Handshakes
+
+CPU time of the node in µs, from `BenchmarkHandshake`: three runs of 500 on a loaded machine.
+
+| Key exchange | Full | Full, and issue a ticket | Resumed |
+| --- | --- | --- | --- |
+| X25519 with ML-KEM | 1,030 to 1,164 | 1,091 to 1,167 | 599 to 715 |
+| P-256 with ML-KEM | 1,002 to 1,132 | 1,024 to 1,116 | 557 to 618 |
+| P-256 alone | 826 to 869 | 833 to 923 | 392 to 432 |
+
+The [earlier estimate](site-connections.md#resumption) of a fifth to a quarter was too low: a ticket saves 40%.
+
+| Option | Outcome |
+| --- | --- |
+| Ticket keys that all nodes share | Reasoned only. Any node could then forge a session of any site at any other. Removing a node would need a new key everywhere, and the end of every resumed session, because a session does not show who made its ticket |
+| Each process has its own keys, and a site returns to its node | Chosen. No secret travels, and admission gets the same chain as from a full handshake |
+| P-256 with ML-KEM | Saves under 10%, within the noise. Not adopted |
+| P-256 alone for a resumption | Saves another 250 µs. But the site chooses before it knows that its ticket is valid, so a restarted node would get a full handshake without ML-KEM |
+| One round trip | `crypto/tls` always repeats the key exchange, and takes no early data outside QUIC. A resumption saves CPU, and no round trip |
+
+A ticket lasts for 7 days and comes only with a handshake, whereas a session can last for months. A benchmark would not show that, so a site
+fetches a new one every 36 to 72 hours. The loss of a node and a cold start still need full handshakes.
+
+## Returning to the previous node
+
+If no dial has connected for 2 s, the site's own link was down. It drops the first connection that succeeds, and dials its previous node, once.
+That costs one round trip. It then waits in that node's queue for up to 7 s, in proportion to the node's sites, because a second attempt after
+700 ms would get a full handshake at once and waste the first. If that node is frozen as well, the site loses that time.
+
+15,000 of 30,000 real sites returned to three gateways of one processor each, over TCP. The voters had many cores. The runs alternated on 32 idle cores.
+
+| Build | Last lease, s | Last backlog, s | Center over the 41 s, cores |
+| --- | --- | --- | --- |
+| Before | 7.9, 7.8, 6.3 | 5.9, 5.6, 5.4 | 2.65, 2.50, 2.39 |
+| Return to the previous node | 8.2, 7.7, 7.8 | 6.3, 5.8, 5.9 | 2.39, 2.19, 2.26 |
+| Also tickets | 6.9, 6.9, 6.3 | 5.2, 5.0, 4.8 | 2.34, 2.25, 2.13 |
+
+The return alone saves CPU and no time here, because the idle voters had done half of the first handshakes.
+
+## The last two seconds
+
+The last lease came up to 2 s after the last backlog. The node still awaited the acknowledgement of an envelope that the cut had lost, so the site's
+first report counted as overdue, and only its second was renewed. At any other node that wait did not exist. It now ends with the session.

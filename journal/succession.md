@@ -1,0 +1,23 @@
+# Statuses for the next leader
+
+## Problem
+
+A new leader plans nothing until it has the statuses of all running nodes. At 250,000 sites, decoding and storing them took 172 ms, and
+the transfer starts only after the election. After a leader's freeze, that election starts 800 ms late.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Every voter always gets all statuses | Reasoned only. Receiving costs 3.4 µs for each site and second, so two followers would add a fifth to the center's budget |
+| Followers get a slow copy | Reasoned only. A status older than 6 s counts as silence |
+| A follower asks for them once its leader has been silent for 300 ms | Chosen. It costs nothing without a fault, and the transfer overlaps the wait for the election |
+| Also at once when the leader's connection is reset | Built and removed. That election takes a few round trips, and the loser's transfer competes with the winner's |
+
+Silence is measured in the arrival times of other nodes' batches, so a follower's own backlog starts no transfer. A transfer lasts for at
+least 2 s, which bounds their rate under a leader that is often late.
+
+A voter may be paused between its transfer and its election. It therefore uses a node's records only if that node's stream was current after a
+message that the voter sent at most 500 ms before it became the leader.
+
+After a crash the transfer still follows the election, and in both cases the first plan still reads each site once.
