@@ -27,6 +27,8 @@ type CohortTotals struct {
 	Held        units.WattHours `json:"held_wh,omitempty"`
 	LeasedHeld  units.WattHours `json:"leased_wh,omitempty"`
 	LeasedCount int             `json:"leased,omitempty"`
+	// StoppedCount counts the sites that have an operator's stop, and no power except for self-discharge.
+	StoppedCount int `json:"stopped,omitempty"`
 	// BelowFloorCount counts the times that a site's charge has fallen below its active floor.
 	BelowFloorCount int `json:"below_floor,omitempty"`
 }
@@ -45,6 +47,7 @@ func (t CohortTotals) addMultiple(other CohortTotals, factor int) CohortTotals {
 	t.Held += units.WattHours(factor) * other.Held
 	t.LeasedHeld += units.WattHours(factor) * other.LeasedHeld
 	t.LeasedCount += factor * other.LeasedCount
+	t.StoppedCount += factor * other.StoppedCount
 	t.BelowFloorCount += factor * other.BelowFloorCount
 	return t
 }

@@ -10,7 +10,7 @@ import (
 
 // syntheticActions are those whose effects the sums of synthetic sites can show.
 var syntheticActions = []Action{
-	IsolateSites, KillReplica, PauseReplica, IsolateReplica, Order, SetClientReserve, Rebalance,
+	IsolateSites, KillReplica, PauseReplica, IsolateReplica, Order, SetClientReserve, Rebalance, Stop,
 }
 
 // validateSynthetic returns an error that names each field that synthetic sites do not support.
@@ -30,6 +30,7 @@ func (s *Scenario) validateSynthetic() error {
 		isGateway := event.Replica == Gateway || event.Replica == All || isIndex && nodeIndex >= s.Replicas
 		problems = append(problems,
 			checkChoice(name+".action", event.Action, syntheticActions...),
+			refuseField(name+".sites of a stop", event.Action == Stop && event.Sites != nil),
 			refuseField(name+".replica with a gateway", isGateway))
 	}
 	return s.validateCohorts("fleet.synthetic", problems)

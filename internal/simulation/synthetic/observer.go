@@ -86,7 +86,8 @@ func newTotalsRecorder(config *Config, recorder history.Recorder) *totalsRecorde
 func (r *totalsRecorder) addChange(cohort int, change history.CohortTotals) {
 	p := &r.pending[cohort]
 	p.CohortTotals, p.isPending = p.Add(change), true
-	p.isUrgent = p.isUrgent || change.Power != 0 || change.Held != 0 || change.LeasedCount != 0
+	p.isUrgent = p.isUrgent || change.Power != 0 || change.Held != 0 || change.LeasedCount != 0 ||
+		change.StoppedCount != 0
 }
 
 func (r *totalsRecorder) addRenewal(cohort int, gap time.Duration) {

@@ -39,10 +39,16 @@ func (m *SiteMonitor) ObserveBattery(chargeWh float64, power units.Watts) histor
 		Power: power, Setpoint: current.Setpoint, MinPower: power, MaxPower: power, BelowFloorCount: m.belowFloorCount,
 		Held: units.WattHours(min(max(chargeWh-current.getShareOffset(m.activeBase), 0), share)),
 	}
+	if current.IsOperatorStop && (power == 0 || isSlowCharge(power, m.RatedPower)) {
+		totals.StoppedCount = 1
+	}
 	if current.mode != modeLeased {
 		return totals
 	}
 	totals.LeasedHeld, totals.LeasedCount = totals.Held, 1
+	if current.IsOperatorStop {
+		return totals
+	}
 	if battery := current.describeBattery(m.Capacity, m.RatedPower, chargeWh); battery.HeadroomWh >= 0 || power >= 0 {
 		possible := battery.ComputeRange()
 		totals.MinPower, totals.MaxPower = min(possible.Low, power), max(possible.High, power)

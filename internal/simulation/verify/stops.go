@@ -23,7 +23,7 @@ type stop struct {
 	resumption interval
 }
 
-func (a *analysis) indexStop(r request) {
+func (a *analysis) newStop(r request) *stop {
 	found := &stop{r, interval{endOfTime, endOfTime}}
 	for _, other := range a.requests {
 		if r.Stop.ID != 0 && other.ResumedStop == r.Stop.ID && other.Outcome != history.Refused {
@@ -33,6 +33,11 @@ func (a *analysis) indexStop(r request) {
 			}
 		}
 	}
+	return found
+}
+
+func (a *analysis) indexStop(r request) {
+	found := a.newStop(r)
 	for _, s := range a.sites {
 		if r.Stop.Site == s.id || r.Stop.Site == "" && s.isInScope(r.Stop.Region) {
 			s.operatorStops = append(s.operatorStops, found)
@@ -76,6 +81,57 @@ func (a *analysis) checkStops() {
 			}
 		}
 	}
+	a.reportStopLatencies(delays)
+}
+
+// checkCohortStops is checkStops for synthetic sites, whose sums do not show the reply's sites.
+func (a *syntheticAnalysis) checkCohortStops() {
+	delays := map[units.Instant][]time.Duration{}
+	for _, r := range a.requests {
+		if r.Stop == nil || r.Outcome != history.Saved {
+			continue
+		}
+		end, due := min(a.newStop(r).resumption.start, a.run.SettledAt), interval{r.SentAt, r.SentAt.Add(stopTimeout)}
+		for _, c := range a.cohorts {
+			if r.Stop.Region != "" && r.Stop.Region != c.Region {
+				continue
+			}
+			stopTimes := a.listStopTimes(c, interval{r.SentAt, end})
+			if due.end > end || c.silences.overlaps(due) || a.disruptions.overlaps(due) {
+				continue
+			}
+			for _, at := range stopTimes {
+				delays[r.ScheduledAt] = append(delays[r.ScheduledAt], at.Sub(r.ScheduledAt))
+			}
+			if count := c.SiteCount - c.findTotals(due.end).StoppedCount; a.countCheck(Stop, count > 0) {
+				a.addViolation(Stop, due.end, "%d sites %s have not stopped within %s", count, c.member.id, stopTimeout)
+			}
+		}
+	}
+	a.reportStopLatencies(delays)
+}
+
+// listStopTimes returns the time in window at which each site of c stopped, and checks that none starts again.
+func (a *syntheticAnalysis) listStopTimes(c *cohort, window interval) []units.Instant {
+	times := slices.Repeat([]units.Instant{window.start}, c.findTotals(window.start).StoppedCount)
+	for _, change := range c.changes {
+		if change.time <= window.start || change.time >= window.end {
+			continue
+		}
+		if a.countCheck(Stop, change.StoppedCount < 0) {
+			a.addViolation(Stop, change.time, "%d sites %s run again under a stop", -change.StoppedCount, c.member.id)
+		}
+		for range change.StoppedCount {
+			times = append(times, change.time)
+		}
+	}
+	for len(times) < c.SiteCount {
+		times = append(times, window.end)
+	}
+	return times
+}
+
+func (a *analysis) reportStopLatencies(delays map[units.Instant][]time.Duration) {
 	for _, scheduledAt := range slices.Sorted(maps.Keys(delays)) {
 		slices.Sort(delays[scheduledAt])
 		a.report.StopLatencies = append(a.report.StopLatencies, summarizeDurations(delays[scheduledAt]))
@@ -144,8 +200,11 @@ func (s *site) findRunningSegment(window interval) *segment {
 
 // isRunning exempts only the backup in a blackout, and the replacement of self-discharge.
 func (s *site) isRunning(part *segment) bool {
-	isSlowCharge := part.power < 0 && -part.power <= max(s.RatedPower/selfDischargeDivisor, 1)
-	return part.getGridPower() != 0 && (!isSlowCharge || !s.isBelowRestLevel(part))
+	return part.getGridPower() != 0 && (!isSlowCharge(part.power, s.RatedPower) || !s.isBelowRestLevel(part))
+}
+
+func isSlowCharge(power, ratedPower units.Watts) bool {
+	return power < 0 && -power <= max(ratedPower/selfDischargeDivisor, 1)
 }
 
 // isBelowRestLevel is also true for a restarted controller, which holds the charge that it found (S3).

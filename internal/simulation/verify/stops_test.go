@@ -3,6 +3,8 @@ package verify
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -75,4 +77,25 @@ func TestStops(t *testing.T) {
 			runAfterReply(&history.RunningSite{TradesUntil: getInstant(10.5)}),
 		},
 	})
+}
+
+func TestSumsShowALateStopAndARestart(t *testing.T) {
+	checkStop := func(lastStopAt float64, restartCount int) *Report {
+		s := newCohortScript()
+		s.addRequest(10, history.Request{Outcome: history.Saved, Stop: &history.Stop{ID: 1}})
+		s.changeTotals(10.5, 0, history.CohortTotals{StoppedCount: 100})
+		s.changeTotals(10.25, 1, history.CohortTotals{StoppedCount: 99})
+		s.changeTotals(lastStopAt, 1, history.CohortTotals{StoppedCount: 1})
+		s.changeTotals(20, 1, history.CohortTotals{StoppedCount: -restartCount})
+		s.addRequest(30, history.Request{Outcome: history.Saved, ResumedStop: 1})
+		s.changeTotals(31, 0, history.CohortTotals{StoppedCount: -100})
+		report, err := s.Check()
+		require.NoError(t, err)
+		return report
+	}
+	report := checkStop(12, 0)
+	require.Empty(t, report.Violations)
+	require.Equal(t, []Latency{{Count: 200, P50: 500, P99: 500, Max: 2000}}, report.StopLatencies)
+	require.Equal(t, map[Promise]int{Stop: 1}, checkStop(16, 0).ViolationCounts)
+	require.Equal(t, map[Promise]int{Stop: 1}, checkStop(12, 1).ViolationCounts)
 }

@@ -85,6 +85,7 @@ func (c *Checker) checkSynthetic() (*Report, error) {
 	}
 	a.checkHeldShares()
 	a.checkOutcomes()
+	a.checkCohortStops()
 	fleet := a.buildCohortFleet()
 	a.measureLatencies(fleet)
 	a.measureReplies()
