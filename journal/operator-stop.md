@@ -21,6 +21,15 @@ moved them again. Taking sites out of service takes one site at a time, lowers t
 | Traders | A stop suspends standby calls, which a trader may not end. | Only operators stop and resume. |
 | Scopes | An index, as for orders, names neither a site nor a group. | `scopetree.Scope`: a path of up to four names, or a site's ID. Only `State.GetPath` and the lookups beside it assume that a path is a region. |
 
+## Measurements
+
+The targets were 99% of the sites in contact within 1 s at 4,000 sites, and within 2 s at 100,000. [The manual](../docs/stops.md#speed) has the
+figures. The slowest site took 0.66 s at 4,000, and 1.34 s at 100,000 synthetic sites.
+
+100,000 real sites (`benchmarks/stop-100000.yaml`) starved 16 shared cores: their processes stalled for up to 15 s, an order's p99 was 4.7 s, and
+the stops' were 7 s and, in the split, 12 s. That run failed, and has not been repeated on 32 cores. Each real site also writes two files for a stop,
+which synthetic sites do not.
+
 ## What the checks found
 
 - One of 2,900 seeds changed to `stacked` under a stop. The recount of the shares lowered the deliverable reserve below the commitment, because
