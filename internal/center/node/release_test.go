@@ -152,7 +152,26 @@ func (f *fixture) assertResponses(exchanges []exchange) {
 		var expected, actual any
 		require.NoError(f.t, json.Unmarshal(saved.Response, &expected))
 		require.NoError(f.t, json.Unmarshal(f.sendRequest(f.t, saved.Request), &actual))
+		if saved.Request.Operation == "GET /v1/standby-calls" {
+			f.applyLaterMetering(expected, actual)
+		}
 		assertJSONSubset(f.t, saved.Request.Operation, expected, actual)
+	}
+}
+
+// applyLaterMetering expects the settled energy of each call that the leader has metered since the archive, as it does
+// within seconds of its start if the call is under a week old.
+func (f *fixture) applyLaterMetering(expected, actual any) {
+	listCalls := func(response any) []any { return response.(map[string]any)["calls"].([]any) }
+	require.Len(f.t, listCalls(actual), len(listCalls(expected)))
+	for index, element := range listCalls(expected) {
+		call := element.(map[string]any)
+		if call["metered"] == nil && listCalls(actual)[index].(map[string]any)["metered"] == true {
+			var report client.SettlementReport
+			query := request{Operation: fmt.Sprint("GET /v1/settlement?trade=call-", call["id"])}
+			require.NoError(f.t, json.Unmarshal(f.sendRequest(f.t, query), &report))
+			call["delivered_wh"] = float64(report.Rows[0].Metered)
+		}
 	}
 }
 
