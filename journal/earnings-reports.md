@@ -20,6 +20,9 @@ A site's usage also depends on other sites: the energy across its restart is unk
 Its version first omitted that, so after the other site's backlog a cached report counted the energy at both. The version now has a hash
 of those restarts. The index of all runs is rebuilt after each log entry, so one report's versions share one index.
 
+At 250,000 sites, polling every 10 s and computing each report beside a second copy held 425 MB of the leader's heap. A report is now
+computed in place, which allocates 0.7 instead of 2.0 KB a site (`BenchmarkUpdateOf100000Sites`), and that fleet is polled about once a minute.
+
 ## On a cluster
 
 The fleet of `make timings` ran with its calendar at the end of a month, on stores filled beforehand: noisy totals for every site, 1.3 million

@@ -16,6 +16,9 @@ const (
 	reuseFactor = 50
 	// RefreshPollInterval is such that only a report that takes less than 0.2 s can expire between polls.
 	RefreshPollInterval = 10 * time.Second
+	// pollIntervalPerSite spaces the polls of a large fleet, because each copies its inputs and both reports. Those take
+	// long enough to compute that they outlast the interval.
+	pollIntervalPerSite = 200 * time.Microsecond
 	// refreshedMonthCount covers the present and the previous month.
 	refreshedMonthCount = 2
 )

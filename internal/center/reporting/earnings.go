@@ -45,6 +45,8 @@ type Service struct {
 	telemetry  Telemetry
 	settlement *settlement.Service
 	caches     reportCaches
+	// nextPollAt belongs to RefreshReports.
+	nextPollAt time.Time
 }
 
 // NewService returns a service with an empty cache.
@@ -66,8 +68,9 @@ func (s *Service) GetReport(
 }
 
 // RefreshReports replaces the cached reports that are about to expire. It does nothing unless this node leads.
+// Its calls must not overlap.
 func (s *Service) RefreshReports(ctx context.Context) error {
-	if !controllog.IsLeader(s.backend) {
+	if !controllog.IsLeader(s.backend) || time.Now().Before(s.nextPollAt) {
 		return nil
 	}
 	readContext, cancel := context.WithTimeout(ctx, readTimeout)
@@ -79,6 +82,7 @@ func (s *Service) RefreshReports(ctx context.Context) error {
 	if err != nil || len(inputs.Sites)+len(inputs.MovedSites) == 0 {
 		return err
 	}
+	s.nextPollAt = time.Now().Add(pollIntervalPerSite * time.Duration(len(inputs.Sites)))
 	presentTime := inputs.GetEarliestLocalTime()
 	for age := range time.Month(refreshedMonthCount) {
 		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)

@@ -115,12 +115,12 @@ var earningsWorkers = make(chan struct{}, economics.ComputeWorkerCount())
 
 // computeEarnings settles, for each of inputs.Sites, the calendar month of month in the site's time zone.
 // It adds the nanoseconds for which its workers run to busyTime. It reads no earlier months of the sites in cached.
+// It calls storeResult concurrently.
 func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units.SiteIndex]economics.Carryovers,
-	readUsage telemetry.UsageReader, busyTime *atomic.Int64,
-) ([]Earnings, error) {
-	results := make([]Earnings, len(inputs.Sites))
+	readUsage telemetry.UsageReader, busyTime *atomic.Int64, storeResult func(position int, result Earnings),
+) error {
 	var backgroundMutex sync.Mutex
-	err := inputs.ProcessGroups(func(sites *economics.Group) func([]int) error {
+	return inputs.ProcessGroups(func(sites *economics.Group) func([]int) error {
 		start := time.Date(month.Year(), month.Month(), 1, 0, 0, 0, 0, sites.Location)
 		calendars := &monthCalendars{sites: sites, month: month, byZones: map[[2]string]planner.Calendar{}}
 		carryoverStart := sites.GetCarryoverStart(start)
@@ -167,7 +167,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 				if err != nil {
 					return err
 				}
-				results[position] = Earnings{
+				result := Earnings{
 					SiteID:         site.ID,
 					Region:         inputs.Regions[site.GetRegionAt(monthEnd-1)],
 					Tariff:         inputs.Saved.GetTerms(site.Index).Tariff,
@@ -184,13 +184,13 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					extent:         measureExtent(metered.Intervals, inputs.Time),
 				}
 				if len(metered.LoadKW.Values) > 0 {
-					results[position].setAmounts(sites.Tariff, start, metered)
+					result.setAmounts(sites.Tariff, start, metered)
 				}
+				storeResult(position, result)
 			}
 			return nil
 		}
 	})
-	return results, err
 }
 
 // truncateMonths returns earlier without the intervals with which next starts. It does not modify earlier.

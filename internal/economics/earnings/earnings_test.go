@@ -7,9 +7,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
+
+func listEarnings(
+	inputs *economics.Inputs,
+	readUsage telemetry.UsageReader,
+	busyTime *atomic.Int64,
+) ([]Earnings, error) {
+	sites := make([]Earnings, len(inputs.Sites))
+	storeResult := func(position int, result Earnings) { sites[position] = result }
+	return sites, computeEarnings(inputs, economicstest.Time, nil, readUsage, busyTime, storeResult)
+}
 
 func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 	inputs := economicstest.NewInputs(1)
@@ -19,7 +31,7 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 	})
 	for _, test := range []struct{ price, savings, revenue float64 }{{50, 10 * 0.09, 0}, {900, 0, 10 * 0.9}} {
 		economicstest.SetPrices(inputs, 10, test.price)
-		sites, err := computeEarnings(inputs, economicstest.Time, nil, readUsage, new(atomic.Int64))
+		sites, err := listEarnings(inputs, readUsage, new(atomic.Int64))
 		require.NoError(t, err)
 		require.Equal(t, 10*units.KilowattHour, sites[0].Energy.Discharged)
 		require.InDelta(t, test.savings, sites[0].BillWithoutBattery-sites[0].BillWithBattery, 1e-6)
@@ -36,7 +48,7 @@ func TestEnergyOfAGapSetsNoDemandPeak(t *testing.T) {
 		// The first reading after the gap brings the 300 kWh that the 200 kW battery charged during it.
 		return 100, map[string]int64{"07-13 00:00": -3600}[start.Format("01-02 15:04")]
 	})
-	sites, err := computeEarnings(inputs, economicstest.Time, nil, readUsage, new(atomic.Int64))
+	sites, err := listEarnings(inputs, readUsage, new(atomic.Int64))
 	require.NoError(t, err)
 	require.Equal(t, 300*units.KilowattHour, sites[0].Energy.Charged-sites[0].Energy.Discharged)
 	require.InDelta(t, sites[0].BillWithoutBattery, sites[0].BillWithBattery, 1e-6)

@@ -40,7 +40,6 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 		previous = Report{}
 	}
 	changed, hasSameRates := *inputs, newRateComparison(&previous.saved, &inputs.Saved)
-	changed.Sites = nil
 	var changedPositions []int
 	cached := map[units.SiteIndex]economics.Carryovers{}
 	for position, site := range inputs.Sites {
@@ -72,18 +71,23 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 			}
 		}
 		report.Sites[position].usageVersion = version
-		changed.Sites, changedPositions = append(changed.Sites, site), append(changedPositions, position)
+		changedPositions = append(changedPositions, position)
+	}
+	if len(changedPositions) < len(inputs.Sites) {
+		changed.Sites = make([]economics.Site, len(changedPositions))
+		for index, position := range changedPositions {
+			changed.Sites[index] = inputs.Sites[position]
+		}
 	}
 	var busyTime atomic.Int64
-	results, err := computeEarnings(&changed, month, cached, readUsage, &busyTime)
+	err := computeEarnings(&changed, month, cached, readUsage, &busyTime, func(index int, result Earnings) {
+		stored := &report.Sites[changedPositions[index]]
+		result.usageVersion, result.saved = stored.usageVersion, stored.usageVersion.Extent
+		result.isInactive = changed.Sites[index].IsInactive
+		result.extent.applyNewestReading(result.saved.NewestUnixMilli)
+		*stored = result
+	})
 	report.ComputeTime = time.Duration(busyTime.Load()) / time.Duration(cap(earningsWorkers))
-	for index, position := range changedPositions {
-		results[index].usageVersion = report.Sites[position].usageVersion
-		results[index].isInactive = changed.Sites[index].IsInactive
-		results[index].saved = results[index].usageVersion.Extent
-		results[index].extent.applyNewestReading(results[index].saved.NewestUnixMilli)
-		report.Sites[position] = results[index]
-	}
 	return report, err
 }
 

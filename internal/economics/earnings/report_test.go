@@ -114,7 +114,7 @@ func TestBackgroundReportReadsOneSiteAtATime(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 		return nil, nil
 	}
-	_, err := computeEarnings(inputs, economicstest.Time, nil, readUsage, &busyTime)
+	_, err := listEarnings(inputs, readUsage, &busyTime)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Duration(busyTime.Load()), 4*economics.SitesPerTask*100*time.Microsecond)
 }
