@@ -15,6 +15,7 @@ import (
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/hugepages"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -23,6 +24,8 @@ import (
 const (
 	// sitesPerShard makes it unlikely that two processors need the same history.Shard.
 	sitesPerShard = 16
+	// minHugePageSiteCount is the number of sites from which the heap exceeds what the TLB covers many times.
+	minHugePageSiteCount = 1000
 	// diskSlotCount bounds the threads and file descriptors that spools use.
 	diskSlotCount = 16
 	// maxExtraSocketCount bounds the sockets of attempts beyond one for each site.
@@ -89,6 +92,9 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		if !started.hasDatagrams && !config.DisableDatagrams && settings.Proxy == "" {
 			started.recordSocketFailure(fmt.Errorf("the open-file limit of %d leaves no descriptor for it", limit.Cur))
 		}
+	}
+	if len(config.Sites) >= minHugePageSiteCount {
+		go hugepages.CollapseHeap(ctx)
 	}
 	if p.history != nil && len(config.Sites) > 1 {
 		p.stallMonitor.Go(func() { recordStalls(ctx, p.history.NewShard(), config.Sites[0].ID, clock.Now) })
