@@ -43,3 +43,22 @@ of the code that keeps real sockets and files gains more than a factor of 4. Mov
 | --- | --- |
 | The history encodes a site's four frequent records from a struct with only those fields | 1,403, 1,419 and 1,411 ns a record before; 1,400, 845 and 1,018 ns after, alternating on a loaded machine. That is about 3% of a site. |
 | A permanent goroutine for all timers | Not built. It would save at most 5%, and the stall monitor would not see its queue. |
+| Huge pages for the heap of a process with 1,000 sites or more | 106, 103 and 90 µs before; 94, 85 and 86 µs after, in the runs below. The three quiet runs suggest 5%; the rest is the host's noise. Memory is unchanged, and the program grows by 0.3 MB. |
+
+Two attempts to measure the last change on a shared machine gave 72 to 119 µs for every variant, in either order.
+
+## 100,000 sites
+
+`benchmarks/faults-100000.yaml` on 32 virtual EPYC cores, with all files in memory, the voters' logs included. The two versions alternated. They include the changes of the leader's
+lock and of pooled dispatch, so the difference from a6bdb883 is not that of the harness alone. The scenario's cut also keeps UDP now.
+
+| Huge pages | Verdict | Settling p50; worst of 38, ms | Last lease after the cut, s | Sites; center, µs a site | Wait for the host, core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| No | None: ended after 175 s, still under load | | | 106 | 972 |
+| Yes | Pass | 85; 809 | 10.3 | 94; 76 | 272 |
+| No | Pass | 90; 1,015 | 14.9 | 103; 81 | 237 |
+| Yes | Pass | 64; 550 | 8.5 | 85; 69 | 9 |
+| No | Pass | 71; 469 | 8.5 | 90; 71 | 12 |
+| Yes | Pass | 58; 451 | 8.5 | 86; 70 | 3 |
+
+No site process stalled in the five complete runs, and no site lacked a socket. In each, 518 to 1,256 of 9,010 reads failed, and the p99 of reserve changes was 7 to 8 s.

@@ -51,3 +51,12 @@ These sites open sessions without a certificate. The build tag changes one const
 At first, 250,000 sites started at 24,000 a second. On starved cores the leader then fell behind its statuses, took the gateways for stalled, and spent 63% of its time in
 dispatch under its lock. In one run it granted no lease for 150 s, and did not recover. Real handshakes permit no such rate, so the start is now a third as fast. The
 return from a cut keeps the full rate.
+
+Two single runs of 250,000 sites followed, on 16 cores of an overloaded machine:
+
+| Run | Result |
+| --- | --- |
+| The mixed load for 30 s, at 92d4a28b | No violation. Settling p50 166 ms, and 382 ms at worst of 25, with a lag of the sites of up to 214 ms. The voters took 2.8 cores and 5.1 GB. 1,906 reads of the fleet timed out. |
+| With faults, at ba13d619 | The worst order took 1.7 s through the leader's freeze, and 6.0 s through its crash. The center fell behind in the rebalance, which never showed as half done, so the cut and the second crash did not fire. All leases ended, 578,603 renewals were late, and the fleet was off target for 35 s. |
+
+The benchmarks with tariffs, and those of 1,000,000 sites, had not been run by then.

@@ -1,5 +1,5 @@
 // Package hugepages backs the heap of a process with huge pages. A process that visits thousands of sites in turn
-// otherwise misses the TLB at nearly every access. See journal/synthetic-sites.md.
+// otherwise misses the TLB at nearly every access. See journal/large-runs-on-one-machine.md.
 package hugepages
 
 import (

@@ -127,6 +127,7 @@ func (a *syntheticAnalysis) indexCohorts() error {
 
 // checkCohort checks the floors and the renewals of c, and measures its return from each cut.
 func (a *syntheticAnalysis) checkCohort(c *cohort) {
+	unlistedCount := 0
 	for _, change := range c.changes {
 		if a.countCheck(SiteFloor, change.BelowFloorCount > 0) {
 			a.addViolation(SiteFloor, change.time, "the charge of %d sites %s fell below their active floors",
@@ -138,12 +139,18 @@ func (a *syntheticAnalysis) checkCohort(c *cohort) {
 		a.report.Checked[Renewal] += change.RenewalCount
 		for _, gap := range change.Gaps {
 			window := interval{max(change.time.Add(-gap.Duration), a.run.Start), change.time}
-			a.report.Checked[Renewal] -= gap.Count
-			for range gap.Count {
-				a.checkRenewalGap(c.member, window)
+			previousCount := a.report.ViolationCounts[Renewal]
+			checkedCount := a.report.Checked[Renewal]
+			a.checkRenewalGap(c.member, window)
+			a.report.Checked[Renewal] = checkedCount               // RenewalCount includes these.
+			if a.report.ViolationCounts[Renewal] > previousCount { // One listed violation stands for all of these sites.
+				unlistedCount += gap.Count - 1
 			}
 			a.measureReturn(c, window)
 		}
+	}
+	if unlistedCount > 0 {
+		a.report.ViolationCounts[Renewal] += unlistedCount
 	}
 	end := a.run.SettledAt
 	if missingCount := c.SiteCount - c.findTotals(end).LeasedCount; a.countCheck(Convergence, missingCount != 0) {
