@@ -43,8 +43,6 @@ type contactChecks struct {
 	token            uint64
 	probedAt         units.Instant
 	isProbeRequested bool
-	// urgentCheckAt is the start of the newest check of startUrgentCheck.
-	urgentCheckAt units.Instant
 	// minConfirmed is the Ledger.Confirmed below which a check that passed in a ReserveTask must be repeated.
 	minConfirmed units.WattHours
 	// lowerings are ordered by the start of their checks.
@@ -64,6 +62,8 @@ type contactCheck struct {
 type pendingLowering struct {
 	fleet.Lowering
 	check contactCheck
+	// hasPassed is set if the newest verdict found no split, so that the lowering waits only for its own sites.
+	hasPassed bool
 }
 
 // startCheck starts a check that requests no probe.
@@ -71,14 +71,11 @@ func (c *contactChecks) startCheck(now units.Instant) contactCheck {
 	return contactCheck{startedAt: now, deadline: now.Add(contact.Timeout), firstToken: c.token + 1}
 }
 
-// startUrgentCheck starts a check and requests a probe. A fleet that cannot be probed more often than it
-// reports is probed only for an isolated request.
+// startUrgentCheck starts a check, and requests a probe if the fleet can be probed more often than it reports. The
+// answers of a larger fleet would delay orders.
 func (l *leader) startUrgentCheck(now units.Instant) contactCheck {
-	checks := &l.checks
-	isIsolated := now.Sub(checks.urgentCheckAt) >= l.getProbeInterval()
-	checks.isProbeRequested = checks.isProbeRequested || isIsolated || l.canProbeOften()
-	checks.urgentCheckAt = now
-	return checks.startCheck(now)
+	l.checks.isProbeRequested = l.checks.isProbeRequested || l.canProbeOften()
+	return l.checks.startCheck(now)
 }
 
 func (l *leader) getProbeInterval() time.Duration {
@@ -136,6 +133,7 @@ func (c *contactCheck) recordProbe(token uint64, now units.Instant, timeout time
 // planProbe returns the token of a probe that is due now, or else the time at which one is due, if any.
 func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	checks := &l.checks
+	waiting := slices.IndexFunc(checks.lowerings, func(lowering pendingLowering) bool { return !lowering.hasPassed })
 	switch {
 	case checks.isProbeRequested && l.allocation.call.id != 0:
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, callProbeIntervalPerSite))
@@ -143,9 +141,9 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 		dueAt = checks.probedAt.Add(l.getProbeInterval())
 	case len(checks.lowerings) > 0 && l.canProbeOften():
 		dueAt = checks.probedAt.Add(max(probeRepeatInterval, l.getProbeInterval()))
-	case len(checks.lowerings) > 0:
+	case waiting >= 0:
 		// Reports that reach the leader late are too old to be evidence, but the answers to a probe are not.
-		dueAt = max(checks.probedAt, checks.lowerings[0].check.startedAt).Add(maxEvidenceAge)
+		dueAt = max(checks.probedAt, checks.lowerings[waiting].check.startedAt).Add(maxEvidenceAge)
 	default:
 		return 0, 0
 	}
@@ -210,7 +208,7 @@ func (l *leader) startRaiseEndChecks(now units.Instant) {
 		if raise == nil || raise.HasEnded || request.Evidence != nil || l.State.FindResult(&request.Change) != nil {
 			return false
 		}
-		lowering := pendingLowering{fleet.Lowering{Change: request.Change}, l.startUrgentCheck(now)}
+		lowering := pendingLowering{Lowering: fleet.Lowering{Change: request.Change}, check: l.startUrgentCheck(now)}
 		l.checks.lowerings = append(l.checks.lowerings, lowering)
 		return true
 	})
@@ -243,6 +241,7 @@ func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 		case verdict.at.Sub(lowering.check.startedAt) >= abandonTimeout:
 			checks.abandoned = append(checks.abandoned, AbandonedChange{Change: lowering.Change})
 		default:
+			lowering.hasPassed = hasPassed
 			undecided = append(undecided, lowering)
 		}
 	}

@@ -52,17 +52,19 @@ func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 	}
 }
 
-func TestVeryLargeFleetIsProbedOnlyForIsolatedRequests(t *testing.T) {
+func TestVeryLargeFleetIsNotProbedWhileReportsShowNoSplit(t *testing.T) {
 	now := units.Instant(time.Hour)
 	l := newLeader(&Engine{State: &fleet.State{Sites: make([]fleet.Site, 100_000)}}, 1, 0, now)
-	var tokens []uint64
-	for _, delay := range []time.Duration{0, 2 * time.Second, 2 * time.Second, 3 * time.Second} {
-		now = now.Add(delay)
-		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{check: l.startUrgentCheck(now)})
-		token, _ := l.planProbe(&View{Now: now})
-		tokens = append(tokens, token)
-	}
-	require.Equal(t, []uint64{1, 0, 0, 2}, tokens)
+	l.checks.lowerings = []pendingLowering{{Lowering: fleet.Lowering{Sites: []units.SiteIndex{0}}}}
+	l.checks.lowerings[0].check = l.startUrgentCheck(now)
+	token, _ := l.planProbe(&View{Now: now})
+	require.Zero(t, token, "at the request")
+
+	view := &View{Now: now.Add(reportCycle), Records: []contact.StatusRecord{{Node: 1, ContactAt: now}}}
+	l.decideLowerings(view, splitVerdict{at: view.Now, count: 1, passedCount: 1})
+	require.Len(t, l.checks.lowerings, 1)
+	token, _ = l.planProbe(&View{Now: now.Add(contact.Timeout)})
+	require.Zero(t, token, "while only the lowered site has yet to answer")
 }
 
 func TestReportIsEvidenceOnlyIfItEchoesRecentMessageAfterRequest(t *testing.T) {

@@ -96,7 +96,7 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.tasks.splitInputs.recordResults(effect.Results)
 	l.markAppliedSites(command, effect)
 	for _, lowering := range effect.Undecided {
-		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{lowering, l.startUrgentCheck(now)})
+		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{Lowering: lowering, check: l.startUrgentCheck(now)})
 	}
 }
 

@@ -165,7 +165,6 @@ func (l *leader) adoptCheck(
 		return owned
 	}
 	l.checks.isProbeRequested = l.checks.isProbeRequested || task.worker.checks.isProbeRequested
-	l.checks.urgentCheckAt = max(l.checks.urgentCheckAt, task.worker.checks.urgentCheckAt)
 	return l.checks.startCheck(now)
 }
 
