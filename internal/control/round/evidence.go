@@ -3,6 +3,7 @@ package round
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -112,8 +113,12 @@ func (c *contactChecks) findSplit(check contactCheck, view *View) string {
 	split, minConfirmed := view.findSplitBy(func(record *contact.StatusRecord) bool {
 		return c.hasAnswered(check, record, view.Now)
 	})
-	c.minConfirmed = max(c.minConfirmed, minConfirmed)
+	c.requireConfirmed(minConfirmed)
 	return split
+}
+
+func (c *contactChecks) requireConfirmed(minConfirmed units.WattHours) {
+	c.minConfirmed = max(c.minConfirmed, minConfirmed)
 }
 
 // getProbeAge returns the time since the check's first probe, or 0 before it.
@@ -163,20 +168,34 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	return checks.token, 0
 }
 
-// countPassedLowerings returns the number of leading lowerings whose checks show no split.
-// A later check has no more evidence than an earlier one, so a binary search needs few passes over the fleet.
-func (c *contactChecks) countPassedLowerings(view *View) (count int) {
-	compareToSplit := func(lowering pendingLowering, view *View) int {
-		if c.findSplit(lowering.check, view) == "" {
-			return -1
+// countPassedLowerings returns the number of leading lowerings whose checks show no split. A later check has no more
+// evidence than an earlier one, so one pass over the fleet finds the first check that each site has yet to answer.
+func (c *contactChecks) countPassedLowerings(view *View) int {
+	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
+	total, added := newSiteTally(view), make([]siteTally, len(c.lowerings))
+	for site := range view.listExpectedSites {
+		record := &view.Records[site]
+		total.addSite(view, site)
+		first := sort.Search(len(added), func(index int) bool {
+			return !c.hasAnswered(c.lowerings[index].check, record, view.Now)
+		})
+		if first < len(added) {
+			if added[first].regionCounts == nil {
+				added[first] = newSiteTally(view)
+			}
+			added[first].addSite(view, site)
 		}
-		return 1
 	}
-	if compareToSplit(c.lowerings[0], view) < 0 { // Most scans find that the oldest check is still waiting.
-		count, _ = slices.BinarySearchFunc(c.lowerings[1:], view, compareToSplit)
-		count++
+	silent := newSiteTally(view)
+	for index := range added {
+		silent.addTally(&added[index])
+		split, minConfirmed := view.judgeSplit(&silent, &total)
+		if split != "" {
+			return index
+		}
+		c.requireConfirmed(minConfirmed)
 	}
-	return count
+	return len(added)
 }
 
 // splitVerdict is the result of the split checks of the first count pending lowerings at one time.

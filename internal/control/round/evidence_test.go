@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -115,4 +116,30 @@ func TestVeryLargeFleetIsProbedIfReportsDoNotDecideALowering(t *testing.T) {
 	require.Equal(t, now.Add(maxEvidenceAge), dueAt)
 	token, _ = l.planProbe(&View{Now: dueAt})
 	require.Equal(t, uint64(1), token)
+}
+
+func TestVerdictOnManyLoweringsEqualsTheirSeparateChecks(t *testing.T) {
+	f, random, passedCounts := newTestFleet(t), rand.New(rand.NewPCG(1, 2)), map[int]bool{}
+	view := f.GetView(f.getTime())
+	for range 500 {
+		checks := contactChecks{token: 4}
+		for index := range 8 {
+			check := contactCheck{startedAt: f.now.Add(time.Duration(index-8) * time.Second / 2)}
+			check.firstToken = uint64(index/2 + 2)
+			checks.lowerings = append(checks.lowerings, pendingLowering{check: check})
+		}
+		maxAge := 1 + random.Int64N(int64(5*time.Second))
+		for site := range view.Records {
+			view.Records[site].ContactAt = f.now.Add(-time.Duration(random.Int64N(maxAge)))
+			view.Records[site].Status.ProbeToken = random.Uint64N(6)
+		}
+		separate, expected := checks, 0
+		for expected < len(checks.lowerings) && separate.findSplit(checks.lowerings[expected].check, view) == "" {
+			expected++
+		}
+		require.Equal(t, expected, checks.countPassedLowerings(view))
+		require.Equal(t, separate.minConfirmed, checks.minConfirmed)
+		passedCounts[expected] = true
+	}
+	require.Len(t, passedCounts, 9)
 }

@@ -10,18 +10,34 @@ import (
 // minSplitRegionSize is the smallest region whose silence can split the fleet (E5).
 const minSplitRegionSize = 10
 
-// silentFraction sums one quantity over a set of sites, and over those of them that are out of contact.
-type silentFraction[T int | units.WattHours] struct{ silent, total T }
+// siteTally sums a set of sites. Share that a standby call released counts as its site's until the refill, or the call
+// itself would split the fleet.
+type siteTally struct {
+	count        int
+	shares       units.WattHours
+	regionCounts []int
+}
 
-func (f *silentFraction[T]) add(amount T, isSilent bool) {
-	f.total += amount
-	if isSilent {
-		f.silent += amount
+func newSiteTally(view *View) siteTally {
+	return siteTally{regionCounts: make([]int, len(view.State.Regions))}
+}
+
+func (t *siteTally) addSite(v *View, index units.SiteIndex) {
+	row := &v.State.Ledger.Rows[index]
+	t.count++
+	t.shares += max(row.Confirmed, v.State.Sites[index].ShareBeforeCalls)
+	t.regionCounts[row.Region]++
+}
+
+func (t *siteTally) addTally(other *siteTally) {
+	t.count, t.shares = t.count+other.count, t.shares+other.shares
+	for region, count := range other.regionCounts {
+		t.regionCounts[region] += count
 	}
 }
 
-func (f *silentFraction[T]) exceeds(percent float64) bool {
-	return float64(f.silent)*100 > float64(f.total)*percent
+func exceedsPercent[T int | units.WattHours](part, total T, percent float64) bool {
+	return float64(part)*100 > float64(total)*percent
 }
 
 // FindSplit describes the split among the sites that are out of contact. It returns "" if there is none.
@@ -35,41 +51,47 @@ func (v *View) FindSplit() string {
 	}))
 }
 
-// findSplitBy applies the split thresholds to the sites from which contact is expected.
-// The fleet's threshold applies to their number and to their confirmed share (E5). Share that a standby call
-// released counts as its site's until the refill, or the call itself would split the fleet.
-// Without a split, minConfirmed is the Ledger.Confirmed below which the same silent sites might make one.
+// listExpectedSites yields the sites from which contact is expected.
+func (v *View) listExpectedSites(yield func(units.SiteIndex) bool) {
+	for index := range units.SiteIndex(len(v.Records)) {
+		if v.State.Ledger.Rows[index].IsContactExpected() && !yield(index) {
+			return
+		}
+	}
+}
+
+// findSplitBy is judgeSplit for the sites without hasContact.
 func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) (split string, minConfirmed units.WattHours) {
-	var sites silentFraction[int]
-	var shares silentFraction[units.WattHours]
-	regions := make([]silentFraction[int], len(v.State.Regions))
-	for index := range v.Records {
-		row := &v.State.Ledger.Rows[index]
-		if !row.IsContactExpected() {
-			continue
+	silent, total := newSiteTally(v), newSiteTally(v)
+	for index := range v.listExpectedSites {
+		total.addSite(v, index)
+		if !hasContact(&v.Records[index]) {
+			silent.addSite(v, index)
 		}
-		isSilent := !hasContact(&v.Records[index])
-		sites.add(1, isSilent)
-		shares.add(max(row.Confirmed, v.State.Sites[index].ShareBeforeCalls), isSilent)
-		regions[row.Region].add(1, isSilent)
 	}
-	if sites.exceeds(v.State.Split.FleetPercent) {
-		return fmt.Sprintf("%d of %d sites are out of contact", sites.silent, sites.total), 0
+	return v.judgeSplit(&silent, &total)
+}
+
+// judgeSplit applies the split thresholds. The fleet's applies to the number of sites and to their confirmed share (E5).
+// Without a split, minConfirmed is the Ledger.Confirmed below which the same silent sites might make one.
+func (v *View) judgeSplit(silent, total *siteTally) (split string, minConfirmed units.WattHours) {
+	if exceedsPercent(silent.count, total.count, v.State.Split.FleetPercent) {
+		return fmt.Sprintf("%d of %d sites are out of contact", silent.count, total.count), 0
 	}
-	for index, region := range regions {
-		if region.total >= minSplitRegionSize && region.exceeds(v.State.Split.RegionPercent) {
+	for region, count := range total.regionCounts {
+		if count >= minSplitRegionSize && exceedsPercent(silent.regionCounts[region], count, v.State.Split.RegionPercent) {
 			return fmt.Sprintf("%d of %d sites in region %q are out of contact",
-				region.silent, region.total, v.State.Regions[index]), 0
+				silent.regionCounts[region], count, v.State.Regions[region]), 0
 		}
 	}
-	if shares.exceeds(v.State.Split.FleetPercent) {
+	if exceedsPercent(silent.shares, total.shares, v.State.Split.FleetPercent) {
 		return fmt.Sprintf("sites that hold %.3f of %.3f MWh of confirmed shares are out of contact",
-			shares.silent.MWh(), shares.total.MWh()), 0
+			silent.shares.MWh(), total.shares.MWh()), 0
 	}
-	if sites.silent == 0 {
+	if silent.count == 0 {
 		return "", 0
 	}
 	// Ledger.Confirmed is after discharge losses, so it falls by less than the shares do.
-	slack := shares.total - units.WattHours(float64(shares.silent)*100/v.State.Split.FleetPercent)
+	slack := total.shares - units.WattHours(float64(silent.shares)*100/v.State.Split.FleetPercent)
 	return "", v.State.Ledger.Confirmed - slack/2
 }

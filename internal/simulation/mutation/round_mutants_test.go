@@ -70,7 +70,7 @@ var roundMutants = []mutant{
 		{"control/round/evidence.go", "record.ContactAt > check.startedAt", "record.ReceivedAt > check.startedAt"},
 	}},
 	{"E5 split ignores the silent share", expectViolation("P4: a lowering is saved"), []replacement{
-		{"control/round/split.go", "shares.exceeds(v.State.Split.FleetPercent)", "false"},
+		{"control/round/split.go", "exceedsPercent(silent.shares, total.shares, v.State.Split.FleetPercent)", "false"},
 	}},
 	{"E5 a raise ends in a split",
 		detector{"control/round", "TestRaiseEndsOnlyWithContactAndNoSplit", "client reserve of site"}, []replacement{
