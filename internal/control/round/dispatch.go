@@ -24,6 +24,7 @@ type dispatchState struct {
 	// changed holds the sites whose inputs are outdated, and unsaved those whose timetables the round must compare
 	// with the saved ones.
 	changed, unsaved siteSet
+	backlog          statusBacklog
 	// restated holds the unresponsive sites that have been sent their statements.
 	restated siteSet
 	// doubted holds the unresponsive sites whose unacknowledged envelopes this leader has examined.

@@ -67,7 +67,7 @@ func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *l
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
 	l.dispatch.ramps = map[units.SiteIndex]ramp{}
-	l.leases.changed.addRange(0, len(engine.State.Sites))
+	l.leases.backlog.sites.addRange(0, len(engine.State.Sites))
 	return l
 }
 
@@ -99,9 +99,6 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{Lowering: lowering, check: l.startUrgentCheck(now)})
 	}
 }
-
-// collectChangedSites passes the sites whose status or responsiveness has changed to the planners.
-func (l *leader) collectChangedSites() { l.markChanged(l.Contacts.TakeChangedSites()...) }
 
 func (l *leader) markChanged(sites ...units.SiteIndex) {
 	l.dispatch.changed.addAll(sites)
@@ -179,6 +176,9 @@ func (l *leader) plan(view *View) (plan Proposal) {
 				plan.WakeAt = wakeAt
 			}
 		}
+	}
+	if l.dispatch.backlog.hasRest || l.leases.backlog.hasRest {
+		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.nextScanAt), l.nextScanAt)
 	}
 	propose(l.planRisks(view))
 	for index := range l.requests {

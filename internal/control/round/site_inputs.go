@@ -117,7 +117,6 @@ type sitePolicy struct {
 // updateInputs describes the sites that have changed, and sets the power sample of command.
 func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	state, siteCount := &l.dispatch, len(view.Records)
-	l.collectChangedSites()
 	state.regions = append(state.regions, make([]regionState, len(l.State.Regions)-len(state.regions))...)
 	state.inputs = slices.Grow(state.inputs, siteCount-len(state.inputs))
 	for index := len(state.inputs); index < siteCount; index++ {
@@ -140,6 +139,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	state.resizeRamps()
 	state.timers.fire(view.Now, &state.changed)
 	state.sweep.advance(view.Now, siteCount, &state.changed)
+	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
 	for index := range l.listPrefetched(view, state.changed) {
 		l.updateInput(view, index)

@@ -42,14 +42,21 @@ func (s *siteSet) addRange(first, end int) {
 
 // listBelow returns the members below siteCount in ascending order.
 func (s siteSet) listBelow(siteCount int) iter.Seq[units.SiteIndex] {
+	return s.listBetween(0, siteCount)
+}
+
+// listBetween returns the members from first up to, but not including, end in ascending order.
+func (s siteSet) listBetween(first, end int) iter.Seq[units.SiteIndex] {
 	return func(yield func(units.SiteIndex) bool) {
-		for position, word := range s {
-			for ; word != 0; word &= word - 1 {
+		mask := ^uint64(0) << (first % 64)
+		for position := first / 64; position < len(s) && position*64 < end; position++ {
+			for word := s[position] & mask; word != 0; word &= word - 1 {
 				site := position*64 + bits.TrailingZeros64(word)
-				if site >= siteCount || !yield(units.SiteIndex(site)) {
+				if site >= end || !yield(units.SiteIndex(site)) {
 					return
 				}
 			}
+			mask = ^uint64(0)
 		}
 	}
 }
