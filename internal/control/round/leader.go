@@ -116,6 +116,9 @@ func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
 	l.markChanged(effect.Revoked...)
 	for _, result := range effect.Results {
 		l.markChanged(result.Sites...)
+		if command.Kind != fleet.KindDispatch && result.Operation != fleet.OperationSetReserves {
+			l.dispatch.sweep.remainingCount = len(l.State.Sites)
+		}
 	}
 	for _, expiry := range command.Expiries {
 		l.markChanged(expiry.Site)

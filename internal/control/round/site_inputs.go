@@ -21,9 +21,6 @@ const (
 	intervalGuard = 100 * time.Millisecond
 	// statedTimeStep is the step to which the time of any other stated change is rounded, which bounds a powerSum.
 	statedTimeStep = 10 * time.Millisecond
-	// sweepPeriod is the time in which every site's input follows the results of the other planners.
-	sweepPeriod       = time.Second
-	minSweepSiteCount = 64
 )
 
 // siteInput is what dispatch knows of one site. The ranges of an unresponsive site are zero.
@@ -80,31 +77,6 @@ func (r *regionState) add(input *siteInput, sign units.Watts) {
 	}
 }
 
-// sweepState marks the sites as changed in turn.
-type sweepState struct {
-	nextSite int
-	sweptAt  units.Instant
-	// minRoundTrip is the shortest round trip of any responsive site in this sweep and the previous one, and
-	// sweepRoundTrip that in this sweep.
-	minRoundTrip, sweepRoundTrip time.Duration
-}
-
-func (s *sweepState) advance(now units.Instant, siteCount int, changed *siteSet) {
-	count := int(time.Duration(siteCount) * min(now.Sub(s.sweptAt), sweepPeriod) / sweepPeriod)
-	if s.sweptAt == 0 {
-		s.sweepRoundTrip = lease.Duration
-	}
-	s.sweptAt = now
-	for range min(max(count, minSweepSiteCount), siteCount) {
-		s.nextSite %= siteCount
-		if s.nextSite == 0 {
-			s.minRoundTrip, s.sweepRoundTrip = s.sweepRoundTrip, lease.Duration
-		}
-		changed.add(units.SiteIndex(s.nextSite))
-		s.nextSite++
-	}
-}
-
 // sitePolicy holds the conditions of all inputs that a new order must not find outdated.
 type sitePolicy struct {
 	hasPlans, hasCall bool
@@ -138,7 +110,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	}
 	state.resizeRamps()
 	state.timers.fire(view.Now, &state.changed)
-	state.sweep.advance(view.Now, siteCount, &state.changed)
+	state.sweep.advance(view.Now, siteCount, l.hasPlannerResults(), &state.changed)
 	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
 	for index := range l.listPrefetched(view, state.changed) {
@@ -188,6 +160,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	} else if previous.fixedFrom != input.fixedFrom && previous.fixedFrom != lease.Never && !previous.isRamping {
 		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
 	}
+	state.sweep.setTimeDependent(index, !input.isResponsive || isContactEnding(&view.Records[index], view.Now))
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
 	state.idle.update(index, input)
