@@ -25,10 +25,6 @@ const (
 	sitePlanPath   = "/v1/sites/{site_id}/plan"
 	// estimateQueueTimeout is the time for which a saved change waits for other estimates. It then has none.
 	estimateQueueTimeout = 100 * time.Millisecond
-	// Estimates share a supply of minSharedSupplySize sites or more for supplyReuseFactor times its reading time.
-	minSharedSupplySize = 10_000
-	supplyReuseFactor   = 40
-	maxSupplyAge        = 5 * time.Second
 )
 
 var capabilityLimitNames = []string{
@@ -40,9 +36,9 @@ var capabilityLimitNames = []string{
 // capabilityLimiter gives queries and order estimates one core each, which leaves the others to dispatch.
 type capabilityLimiter struct {
 	queries, estimates *semaphore.Weighted
-	// estimates protects the other fields.
-	supply                             *capability.Supply
-	supplyExpiresAt, nextReserveReadAt time.Time
+	supplies           supplyCache
+	// estimates protects nextReserveReadAt.
+	nextReserveReadAt time.Time
 }
 
 func newCapabilityLimiter() capabilityLimiter {
@@ -58,10 +54,7 @@ func (l *capabilityLimiter) startEstimate(ctx context.Context) bool {
 
 // readEstimateInputs needs estimates. Where reading the sites is slow, consecutive estimates share one supply.
 func (l *capabilityLimiter) readEstimateInputs(backend controllog.Backend) *capability.Fleet {
-	if time.Now().Before(l.supplyExpiresAt) {
-		return round.ReadPosition(backend.ReadApplied, l.supply)
-	}
-	return l.readNewInputs(backend)
+	return l.supplies.readInputs(backend)
 }
 
 // readRiskInputs needs estimates. It returns nil if a reserve change would read a large fleet too soon after another.
@@ -72,18 +65,8 @@ func (l *capabilityLimiter) readRiskInputs(backend controllog.Backend, change *f
 	case change.SetReserves != nil && time.Now().Before(l.nextReserveReadAt):
 		return nil
 	}
-	inputs := l.readNewInputs(backend)
-	l.nextReserveReadAt = l.supplyExpiresAt
-	return inputs
-}
-
-func (l *capabilityLimiter) readNewInputs(backend controllog.Backend) *capability.Fleet {
-	startedAt := time.Now()
-	inputs := round.ReadCapability(backend.ReadApplied)
-	l.supply, l.supplyExpiresAt = nil, time.Time{}
-	if elapsed := time.Since(startedAt); len(inputs.Sites) >= minSharedSupplySize {
-		l.supply, l.supplyExpiresAt = inputs.Supply, startedAt.Add(min(supplyReuseFactor*elapsed, maxSupplyAge))
-	}
+	inputs, expiresAt := l.supplies.readNewInputs(backend)
+	l.nextReserveReadAt = expiresAt
 	return inputs
 }
 
