@@ -2,10 +2,12 @@ package round
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -79,10 +81,27 @@ func (l *leader) listShareMoves(view *View, request *fleet.Request) (moves []sha
 		maxShare := max(view.Records[site].Status.Charge-base-margin, 0)
 		moves = append(moves, shareMove{site, base, maxShare, l.displacesShare(view, site, base)})
 	}
-	if !slices.ContainsFunc(moves, func(move shareMove) bool { return move.isDisplaced }) || view.FindSplit() != "" {
+	if !l.canExceedTolerance(moves) || view.FindSplit() != "" {
 		return nil
 	}
 	return moves
+}
+
+// canExceedTolerance reports whether a target could be missed if the leader counted the displaced sites of moves at the
+// wrong end of their power ranges. Without a target, it takes the least tolerance of one for the fleet.
+func (l *leader) canExceedTolerance(moves []shareMove) bool {
+	state := &l.dispatch
+	var swing units.Watts
+	minTolerance := dispatch.Tolerance(math.MaxInt64)
+	for _, move := range moves {
+		if move.isDisplaced {
+			input := &state.inputs[move.site]
+			swing += 2 * input.ratedPower
+			minTolerance = min(minTolerance, cmp.Or(state.getTolerance(input.Region),
+				dispatch.ComputeTolerance(0, state.sumRatedPower(dispatch.FleetRegion))))
+		}
+	}
+	return swing > minTolerance.GetStep()
 }
 
 // displacesShare reports whether a responsive site would recharge under base, but only because of its share.

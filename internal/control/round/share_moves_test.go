@@ -28,6 +28,15 @@ func TestDisplacedShareMovesBeforeItsRaiseIsSaved(t *testing.T) {
 	f.advanceTime(time.Second)
 }
 
+func TestRaiseWaitsOnlyIfItsRechargeCanExceedTheTolerance(t *testing.T) {
+	for power, isWaiting := range map[units.Watts]bool{10 * units.Megawatt: true, 150 * units.Megawatt: false} {
+		f := newScaledFleet(t, largeScale)
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}}, "")
+		f.advanceTime(time.Second)
+		require.Equal(t, isWaiting, f.saveRaise() > 2*testStep, "order of %d W", power)
+	}
+}
+
 func TestRaiseInASplitDoesNotWaitForItsShare(t *testing.T) {
 	f := newTestFleet(t)
 	f.setCut(testRegionSize, true)
