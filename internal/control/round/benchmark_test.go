@@ -18,12 +18,14 @@ const (
 	benchmarkRatedPower = benchmarkSiteCount * testRatedPower
 )
 
-// newBenchmarkFleet returns benchmarkSiteCount leased sites in ten interleaved regions.
-func newBenchmarkFleet() *testFleet {
+func newBenchmarkFleet() *testFleet { return newLargeFleet(benchmarkSiteCount) }
+
+// newLargeFleet returns siteCount leased sites in ten interleaved regions.
+func newLargeFleet(siteCount int) *testFleet {
 	const batchSize = 10_000
 	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 	f.electLeader()
-	for first := 0; first < benchmarkSiteCount; first += batchSize {
+	for first := 0; first < siteCount; first += batchSize {
 		definitions := make([]fleet.SiteDefinition, batchSize)
 		for index := range definitions {
 			definitions[index] = fleet.SiteDefinition{
@@ -34,7 +36,7 @@ func newBenchmarkFleet() *testFleet {
 		f.submitChange(fleet.Change{AddSites: definitions})
 	}
 	f.advanceTime(testStep)
-	f.sites = make([]idealSite, benchmarkSiteCount)
+	f.sites = make([]idealSite, siteCount)
 	f.advanceTime(time.Second)
 	return f
 }
