@@ -26,19 +26,23 @@ type regionContact struct {
 	delivered map[units.SiteIndex]deliveredEnvelope
 }
 
-// detectRegionCuts takes the statuses of the changed sites into account. It marks all sites of a region as changed when
-// that is cut off or returns.
-func (l *leader) detectRegionCuts(view *View) {
-	state := &l.dispatch
-	for index := range state.changed.listBelow(len(state.inputs)) {
-		region := &state.regions[state.inputs[index].Region]
+// recordArrivals takes the statuses of sites into account, also of those that stay in a backlog. It marks all sites of a
+// region as changed when that returns.
+func (s *dispatchState) recordArrivals(view *View, sites []units.SiteIndex) {
+	for _, index := range sites {
+		region := &s.regions[view.State.Ledger.Rows[index].Region]
 		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.lastStatusAt {
 			if region.contact.isCut {
-				state.changed.addAll(region.sites)
+				s.changed.addAll(region.sites)
 			}
 			region.contact.lastStatusAt, region.contact.isCut = receivedAt, false
 		}
 	}
+}
+
+// detectRegionCuts marks all sites of a region as changed when that is cut off.
+func (l *leader) detectRegionCuts(view *View) {
+	state := &l.dispatch
 	var fleetLastStatusAt units.Instant
 	for index := range state.regions {
 		fleetLastStatusAt = max(fleetLastStatusAt, state.regions[index].contact.lastStatusAt)

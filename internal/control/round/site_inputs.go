@@ -86,10 +86,14 @@ type sitePolicy struct {
 	ignoresUnprovenPower bool
 }
 
+func (s *dispatchState) growRegions(count int) {
+	s.regions = append(s.regions, make([]regionState, count-len(s.regions))...)
+}
+
 // updateInputs describes the sites that have changed, and sets the power sample of command.
 func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	state, siteCount := &l.dispatch, len(view.Records)
-	state.regions = append(state.regions, make([]regionState, len(l.State.Regions)-len(state.regions))...)
+	state.growRegions(len(l.State.Regions))
 	state.inputs = slices.Grow(state.inputs, siteCount-len(state.inputs))
 	for index := len(state.inputs); index < siteCount; index++ {
 		region := l.State.Ledger.Rows[index].Region

@@ -48,6 +48,8 @@ func (b *statusBacklog) moveSites(limit int, changed *siteSet) {
 // takeStatuses adds a round's part of backlog to changed. A round with an order takes the least.
 func (l *leader) takeStatuses(view *View, backlog *statusBacklog, changed *siteSet, hasOrder bool) {
 	arrived := l.Contacts.TakeChangedSites()
+	l.dispatch.growRegions(len(l.State.Regions))
+	l.dispatch.recordArrivals(view, arrived)
 	l.dispatch.backlog.sites.addAll(arrived)
 	l.leases.backlog.sites.addAll(arrived)
 	limit := cmp.Or(l.ScanSiteCount, defaultScanSiteCount)

@@ -64,3 +64,13 @@ func TestRareRoundsStillEndABacklogInTime(t *testing.T) {
 	require.Equal(t, len(f.sites), f.countInputsWithPower(7))
 	require.False(t, f.leader.dispatch.backlog.hasRest)
 }
+
+func TestStatusesInABacklogShowThatTheirRegionIsNotCutOff(t *testing.T) {
+	f := newScaledFleet(t, largeScale)
+	f.ScanSiteCount, f.now = 1, f.now.Add(time.Millisecond)
+	f.reportPower(7)
+	f.leader.planDispatch(f.GetView(f.getTime()))
+	for region := range f.leader.dispatch.regions {
+		require.Equal(t, f.now, f.leader.dispatch.regions[region].contact.lastStatusAt, "region %d", region)
+	}
+}

@@ -65,6 +65,9 @@ func (s *simulation) startNode(v *voter) {
 		n,
 		slog.New(slog.DiscardHandler),
 	)
+	if v.id%2 == 0 {
+		n.control.ScanSiteCount = 2
+	}
 	var handler session.Handler = n.control
 	if v.isGateway {
 		n.startGateway()
