@@ -124,16 +124,9 @@ func (e *Exchange) setPace(changed *link, pace pace) {
 
 // isFleetSlow reports whether slow nodes hold more sites than prompt ones.
 func (e *Exchange) isFleetSlow() bool {
-	if !slices.ContainsFunc(e.links, func(link *link) bool { return link.pace == paceSlow }) {
-		return false
-	}
-	var siteCounts [pacePrompt + 1]int
-	for site := range e.Records {
-		if node := e.Records[site].Node; node == e.self {
-			siteCounts[pacePrompt]++
-		} else if link := e.findLink(node); link != nil {
-			siteCounts[link.pace]++
-		}
+	siteCounts := [...]int{pacePrompt: e.siteCounts[e.self]}
+	for _, link := range e.links {
+		siteCounts[link.pace] += e.siteCounts[link.node]
 	}
 	return siteCounts[paceSlow] > siteCounts[pacePrompt]
 }
@@ -145,7 +138,7 @@ func (e *Exchange) setServing(link *link, isServing bool) {
 	link.isServing = isServing
 	for site := range units.SiteIndex(len(e.Records)) {
 		if e.Records[site].Node == link.node {
-			e.markChanged(site)
+			e.markChanged(site, changeSignificant)
 		}
 	}
 }
@@ -155,7 +148,7 @@ func (e *Exchange) markOrphans(node units.NodeID) (orphans []StatusRecord) {
 	for site := range units.SiteIndex(len(e.Records)) {
 		if record := &e.Records[site]; record.Node == node {
 			record.IsOverdue = true
-			e.markChanged(site)
+			e.markChanged(site, changeSignificant)
 			orphans = append(orphans, *record)
 		}
 	}

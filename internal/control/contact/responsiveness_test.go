@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,12 +45,13 @@ func (c *testCluster) runAllFor(duration time.Duration) {
 func (c *testCluster) requireChange(isResponsive bool) {
 	c.t.Helper()
 	require.Equal(c.t, isResponsive, c.leader.IsResponsive(0, c.leader.getTime(c.elapsed).Now), "responsive")
-	require.Equal(c.t, []units.SiteIndex{0}, c.leader.TakeChangedSites())
+	changed, _ := c.leader.TakeChangedSites()
+	require.Equal(c.t, []units.SiteIndex{0}, changed)
 }
 
 func (c *testCluster) requireNoChange() {
 	c.t.Helper()
-	require.Empty(c.t, c.leader.TakeChangedSites(), "changed sites")
+	require.Empty(c.t, slices.Concat(c.leader.TakeChangedSites()), "changed sites")
 }
 
 func TestNodeTimesOutAMissingReport(t *testing.T) {

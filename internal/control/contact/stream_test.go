@@ -168,7 +168,7 @@ func BenchmarkReceiveReports(b *testing.B) {
 		b.StartTimer()
 		elapsed := time.Duration(sequence) * lease.ReportInterval
 		leader.receivePayloads(b, sender.self, payloads, elapsed)
-		require.Len(b, leader.TakeChangedSites(), siteCount)
+		require.Len(b, slices.Concat(leader.TakeChangedSites()), siteCount)
 		sender.receivePayloads(b, leader.self, leader.encodeBatches(sender.self, elapsed), elapsed) // Acknowledges.
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*siteCount), "ns/record")

@@ -114,10 +114,22 @@ type Table struct {
 	siteCount int
 	// isGateway is set if the table stays empty.
 	isGateway bool
-	// changed lists the sites for TakeChangedSites, and taken is its previous result. isChanged is by site index.
-	changed, taken []units.SiteIndex
-	isChanged      []bool
+	// changed lists the sites for TakeChangedSites, whose previous results are taken and takenRoutine.
+	changed, taken, takenRoutine []units.SiteIndex
+	// changeKinds is by site index.
+	changeKinds []changeKind
+	// siteCounts holds the number of known records of each node.
+	siteCounts map[units.NodeID]int
 }
+
+// changeKind is the most important change of a record since the previous TakeChangedSites.
+type changeKind uint8
+
+const (
+	changeNone changeKind = iota
+	changeRoutine
+	changeSignificant
+)
 
 // MakeGateway keeps the table empty. A gateway needs only its Outbox.
 func (t *Table) MakeGateway() { t.isGateway = true }
@@ -144,29 +156,36 @@ func (t *Table) Grow(siteCount int) {
 func (t *Table) extendRecords(count int) {
 	if addedCount := count - len(t.Records); addedCount > 0 {
 		t.Records = append(t.Records, make([]StatusRecord, addedCount)...)
-		t.isChanged = append(t.isChanged, make([]bool, addedCount)...)
+		t.changeKinds = append(t.changeKinds, make([]changeKind, addedCount)...)
 	}
 }
 
-func (t *Table) markChanged(site units.SiteIndex) {
-	if !t.isChanged[site] {
-		t.isChanged[site], t.changed = true, append(t.changed, site)
+func (t *Table) markChanged(site units.SiteIndex, kind changeKind) {
+	if t.changeKinds[site] == changeNone {
+		t.changed = append(t.changed, site)
 	}
+	t.changeKinds[site] = max(t.changeKinds[site], kind)
 }
 
 // TakeChangedSites returns, in no order, each site whose record has changed since the previous call, or whose node has
-// stopped or resumed serving. The result is valid until the next call.
-func (t *Table) TakeChangedSites() []units.SiteIndex {
-	changed := t.changed
-	t.changed, t.taken = t.changed[:0], t.taken[:0]
-	for _, site := range changed {
-		if int(site) < t.siteCount {
-			t.isChanged[site], t.taken = false, append(t.taken, site)
-		} else {
+// stopped or resumed serving. routine holds those whose statuses only continue the previous ones, and changed the
+// others. The results are valid until the next call.
+func (t *Table) TakeChangedSites() (changed, routine []units.SiteIndex) {
+	all := t.changed
+	t.changed, t.taken, t.takenRoutine = t.changed[:0], t.taken[:0], t.takenRoutine[:0]
+	for _, site := range all {
+		switch {
+		case int(site) >= t.siteCount:
 			t.changed = append(t.changed, site)
+			continue
+		case t.changeKinds[site] == changeRoutine:
+			t.takenRoutine = append(t.takenRoutine, site)
+		default:
+			t.taken = append(t.taken, site)
 		}
+		t.changeKinds[site] = changeNone
 	}
-	return t.taken
+	return t.taken, t.takenRoutine
 }
 
 // Store saves each record that is newer than the stored one. Storing a record again changes nothing.
@@ -177,9 +196,27 @@ func (t *Table) Store(records []StatusRecord) {
 		}
 		record := &records[index]
 		t.extendRecords(int(record.Site) + 1) // The sender may have applied more of the log than this node.
-		t.Records[record.Site].merge(record)
-		t.markChanged(record.Site)
+		stored, kind := &t.Records[record.Site], changeSignificant
+		if record.isRoutineAfter(stored) {
+			kind = changeRoutine
+		}
+		previousNode := stored.Node
+		stored.merge(record)
+		t.markChanged(record.Site, kind)
+		if stored.Node != previousNode {
+			t.moveSite(previousNode, stored.Node)
+		}
 	}
+}
+
+func (t *Table) moveSite(from, to units.NodeID) {
+	if t.siteCounts == nil {
+		t.siteCounts = map[units.NodeID]int{}
+	}
+	if from != 0 {
+		t.siteCounts[from]--
+	}
+	t.siteCounts[to]++
 }
 
 func (r *StatusRecord) merge(record *StatusRecord) {

@@ -14,8 +14,8 @@ type Engine struct {
 	Contacts *contact.Exchange
 	// Agreement holds the versions and state hashes of the other nodes.
 	Agreement contact.Agreement
-	// ScanSiteCount, unless zero, replaces defaultScanSiteCount. With it, a small fleet has a backlog of statuses too.
-	ScanSiteCount int
+	// ScanLimits, unless zero, replaces defaultScanLimits.
+	ScanLimits ScanLimits
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant

@@ -58,14 +58,6 @@ func (s *sweepState) advance(now units.Instant, siteCount int, includesAll bool,
 	}
 }
 
-func (s *sweepState) setTimeDependent(site units.SiteIndex, isTimeDependent bool) {
-	if isTimeDependent {
-		s.timeDependent.add(site)
-	} else {
-		s.timeDependent.remove(site)
-	}
-}
-
 // isContactEnding reports whether a site can become unreachable before its next report is overdue.
 func isContactEnding(record *contact.StatusRecord, now units.Instant) bool {
 	return !record.IsReachable(now.Add(statementSaveDelay))
@@ -75,6 +67,7 @@ func isContactEnding(record *contact.StatusRecord, now units.Instant) bool {
 func (l *leader) hasPlannerResults() bool {
 	charging, policy := &l.allocation.charging, l.dispatch.policy
 	return policy.hasCall || policy.hasPlans || l.dispatch.allowances.reservation != nil || len(l.State.Raises.Open) > 0 ||
-		charging.keepsCharge || charging.overridesSince != 0 ||
+		charging.keepsCharge ||
+		charging.overridesSince != 0 ||
 		slices.ContainsFunc(charging.effects, func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect })
 }

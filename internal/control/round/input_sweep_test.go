@@ -13,7 +13,7 @@ func TestSweepMarksReportingSitesOnlyDuringAndAfterAPlannersResult(t *testing.T)
 	const siteCount, stepCount = 1000, 10
 	var sweep sweepState
 	var now units.Instant
-	sweep.setTimeDependent(777, true)
+	sweep.timeDependent.add(777)
 	listMarkedSites := func(includesAll bool) []units.SiteIndex {
 		var changed siteSet
 		for range stepCount {

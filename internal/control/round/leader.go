@@ -67,7 +67,7 @@ func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *l
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
 	l.dispatch.ramps = map[units.SiteIndex]ramp{}
-	l.leases.backlog.sites.addRange(0, len(engine.State.Sites))
+	l.leases.backlog.changed.sites.addRange(0, len(engine.State.Sites))
 	return l
 }
 
@@ -96,7 +96,10 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.tasks.splitInputs.recordResults(effect.Results)
 	l.markAppliedSites(command, effect)
 	for _, lowering := range effect.Undecided {
-		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{Lowering: lowering, check: l.startUrgentCheck(now)})
+		l.checks.lowerings = append(
+			l.checks.lowerings,
+			pendingLowering{Lowering: lowering, check: l.startUrgentCheck(now)},
+		)
 	}
 }
 
@@ -180,7 +183,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			}
 		}
 	}
-	if l.dispatch.backlog.hasRest || l.leases.backlog.hasRest {
+	if l.dispatch.backlog.changed.hasRest || l.leases.backlog.changed.hasRest {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.nextScanAt), l.nextScanAt)
 	}
 	propose(l.planRisks(view))

@@ -164,7 +164,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	} else if previous.fixedFrom != input.fixedFrom && previous.fixedFrom != lease.Never && !previous.isRamping {
 		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
 	}
-	state.sweep.setTimeDependent(index, !input.isResponsive || isContactEnding(&view.Records[index], view.Now))
+	state.sweep.timeDependent.setMember(index, !input.isResponsive || isContactEnding(&view.Records[index], view.Now))
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
 	state.idle.update(index, input)

@@ -23,6 +23,14 @@ func (s *siteSet) remove(site units.SiteIndex) {
 	}
 }
 
+func (s *siteSet) setMember(site units.SiteIndex, isMember bool) {
+	if isMember {
+		s.add(site)
+	} else {
+		s.remove(site)
+	}
+}
+
 func (s *siteSet) contains(site units.SiteIndex) bool {
 	return int(site/64) < len(*s) && (*s)[site/64]&(1<<(site%64)) != 0
 }

@@ -79,7 +79,8 @@ func (v *View) judgeSplit(silent, total *siteTally) (split string, minConfirmed 
 		return fmt.Sprintf("%d of %d sites are out of contact", silent.count, total.count), 0
 	}
 	for region, count := range total.regionCounts {
-		if count >= minSplitRegionSize && exceedsPercent(silent.regionCounts[region], count, v.State.Split.RegionPercent) {
+		if count >= minSplitRegionSize &&
+			exceedsPercent(silent.regionCounts[region], count, v.State.Split.RegionPercent) {
 			return fmt.Sprintf("%d of %d sites in region %q are out of contact",
 				silent.regionCounts[region], count, v.State.Regions[region]), 0
 		}

@@ -5,56 +5,92 @@ import (
 	"math"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-const (
-	// defaultScanSiteCount is the number of statuses that a round examines in about 1 ms.
-	defaultScanSiteCount = 2048
-	// maxBacklogTime is the time in which rounds take the statuses of the whole fleet, however rare they are.
-	maxBacklogTime = 500 * time.Millisecond
-)
+// ScanLimits bounds the statuses that rounds examine. Lower values give a small fleet the backlogs of a large one.
+type ScanLimits struct {
+	// SiteCount is the number for one round, unless maxBacklogTime needs more.
+	SiteCount int
+	// RoutineInterval is the mean time between two routine statuses.
+	RoutineInterval time.Duration
+}
+
+// defaultScanLimits gives rounds of about 1 ms. Every routine status is examined up to 50,000 sites. In a larger fleet,
+// a site's renewal still has its newest status examined.
+var defaultScanLimits = ScanLimits{SiteCount: 2048, RoutineInterval: 40 * time.Microsecond}
+
+// maxBacklogTime is the time in which rounds take a changed status of every site, however rare they are.
+const maxBacklogTime = 500 * time.Millisecond
 
 // statusBacklog holds the sites whose newest status a planner has yet to examine. A round takes only some, because an
 // order waits for it. To the planner, the others have yet to arrive. See journal/leader-lock.md.
 type statusBacklog struct {
-	sites siteSet
-	// nextSite is where the next round continues, so that no site is overtaken twice.
+	changed, routine siteQueue
+	takenAt          units.Instant
+	// routineDueAt is the time up to which routine statuses have used their rate.
+	routineDueAt units.Instant
+}
+
+// siteQueue is a set whose members leave in cyclic order, so that none is overtaken twice.
+type siteQueue struct {
+	sites    siteSet
 	nextSite int
-	takenAt  units.Instant
-	// hasRest is set if the newest round has left sites.
+	// hasRest is set if the newest moveSites has left sites.
 	hasRest bool
 }
 
-// moveSites moves up to limit sites to changed, and removes those that changed already has.
-func (b *statusBacklog) moveSites(limit int, changed *siteSet) {
-	for position := range min(len(b.sites), len(*changed)) {
-		b.sites[position] &^= (*changed)[position]
+// moveSites moves up to limit sites to changed, and returns their number. It removes those that changed already has.
+func (q *siteQueue) moveSites(limit int, changed *siteSet) (count int) {
+	for position := range min(len(q.sites), len(*changed)) {
+		q.sites[position] &^= (*changed)[position]
 	}
-	for _, first := range []int{b.nextSite, 0} {
-		for site := range b.sites.listBetween(first, math.MaxInt) {
-			if b.hasRest = limit == 0; b.hasRest {
-				b.nextSite = int(site)
-				return
+	for _, first := range []int{q.nextSite, 0} {
+		for site := range q.sites.listBetween(first, math.MaxInt) {
+			if q.hasRest = count >= limit; q.hasRest {
+				q.nextSite = int(site)
+				return count
 			}
-			b.sites.remove(site)
+			q.sites.remove(site)
 			changed.add(site)
-			limit--
+			count++
 		}
 	}
-	b.hasRest = false
+	q.hasRest = false
+	return count
 }
 
 // takeStatuses adds a round's part of backlog to changed. A round with an order takes the least.
 func (l *leader) takeStatuses(view *View, backlog *statusBacklog, changed *siteSet, hasOrder bool) {
-	arrived := l.Contacts.TakeChangedSites()
-	l.dispatch.growRegions(len(l.State.Regions))
-	l.dispatch.recordArrivals(view, arrived)
-	l.dispatch.backlog.sites.addAll(arrived)
-	l.leases.backlog.sites.addAll(arrived)
-	limit := cmp.Or(l.ScanSiteCount, defaultScanSiteCount)
+	l.queueStatuses(view)
+	limits := cmp.Or(l.ScanLimits, defaultScanLimits)
+	limit := limits.SiteCount
 	if elapsed := min(view.Now.Sub(backlog.takenAt), maxBacklogTime); !hasOrder {
 		limit, backlog.takenAt = max(limit, int(time.Duration(len(view.Records))*elapsed/maxBacklogTime)), view.Now
 	}
-	backlog.moveSites(limit, changed)
+	limit -= backlog.changed.moveSites(limit, changed)
+	backlog.routineDueAt = max(backlog.routineDueAt, view.Now.Add(-lease.ReportInterval))
+	count := backlog.routine.moveSites(
+		min(limit, int(view.Now.Sub(backlog.routineDueAt)/limits.RoutineInterval)),
+		changed,
+	)
+	backlog.routineDueAt = backlog.routineDueAt.Add(time.Duration(count) * limits.RoutineInterval)
+}
+
+// queueStatuses passes the sites whose status or responsiveness has changed to the backlogs of both planners.
+func (l *leader) queueStatuses(view *View) {
+	changed, routine := l.Contacts.TakeChangedSites()
+	l.dispatch.growRegions(len(l.State.Regions))
+	l.dispatch.recordArrivals(view, changed)
+	l.dispatch.recordArrivals(view, routine)
+	for _, backlog := range []*statusBacklog{&l.dispatch.backlog, &l.leases.backlog} {
+		backlog.changed.sites.addAll(changed)
+		backlog.routine.sites.addAll(routine)
+	}
+	for _, site := range routine {
+		if l.leases.overdue.contains(site) {
+			l.leases.backlog.changed.sites.add(site)
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 
 func TestBacklogTakesEverySiteBeforeAnyAgain(t *testing.T) {
 	const siteCount, limit = 200, 25
-	var backlog statusBacklog
+	var backlog siteQueue
 	var taken []units.SiteIndex
 	for range siteCount / limit {
 		var changed siteSet
@@ -43,34 +43,62 @@ func (f *testFleet) countInputsWithPower(power units.Watts) (count int) {
 
 func TestOrderOvertakesABacklogOfStatuses(t *testing.T) {
 	f := newScaledFleet(t, largeScale)
-	f.ScanSiteCount = 10
-	f.reportPower(7)
+	f.ScanLimits = ScanLimits{10, time.Second}
+	f.reportPower(testRatedPower)
 	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 100 * units.Megawatt}})
 	f.now = f.now.Add(scanInterval)
 	plan := f.Plan(f.getTime())
 	require.Len(t, plan.Commands[0].Requests, 1)
-	require.Less(t, f.countInputsWithPower(7), len(f.sites)/10)
+	require.Less(t, f.countInputsWithPower(testRatedPower), len(f.sites)/10)
 	require.Equal(t, f.now.Add(scanInterval), plan.WakeAt)
 }
 
 func TestRareRoundsStillEndABacklogInTime(t *testing.T) {
 	f := newScaledFleet(t, largeScale)
-	f.ScanSiteCount = 1
-	f.reportPower(7)
+	f.ScanLimits = ScanLimits{1, time.Second}
+	f.reportPower(testRatedPower)
 	for range maxBacklogTime / (100 * time.Millisecond) {
 		f.now = f.now.Add(100 * time.Millisecond)
 		f.leader.planDispatch(f.GetView(f.getTime()))
 	}
-	require.Equal(t, len(f.sites), f.countInputsWithPower(7))
-	require.False(t, f.leader.dispatch.backlog.hasRest)
+	require.Equal(t, len(f.sites), f.countInputsWithPower(testRatedPower))
+	require.False(t, f.leader.dispatch.backlog.changed.hasRest)
 }
 
 func TestStatusesInABacklogShowThatTheirRegionIsNotCutOff(t *testing.T) {
 	f := newScaledFleet(t, largeScale)
-	f.ScanSiteCount, f.now = 1, f.now.Add(time.Millisecond)
-	f.reportPower(7)
+	f.ScanLimits, f.now = ScanLimits{1, time.Second}, f.now.Add(time.Millisecond)
+	f.reportPower(testRatedPower)
 	f.leader.planDispatch(f.GetView(f.getTime()))
 	for region := range f.leader.dispatch.regions {
 		require.Equal(t, f.now, f.leader.dispatch.regions[region].contact.lastStatusAt, "region %d", region)
 	}
+}
+
+func TestRoutineStatusesAreExaminedAtAFixedRateAndAtRenewals(t *testing.T) {
+	f := newScaledFleet(t, largeScale)
+	f.ScanLimits = ScanLimits{len(f.sites), 100 * time.Millisecond}
+	f.reportPower(7)
+	f.leader.planDispatch(f.GetView(f.getTime()))
+	require.Less(t, f.countInputsWithPower(7), len(f.sites)/10)
+	f.advanceTime(maxRenewalAge)
+	require.Zero(t, f.leader.dispatch.regions[0].power, "power after the acknowledged renewals")
+	for site := range f.sites {
+		require.LessOrEqual(t, f.now.Sub(f.anchorAppliedAt[site]), maxRenewalAge, "lease of site %d", site)
+	}
+}
+
+func TestRoutineStatusRenewsALeaseThatHasWaitedForItsAnchor(t *testing.T) {
+	f := newTestFleet(t)
+	f.ScanLimits = ScanLimits{len(f.sites), time.Hour}
+	status := &f.sites[0].status
+	anchor := f.State.Ledger.Rows[0].Anchor
+	for range (maxRenewalAge + time.Second) / testStep { // The node's statuses are late, but not overdue.
+		f.sites[0].reportedAt, status.Anchor = f.now, anchor
+		f.sendStatus(0, func(*wire.Status) {})
+		f.advanceTime(testStep)
+	}
+	f.sendStatus(0, func(status *wire.Status) { status.Anchor.Sequence++ })
+	f.advanceTime(testStep)
+	require.Equal(t, status.Anchor, f.State.Ledger.Rows[0].Anchor)
 }

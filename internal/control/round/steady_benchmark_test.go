@@ -34,7 +34,9 @@ func BenchmarkSteadyReports(b *testing.B) {
 	for _, siteCount := range []int{benchmarkSiteCount, 4 * benchmarkSiteCount} {
 		b.Run(fmt.Sprint(siteCount), func(b *testing.B) {
 			f, sites := newLargeFleet(siteCount), rand.New(rand.NewPCG(1, 2)).Perm(siteCount)
-			f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Watts(siteCount) * testRatedPower / 4}})
+			f.submitChange(
+				fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Watts(siteCount) * testRatedPower / 4}},
+			)
 			f.advanceTime(2 * testStep)
 			var records []contact.StatusRecord
 			sums, longest := map[string]time.Duration{}, time.Duration(0)

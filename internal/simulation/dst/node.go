@@ -66,7 +66,7 @@ func (s *simulation) startNode(v *voter) {
 		slog.New(slog.DiscardHandler),
 	)
 	if v.id%2 == 0 {
-		n.control.ScanSiteCount = 2
+		n.control.ScanLimits = round.ScanLimits{SiteCount: 2, RoutineInterval: time.Second}
 	}
 	var handler session.Handler = n.control
 	if v.isGateway {

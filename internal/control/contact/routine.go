@@ -1,0 +1,41 @@
+package contact
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// routinePowerDivisor is the ratio of the width of a site's available range to a routine change of a power.
+	routinePowerDivisor = 200
+	// maxRoutineRoundTripChange is below the margin from which dispatch takes a site to be slow.
+	maxRoutineRoundTripChange = 100 * time.Millisecond
+	// maxRoutineContactAge leaves a site reachable until its next report is overdue.
+	maxRoutineContactAge = Timeout - lease.ReportInterval - time.Second
+)
+
+// isRoutineAfter reports whether r only continues previous: the site is in steady contact, and nothing but its charge,
+// its lease and noise has changed.
+func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
+	isSteady := func(record *StatusRecord) bool {
+		return !record.Disconnected && !record.IsOverdue && record.IsReachable(r.ReceivedAt) &&
+			record.ReceivedAt.Sub(record.ContactAt) < maxRoutineContactAge && !record.Status.Statement.IsInDoubt
+	}
+	status, before := &r.Status, &previous.Status
+	isNear := func(a, b units.Watts) bool {
+		return (a-b).Abs()*routinePowerDivisor <= status.Available.Max-status.Available.Min
+	}
+	return isSteady(r) && isSteady(previous) && r.Node == previous.Node && status.Anchor.BootID == before.Anchor.BootID &&
+		(r.GetRoundTrip()-previous.GetRoundTrip()).Abs() <= maxRoutineRoundTripChange &&
+		(status.Version == before.Version || status.LeaseSequence != before.LeaseSequence) &&
+		status.Mode == wire.ModeLeased && before.Mode == wire.ModeLeased &&
+		status.Limit == before.Limit && status.Flags == before.Flags && status.Faults == before.Faults &&
+		status.Held == before.Held && status.RestLevel == before.RestLevel && status.Setpoint == before.Setpoint &&
+		status.Capacity == before.Capacity && status.RatedPower == before.RatedPower && status.Derating == before.Derating &&
+		isNear(status.Power, before.Power) &&
+		isNear(status.Available.Min, before.Available.Min) &&
+		isNear(status.Available.Max, before.Available.Max)
+}
