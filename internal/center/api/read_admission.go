@@ -25,6 +25,10 @@ type readAdmission struct {
 // readQueue names the slots of an operation. actor is empty for those that all tokens share.
 type readQueue struct{ operationID, actor string }
 
+// sharedResultSlotCount replaces getTokenSlotCount for the reads that all wait for one view of the fleet, and share one
+// result. A large fleet has about one view a second, so this bounds their rate.
+const sharedResultSlotCount = 100
+
 // getTokenSlotCount returns how many reads of one operation a token may run at once.
 func getTokenSlotCount() int64 { return int64(max(2, runtime.GOMAXPROCS(0))) }
 
@@ -39,6 +43,9 @@ func (a *readAdmission) getSlots(queue readQueue, count int64) *semaphore.Weight
 // acquireSlot waits in order of arrival. release may be called more than once.
 func (a *readAdmission) acquireSlot(ctx context.Context, operationID, actor string) (release func(), _ error) {
 	count := getTokenSlotCount()
+	if operationID == "get-fleet-status" || operationID == "list-alarms" {
+		count = sharedResultSlotCount
+	}
 	own, shared := a.getSlots(readQueue{operationID, actor}, count), a.getSlots(readQueue{operationID, ""}, 2*count)
 	if err := own.Acquire(ctx, 1); err != nil {
 		return nil, err

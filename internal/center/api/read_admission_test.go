@@ -65,3 +65,14 @@ func TestConcurrentReadsAreBoundedByOperationAndToken(t *testing.T) {
 		require.Equal(t, 5*3*slotCount, startedCount.Load(), "stalled clients hold slots")
 	})
 }
+
+func TestReadsThatShareTheFleetStatusWaitTogether(t *testing.T) {
+	var admission readAdmission
+	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+	defer cancel()
+	for range sharedResultSlotCount {
+		_, err := admission.acquireSlot(ctx, "get-fleet-status", "alice")
+		require.NoError(t, err)
+	}
+	require.False(t, admission.getSlots(readQueue{"get-fleet-status", "alice"}, 0).TryAcquire(1))
+}
