@@ -27,7 +27,7 @@ type readQueue struct{ operationID, actor string }
 
 // sharedResultSlotCount replaces getTokenSlotCount for the reads that all wait for one view of the fleet, and share one
 // result. A large fleet has about one view a second, so this bounds their rate.
-const sharedResultSlotCount = 100
+const sharedResultSlotCount = 250
 
 // getTokenSlotCount returns how many reads of one operation a token may run at once.
 func getTokenSlotCount() int64 { return int64(max(2, runtime.GOMAXPROCS(0))) }

@@ -26,7 +26,7 @@ const (
 	pauseCredit = 200 * time.Millisecond
 	maxPause    = time.Second
 	// maxReaderCount bounds the reads that wait.
-	maxReaderCount = 512
+	maxReaderCount = 2048
 )
 
 // ErrOverloaded is the error of a read that found maxReaderCount others waiting.

@@ -12,6 +12,7 @@ import (
 
 const (
 	// sweepPeriod is the time in which a site's input follows the passing of time and the results of the other planners.
+	// A fleet above 400,000 sites, or a busy leader, takes longer.
 	sweepPeriod       = time.Second
 	minSweepSiteCount = 64
 )
@@ -30,8 +31,9 @@ type sweepState struct {
 	intervalStart                units.Instant
 }
 
-// advance marks the sites that are due. includesAll lasts for one more period, in which the inputs lose its cause.
-func (s *sweepState) advance(now units.Instant, siteCount int, includesAll bool, changed *siteSet) {
+// advance marks the due sites, and at most about limit. includesAll lasts for one more pass, in which the inputs lose
+// its cause.
+func (s *sweepState) advance(now units.Instant, siteCount, limit int, includesAll bool, changed *siteSet) {
 	if s.sweptAt == 0 {
 		s.sweepRoundTrip = lease.Duration
 	}
@@ -40,7 +42,7 @@ func (s *sweepState) advance(now units.Instant, siteCount int, includesAll bool,
 	}
 	count := int(time.Duration(siteCount) * min(now.Sub(s.sweptAt), sweepPeriod) / sweepPeriod)
 	s.sweptAt = now
-	for count = min(max(count, minSweepSiteCount), siteCount); count > 0; {
+	for count = min(max(min(count, limit), minSweepSiteCount), siteCount); count > 0; {
 		first := s.nextSite % siteCount
 		s.nextSite = min(first+count, siteCount)
 		count -= s.nextSite - first
@@ -66,7 +68,8 @@ func isContactEnding(record *contact.StatusRecord, now units.Instant) bool {
 // hasPlannerResults reports whether describeSite reads a result of allocation, raises, sales or site plans.
 func (l *leader) hasPlannerResults() bool {
 	charging, policy := &l.allocation.charging, l.dispatch.policy
-	return policy.hasCall || policy.hasPlans || l.dispatch.allowances.reservation != nil || len(l.State.Raises.Open) > 0 ||
+	return policy.hasCall || policy.hasPlans || l.dispatch.allowances.reservation != nil ||
+		len(l.State.Raises.Open) > 0 ||
 		charging.keepsCharge ||
 		charging.overridesSince != 0 ||
 		slices.ContainsFunc(charging.effects, func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect })

@@ -18,7 +18,7 @@ func TestSweepMarksReportingSitesOnlyDuringAndAfterAPlannersResult(t *testing.T)
 		var changed siteSet
 		for range stepCount {
 			now = now.Add(sweepPeriod / stepCount)
-			sweep.advance(now, siteCount, includesAll, &changed)
+			sweep.advance(now, siteCount, siteCount, includesAll, &changed)
 		}
 		return slices.Collect(changed.listBelow(siteCount))
 	}

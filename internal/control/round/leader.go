@@ -110,7 +110,10 @@ func (l *leader) markChanged(sites ...units.SiteIndex) {
 
 // markAppliedSites passes the sites that an entry has changed to the planners. Dispatch knows its own setpoints.
 func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
-	if command.Kind != fleet.KindDispatch {
+	if command.Kind == fleet.KindLease {
+		l.dispatch.backlog.changed.sites.addAll(effect.Updated)
+		l.leases.changed.addAll(effect.Updated)
+	} else if command.Kind != fleet.KindDispatch {
 		l.markChanged(effect.Updated...)
 	}
 	if command.Kind == fleet.KindOperator || command.Kind == fleet.KindAllocation {

@@ -113,8 +113,8 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 		state.changed.addRange(0, siteCount)
 	}
 	state.resizeRamps()
-	state.timers.fire(view.Now, &state.changed)
-	state.sweep.advance(view.Now, siteCount, l.hasPlannerResults(), &state.changed)
+	state.timers.fire(view.Now, &state.backlog.changed.sites)
+	state.sweep.advance(view.Now, siteCount, l.getScanLimits().SiteCount, l.hasPlannerResults(), &state.changed)
 	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
 	for index := range l.listPrefetched(view, state.changed) {

@@ -11,7 +11,7 @@ import (
 
 // ScanLimits bounds the statuses that rounds examine. Lower values give a small fleet the backlogs of a large one.
 type ScanLimits struct {
-	// SiteCount is the number for one round, unless maxBacklogTime needs more.
+	// SiteCount is the number for one round, unless targetBacklogTime needs more.
 	SiteCount int
 	// RoutineInterval is the mean time between two routine statuses.
 	RoutineInterval time.Duration
@@ -21,11 +21,15 @@ type ScanLimits struct {
 // a site's renewal still has its newest status examined.
 var defaultScanLimits = ScanLimits{SiteCount: 2048, RoutineInterval: 40 * time.Microsecond}
 
-// maxBacklogTime is the time in which rounds take a changed status of every site, however rare they are.
-const maxBacklogTime = 500 * time.Millisecond
+const (
+	// Rare rounds take more sites, so that they cover the fleet in targetBacklogTime.
+	targetBacklogTime = 500 * time.Millisecond
+	// maxScanFactor bounds that, as a multiple of ScanLimits.SiteCount. A long round would make the next one longer.
+	maxScanFactor = 8
+)
 
-// statusBacklog holds the sites whose newest status a planner has yet to examine. A round takes only some, because an
-// order waits for it. To the planner, the others have yet to arrive. See journal/leader-lock.md.
+// statusBacklog holds the sites that a planner has yet to examine. A round takes only some, because an
+// order waits for it. To the planner, the others have yet to change. See journal/leader-lock.md.
 type statusBacklog struct {
 	changed, routine siteQueue
 	takenAt          units.Instant
@@ -61,13 +65,16 @@ func (q *siteQueue) moveSites(limit int, changed *siteSet) (count int) {
 	return count
 }
 
+func (r *Engine) getScanLimits() ScanLimits { return cmp.Or(r.ScanLimits, defaultScanLimits) }
+
 // takeStatuses adds a round's part of backlog to changed. A round with an order takes the least.
 func (l *leader) takeStatuses(view *View, backlog *statusBacklog, changed *siteSet, hasOrder bool) {
 	l.queueStatuses(view)
-	limits := cmp.Or(l.ScanLimits, defaultScanLimits)
+	limits := l.getScanLimits()
 	limit := limits.SiteCount
-	if elapsed := min(view.Now.Sub(backlog.takenAt), maxBacklogTime); !hasOrder {
-		limit, backlog.takenAt = max(limit, int(time.Duration(len(view.Records))*elapsed/maxBacklogTime)), view.Now
+	if elapsed := min(view.Now.Sub(backlog.takenAt), targetBacklogTime); !hasOrder {
+		needed := int(time.Duration(len(view.Records)) * elapsed / targetBacklogTime)
+		limit, backlog.takenAt = min(max(limit, needed), maxScanFactor*limit), view.Now
 	}
 	limit -= backlog.changed.moveSites(limit, changed)
 	backlog.routineDueAt = max(backlog.routineDueAt, view.Now.Add(-lease.ReportInterval))

@@ -55,14 +55,23 @@ func TestOrderOvertakesABacklogOfStatuses(t *testing.T) {
 
 func TestRareRoundsStillEndABacklogInTime(t *testing.T) {
 	f := newScaledFleet(t, largeScale)
-	f.ScanLimits = ScanLimits{1, time.Second}
+	f.ScanLimits = ScanLimits{len(f.sites) / 20, time.Second}
 	f.reportPower(testRatedPower)
-	for range maxBacklogTime / (100 * time.Millisecond) {
+	for range targetBacklogTime / (100 * time.Millisecond) {
 		f.now = f.now.Add(100 * time.Millisecond)
 		f.leader.planDispatch(f.GetView(f.getTime()))
 	}
 	require.Equal(t, len(f.sites), f.countInputsWithPower(testRatedPower))
 	require.False(t, f.leader.dispatch.backlog.changed.hasRest)
+}
+
+func TestRoundAfterAStallStaysBounded(t *testing.T) {
+	f := newScaledFleet(t, largeScale)
+	f.ScanLimits, f.now = ScanLimits{10, time.Second}, f.now.Add(time.Second)
+	f.reportPower(testRatedPower)
+	f.leader.dispatch.sweep.remainingCount = len(f.sites)
+	f.leader.planDispatch(f.GetView(f.getTime()))
+	require.LessOrEqual(t, f.countInputsWithPower(testRatedPower), maxScanFactor*10+minSweepSiteCount)
 }
 
 func TestStatusesInABacklogShowThatTheirRegionIsNotCutOff(t *testing.T) {

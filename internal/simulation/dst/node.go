@@ -65,9 +65,7 @@ func (s *simulation) startNode(v *voter) {
 		n,
 		slog.New(slog.DiscardHandler),
 	)
-	if v.id%2 == 0 {
-		n.control.ScanLimits = round.ScanLimits{SiteCount: 2, RoutineInterval: time.Second}
-	}
+	n.control.ScanLimits = s.profile.scanLimits
 	var handler session.Handler = n.control
 	if v.isGateway {
 		n.startGateway()

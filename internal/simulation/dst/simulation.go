@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -32,7 +33,12 @@ type Profile struct {
 	IsMarket bool
 	// HasOfflineTrades gives most schedules and calls an offline duration.
 	HasOfflineTrades bool
+
+	scanLimits round.ScanLimits
 }
+
+// In one of backlogSeedInterval seeds, the leader has the backlogs of statuses of a large fleet.
+const backlogSeedInterval = 7
 
 // The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all.
 var (
@@ -127,6 +133,9 @@ func requireNoError(err error) {
 // Run simulates one seed. It returns the first violation, or a panic of the production code, as an
 // error. If trace is not nil, it receives a line for each fault, change, entry and envelope.
 func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
+	if seed%backlogSeedInterval == 1 {
+		profile.scanLimits = round.ScanLimits{SiteCount: 2, RoutineInterval: time.Second}
+	}
 	if profile.IsMarket {
 		return runScript(profile, seed, trace, (*simulation).runMarket)
 	}
