@@ -17,8 +17,8 @@ const (
 	minSweepSiteCount = 64
 )
 
-// sweepState marks those sites as changed in turn whose inputs can change without a status or an entry. In a fleet that
-// only follows orders, those are the silent sites. See journal/leader-lock.md.
+// sweepState marks those sites as changed in turn whose inputs can change without a status or an entry. In a large fleet
+// that only follows orders, those are the silent and the recharging sites. See journal/leader-lock.md.
 type sweepState struct {
 	nextSite      int
 	sweptAt       units.Instant

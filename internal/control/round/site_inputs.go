@@ -114,7 +114,8 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	}
 	state.resizeRamps()
 	state.timers.fire(view.Now, &state.backlog.changed.sites)
-	state.sweep.advance(view.Now, siteCount, l.getScanLimits().SiteCount, l.hasPlannerResults(), &state.changed)
+	sweepsAll := !l.defersRoutineWork() || l.hasPlannerResults()
+	state.sweep.advance(view.Now, siteCount, l.getScanLimits().SiteCount, sweepsAll, &state.changed)
 	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
 	for index := range l.listPrefetched(view, state.changed) {
@@ -164,7 +165,8 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	} else if previous.fixedFrom != input.fixedFrom && previous.fixedFrom != lease.Never && !previous.isRamping {
 		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
 	}
-	state.sweep.timeDependent.setMember(index, !input.isResponsive || isContactEnding(&view.Records[index], view.Now))
+	state.sweep.timeDependent.setMember(index,
+		!input.isResponsive || input.forcedPower != 0 || isContactEnding(&view.Records[index], view.Now))
 	state.regions[input.Region].add(input, 1)
 	state.unsaved.add(index)
 	state.idle.update(index, input)

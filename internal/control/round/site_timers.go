@@ -31,18 +31,11 @@ func roundUp(at units.Instant, step time.Duration) units.Instant {
 
 // start makes the timer of site fire no later than at, rounded up.
 func (t *siteTimers) start(site units.SiteIndex, at units.Instant) {
-	if int(site) >= len(t.dueAt) || t.dueAt[site] == 0 || at < t.dueAt[site] {
-		t.reset(site, at)
-	}
-}
-
-// reset makes the timer of site fire at the time at, rounded up, even if it was due earlier.
-func (t *siteTimers) reset(site units.SiteIndex, at units.Instant) {
 	at = roundUp(max(at, 1), timerResolution)
 	for int(site) >= len(t.dueAt) {
 		t.dueAt = append(t.dueAt, 0)
 	}
-	if t.dueAt[site] == at {
+	if running := t.dueAt[site]; running != 0 && running <= at {
 		return
 	}
 	t.dueAt[site] = at

@@ -67,6 +67,12 @@ func (q *siteQueue) moveSites(limit int, changed *siteSet) (count int) {
 
 func (r *Engine) getScanLimits() ScanLimits { return cmp.Or(r.ScanLimits, defaultScanLimits) }
 
+// defersRoutineWork reports whether the fleet reports faster than rounds examine routine statuses. A smaller one can
+// afford to sweep and time its healthy sites too, which bounds the effect of a missed notification to a second.
+func (r *Engine) defersRoutineWork() bool {
+	return time.Duration(len(r.State.Sites))*r.getScanLimits().RoutineInterval > lease.ReportInterval
+}
+
 // takeStatuses adds a round's part of backlog to changed. A round with an order takes the least.
 func (l *leader) takeStatuses(view *View, backlog *statusBacklog, changed *siteSet, hasOrder bool) {
 	l.queueStatuses(view)
