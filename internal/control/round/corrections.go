@@ -6,7 +6,6 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -67,7 +66,7 @@ func (s *dispatchState) removeOutdatedSteps() {
 		return
 	}
 	slices.Sort(offsets)
-	for index := range units.SiteIndex(len(s.inputs)) {
+	for index := range s.stepping.listBelow(len(s.inputs)) {
 		for _, change := range s.inputs[index].timetable.Changes {
 			if _, isOutdated := slices.BinarySearch(offsets, change.Offset); isOutdated {
 				position := findInterval(s.intervals, change.Offset)

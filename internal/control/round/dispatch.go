@@ -25,6 +25,8 @@ type dispatchState struct {
 	// with the saved ones.
 	changed, unsaved siteSet
 	backlog          statusBacklog
+	// stepping holds the sites whose counted timetables have changes.
+	stepping siteSet
 	// restated holds the unresponsive sites that have been sent their statements.
 	restated siteSet
 	// doubted holds the unresponsive sites whose unacknowledged envelopes this leader has examined.

@@ -192,6 +192,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 	sum.add(&input.timetable, -1)
 	sum.add(&timetable, 1)
 	input.timetable = timetable
+	s.stepping.setMember(index, len(timetable.Changes) > 0)
 	s.unsaved.add(index)
 	s.idle.update(index, input)
 }
