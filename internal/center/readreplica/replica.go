@@ -109,11 +109,11 @@ func (r *Replica) runQueue() {
 	}
 }
 
-// ApplyQueued keeps the queue short while nothing reads.
+// ApplyQueued keeps the queue short while nothing reads. It would otherwise end a view that waiting reads can share.
 func (r *Replica) ApplyQueued(context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.viewStartedAt) >= ApplyInterval {
+	if r.readerCount.Load() == 0 && time.Since(r.viewStartedAt) >= ApplyInterval {
 		r.runQueue()
 	}
 	return nil

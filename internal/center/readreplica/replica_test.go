@@ -127,3 +127,19 @@ func TestWaitingReadsShareOnePassAndAreShedFirst(t *testing.T) {
 		require.Equal(t, 2, passCount)
 	})
 }
+
+func TestSlowViewOutlastsTheApplyIntervalWhileReadsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, requestedAt := newFixture(t), time.Now()
+		time.Sleep(time.Millisecond)
+		f.readerCount.Add(1) // A read of the same batch waits for its turn.
+		require.NoError(t, f.Read(t.Context(), func(*round.View) { time.Sleep(2 * ApplyInterval) }))
+		f.addSites(1)
+		require.NoError(t, f.ApplyQueued(t.Context()))
+		require.True(t, f.tryRead(requestedAt, func(*round.View) {}), "the waiting read must not need a new view")
+
+		f.readerCount.Add(-1)
+		require.NoError(t, f.ApplyQueued(t.Context()))
+		require.Len(t, f.state.Sites, 1)
+	})
+}
