@@ -110,10 +110,17 @@ func (l *leader) markChanged(sites ...units.SiteIndex) {
 
 // markAppliedSites passes the sites that an entry has changed to the planners. Dispatch knows its own setpoints.
 func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
-	if command.Kind == fleet.KindLease {
+	// A call must start at all sites that release a share in one round, or the first would get all of its power.
+	isLarge := len(effect.Updated) > maxScanFactor*l.getScanLimits().SiteCount && command.Call.ID == 0
+	switch {
+	case command.Kind == fleet.KindDispatch:
+	case isLarge:
+		l.dispatch.backlog.changed.sites.addAll(effect.Updated)
+		l.leases.backlog.changed.sites.addAll(effect.Updated)
+	case command.Kind == fleet.KindLease:
 		l.dispatch.backlog.changed.sites.addAll(effect.Updated)
 		l.leases.changed.addAll(effect.Updated)
-	} else if command.Kind != fleet.KindDispatch {
+	default:
 		l.markChanged(effect.Updated...)
 	}
 	if command.Kind == fleet.KindOperator || command.Kind == fleet.KindAllocation {
