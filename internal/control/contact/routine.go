@@ -28,14 +28,17 @@ func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
 	isNear := func(a, b units.Watts) bool {
 		return (a-b).Abs()*routinePowerDivisor <= status.Available.Max-status.Available.Min
 	}
-	return isSteady(r) && isSteady(previous) && r.Node == previous.Node && status.Anchor.BootID == before.Anchor.BootID &&
-		(r.GetRoundTrip()-previous.GetRoundTrip()).Abs() <= maxRoutineRoundTripChange &&
-		(status.Version == before.Version || status.LeaseSequence != before.LeaseSequence) &&
-		status.Mode == wire.ModeLeased && before.Mode == wire.ModeLeased &&
-		status.Limit == before.Limit && status.Flags == before.Flags && status.Faults == before.Faults &&
-		status.Held == before.Held && status.RestLevel == before.RestLevel && status.Setpoint == before.Setpoint &&
-		status.Capacity == before.Capacity && status.RatedPower == before.RatedPower && status.Derating == before.Derating &&
-		isNear(status.Power, before.Power) &&
-		isNear(status.Available.Min, before.Available.Min) &&
+	hasSameLink := r.Node == previous.Node && status.Anchor.BootID == before.Anchor.BootID &&
+		(r.GetRoundTrip()-previous.GetRoundTrip()).Abs() <= maxRoutineRoundTripChange
+	isAtMostRenewed := status.Mode == wire.ModeLeased && before.Mode == wire.ModeLeased &&
+		(status.Version == before.Version || status.LeaseSequence != before.LeaseSequence)
+	hasSameEnvelope := status.Held == before.Held && status.RestLevel == before.RestLevel &&
+		status.Setpoint == before.Setpoint
+	hasSameState := status.Limit == before.Limit && status.Flags == before.Flags && status.Faults == before.Faults
+	hasSameRatings := status.Capacity == before.Capacity && status.RatedPower == before.RatedPower &&
+		status.Derating == before.Derating
+	hasNearPowers := isNear(status.Power, before.Power) && isNear(status.Available.Min, before.Available.Min) &&
 		isNear(status.Available.Max, before.Available.Max)
+	return isSteady(r) && isSteady(previous) && hasSameLink && isAtMostRenewed && hasSameEnvelope && hasSameState &&
+		hasSameRatings && hasNearPowers
 }

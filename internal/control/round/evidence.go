@@ -3,7 +3,6 @@ package round
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -173,12 +172,20 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 func (c *contactChecks) countPassedLowerings(view *View) int {
 	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
 	total, added := newSiteTally(view), make([]siteTally, len(c.lowerings))
+	compareToAnswers := func(check contactCheck, record *contact.StatusRecord) int {
+		if c.hasAnswered(check, record, view.Now) {
+			return -1
+		}
+		return 1
+	}
+	checks := make([]contactCheck, len(c.lowerings))
+	for index := range checks {
+		checks[index] = c.lowerings[index].check
+	}
 	for site := range view.listExpectedSites {
 		record := &view.Records[site]
 		total.addSite(view, site)
-		first := sort.Search(len(added), func(index int) bool {
-			return !c.hasAnswered(c.lowerings[index].check, record, view.Now)
-		})
+		first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
 		if first < len(added) {
 			if added[first].regionCounts == nil {
 				added[first] = newSiteTally(view)

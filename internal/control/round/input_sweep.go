@@ -72,5 +72,8 @@ func (l *leader) hasPlannerResults() bool {
 		len(l.State.Raises.Open) > 0 ||
 		charging.keepsCharge ||
 		charging.overridesSince != 0 ||
-		slices.ContainsFunc(charging.effects, func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect })
+		slices.ContainsFunc(
+			charging.effects,
+			func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect },
+		)
 }
