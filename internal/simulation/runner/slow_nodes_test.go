@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ const (
 	slowNodeRecoveryTime = 15 * time.Second
 )
 
+// defaultNodeFaults names the subtests that also run with a small fleet.
+var defaultNodeFaults = []string{"delayed_leader", "follower_zone"}
+
 // nodeFaultRun is the outcome of a scenario with one fault of nodes, at four orders a second.
 type nodeFaultRun struct {
 	report *verify.Report
@@ -34,6 +38,8 @@ type nodeFaultRun struct {
 	fault  *history.Fault
 	// orders and steps ascend by time. steps holds the changes of the fleet's true power.
 	orders, steps []timedPower
+	// applyTimes holds, by site, the times at which it applied an envelope.
+	applyTimes map[string][]units.Instant
 	alarmMessages map[string]string
 	nodeLogs      []string
 }
@@ -45,15 +51,15 @@ type timedPower struct {
 
 // runNodeFault runs a scenario that consists of center, the fleet and its load, and event.
 func runNodeFault(t *testing.T, center, event string) *nodeFaultRun {
-	if testing.Short() {
-		t.Skip("each scenario runs in real time for about a minute")
+	if testing.Short() || !*isFullSize && !slices.Contains(defaultNodeFaults, path.Base(t.Name())) {
+		t.Skip("each scenario runs in real time for about a minute; -full-size runs all of them")
 	}
 	regionSize, sitesPerProcess := 20, 10
 	if *isFullSize {
 		regionSize, sitesPerProcess = 1334, 100
 	}
-	outputDirectory, path := t.ArtifactDir(), filepath.Join(t.TempDir(), "scenario.yaml")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `%s
+	outputDirectory, scenarioPath := t.ArtifactDir(), filepath.Join(t.TempDir(), "scenario.yaml")
+	require.NoError(t, os.WriteFile(scenarioPath, fmt.Appendf(nil, `%s
 commitment_mwh: %.1f
 fleet: {regions: {north: %[3]d, south: %[3]d, east: %[3]d}, sites_per_process: %d, capacity_kwh: {mean: 600, sigma: 0.5}}
 load:
@@ -62,10 +68,10 @@ load:
 events: [%s]
 `, center, 0.2*float64(regionSize), regionSize, sitesPerProcess, -0.2*float64(regionSize), 0.3*float64(regionSize), event),
 		0o600))
-	output, _ := newCommand(t, buildPrograms(t), "sim", "run", path, "--output", outputDirectory).CombinedOutput()
+	output, _ := newCommand(t, buildPrograms(t), "sim", "run", scenarioPath, "--output", outputDirectory).CombinedOutput()
 	report, err := verify.CheckDirectory(outputDirectory)
 	require.NoError(t, err, "%s", output)
-	r := &nodeFaultRun{report: report, alarmMessages: map[string]string{}}
+	r := &nodeFaultRun{report: report, applyTimes: map[string][]units.Instant{}, alarmMessages: map[string]string{}}
 	r.readHistory(t, outputDirectory)
 	logPaths, err := filepath.Glob(filepath.Join(outputDirectory, "deployment", "cluster", "node-*", "node.log"))
 	require.NoError(t, err)
@@ -88,6 +94,8 @@ func (r *nodeFaultRun) readHistory(t *testing.T, outputDirectory string) {
 			bySite[record.Site] = append(bySite[record.Site], batteryRecord{record.Time, new(*record.Battery)})
 		case record.Request != nil && record.Request.Order != nil:
 			r.orders = append(r.orders, timedPower{record.Request.ScheduledAt, record.Request.Order.Power})
+		case record.Apply != nil:
+			r.applyTimes[record.Site] = append(r.applyTimes[record.Site], record.Time)
 		case record.Alarms != nil:
 			for _, alarm := range record.Alarms.Active {
 				r.alarmMessages[alarm.Name] = alarm.Message
@@ -137,6 +145,17 @@ func (r *nodeFaultRun) measureOffTarget(start, end units.Instant) (longest time.
 		longest = max(longest, present)
 	}
 	return longest, total.Seconds() / end.Sub(start).Seconds()
+}
+
+// listEnvelopeGaps returns, ascending, the time between each site's last envelope before at and its next one.
+func (r *nodeFaultRun) listEnvelopeGaps(at units.Instant) (gaps []time.Duration) {
+	for _, times := range r.applyTimes {
+		times = append(slices.Clone(times), r.run.SettledAt)
+		index, _ := slices.BinarySearch(times, at)
+		gaps = append(gaps, times[index].Sub(times[index-1]))
+	}
+	slices.Sort(gaps)
+	return gaps
 }
 
 // listNodesWithLog returns the indexes of the nodes whose log contains text.
@@ -224,13 +243,23 @@ func TestEquallySlowNodesKeepTheirWork(t *testing.T) {
 }
 
 func TestFleetFollowsOrdersThroughTheLossOfAZone(t *testing.T) {
-	const center = "duration: 20s\nwarm_up: 20s\nreplicas: 5\ngateways: 3\nzones: 3\n" +
-		"network: {round_trip: 100ms, replica_round_trip: 70ms}"
+	center := "duration: 20s\nreplicas: 5\ngateways: 3\nzones: 3\n" +
+		"network: {round_trip: 100ms, replica_round_trip: 70ms}\n"
+	// The sites first move to the gateways, and then open their spare connections at a limited rate.
+	if *isFullSize {
+		center += "warm_up: 50s"
+	} else {
+		center += "warm_up: 20s"
+	}
 	for _, zone := range []string{"leader_zone", "follower_zone"} {
 		t.Run(zone, func(t *testing.T) {
 			r := runNodeFault(t, center, "{at: 5s, action: kill_replica, cause: power_loss, replica: "+zone+"}")
 			longest, fraction := r.measureOffTarget(r.fault.Start, r.run.End)
-			t.Logf("off target for %.0f%%, at most %v", 100*fraction, longest)
+			// The other sites hide the absence of a few, unless an order needs the whole fleet.
+			gaps := r.listEnvelopeGaps(r.fault.AppliedAt.Add(recentOrderAge))
+			t.Logf("off target for %.0f%%, at most %v; without an envelope: p95 %v, p99 %v, at most %v",
+				100*fraction, longest, gaps[len(gaps)*95/100], gaps[len(gaps)*99/100], gaps[len(gaps)-1])
+			assert.Less(t, gaps[len(gaps)-1], 4*time.Second, "longest time without an envelope")
 			assert.Empty(t, r.report.Violations)
 			assert.LessOrEqual(t, longest, 2*time.Second, "longest time off target")
 		})
