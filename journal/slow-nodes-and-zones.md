@@ -28,7 +28,29 @@ Four things were wrong at first:
   visible peers compared itself with the voters. Silent nodes now keep their last figures.
 - **Periods of 1 s took 1.6 s at a node that ticks every 0.8 s.** They are now 0.5 s.
 
+`TestSlowNodeHandsOverItsWork -full-size` has 4,002 sites, three gateways, a round trip of 100 ms and four orders a second. Each row is
+one run on 16 cores, beside two others. It gives the part of the time off target, which is 10 to 12% before the fault, because orders overlap.
+
+| Fault | First 5 s | 5 to 10 s | 10 to 15 s | From 15 s | Longest time off target |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| A gateway runs an eighth of the time, without the drain | 29% | 70% | 71% | 47 to 66% | 0.8 s |
+| The same, with it | 27% | 53% | 14% | 7 to 10% | 0.8 s |
+| A gateway is 300 ms late each way | 68% | 18% | 10% | 6 to 8% | 1.2 s |
+| The leader is 300 ms late each way | 83% | 15% | 13% | 6 to 10% | 4.1 s |
+| The leader runs an eighth of the time | 13% | 9% | 12% | 7 to 9% | 0.2 s |
+
+With all nodes 300 ms further apart, or all running half of the time, none drained, at 60 and at 4,002 sites, and at 4,002 the term was checked to stay. With a delay of
+2 s injected into every voter's fsync, `log_slow` named all three, and nothing drained.
+
+## Slow disks
+
 A slow disk drains nothing new: a leader whose disk lags already resigns, and a follower applies entries without its own.
+That rule also fired on equal disks. With every fsync delayed by 400 ms, the leader resigned 4 times in 8 minutes. Each voter starts a write when
+its previous one ends, so the leader's can end last without being slower. The existing test had exactly equal delays, which keep the writes in phase.
+Lag now counts only while the leader's write takes 1.5 times as long as a commit.
+
+Where every fourth fsync of every voter takes 400 ms, the leader resigned two to three times a minute before that change. Its disk is then
+really the slowest for a moment, so that case was not expected to improve.
 
 ## Zones
 
@@ -36,6 +58,10 @@ A site chooses its own spare node, and knows no zones. Sending it a list would n
 configuration. So the spare node refuses a connection whose session is in its own zone, and the site tries its next node.
 That changes no message, and works for controllers of a6bdb883. A site that lists only one zone would try forever, so a node refuses
 it once a minute at most. Watches, in fleets above 8,192 sites, are assigned by the node, which picks other zones' gateways.
+
+The first test of a zone's loss passed without zones too: the fleet was off target for at most 0.5 s either way, because the other sites
+take over the power of the few that search. The test now also measures each site's time without an envelope. With 60 sites and
+three zones 70 ms apart, the longest is 1.2 s with zones and 9.5 s without, in one run each.
 
 ## Not covered
 

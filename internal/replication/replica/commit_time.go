@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/platform/latency"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -8,6 +10,8 @@ import (
 // commitTimer measures the time from a proposal until its commit, for one proposal at a time.
 type commitTimer struct {
 	meter latency.Meter
+	// newest is the last result.
+	newest time.Duration
 	// proposed is zero between two measurements.
 	proposed   Position
 	proposedAt units.Instant
@@ -22,8 +26,8 @@ func (t *commitTimer) recordProposal(proposed Position, now units.Instant) {
 // recordCommit takes the last committed entry. One of a later term ends the measurement without a result.
 func (t *commitTimer) recordCommit(committed Position, now units.Instant) {
 	if committed.Term == t.proposed.Term && committed.Index >= t.proposed.Index {
-		t.meter.RecordDuration(now.Sub(t.proposedAt))
-		t.proposed = Position{}
+		t.proposed, t.newest = Position{}, now.Sub(t.proposedAt)
+		t.meter.RecordDuration(t.newest)
 	}
 }
 

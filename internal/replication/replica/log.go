@@ -84,7 +84,8 @@ func (r *Replica) CompleteWrite() {
 	r.log.inFlight = nil
 	r.log.saved = r.log.writing
 	r.checkRecoveryComplete()
-	r.resumeCampaign(r.now.Sub(write.startedAt))
+	r.diskLag.writeTime = r.now.Sub(write.startedAt)
+	r.resumeCampaign(r.diskLag.writeTime)
 	for _, callback := range write.callbacks {
 		callback()
 	}

@@ -15,17 +15,23 @@ const (
 )
 
 // diskLag measures how long a leader's disk is behind the disks of a majority. One long write and many
-// moderately slow ones add up alike, and disks that are all equally slow add nothing.
+// moderately slow ones add up alike. A disk that is as slow as the others is also behind them at times, because their
+// writes start at different instants, and that adds nothing.
 type diskLag struct {
 	// commitIndex is the value at the previous heartbeat.
 	commitIndex uint64
 	total       time.Duration
+	// writeTime is the duration of the last complete write.
+	writeTime time.Duration
 }
 
 // resignIfDiskLags runs at each heartbeat of a leader, and resigns once the lag has reached LeaderTimeout.
 func (r *Replica) resignIfDiskLags() {
 	lag := &r.diskLag
-	if lag.commitIndex > r.log.saved.Last.Index {
+	// A commit takes at least one write of a majority's disks.
+	slowWriteTime := r.commitTimer.newest * 3 / 2
+	if lag.commitIndex > r.log.saved.Last.Index &&
+		(lag.writeTime > slowWriteTime || r.hasWriteOlderThan(slowWriteTime)) {
 		lag.total += HeartbeatInterval
 	} else {
 		lag.total = max(lag.total-HeartbeatInterval/diskLagDecayDivisor, 0)

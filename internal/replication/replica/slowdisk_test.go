@@ -94,3 +94,20 @@ func TestResignedLeaderAppliesWithoutWaitingForItsSlowDisk(t *testing.T) {
 		c.runFor(70 * time.Millisecond)
 	}
 }
+
+// A write starts when the previous one ends, so an equally slow disk is behind the others for a part of the time.
+func TestEquallySlowDisksWithJitterKeepLeader(t *testing.T) {
+	for seed := range uint64(6) {
+		c := newSimulatedCluster(t, seed, 3+2*int(seed%2))
+		leader, _ := c.waitForConvergence(2 * time.Second)
+		expected := leader.status
+		for range 2000 {
+			for _, node := range c.nodes {
+				node.writeDelay = 400*time.Millisecond + c.drawDuration(40*time.Millisecond)
+			}
+			require.NoError(t, c.proposeEntry(leader), "seed %d", seed)
+			c.runFor(c.drawDuration(400 * time.Millisecond))
+		}
+		require.Equal(t, expected, leader.status, "seed %d", seed)
+	}
+}

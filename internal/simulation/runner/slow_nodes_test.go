@@ -39,7 +39,7 @@ type nodeFaultRun struct {
 	// orders and steps ascend by time. steps holds the changes of the fleet's true power.
 	orders, steps []timedPower
 	// applyTimes holds, by site, the times at which it applied an envelope.
-	applyTimes map[string][]units.Instant
+	applyTimes    map[string][]units.Instant
 	alarmMessages map[string]string
 	nodeLogs      []string
 }
@@ -68,7 +68,15 @@ load:
 events: [%s]
 `, center, 0.2*float64(regionSize), regionSize, sitesPerProcess, -0.2*float64(regionSize), 0.3*float64(regionSize), event),
 		0o600))
-	output, _ := newCommand(t, buildPrograms(t), "sim", "run", scenarioPath, "--output", outputDirectory).CombinedOutput()
+	output, _ := newCommand(
+		t,
+		buildPrograms(t),
+		"sim",
+		"run",
+		scenarioPath,
+		"--output",
+		outputDirectory,
+	).CombinedOutput()
 	report, err := verify.CheckDirectory(outputDirectory)
 	require.NoError(t, err, "%s", output)
 	r := &nodeFaultRun{report: report, applyTimes: map[string][]units.Instant{}, alarmMessages: map[string]string{}}
