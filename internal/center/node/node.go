@@ -319,6 +319,7 @@ func (n *node) createOperatorAPI() {
 			periodicJob{openadr.JobInterval, utility.ReconcileCalls, "OpenADR call not saved; retrying"},
 			periodicJob{settling.JobInterval, trades.RecordSettlement, "trades not settled; retrying"},
 			periodicJob{settling.MeteringInterval, trades.MeterCalls, "standby calls not metered; retrying"},
+			periodicJob{api.SupplyPollInterval, n.operatorAPI.RefreshEstimateSupply, "no supply for estimates"},
 			periodicJob{sampling.Interval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{reporting.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"},
 		)
