@@ -57,9 +57,9 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [silent-site-dispatch](silent-site-dispatch.md): Suspending a setpoint without contact. **Superseded** by
   site-statements.
 - [isolated-receipts](isolated-receipts.md): Why a node that is cut off extends no lease.
-- [order-splitting](order-splitting.md): Dividing an order among sites.
+- [order-splitting](order-splitting.md): Dividing an order among sites. **Partly superseded** by pooled-dispatch.
 - [order-fan-out](order-fan-out.md): Sending fewer envelopes for small or frequent orders.
-  **Partly superseded** by incremental-dispatch.
+  **Partly superseded** by incremental-dispatch and pooled-dispatch.
 - [incremental-dispatch](incremental-dispatch.md): Corrections whose cost grows with what changed, and ramps.
 - [round-format](round-format.md): Whether setpoints belong in the log.
 - [staying-on-target](staying-on-target.md): Why power left a met target, and where an order spends its time.

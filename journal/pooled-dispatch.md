@@ -14,3 +14,97 @@ what the sites have. A held order therefore has nothing to move, also after a fa
 
 Without plans, sales and calls, a split scans 12 bytes for each site, and reads the inputs of only the sites that run or that
 the step may need. If those do not suffice, it repeats with all.
+
+A prototype moved the largest sites first and left the rest to the next proportional division, which took a held order off
+its target. I did not build that design: after a reversal it runs large sites against small ones, and each held minute ends with
+an envelope to every site.
+
+## Wear, energy and cost
+
+A model ran the product's `SplitPooled` and rotation on ideal batteries of 2 to 4 hours, with 55% of their capacity usable. It had
+25,000 sites, or 4,000 for the signal. Each cell is for a capacity sigma of 1.5; 0.5; 0. The column without turns is from b097eb48.
+
+| Load and figure | Proportional | Pool without turns | Pool, as built |
+| --- | --- | --- | --- |
+| **Random orders within 38% of the rating, 10 s apart, for 6 h** | | | |
+| Sites moved in the first 5 minutes, mean | 100% | 10; 12; 14% | 10; 11; 13% |
+| The same over 6 h, mean | 100% | 11; 13; 15% | 13; 19; 20% |
+| The same over 6 h, p99 | 100% | 20; 28; 30% | 35; 49; 47% |
+| Hours at rated power of the most used site; the mean is 1.1 | 1.1 | 2.3; 3.7; 6.0 | 1.6; 2.0; 1.9 |
+| **RegD at 24% of the rating, for 12 h** | | | |
+| Sites that get an envelope for a value | 100% | 12; 16; 16% | 13; 16; 16% |
+| Hours of the most used site; the mean is 1.7 | 1.7 | 3.7; 5.2; 8.9 | 2.0; 2.1; 2.2 |
+| **An order of 25%, held** | | | |
+| Part of the rating that then lasts 15 minutes, after 1 h | 98% | 91; 78; 72% | 96; 95; 94% |
+| The same after 2 h | 78% | 57; 50; 45% | 73; 73; 72% |
+| Part that lasts an hour, after 2 h | 41; 40; 40% | 38; 36; 35% | 40; 39; 39% |
+| **The same with lognormal offers**, opportunity cost | 96,432; 96,638; 96,572 | 96,448; 96,718; 96,740 | 96,450; 96,708; 96,743 |
+
+Cost classes still decide first, so the cost rises by under 0.2%. I compared no settled earnings. The price of the pool is up to
+6 points of short-term power after a long discharge. **A run of a few minutes understates the sites that move**, because no turn
+has ended yet.
+
+With exactly equal turns, each site works for the same fraction of the time, so taking the largest first gains nothing in the
+long run. It even hurts the p99, when the turn reaches the smallest sites. At sigma 1.5, with whole blocks:
+
+| Smallest sites that go last, by rated power | Moved over 6 h, mean | p99 | Power for 15 minutes after 2 h |
+| --- | ---: | ---: | ---: |
+| None | 18% | 85% | 76% |
+| 5% | 12% | 48% | 75% |
+| 10%, chosen | 10% | 33% | 73% |
+
+## Churn and cuts
+
+A site that has just lost contact withholds its whole block. With whole blocks, the deterministic simulation of 4,000 sites under 2% churn had
+2 and 3 of 99 orders over 200 ms, against 1 and 1 for the proportional division. Idle sites also get no envelope that would
+reveal their silence. The model then drew silent sites for each of 600 orders, within 38% of the rating. Each cell is the part of the orders
+whose loss exceeds the tolerance, and the mean part of the sites that move:
+
+| Sites, sigma | Proportional | Whole blocks | Halved above 1/32, twice: chosen | Halved above 1/128, four times |
+| --- | ---: | ---: | ---: | ---: |
+| 4,000, 0.5 | 0.05% | 0.46%; 20% | 0.16%; 62% | 0.09%; 82% |
+| 4,000, 1.5 | 0.66% | 0.85%; 16% | 0.70%; 37% | 0.68%; 63% |
+| 25,000, 1.5 | 0.13% | 0.50%; 4% | 0.22%; 12% | 0.17%; 30% |
+| 100,000, 0.5 | 0 | 0; 10% | 0; 10% | 0; 14% |
+| 100,000, 1.5 | 0 | 0.40%; 2% | 0.07%; 4% | 0.02%; 12% |
+
+Settling is a p99, so I chose the smaller blocks, which give up most of the gain at 4,000 sites. A small excess remains.
+
+| Deterministic simulation | Proportional | Pooled |
+| --- | --- | --- |
+| A cut of 30% of 4,000 sites, 0 to 180 ms after one of 10 orders; 10 runs: mean time off target | 3.3 s | 3.4 s |
+| The same: error energy; longest time off target, in the 5 s after the cut | 16.3%; 3.3 s | 16.3%; 4.4 s |
+| Failed `large` seeds 1,000 to 1,049, at b097eb48 | 0 | 0 |
+| Failed `minute` seeds 200,000 to 201,499, with the pool forced on in those small fleets | 3 | 2 of the same |
+
+The last row is weak evidence, because few parts of such a fleet are below a block.
+
+## Real processes and planning time
+
+[Performance](../docs/performance.md#orders-without-faults) has the runs against a6bdb883, which include other changes. Three more pairs
+had equal sites, and random orders from -600 to 700 MW of about 830. Settling p99 was 251, 357 and 389 ms against 244, 359 and 395, and the
+center took 0.54, 0.60 and 0.58 cores against 0.58, 0.64 and 0.62.
+
+`BenchmarkRounds`, 250,000 equal sites, one run on a busy machine:
+
+| Step, as a part of the rating | Proportional: plan, ms; setpoints | Pooled |
+| --- | --- | --- |
+| Between 2% and 5% | | 9; 13,000 |
+| Between 20% and 50% | 80; 250,000 | 40; 76,000 |
+| The same with plans | 63; 128,000 | 67; 80,000 |
+
+## Wrong guesses
+
+1. **Staggered first turns keep the rotation slow.** Sites that have all completed a turn start the next with one order, and end it
+   together. The slices then moved 1.7% of the target each. The power that yields in a minute is now bounded, and the stagger is gone.
+2. **A block can follow the power of the sites in contact.** A cut then shrank every block. It follows the rated power.
+3. **Small fleets can pool too.** They gain nothing, and the different messages moved a cut of a scripted test into other seeds' round trips.
+
+## What remains
+
+- **A battery with a ramp limit gains nothing.** A block would take it up to 1/f times as long as a part f of its rating. A fleet of such
+  inverters moves every site, as before. A reported rate would permit blocks for small steps.
+- **CPU at 4,000 sites misses a quarter of NATS's.** Large steps still move 72% of those sites, and their traffic did not fall. The probable cause is more
+  copies: a node derives the tolerance for them from only the sites in the entry.
+- A split with plans, sales or a call still reads every site of its scope, and one without reads all that run.
+- A move that new plans or charging for the reserve cause still has 10 s, so its slices can exceed the tolerance, as before.
