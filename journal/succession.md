@@ -14,8 +14,9 @@ the transfer starts only after the election. After a leader's freeze, that elect
 | A follower asks for them once its leader has been silent for 300 ms | Chosen. It costs nothing without a fault, and the transfer overlaps the wait for the election |
 | Also at once when the leader's connection is reset | Built and removed. That election takes a few round trips, and the loser's transfer competes with the winner's |
 
-Silence is measured in the arrival times of other nodes' batches, so a follower's own backlog starts no transfer. A transfer lasts for at
-least 2 s, which bounds their rate under a leader that is often late.
+Silence is measured in the arrival times of other nodes' batches, so a follower's own backlog starts no transfer. At first each silence
+started one. An overloaded leader of 250,000 sites was then late so often that a follower decoded statuses for 30 s on end, at 0.1 to 0.3 cores. One leader
+now causes at most one transfer a minute.
 
 A voter may be paused between its transfer and its election. It therefore uses a node's records only if that node's stream was current after a
 message that the voter sent at most 500 ms before it became the leader.

@@ -70,9 +70,10 @@ type Exchange struct {
 	isLeading       bool
 	// recordDeadline ends a new leader's wait for records. It is zero once that wait is over.
 	recordDeadline units.Instant
-	// expectsElection is set while the newest flush was before successionEnd.
+	// expectsElection is set during the silence of suspectedLeader that this node noticed at suspectedAt.
 	expectsElection bool
-	successionEnd   units.Instant
+	suspectedLeader units.NodeID
+	suspectedAt     units.Instant
 	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.
 	appliedIndex, publishedIndex uint64
 	publishedAt                  units.Instant

@@ -11,8 +11,8 @@ import (
 const (
 	// leaderSilenceTimeout leaves 500 ms for the transfer before a follower starts an election.
 	leaderSilenceTimeout = 3 * FlushInterval
-	// minSuccessionTime bounds the rate of transfers under a leader that is often late.
-	minSuccessionTime = 2 * time.Second
+	// minSuspicionInterval bounds the rate of transfers under a leader that is often late, and so already overloaded.
+	minSuspicionInterval = time.Minute
 	// maxInheritedRecordAge covers a flush of each of two nodes and their round trip.
 	maxInheritedRecordAge = 5 * FlushInterval
 )
@@ -27,13 +27,18 @@ func (e *Exchange) IsNodeRunning(node units.NodeID) bool {
 // records while the election runs. It uses input time, so a backlog of this node starts no transfer. Nor does a reset,
 // because the election then ends before a transfer could, and the loser's would only compete with the winner's.
 func (e *Exchange) updateSuccession(now units.Instant) {
-	isLeader := func(link *link) bool { return link.isLeading }
-	isLiveLeader := func(link *link) bool { return link.isLeading && link.silence < leaderSilenceTimeout }
-	if !e.isLeading && slices.Contains(e.voters, e.self) &&
-		slices.ContainsFunc(e.links, isLeader) && !slices.ContainsFunc(e.links, isLiveLeader) {
-		e.successionEnd = now.Add(minSuccessionTime)
+	var leader *link
+	for _, link := range e.links {
+		if link.isLeading && (leader == nil || link.silence < leader.silence) {
+			leader = link
+		}
 	}
-	e.expectsElection = now < e.successionEnd
+	switch {
+	case e.isLeading || leader == nil || leader.silence < leaderSilenceTimeout || !slices.Contains(e.voters, e.self):
+		e.expectsElection = false
+	case leader.node != e.suspectedLeader || now.Sub(e.suspectedAt) >= minSuspicionInterval:
+		e.expectsElection, e.suspectedLeader, e.suspectedAt = true, leader.node, now
+	}
 }
 
 // hasRecentRecords reports whether a new leader holds all records of the node of link, as of about its election.

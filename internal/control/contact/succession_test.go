@@ -38,9 +38,23 @@ func TestFollowerStopsItsTransferOnceTheLeaderIsBack(t *testing.T) {
 	c := startTestCluster(t)
 	c.runFor(5*FlushInterval, c.host, c.another)
 	require.EqualValues(t, 1, c.another.Records[0].Status.Sequence)
-	c.runAllFor(minSuccessionTime + 2*FlushInterval)
+	c.runAllFor(2 * FlushInterval)
 	c.host.addRecords(c.host.newRecord(1, 2, c.elapsed))
 	c.runAllFor(FlushInterval)
 	require.EqualValues(t, 1, c.another.Records[0].Status.Sequence)
 	require.EqualValues(t, 2, c.leader.Records[0].Status.Sequence)
+}
+
+func TestLeaderThatIsOftenLateCausesOneTransferAMinute(t *testing.T) {
+	c := startTestCluster(t)
+	var transferredAt []time.Duration
+	for sequence := uint64(2); c.elapsed < 90*time.Second; sequence++ {
+		c.host.addRecords(c.host.newRecord(1, sequence, c.elapsed))
+		c.runFor(5*FlushInterval, c.host, c.another)
+		if c.another.Records[0].Status.Sequence == sequence {
+			transferredAt = append(transferredAt, c.elapsed.Truncate(time.Second))
+		}
+		c.runAllFor(5 * FlushInterval)
+	}
+	require.Equal(t, []time.Duration{0, time.Minute}, transferredAt)
 }
