@@ -20,6 +20,17 @@ The figures are those of `BenchmarkBlock`. A follower also spends 27 to 33 µs o
 use about 45% more CPU for plans: 2.2 instead of 1.5 µs for each site and second. The leader still computes each site's duties,
 and holds the outlooks, because admission reads them.
 
+At 250,000 synthetic sites without a history, on 16 cores of a loaded machine, each build ran once through a leader's crash:
+
+| | Leader before; after the crash, GB | Each follower before it, GB | A pass of all sites, s |
+| --- | --- | --- | --- |
+| On the leader | 9.3; 9.2 | 1.6 | 3 to 8 |
+| On the followers, in 16 bits | 4.9; 5.8 | 3.4 | 9 to 16 |
+
+A pass is slower, because each follower waits while the leader decodes its previous block. The first plans apply after a second all the same, and
+saved plans cover two minutes. The three voters together fell only from 12.5 to 11.7 GB, which is 46 KiB a site: most of the memory has moved. Each follower now
+has its own garbage of outlooks.
+
 ## Rules
 
 The leader asks every running voter which blocks of 1,024 sites it holds, so it needs no state of its own.

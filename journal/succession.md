@@ -21,4 +21,17 @@ now causes at most one transfer a minute.
 A voter may be paused between its transfer and its election. It therefore uses a node's records only if that node's stream was current after a
 message that the voter sent at most 500 ms before it became the leader.
 
-After a crash the transfer still follows the election, and in both cases the first plan still reads each site once.
+## Result
+
+250,000 synthetic sites under the mixed load, on 16 cores of a loaded machine. Each build ran once, with three freezes and a crash. Neither run
+reached its verdict, so these are the leader's own times and not settling times.
+
+| From the start of leading to the first plan, ms | Freezes | Crash |
+| --- | --- | --- |
+| Before | 441, 559, 435 | 375 |
+| With the transfer during the silence | 1, 1, 1 | 560 |
+
+After a crash the transfer still follows the election. The first plan took 340 to 420 ms in both builds, because it describes each site once.
+That pass remains serial: an order needs every site's range, and the pass updates the regions' sums, the timers and the ramps.
+
+Snapshots were left as they are. Cloning and encoding one take under a second of one core every few minutes, on no order's path.
