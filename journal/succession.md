@@ -31,6 +31,10 @@ reached its verdict, so these are the leader's own times and not settling times.
 | Before | 441, 559, 435 | 375 |
 | With the transfer during the silence | 1, 1, 1 | 560 |
 
+The first order was planned 490 to 640 ms after a freeze's election, instead of 820 to 940. **The reply to an order sent into the freeze was not faster:** 2.0,
+2.3 and 2.6 s, against 1.8, 2.1 and 2.1. After the crash, where the builds do the same, it took 1.9 against 1.5 s, so the machine's load may explain that.
+The reply also includes the order's estimate.
+
 After a crash the transfer still follows the election. The first plan took 340 to 420 ms in both builds, because it describes each site once.
 That pass remains serial: an order needs every site's range, and the pass updates the regions' sums, the timers and the ramps.
 
