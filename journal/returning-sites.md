@@ -52,3 +52,4 @@ The return alone saves CPU and no time here, because the idle voters had done ha
 
 The last lease came up to 2 s after the last backlog. The node still awaited the acknowledgement of an envelope that the cut had lost, so the site's
 first report counted as overdue, and only its second was renewed. At any other node that wait did not exist. It now ends with the session.
+A unit test shows that cause, and the gain was not measured again.
