@@ -15,6 +15,9 @@ type OfflineDelivery struct {
 	SiteCount   int           `json:"site_count" doc:"Sites without contact that may follow an offline timetable."`
 	Unreachable OfflineBounds `json:"unreachable,omitzero" doc:"The sum over those sites."`
 	Sites       []OfflineSite `json:"sites" doc:"At most 10,000 of those sites, latest end first."`
+
+	UnknownCount int       `json:"unknown_count,omitempty" doc:"Sites not reached since a restore, which may follow a timetable that the backup lacks."`
+	UnknownUntil time.Time `json:"unknown_until,omitzero" doc:"The latest end of such a timetable."`
 }
 
 // OfflineBounds is what sites without contact may do. No request can change it until they return.

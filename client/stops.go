@@ -43,7 +43,7 @@ type StopReport struct {
 type RunningSite struct {
 	SiteID     string `json:"site_id"`
 	Region     string `json:"region"`
-	Cause      string `json:"cause" enum:"unacknowledged,no_contact,old_release,not_at_rest"`
+	Cause      string `json:"cause" enum:"unacknowledged,no_contact,old_release,not_at_rest,blackout,retired"`
 	RatedPower Watts  `json:"rated_power_w"`
 	// LastContact is nil if the leader has heard nothing from the site.
 	LastContact *Contact  `json:"last_contact,omitempty"`

@@ -38,6 +38,10 @@ func writeOfflineDelivery(output io.Writer, delivery client.OfflineDelivery) {
 	table.addRow("Due without contact", delivery.Due)
 	table.addRow("Covered by timetables", delivery.Covered)
 	table.addRow("Unreachable sites with a timetable", delivery.SiteCount)
+	if delivery.UnknownCount > 0 {
+		table.addRow("Not reached since a restore", delivery.UnknownCount)
+		table.addRow("These may follow any timetable until", delivery.UnknownUntil)
+	}
 	if delivery.SiteCount == 0 {
 		return
 	}

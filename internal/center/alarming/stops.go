@@ -43,7 +43,7 @@ func collectStoppedSites(view *round.View, isAffected func(units.SiteIndex) bool
 		return scope
 	}
 	for site := range units.SiteIndex(len(view.Records)) {
-		if row := &view.State.Ledger.Rows[site]; row.IsBlocked && row.State != escrow.Retired && isAffected(site) {
+		if view.State.Ledger.Rows[site].IsBlocked && isAffected(site) {
 			addSiteToScope(&scope, view, site)
 		}
 	}
@@ -63,8 +63,9 @@ func findDelayedCharging(view *round.View, _ []replica.MemberProgress) (string, 
 	ledger := &view.State.Ledger
 	isCommitmentPending := ledger.ActiveCommitment < ledger.Policy.GetCommitment()
 	scope := collectStoppedSites(view, func(site units.SiteIndex) bool {
-		return isCommitmentPending || ledger.Rows[site].HasPendingBase() ||
-			view.Records[site].Status.Flags&wire.FlagRefilling != 0
+		row := &ledger.Rows[site]
+		return row.State != escrow.Retired &&
+			(isCommitmentPending || row.HasPendingBase() || view.Records[site].Status.Flags&wire.FlagRefilling != 0)
 	})
 	if scope.SiteCount == 0 {
 		return "", scope

@@ -28,6 +28,9 @@ func (s *Server) getOfflineDelivery(ctx context.Context, _ *struct{}) (client.Of
 			SiteCount: len(sites),
 		}
 		delivery.Unreachable, delivery.Sites = presenter.ConvertOfflineSites(view, sites, maxListedOfflineSiteCount)
+		if count, end := view.CountUnknownTimetables(); count > 0 {
+			delivery.UnknownCount, delivery.UnknownUntil = count, end.Time()
+		}
 		return delivery, nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
@@ -28,10 +29,15 @@ func convertStop(view *round.View, stop *fleet.Stop) client.Stop {
 		ID:          uint64(stop.ID), Actor: stop.Actor, SavedAt: stop.SavedAt.Time(),
 	}
 	for site := range view.State.ListSitesIn(stop.Scope) {
-		converted.SiteCount++
-		converted.Undeliverable += view.State.Ledger.Rows[site].GetReserve()
-		if view.GetRunningCause(site) != "" {
+		row, mayRun := &view.State.Ledger.Rows[site], view.GetRunningCause(site) != ""
+		if mayRun {
 			converted.RunningCount++
+		}
+		if row.State != escrow.Retired {
+			converted.Undeliverable += row.GetReserve()
+		}
+		if row.State != escrow.Retired || mayRun {
+			converted.SiteCount++
 		}
 	}
 	return converted
@@ -75,7 +81,9 @@ func convertRunningSite(
 	}
 	switch cause {
 	case round.RunningNotAtRest:
-		converted.Activity = "has the stop, but has measured no rest; may run until its inverter obeys"
+		converted.Activity = "has the stop, but has confirmed no rest; may run until its inverter obeys"
+	case round.RunningBlackout:
+		converted.Activity = "has the stop, but supplies its building until the blackout ends"
 	case round.RunningOldRelease:
 		converted.ShavesPeaks = terms.Import.IsSet || terms.Export.IsSet
 		converted.Activity = "may run for an import or export limit, and recharge to its floors, until it is upgraded"
@@ -85,9 +93,14 @@ func convertRunningSite(
 			view.State.GetPlan(site).FallbackDemand.IsSet ||
 			!record.IsKnown() ||
 			record.Status.Load != 0
-		converted.Activity = "may recharge to its floors until the stop arrives"
+		converted.Activity = "may recharge to its floors"
 		if converted.ShavesPeaks {
-			converted.Activity = "may shave peaks and recharge to its floors until the stop arrives"
+			converted.Activity = "may shave peaks and recharge to its floors"
+		}
+		if cause == round.RunningRetired {
+			converted.Activity += ", because no stop reaches a retired site"
+		} else {
+			converted.Activity += " until the stop arrives"
 		}
 		if end := view.GetLatestTradeEnd(site, stop); end.Time().After(view.Time) {
 			converted.TradesUntil = end.Time()

@@ -149,6 +149,9 @@ func (t *transaction) advanceCalendar() {
 		}
 	}
 	t.Offline.shiftParts(step)
+	if t.RecoveredAt != 0 {
+		t.RecoveredAt = t.RecoveredAt.Add(step)
+	}
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
 	t.Orders.shiftActive(steppedAt, step, t.HasVersion4())

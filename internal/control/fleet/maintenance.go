@@ -62,6 +62,14 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 		return newRefusal(RefusedConflict,
 			"site %q must be out of service for a new region, a lower capacity or a lower power", edit.Site)
 	}
+	if region != previous.Region && t.Offline.FindPart(index) != nil { // Its part would count in the new region (F1).
+		return newRefusal(
+			RefusedConflict,
+			"site %q may still follow an offline timetable in region %q; move it once that has ended",
+			edit.Site,
+			previous.Region,
+		)
+	}
 	if err := escrow.ValidateBase(capacity, row.GetBase()); err != nil {
 		return newRefusal(RefusedCapacity, "site %q: %v; first lower that floor", edit.Site, err)
 	}

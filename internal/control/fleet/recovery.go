@@ -36,6 +36,9 @@ func (t *transaction) cancelRecoveredTrades() {
 	}
 	now := t.command.Time
 	t.AwaitsTradeCancellation, t.TelemetryDiscardedUntil = false, min(t.TelemetryDiscardedUntil, now)
+	if t.DatesRecoveries() {
+		t.RecoveredAt = now
+	}
 	t.SignalHistory = t.CopySignalHistory(now) // Settlement needs the last value of each signal too.
 	t.advanceTargets(t.command)
 	t.Orders.closeOrders(t.command, OrderCancelled, func(*Order) bool { return true })
@@ -44,6 +47,9 @@ func (t *transaction) cancelRecoveredTrades() {
 		t.Rebalance.Running, t.Rebalance.FinishedAt = false, now
 	}
 }
+
+// DatesRecoveries reports whether the first entry of a recovery epoch sets State.RecoveredAt.
+func (s *State) DatesRecoveries() bool { return s.hasVersion6() }
 
 func (t *transaction) applyAdoptions() {
 	for _, site := range t.command.AdoptedStops {

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -28,11 +27,11 @@ func (t *transaction) checkScope(scope scopetree.Scope) *Refusal {
 	return newRefusal(RefusedNotFound, "no region is named %q", scope.Path)
 }
 
-// ListSitesIn returns the unretired sites of scope in ascending order.
+// ListSitesIn returns the sites of scope in ascending order, including the retired ones.
 func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
 	return func(yield func(units.SiteIndex) bool) {
 		if scope.SiteID != "" {
-			if site, exists := s.FindSite(scope.SiteID); exists && s.Ledger.Rows[site].State != escrow.Retired {
+			if site, exists := s.FindSite(scope.SiteID); exists {
 				yield(site)
 			}
 			return
@@ -42,7 +41,7 @@ func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
 			isInScope[region] = scope.ContainsPath(name)
 		}
 		for site := range units.SiteIndex(len(s.Sites)) {
-			if row := &s.Ledger.Rows[site]; isInScope[row.Region] && row.State != escrow.Retired && !yield(site) {
+			if isInScope[s.Ledger.Rows[site].Region] && !yield(site) {
 				return
 			}
 		}

@@ -133,6 +133,8 @@ type State struct {
 	AwaitsCommitment bool
 	// AwaitsTradeCancellation is set from StartEpoch until the next entry, which cancels the recovered trades.
 	AwaitsTradeCancellation bool
+	// RecoveredAt is the time of that entry in the newest recovery. It is zero unless DatesRecoveries held then.
+	RecoveredAt UnixMilli
 	// LastLostCallID is the highest ID of a standby call that only the telemetry of a recovery has held.
 	LastLostCallID CallID
 	// TelemetryDiscardedUntil is the time up to which a recovery has discarded the stored readings, or 0.

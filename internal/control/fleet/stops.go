@@ -94,7 +94,8 @@ func (t *transaction) updateRunStart(start *lease.Version, holds bool) {
 	}
 }
 
-// applyStops blocks those of sites that an open stop contains, and releases the others.
+// applyStops blocks those of sites that an open stop contains, and releases the others. A retired site gets no
+// envelope, but may still follow its last one.
 func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	if t.Stops.LastID == 0 {
 		return
@@ -111,7 +112,9 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	for site := range sites {
 		isBlocked := isRegionStopped[t.Ledger.Rows[site].Region] || isStopped[scopetree.Scope{SiteID: t.Sites[site].ID}]
 		t.Ledger.SetBlocked(site, isBlocked)
-		t.updateStop(site)
+		if t.Ledger.Rows[site].State != escrow.Retired {
+			t.updateStop(site)
+		}
 	}
 }
 

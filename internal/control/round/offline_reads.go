@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/offline"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -53,6 +54,40 @@ func (v *View) ListOfflineSites() []OfflineSite {
 		}
 		return sites
 	})
+}
+
+// getRecoveryTime returns a time after every envelope of the epochs before the present one.
+func (v *View) getRecoveryTime() fleet.UnixMilli {
+	if v.State.AwaitsTradeCancellation {
+		return fleet.UnixMilli(v.Time.UnixMilli())
+	}
+	return v.State.RecoveredAt
+}
+
+// mayHoldLostEnvelope reports whether the newest envelope of a site may be that of an entry that a recovery has lost.
+func (v *View) mayHoldLostEnvelope(index units.SiteIndex) bool {
+	row, site := &v.State.Ledger.Rows[index], &v.State.Sites[index]
+	if row.State == escrow.Retired {
+		return row.AwaitsFloors && site.RetiredAt >= v.getRecoveryTime()
+	}
+	return row.AwaitsFloors
+}
+
+// getLostTimetableEnd returns the latest end of the setpoints of such an envelope, which may have any offline duration.
+func (v *View) getLostTimetableEnd() fleet.UnixMilli {
+	return v.getRecoveryTime().Add(lease.MaxOfflineDuration)
+}
+
+// CountUnknownTimetables returns the number of sites that may follow an offline timetable that a recovery has lost, and
+// the latest end of those. Both are zero without such a site.
+func (v *View) CountUnknownTimetables() (siteCount int, latestEnd fleet.UnixMilli) {
+	end := v.getLostTimetableEnd()
+	for index := 0; index < len(v.Records) && end.Time().After(v.Time); index++ {
+		if v.mayHoldLostEnvelope(units.SiteIndex(index)) {
+			siteCount, latestEnd = siteCount+1, end
+		}
+	}
+	return siteCount, latestEnd
 }
 
 // describeAcknowledgedPart is describeOfflineSite with the part that the site's newest status shows as its Current.

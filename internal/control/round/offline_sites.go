@@ -1,7 +1,6 @@
 package round
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -66,21 +65,6 @@ func (v *View) getLatestOfflineEnd(index units.SiteIndex) time.Duration {
 		return latest
 	}
 	return 0
-}
-
-// getLongestOfflineDuration returns the longest offline duration of the trades that the state keeps, ended or not.
-func (v *View) getLongestOfflineDuration() time.Duration {
-	type longestDuration time.Duration
-	return time.Duration(Memoize(v, func(v *View) longestDuration {
-		var longest time.Duration
-		for _, schedule := range slices.Concat(v.State.Schedules.Open, v.State.Schedules.Closed) {
-			longest = max(longest, schedule.OfflineDuration)
-		}
-		for index := range v.State.Calls {
-			longest = max(longest, v.State.Calls[index].OfflineDuration)
-		}
-		return longestDuration(longest)
-	}))
 }
 
 // delayOfflineEnd keeps the last power of timetable until a silent site has surely ended it.

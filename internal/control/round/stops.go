@@ -1,6 +1,7 @@
 package round
 
 import (
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -17,37 +18,61 @@ const (
 	RunningNoContact      RunningCause = "no_contact"
 	RunningOldRelease     RunningCause = "old_release"
 	RunningNotAtRest      RunningCause = "not_at_rest"
+	RunningBlackout       RunningCause = "blackout"
+	RunningRetired        RunningCause = "retired"
 )
 
-// GetRunningCause returns "" for a blocked site whose newest status shows a rest under its present stops, and for one
-// that has never had an envelope (G3). A status of an earlier stop proves nothing, because a resumption lies between.
+// faultsWithoutRest mean that the power is not measured, or that the controller is not alone in setting it.
+const faultsWithoutRest = wire.FaultUnreachable | wire.FaultPowerUnknown | wire.FaultUncontrolled |
+	wire.FaultConflict | wire.FaultLocalControl
+
+// GetRunningCause returns "" for a blocked site whose newest status shows a rest under its present stops, for one that
+// has never had an envelope, and for a retired one whose setpoints have ended (G3).
 func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 	row, record := &v.State.Ledger.Rows[site], &v.Records[site]
-	status, hasStop := &record.Status, !record.Status.Version.Before(v.State.Sites[site].RestVersion)
+	status, hasStop := &record.Status, v.hasAcknowledgedStop(site)
 	switch {
 	case row.State == escrow.NeverLeased && !row.AwaitsFloors:
 		return ""
+	case row.State == escrow.Retired:
+		if hasStop || record.Closure == contact.ClosureRevoked ||
+			!v.getLatestSetpointEnd(site, v.State.Sites[site].AnchorTime).Time().After(v.Time) {
+			return ""
+		}
+		return RunningRetired
 	case !hasStop && record.IsReachable(v.Now) && !record.Disconnected && !record.IsOverdue:
 		return RunningUnacknowledged
 	case !hasStop:
 		return RunningNoContact
 	case status.Limit != wire.LimitOperatorStop && !status.HasStop():
 		return RunningOldRelease
-	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) ||
-		status.Faults&(wire.FaultUnreachable|wire.FaultPowerUnknown) != 0:
+	case status.Flags&wire.FlagIslanded != 0: // Status.Power omits the supply of the building.
+		return RunningBlackout
+	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) || status.Faults&faultsWithoutRest != 0:
 		return RunningNotAtRest
 	default:
 		return ""
 	}
 }
 
+// hasAcknowledgedStop reports whether the newest status of a site has an envelope of its present stops. That of an
+// earlier stop proves nothing, and neither does one from before a recovery, because a resumption may lie between.
+func (v *View) hasAcknowledgedStop(site units.SiteIndex) bool {
+	applied, stopped := v.Records[site].Status.Version, v.State.Sites[site].RestVersion
+	return stopped != lease.Version{} && !applied.Before(stopped) && applied.Epoch == v.State.Version.Epoch
+}
+
 // GetLatestTradeEnd returns the time from which a site that has missed stop follows no setpoint.
 func (v *View) GetLatestTradeEnd(site units.SiteIndex, stop *fleet.Stop) fleet.UnixMilli {
-	if v.State.Ledger.Rows[site].AwaitsFloors { // The entries that a recovery has lost may have renewed it.
-		return stop.SavedAt.Add(max(lease.Duration, v.getLongestOfflineDuration()))
+	return v.getLatestSetpointEnd(site, min(stop.SavedAt, v.State.Sites[site].AnchorTime))
+}
+
+// getLatestSetpointEnd returns the end of the offline timetables of a site, and of a lease from anchorTime.
+func (v *View) getLatestSetpointEnd(site units.SiteIndex, anchorTime fleet.UnixMilli) fleet.UnixMilli {
+	if v.mayHoldLostEnvelope(site) {
+		return v.getLostTimetableEnd()
 	}
-	leaseEnd := min(stop.SavedAt, v.State.Sites[site].AnchorTime).Add(lease.Duration)
-	return max(leaseEnd, fleet.UnixMilli(v.getLatestOfflineEnd(site).Milliseconds()))
+	return max(anchorTime.Add(lease.Duration), fleet.UnixMilli(v.getLatestOfflineEnd(site).Milliseconds()))
 }
 
 // getStopProgress returns the stage of a change that started or ended a stop.

@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func newStop(scope scopetree.Scope, reason string) fleet.Change {
@@ -92,11 +93,60 @@ func TestStopOutlastsARestore(t *testing.T) {
 	id := f.assertOutcome(newStop(scopetree.Scope{Path: "region-0"}, "fire"), "").Stop
 	f.State.StartEpoch(2)
 	require.NoError(t, f.State.Ledger.CheckInvariants())
-	require.Equal(t, RunningOldRelease, f.GetView(f.getTime()).GetRunningCause(0), "an ideal site ignores the stop")
 	f.electLeader()
 	f.advanceTime(10 * time.Second)
 	require.NotNil(t, f.State.Stops.Find(id))
 	require.Equal(t, escrow.Leased, f.State.Ledger.Rows[0].State)
 	require.Equal(t, testRegionSize, f.countStoppedEnvelopes())
 	require.Positive(t, f.State.Ledger.Blocked.Confirmed)
+}
+
+func TestZeroPowerConfirmsNoRestInABlackoutOrUnderForeignControl(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")
+	for _, test := range []struct {
+		flags    wire.Flags
+		faults   wire.Faults
+		expected RunningCause
+	}{
+		{0, 0, ""},
+		{wire.FlagDeviceFault, wire.FaultTripped, ""},
+		{wire.FlagIslanded, 0, RunningBlackout},
+		{wire.FlagDeviceFault, wire.FaultStopped | wire.FaultLocalControl, RunningNotAtRest},
+		{wire.FlagDeviceFault, wire.FaultConflict, RunningNotAtRest},
+		{wire.FlagDeviceFault, wire.FaultUncontrolled, RunningNotAtRest},
+	} {
+		f.sendStatus(0, func(status *wire.Status) {
+			status.Limit, status.Flags, status.Faults = wire.LimitOperatorStop, test.flags, test.faults
+		})
+		require.Equal(t, test.expected, f.GetView(f.getTime()).GetRunningCause(0), "cause for %+v", test)
+	}
+}
+
+// The lost entries resume the stop of the backup, and add the first trade with an offline duration.
+func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
+	f := newTestFleet(t)
+	id := f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "").Stop
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
+	f.assertOutcome(fleet.Change{RetireSite: "site-1"}, "")
+	backup := f.State.Clone()
+	f.assertOutcome(fleet.Change{Resume: id}, "")
+	f.advanceTime(time.Minute)
+	f.startOfflineCall(0)
+	f.setCut(3, true)
+	f.advanceTime(10 * time.Second)
+	backup.StartEpoch(2)
+	f.Restore(backup, f.now)
+	f.electLeader()
+	require.Equal(t, RunningUnacknowledged, f.GetView(f.getTime()).GetRunningCause(3), "a status of the lost epoch")
+
+	recoveredAt := f.getTime().Wall
+	f.advanceTime(time.Minute)
+	view := f.GetView(f.getTime())
+	require.Equal(t, RunningNoContact, view.GetRunningCause(2))
+	require.WithinDuration(t, recoveredAt.Add(lease.MaxOfflineDuration),
+		view.GetLatestTradeEnd(2, view.State.Stops.Find(id)).Time(), time.Second, "latest end after a recovery")
+	require.Empty(t, view.GetRunningCause(1), "a site that the backup has as retired")
+	unknownCount, _ := view.CountUnknownTimetables()
+	require.Equal(t, 2, unknownCount)
 }

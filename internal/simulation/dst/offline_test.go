@@ -383,3 +383,43 @@ func TestOtherSitesTakeTheOfflinePartsOfAStoppedRegion(t *testing.T) {
 		}
 	})
 }
+
+func TestStopListsARetiredSiteUntilItsOfflineTimetableEnds(t *testing.T) {
+	runOffline(t, 0, func(r *offlineRun) {
+		r.removePlans()
+		affectedPower := r.startConstantSale(t, 3*time.Minute)
+		r.scheduleRegionalCut(0)
+		r.runFor(40 * time.Second)
+		for _, h := range r.affected {
+			r.saveChange(t, fleet.Change{RetireSite: h.definition.ID})
+		}
+		id := r.saveStop(t, scopetree.Scope{})
+		r.requireMeanPower(t, "under the stop", affectedPower)
+		stop := *r.getView().State.Stops.Find(id)
+		require.ElementsMatch(t, r.affected, r.listRunningSites(&stop), "retired sites that run")
+		for deadline := r.now.Add(3 * time.Minute); len(r.listRunningSites(&stop)) > 0; r.runFor(time.Second) {
+			require.Less(t, r.now, deadline)
+		}
+		require.Zero(t, r.meterFor(10*time.Second), "energy once no site is listed")
+	})
+}
+
+func TestSiteKeepsItsRegionUntilItsOfflineTimetableEnds(t *testing.T) {
+	runOffline(t, 0, func(r *offlineRun) {
+		r.removePlans()
+		r.startSale(t, "north", 3*time.Minute, r.power/10, r.power/10)
+		r.scheduleRegionalCut(0)
+		r.runFor(40 * time.Second)
+		id := r.affected[0].definition.ID
+		r.saveChange(t, fleet.Change{SetService: &fleet.ServiceUpdate{Site: id}})
+		r.runFor(time.Second)
+		move := fleet.Change{EditSite: &fleet.SiteEdit{Site: id, Region: "south"}}
+		r.submitChange(move)
+		request := r.requests[len(r.requests)-1]
+		r.runFor(time.Second)
+		require.NotNil(t, request.result.Refusal, "a move with an offline part")
+		require.Contains(t, request.result.Refusal.Reason, "offline timetable")
+		r.runFor(150 * time.Second)
+		r.saveChange(t, move)
+	})
+}

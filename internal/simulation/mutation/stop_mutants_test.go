@@ -63,4 +63,24 @@ var stopMutants = []mutant{
 		detector{"simulation/dst", "TestStopIsSavedInASplitAndOutlastsEveryRestart", "G3: .* shows as stopped"},
 		[]replacement{{"control/round/stops.go", "return RunningNoContact", `return ""`}},
 	},
+	{
+		"G3 retired site is shown as stopped",
+		detector{"simulation/dst", "TestStopListsARetiredSiteUntilItsOfflineTimetableEnds", "retired sites that run"},
+		[]replacement{{"control/round/stops.go", "return RunningRetired", `return ""`}},
+	},
+	{
+		"G3 site in a blackout is shown as stopped",
+		detector{"control/round", "TestZeroPowerConfirmsNoRestInABlackoutOrUnderForeignControl", "cause for"},
+		[]replacement{{"control/round/stops.go", "return RunningBlackout", `return ""`}},
+	},
+	{
+		"G3 recovery loses no offline timetable",
+		detector{"control/round", "TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost", "latest end after"},
+		[]replacement{{"control/round/offline_reads.go", "Add(lease.MaxOfflineDuration)", "Add(lease.Duration)"}},
+	},
+	{
+		"G1 site leaves its region with an offline part",
+		detector{"simulation/dst", "TestSiteKeepsItsRegionUntilItsOfflineTimetableEnds", "a move with an offline part"},
+		[]replacement{{"control/fleet/maintenance.go", "t.Offline.FindPart(index) != nil", "false"}},
+	},
 }

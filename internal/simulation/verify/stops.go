@@ -168,12 +168,13 @@ func (a *analysis) checkStoppedSite(s *site, stop *stop, end units.Instant) (res
 // checkStopReply checks that a site does no more than the reply said.
 func (a *analysis) checkStopReply(s *site, stop *stop, end units.Instant) {
 	listed, isListed := stop.Stop.Running[s.id]
-	if !stop.Stop.HasReport || listed.ShavesPeaks || s.retiredAt < stop.repliedAt {
+	isRetired := s.retiredAt < stop.repliedAt // Its fallback is outside the fleet, unlike its setpoints.
+	if !stop.Stop.HasReport || listed.ShavesPeaks || isRetired && s.findState(stop.repliedAt).HasImportLimit {
 		return
 	}
 	window := interval{max(stop.repliedAt, listed.TradesUntil).Add(s.clockError), end}
 	for part := s.findRunningSegment(window); part != nil; part = s.findRunningSegment(window) {
-		mayRecharge := isListed && part.power < 0 && s.isBelowRestLevel(part)
+		mayRecharge := (isListed || isRetired) && part.power < 0 && s.isBelowRestLevel(part)
 		if a.countCheck(Stop, !mayRecharge) {
 			a.addViolation(Stop, max(part.start, window.start),
 				"site %s runs at %d W, which the reply to its stop excluded", s.id, part.power)

@@ -25,6 +25,8 @@ const MAX_ROW_COUNT = 100;
  * @property {number} site_count
  * @property {Omit<OfflineSite, "site_id">} [unreachable]
  * @property {OfflineSite[]} sites
+ * @property {number} [unknown_count]
+ * @property {string} [unknown_until]
  */
 
 /** @returns {HTMLElement} */
@@ -56,12 +58,14 @@ export function watchOfflineDelivery(signal) {
 
 /** Returns no card while nothing is due offline. @param {Resource<OfflineDelivery>} resource @returns {Child} */
 export function createOfflineCard({ value, error }) {
-  if (!value || (value.due_wh === 0 && value.site_count === 0)) return undefined;
+  if (!value || (value.due_wh === 0 && value.site_count === 0 && !value.unknown_until)) return undefined;
   const { due_wh: due, covered_wh: covered, site_count: siteCount, unreachable, sites } = value;
   const rows = unreachable ? [{ ...unreachable, site_id: `All ${siteCount}` }, ...sites.slice(0, MAX_ROW_COUNT)] : [];
   return createCard("Offline delivery", undefined, createErrorBanner("offline delivery", error),
     createHtml("p", {}, `Without contact, the sites would deliver ${formatEnergy(covered)} of ${formatEnergy(due)}.`),
-    createTable(rows, "Every site with an offline timetable is in contact", [
+    value.unknown_until && createNote(`${value.unknown_count} sites have not been reached since a restore, `
+      + `and may follow any timetable until ${formatDateTime(value.unknown_until)} UTC.`),
+    createTable(rows, "Every site with a known offline timetable is in contact", [
       ["Unreachable site", (site) => site.site_id],
       ["Lowest power", (site) => formatPower(site.min_power_w), "number"],
       ["Highest power", (site) => formatPower(site.max_power_w), "number"],
