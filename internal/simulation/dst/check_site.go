@@ -33,7 +33,7 @@ type siteTruth struct {
 	// offlineDeadline is the offline duration after that anchor, or zero after a restart, a blackout or a
 	// dismissal (F1).
 	offlineDeadline units.Instant
-	// offlineStatedUntil is the latest end of any offline timetable that the site has had, on the slowest clock.
+	// offlineStatedUntil is the latest end of the site's timetables since it last had no part, on the slowest clock.
 	offlineStatedUntil units.Instant
 	// activeFloorWh is the part of the total floor that the charge has reached (E7).
 	activeFloorWh float64

@@ -93,6 +93,8 @@ func (o *evidenceObserver) readLog(h *siteHost, center *centerObserver) {
 	}
 	if part := state.Offline.FindPart(h.index); part != nil {
 		o.saved = append(o.saved, part.Current.Setpoints.MoveOrigin(center.calendarOffset))
+	} else {
+		h.offlineStatedUntil = 0 // The center counts no earlier timetable either.
 	}
 	if statement := site.Statement; statement != nil {
 		o.saved = append(o.saved, lease.NewTimetable(statement.Power, statement.Changes, center.calendarOffset))

@@ -295,7 +295,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && (!state.IsLeased || !wasLeased)
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power).include(state.Setpoint)
-		if state.OfflinePower != (PowerRange{}) {
+		if state.OfflinePower != (PowerRange{}) && hasLateLease { // No setpoint of its lease is counted any more.
+			assigned = state.OfflinePower
+		} else if state.OfflinePower != (PowerRange{}) {
 			assigned = assigned.cover(state.OfflinePower)
 		}
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)

@@ -95,3 +95,24 @@ func TestFleetThatCannotReachItsOrderHasTheToleranceOfItsRegions(t *testing.T) {
 		assert.Equal(t, test.isViolation, slices.ContainsFunc(violations, isOfFleet), "%+v", test)
 	}
 }
+
+// The north delivers 4,600 W of the fleet's 7,600 W until it stops without evidence. Its offline part is 1,000 W.
+func TestHiddenStopExplainsOnlyTheOfflinePartAfterTheLease(t *testing.T) {
+	for southPower, isViolation := range map[units.Watts]bool{6600: false, 3000: true} {
+		fleet := newRegionalFleet([]Claim{newClaim("", Sale, 7600, 1, 90)}, 4600, 3000)
+		stoppedAt, leaseEnd := getInstant(10), getInstant(30)
+		fleet.End = getInstant(60)
+		fleet.Scopes[0].Power = append(fleet.Scopes[0].Power, Step{stoppedAt, 3000}, Step{leaseEnd, southPower})
+		fleet.Scopes[1].Power = append(fleet.Scopes[1].Power, Step{stoppedAt, 0})
+		fleet.Scopes[2].Power = append(fleet.Scopes[2].Power, Step{leaseEnd, southPower})
+		removeSiteLimits(fleet, 0)
+		removeSiteLimits(fleet, 1)
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			if t >= stoppedAt {
+				state.IsStopped, state.SilentSince, state.HiddenStopAt = true, stoppedAt, stoppedAt
+				state.OfflinePower, state.IsLeased = PowerRange{High: 1000}, t < leaseEnd
+			}
+		})
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "southPower %d W", southPower)
+	}
+}
