@@ -144,6 +144,9 @@ func (t *transaction) advanceCalendar() {
 		if site.InverterSince != 0 {
 			site.InverterSince = site.InverterSince.Add(step)
 		}
+		if site.ReleasedOfflineEnd != 0 {
+			site.ReleasedOfflineEnd = site.ReleasedOfflineEnd.Add(step)
+		}
 		if site.Statement != nil && t.HasVersion4() {
 			site.Statement = site.Statement.shiftChanges(step)
 		}

@@ -110,6 +110,20 @@ func (s *State) getOfflineTimetable(index units.SiteIndex) lease.OfflineTimetabl
 	return lease.OfflineTimetable{Duration: part.Current.Duration, Setpoints: setpoints}
 }
 
+// BoundOfflineEnd returns the end, on the slowest clock, of every offline timetable that a site may hold, whatever the
+// evidence about its controller. It is zero for a site that has none.
+func (s *State) BoundOfflineEnd(index units.SiteIndex) UnixMilli {
+	latest, anchorTime := s.Sites[index].ReleasedOfflineEnd, s.Sites[index].AnchorTime
+	if part := s.Offline.FindPart(index); part != nil {
+		for _, timetable := range [...]*lease.OfflineTimetable{&part.Current, &part.Previous} {
+			setpoints := timetable.LimitSetpoints(anchorTime.GetOffset())
+			duration := max(setpoints.GetLastChange()-anchorTime.GetOffset(), 0)
+			latest = max(latest, anchorTime.Add(duration+lease.BoundDrift(duration)))
+		}
+	}
+	return latest
+}
+
 func (t *transaction) applyOfflineParts() {
 	book := &t.Offline
 	for _, site := range t.command.OfflineConfirmations {
@@ -118,6 +132,7 @@ func (t *transaction) applyOfflineParts() {
 		}
 	}
 	for _, site := range t.command.OfflineReleases {
+		t.Sites[site].ReleasedOfflineEnd = t.BoundOfflineEnd(site)
 		book.setPart(site, OfflinePart{})
 		t.issueEnvelope(site)
 	}

@@ -63,6 +63,9 @@ type Site struct {
 	// StopVersion is that of the first of the present run of envelopes with lease.StopOutOfService (S5), or else zero.
 	// RestVersion is the same for a stop of either kind (G3).
 	StopVersion, RestVersion lease.Version
+	// ReleasedOfflineEnd is the latest end of the offline parts that entries have released, or zero. The site may still
+	// follow one, if the evidence that its controller had stopped was false.
+	ReleasedOfflineEnd UnixMilli
 	// InverterID is the wire.Status.InverterID of the newest renewal. It is zero before cluster version 6.
 	InverterID int64
 	// InverterSince is the AnchorTime from which the site has been leased with a nonzero InverterID without a pause.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
@@ -149,4 +150,19 @@ func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	require.Empty(t, view.GetRunningCause(1), "a site that the backup has as retired")
 	unknownCount, _ := view.CountUnknownTimetables()
 	require.Equal(t, 2, unknownCount)
+}
+
+// A proxy that fails closes the connection of a controller that runs on.
+func TestStopStatesTheEndOfATimetableThatEvidenceHasReleased(t *testing.T) {
+	f := newTestFleet(t)
+	f.startOfflineCall(0)
+	f.setCut(1, true)
+	closedAt, record := f.getTime().Wall, f.Contacts.Records[0]
+	record.RecordDisconnect(contact.ClosureStopped, f.now)
+	f.outbox.publishRecord(f.Contacts, record)
+	f.advanceTime(time.Minute)
+	require.Nil(t, f.State.Offline.FindPart(0))
+	stop := f.State.Stops.Find(f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "").Stop)
+	end := f.GetView(f.getTime()).GetLatestTradeEnd(0, stop).Time()
+	require.WithinDuration(t, closedAt.Add(10*time.Minute), end, 10*time.Second, "end of a released timetable")
 }

@@ -79,6 +79,11 @@ var stopMutants = []mutant{
 		[]replacement{{"control/round/offline_reads.go", "Add(lease.MaxOfflineDuration)", "Add(lease.Duration)"}},
 	},
 	{
+		"G3 stop trusts the release of an offline part",
+		detector{"control/round", "TestStopStatesTheEndOfATimetableThatEvidenceHasReleased", "end of a released"},
+		[]replacement{{"control/fleet/offline.go", "t.Sites[site].ReleasedOfflineEnd = t.BoundOfflineEnd(site)", ""}},
+	},
+	{
 		"G1 site leaves its region with an offline part",
 		detector{"simulation/dst", "TestSiteKeepsItsRegionUntilItsOfflineTimetableEnds", "a move with an offline part"},
 		[]replacement{{"control/fleet/maintenance.go", "t.Offline.FindPart(index) != nil", "false"}},
