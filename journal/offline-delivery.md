@@ -53,6 +53,22 @@ set to zero, 2 of 150 seeds of the same profile miss a target.
 
 Without an offline trade, 18 seeds of two profiles had the same log digests and event counts before and after the change.
 
+## Review
+
+A second model ran 9 sites as processes. A sale of 31.7 kWh went through an outage, a cut, a stop, a restart and an amendment, and each interval
+was within 0.1%. A call went through a cut, a stop and its end. Settlement's ranges held the true energy during the cut, and its totals matched afterwards.
+With a6bdb883 as a gateway and as a controller, the other sites took the whole sale. A rolling upgrade refused a duration until its last voter.
+
+- **A silent site could move to another region with its part.** Its former region would have delivered that part again. The edit is now refused.
+- **After a restore, `zephra offline` showed no site** while three delivered. It now counts the unreached ones. Their power ranges still omit a lost part.
+- **The longer excuse went beyond F1** in two ways. The history checker kept the power of the ended lease, orders included, for the whole timetable. The
+  simulation kept the end of every timetable that a site had ever held. Both are removed. The history checker still bounds a part by its timetable's
+  extremes, because the history lacks its steps.
+- [The stop's answers](operator-stop.md#review) omitted several timetables.
+
+Of the seeds 1000 to 1199, two miss a target. In 1017, all sites are in contact, and a region with its own order serves a call but not the fleet's order,
+for 22 s. In 1044, a region recharges for 3.4 s against its target, just after one of its controllers pauses. Neither cause was traced further.
+
 ## Left out
 
 - A part ignores the client's demand limit. Keeping the limit would add each site's peak shaving to a sale, and block a purchase. The weights

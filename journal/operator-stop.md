@@ -43,3 +43,23 @@ which synthetic sites do not.
 
 A resumption is one step. A restore from before a stop does not adopt it from the sites, which know neither its scope nor its reason.
 A stopped site that holds a share cannot finish draining.
+
+## Review
+
+A second model compared the answers with true power on 9 sites as processes. The battery side held. Four answers were wrong:
+
+| Case | The answer | The truth | Now |
+| --- | --- | --- | --- |
+| Three sites are retired in a cut, with offline parts | `enforced`, and `--wait` exited with 0 | 300 kW | Listed as `retired` until their setpoints end. The history checker had exempted retired sites. |
+| A blackout | "Every site has confirmed a rest" | 80 kW into the building | Listed as `blackout`. `Status.Power` omits that power. |
+| A restore from before the first offline trade | Setpoints for 30 s, or none if the backup had the stop | 300 kW after that time | Listed for 4 hours from the recovery |
+| A closed connection of a running controller (by reading, and in a test) | Setpoints for 30 s | The whole timetable | The release of a part saves its end |
+
+An inverter at 0 W under local control or with another client also counted as at rest, and a status from before a recovery as an old release.
+The simulation now checks each stated end against the timetable that the site truly holds.
+
+A confirmation could wait until the rest is older than the inverter's measurement, as it does for a site that is out of service. That would delay
+every SunSpec site by 6 s, beyond the alarm's delay, so the manual states the gap instead.
+
+Counting a stop like a drain in both checkers, and as a disruption of a sale, only states G3. The rewritten tests of the marker keep every earlier assertion.
+`minute` seed 2688, which missed a target when the stop was added, passes since later changes. Its cause was not found.

@@ -102,12 +102,31 @@ func (s *simulation) checkStopTransition(state *fleet.State) {
 // unless a later entry has resumed it.
 func (s *simulation) checkShownStops(view *round.View) {
 	for _, h := range s.registered[:len(view.Records)] {
-		if h.isRetired || !h.isInStoppedScope(view.State) || view.GetRunningCause(h.index) != "" ||
-			h.applied.Version[1] > view.State.Version.Index {
+		if !h.isInStoppedScope(view.State) || h.applied.Version[1] > view.State.Version.Index ||
+			h.applied.IsOperatorStop || h.applied.IsStop || h.applied.Version[1] == 0 {
 			continue
 		}
-		if !h.applied.IsOperatorStop && !h.applied.IsStop && h.applied.Version[1] != 0 {
+		if !h.isRetired && view.GetRunningCause(h.index) == "" {
 			reportViolation("G3", "%s shows as stopped, but has the envelope %+v", h.definition.ID, h.applied)
 		}
+		h.checkShownTimetableEnd(view)
+	}
+}
+
+// checkShownTimetableEnd checks that a site without its stop is listed, with a true end, while it holds an offline
+// timetable.
+func (h *siteHost) checkShownTimetableEnd(view *round.View) {
+	envelope := h.controller.envelope
+	if envelope == nil || h.controller.isStopped || h.sim.now >= h.offlineDeadline {
+		return
+	}
+	setpoints := envelope.Offline.LimitSetpoints(0)
+	remaining := h.leaseDeadline.Sub(h.sim.now) - leaseDuration + setpoints.GetLastChange()
+	var stated time.Duration
+	if view.GetRunningCause(h.index) != "" {
+		stated = view.GetLatestTradeEnd(h.index, &view.State.Stops.Open[0]).Time().Sub(view.Time)
+	}
+	if remaining > max(stated, 0) {
+		reportViolation("G3", "%s holds its timetable for %v, and a stop states %v", h.definition.ID, remaining, stated)
 	}
 }

@@ -9,9 +9,9 @@ var offlineMutants = []mutant{
 		detector{
 			"simulation/dst",
 			"TestStopEndsTheOfflinePartsThatItReachesAndListsTheOthers",
-			"energy after the stated end",
+			"G3: .* holds its timetable",
 		},
-		[]replacement{{"control/round/stops.go", "v.getLatestOfflineEnd(site).Milliseconds()", "0"}},
+		[]replacement{{"control/round/stops.go", "v.State.BoundOfflineEnd(site).Add(offlineEndGuard)", "0"}},
 	},
 	{
 		"F1 part rises before another is confirmed lower",

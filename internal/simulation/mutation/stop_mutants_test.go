@@ -65,7 +65,11 @@ var stopMutants = []mutant{
 	},
 	{
 		"G3 retired site is shown as stopped",
-		detector{"simulation/dst", "TestStopListsARetiredSiteUntilItsOfflineTimetableEnds", "retired sites that run"},
+		detector{
+			"simulation/dst",
+			"TestStopListsARetiredSiteUntilItsOfflineTimetableEnds",
+			"G3: .* holds its timetable",
+		},
 		[]replacement{{"control/round/stops.go", "return RunningRetired", `return ""`}},
 	},
 	{

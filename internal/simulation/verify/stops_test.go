@@ -62,6 +62,15 @@ func TestStops(t *testing.T) {
 			f.advanceTo(20)
 		}
 	}
+	runAfterRetirement := func(f *scriptedFleet, s *scriptedSite) {
+		f.advanceTo(9)
+		f.sendRequest(
+			history.Saved,
+			history.Request{Decommission: &history.Decommission{Site: s.id, IsRetirement: true}},
+		)
+		s.cutCount++
+		runAfterReply(nil)(f, s)
+	}
 	runCases(t, []historyCase{
 		{"stopped", "", runAfterStop(history.Stop{}, 10, 0, nil)},
 		{"discharges", "stop: under a stop", runAfterStop(history.Stop{}, 10, units.Kilowatt, nil)},
@@ -71,6 +80,7 @@ func TestStops(t *testing.T) {
 		{"gets a new share", "stop: or with a new share", runAfterStop(history.Stop{}, 10, 0, raiseShare)},
 		{"stops late", "stop: has not stopped within", runAfterStop(history.Stop{}, 16, 0, nil)},
 		{"runs unlisted", "stop: which the reply to its stop excluded", runAfterReply(nil)},
+		{"runs unlisted after its retirement", "stop: which the reply to its stop excluded", runAfterRetirement},
 		{"runs as listed", "", runAfterReply(&history.RunningSite{TradesUntil: getInstant(11.5)})},
 		{
 			"runs longer than listed", "stop: which the reply to its stop excluded",
