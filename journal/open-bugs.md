@@ -9,6 +9,7 @@ Each name follows `TestKnownIssue`.
 
 | Test | What was tried |
 | --- | --- |
+| `CallBesideASilentSiteExceedsItsTarget` | [The call does not depend on a site that may be frozen](failing-seeds.md), and the check requires the opposite. One of the two has to change. |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/a-m-9-node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 
@@ -21,7 +22,6 @@ Each name follows `TestKnownIssue`.
 | An order yields to a sale two hours early. `day` seed 0 no longer shows it, and may only have moved. | [failing-seeds](failing-seeds.md) |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | An order withholds the charge that a raise's shares need | [standby-call-claims](standby-call-claims.md) |
-| The tracking check fails a call that exceeds its target by the power of a site that fell silent before it, as in seed 264 of `minute` at d1196590 | [The manual](../docs/standby-calls.md) states that excess |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 
 ## Seen once, and not reproduced

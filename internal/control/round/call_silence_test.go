@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -45,4 +48,17 @@ func TestCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
 			f.assertPower(len(f.sites), units.Megawatt+test.earlierPower)
 		})
 	}
+}
+
+// The site still counts as reachable when the call is placed, and only the contact check shows its silence (E5).
+func TestCallSpendsNoShareOfASiteThatHasJustFallenSilent(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	share := m.State.Ledger.Rows[0].Granted
+	m.setRegionCut(0, true)
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration})
+	m.runFor(10 * time.Second)
+	require.Positive(t, call.Released)
+	require.Equal(t, share, m.State.Ledger.Rows[0].Granted, "share of the silent site")
 }

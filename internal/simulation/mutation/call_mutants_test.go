@@ -48,7 +48,9 @@ var callMutants = []mutant{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
 		{"control/fleet/call_energy.go", "t.Standby.AllowsCallInSplit", "true"},
 	}},
-	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
+	{"D5 call spends the shares of silent sites", detector{
+		"control/round", "TestCallSpendsNoShareOfASiteThatHasJustFallenSilent", "share of the silent site",
+	}, []replacement{
 		{"control/round/call.go", "supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false", ""},
 	}},
 	{
