@@ -37,3 +37,9 @@ Forty sites ran under orders for 21 minutes, with a backup after 11. After its r
 - A site that only the telemetry log knows has its readings under `lost-...`. It sends them again when it is added, so the
   fleet's totals count them twice. That needs a site that was added within the lag between the two logs.
 - The deterministic simulation has no recovery, so only tests of the spool and on real processes cover this.
+
+## Review
+
+A second reader restored a backup that was 2.5 minutes old, after a leader's crash and a power loss, and restarted one controller during the outage. Both
+upgraded sites lost none of their readings, and none was stored twice. A controller of a6bdb883 lost 80. The corrected timestamp of a reading that is sent again
+differed by about 20 ms from its first one.

@@ -47,7 +47,7 @@ With all nodes 300 ms further apart, or all running half of the time, none drain
 A slow disk drains nothing new: a leader whose disk lags already resigns, and a follower applies entries without its own.
 That rule also fired on equal disks. With every fsync delayed by 400 ms, the leader resigned 4 times in 8 minutes. Each voter starts a write when
 its previous one ends, so the leader's can end last without being slower. The existing test had exactly equal delays, which keep the writes in phase.
-Lag now counts only while the leader's write takes 1.5 times as long as a commit.
+Lag now counts only while the leader's write takes 1.5 times as long as a commit. The same run then had no election in 10 minutes.
 
 Where every fourth fsync of every voter takes 400 ms, the leader resigned two to three times a minute before that change. Its disk is then
 really the slowest for a moment, so that case was not expected to improve.
@@ -62,6 +62,9 @@ it once a minute at most. Watches, in fleets above 8,192 sites, are assigned by 
 The first test of a zone's loss passed without zones too: the fleet was off target for at most 0.5 s either way, because the other sites
 take over the power of the few that search. The test now also measures each site's time without an envelope. With 60 sites and
 three zones 70 ms apart, the longest is 1.2 s with zones and 9.5 s without, in one run each.
+With 4,002 sites it is 6.0 and 6.1 s with zones, and 14.5 s without. That 6 s equals the longest time between two renewals of a site that no
+order moves, so the first limit of 4 s was wrong at that size, and the measure there shows only a search that outlasts a renewal. In six runs
+with zones the fleet was off target for at most 0.4 to 0.8 s, in the loss of the leader's zone or of another.
 
 ## Not covered
 

@@ -23,3 +23,13 @@ by accident.
 The status also advises starting a lost voter with an empty directory, and
 such a voter may have held the only other copy of an entry. An empty disk therefore never counts.
 The first mutant of that rule survived: the voter's own disk had a separate check, which alone kept the majority from forming.
+
+## Review
+
+A second reader tried the command on three voters: wrong and missing IDs, an empty reason, a gateway, and read-only, revoked and expired
+tokens. Two statements of the manual were too strong, and now name their limits:
+
+- An operator's token that was revoked just before the power loss ran the command. A voter saves its commit index only with its next write, so
+  it had not applied the revocation, and without a quorum it cannot know that the entry is committed.
+- A true statement can lose entries if a running voter was still refilling a lost disk. Its log looks like that of a follower that lags.
+  `TestStatementCannotCoverAVoterThatWasRefillingItsDisk` shows it.

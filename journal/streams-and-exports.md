@@ -26,3 +26,9 @@ so a cursor has an offset within its entry. Values of signals are left out: an o
 A second export with a cursor still scans its whole period on the voter: 67 s for a day of 4,000 sites, against 275 s for the
 first. The command used 420 core-seconds in the first, because it decodes and encodes every row again, so it is the limit.
 npm's `eventsource` followed a stream for 75 s, and resumed it with the missed changes after its node was killed and restarted.
+
+## Review
+
+A second reader found no wrong answer on real processes. `zephra watch` showed each of 31 changes once through a leader's crash, and ended with its token
+and at a restore. Three exports with one cursor, around a power loss and a restore, wrote every stored reading once. Both work through a gateway, and
+refuse the roles that they should. Under a leader of a6bdb883, `watch` fails with `not_found`, which does not name the upgrade as the cause.

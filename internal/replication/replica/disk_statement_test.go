@@ -83,3 +83,26 @@ func TestStatementWaitsForEveryVoterThatItDoesNotName(t *testing.T) {
 	c.trustDisks(followers[1], leader)
 	c.requireUnavailable(followers[1:]...)
 }
+
+// docs/recovery.md states this limit: a log that was being refilled looks like that of a follower that lags.
+func TestStatementCannotCoverAVoterThatWasRefillingItsDisk(t *testing.T) {
+	c, leader, followers := startConvergedCluster(t, 3)
+	partialDisk := followers[0].disk
+	c.isolateNodes(followers[1])
+	c.commitEntries(leader, 3)
+	committedIndex := leader.replica.log.saved.Last.Index
+	for _, node := range c.nodes {
+		node.replica = nil
+	}
+	c.isolateNodes()
+	followers[0].disk = partialDisk
+	for _, node := range followers {
+		c.startNode(node)
+	}
+	c.dropMessages(func(message Message) bool { return message.Kind == KindRaft })
+	c.trustDisks(followers[0], leader)
+	for _, node := range followers {
+		require.True(t, node.replica.recovery.isComplete)
+		require.Less(t, node.replica.recovery.voteFloor.Index, committedIndex)
+	}
+}

@@ -254,8 +254,10 @@ func TestFleetFollowsOrdersThroughTheLossOfAZone(t *testing.T) {
 	center := "duration: 20s\nreplicas: 5\ngateways: 3\nzones: 3\n" +
 		"network: {round_trip: 100ms, replica_round_trip: 70ms}\n"
 	// The sites first move to the gateways, and then open their spare connections at a limited rate.
+	maxGap := 4 * time.Second
 	if *isFullSize {
 		center += "warm_up: 50s"
+		maxGap = 7 * time.Second // A site that no order moves gets only its renewals, up to 6 s apart.
 	} else {
 		center += "warm_up: 20s"
 	}
@@ -267,7 +269,7 @@ func TestFleetFollowsOrdersThroughTheLossOfAZone(t *testing.T) {
 			gaps := r.listEnvelopeGaps(r.fault.AppliedAt.Add(recentOrderAge))
 			t.Logf("off target for %.0f%%, at most %v; without an envelope: p95 %v, p99 %v, at most %v",
 				100*fraction, longest, gaps[len(gaps)*95/100], gaps[len(gaps)*99/100], gaps[len(gaps)-1])
-			assert.Less(t, gaps[len(gaps)-1], 4*time.Second, "longest time without an envelope")
+			assert.Less(t, gaps[len(gaps)-1], maxGap, "longest time without an envelope")
 			assert.Empty(t, r.report.Violations)
 			assert.LessOrEqual(t, longest, 2*time.Second, "longest time off target")
 		})
