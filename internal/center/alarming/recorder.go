@@ -168,7 +168,7 @@ func (r *Recorder) selectRevisions(
 	alarms, now := view.State.Alarms, fleet.UnixMilli(view.Time.UnixMilli())
 	for index, condition := range conditions {
 		open, queue := alarms.FindOpen(condition.Name), &r.revisionQueues[index]
-		if open == nil || !view.State.HasVersion3() {
+		if open == nil || !view.State.SavesAlarmRevisions() {
 			continue
 		}
 		if queue.alarm != open.ID || queue.term != term {

@@ -29,7 +29,7 @@ func TestRecoveredVoterLeavesItsAlarmWhileAnotherWaitsForItsDelay(t *testing.T) 
 			view.Now, view.Time = view.Now.Add(time.Second), view.Time.Add(time.Second)
 			conditions := findConditions(view, []replica.MemberProgress{{Member: replica.Member{ID: deadID}}})
 			update := alarmlog.Update{Observations: recorder.selectObservations(view, 1, conditions)}
-			view.State.Alarms.ApplyUpdate(&update, view.State.HasVersion4())
+			view.State.Alarms.ApplyUpdate(&update, view.State.SavesDroppedAlarmDurations())
 		}
 		if open := view.State.Alarms.FindOpen("replica_down"); open != nil {
 			return open.PresentScope.Nodes

@@ -190,7 +190,7 @@ func findConditions(view *round.View, members []replica.MemberProgress) []alarml
 
 func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {
 	scope.SiteCount++
-	if view.State.HasVersion4() {
+	if view.State.SavesAlarmSubjects() {
 		scope.AddSiteIndex(site)
 	}
 	if scope.SiteCount <= maxAlarmSiteCount {

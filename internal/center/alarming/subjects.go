@@ -20,7 +20,7 @@ func joinSubjects(view *round.View, subjects []subjectMessage) (_ string, scope 
 	var messages []string
 	for _, subject := range subjects {
 		messages = presenter.AppendText(messages, subject.message)
-		if view.State.HasVersion4() {
+		if view.State.SavesAlarmSubjects() {
 			scope.Subjects = append(scope.Subjects, fmt.Sprint(subject.id))
 		}
 	}

@@ -47,7 +47,7 @@ func (s *Server) acceptClockStep(ctx context.Context, input *acceptClockStepInpu
 	var isSupported bool
 	var refusal *fleet.Refusal
 	s.backend.ReadApplied(func(view *round.View) {
-		isSupported = view.State.HasVersion3()
+		isSupported = view.State.SavesCalendarTime()
 		refusal = view.State.CheckStepBack(&change, fleet.UnixMilli(view.Time.UnixMilli()))
 	})
 	if !isSupported {

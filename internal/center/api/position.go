@@ -108,7 +108,8 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 func (s *Server) checkSoldEnergyOption(isSet bool) (err error) {
 	if isSet {
 		s.backend.ReadApplied(func(view *round.View) {
-			if view.State.ClusterVersion != 0 && !view.State.HasVersion3() { // A new cluster starts at this version.
+			// A new cluster starts at this version.
+			if view.State.ClusterVersion != 0 && !view.State.AcceptsTakingSoldEnergy() {
 				err = newFinalRefusal(client.CodeConflict, "take_sold_energy is refused until every node is upgraded")
 			}
 		})

@@ -97,7 +97,7 @@ func (s *Server) amendSchedule(ctx context.Context, input *amendScheduleInput) (
 // resolveVersionDuringUpgrade checks and removes ReplacesVersion while a voter may be unable to. Its refusal is not
 // final, because an earlier attempt of the same request may have changed the version.
 func resolveVersionDuringUpgrade(state *fleet.State, request *fleet.ScheduleRequest) error {
-	if state.HasVersion4() {
+	if state.ChecksScheduleVersions() {
 		return nil
 	}
 	if schedule := state.Schedules.Find(request.ID); schedule != nil {

@@ -129,11 +129,11 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if !isUpgraded && s.hasVersion3() {
+		if !isUpgraded && s.compactsEntries() {
 			isUpgraded = true
 			s.readings.AllowCompactEntries()
 		}
-		if s.hasVersion4() {
+		if s.adjustsTelemetry() {
 			s.readings.StartAdjustments()
 		}
 		s.resignIfUnready(ctx)
@@ -172,16 +172,16 @@ func (s *supervisor) copyGatewayRemovals(ctx context.Context, control, readings 
 	}
 }
 
-func (s *supervisor) hasVersion3() bool {
+func (s *supervisor) compactsEntries() bool {
 	s.exchange.plane.RLock()
 	defer s.exchange.plane.RUnlock()
-	return s.exchange.plane.State.HasVersion3()
+	return s.exchange.plane.State.CompactsEntries()
 }
 
-func (s *supervisor) hasVersion4() bool {
+func (s *supervisor) adjustsTelemetry() bool {
 	s.exchange.plane.RLock()
 	defer s.exchange.plane.RUnlock()
-	return s.exchange.plane.State.HasVersion4()
+	return s.exchange.plane.State.AdjustsTelemetry()
 }
 
 // drainNode sends this node's sites to other nodes, and transfers its leadership of either log.

@@ -133,7 +133,7 @@ func (s *snapshot) isFinished(current span) bool {
 // priorities like any other. Among equal priorities the highest power prevails.
 func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 	horizon := s.now.Add(callHorizon)
-	if !s.hasVersion3 {
+	if !s.allowsOverlappingCalls {
 		horizon = s.now.Add(version2CallHorizon)
 	}
 	var claims []claim
@@ -250,7 +250,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		index := slices.IndexFunc(missing, func(current span) bool {
 			return (current.start <= state.now) == hasStarted(&call, state.now)
 		})
-		if state.hasVersion4 && index >= 0 {
+		if state.allowsCallReplacement && index >= 0 {
 			// One entry ends the call and places its successor, which keeps the released energy (D5).
 			request := missing[index].buildRequest()
 			request.Replaces, request.FollowingEnergy = call.ID, followingEnergy

@@ -51,14 +51,13 @@ func NewClient(backend Backend, loadKey func() (auth.SecretKey, error)) *Client 
 // snapshot is a copy of the replicated state that the client needs.
 type snapshot struct {
 	openadrstate.State
-	now         fleet.UnixMilli
-	regions     []string
-	calls       fleet.CallLog
-	economics   commercial.Inputs
-	hasVersion3 bool
-	hasVersion4 bool
-	// savesEventHistory is fleet.State.SavesOpenADRHistory.
-	savesEventHistory bool
+	now       fleet.UnixMilli
+	regions   []string
+	calls     fleet.CallLog
+	economics commercial.Inputs
+	// These flags are the results of fleet.State's version predicates.
+	allowsOverlappingCalls, allowsCallReplacement, allowsPriceOverrides bool
+	savesEventDetails, savesEventHistory                                bool
 	// recoveryEpoch is 0 unless the cluster has been recovered.
 	recoveryEpoch uint64
 	// endedCalls holds the client's calls that an operator ended or cancelled.
@@ -79,8 +78,11 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		state = &snapshot{
 			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.Add(-pendingStep).UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
-			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(),
-			hasVersion4: view.State.HasVersion4(), savesEventHistory: view.State.SavesOpenADRHistory(),
+			economics: view.State.Economics, allowsPriceOverrides: view.State.AllowsPriceOverrides(),
+			allowsOverlappingCalls: view.State.AllowsOverlappingCalls(),
+			allowsCallReplacement:  view.State.AllowsCallReplacement(),
+			savesEventDetails:      view.State.SavesOpenADRDetails(),
+			savesEventHistory:      view.State.SavesOpenADRHistory(),
 		}
 		if view.State.Version.Epoch > lease.FirstEpoch {
 			state.recoveryEpoch = view.State.Version.Epoch

@@ -142,7 +142,7 @@ func (e *savedEvent) describeProblem(state *snapshot, callProblem error) string 
 
 // saveProgress returns the state with progress. It writes no log entry if nothing differs.
 func (c *Client) saveProgress(ctx context.Context, state *snapshot, progress openadrstate.Progress) (*snapshot, error) {
-	if !state.hasVersion4 {
+	if !state.savesEventDetails {
 		progress = progress.ConvertToVersion3()
 	}
 	if progress.HasSameContent(state.Progress) {

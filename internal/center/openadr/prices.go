@@ -177,10 +177,11 @@ func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*save
 		window := resolvePrices(events, action, state.now)
 		for index, region := range state.regions {
 			for _, update := range window.listUpdates(state.economics.GetMarketPrices(index, market)) {
-				if update.RemovesOverride && !state.hasVersion3 {
+				if update.RemovesOverride && !state.allowsPriceOverrides {
 					continue
 				}
-				update.Region, update.Market, update.IsOverride = region, market, update.IsOverride && state.hasVersion3
+				update.Region, update.Market = region, market
+				update.IsOverride = update.IsOverride && state.allowsPriceOverrides
 				key := fmt.Sprintf("openadr-%s-%d-%d-%d-%t",
 					action, state.Progress.Revision, int64(state.now), index, update.RemovesOverride)
 				err := c.submitChange(

@@ -53,11 +53,11 @@ func (r *Recorder) MeterCalls(ctx context.Context) error {
 		return err
 	}
 	var calls fleet.CallLog
-	var hasVersion4 bool
+	var savesUncertainty bool
 	r.backend.ReadApplied(func(view *round.View) {
-		hasVersion4 = view.State.HasVersion4()
+		savesUncertainty = view.State.SavesMeteringHistory()
 		horizon := settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli()))
-		if view.State.HasVersion3() {
+		if view.State.MetersCalls() {
 			isSkipped := func(call fleet.Call) bool {
 				return !isMeteringDue(&call, horizon) || hasDiscardedReadings(&call, view.State)
 			}
@@ -85,7 +85,7 @@ func (r *Recorder) MeterCalls(ctx context.Context) error {
 			continue // The leader has yet to record some of its intervals.
 		}
 		update := &fleet.CallMeteringUpdate{ID: call.ID, CallMetering: convertRow(&call, &row)}
-		if !hasVersion4 {
+		if !savesUncertainty {
 			update.Uncertainty = 0
 		}
 		_, err = r.backend.Submit(ctx, fleet.Change{MeterCall: update})

@@ -96,7 +96,7 @@ func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
 		return telemetry.HoldAll()
 	}
 	hold := telemetry.RetentionHold{Unsettled: widen(progress.StoredUntil, state.Calendar.Time)}
-	if !state.HasVersion4() {
+	if !state.DefersEviction() {
 		hold.Unsettled.ToUnixMilli = math.MaxInt64 // A voter that starts may have yet to replay the newer entries.
 	}
 	if progress.Awaited != (fleet.RunPeriod{}) {

@@ -102,7 +102,7 @@ func (a *Alarm) GetNewestRevision() Revision {
 }
 
 // addRevision stays within maxRevisionCount by dropping the revision that held for the shortest time.
-func (a *Alarm) addRevision(revision Revision, hasVersion4 bool) {
+func (a *Alarm) addRevision(revision Revision, savesDroppedDuration bool) {
 	a.Revisions = append(slices.Clone(a.Revisions), revision)
 	if len(a.Revisions) <= maxRevisionCount {
 		return
@@ -116,7 +116,7 @@ func (a *Alarm) addRevision(revision Revision, hasVersion4 bool) {
 			shortest = index
 		}
 	}
-	if shortest > 0 && hasVersion4 {
+	if shortest > 0 && savesDroppedDuration {
 		a.Revisions[shortest-1].DroppedDuration += a.Revisions[shortest+1].Time - a.Revisions[shortest].Time
 	}
 	a.Revisions = slices.Delete(a.Revisions, shortest, shortest+1)
@@ -198,13 +198,13 @@ type Update struct {
 }
 
 // ApplyUpdate removes the archived alarms, and saves the revisions and the observations.
-func (l *Log) ApplyUpdate(update *Update, hasVersion4 bool) {
+func (l *Log) ApplyUpdate(update *Update, savesDroppedDuration bool) {
 	l.Alarms = slices.DeleteFunc(slices.Clone(l.Alarms), func(alarm Alarm) bool {
 		return slices.Contains(update.Archived, alarm.ID)
 	})
 	for _, revised := range update.Revisions {
 		if open := l.FindOpen(revised.Name); open != nil && open.GetNewestRevision().Message != revised.Message {
-			open.addRevision(Revision{Time: revised.Since, Message: revised.Message}, hasVersion4)
+			open.addRevision(Revision{Time: revised.Since, Message: revised.Message}, savesDroppedDuration)
 		}
 	}
 	for _, observed := range update.Observations {

@@ -23,11 +23,11 @@ func TestAlarmKeepsItsNewestAndLongestLastingRevisions(t *testing.T) {
 
 // No message but the peak holds for over 5 s. Each of those of 5 s is followed by 100 that hold for 1 s.
 func TestDroppedRevisionsDoNotLengthenTheirPredecessorFromVersion4(t *testing.T) {
-	for _, hasVersion4 := range []bool{false, true} {
+	for _, savesDroppedDuration := range []bool{false, true} {
 		var alarm Alarm
 		var now units.UnixMilli
 		addMessage := func(message string, duration units.UnixMilli) {
-			alarm.addRevision(Revision{Time: now, Message: message}, hasVersion4)
+			alarm.addRevision(Revision{Time: now, Message: message}, savesDroppedDuration)
 			now += duration
 		}
 		for cycle := range 2 * maxRevisionCount {
@@ -40,6 +40,6 @@ func TestDroppedRevisionsDoNotLengthenTheirPredecessorFromVersion4(t *testing.T)
 			}
 		}
 		isPeak := func(revision Revision) bool { return revision.Message == "peak" }
-		require.Equal(t, hasVersion4, slices.ContainsFunc(alarm.Revisions, isPeak))
+		require.Equal(t, savesDroppedDuration, slices.ContainsFunc(alarm.Revisions, isPeak))
 	}
 }

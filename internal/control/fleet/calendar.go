@@ -84,18 +84,18 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 	case (steps.Held - expected).Abs() > contact.MaxClockStep:
 		return newRefusal(RefusedConflict, "the held step is %v, not %v", steps.Held.Round(time.Second), expected)
 	}
-	if refusal := t.checkStepTarget(t.command.Time.Add(steps.Held)); refusal != nil && t.HasVersion4() {
+	if refusal := t.checkStepTarget(t.command.Time.Add(steps.Held)); refusal != nil && t.ChecksClockStepTargets() {
 		return refusal
 	}
 	// size is 0 if an earlier request has accepted the same step.
 	size := steps.Accepted + steps.Held - t.Calendar.AcceptedSteps
 	t.Calendar.AcceptedSteps += size
-	if size != 0 && t.HasVersion4() {
+	if size != 0 && t.RecordsClockSteps() {
 		step := contact.AcceptedStep{Time: t.command.Time.Add(-steps.Accepted), Size: size}
 		recent := append(slices.Clip(t.Calendar.RecentSteps), step)
 		t.Calendar.RecentSteps = recent[max(len(recent)-contact.MaxRecentStepCount, 0):]
 	}
-	if steps.Held < 0 && t.HasVersion4() {
+	if steps.Held < 0 && t.RecordsClockSteps() {
 		t.Calendar.StepsBack -= steps.Held
 		t.Calendar.RepeatedUntil = max(t.Calendar.RepeatedUntil, t.command.Time.Add(maxStepDelay))
 	}
@@ -129,7 +129,7 @@ func (s *State) checkStepTarget(target UnixMilli) *Refusal {
 
 // advanceCalendar saves the command's time. The first command after an accepted step moves what runs for a duration.
 func (t *transaction) advanceCalendar() {
-	if !t.HasVersion3() {
+	if !t.SavesCalendarTime() {
 		return
 	}
 	step := t.command.ClockSteps.Accepted - t.Calendar.Steps.Accepted
@@ -147,7 +147,7 @@ func (t *transaction) advanceCalendar() {
 		if site.ReleasedOfflineEnd != 0 {
 			site.ReleasedOfflineEnd = site.ReleasedOfflineEnd.Add(step)
 		}
-		if site.Statement != nil && t.HasVersion4() {
+		if site.Statement != nil && t.RecordsClockSteps() {
 			site.Statement = site.Statement.shiftChanges(step)
 		}
 	}
@@ -157,11 +157,11 @@ func (t *transaction) advanceCalendar() {
 	}
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
-	t.Orders.shiftActive(steppedAt, step, t.HasVersion4())
+	t.Orders.shiftActive(steppedAt, step, t.RecordsClockSteps())
 	if step < 0 {
 		t.Schedules.markDelivered(steppedAt)
 	}
-	if t.HasVersion4() {
+	if t.RecordsClockSteps() {
 		t.splitSignals(steppedAt, step)
 		t.shiftEvents(step)
 		t.Calendar.StepCount++
@@ -182,14 +182,14 @@ func (s SavedStatement) shiftChanges(step time.Duration) *SavedStatement {
 
 // shiftActive starts a new run of each active order. A step back moves the order, so that it runs for no longer than
 // its duration.
-func (b *OrderBook) shiftActive(steppedAt UnixMilli, step time.Duration, hasVersion4 bool) {
+func (b *OrderBook) shiftActive(steppedAt UnixMilli, step time.Duration, recordsSteps bool) {
 	for index := range b.Open {
 		order := &b.Open[index]
-		if order.State != OrderActive || step > 0 && !hasVersion4 {
+		if order.State != OrderActive || step > 0 && !recordsSteps {
 			continue
 		}
 		order.EarlierRuns = cutLastRun(order.ListRuns(), steppedAt)
-		if hasVersion4 {
+		if recordsSteps {
 			order.StepCount++
 		}
 		if step > 0 {

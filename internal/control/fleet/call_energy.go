@@ -44,7 +44,7 @@ func (c *Call) getUnreleasedEnergy(now UnixMilli) units.WattHours {
 // GetUnspentCommitment returns the active commitment, less what calls have released for measurement error.
 func (s *State) GetUnspentCommitment() units.WattHours {
 	unspent := s.Ledger.ActiveCommitment
-	if !s.HasVersion3() {
+	if !s.AllowsOverlappingCalls() {
 		return unspent
 	}
 	for _, call := range slices.Concat(s.Calls.ListPredecessors(), s.Calls.ListActive()) {
@@ -120,7 +120,7 @@ func (t *transaction) recordCallPower() {
 	servedPower := t.Calls.getServedPower(t.command.RegionPower)
 	catchUpFraction := float64(max(servedPower-calledPower, 0)) / float64(max(catchUpPower, 1))
 	maxGap := maxCallSampleGap
-	if !t.HasVersion3() {
+	if !t.SavesCalendarTime() {
 		maxGap = maxPowerSampleGap
 		if step := now - max(active[0].Run.SampledUntil, active[0].Start); step < 0 {
 			// Up to version 2, only the time of an entry reveals that calendar time has stepped back.
@@ -137,7 +137,7 @@ func (t *transaction) recordCallPower() {
 		call.Run.WattSeconds += correction.WattSeconds
 		divertedEnergy := diverted.For(call.Run.Observed - observed)
 		// A sample's own energy may round to 0 Wh, and the catch-up would never end.
-		if diverted < 0 && t.HasVersion4() {
+		if diverted < 0 && t.RoundsCatchUpCumulatively() {
 			divertedEnergy = diverted.For(call.Run.Observed) - diverted.For(observed)
 		}
 		call.updateCatchUp(divertedEnergy-max(correction.GetEnergy(), 0), now)
@@ -189,7 +189,7 @@ func (t *transaction) applyCallRound() {
 			extraDeficit = t.spendRemainder(call)
 		}
 	}
-	if call.HasSpent && t.HasVersion3() {
+	if call.HasSpent && t.AllowsOverlappingCalls() {
 		for _, share := range t.command.Shares {
 			site := &t.Sites[share.Site]
 			site.ShareBeforeCalls = max(site.ShareBeforeCalls, t.Ledger.Rows[share.Site].Confirmed)
@@ -211,7 +211,7 @@ func (t *transaction) applyCallRound() {
 
 func (t *transaction) spendCommitment(call *Call) {
 	energy := t.GetCallBacking(call, t.command.Time)
-	if t.HasVersion3() {
+	if t.AllowsOverlappingCalls() {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
 	if t.command.Call.SpendsOnlyRelease && t.Ledger.GetDeficit() > 0 {
@@ -220,7 +220,7 @@ func (t *transaction) spendCommitment(call *Call) {
 	enforcedDeficit := max(t.Ledger.GetDeficit(), t.Ledger.EnforcedCallDeficit)
 	t.lowerCommitment(energy-call.Unspent, call.RefillTime, call.Excess)
 	call.HasSpent = true
-	if t.HasVersion4() {
+	if t.TracksCallDeficits() {
 		ledger, deficit := &t.Ledger, t.ComputeDeficitAfterReleases(t.command.Time)
 		if t.LimitsCallDeficitByTheActiveCommitment() {
 			pending, expired := ledger.GetUncalledCommitment()-ledger.ActiveCommitment, ledger.Enforced-ledger.Confirmed
@@ -273,7 +273,7 @@ func (t *transaction) lowerCommitment(energy units.WattHours, refillTime time.Du
 	t.startRefill(energy, refillTime)
 	unconfirmed := max(t.Ledger.Policy.Uncalled-t.Ledger.ActiveCommitment, t.Ledger.PendingReturn)
 	t.Ledger.SpendCommitment(energy)
-	if t.HasVersion4() {
+	if t.TracksCallDeficits() {
 		t.Ledger.ReturnCommitment(max(unconfirmed-excess, 0))
 	}
 }
@@ -303,7 +303,7 @@ func (s *State) SumUndeliveredRelease() (energy units.WattHours) {
 // getMaxSiteRelease returns the most stored energy that a site may hold of the active calls' undelivered release.
 func (s *State) getMaxSiteRelease(site units.SiteIndex) units.WattHours {
 	row := &s.Ledger.Rows[site]
-	if !s.HasVersion4() || !row.Counted {
+	if !s.ProtectsUndeliveredRelease() || !row.Counted {
 		return 0
 	}
 	return units.LimitAmount(
@@ -360,7 +360,7 @@ func (c *Call) inheritEnergy(energy units.WattHours) {
 // it has transferred to a successor. Active calls that found too little commitment get it first, and the rest undoes
 // the spending, also for earlier refills (D5).
 func (t *transaction) returnUnusedEnergy(call *Call, transferred units.WattHours) {
-	if !call.HasSpent && !call.HasInherited || !t.HasVersion4() {
+	if !call.HasSpent && !call.HasInherited || !t.ReturnsUnusedCallEnergy() {
 		return
 	}
 	unused := call.Power.For((call.GetDueEnd() - call.End).GetOffset() - callResponseTime)

@@ -36,7 +36,7 @@ func (t *transaction) applyCallMetering(update *CallMeteringUpdate) {
 		previous := call.Metering
 		call.Metering = update.CallMetering
 		call.Metering.At, call.Metering.Count = t.command.Time, previous.Count+1
-		if t.HasVersion4() && previous.Count > 0 && update.Energy >= previous.Energy {
+		if t.SavesMeteringHistory() && previous.Count > 0 && update.Energy >= previous.Energy {
 			call.Metering.LowestSince = previous.GetLoweringTime()
 		}
 	}

@@ -96,10 +96,11 @@ func (s *State) GetUrgentRefill(now UnixMilli) (energy units.WattHours, fullPowe
 // startRefill adds energy, which a call is about to spend, to the refill.
 func (t *transaction) startRefill(energy units.WattHours, refillTime time.Duration) {
 	next := Refill{Commitment: max(t.Refill.Commitment, t.Ledger.ActiveCommitment), Time: refillTime}
-	if t.Ledger.Policy.IsCalled && t.HasVersion3() { // Calls without a gap between them share the shortest time.
+	// Calls without a gap between them share the shortest time.
+	if t.Ledger.Policy.IsCalled && t.AllowsOverlappingCalls() {
 		next.Time = min(next.Time, t.Refill.Time)
 	}
-	if t.HasVersion3() {
+	if t.AllowsOverlappingCalls() {
 		for _, part := range t.ListRefills() {
 			part.Commitment = min(part.Commitment, t.Ledger.Policy.Commitment) - energy
 			next.Earlier = append(next.Earlier, part)
@@ -176,7 +177,7 @@ func (t *transaction) updateRefill() {
 func (t *transaction) scheduleRefill(deadline UnixMilli, fullPowerTime time.Duration) {
 	refill := &t.Refill
 	refill.Deadline, refill.OverridesAt = deadline, deadline.Add(-min(fullPowerTime+refillRampTime, refill.Time))
-	if t.HasVersion3() {
+	if t.SavesRefillFullPowerTime() {
 		refill.FullPowerAt = deadline.Add(-fullPowerTime)
 	}
 }
@@ -188,7 +189,7 @@ func (t *transaction) addOverlappedRefills() {
 		lead = refillRampTime
 	}
 	closed := t.Calls.ListPredecessors()
-	for index := 0; t.HasVersion4() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
+	for index := 0; t.RefillsOverlappedCalls() && t.Ledger.Policy.IsCalled && index < len(closed); index++ {
 		call := &closed[index]
 		call.RefillDeadline = cmp.Or(call.RefillDeadline, call.End.Add(call.RefillTime))
 		if call.lacksRefillPart() && t.command.Time.Add(lead) >= call.RefillDeadline {
@@ -213,7 +214,7 @@ func (t *transaction) returnDueRefills() {
 // addPrecedingRefills adds a part for each overlapped call whose own deadline precedes lastDeadline, in the entry that
 // has ended the last call. uncalled is the commitment that the calls have left.
 func (t *transaction) addPrecedingRefills(lastDeadline UnixMilli, uncalled units.WattHours) {
-	if !t.HasVersion5() {
+	if !t.RefillsEarlierDeadlines() {
 		return
 	}
 	closed, isAdded := t.Calls.listLastJoined(), false
@@ -284,7 +285,7 @@ func EstimateOverrideDelay(chargingTime, refillTime time.Duration) time.Duration
 
 // computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
 func (s *State) computeFullPowerTime() time.Duration {
-	if s.HasVersion4() {
+	if s.RevisesRefillTimes() {
 		return s.ComputeFullPowerTimeAt(s.Refill.GetLastPart(), s.getRefillPower)
 	}
 	var power units.Watts
@@ -305,7 +306,7 @@ func (s *State) ComputeFullPowerTimeAt(part RefillPart, getPower func(units.Site
 // ReviseFullPowerTime returns Command.RefillFullPowerTime for sites that charge at getPower. It is 0 while the refill
 // has at least half of its margin, and once it overrides orders.
 func (s *State) ReviseFullPowerTime(now UnixMilli, getPower func(units.SiteIndex) units.Watts) time.Duration {
-	if !s.HasVersion4() || now >= s.Refill.OverridesAt {
+	if !s.RevisesRefillTimes() || now >= s.Refill.OverridesAt {
 		return 0
 	}
 	// Expired sites also prolong the charging time, but they may return long before the refill needs them.

@@ -10,7 +10,7 @@ import (
 const maxSuspensionChangeCount = 128
 
 func (t *transaction) setSuspension(call *Call, suspendsOrders bool) {
-	if call.SuspendsOrders != suspendsOrders && t.HasVersion4() {
+	if call.SuspendsOrders != suspendsOrders && t.SavesCallSuspensions() {
 		changes := append(slices.Clone(call.SuspensionChanges), t.command.Time)
 		if len(changes) > maxSuspensionChangeCount {
 			shortest := 0

@@ -168,7 +168,7 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	}
 	call.Start, call.End = max(call.Start, now), end.Add(callResponseTime)
 	call.Duration, call.RefillTime = (end - call.Start).GetOffset(), cmp.Or(call.RefillTime, DefaultRefillTime)
-	if !t.HasVersion4() { // From then on, only a SettlementUpdate removes calls.
+	if !t.DefersEviction() { // From then on, only a SettlementUpdate removes calls.
 		t.Calls = t.Calls[max(len(t.Calls)+1-maxCallCount, 0):]
 	}
 	t.Calls, result.Call = append(t.Calls, call), call.ID
@@ -190,7 +190,7 @@ func (c *Call) supersedesCall(other *Call) bool {
 func (t *transaction) checkOpenCalls(placed *Call) *Refusal {
 	open, reference := t.Calls.ListOpen(), placed.Reference
 	for _, call := range open {
-		if !t.HasVersion3() {
+		if !t.AllowsOverlappingCalls() {
 			return newRefusal(RefusedConflict, "standby call %d is %s; end it first", call.ID, call.State)
 		}
 		if reference != "" && reference == call.Reference && !placed.supersedesCall(&call) {
@@ -229,7 +229,7 @@ func (t *transaction) closeCall(id CallID, actor string) *Refusal {
 func (t *transaction) closeCalls(actor string, matches func(*Call) bool) {
 	open := t.Calls.ListOpen()
 	for index := range open {
-		if t.HasVersion4() && matches(&open[index]) {
+		if t.SavesCallEnders() && matches(&open[index]) {
 			open[index].EndedBy = actor
 		}
 	}

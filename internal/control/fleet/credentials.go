@@ -46,7 +46,7 @@ func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *
 	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, t.command.Time, func(id string) bool {
 		_, exists := t.FindSite(id)
 		return exists
-	}, !t.HasVersion4()))
+	}, !t.ExemptsRevokedTokens()))
 }
 
 // CheckEnrollment returns why enrollment is not allowed, or nil. isSaved is true if it repeats a saved enrollment.

@@ -60,7 +60,8 @@ func (s *State) computeDeliveryUnder(
 	if terms.Export.IsSet {
 		power = min(power, terms.Export.Power)
 	}
-	if s.HasVersion3() { // Earlier versions round to the nearest part per million, which can overstate the reserve.
+	// Earlier versions round to the nearest part per million, which can overstate the reserve.
+	if s.TruncatesEfficiency() {
 		terms.Efficiency = escrow.TruncateEfficiency(terms.Efficiency)
 	}
 	return escrow.NewDelivery(terms.Efficiency, power, callDuration)
@@ -97,7 +98,7 @@ func (t *transaction) updateDeliveries() {
 	isCovered := next.Enforced >= min(current.Enforced, required) && next.Confirmed >= min(current.Confirmed, required)
 	isLowering := next.Enforced < current.Enforced || next.Confirmed < current.Confirmed
 	isCovered = isCovered || next.ShareCapacity < required
-	if t.HasVersion4() {
+	if t.ComparesLedgerCoverage() {
 		isCovered = current.IsCoveredBy(&next)
 	}
 	if isCovered && (!isLowering || t.permitsRecount()) {

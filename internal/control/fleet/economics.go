@@ -87,7 +87,7 @@ func (t *transaction) setTerms(update *commercial.TermsUpdate, evidence *Evidenc
 // selectTermsSites is selectSites, except that the tariff of a retired site may be removed, so that it can be deleted.
 func (t *transaction) selectTermsSites(update *commercial.TermsUpdate) ([]units.SiteIndex, *Refusal) {
 	removal := &commercial.TermsUpdate{Sites: update.Sites, Tariff: new("")}
-	if t.HasVersion4() && len(update.Sites) == 1 && reflect.DeepEqual(update, removal) {
+	if t.RemovesRetiredTariffs() && len(update.Sites) == 1 && reflect.DeepEqual(update, removal) {
 		if site, exists := t.FindSite(update.Sites[0]); exists {
 			return []units.SiteIndex{site}, nil
 		}

@@ -32,7 +32,7 @@ func TestRevokedTokensLeaveRoomFromVersion4(t *testing.T) {
 		}
 		require.NotNil(s.t, createToken("late"))
 		require.Nil(s.t, s.applyChange(1, Change{Tokens: &credential.TokenUpdate{Revoke: "0"}}).Refusal)
-		require.Equal(s.t, s.HasVersion4(), createToken("late") == nil)
+		require.Equal(s.t, s.ExemptsRevokedTokens(), createToken("late") == nil)
 	})
 }
 
@@ -48,7 +48,7 @@ func TestTariffOfARetiredSiteCanBeDeletedFromVersion4(t *testing.T) {
 		require.Nil(s.t, s.applyChange(1, Change{RetireSite: "a"}).Refusal)
 		require.False(s.t, isSaved(commercial.Update{DeleteTariff: "flat"}))
 		removal := &commercial.TermsUpdate{Sites: []string{"a"}, Tariff: new("")}
-		require.Equal(s.t, s.HasVersion4(), isSaved(commercial.Update{SetTerms: removal}))
-		require.Equal(s.t, s.HasVersion4(), isSaved(commercial.Update{DeleteTariff: "flat"}))
+		require.Equal(s.t, s.RemovesRetiredTariffs(), isSaved(commercial.Update{SetTerms: removal}))
+		require.Equal(s.t, s.RemovesRetiredTariffs(), isSaved(commercial.Update{DeleteTariff: "flat"}))
 	})
 }

@@ -79,13 +79,13 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 		}
 		t.Regions = append(slices.Clip(t.Regions), region)
 	}
-	if region != previous.Region && row.State != escrow.NeverLeased && t.HasVersion4() {
+	if region != previous.Region && row.State != escrow.NeverLeased && t.SavesFormerRegistrations() {
 		former := t.Sites[index].FormerRegions
 		former = slices.Clip(former[max(len(former)+1-maxFormerRegionCount, 0):])
 		t.Sites[index].FormerRegions = append(former, FormerRegion{Region: row.Region, Until: t.command.Time})
 	}
 	t.Ledger.EditSite(index, slices.Index(t.Regions, region), capacity)
-	if power < previous.RatedPower && t.HasVersion4() {
+	if power < previous.RatedPower && t.SavesFormerRegistrations() {
 		t.Sites[index].FormerPower = max(t.Sites[index].FormerPower, previous.RatedPower)
 	}
 	t.Sites[index].RatedPower = power
@@ -146,7 +146,7 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 // finishDraining takes a site out of service once its share has moved and the active calls have no released energy left
 // there (D5). It reports whether it did.
 func (t *transaction) finishDraining(site units.SiteIndex) bool {
-	holdsRelease := t.HasVersion5() && t.getMaxSiteRelease(site) > 0
+	holdsRelease := t.KeepsReleaseDeliverable() && t.getMaxSiteRelease(site) > 0
 	if holdsRelease || !t.Ledger.FinishDraining(site) {
 		return false
 	}

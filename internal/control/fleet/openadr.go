@@ -16,7 +16,7 @@ const (
 )
 
 func (t *transaction) setOpenADR(settings *openadrstate.Settings) {
-	if t.HasVersion4() {
+	if t.SavesOpenADRDetails() {
 		t.OpenADR.SetSettings(settings)
 	} else {
 		t.OpenADR.SetVersion3Settings(settings)
@@ -59,7 +59,7 @@ func (s *State) SavesOpenADRHistory() bool { return s.hasVersion6() }
 // applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.
 func (t *transaction) applyOpenADRProgress(change *Change) {
 	failure, problems := t.OpenADR.SaveProgress(change.UpdateOpenADR)
-	if !t.HasVersion3() {
+	if !t.AuditsOpenADRProblems() {
 		return
 	}
 	addRecord := func(operation Operation, reason string, events ...openadrstate.Event) {

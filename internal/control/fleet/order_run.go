@@ -122,14 +122,15 @@ func (t *transaction) recordOrderPower() {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
 			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
 			claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
-			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) && t.HasVersion3() {
+			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) &&
+				t.RecordsRegionalOrderPower() {
 				power = computeOwnPowers(claims, t.command.RegionPower)[order.Scope]
 			}
-			if t.HasVersion4() {
+			if t.ExcludesSignalsFromOrderRuns() {
 				power -= position.ComputeSignalPower(claims, order.Scope, power)
 			}
 			until := order.limitToEnd(t.command.Time)
-			if interruption := t.Orders.FindInterruption(order); interruption.At != 0 && t.HasVersion4() {
+			if interruption := t.Orders.FindInterruption(order); interruption.At != 0 && t.SavesOrderEnds() {
 				until = min(until, interruption.At)
 			}
 			order.Run.addSample(order.GetRunStart(), until, power)

@@ -170,7 +170,7 @@ func (s *State) advanceOrders(command *Command) {
 			return order.State == OrderActive && order.Scope == started.Scope && order.ID != started.ID
 		}
 		for openIndex := range b.Open {
-			if order := &b.Open[openIndex]; isReplaced(order) && s.HasVersion4() {
+			if order := &b.Open[openIndex]; isReplaced(order) && s.SavesOrderEnds() {
 				order.ReplacedAt = max(started.GetRunStart(), order.GetRunStart())
 			}
 		}
@@ -213,7 +213,7 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence &&
 			hasStarted && (isImmediate || other.GetRunStart() >= order.Start) // Without a delay, other would follow it.
 	}
-	isSuperseded := (isImmediate || t.HasVersion4()) && order.Source != "" &&
+	isSuperseded := (isImmediate || t.SupersedesDelayedOrders()) && order.Source != "" &&
 		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))
 	if t.keepsHistory() {
 		order.SavedAt = t.command.Time

@@ -13,7 +13,7 @@ const minOutageDuration = 3 * lease.RenewalInterval
 // recordOutage adds an alarm if the command is the first of its term, and follows the entry of previousTime by over
 // minOutageDuration. Without a leased site, a healthy leader may save no entry for any time.
 func (t *transaction) recordOutage(previousTime UnixMilli) {
-	if !t.HasVersion4() {
+	if !t.SavesTerms() {
 		return
 	}
 	isNewTerm := t.Calendar.Term != 0 && t.Calendar.Term != t.term

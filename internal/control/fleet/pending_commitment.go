@@ -22,7 +22,7 @@ func (t *transaction) updatePendingCommitment() {
 	pending, commitment := &t.PendingCommitment, t.Ledger.Policy.Commitment
 	reached := t.Ledger.ActiveCommitment + t.GetCalledEnergy()
 	switch {
-	case !t.HasVersion5() || reached >= commitment:
+	case !t.DatesPendingCommitments() || reached >= commitment:
 		*pending = PendingCommitment{}
 	case reached >= pending.Commitment:
 		*pending = PendingCommitment{commitment, t.command.Time.Add(MaxCommitmentWait)}

@@ -42,7 +42,7 @@ func (t *transaction) startRaise(change *Change, result *Result) *Refusal {
 		return refusal
 	}
 	unreleased := slices.DeleteFunc(slices.Clone(sites), func(site units.SiteIndex) bool {
-		return t.GetExcessReserve(site) == 0 || !t.HasVersion5()
+		return t.GetExcessReserve(site) == 0 || !t.ReleasesRaisesToActiveClaims()
 	})
 	t.Raises.Open = append(t.Raises.Open, raise)
 	t.Raises.LastID, result.Raise = raise.ID, raise.ID

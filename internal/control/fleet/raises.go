@@ -199,9 +199,9 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 	t.Raises.EndedCount++
 	t.updateRaiseTargets(raise.Sites)
 	for _, index := range raise.Sites {
-		if site := &t.Sites[index]; t.HasVersion5() {
+		if site := &t.Sites[index]; t.ReleasesRaisesToActiveClaims() {
 			t.markEndedRaiseHeld(index)
-		} else if t.HasVersion4() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 {
+		} else if t.HoldsEndedRaises() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 {
 			site.HoldsEndedRaise = site.HoldsEndedRaise ||
 				t.GetClaimedReserve(raise, index) > t.GetHighestClaimedReserve(index)
 		}
@@ -211,7 +211,7 @@ func (t *transaction) markRaiseEnded(raise *Raise) {
 // markEndedRaiseHeld makes the leader lower a site's temporary reserve to what its active raises need by now.
 func (t *transaction) markEndedRaiseHeld(index units.SiteIndex) {
 	site := &t.Sites[index]
-	site.HoldsEndedRaise = t.HasVersion4() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 &&
+	site.HoldsEndedRaise = t.HoldsEndedRaises() && site.TemporaryReserve > 0 && site.RaiseTarget > 0 &&
 		t.Ledger.Rows[index].ClientReserve > t.GetHighestClaimedReserve(index)
 }
 

@@ -17,7 +17,7 @@ func (t *transaction) permitsRecount() bool {
 	hasEvidence := func(request Request) bool {
 		return request.Evidence != nil && request.Evidence.Term == t.term && request.Evidence.Split == ""
 	}
-	return !t.HasVersion3() || t.command.EvidenceTerm == t.term && t.command.Call.ID == 0 ||
+	return !t.ChecksRecounts() || t.command.EvidenceTerm == t.term && t.command.Call.ID == 0 ||
 		slices.ContainsFunc(t.command.Requests, hasEvidence)
 }
 

@@ -19,11 +19,12 @@ func TestRepeatedSignalKeyReturnsTheFirstResultFromVersion4(t *testing.T) {
 	runAcrossVersion4(t, func(s tradingState) {
 		first := s.applyChange(1, newSignalChange("first", 600, "", 0))
 		s.applyChange(2, newSignalChange("second", -300, "", 0))
-		require.Equal(s.t, s.HasVersion4(), s.applyChange(3, newSignalChange("second", 1, "", 0)).Refusal != nil)
+		reused := s.applyChange(3, newSignalChange("second", 1, "", 0))
+		require.Equal(s.t, s.DeduplicatesSignals(), reused.Refusal != nil)
 		s.State = s.Clone()
 		repeated := s.applyChange(4, newSignalChange("first", 600, "", 0))
-		require.Equal(s.t, s.HasVersion4(), repeated.Version == first.Version)
-		require.Equal(s.t, s.HasVersion4(), s.Signals[0].Power == -300)
+		require.Equal(s.t, s.DeduplicatesSignals(), repeated.Version == first.Version)
+		require.Equal(s.t, s.DeduplicatesSignals(), s.Signals[0].Power == -300)
 	})
 }
 
@@ -43,7 +44,7 @@ func TestDelayedValueOfAReplacedSourceIsDroppedFromVersion4(t *testing.T) {
 		s.applyChange(1, newSignalChange("", 1, "primary", 5))
 		s.applyChange(2, newSignalChange("", 2, "operator", 1))
 		s.applyChange(3, newSignalChange("", 3, "primary", 4))
-		require.Equal(s.t, s.HasVersion4(), s.Signals[0].Power == 2)
+		require.Equal(s.t, s.DeduplicatesSignals(), s.Signals[0].Power == 2)
 		s.applyChange(62, newSignalChange("", 4, "primary", 4)) // The source has restarted its sequence.
 		require.EqualValues(s.t, 4, s.Signals[0].Power)
 	})
@@ -82,7 +83,7 @@ func TestDelayedOrderWithAStartHasItsUndelayedEffectFromVersion4(t *testing.T) {
 			)
 			s.applyRequests(10)
 			expected := test.expectedPower
-			if !s.HasVersion4() {
+			if !s.SupersedesDelayedOrders() {
 				expected = 1
 			}
 			require.Equal(s.t, expected, s.Orders.Open[0].Power, "%+v", test)

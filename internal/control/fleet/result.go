@@ -168,7 +168,7 @@ func (l *ResultLog) FindForActor(actor, key string) *Result {
 // keys, so that none can block another's request (R3). A result without an actor is matched by its digest.
 func (s *State) FindResult(change *Change) *Result {
 	result := s.Results.FindForActor(change.Actor, change.Key)
-	if result == nil || result.Actor == change.Actor || !s.HasVersion3() {
+	if result == nil || result.Actor == change.Actor || !s.SavesResultActors() {
 		return result
 	}
 	if digest, _ := change.ComputeDigest(); digest != result.Digest {

@@ -63,7 +63,7 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 	for index := range active {
 		call := &active[index]
 		call.EarlierRuns = cutLastRun(call.ListRuns(), steppedAt)
-		if s.HasVersion4() {
+		if s.RecordsClockSteps() {
 			call.StepCount++
 		}
 		shift(&call.Start, &call.End, &call.Run.SampledUntil)

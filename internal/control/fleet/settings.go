@@ -25,7 +25,7 @@ func (t *transaction) resolveSettings(
 	isLowering = isLowering || t.Standby.isLoweredBy(t.resolveContract(update))
 	// After a recovery, any commitment may be below the lost one. Calls wait for it, and only they lower a share in a
 	// split, so a contract that allows them there also allows the saved commitment to be confirmed.
-	needsEvidence := t.AwaitsCommitment && (!t.Standby.AllowsCallInSplit || !t.HasVersion4())
+	needsEvidence := t.AwaitsCommitment && (!t.Standby.AllowsCallInSplit || !t.ConfirmsCommitmentInSplit())
 	return policy, split, isLowering || needsEvidence && update.Commitment != nil
 }
 
@@ -49,7 +49,7 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 	contract := t.resolveContract(update)
 	if duration := contract.GetCallDuration(); duration < t.Standby.GetCallDuration() {
 		target := policy.Commitment
-		if t.HasVersion4() {
+		if t.ChecksContingency() {
 			target += policy.Contingency.Energy
 		}
 		err := escrow.ValidateTarget(target, t.projectLedger(duration).ShareCapacity)
@@ -58,7 +58,8 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 		}
 	}
 	missing := t.computeMissingCapacity()
-	if t.AwaitsCommitment && update.Commitment != nil && t.HasVersion5() { // This change releases the ended raises.
+	// This change releases the ended raises.
+	if t.AwaitsCommitment && update.Commitment != nil && t.CountsReleasableCapacity() {
 		missing -= t.computeReleasableCapacity(policy.Accounting)
 	}
 	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting

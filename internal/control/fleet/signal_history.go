@@ -72,7 +72,7 @@ func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundarie
 
 // evictSignalSpans bounds history before cluster version 4. From then on, only a SettlementUpdate does.
 func (s *State) evictSignalSpans(history SignalHistory) SignalHistory {
-	if s.HasVersion4() {
+	if s.DefersEviction() {
 		return history
 	}
 	return history[max(len(history)-maxSignalSpanCount, 0):]
@@ -91,7 +91,7 @@ func (s *State) CopySignalHistory(now UnixMilli) SignalHistory {
 
 // recordSignals adds the time until now to the history, before the value of replaced changes.
 func (t *transaction) recordSignals(replaced *Signal, now UnixMilli) {
-	if !t.HasVersion3() {
+	if !t.RecordsSignalsTogether() {
 		t.SignalHistory.addValue(replaced, replaced.SavedAt, now, nil, 0)
 		t.SignalHistory = t.evictSignalSpans(t.SignalHistory)
 		return
@@ -122,7 +122,7 @@ func (s *State) appendSignalValues(history SignalHistory, now UnixMilli) SignalH
 			continue
 		}
 		var boundaries []UnixMilli
-		if s.HasVersion3() && !history.isFillingFast(now) {
+		if s.RecordsSignalsTogether() && !history.isFillingFast(now) {
 			boundaries = s.listTradeBoundaries(period)
 		}
 		history.addValue(signal, period.Start, now, boundaries, s.Calendar.StepCount)

@@ -129,7 +129,8 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		t.Signals = append(t.Signals, Signal{Scope: scope, IsExpired: true})
 	}
 	signal := &t.Signals[index]
-	if signal.isOutdated(value, now) || change.Key == signal.Key && (change.Actor == signal.Actor || !t.HasVersion3()) {
+	if signal.isOutdated(value, now) ||
+		change.Key == signal.Key && (change.Actor == signal.Actor || !t.SavesResultActors()) {
 		return
 	}
 	if signal.IsExpired || signal.Actor != change.Actor {
@@ -142,12 +143,12 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 	}
 	t.recordSignals(signal, now)
 	directions := t.listDirections(now)
-	if t.HasVersion4() {
+	if t.DeduplicatesSignals() {
 		signal.rememberSource(value.Source)
 	}
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
 	signal.SavedAt, signal.IsExpired = now, false
-	if t.HasVersion3() {
+	if t.SavesSignalVersions() {
 		signal.Version = t.Version
 		if !slices.Equal(directions, t.listDirections(now)) {
 			signal.DirectionsChangedAt = now

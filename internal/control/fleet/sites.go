@@ -114,7 +114,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		return refusal
 	}
 	err := t.Ledger.ValidateRemoval(index)
-	if err == nil && t.HasVersion4() {
+	if err == nil && t.ChecksContingency() {
 		err = t.Ledger.ValidateContingency(index)
 	}
 	if err == nil || t.command.IsFormat1 { // The release that wrote format 1 lacks that rule.
@@ -161,12 +161,13 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 	regular := update.ClientReserve.resolveEnergy(row.Capacity, previousRegular)
 	floors.makerMinimum = update.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
 	floors.clientReserve = row.ClientReserve
-	if update.ClientReserve != nil && regular >= previousRegular && s.HasVersion4() {
+	if update.ClientReserve != nil && regular >= previousRegular && s.HoldsEndedRaises() {
 		// This leaves the release of an ended raise to the leader (E5).
 		floors.clientReserve = max(regular, row.ClientReserve)
 	} else if update.ClientReserve != nil {
 		reached := s.Sites[index].RaiseTarget
-		if s.Sites[index].TemporaryReserve == 0 && s.HasVersion5() { // No raise has needed the previous reserve yet.
+		// No raise has needed the previous reserve yet.
+		if s.Sites[index].TemporaryReserve == 0 && s.ReleasesRaisesToActiveClaims() {
 			reached = s.GetHighestClaimedReserve(index)
 		}
 		floors.clientReserve = max(regular, min(row.ClientReserve, reached))

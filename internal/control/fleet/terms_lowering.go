@@ -12,7 +12,7 @@ import (
 // isLoweredByTerms reports whether less of a site's share would count as reserve after update (E5, E8). It compares
 // the deliveries, so it covers every term that enters them. The granted share may be held although it is unconfirmed.
 func (s *State) isLoweredByTerms(update *commercial.TermsUpdate, site units.SiteIndex) bool {
-	return s.HasVersion3() && s.reducesDelivery(update, site)
+	return s.ChecksRecounts() && s.reducesDelivery(update, site)
 }
 
 // reducesDelivery is isLoweredByTerms in any cluster version.
@@ -30,7 +30,7 @@ func (s *State) reducesDelivery(update *commercial.TermsUpdate, site units.SiteI
 // active calls end. They can be much shorter than the call duration.
 func (s *State) computeLateRelease(next commercial.Terms, site units.SiteIndex) units.WattHours {
 	release := s.getMaxSiteRelease(site)
-	if release == 0 || !s.HasVersion5() {
+	if release == 0 || !s.KeepsReleaseDeliverable() {
 		return 0
 	}
 	var released units.WattHours

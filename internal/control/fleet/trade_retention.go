@@ -35,7 +35,7 @@ type SettlementUpdate struct {
 // GetSettlementProgress returns Settlement. Before cluster version 4, no leader reports its progress, so the intervals
 // that have ended are taken to be stored after assumedSettlementDelay.
 func (s *State) GetSettlementProgress() SettlementProgress {
-	if s.HasVersion4() || s.Calendar.Time == 0 {
+	if s.DefersEviction() || s.Calendar.Time == 0 {
 		return s.Settlement
 	}
 	storedAt := s.Calendar.Time.Add(-assumedSettlementDelay)
@@ -49,7 +49,7 @@ func (s *State) deferEvictions() {
 
 // NeedsSettlementUpdate reports whether an update with progress could change the state.
 func (s *State) NeedsSettlementUpdate(progress SettlementProgress) bool {
-	return s.HasVersion4() && (progress.StoredUntil != 0 && progress != s.Settlement || len(s.Calls) > maxCallCount)
+	return s.DefersEviction() && (progress.StoredUntil != 0 && progress != s.Settlement || len(s.Calls) > maxCallCount)
 }
 
 // applySettlementUpdate removes the old trades that settlement has stored, or that never ran.

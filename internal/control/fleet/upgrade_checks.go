@@ -46,11 +46,11 @@ func (s *State) describeUncheckedLowering(change *Change) string {
 		if update.CallDuration != nil && *update.CallDuration < s.Standby.GetCallDuration() {
 			return "a shorter call duration"
 		}
-		if update.Accounting != nil && *update.Accounting != s.Ledger.Policy.Accounting && !s.HasVersion3() {
+		if update.Accounting != nil && *update.Accounting != s.Ledger.Policy.Accounting && !s.ChecksRecounts() {
 			return "a new accounting mode"
 		}
 	}
-	if change.Economics != nil && change.Economics.SetTerms != nil && !s.HasVersion3() {
+	if change.Economics != nil && change.Economics.SetTerms != nil && !s.ChecksRecounts() {
 		update := change.Economics.SetTerms
 		sites, _ := (&transaction{State: s}).selectSites(update.Sites, update.Region)
 		if slices.ContainsFunc(sites, func(site units.SiteIndex) bool { return s.reducesDelivery(update, site) }) {

@@ -16,31 +16,40 @@ const (
 	SupportedVersion ClusterVersion = 6
 )
 
-// HasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
-// applied without it must keep the effect that version 2 gave it.
-func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
+// hasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
+// applied without it must keep the effect that version 2 gave it. Each rule of a version has a predicate that names it.
+func (s *State) hasVersion3() bool { return s.ClusterVersion >= 3 }
 
-// HasVersion4 is HasVersion3 for cluster version 4.
-func (s *State) HasVersion4() bool { return s.ClusterVersion >= 4 }
+// hasVersion4 is hasVersion3 for cluster version 4.
+func (s *State) hasVersion4() bool { return s.ClusterVersion >= 4 }
 
-// HasVersion5 is HasVersion3 for cluster version 5.
-func (s *State) HasVersion5() bool { return s.ClusterVersion >= 5 }
+// hasVersion5 is hasVersion3 for cluster version 5.
+func (s *State) hasVersion5() bool { return s.ClusterVersion >= 5 }
+
+// hasVersion6 is hasVersion3 for cluster version 6.
+func (s *State) hasVersion6() bool { return s.ClusterVersion >= 6 }
+
+// HasVersion3 is hasVersion3 for the checks that name no rule.
+func (s *State) HasVersion3() bool { return s.hasVersion3() }
+
+// HasVersion4 is hasVersion4 for the checks that name no rule.
+func (s *State) HasVersion4() bool { return s.hasVersion4() }
+
+// HasVersion5 is hasVersion5 for the checks that name no rule.
+func (s *State) HasVersion5() bool { return s.hasVersion5() }
 
 // HasCurrentVersion reports whether every voter applies the rules of SupportedVersion. A new cluster starts there.
 func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
 
-// hasVersion6 is HasVersion3 for cluster version 6. Each rule of that version has a predicate that names it.
-func (s *State) hasVersion6() bool { return s.ClusterVersion >= 6 }
-
 // IsUpgrading reports whether a voter may still run a version before 4. A new cluster starts at SupportedVersion.
-func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.HasVersion4() }
+func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.hasVersion4() }
 
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
 	}
-	if s.HasVersion4() {
+	if s.DefersEviction() {
 		s.deferEvictions()
 	}
 }

@@ -40,7 +40,7 @@ func (t *transaction) listWrites(change *Change, result *Result) (writes []Write
 		written.addValue("token " + change.Tokens.Create.Name)
 	case change.Tokens != nil:
 		written.addValue("token " + change.Tokens.Revoke)
-	case change.SetOpenADR != nil && t.HasVersion5():
+	case change.SetOpenADR != nil && t.ListsOpenADRWrites():
 		written.addValue("openadr")
 	case change.Economics != nil:
 		written.addEconomics(change.Economics, result)

@@ -64,7 +64,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		round.Spends = l.planRelease(view, supply, command)
 		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
 		// A deficit that arises after the planning hides a part of what the lowerings give up (P2).
-		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.HasVersion5() &&
+		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.SpendsOnlyReleaseInDeficit() &&
 			l.State.Ledger.GetDeficit() > 0
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {

@@ -28,7 +28,7 @@ func (v *View) findCallAccess(site units.SiteIndex) (callAccess, lease.Floors) {
 		return accessNone, floors
 	case floors == v.State.GetFloors(site):
 		return accessDirect, floors
-	case v.State.HasVersion4():
+	case v.State.DefersFloorsForCalls():
 		return accessAfterDeferral, floors
 	}
 	return accessNone, floors

@@ -59,7 +59,7 @@ type siteEnergy struct {
 // correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
 func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	meters, active := &l.callMeters, l.State.Calls.ListActive()
-	if len(active) == 0 || !l.State.HasVersion3() {
+	if len(active) == 0 || !l.State.CorrectsCallEnergy() {
 		*meters = callMeters{}
 		return
 	}
@@ -82,7 +82,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
 			// An order waits for a dispatch command, so that carries no checkpoint.
 			isCheckpointDue := view.Now >= meters.checkpointAt && command.Kind != fleet.KindDispatch &&
-				l.State.HasVersion4()
+				l.State.SavesCallRegisters()
 			if endsCall || isCheckpointDue || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
 				command.CallCorrection = meters.takeCorrection(view, active.GetActivePower())
 			}

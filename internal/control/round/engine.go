@@ -57,7 +57,7 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	if r.leader != nil && r.leader.tasks.isRunning {
 		r.leader.tasks.splitInputs.recordLeases(r.State, command)
 	}
-	if r.State.HasVersion4() && r.State.Calendar.Term != term {
+	if r.State.SavesTerms() && r.State.Calendar.Term != term {
 		r.previousTermEnd = r.State.Calendar.Time
 	}
 	effect := r.State.Apply(index, term, command)

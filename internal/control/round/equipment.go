@@ -21,7 +21,7 @@ func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
 func (v *View) hasUnsavedCapacityLoss(site units.SiteIndex) bool {
 	registered := v.State.Ledger.Rows[site].Capacity
 	saved := min(registered, cmp.Or(v.State.Sites[site].InstalledCapacity, registered))
-	return v.GetCapacity(site) < saved-saved/100 && v.State.HasVersion4()
+	return v.GetCapacity(site) < saved-saved/100 && v.State.SavesInstalledCapacities()
 }
 
 // saveInstalledCapacity adds a changed capacity to command, because a restart of all voters loses the site's status.
@@ -30,7 +30,7 @@ func (v *View) saveInstalledCapacity(site units.SiteIndex, command *fleet.Comman
 	if capacity >= v.State.Ledger.Rows[site].Capacity {
 		capacity = 0
 	}
-	if capacity != v.State.Sites[site].InstalledCapacity && v.State.HasVersion4() {
+	if capacity != v.State.Sites[site].InstalledCapacity && v.State.SavesInstalledCapacities() {
 		command.InstalledCapacities.Add(site, capacity)
 	}
 }

@@ -60,7 +60,7 @@ func (l *leader) isProlonged(site units.SiteIndex) bool {
 // already has each change that was known in advance, and a correction should outlast a stall.
 func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Command) {
 	state := &l.dispatch
-	if !l.State.HasVersion3() {
+	if !l.State.SavesLapses() {
 		return
 	}
 	isLargeStep, kinds := make([]bool, len(state.regions)), make([]fleet.LapseKind, len(state.regions))

@@ -218,7 +218,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 
 func newCommand(kind fleet.Kind, view *View) *fleet.Command {
 	command := &fleet.Command{Kind: kind, Time: fleet.UnixMilli(view.Time.UnixMilli())}
-	if view.State.HasVersion3() {
+	if view.State.CompactsEntries() {
 		command.IsCompact = true
 		held := view.HeldStep.Round(time.Millisecond)
 		command.ClockSteps = fleet.ClockSteps{Accepted: view.State.Calendar.AcceptedSteps, Held: held}

@@ -17,7 +17,7 @@ func (v *View) reviseRefills(command *fleet.Command) {
 		v.State.ReviseFullPowerTime(command.Time, v.getMaxChargePower),
 		v.reviseRefillForRaises(v.State.Refill.GetLastPart()),
 	)
-	if !v.State.HasVersion5() {
+	if !v.State.RefillsEarlierDeadlines() {
 		return
 	}
 	for _, part := range v.State.Refill.Earlier {
@@ -32,7 +32,7 @@ func (v *View) reviseRefills(command *fleet.Command) {
 // make that longer, and otherwise 0. A site takes no share while a raise forces it to charge (D1). So either the other
 // sites refill alone, or the refill ends before the first raise is forced.
 func (v *View) reviseRefillForRaises(refill fleet.RefillPart) time.Duration {
-	if len(v.State.Raises.Open) == 0 || refill.Deadline == 0 || !v.State.HasVersion4() {
+	if len(v.State.Raises.Open) == 0 || refill.Deadline == 0 || !v.State.RevisesRefillTimes() {
 		return 0
 	}
 	powers, firstForcedAt := make([]units.Watts, len(v.Records)), refill.Deadline

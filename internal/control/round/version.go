@@ -44,7 +44,7 @@ func (l *leader) planWithVersion(view *View) Proposal {
 
 // getMaxChangeCount returns the number of changes in a timetable that every member can decode.
 func (v *View) getMaxChangeCount() int {
-	if !v.State.HasVersion3() {
+	if !v.State.AllowsLongTimetables() {
 		return lease.LegacyChangeCount
 	}
 	return lease.MaxChangeCount

@@ -54,6 +54,6 @@ func TestVersion4ClusterGetsNoNewerEntry(t *testing.T) {
 	replica, at := startLeaderOfVersion(4), contact.Time{Now: 1, Wall: time.Unix(1, 0)}
 	replica.Submit(fleet.Change{Key: "order", PlaceOrder: &fleet.OrderRequest{}})
 	replica.Apply(1, 1, replica.Plan(at).Commands[0], at.Now)
-	require.False(t, replica.State.HasVersion5())
+	require.EqualValues(t, 4, replica.State.ClusterVersion)
 	require.Equal(t, []units.NodeID{2, 3}, replica.GetView(at).OutdatedVoters)
 }
