@@ -4,7 +4,8 @@ Each file records one design decision: the problem, the options, the measurement
 the code of its time. For the present product, start with [how Zephra works](../docs/architecture.md).
 
 [bugs/](bugs) has one file for each bug that was found after 3c86fe0, or was open then: who found it, its cause, its fix
-or why it stays open, its test and its cost. A name starts with the bug's ID, or with `lead` for a suspicion.
+or why it stays open, its test and its cost. Each subdirectory is a subsystem, and each name is a subject. Entries cite a bug by the
+ID in its file, which `grep -rw ops12-11 journal/bugs` finds.
 Only [open-bugs](open-bugs.md) says what is still open.
 [fault-load/](fault-load) has the load and the checker with which testers ran real clusters under faults.
 

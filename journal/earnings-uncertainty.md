@@ -21,7 +21,7 @@ An idle gap leaves the energy certain and the load unknown, so a site can be `es
 1% limit still decides a closing: an estimate never improves, so it must not block one.
 
 A blackout that ends in a gap across a month's start could be known. The first interval now reads the island mark of the
-previous one, and never its energy, which an [earlier attempt](bugs/clients9-3-slow-register-earns-nothing.md) lost
+previous one, and never its energy, which an [earlier attempt](bugs/settlement/slow-register-earns-nothing.md) lost
 between two months. The sale is 6,000 Wh, and was 11,100.
 
 ## Restarts

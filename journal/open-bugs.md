@@ -1,7 +1,7 @@
 # Open bugs
 
 Of the 106 expected-to-fail tests of a6bdb883, 105 are now regular tests: of a fix, of a range or a label, of a documented limit, or of a
-corrected check. The files in [bugs/](bugs) keep their earlier names and states.
+corrected check. The files in [bugs/](bugs) keep their earlier titles and states.
 
 ## With a test
 
@@ -10,7 +10,7 @@ Each name follows `TestKnownIssue`.
 | Test | What was tried |
 | --- | --- |
 | `CallBesideASilentSiteExceedsItsTarget` | [The call does not depend on a site that may be frozen](failing-seeds.md), and the check requires the opposite. One of the two has to change. |
-| `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/a-m-9-node-keys.md). It needs a removal list that the root signs. |
+| `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 
 `TestFirstSeeds` of `claimcheck` expects three seeds to fail: [calls that are short of their forecast](claim-check.md).

@@ -1,7 +1,0 @@
-# A slow register gave a blackout's energy to a later order
-
-- **Found by:** a model tester of [clients9-2](clients9-2-slow-register-settles-zero.md).
-- **Cause:** The estimate of the pending energy used the grid's power, which is zero in an island.
-- **Fix:** It uses the battery's power.
-- **Test:** `TestUpdateAfterABlackoutLeavesOutTheIsland`.
-- **Cost:** None beyond that fix.

@@ -1,7 +1,0 @@
-# With slow telemetry syncs, a membership change had two audit records
-
-- **Found by:** a model tester of the recovery and audit fixes.
-- **Cause:** The first write timed out but committed, and the outcome was then recorded under a new key.
-- **Fix:** The outcome is queued under the first key.
-- **Test:** `TestMembershipChangeIsAuditedOnceIfItsWritesTimeOut`.
-- **Cost:** None.

@@ -1,11 +1,0 @@
-# `ct €/kWh` was read as euros
-
-A model tester of the fixes found that such prices were 100 times too high.
-
-**Cause.** The fix of clients3-8 ignored `ct` beside any whole currency.
-
-**Fix.** `ct` in lower case directly before a currency is cents.
-
-**Test.** `TestPriceInASubunitIsConvertedOrRefused` failed without the fix.
-
-**Cost.** It cost nothing measurable.

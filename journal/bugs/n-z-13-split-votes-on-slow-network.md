@@ -1,8 +1,0 @@
-# Votes split repeatedly between distant voters
-
-- **Found by** a run with voters 200 ms apart, recorded in [step-lapses.md](../step-lapses.md).
-- **Cause.** Campaigns started 40 ms apart and repeated after 150 ms, both less than a message's delay.
-- **Fix.** That of [members-3](members-3-slow-disk-prevents-election.md), which also has the cost: a candidate waits for its
-  votes, and simultaneous pre-candidates defer to one of them.
-- **Test.** `TestElectionOnSlowNetwork`: all 40 seeds have a serving leader within 3 s of a crash. The original run on real
-  processes was not repeated.
