@@ -123,7 +123,6 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		nil,
 	)
 	output <- prometheus.MustNewConstMetric(droppedChangesMetric, prometheus.CounterValue, droppedCount)
-	gauges.writeValue("audit_dropped_changes", "Deprecated: use zephra_audit_dropped_changes_total.", droppedCount, nil)
 	for _, kind := range alarming.ListKinds() {
 		gauges.writeFlag(
 			"alarm_active",
