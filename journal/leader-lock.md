@@ -42,6 +42,23 @@ host was contended in the first round, and runs of one variant differ by a facto
 Only the first two changes have a gain beyond that noise, in the wait for the queue. Decoding also took the statuses' part of the
 lock from 29 to 38% down to 9 to 12%. The copy, the probes and the verdict show no gain in an order's latency.
 
+## With pooled steps and real controllers
+
+`benchmarks/synthetic-250000.yaml` for 45 s on 16 idle cores, three alternating runs of 38 orders. "Before" is 7949fef4, which has the first three
+changes. The center's CPU includes the synthetic sites, and lacks TLS and system calls. No run had a violation or a false split.
+
+| | Before | After |
+| --- | --- | --- |
+| Settling, p50 in ms | 193, 173, 168 | 161, 158, 166 |
+| Settling, worst in ms, and the longest time off target | 795, 757, 451 | 391, 394, 655 |
+| Failed reads of 9,010 | 2,889, 2,871, 2,892 | 0, 0, 0 |
+| Reserve change, p50 in ms | 2,361, 1,727, 1,659 | 1,365, 915, 1,183 |
+| Center CPU, µs for a site and second | 42.1, 38.9, 38.1 | 37.3, 35.0, 37.9 |
+| Voters, cores | 3.32, 3.17, 3.11 | 2.94, 2.77, 2.96 |
+
+One run misses 500 ms, and its cause was not traced. The gateways ran their sites up to 280 ms late. One run of
+`synthetic-faults-250000.yaml` on a busy machine passed without a late renewal: its worst order took 1.8 s, or 0.6 s outside the faults, and the last lease after the cut 3.8 s.
+
 ## Reserve changes became three times slower
 
 At 25,000 real sites their p50 had risen from 98 to 283 ms since 3c86fe0. About 45% of them are lowerings, which wait for a probe, and
@@ -64,8 +81,16 @@ A status is about 450 bytes, and its site's row, saved state and input about as 
 examining it 90 ns. With a report each 2 s and a renewal each 5 s, the floor is about 130 ns for a site and second: 3% of a thread at
 250,000 sites. `BenchmarkSteadyReports` times the steps under the lock.
 
-In one run each on a loaded machine, planning took 635 ns before routine statuses were deferred and 332 ns after, beside 75 to 80 for
-storing and 24 for applying. What still grows with the fleet is storing each status and renewing each lease.
+| ns for a site and second, three runs | Plan | Store | Apply | Longest step, ms |
+| --- | --- | --- | --- | --- |
+| 250,000 sites, before | 1,299, 1,156, 981 | 114, 114, 96 | 29, 16, 12 | 55, 22, 18 |
+| After | 374, 359, 314 | 125, 94, 86 | 17, 16, 13 | 13, 18, 11 |
+| 1,000,000 sites, before | 1,520, 1,503, 1,347 | 151, 150, 152 | 23, 20, 15 | 192, 168, 95 |
+| After | 573, 548, 520 | 172, 161, 160 | 31, 29, 28 | 86, 67, 64 |
+
+A million sites needed over 150% of the lock, and now need about 75%, which is six times the floor. Deferring routine statuses alone halved the planning,
+from 635 to 332 ns in one run each on another machine. Storing each status and renewing each lease still grow with the fleet. A renewal visits its site three times for the lease
+and once for dispatch, and a slice of renewals is not bounded. No cluster of a million sites was run.
 
 ## Options that were not built
 
