@@ -47,7 +47,7 @@ With all nodes 300 ms further apart, or all running half of the time, none drain
 A slow disk drains nothing new: a leader whose disk lags already resigns, and a follower applies entries without its own.
 That rule also fired on equal disks. With every fsync delayed by 400 ms, the leader resigned 4 times in 8 minutes. Each voter starts a write when
 its previous one ends, so the leader's can end last without being slower. The existing test had exactly equal delays, which keep the writes in phase.
-Lag now counts only while the leader's write takes 1.5 times as long as a commit. The same run then had no election in 10 minutes.
+Lag now counts only while the leader's write takes 1.5 times as long as a commit. The same run then had no election in 16 minutes.
 
 Where every fourth fsync of every voter takes 400 ms, the leader resigned two to three times a minute before that change. Its disk is then
 really the slowest for a moment, so that case was not expected to improve.

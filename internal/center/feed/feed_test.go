@@ -256,6 +256,19 @@ func TestGatewayLearnsTokensAndMembership(t *testing.T) {
 	require.Equal(t, Settings{Membership: c.membership, Tokens: credential.Tokens{token}}, c.gateways[0].view.Settings)
 }
 
+func TestGatewayLeavesSilentVoterAsSoonAsAnotherHasANewLeader(t *testing.T) {
+	now, self := units.Instant(time.Hour), units.NodeID(3)
+	selector := voterSelector{self: self}
+	selector.setMembers([]replica.Member{{ID: 1}, {ID: 2}})
+	selector.markAvailable(2, replica.Status{Leader: 2, Term: 1}, now)
+	selector.markAvailable(1, replica.Status{Leader: 1, Term: 2}, now)
+	require.EqualValues(t, 2, selector.selectVoter(now, 2), "it may yet learn of that leader")
+	selector.markUnavailable(1)
+	now = now.Add(termDelay)
+	selector.markAvailable(1, replica.Status{Leader: 1, Term: 2}, now)
+	require.EqualValues(t, 1, selector.selectVoter(now, 2))
+}
+
 func TestGatewaysSpreadOverTheAvailableVoters(t *testing.T) {
 	c := startCluster(t, 1, 12)
 	countGateways := func() (counts []int) {

@@ -85,7 +85,8 @@ func (s *voterSelector) markUnavailable(id units.NodeID) {
 // isOutdated reports whether another voter has a newer leader. A voter in a minority claims a quorum for up to 3 s.
 func (s *voterSelector) isOutdated(voter *voterState, now units.Instant) bool {
 	return slices.ContainsFunc(s.voters, func(other voterState) bool {
-		return other.leaderTerm > voter.leaderTerm && other.isAvailable(now) && now.Sub(other.leaderTermAt) >= termDelay
+		return other.leaderTerm > voter.leaderTerm && other.isAvailable(now) &&
+			now.Sub(min(other.leaderTermAt, voter.lastAnswerAt)) >= termDelay
 	})
 }
 

@@ -306,6 +306,7 @@ func (n *node) createOperatorAPI() {
 		trades := settling.NewRecorder(n.backend, settlements, alarms.ObserveSettlement)
 		n.jobs = append(
 			n.jobs,
+			periodicJob{interval: leaderTimeoutInterval, runOnce: n.updateLeaderTimeout},
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
 			periodicJob{salesPollInterval, n.plane.RunSalesTask, "schedules were not checked"},

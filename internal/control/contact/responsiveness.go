@@ -10,6 +10,9 @@ import (
 // maxRecordWait bounds the time for which a new leader waits for the records of a node that it can hear.
 const maxRecordWait = 3 * time.Second
 
+// deposedLeaderTimeout replaces nodeTimeout for the previous leader, which a majority has already stopped hearing.
+const deposedLeaderTimeout = 2 * FlushInterval
+
 // pace is how soon a node passes on a committed envelope.
 type pace uint8
 
@@ -53,6 +56,12 @@ func (e *Exchange) SetAppliedIndex(index uint64) { e.appliedIndex = index }
 // StartLeading makes this node ask every other for its records.
 func (e *Exchange) StartLeading(now units.Instant) {
 	e.isLeading, e.leadingSince, e.recordDeadline = true, now, now.Add(maxRecordWait)
+	for _, link := range e.links {
+		if link.isLeading && link.silence >= deposedLeaderTimeout {
+			link.lag = max(link.lag, nodeTimeout)
+			e.setPace(link, paceStalled)
+		}
+	}
 	e.StopAdjustingCalendar()
 }
 

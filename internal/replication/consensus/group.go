@@ -124,6 +124,11 @@ func (g *Group) Progress() Progress {
 	return g.replica.GetProgress()
 }
 
+// SetAdaptiveTimeout is replica.Replica.SetAdaptiveTimeout.
+func (g *Group) SetAdaptiveTimeout(isAdaptive bool) {
+	g.runReplica(func() { g.replica.SetAdaptiveTimeout(isAdaptive) })
+}
+
 // GetSyncTotal returns the durations of this voter's writes of the log.
 func (g *Group) GetSyncTotal() latency.Total { return g.syncMeter.GetTotal() }
 

@@ -52,6 +52,8 @@ type electionState struct {
 	voteRequests    []Message
 	candidacyEndsAt units.Instant
 
+	silence leaderSilence
+
 	tickAt     units.Instant
 	campaignAt units.Instant
 	// quorumExpiresAt is QuorumTimeout after the last evidence of a connected majority.
@@ -66,6 +68,7 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 	if now < r.GetDeadline() {
 		return
 	}
+	r.recordOwnStall()
 	state := &r.election
 	switch {
 	case r.isLeading():
@@ -197,7 +200,9 @@ func (r *Replica) recordContact(from units.NodeID, message *raftpb.Message) {
 }
 
 func (r *Replica) recordLeaderContact() {
-	r.election.campaignAt, r.election.quorumExpiresAt = r.now.Add(LeaderTimeout), r.now.Add(QuorumTimeout)
+	state := &r.election
+	state.silence.recordMessage(state.leader, r.now)
+	state.campaignAt, state.quorumExpiresAt = state.silence.getDeadline(), r.now.Add(QuorumTimeout)
 }
 
 // getMajorityContactTime returns the latest time since which a majority of voters has been heard.

@@ -71,6 +71,7 @@ func (n *node) startConsensus() {
 	var err error
 	n.consensus, err = replica.New(config, n.disk.log, n.disk.checkpoint.index, n.readClock())
 	requireNoError(err)
+	n.consensus.SetAdaptiveTimeout(true)
 	if n.consensus.GetWitness() != (replica.Witness{}) {
 		n.sim.recordEvent("start with a witness", "node %d", n.id)
 	}
