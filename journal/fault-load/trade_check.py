@@ -97,6 +97,7 @@ class TradeChecker(Checker):
         end = self.list_records("end")[0]["drained_at"]
         self.times = [self.start["at"] + step * STEP for step in range(int((end - self.start["at"]) / STEP))]
         self.power: dict[str | None, list[float]] = collections.defaultdict(lambda: [0.0] * len(self.times))
+        self.running_counts = [0] * len(self.times)
         self.rated_power: collections.Counter[str | None] = collections.Counter()
         for site, spec in self.start["sites"].items():
             records = self.list_events(site, "battery")
@@ -105,6 +106,7 @@ class TradeChecker(Checker):
             for position, instant in enumerate(self.times):
                 battery = records[bisect.bisect(record_times, instant) - 1]["battery"]
                 if instant < battery.get("until", 0) / 1e9 and not battery.get("islanded"):
+                    self.running_counts[position] += battery.get("w", 0) != 0
                     self.power[None][position] += battery.get("w", 0)
                     self.power[spec["region"]][position] += battery.get("w", 0)
 
@@ -301,11 +303,26 @@ class TradeChecker(Checker):
                     self.require("TRD9 import and export limits", -spec.get("export_limit_w", 1e12) - 1 <= import_w <=
                                  spec.get("import_limit_w", 1e12) + 1, site, record["t"], import_w, spec)
 
+    def check_stops(self) -> None:
+        """A stopped site in contact rests from 3 s after the answer until the request that resumes it is sent."""
+        for stop in (change for change in self.changes if change["kind"] == "stop"):
+            scope, start = stop["body"]["scope"], stop["answered_at"] + 3
+            end = min((c["sent_at"] for c in self.changes if c["path"] == f"/v1/stops/{stop['result']['stop_id']}"), default=1e12)
+            for site, spec in self.start["sites"].items() if start < end and not self.has_fault(start - 3, end) else []:
+                if scope in (spec["region"], f"site:{site}"):
+                    power_w = self.compute_peak_power(site, start, end)
+                    self.require("a stopped site rests", power_w <= spec["rated_power_w"] * 0.005 + 1, site, start, end, power_w)
+
+    def compute_running_fraction(self) -> float:
+        """Returns the lowest decile of the fraction of sites that run, while the fleet is off zero. Pooling lowers it."""
+        counts = sorted(count for count, power_w in zip(self.running_counts, self.power[None]) if power_w)
+        return counts[len(counts) // 10] / len(self.history) if counts else 0
+
     def check_all(self) -> None:
         for check in (self.check_changes, self.build_segments, self.check_reads, self.check_envelopes, self.check_reserve,
                       self.check_cuts, self.check_telemetry, self.check_processes, self.sample_power, self.check_tracking,
                       self.check_settlement, self.check_ranges, self.check_calls, self.check_limits, self.check_service,
-                      self.check_upgrade):
+                      self.check_stops, self.check_upgrade):
             check()
 
     def print_trace(self, start: float, end: float) -> None:
@@ -363,6 +380,7 @@ def main() -> int:
     print("saved changes:", dict(collections.Counter(change["kind"] for change in checker.changes)))
     print("faults:", dict(collections.Counter(fault["name"] for fault in checker.list_records("fault"))))
     print("distinct settlement rows:", checker.distinct_row_counts)
+    print(f"running sites, lowest decile: {checker.compute_running_fraction():.0%}")
     for promise, count in sorted(checker.check_counts.items()):
         print(f"{len(checker.violations[promise]):5} of {count:7} violated: {promise}")
         for detail in checker.violations[promise][:4]:

@@ -46,7 +46,10 @@ class TradeRun(Run):
         """Returns the scope's request fields, and a generator of powers between the fractions low and high."""
         region = random.choice(REGIONS[:2]) if random.random() < 0.45 else None
         power_w = sum(site["rated_power_w"] for site in self.cluster.sites.values() if region in (None, site["region"]))
-        return {"region": region} if region else {}, lambda: int(power_w * random.uniform(low, high))
+        return {"region": region} if region else {}, lambda: int(power_w * self.options.power_scale * random.uniform(low, high))
+
+    def select_offline_fields(self) -> dict[str, int]:
+        return {"offline_duration_ms": 120_000} if self.options.offline and random.random() < 0.7 else {}
 
     def place_order(self) -> None:
         scope, get_power = self.select_scope(*((-0.7, 0.8) if self.is_tight else (-0.12, 0.15)))
@@ -66,7 +69,7 @@ class TradeRun(Run):
                 end = start + random.randint(8, 25)
                 intervals.append({"start": format_time(start), "end": format_time(end), "power_w": get_power()})
                 start = end + random.choice([0, 0, 6])
-            return {**scope, "reference": reference, "intervals": intervals, "price_per_mwh": 80}
+            return {**scope, "reference": reference, "intervals": intervals, "price_per_mwh": 80, **self.select_offline_fields()}
 
         def scale_body(body: dict[str, Any], factor: float) -> dict[str, Any]:
             return {**body, "intervals": [{**item, "power_w": int(item["power_w"] * factor)} for item in body["intervals"]]}
@@ -99,8 +102,8 @@ class TradeRun(Run):
                 return
 
     def place_call(self) -> None:
-        body = {"power_w": int(self.fleet_power_w * random.uniform(0.05, 0.3 if self.is_tight else 0.15)),
-                "duration_ms": random.randrange(8000, 25_000), "refill_ms": 60_000, "price_per_mwh": 300}
+        body = {"power_w": int(self.fleet_power_w * self.options.power_scale * random.uniform(0.05, 0.3 if self.is_tight else 0.15)),
+                "duration_ms": random.randrange(8000, 25_000), "refill_ms": 60_000, "price_per_mwh": 300, **self.select_offline_fields()}
         if random.random() < 0.4:
             body["start"] = format_time(time.time() + random.uniform(3, 25))
         saved = self.submit_change("call", "POST", "/v1/standby-calls", body)
@@ -122,6 +125,13 @@ class TradeRun(Run):
             {"contingency": {"mode": "none"}}, {"contingency": {"mode": "largest_region"}},
             {"call_duration_ms": random.choice([60_000, 120_000] if self.is_tight else [3_600_000, 14_400_000])},
             {"standby_call_in_split": random.random() < 0.5}]))
+
+    def stop_scope(self) -> None:
+        """Stops a region without trades of its own, so that every target stays feasible, or one site."""
+        scope = random.choice([*REGIONS[2:], f"site:{random.choice(self.site_ids)}"])
+        if saved := self.submit_change("stop", "POST", "/v1/stops", {"scope": scope, "reason": "load"}):
+            self.stopped.wait(random.uniform(4, 20))
+            self.submit_change("resume", "DELETE", f"/v1/stops/{saved['stop_id']}")
 
     def disturb_battery(self) -> None:
         site, start = random.choice(self.site_ids), read_clock()
@@ -192,12 +202,18 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     parser.add_argument("--settings", action="store_true", help="changes the accounting, contingency and call duration")
     parser.add_argument("--limits", action="store_true", help="adds building loads, and import and export limits")
     parser.add_argument("--batteries", action="store_true", help="adds failures and blackouts; use no kill_sites fault")
+    parser.add_argument("--stops", action="store_true", help="stops and resumes regions and sites")
+    parser.add_argument("--offline", action="store_true", help="gives most schedules and calls an offline duration")
+    parser.add_argument("--power-scale", type=float, default=1, help="factor of every trade's power")
+    parser.add_argument("--size-sigma", type=float, help="draws lognormal ratings; 0 makes them equal")
     options = parser.parse_args()
     random.seed(options.seed)
     seconds_of_power = 90 if options.profile == "tight" else 3600
 
     def customize_site(site: dict[str, Any], battery: dict[str, Any]) -> None:
         power_w = random.choice([100_000, 200_000, 400_000])
+        if options.size_sigma is not None:
+            power_w = int(min(max(200_000 * random.lognormvariate(0, options.size_sigma), 10_000), 20_000_000))
         capacity_wh = int(power_w * seconds_of_power / 3600 * random.uniform(0.7, 1.5))
         site.update(capacity_wh=capacity_wh, rated_power_w=power_w, maker_minimum_wh=capacity_wh // 20,
                     client_reserve_wh=capacity_wh // 8)
@@ -227,6 +243,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     if options.operator:
         actions += [(run.start_raise, 60), (run.drain_site, 40), (run.start_rebalance, 30), (run.change_commitment, 50)]
     actions += [(run.change_settings, 20)] * options.settings + [(run.disturb_battery, 25)] * options.batteries
+    actions += [(run.stop_scope, 15)] * options.stops
     workers = [threading.Thread(target=run.run_worker, args=action, daemon=True) for action in actions]
     for worker in workers:
         worker.start()
