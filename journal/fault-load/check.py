@@ -327,7 +327,7 @@ class Checker:
         for path in glob.glob(os.path.join(self.directory, "*.log")):
             lines = [line for line in open(path, errors="replace") if "diverged" in line or
                      "panic serving" in line and "error marshaling response" not in line or
-                     line.startswith(("panic", "fatal"))]
+                     line.startswith(("panic", "fatal", "WARNING: DATA RACE"))]
             self.require("R4 no divergence or panic", not lines, os.path.basename(path), lines[:1])
 
     def check_all(self) -> None:
