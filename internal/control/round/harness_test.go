@@ -26,7 +26,9 @@ type idealSite struct {
 	status              wire.Status
 	reportedAt          units.Instant
 	isCut, isRecharging bool
-	roundTrip           time.Duration
+	// isEmpty keeps the site from discharging.
+	isEmpty   bool
+	roundTrip time.Duration
 	// localPower, if nonzero, is the power of an inverter under local control, which follows no setpoint.
 	localPower units.Watts
 }
@@ -102,6 +104,8 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	}
 	if f.sites[index].isRecharging {
 		status.Available.Max = -testRatedPower
+	} else if f.sites[index].isEmpty {
+		status.Available.Max = 0
 	}
 	if status.Flags&wire.FlagIslanded != 0 {
 		status.Held = 0

@@ -53,9 +53,12 @@ type idleDemand struct {
 // It returns false, and no valid selection, if plans, sales or calls make every site matter, or if most sites do anyway.
 func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bool) bool {
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
-	hasOnTop := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.OnTop != 0 })
+	// Such a target depends on what each region can reach, which the sum of its idle sites does not show.
+	needsRegions := slices.ContainsFunc(targets, func(target dispatch.Target) bool {
+		return target.AddsToRegions || target.OnTop != 0 && len(targets) > 1
+	})
 	if len(state.inputs) < minPooledSiteCount || state.policy.hasPlans || state.policy.hasCall ||
-		state.allowances.reservation != nil || hasOnTop && len(targets) > 1 {
+		state.allowances.reservation != nil || needsRegions {
 		return false
 	}
 	var members siteSet

@@ -234,3 +234,20 @@ func TestTurnsThatEndTogetherPassTheirBlocksWithinTheTolerance(t *testing.T) {
 	f.endTurns()
 	require.Greater(t, f.holdOrder(power, 70*time.Second), 100, "setpoints of the rotation")
 }
+
+func TestSignalOfZeroMovesNoSiteForTheShortfallOfARegion(t *testing.T) {
+	const scale, readyCount = 8, 10
+	f := newScaledFleet(t, scale)
+	for index := readyCount; index < len(f.sites); index++ {
+		f.sites[index].isEmpty = index < scale*testRegionSize || index%2 == 0
+	}
+	f.setRampless(true)
+	order := &fleet.OrderRequest{Region: "region-0", Power: 4 * readyCount * testRatedPower}
+	f.assertOutcome(fleet.Change{PlaceOrder: order}, "")
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{Timeout: 10 * time.Second}}, "")
+	f.advanceTime(time.Second)
+	require.Equal(t, readyCount*testRatedPower, f.sumSetpoints(0), "power of the fleet")
+	for index := readyCount; index < len(f.sites); index++ {
+		require.Zero(t, f.State.Sites[index].Setpoint, "setpoint of site %d", index)
+	}
+}
