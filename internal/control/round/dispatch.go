@@ -80,7 +80,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower = nil // This command closes that call, and the next sample stands for the gap.
 	}
-	hasEndedTurn := state.rotateSites(view.Now)
+	hasEndedTurn := state.rotateSites(view)
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || hasEndedTurn || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false
 	isSmallChange := hasNewRequest && state.isSmallChange(previous)

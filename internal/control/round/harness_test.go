@@ -26,6 +26,8 @@ type idealSite struct {
 	status              wire.Status
 	reportedAt          units.Instant
 	isCut, isRecharging bool
+	// freeEnergy, if nonzero, is the site's charge above its floors.
+	freeEnergy units.WattHours
 	// isEmpty keeps the site from discharging.
 	isEmpty   bool
 	roundTrip time.Duration
@@ -101,6 +103,9 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{
 		Min: -testRatedPower,
 		Max: testRatedPower,
+	}
+	if freeEnergy := f.sites[index].freeEnergy; freeEnergy != 0 {
+		status.Charge = status.RestLevel + freeEnergy
 	}
 	if f.sites[index].isRecharging {
 		status.Available.Max = -testRatedPower

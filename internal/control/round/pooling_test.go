@@ -216,7 +216,7 @@ func TestRanksPreferLargeSitesAndPutTheSmallestLast(t *testing.T) {
 		state.inputs[index].ratedPower = []units.Watts{4000, 2000, 100, 100}[index%4]
 		state.regions[0].add(&state.inputs[index], 1)
 	}
-	state.rotateSites(1)
+	state.rotateSites(&View{Now: 1})
 	state.rotation.turns[0][dispatch.Discharge].count = 3
 	state.rankSites()
 	getRank := func(index int) uint8 { return state.rotation.pooling[index].Ranks[dispatch.Discharge] }
@@ -250,4 +250,30 @@ func TestSignalOfZeroMovesNoSiteForTheShortfallOfARegion(t *testing.T) {
 	for index := readyCount; index < len(f.sites); index++ {
 		require.Zero(t, f.State.Sites[index].Setpoint, "setpoint of site %d", index)
 	}
+}
+
+func TestHeldOrderPassesBlocksToTheSitesWhoseEnergyWouldOutlastIt(t *testing.T) {
+	t.Parallel()
+	const power = pooledRatedPower / 4
+	f := newPooledFleet(t)
+	// The fleet's energy lasts for about 75 minutes, and that of every tenth site for 90 at its rated power.
+	isFull := func(index int) bool { return index%10 == 0 }
+	for index := range f.sites {
+		if f.sites[index].freeEnergy = testRatedPower.For(11 * time.Minute); isFull(index) {
+			f.sites[index].freeEnergy = testRatedPower.For(90 * time.Minute)
+		}
+	}
+	f.reachOrder(power)
+	f.holdOrder(power, rotationInterval)
+	previous := slices.Clone(f.sites)
+	f.endTurns()
+	f.holdOrder(power, 70*time.Second)
+	startedCount := 0
+	for index := range f.sites {
+		if previous[index].status.Setpoint == 0 && f.sites[index].status.Setpoint > 0 {
+			require.True(t, isFull(index), "site %d has started", index)
+			startedCount++
+		}
+	}
+	require.Greater(t, startedCount, 100, "sites that have started")
 }

@@ -20,10 +20,11 @@ const (
 	// The slices of one split can move it in such steps, and have some left for other changes.
 	maxYieldStepCount = units.Watts(splitDuration/sliceInterval) * 3 / 4
 	// The smallest sites, with up to 1/tailDivisor of the fleet's rated power, take a part only if the others do not
-	// suffice. In an unequal fleet they are most of the sites, so their turn would move nearly all.
+	// suffice, or for their urgency. In an unequal fleet they are most of the sites, so their turn would move
+	// nearly all.
 	tailDivisor = 10
 	// A site's sort key consists of a bit for that tail, its count of turns, its size class, and a hash that mixes the
-	// regions.
+	// regions. An urgency replaces the first two, and precedes them all.
 	turnCountBits, sizeClassBits, hashBits = 4, 7, 4
 	tailKey                                = 1 << (turnCountBits + sizeClassBits + hashBits)
 	maxTurnCount                           = 1<<turnCountBits - 1
@@ -37,6 +38,8 @@ type rotation struct {
 	pooling []dispatch.Pooling
 	turns   [][2]turns
 	nextAt  units.Instant
+	// regionPowers holds, by region, the power under a target at the previous rotation.
+	regionPowers []units.Watts
 }
 
 // turns is the work of one site in one direction.
@@ -45,6 +48,8 @@ type turns struct {
 	progress float32
 	// count is the number of completed turns, less an offset that the sites of a scope share.
 	count uint8
+	// urgency is maxUrgency less the site's slack, or zero.
+	urgency uint8
 }
 
 // hashSite spreads consecutive indexes evenly over all values.
@@ -54,17 +59,19 @@ func hashSite(index int) uint32 {
 }
 
 // rotateSites ranks the sites when that is due. It reports whether a turn has ended, which needs a new split.
-func (s *dispatchState) rotateSites(now units.Instant) (hasEndedTurn bool) {
-	state := &s.rotation
+func (s *dispatchState) rotateSites(view *View) (hasEndedTurn bool) {
+	state, now := &s.rotation, view.Now
 	isDue, newCount := now >= state.nextAt, len(s.inputs)-len(state.turns)
-	if isDue && state.nextAt != 0 {
-		hasEndedTurn = s.advanceTurns()
+	state.turns = append(state.turns, make([][2]turns, newCount)...)
+	state.pooling = append(state.pooling, make([]dispatch.Pooling, newCount)...)
+	if isDue && state.nextAt != 0 && len(s.inputs) >= minPooledSiteCount {
+		scopes := s.listScopeTurns()
+		hasEndedTurn = s.advanceTurns(scopes)
+		s.updateUrgencies(view, scopes)
 	}
 	if isDue {
 		state.nextAt = now.Add(rotationInterval)
 	}
-	state.turns = append(state.turns, make([][2]turns, newCount)...)
-	state.pooling = append(state.pooling, make([]dispatch.Pooling, newCount)...)
 	if (isDue || newCount > 0) && len(s.inputs) >= minPooledSiteCount {
 		s.rankSites()
 	}
@@ -77,6 +84,7 @@ type scopeTurns struct {
 	yieldLimit, blockSize, ratedPower units.Watts
 	// weightedCounts sums turns.count times rated power, by direction.
 	weightedCounts [2]units.Watts
+	scopeEnergy
 }
 
 // listScopeTurns returns empty sums by region. The regions of a scope share one, as do those without a target.
@@ -96,8 +104,7 @@ func (s *dispatchState) listScopeTurns() []*scopeTurns {
 }
 
 // advanceTurns counts each site's present departure from its plan as its work in the last rotationInterval.
-func (s *dispatchState) advanceTurns() (hasEndedTurn bool) {
-	scopes := s.listScopeTurns()
+func (s *dispatchState) advanceTurns(scopes []*scopeTurns) (hasEndedTurn bool) {
 	for index := range s.rotation.turns {
 		input, siteTurns, pooling := &s.inputs[index], &s.rotation.turns[index], &s.rotation.pooling[index]
 		pooling.Yields = [2]bool{}
@@ -167,10 +174,14 @@ func (s *dispatchState) listSizeKeys() []int32 {
 
 // rankSites divides the sites into rankCount groups of equal number, by ascending sort key.
 func (s *dispatchState) rankSites() {
-	state, sizeKeys, positions := &s.rotation, s.listSizeKeys(), make([]int32, 2*tailKey+1)
+	state, sizeKeys, positions := &s.rotation, s.listSizeKeys(), make([]int32, 3*tailKey+1)
 	for direction := range 2 {
 		getKey := func(index int) int32 {
-			return int32(state.turns[index][direction].count)<<(sizeClassBits+hashBits) | sizeKeys[index]
+			siteTurns := &state.turns[index][direction]
+			if siteTurns.urgency > 0 {
+				return int32(maxUrgency-siteTurns.urgency)<<(sizeClassBits+hashBits) | sizeKeys[index]&^tailKey
+			}
+			return tailKey + (int32(siteTurns.count)<<(sizeClassBits+hashBits) | sizeKeys[index])
 		}
 		clear(positions)
 		for index := range sizeKeys {
