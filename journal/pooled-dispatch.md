@@ -100,6 +100,32 @@ center took 0.54, 0.60 and 0.58 cores against 0.58, 0.64 and 0.62.
 2. **A block can follow the power of the sites in contact.** A cut then shrank every block. It follows the rated power.
 3. **Small fleets can pool too.** They gain nothing, and the different messages moved a cut of a scripted test into other seeds' round trips.
 
+## Review
+
+A model reviewer who wrote none of this found two defects. `claimcheck` has too few sites to pool, so it ran with the pool forced on
+and whole sites as blocks, as in a fleet of 16,000.
+
+1. **A long order ended before its estimate.** The smallest sites never took a turn, so they still had their energy when the others were
+   empty, but too little power. The model above hid that, because its batteries last 2 to 4 hours and its order was held for two. A site now goes first once
+   its slack is under 16 minutes (`site_slack.go`). The fleets below had 28 or 42 sites of two hours with a sigma of 0.8, and an order of 25 to 70%. Each cell
+   is the range of five seeds, as a part of the estimate.
+
+   | Division | Energy in the estimate's time | Time at the whole power |
+   | --- | --- | --- |
+   | Proportional | 99.9% | 99.9% |
+   | Pool | 92.5 to 95.7% | 90.2 to 94.6% |
+   | Pool with slack | 99.4 to 99.9% | 98.8 to 99.9% |
+
+   A bound on the smallest sites' lag in turns was not built: it would move them under every load, which the table above rejects.
+   Only a power that two rotations see counts, and a site needs 2.6 times the mean duration to be urgent under 38% of the rating. So random orders should
+   move as few sites as before, but that was not measured again. A held power costs one pass over the statuses each minute.
+2. **A fleet signal of 0 W set sites against each other,** beside a region that could not meet its order. The sum of that region's empty sites counted as power
+   that it could reach. In the test, two other regions discharged 4 MW and the third charged as much. The fleet's sum was right, so no
+   tracking check saw it. Such a target now reads every site.
+
+Before the first fix, 22 of 200 ordinary `claimcheck` seeds failed with the forced pool. Each failing call and sale also failed without it. After the second, 60 random scripts of
+orders, signals and empty sites gave the same sums with and without the pool. [The independent check](independent-check-of-version-6.md) ran it on real processes.
+
 ## What remains
 
 - **A battery with a ramp limit gains nothing.** A block would take it up to 1/f times as long as a part f of its rating. A fleet of such
