@@ -126,6 +126,14 @@ and whole sites as blocks, as in a fleet of 16,000.
 Before the first fix, 22 of 200 ordinary `claimcheck` seeds failed with the forced pool. Each failing call and sale also failed without it. After the second, 60 random scripts of
 orders, signals and empty sites gave the same sums with and without the pool. [The independent check](independent-check-of-version-6.md) ran it on real processes.
 
+## The smallest pooled fleet
+
+Fleets under 256 sites keep the proportional division. That threshold was added after two tests had failed with pools, so a
+second reader checked whether it hides a loss. `TestSlicesBeyondTheToleranceAreFewer` counts the slices of the proportional division.
+`TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` lists the seeds that a cut affects, and pools affect seed 3 too. On 288
+new seeds of its three faults, from 0 to 140 ms after a step, the error lasted over 2 s in 140 with pools and in 136 without.
+So its list of seeds is the fragile part. The threshold still means that most tests, with their small fleets, never reach a pool.
+
 ## What remains
 
 - **A battery with a ramp limit gains nothing.** A block would take it up to 1/f times as long as a part f of its rating. A fleet of such
