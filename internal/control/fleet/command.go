@@ -76,6 +76,8 @@ type Command struct {
 	HeldBases SiteValues[units.WattHours]
 	// AdoptedStops lists the sites of Adoptions that enforce a stop (S5). It needs cluster version 6.
 	AdoptedStops []units.SiteIndex
+	// AdoptedOperatorStops is the same for an operator's stop (G3). It needs State.AcceptsStops.
+	AdoptedOperatorStops []units.SiteIndex
 	// InverterIDs are the new values of Site.InverterID. They need cluster version 6.
 	InverterIDs SiteValues[int64]
 	// SharedInverters lists the sites of Renewals that leave their inverter's energy to another controller (P6). It needs

@@ -112,6 +112,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteStructs(coder, 80, &c.OfflineParts, wire.CodeOfflineTimetable)
 	codec.PackedList(coder, 81, &c.OfflineConfirmations, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 82, &c.OfflineReleases, MaxSiteCount, codeSiteIndex)
+	codec.PackedList(coder, 90, &c.AdoptedOperatorStops, MaxSiteCount, codeSiteIndex)
 }
 
 func codeSiteIndex(coder *codec.Codec, site *units.SiteIndex) {

@@ -55,6 +55,7 @@ func (t *transaction) applyAdoptions() {
 	for _, site := range t.command.AdoptedStops {
 		t.adoptStop(site)
 	}
+	t.adoptOperatorStops()
 	heldBases := map[units.SiteIndex]units.WattHours{}
 	for _, base := range t.command.HeldBases {
 		heldBases[base.Site] = base.Value

@@ -29,6 +29,9 @@ func (t *transaction) checkScope(scope scopetree.Scope) *Refusal {
 
 // ListSitesIn returns the sites of scope in ascending order, including the retired ones.
 func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
+	if scope.IsAdopted {
+		return slices.Values(s.Stops.AdoptedSites)
+	}
 	return func(yield func(units.SiteIndex) bool) {
 		if scope.SiteID != "" {
 			if site, exists := s.FindSite(scope.SiteID); exists {
@@ -50,6 +53,11 @@ func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
 
 // Overlaps reports whether scope has any of the sites under path.
 func (s *State) Overlaps(scope scopetree.Scope, path string) bool {
+	if scope.IsAdopted {
+		return slices.ContainsFunc(s.Stops.AdoptedSites, func(site units.SiteIndex) bool {
+			return scopetree.Scope{Path: path}.ContainsPath(s.GetPath(site))
+		})
+	}
 	if site, isSite := s.FindSite(scope.SiteID); isSite {
 		scope = scopetree.Scope{Path: s.GetPath(site)}
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -41,6 +42,13 @@ type Stop struct {
 type StopBook struct {
 	Open   []Stop
 	LastID StopID
+	// AdoptedSites are the sites of the stop with Scope.IsAdopted, in ascending order.
+	AdoptedSites []units.SiteIndex `json:",omitempty"`
+}
+
+func (b *StopBook) isAdopted(site units.SiteIndex) bool {
+	_, exists := slices.BinarySearch(b.AdoptedSites, site)
+	return exists
 }
 
 // Find returns nil unless the stop is in force.
@@ -111,7 +119,7 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	}
 	for site := range sites {
 		isBlocked := isRegionStopped[t.Ledger.Rows[site].Region] || isStopped[scopetree.Scope{SiteID: t.Sites[site].ID}]
-		t.Ledger.SetBlocked(site, isBlocked)
+		t.Ledger.SetBlocked(site, isBlocked || t.Stops.isAdopted(site))
 		if t.Ledger.Rows[site].State != escrow.Retired {
 			t.updateStop(site)
 		}
@@ -120,26 +128,50 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 
 // startStop lowers no reserve, so it needs no evidence. A repetition with the same reason joins the earlier stop.
 func (t *transaction) startStop(change *Change, result *Result) *Refusal {
-	request, sameScopeCount := *change.Stop, 0
-	if refusal := t.checkScope(request.Scope); refusal != nil {
+	if refusal := t.checkScope(change.Stop.Scope); refusal != nil {
 		return refusal
 	}
+	result.Stop = t.openStop(*change.Stop, change.Actor)
+	t.applyStops(t.ListSitesIn(change.Stop.Scope))
+	return nil
+}
+
+// openStop returns the ID of a new stop, or of the one that request joins. It blocks no site.
+func (t *transaction) openStop(request StopRequest, actor string) StopID {
+	sameScopeCount := 0
 	for _, stop := range t.Stops.Open {
 		if stop.Scope != request.Scope {
 			continue
 		}
 		if sameScopeCount++; sameScopeCount == maxStopsPerScope ||
-			stop.Reason == request.Reason && stop.Actor == change.Actor {
-			result.Stop = stop.ID
-			return nil
+			stop.Reason == request.Reason && stop.Actor == actor {
+			return stop.ID
 		}
 	}
 	t.Stops.LastID++
-	result.Stop = t.Stops.LastID
 	t.Stops.Open = append(t.Stops.Open,
-		Stop{StopRequest: request, ID: result.Stop, Actor: change.Actor, SavedAt: t.command.Time})
-	t.applyStops(t.ListSitesIn(request.Scope))
-	return nil
+		Stop{StopRequest: request, ID: t.Stops.LastID, Actor: actor, SavedAt: t.command.Time})
+	return t.Stops.LastID
+}
+
+// adoptOperatorStops keeps the sites stopped that enforce a stop that the data of a recovery lacks. They know neither
+// its scope nor its reason, so all of them join one stop.
+func (t *transaction) adoptOperatorStops() {
+	sites := slices.DeleteFunc(slices.Clone(t.command.AdoptedOperatorStops), func(site units.SiteIndex) bool {
+		row := &t.Ledger.Rows[site]
+		return !row.AwaitsFloors || row.IsBlocked || row.State == escrow.Retired
+	})
+	if len(sites) == 0 {
+		return
+	}
+	t.openStop(StopRequest{
+		Scope:  scopetree.Scope{IsAdopted: true},
+		Reason: "these sites enforced a stop that the recovered data lacks",
+	}, "recovery")
+	t.Stops.AdoptedSites = slices.Concat(t.Stops.AdoptedSites, sites)
+	slices.Sort(t.Stops.AdoptedSites)
+	t.applyStops(slices.Values(sites))
+	t.Schedules.Revision++ // A verdict that is in flight has not seen this stop (D4).
 }
 
 func (t *transaction) endStop(id StopID, result *Result) *Refusal {
@@ -147,10 +179,13 @@ func (t *transaction) endStop(id StopID, result *Result) *Refusal {
 	if stop == nil {
 		return newRefusal(RefusedNotFound, "stop %d is not in force", id)
 	}
-	scope := stop.Scope
+	scope, sites := stop.Scope, slices.Collect(t.ListSitesIn(stop.Scope))
 	t.Stops.Open = slices.DeleteFunc(t.Stops.Open, func(stop Stop) bool { return stop.ID == id })
-	t.applyStops(t.ListSitesIn(scope))
 	result.Stop, result.Warnings = id, t.describeStopsOf(scope)
+	if scope.IsAdopted {
+		t.Stops.AdoptedSites = nil
+	}
+	t.applyStops(slices.Values(sites))
 	return nil
 }
 
@@ -158,10 +193,13 @@ func (t *transaction) endStop(id StopID, result *Result) *Refusal {
 func (s *State) describeStopsOf(scope scopetree.Scope) []string {
 	overlapping := slices.DeleteFunc(slices.Clone(s.Stops.Open), func(stop Stop) bool {
 		switch {
-		case scope.SiteID == "":
+		case scope.SiteID == "" && !scope.IsAdopted:
 			return !s.Overlaps(stop.Scope, scope.Path)
-		case stop.Scope.SiteID == "":
+		case stop.Scope.SiteID == "" && !stop.Scope.IsAdopted:
 			return !s.Overlaps(scope, stop.Scope.Path)
+		case scope.IsAdopted || stop.Scope.IsAdopted:
+			site, _ := s.FindSite(cmp.Or(scope.SiteID, stop.Scope.SiteID))
+			return !s.Stops.isAdopted(site)
 		default:
 			return stop.Scope != scope
 		}

@@ -33,6 +33,9 @@ func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command 
 	if status.HasStop() && l.State.StopsSitesOutOfService() {
 		command.AdoptedStops = append(command.AdoptedStops, site)
 	}
+	if status.Limit == wire.LimitOperatorStop && l.State.AcceptsStops() {
+		command.AdoptedOperatorStops = append(command.AdoptedOperatorStops, site)
+	}
 	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,
 	// and only if no restart or other recovery lies between. In doubt the base comes first, so that no call spends it.
 	preceding := floors

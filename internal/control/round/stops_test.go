@@ -102,6 +102,42 @@ func TestStopOutlastsARestore(t *testing.T) {
 	require.Positive(t, f.State.Ledger.Blocked.Confirmed)
 }
 
+func TestRecoveryAdoptsTheStopsThatItsDataLacks(t *testing.T) {
+	f := newTestFleet(t)
+	saved := f.assertOutcome(newStop(scopetree.Scope{SiteID: "site-1"}, "smoke"), "").Stop
+	backup := f.State.Clone()
+	f.assertOutcome(newStop(scopetree.Scope{Path: "region-0"}, "fire"), "")
+	for site := range units.SiteIndex(testRegionSize) {
+		f.sendStatus(site, func(status *wire.Status) { status.Limit = wire.LimitOperatorStop })
+	}
+	f.setCut(1, true)
+	f.advanceTime(10 * time.Second)
+	backup.StartEpoch(2)
+	f.Restore(backup, f.now)
+	f.electLeader()
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, testRegionSize-1, f.countStoppedEnvelopes(), "stopped sites after a recovery")
+	require.Len(t, f.State.Stops.Open, 2)
+	require.Len(t, f.State.Stops.AdoptedSites, testRegionSize-2, "the saved stop explains site-1")
+	require.NoError(t, f.State.CheckInvariants())
+	adopted := f.State.Stops.Open[1]
+	require.True(t, f.State.Overlaps(adopted.Scope, "region-0"))
+	require.False(t, f.State.Overlaps(adopted.Scope, "region-1"))
+
+	require.Empty(t, f.assertOutcome(fleet.Change{Resume: saved}, "").Warnings)
+	overlapping := f.assertOutcome(newStop(scopetree.Scope{SiteID: "site-2"}, "smoke"), "").Stop
+	require.Equal(t, []string{"stop 3 (site:site-2) holds sites of this scope at 0 W"},
+		f.assertOutcome(fleet.Change{Resume: adopted.ID}, "").Warnings)
+	f.assertOutcome(fleet.Change{Resume: overlapping}, "")
+	f.advanceTime(10 * time.Second)
+	require.Zero(t, f.countStoppedEnvelopes(), "an outdated status renews no stop")
+
+	f.setCut(1, false)
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, 1, f.countStoppedEnvelopes(), "a site that connects after the resumption")
+	require.Equal(t, []units.SiteIndex{0}, f.State.Stops.AdoptedSites)
+}
+
 func TestZeroPowerConfirmsNoRestInABlackoutOrUnderForeignControl(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")

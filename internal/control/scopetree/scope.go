@@ -14,6 +14,8 @@ const (
 	regionPrefix = "region:"
 	sitePrefix   = "site:"
 	separator    = "/"
+	// adoptedName has a space, so Parse refuses it.
+	adoptedName = "recovered sites"
 
 	maxNameLength = 64
 	alphanumerics = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
@@ -31,6 +33,9 @@ type Scope struct {
 	// keeps its ID when it moves.
 	Path   string `json:",omitempty"`
 	SiteID string `json:",omitempty"`
+	// IsAdopted selects the sites whose stop a recovery has adopted. They are no node of the tree, and no request can
+	// name them.
+	IsAdopted bool `json:",omitempty"`
 }
 
 // Parse accepts "" or "fleet", a path with the optional prefix "region:", and "site:ID".
@@ -58,9 +63,11 @@ func Parse(text string) (Scope, error) {
 	return scope, nil
 }
 
-// String returns the text that Parse converts to s.
+// String returns the text that Parse converts to s, unless s.IsAdopted.
 func (s Scope) String() string {
 	switch {
+	case s.IsAdopted:
+		return adoptedName
 	case s.SiteID != "":
 		return sitePrefix + s.SiteID
 	case s.Path == "":
@@ -83,5 +90,5 @@ func ListEnclosing(path string) (scopes []Scope) {
 // ContainsPath reports whether every site under path is in s.
 func (s Scope) ContainsPath(path string) bool {
 	rest, hasPrefix := strings.CutPrefix(path, s.Path)
-	return s.SiteID == "" && hasPrefix && (s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
+	return s.SiteID == "" && !s.IsAdopted && hasPrefix && (s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
 }

@@ -78,6 +78,11 @@ var stopMutants = []mutant{
 		[]replacement{{"control/round/stops.go", "return RunningBlackout", `return ""`}},
 	},
 	{
+		"G3 recovery ends a stop that its data lacks",
+		detector{"control/round", "TestRecoveryAdoptsTheStopsThatItsDataLacks", "stopped sites after a recovery"},
+		[]replacement{{"control/fleet/recovery.go", "t.adoptOperatorStops()", ""}},
+	},
+	{
 		"G3 recovery loses no offline timetable",
 		detector{"control/round", "TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost", "latest end after"},
 		[]replacement{{"control/round/offline_reads.go", "Add(lease.MaxOfflineDuration)", "Add(lease.Duration)"}},

@@ -11,17 +11,29 @@ import (
 	"zephra.example/zephra/internal/history"
 )
 
+func TestStopOutlastsARestoreThatHasIt(t *testing.T) { checkStopAcrossRestore(t, true, "north") }
+
+func TestStopOutlastsARestoreThatLacksIt(t *testing.T) {
+	checkStopAcrossRestore(t, false, "recovered sites")
+}
+
 // The fixture's orders keep the other regions running.
-func TestStopOutlastsARestoreThatHasIt(t *testing.T) {
+func checkStopAcrossRestore(t *testing.T, isStopInBackup bool, expectedScope string) {
 	outputDirectory := t.ArtifactDir()
 	f := startRecoveryFixture(t, outputDirectory)
-	f.runCommand(0, "stop", "--scope", "north", "--reason", "test", "--wait", "20s")
 	backupPath := filepath.Join(outputDirectory, "backup.zip")
-	f.runCommand(0, "cluster", "backup", backupPath)
+	if !isStopInBackup {
+		f.runCommand(0, "cluster", "backup", backupPath)
+	}
+	f.runCommand(0, "stop", "--scope", "north", "--reason", "test", "--wait", "20s")
+	if isStopInBackup {
+		f.runCommand(0, "cluster", "backup", backupPath)
+	}
 	epoch := f.recoverCluster(5, "restore", backupPath)
 	f.waitUntil(func(t *assert.CollectT) {
 		report, err := f.api.GetStop(f.t.Context(), 1)
 		require.NoError(t, err)
+		require.Equal(t, expectedScope, report.Scope)
 		require.Empty(t, report.RunningSites)
 		require.Positive(t, report.Undeliverable)
 	})
@@ -39,6 +51,10 @@ func TestStopOutlastsARestoreThatHasIt(t *testing.T) {
 		for _, site := range f.plan.Sites {
 			require.Equal(attempt, site.Region == "north", recovered[site.ID], site.ID)
 		}
+	})
+	require.Contains(t, f.runCommand(0, "stops", "list"), expectedScope)
+	f.waitUntil(func(t *assert.CollectT) {
+		require.Contains(t, f.runCommand(0, "alarms"), "stop 1 of "+expectedScope)
 	})
 
 	_, err := f.api.Resume(t.Context(), 1)
