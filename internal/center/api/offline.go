@@ -28,8 +28,8 @@ func (s *Server) getOfflineDelivery(ctx context.Context, _ *struct{}) (client.Of
 			SiteCount: len(sites),
 		}
 		delivery.Unreachable, delivery.Sites = presenter.ConvertOfflineSites(view, sites, maxListedOfflineSiteCount)
-		if count, end := view.CountUnknownTimetables(); count > 0 {
-			delivery.UnknownCount, delivery.UnknownUntil = count, end.Time()
+		if unknown, end := view.ListUnknownTimetables(); len(unknown) > 0 {
+			delivery.UnknownCount, delivery.UnknownUntil = len(unknown), end.Time()
 		}
 		return delivery, nil
 	})
@@ -70,11 +70,15 @@ func (s *Server) parseScheduleOfflineDuration(milliseconds *int64) (duration *ti
 // listOfflineWarnings names the sites whose offline timetables a saved change cannot reach (F1).
 func (s *Server) listOfflineWarnings(ctx context.Context, result *fleet.Result) (warnings []string) {
 	hasParts := false
-	if mayConcernOfflineSites(result.Operation) {
-		s.backend.ReadApplied(func(view *round.View) { hasParts = view.State.Offline.SiteCount > 0 })
+	if mayConcernOfflineSites(result.Operation) || isScheduleOrCall(result) {
+		s.backend.ReadApplied(func(view *round.View) {
+			hasParts = mayConcernOfflineSites(result.Operation) && view.State.Offline.SiteCount > 0 ||
+				isScheduleOrCall(result) && view.MayHaveLostTimetables()
+		})
 	}
 	if hasParts && s.backend.ReadFleet(ctx, func(view *round.View) {
 		warnings = presenter.AppendText(nil, describeUnreachedSites(view, result))
+		warnings = presenter.AppendText(warnings, describeLostTimetables(view, result))
 	}) != nil {
 		return []string{"the leader was too busy to list the sites that deliver without contact; run `zephra offline`"}
 	}
@@ -89,6 +93,23 @@ func mayConcernOfflineSites(operation fleet.Operation) bool {
 	default:
 		return false
 	}
+}
+
+func isScheduleOrCall(result *fleet.Result) bool { return result.Schedule != 0 || result.Call != 0 }
+
+// describeLostTimetables returns "" unless a site in the scope of the schedule or call of result may follow an offline
+// timetable that a recovery has lost.
+func describeLostTimetables(view *round.View, result *fleet.Result) string {
+	if !isScheduleOrCall(result) {
+		return ""
+	}
+	sites, latestEnd := view.ListUnknownTimetables()
+	if schedule := view.State.Schedules.Find(result.Schedule); schedule != nil && schedule.Region != "" {
+		sites = slices.DeleteFunc(sites, func(site units.SiteIndex) bool {
+			return view.State.Ledger.Rows[site].Region != schedule.Scope
+		})
+	}
+	return presenter.DescribeUnknownTimetables(view, sites, latestEnd)
 }
 
 // describeUnreachedSites returns "" unless a site that result concerns may follow an offline timetable.

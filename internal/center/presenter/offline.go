@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // maxNamedOfflineSiteCount bounds the sites that a warning names.
@@ -48,4 +50,25 @@ func DescribeOfflineSites(view *round.View, sites []round.OfflineSite) string {
 	}
 	return fmt.Sprintf("the change cannot reach %d sites that keep their offline timetables and floors, "+
 		"at %.3f to %.3f MW in all: %s", len(sites), sum.MinPower.MW(), sum.MaxPower.MW(), strings.Join(names, ", "))
+}
+
+// DescribeUnknownTimetables returns the warning for a trade whose scope has sites of View.ListUnknownTimetables, or "".
+func DescribeUnknownTimetables(view *round.View, sites []units.SiteIndex, latestEnd fleet.UnixMilli) string {
+	if len(sites) == 0 {
+		return ""
+	}
+	var ratedPower units.Watts
+	var names []string
+	for index, site := range sites {
+		ratedPower += view.State.Sites[site].RatedPower
+		if index < maxNamedOfflineSiteCount {
+			names = append(names, view.State.Sites[site].ID)
+		}
+	}
+	if len(sites) > len(names) {
+		names = append(names, fmt.Sprintf("and %d others", len(sites)-len(names)))
+	}
+	return fmt.Sprintf("%d sites have had no contact since the recovery, and may deliver offline timetables that it "+
+		"lost on top of any trade, at up to %.3f MW in either direction until %s: %s",
+		len(sites), ratedPower.MW(), latestEnd.Add(maxRounding).FormatRFC3339(), strings.Join(names, ", "))
 }

@@ -67,10 +67,9 @@ func (v *View) getRecoveryTime() fleet.UnixMilli {
 // mayHoldLostEnvelope reports whether the newest envelope of a site may be that of an entry that a recovery has lost.
 func (v *View) mayHoldLostEnvelope(index units.SiteIndex) bool {
 	row, site := &v.State.Ledger.Rows[index], &v.State.Sites[index]
-	if row.State == escrow.Retired {
-		return row.AwaitsFloors && site.RetiredAt >= v.getRecoveryTime()
-	}
-	return row.AwaitsFloors
+	appliedEpoch := v.Records[index].Status.Version.Epoch // A cut can lose the envelope that follows the adoption.
+	isUnreached := row.AwaitsFloors || appliedEpoch != 0 && appliedEpoch < v.State.Version.Epoch
+	return isUnreached && (row.State != escrow.Retired || site.RetiredAt >= v.getRecoveryTime())
 }
 
 // getLostTimetableEnd returns the latest end of the setpoints of such an envelope, which may have any offline duration.
@@ -78,16 +77,21 @@ func (v *View) getLostTimetableEnd() fleet.UnixMilli {
 	return v.getRecoveryTime().Add(lease.MaxOfflineDuration)
 }
 
-// CountUnknownTimetables returns the number of sites that may follow an offline timetable that a recovery has lost, and
-// the latest end of those. Both are zero without such a site.
-func (v *View) CountUnknownTimetables() (siteCount int, latestEnd fleet.UnixMilli) {
-	end := v.getLostTimetableEnd()
-	for index := 0; index < len(v.Records) && end.Time().After(v.Time); index++ {
-		if v.mayHoldLostEnvelope(units.SiteIndex(index)) {
-			siteCount, latestEnd = siteCount+1, end
+// MayHaveLostTimetables reports whether a timetable that a recovery has lost can still run. It reads no records.
+func (v *View) MayHaveLostTimetables() bool { return v.getLostTimetableEnd().Time().After(v.Time) }
+
+// ListUnknownTimetables returns the sites that may follow an offline timetable that a recovery has lost, and the
+// latest end of those.
+func (v *View) ListUnknownTimetables() (sites []units.SiteIndex, latestEnd fleet.UnixMilli) {
+	if !v.MayHaveLostTimetables() {
+		return nil, 0
+	}
+	for index := range units.SiteIndex(len(v.Records)) {
+		if v.mayHoldLostEnvelope(index) {
+			sites = append(sites, index)
 		}
 	}
-	return siteCount, latestEnd
+	return sites, v.getLostTimetableEnd()
 }
 
 // describeAcknowledgedPart is describeOfflineSite with the part that the site's newest status shows as its Current.

@@ -80,6 +80,9 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	if v.State.Offline.FindPart(index) != nil {
 		powers = powers.Join(v.boundOfflinePower(index, 0))
 	}
+	if v.mayHoldLostEnvelope(index) && v.MayHaveLostTimetables() {
+		powers = powers.Extend(-site.RatedPower).Extend(site.RatedPower)
+	}
 	if v.mayRechargeUnseen(index, now) {
 		powers = powers.Extend(-site.RatedPower).Extend(0)
 	}

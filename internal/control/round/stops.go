@@ -70,10 +70,11 @@ func (v *View) GetLatestTradeEnd(site units.SiteIndex, stop *fleet.Stop) fleet.U
 // getLatestSetpointEnd returns the end of the offline timetables of a site, and of a lease from anchorTime.
 // It ignores evidence that the controller has stopped, because a proxy can close the connection of a running one.
 func (v *View) getLatestSetpointEnd(site units.SiteIndex, anchorTime fleet.UnixMilli) fleet.UnixMilli {
+	end := max(anchorTime.Add(lease.Duration), v.State.BoundOfflineEnd(site).Add(offlineEndGuard))
 	if v.mayHoldLostEnvelope(site) {
-		return v.getLostTimetableEnd()
+		return max(end, v.getLostTimetableEnd())
 	}
-	return max(anchorTime.Add(lease.Duration), v.State.BoundOfflineEnd(site).Add(offlineEndGuard))
+	return end
 }
 
 // getStopProgress returns the stage of a change that started or ended a stop.

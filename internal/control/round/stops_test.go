@@ -184,8 +184,30 @@ func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	require.WithinDuration(t, recoveredAt.Add(lease.MaxOfflineDuration),
 		view.GetLatestTradeEnd(2, view.State.Stops.Find(id)).Time(), time.Second, "latest end after a recovery")
 	require.Empty(t, view.GetRunningCause(1), "a site that the backup has as retired")
-	unknownCount, _ := view.CountUnknownTimetables()
-	require.Equal(t, 2, unknownCount)
+	unknown, _ := view.ListUnknownTimetables()
+	require.Equal(t, []units.SiteIndex{0, 2}, unknown)
+}
+
+func TestRangeOfASilentSiteHoldsEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
+	f := newTestFleet(t)
+	backup := f.State.Clone()
+	f.startOfflineCall(0)
+	lostPower := f.sumOfflinePower(0, 1)
+	require.Positive(t, lostPower)
+	f.setCut(1, true)
+	f.advanceTime(time.Minute)
+	backup.StartEpoch(2)
+	f.Restore(backup, f.now)
+	f.electLeader()
+	f.advanceTime(time.Minute)
+	view := *f.GetView(f.getTime())
+	power, _ := view.FindUnconfirmedPower(0)
+	require.GreaterOrEqual(t, power.Range.Max, lostPower, "range after a recovery")
+	require.Equal(t, -testRatedPower, power.Range.Min, "a lost purchase")
+
+	view.Time, view.Now = view.Time.Add(lease.MaxOfflineDuration), view.Now.Add(lease.MaxOfflineDuration)
+	power, _ = view.FindUnconfirmedPower(0)
+	require.Zero(t, power.Range.Max, "range after the longest timetable")
 }
 
 // A proxy that fails closes the connection of a controller that runs on.

@@ -88,6 +88,11 @@ var stopMutants = []mutant{
 		[]replacement{{"control/round/offline_reads.go", "Add(lease.MaxOfflineDuration)", "Add(lease.Duration)"}},
 	},
 	{
+		"F1 range omits a timetable that a recovery has lost",
+		detector{"control/round", "TestRangeOfASilentSiteHoldsEveryTimetableThatARecoveryMayHaveLost", "range after a"},
+		[]replacement{{"control/round/power_bounds.go", "&& v.MayHaveLostTimetables()", "&& false"}},
+	},
+	{
 		"G3 stop trusts the release of an offline part",
 		detector{"control/round", "TestStopStatesTheEndOfATimetableThatEvidenceHasReleased", "end of a released"},
 		[]replacement{{"control/fleet/offline.go", "t.Sites[site].ReleasedOfflineEnd = t.BoundOfflineEnd(site)", ""}},
