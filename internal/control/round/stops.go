@@ -1,7 +1,6 @@
 package round
 
 import (
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -35,8 +34,8 @@ func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 	case row.State == escrow.NeverLeased && !row.AwaitsFloors:
 		return ""
 	case row.State == escrow.Retired:
-		if hasStop || record.Closure == contact.ClosureRevoked ||
-			!v.getLatestSetpointEnd(site, v.State.Sites[site].AnchorTime).Time().After(v.Time) {
+		// A site confirms no dismissal, so contact.ClosureRevoked does not prove that its setpoints have ended.
+		if hasStop || !v.getLatestSetpointEnd(site, v.State.Sites[site].AnchorTime).Time().After(v.Time) {
 			return ""
 		}
 		return RunningRetired

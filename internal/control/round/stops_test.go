@@ -224,3 +224,23 @@ func TestStopStatesTheEndOfATimetableThatEvidenceHasReleased(t *testing.T) {
 	end := f.GetView(f.getTime()).GetLatestTradeEnd(0, stop).Time()
 	require.WithinDuration(t, closedAt.Add(10*time.Minute), end, 10*time.Second, "end of a released timetable")
 }
+
+// The node sends the dismissal into a cut.
+func TestStopListsARetiredSiteWhoseDismissalMayBeLost(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
+	f.startOfflineCall(0)
+	f.assertOutcome(fleet.Change{RetireSite: "site-0"}, "")
+	f.setCut(1, true)
+	retiredAt, record := f.getTime().Wall, f.Contacts.Records[0]
+	record.RecordDisconnect(contact.ClosureRevoked, f.now)
+	f.outbox.publishRecord(f.Contacts, record)
+	f.advanceTime(time.Minute)
+	stop := f.State.Stops.Find(f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "").Stop)
+	view := f.GetView(f.getTime())
+	require.Equal(t, contact.ClosureRevoked, view.Records[0].Closure)
+	require.Equal(t, RunningRetired, view.GetRunningCause(0), "cause after a dismissal")
+	require.WithinDuration(t, retiredAt.Add(10*time.Minute), view.GetLatestTradeEnd(0, stop).Time(), 10*time.Second)
+	f.advanceTime(10 * time.Minute)
+	require.Empty(t, f.GetView(f.getTime()).GetRunningCause(0))
+}
