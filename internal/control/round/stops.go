@@ -47,7 +47,8 @@ func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 		return RunningOldRelease
 	case status.Flags&wire.FlagIslanded != 0: // Status.Power omits the supply of the building.
 		return RunningBlackout
-	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) || status.Faults&faultsWithoutRest != 0:
+	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) || status.Faults&faultsWithoutRest != 0,
+		status.MayPredateStart:
 		return RunningNotAtRest
 	default:
 		return ""

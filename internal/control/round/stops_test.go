@@ -138,6 +138,17 @@ func TestRecoveryAdoptsTheStopsThatItsDataLacks(t *testing.T) {
 	require.Equal(t, []units.SiteIndex{0}, f.State.Stops.AdoptedSites)
 }
 
+func TestZeroPowerConfirmsNoRestWhileItMayPredateAStart(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")
+	for isOutdated, expected := range map[bool]RunningCause{true: RunningNotAtRest, false: ""} {
+		f.sendStatus(0, func(status *wire.Status) {
+			status.Limit, status.MayPredateStart = wire.LimitOperatorStop, isOutdated
+		})
+		require.Equal(t, expected, f.GetView(f.getTime()).GetRunningCause(0), "cause of an outdated measurement")
+	}
+}
+
 func TestZeroPowerConfirmsNoRestInABlackoutOrUnderForeignControl(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")

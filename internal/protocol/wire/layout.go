@@ -190,6 +190,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 33, &status.TogglesDemandLimit)
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
 	codec.Bool(c, 60, &status.IsRampless)
+	codec.Bool(c, 61, &status.MayPredateStart)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

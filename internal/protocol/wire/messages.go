@@ -153,6 +153,9 @@ type Status struct {
 	AwaitsConfirmation bool
 	// IsRampless is true if the battery reaches a distant setpoint as soon as a near one.
 	IsRampless bool
+	// MayPredateStart is true under an operator's stop while Power may be a measurement from before the battery's last
+	// start or reversal. It then proves no rest (G3).
+	MayPredateStart bool
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.

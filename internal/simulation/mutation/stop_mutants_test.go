@@ -93,6 +93,16 @@ var stopMutants = []mutant{
 		[]replacement{{"control/round/power_bounds.go", "&& v.MayHaveLostTimetables()", "&& false"}},
 	},
 	{
+		"G3 stop trusts a dismissal",
+		detector{"control/round", "TestStopListsARetiredSiteWhoseDismissalMayBeLost", "cause after a dismissal"},
+		[]replacement{{"control/round/stops.go", "if hasStop || !v.", "if hasStop || record.Closure != 0 || !v."}},
+	},
+	{
+		"G3 stop trusts a measurement from before a start",
+		detector{"site/controller", "TestOperatorStopDoubtsOnlyAMeasurementThatMayPredateAStart", "after a run of"},
+		[]replacement{{"site/controller/regulator.go", "r.recordStart(command)", ""}},
+	},
+	{
 		"G3 stop trusts the release of an offline part",
 		detector{"control/round", "TestStopStatesTheEndOfATimetableThatEvidenceHasReleased", "end of a released"},
 		[]replacement{{"control/fleet/offline.go", "t.Sites[site].ReleasedOfflineEnd = t.BoundOfflineEnd(site)", ""}},

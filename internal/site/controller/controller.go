@@ -271,6 +271,7 @@ func (c *controller) getStatus() wire.Status {
 		Charge: r.getCharge(), Load: r.load,
 		Available: r.available, Limit: limit, Flags: r.getFlags(),
 		AwaitsConfirmation: c.timetable.awaitsConfirmation(now), TogglesDemandLimit: true,
+		MayPredateStart: c.stop == lease.StopByOperator && now < r.startMeasuredAt,
 	}
 	r.describeDevice(&status)
 	return status

@@ -96,6 +96,20 @@ func TestOperatorStopKeepsTheBackupAndPostponesItsRefill(t *testing.T) {
 	assertEqual(t, "true power", f.getTruePower(), -testPower/refillDivisor)
 }
 
+func TestOperatorStopDoubtsOnlyAMeasurementThatMayPredateAStart(t *testing.T) {
+	for runTime, expected := range map[time.Duration]bool{time.Second: true, 8 * time.Second: false} {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		f.renewLease(testFloor, 0, time.Minute)
+		f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+		f.advanceTime(runTime)
+		require.Positive(t, f.getTruePower())
+		status := f.grantEnvelope(f.createOperatorStop(testFloor))
+		require.Equal(t, expected, status.MayPredateStart, "MayPredateStart after a run of %v", runTime)
+		f.advanceTime(5*time.Second + lease.ReportInterval)
+		require.False(t, f.getStatus().MayPredateStart)
+	}
+}
+
 func TestOperatorStopPostponesTheTimerTest(t *testing.T) {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	f.grantEnvelope(f.createOperatorStop(testFloor))

@@ -109,6 +109,8 @@ type regulator struct {
 	hasSample bool
 	// restSince is the start of the present rest under a stop, or zero.
 	restSince units.Instant
+	// startMeasuredAt is the time from which every sample is newer than the battery's last start or reversal.
+	startMeasuredAt units.Instant
 	// stopLevel is the result of updateStopLevel, or zero.
 	stopLevel units.WattHours
 
@@ -391,6 +393,7 @@ func (r *regulator) isCommandReusable(next device.Command) bool {
 
 func (r *regulator) writeCommand(command device.Command, expectedPower units.Watts) {
 	isChange := command.Power != r.getCommandedPower(command.IssuedAt) || command.IsBackup != r.command.IsBackup
+	r.recordStart(command)
 	err := r.device.WriteCommand(command)
 	r.tracker.recordCommand(command)
 	r.refusedSince = updateRunStart(r.refusedSince, command.IssuedAt, err != nil)

@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
 )
 
 // faultsWithoutRest mean that another client can start the inverter, or that its power is not measured.
@@ -32,6 +33,16 @@ func (r *regulator) updateRest(now units.Instant, isStop bool) {
 func (r *regulator) hasLastingRest() bool {
 	return r.restSince != 0 &&
 		r.sampledAt.Instant.Sub(r.restSince) >= r.nameplate.ResponseDelay+r.nameplate.PowerUpdateInterval
+}
+
+// recordStart precedes the write of command, which may take effect even if it fails.
+func (r *regulator) recordStart(command device.Command) {
+	rated, running := r.nameplate.RatedPower, r.getCommandedPower(command.IssuedAt)
+	isStart := !lease.IsAtRest(command.Power, rated) &&
+		(lease.IsAtRest(running, rated) || (running < 0) != (command.Power < 0))
+	if isStart && r.nameplate.PowerUpdateInterval > 0 {
+		r.startMeasuredAt = command.IssuedAt.Add(r.nameplate.ResponseDelay + r.nameplate.PowerUpdateInterval)
+	}
 }
 
 // updateStopLevel sets the charge that a site keeps under an operator's stop while it is further below its floor than
