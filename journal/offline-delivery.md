@@ -60,7 +60,8 @@ was within 0.1%. A call went through a cut, a stop and its end. Settlement's ran
 With a6bdb883 as a gateway and as a controller, the other sites took the whole sale. A rolling upgrade refused a duration until its last voter.
 
 - **A silent site could move to another region with its part.** Its former region would have delivered that part again. The edit is now refused.
-- **After a restore, `zephra offline` showed no site** while three delivered. It now counts the unreached ones. Their power ranges still omit a lost part.
+- **After a restore, `zephra offline` showed no site** while three delivered. It now counts the unreached ones, and a schedule or call names them.
+  Their ranges span the rated power for 4 hours, also in a fleet without offline trades, because the lost entries may hold the first one.
 - **The longer excuse went beyond F1** in two ways. The history checker kept the power of the ended lease, orders included, for the whole timetable. The
   simulation kept the end of every timetable that a site had ever held. Both are removed. The history checker still bounds a part by its timetable's
   extremes, because the history lacks its steps.

@@ -41,7 +41,7 @@ which synthetic sites do not.
 
 ## What remains
 
-A resumption is one step. A restore from before a stop does not adopt it from the sites, which know neither its scope nor its reason.
+A resumption is one step.
 A stopped site that holds a share cannot finish draining.
 
 ## Review
@@ -59,7 +59,24 @@ An inverter at 0 W under local control or with another client also counted as at
 The simulation now checks each stated end against the timetable that the site truly holds.
 
 A confirmation could wait until the rest is older than the inverter's measurement, as it does for a site that is out of service. That would delay
-every SunSpec site by 6 s, beyond the alarm's delay, so the manual states the gap instead.
+every SunSpec site by 6 s, beyond the alarm's delay, so only a site whose battery started or reversed in the last 6 s withholds its
+confirmation. Any later measurement follows the start, and shows a rest only once the run has ended. A start by the previous boot is not covered.
 
 Counting a stop like a drain in both checkers, and as a disruption of a sale, only states G3. The rewritten tests of the marker keep every earlier assertion.
 `minute` seed 2688, which missed a target when the stop was added, passes since later changes. Its cause was not found.
+
+## After a recovery
+
+A restore from before a stop resumed the batteries as soon as they connected. The sites report the stop, but not its scope.
+
+| Option | Result |
+| --- | --- |
+| Stop the fleet once a site reports a stop | Rejected: one stopped site would end every trade and call. |
+| One stop for each site | Rejected: the state, the alarms and the operator's commands grow with the fleet. |
+| One stop whose scope is the set of those sites | Chosen. The set is a `Scope`, so reports, alarms and resumption needed no case of their own. |
+
+On real processes, the stopped region stayed at 0 W through such a restore beside orders, and ran again after the resumption.
+The simulation has no recovery, so only that test and one of the leader cover this.
+
+A retired site whose dismissal was sent counted as resting, although a cut can lose that message. A site confirms no dismissal, so
+each retired site is now listed until its setpoints must have ended.

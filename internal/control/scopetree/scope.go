@@ -90,5 +90,6 @@ func ListEnclosing(path string) (scopes []Scope) {
 // ContainsPath reports whether every site under path is in s.
 func (s Scope) ContainsPath(path string) bool {
 	rest, hasPrefix := strings.CutPrefix(path, s.Path)
-	return s.SiteID == "" && !s.IsAdopted && hasPrefix && (s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
+	return s.SiteID == "" && !s.IsAdopted && hasPrefix &&
+		(s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
 }
