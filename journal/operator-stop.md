@@ -60,7 +60,7 @@ The simulation now checks each stated end against the timetable that the site tr
 
 A confirmation could wait until the rest is older than the inverter's measurement, as it does for a site that is out of service. That would delay
 every SunSpec site by 6 s, beyond the alarm's delay, so only a site whose battery started or reversed in the last 6 s withholds its
-confirmation. Any later measurement follows the start, and shows a rest only once the run has ended. A start by the previous boot is not covered.
+confirmation. Any later measurement follows the start, and shows a rest only once the run has ended. A boot without a stop counts as a start.
 
 Counting a stop like a drain in both checkers, and as a disruption of a sale, only states G3. The rewritten tests of the marker keep every earlier assertion.
 `minute` seed 2688, which missed a target when the stop was added, passes since later changes. Its cause was not found.

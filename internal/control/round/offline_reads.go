@@ -67,8 +67,9 @@ func (v *View) getRecoveryTime() fleet.UnixMilli {
 // mayHoldLostEnvelope reports whether the newest envelope of a site may be that of an entry that a recovery has lost.
 func (v *View) mayHoldLostEnvelope(index units.SiteIndex) bool {
 	row, site := &v.State.Ledger.Rows[index], &v.State.Sites[index]
-	appliedEpoch := v.Records[index].Status.Version.Epoch // A cut can lose the envelope that follows the adoption.
-	isUnreached := row.AwaitsFloors || appliedEpoch != 0 && appliedEpoch < v.State.Version.Epoch
+	// A cut can lose the envelope that follows the adoption.
+	appliedEpoch := max(v.Records[index].Status.Version.Epoch, row.Acknowledged.Version.Epoch, lease.FirstEpoch)
+	isUnreached := row.AwaitsFloors || appliedEpoch < v.State.Version.Epoch
 	return isUnreached && (row.State != escrow.Retired || site.RetiredAt >= v.getRecoveryTime())
 }
 

@@ -199,6 +199,20 @@ func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	require.Equal(t, []units.SiteIndex{0, 2}, unknown)
 }
 
+// A cut loses the envelope that follows the adoption, and a restart of the center loses the site's status.
+func TestSiteMayHoldALostTimetableUntilItAcknowledgesTheNewEpoch(t *testing.T) {
+	f := newTestFleet(t)
+	f.State.StartEpoch(2)
+	f.setCut(1, true)
+	f.electLeader()
+	f.advanceTime(10 * time.Second)
+	f.State.Ledger.AdoptFloors(0, f.State.GetFloors(0), f.State.Version)
+	view := *f.GetView(f.getTime())
+	view.Records = make([]contact.StatusRecord, len(view.Records))
+	unknown, _ := view.ListUnknownTimetables()
+	require.Equal(t, []units.SiteIndex{0}, unknown)
+}
+
 func TestRangeOfASilentSiteHoldsEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	f := newTestFleet(t)
 	backup := f.State.Clone()

@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
 )
 
 const (
@@ -70,6 +71,9 @@ func newController(now Time, config Config) *controller {
 	}
 	if c.stopMarker != nil {
 		c.stop, c.isStopInDoubt = c.stopMarker.Load()
+	}
+	if c.stop == lease.StopNone { // The previous boot may just have started the battery.
+		c.regulator.recordStart(device.Command{IssuedAt: now.Instant, Power: c.regulator.nameplate.RatedPower})
 	}
 	if config.PreviousReading != nil {
 		c.regulator.resumeMeter(config.PreviousReading, config.Balances, false)

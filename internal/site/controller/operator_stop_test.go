@@ -110,6 +110,17 @@ func TestOperatorStopDoubtsOnlyAMeasurementThatMayPredateAStart(t *testing.T) {
 	}
 }
 
+func TestOperatorStopDoubtsAMeasurementThatMayPredateAStartOfThePreviousBoot(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.renewLease(testFloor, 0, time.Minute)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.restartSite()
+	require.True(t, f.grantEnvelope(f.createOperatorStop(testFloor)).MayPredateStart)
+	f.advanceTime(time.Minute)
+	f.restartSite()
+	require.False(t, f.getStatus().MayPredateStart, "a restart under the stop")
+}
+
 func TestOperatorStopPostponesTheTimerTest(t *testing.T) {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	f.grantEnvelope(f.createOperatorStop(testFloor))
