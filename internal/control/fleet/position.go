@@ -138,7 +138,7 @@ func (s *State) GetCallClaim(call *Call) position.Claim {
 	return position.Claim{
 		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
 		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
-		IsExclusive: call.SuspendsOrders, DisplacesWholeScope: !s.HasVersion4(), RefillTime: refillTime,
+		IsExclusive: call.SuspendsOrders, DisplacesWholeScope: !s.LimitsCallDisplacement(), RefillTime: refillTime,
 		OfflineDuration: call.OfflineDuration,
 	}
 }

@@ -72,17 +72,17 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	row, site := &t.Ledger.Rows[index], &t.Sites[index]
 	saved, regular, savedRaise := *row, t.GetRegularReserve(index), t.describeRaises(index)
 	savedRegular := regular
-	if t.HasVersion5() && t.Calls.GetActive() != nil {
+	if t.DiscardsRecoveredSharesInCalls() && t.Calls.GetActive() != nil {
 		// A lost entry may have released the share, and the site would charge for it against the call.
 		t.Ledger.DiscardSavedShare(index)
 	}
 	t.Ledger.AdoptFloors(index, enforced, t.Version)
-	if !t.HasVersion4() || saved.AwaitsFloors == row.AwaitsFloors {
+	if !t.RecoversRaises() || saved.AwaitsFloors == row.AwaitsFloors {
 		return
 	}
 	t.Ledger.LimitActiveBase(index, max(saved.ActiveBase, heldBase))
 	raise, reported := enforced.Raise, enforced.ClientReserve
-	if raise.Until == 0 && site.RecoveredRaise.Until != 0 && t.HasVersion5() {
+	if raise.Until == 0 && site.RecoveredRaise.Until != 0 && t.RecognizesSavedRaises() {
 		// An earlier recovery explains the saved reserve.
 		raise.Until = site.RecoveredRaise.Until
 		if reported != saved.ClientReserve {
@@ -94,7 +94,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	savedEnd := t.getRaiseEnd(index, regular, reported)
 	outlastsSavedRaises := raise.Until > max(savedEnd, t.command.Time)
 	isSavedTarget := reported == site.RaiseTarget && (raise.Until <= t.command.Time || raise.Until == savedEnd)
-	isSavedStep := t.HasVersion5() && raise.Until != 0 && raise.Until == savedEnd &&
+	isSavedStep := t.RecognizesSavedRaises() && raise.Until != 0 && raise.Until == savedEnd &&
 		reported <= t.GetHighestClaimedReserve(index)
 	if reported != saved.ClientReserve && !isSavedTarget && !isSavedStep || outlastsSavedRaises {
 		regular = max(regular, reported)
@@ -106,7 +106,7 @@ func (t *transaction) adoptFloors(index units.SiteIndex, enforced lease.Floors, 
 	if t.MarksAdoptedReserves() && regular > savedRegular && site.RecoveredRaise.Until == 0 {
 		site.HasAdoptedReserve = true
 	}
-	if raise.Until != 0 && raise.Until <= t.command.Time && t.HasVersion5() {
+	if raise.Until != 0 && raise.Until <= t.command.Time && t.ReleasesRaisesToActiveClaims() {
 		t.markEndedRaiseHeld(index)
 	}
 }
@@ -156,7 +156,7 @@ func (s *State) describeRaises(index units.SiteIndex) lease.TemporaryRaise {
 // its regular reserve, so that a recovery cannot take that for the level of a saved raise.
 func (t *transaction) updateEnvelopeRaise(index units.SiteIndex) {
 	raise := t.describeRaises(index)
-	if raise.Until == 0 && !t.HasVersion5() || !t.HasVersion4() {
+	if raise.Until == 0 && !t.StatesRegularReserves() || !t.RecoversRaises() {
 		raise = lease.TemporaryRaise{}
 	}
 	t.Sites[index].EnvelopeRaise = raise

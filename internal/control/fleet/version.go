@@ -35,9 +35,6 @@ func (s *State) HasVersion3() bool { return s.hasVersion3() }
 // HasVersion4 is hasVersion4 for the checks that name no rule.
 func (s *State) HasVersion4() bool { return s.hasVersion4() }
 
-// HasVersion5 is hasVersion5 for the checks that name no rule.
-func (s *State) HasVersion5() bool { return s.hasVersion5() }
-
 // HasCurrentVersion reports whether every voter applies the rules of SupportedVersion. A new cluster starts there.
 func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
 

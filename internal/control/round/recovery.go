@@ -24,7 +24,7 @@ func (l *leader) planTradeCancellation(view *View) Proposal {
 func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command *fleet.Command) {
 	row := &l.State.Ledger.Rows[site]
 	floors := l.getEnforcedFloors(row, status)
-	if !l.State.HasVersion4() {
+	if !l.State.RecoversRaises() {
 		floors.Raise = lease.TemporaryRaise{} // An older voter could not decode it.
 		command.Adoptions.Add(site, floors)
 		return
