@@ -68,7 +68,8 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [claim-check](claim-check.md): Judging sales, forecasts and ranks over hours, without a model of the planner.
 - [position](position.md): One list of all claims on energy and power.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
-  **Partly superseded** by position.
+  **Partly superseded** by position and one-plan.
+- [one-plan](one-plan.md): Replacing the greedy solver with one maximum flow.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
 
 ## Replication and recovery

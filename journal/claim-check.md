@@ -18,8 +18,9 @@ The sites are ideal and report every 2 s, and the leader runs through its export
 1.3 core-seconds, of which the sites' planner takes about a third. No draw depends on an answer, so two planners get the same requests, except
 that a sale is sized by their own offer. [The manual](../docs/simulation.md#energy-over-hours) defines each failure.
 
-## The present solver
+## The greedy solver
 
+[One plan](one-plan.md#the-gate) has the rates of its replacement.
 At a90cd2f1, 120 of the first 1,000 seeds fail. The center accepted 414.0 MWh of schedules, and delivered 325.4 MWh of
 them, 232.6 MWh of calls and 258.0 MWh of orders. Orders and higher claims displaced most of the rest.
 

@@ -85,7 +85,7 @@ and 9263. Only the two that broke a promise were traced:
 - **16165, P2.** A controller restarted under a pending base, and understated its share by 5 kWh, as a restart must. A call then withdrew the unconfirmed
   part, on which the active commitment rested. A withdrawal now leaves what the charge above the active base covers.
 
-**`day` seed 0 fails, and is marked as expected to.** It passed at a6bdb883. A region of one site gives 0 of its order of 211 kW for 6 minutes, while the
+**`day` seed 0 failed.** [One plan](one-plan.md#the-three-bugs) has the cause and the fix. It passed at a6bdb883. A region of one site gives 0 of its order of 211 kW for 6 minutes, while the
 planner holds its charge for a fleet sale of 428 kW two hours later. The site has a raise, whose forced recharge of 225 kW would cover that sale, and the
 others have 487 kW. So it must charge before the sale. 4e08af67 made the check count the raise's whole target in that case. A second reader rejected that as a new
 excuse, because the site has the time to recharge later, and it was reverted. This is the open kind in which an order yields to a later sale. It needs

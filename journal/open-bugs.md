@@ -13,16 +13,13 @@ Each name follows `TestKnownIssue`.
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 
-`TestFirstSeeds` of `claimcheck` expects three seeds to fail: [calls that are short of their forecast](claim-check.md).
-
 ## Without a test
 
 | Bug | Where it is described |
 | --- | --- |
-| An order yields to a sale two hours early. `day` seed 0 no longer shows it, and may only have moved. | [failing-seeds](failing-seeds.md) |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
-| An order withholds the charge that a raise's shares need | [standby-call-claims](standby-call-claims.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
+| A schedule takes the energy of a later call; the other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
 
 ## Seen once, and not reproduced
 

@@ -59,7 +59,6 @@ for 10 µs for each site instead.
 
 ## What remains
 
-- The solver is not optimal for sales in both directions at the very edge. See [firm schedules](firm-schedules.md).
 - A call still suspends all trades once free energy runs out, in place of curtailing them through the bands.
 - While a site is near its band, the first round of each second visits every site: 39 to 68 ms at 250,000 sites. At other
   times it takes 0.05 ms (`BenchmarkRounds/scan_beside_a_sale`, three alternating runs each on a loaded machine).

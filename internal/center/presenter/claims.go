@@ -133,7 +133,9 @@ func DescribeForecast(call *fleet.Call, forecast round.CallForecast) string {
 			call.GetEnergy().KWh(),
 		)
 	}
-	if forecast.IncludesCharging {
+	if forecast.IncludesRaises {
+		message += "; a reserve raise takes charge during it"
+	} else if forecast.IncludesCharging {
 		message += ", although the sites charge for it as far as they can"
 	} else if call.State == fleet.CallScheduled {
 		message += " at the fleet's present charge"

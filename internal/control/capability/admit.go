@@ -118,7 +118,7 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 		}
 		hadTarget := dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
 		if hadTarget && baseline == nil {
-			baseline = f.solveBaseline(oldSlots, variant)
+			baseline = f.solveSlots(oldSlots, variant, nil)
 		}
 		if !hadTarget || !slices.ContainsFunc(baseline.shortfalls, isAsLarge) {
 			found = &added
@@ -126,15 +126,6 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 		return found != nil
 	})
 	return found
-}
-
-// solveBaseline is solveSlots with checkpoints of its own, because a search alternates between the two.
-func (f *Fleet) solveBaseline(slots []slot, variant assumptions) *solution {
-	candidate := f.newest
-	f.newest = cmp.Or(f.newestBaseline, candidate)
-	f.newestBaseline = f.solveSlots(slots, variant, nil)
-	f.newest = candidate
-	return f.newestBaseline
 }
 
 // explainFailure returns a refusal that names the first interval of request that does not fit, and what would.

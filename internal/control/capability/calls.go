@@ -32,15 +32,24 @@ func (s *solution) sumMissedCalls() (energy float64) {
 	return energy
 }
 
-// listCallShortfalls returns the most that each announced call lacks, if it ends within the solution's slots.
+// listCallShortfalls returns the most that each call has yet to lack, if it ends within the solution's slots.
 func (s *solution) listCallShortfalls() map[fleet.CallID]units.WattHours {
 	missedBySlot, byCall := make([]float64, len(s.slots)), map[fleet.CallID]units.WattHours{}
 	for _, found := range s.shortfalls {
-		missedBySlot[found.slot] += s.getMissedFirmEnergy(&found)
+		if found.target.Region != dispatch.FleetRegion {
+			continue
+		}
+		tradedPower := found.target.Power // Every trade lacks its power before a call does (D1).
+		for _, claim := range s.slots[found.slot].claims {
+			if claim.Kind == position.KindCall {
+				tradedPower -= claim.Power
+			}
+		}
+		missedBySlot[found.slot] += float64(max(found.missing-max(tradedPower, 0), 0)) * s.slots[found.slot].hours
 	}
 	for index, missed := range missedBySlot {
 		for _, claim := range s.slots[index].claims {
-			if s.isAnnouncedCall(claim) && claim.End <= s.slots[len(s.slots)-1].end {
+			if claim.Kind == position.KindCall && claim.End <= s.slots[len(s.slots)-1].end {
 				byCall[fleet.CallID(claim.ID)] += units.WattHours(missed)
 			}
 		}

@@ -215,15 +215,16 @@ func TestStatedPowerIsDeliverable(t *testing.T) {
 		solved := f.solveClaims(f.Position, firm)
 		sums := make([]float64, len(solved.slots))
 		for siteIndex, site := range f.Sites {
-			energy := site.getEnergy()
-			for index, step := range solved.traceCohort(siteIndex, nil) {
-				hours, power := solved.slots[index].hours, step.power
-				if !step.hasTarget {
-					power = site.computePower(energy-clamp(energy, step.required.low, step.required.high), hours)
+			battery := site.getBattery()
+			energy := battery.Energy
+			for index, step := range solved.plan.TraceBattery(siteIndex, false, nil) {
+				hours, power := solved.slots[index].hours, step.Power
+				if !step.HasTarget {
+					power = battery.ComputePower(energy-clamp(energy, step.Required.Low, step.Required.High), hours)
 				}
-				energy -= site.computeDrain(power, hours)
-				require.InDelta(t, clamp(power, step.minPower, step.maxPower), power, 1, "seed %d", seed)
-				require.InDelta(t, clamp(energy, 0, site.getUsableCapacity()), energy, 1, "seed %d", seed)
+				energy -= battery.ComputeDrain(power, hours)
+				require.InDelta(t, clamp(power, step.MinPower, step.MaxPower), power, 1, "seed %d", seed)
+				require.InDelta(t, clamp(energy, 0, battery.Capacity), energy, 1, "seed %d", seed)
 				sums[index] += power
 			}
 		}
@@ -267,7 +268,8 @@ func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 					fraction = float64(sum.Clamp(withMargin)-sum.Min) / float64(max(sum.Max-sum.Min, 1))
 				}
 				setpoint := float64(power.Min) + fraction*float64(power.Max-power.Min)
-				site.Charge -= units.WattHours(site.computeDrain(setpoint, OutlookStep.Hours()))
+				battery := site.getBattery()
+				site.Charge -= units.WattHours(battery.ComputeDrain(setpoint, OutlookStep.Hours()))
 			}
 		}
 	}
@@ -309,7 +311,7 @@ func TestSearchOnALargeFleetEndsAtItsOwnEdge(t *testing.T) {
 }
 
 func BenchmarkDayAhead(b *testing.B) {
-	for _, siteCount := range []int{4_000, 40_000} {
+	for _, siteCount := range []int{4_000, 40_000, 250_000} {
 		random := rand.New(rand.NewPCG(1, 4))
 		f := drawFleet(random, siteCount)
 		powersKW := drawPowers(random, 96, -30*float64(siteCount), 30*float64(siteCount))
@@ -336,6 +338,7 @@ func BenchmarkDayAhead(b *testing.B) {
 						Fleet{Supply: supply, Position: idle.Position}
 					operation.run()
 				}
+				b.ReportMetric(float64(len(f.cohorts)), "cohorts")
 			})
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -39,8 +40,6 @@ type Fleet struct {
 
 	// keepsCharge lets a site without a target discharge only as its plan does.
 	keepsCharge bool
-	// newest and newestBaseline save work in a search, which solves many similar timelines.
-	newest, newestBaseline *solution
 }
 
 // Site is the present state of one battery.
@@ -68,9 +67,6 @@ type Site struct {
 	// OnlyRecharges is set for a site below its floor that is draining or out of service. It has no part in any claim,
 	// but the other sites must offset its recharge. Its Share, ShareHeadroom and Power.Max are zero.
 	OnlyRecharges bool
-
-	// pending is the part of Share that NewSupply has added for a commitment that no site holds yet.
-	pending units.WattHours
 }
 
 // Outlook is a site's plan for the 24 hours from PlannedAt. Later days are taken to repeat it. It is immutable.
@@ -102,42 +98,51 @@ func FindOutlookSlot(at fleet.UnixMilli) int {
 type limits struct {
 	// minPower is positive if the load exceeds an import limit.
 	minPower, maxPower float64
-	// peakEnergy may not be sold.
-	peakEnergy float64
-	// minEnergy is the floor at the end of the slot. Below forcedEnergy the site charges whatever its target.
-	minEnergy, forcedEnergy float64
-	// mayStopRecharge is set if the raise behind forcedEnergy has ended, so that its release can come at any time.
-	mayStopRecharge bool
+	// Under the demand limits, safeMinPower replaces minPower, and peakEnergy may not be sold.
+	safeMinPower, peakEnergy float64
+}
+
+// addLimits adds the site's limits in each of outlookSlots to the element of sums with the same index.
+// It ignores the demand limits unless variant.keepsPeaks.
+func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits) {
+	minPower, maxPower := float64(s.Power.Min), float64(s.Power.Max)
+	importLimit, exportLimit := math.Inf(1), math.Inf(1)
+	if s.Import.IsSet {
+		importLimit = float64(s.Import.Power)
+	}
+	if s.Export.IsSet {
+		exportLimit = float64(s.Export.Power)
+	}
+	// Without a forecast, the present load may last or end.
+	lowLoad, highLoad := min(float64(s.Load), 0), max(float64(s.Load), 0)
+	if least := float64(s.Load) * (1 - variant.loadMargin); variant.keepsLoad {
+		lowLoad, highLoad = min(float64(s.Load), least), max(float64(s.Load), least)
+	}
+	usesOutlook := s.Outlook != nil && (s.Import.IsSet || s.Export.IsSet || variant.keepsPeaks)
+	for index, outlookSlot := range outlookSlots {
+		sum, safePower := &sums[index], minPower
+		if usesOutlook {
+			slot := &s.Outlook.Slots[outlookSlot]
+			load := convertKilo(slot.LoadKW)
+			lowLoad, highLoad = load-variant.loadMargin*math.Abs(load), load+variant.loadMargin*math.Abs(load)
+			if variant.keepsPeaks {
+				safePower = load - convertKilo(slot.DemandLimitKW)
+				sum.peakEnergy += convertKilo(slot.PeakKWh)
+			}
+		}
+		highest := clamp(lowLoad+exportLimit, minPower, maxPower)
+		lowest := clamp(highLoad-importLimit, minPower, highest)
+		sum.minPower += lowest
+		sum.safeMinPower += clamp(safePower, lowest, highest)
+		sum.maxPower += highest
+	}
 }
 
 // getLimits returns the site's limits in a quarter hour.
 func (s *Site) getLimits(outlookSlot int, variant assumptions) limits {
-	result := limits{minPower: float64(s.Power.Min), maxPower: float64(s.Power.Max)}
-	if !s.Import.IsSet && !s.Export.IsSet && !variant.keepsPeaks {
-		return result
-	}
-	// Without a forecast, the present load may last or end.
-	load, minPower := float64(s.Load), result.minPower
-	lowLoad, highLoad := min(load, 0), max(load, 0)
-	if s.Outlook != nil {
-		slot := &s.Outlook.Slots[outlookSlot]
-		load = convertKilo(slot.LoadKW)
-		lowLoad, highLoad = load-variant.loadMargin*math.Abs(load), load+variant.loadMargin*math.Abs(load)
-		if variant.keepsPeaks {
-			minPower, result.peakEnergy = load-convertKilo(slot.DemandLimitKW), convertKilo(slot.PeakKWh)
-		}
-	} else if variant.keepsLoad {
-		least := load * (1 - variant.loadMargin)
-		lowLoad, highLoad = min(load, least), max(load, least)
-	}
-	if s.Import.IsSet {
-		minPower = max(minPower, highLoad-float64(s.Import.Power))
-	}
-	if s.Export.IsSet {
-		result.maxPower = clamp(lowLoad+float64(s.Export.Power), result.minPower, result.maxPower)
-	}
-	result.minPower = clamp(minPower, result.minPower, result.maxPower)
-	return result
+	var result [1]limits
+	s.addLimits([]int{outlookSlot}, variant, result[:])
+	return result[0]
 }
 
 func (s *Site) getEnergy() float64 {
@@ -146,31 +151,13 @@ func (s *Site) getEnergy() float64 {
 
 func (s *Site) getUsableCapacity() float64 { return float64(max(s.Capacity-s.Floor, 0)) }
 
-// computeDrain returns the energy that power takes from the battery in the given time. A charge is negative.
-func (s *Site) computeDrain(power, hours float64) float64 {
-	if power > 0 {
-		return power * hours / s.Efficiency
+func (s *Site) getBattery() energyplan.Battery {
+	return energyplan.Battery{
+		Scope: s.Region, Energy: s.getEnergy(), Capacity: s.getUsableCapacity(), Efficiency: s.Efficiency,
+		Share: float64(s.Share), IsPassive: s.OnlyRecharges,
 	}
-	return power * hours * s.Efficiency
-}
-
-// computePower is the inverse of computeDrain.
-func (s *Site) computePower(drain, hours float64) float64 {
-	if drain > 0 {
-		return drain * s.Efficiency / hours
-	}
-	return drain / (hours * s.Efficiency)
 }
 
 func convertKilo(value float32) float64 { return float64(value) * 1000 }
 
-// clamp is faster than the built-in min and max, which also order NaN and signed zeros.
-func clamp(value, lower, upper float64) float64 {
-	if value < lower {
-		value = lower
-	}
-	if value > upper {
-		return upper
-	}
-	return value
-}
+func clamp(value, lower, upper float64) float64 { return energyplan.Clamp(value, lower, upper) }

@@ -22,6 +22,9 @@ var (
 		"let the optimum run sites against their target, which moves energy between them and wastes some")
 )
 
+// objectiveFactor lifts the reduced costs above glpsol's tolerance, below which it ends short of the optimum.
+const objectiveFactor = 100_000
+
 // formatProgram returns a linear program, in CPLEX format, for the largest multiple of the fleet targets of slots.
 // Unlike the solver, it has no margin on power, and divides each target with knowledge of all later ones.
 func (f *Fleet) formatProgram(slots []slot) string {
@@ -56,7 +59,7 @@ func (f *Fleet) formatProgram(slots []slot) string {
 			fmt.Fprintf(&rows, "%s %+f scale = 0\n", &sum, -target.Power.KW())
 		}
 	}
-	return fmt.Sprintf("Maximize\nscale\nSubject To\n%sBounds\n%sEnd\n", &rows, &bounds)
+	return fmt.Sprintf("Maximize\n%d scale\nSubject To\n%sBounds\n%sEnd\n", objectiveFactor, &rows, &bounds)
 }
 
 func solveProgram(t *testing.T, program string) float64 {
@@ -71,7 +74,7 @@ func solveProgram(t *testing.T, program string) float64 {
 	require.NotNil(t, match, "%s", output)
 	optimum, err := strconv.ParseFloat(string(match[1]), 64)
 	require.NoError(t, err)
-	return optimum
+	return optimum / objectiveFactor
 }
 
 func TestAcceptedPowerIsNearTheOptimum(t *testing.T) {
@@ -98,7 +101,8 @@ func TestAcceptedPowerIsNearTheOptimum(t *testing.T) {
 			belowCount, _ := slices.BinarySearch(ratios, 0.95)
 			t.Logf("lowest %.3f, median %.3f, highest %.3f of the optimum; %d of %d below 0.95",
 				ratios[0], ratios[len(ratios)/2], ratios[len(ratios)-1], belowCount, len(ratios))
-			require.Greater(t, ratios[len(ratios)/2], 0.85)
+			require.Greater(t, ratios[len(ratios)/2], 0.95)
+			require.Greater(t, ratios[0], 0.9)
 			require.Less(t, ratios[len(ratios)-1], 1.001/marginFactor, "more was accepted than is possible")
 		})
 	}

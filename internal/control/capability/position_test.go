@@ -78,7 +78,12 @@ func TestRefusalStatesSmallPowersInWatts(t *testing.T) {
 func newUngroupedSupply(sites []Site) *Supply {
 	supply := &Supply{Sites: sites}
 	for index := range sites {
-		supply.cohorts = append(supply.cohorts, NewSupply(sites[index:index+1], Reserve{}).cohorts...)
+		single := NewSupply(sites[index:index+1], Reserve{})
+		supply.cohorts, supply.batteries = append(
+			supply.cohorts,
+			single.cohorts...), append(
+			supply.batteries,
+			single.batteries...)
 		supply.cohortIndexes = append(supply.cohortIndexes, int32(index))
 	}
 	return supply
@@ -141,7 +146,7 @@ func TestShareThatARaiseHasDisplacedStaysAtItsNewSite(t *testing.T) {
 	for held, expectedKWh := range map[units.WattHours]float64{0: 400, 1: 320} {
 		raised, other := newSite(500), newSite(500)
 		raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 395_000, 400_000, 1
-		raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: held, Target: 475_000}}
+		raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: held, Target: 475_000, Displaced: 80_000}}
 		window := newWindow(10, 16, time.Hour)
 		window.Scope = 1
 		_, block := newTestFleet(raised, other).ComputeOffers(window)
@@ -176,7 +181,7 @@ func TestBandLimitsAnOrderOnlyInADirectionThatIsSold(t *testing.T) {
 func TestNoSaleCountsOnADisplacedShareBeforeItHasLeft(t *testing.T) {
 	raised, other := newSite(100), newSite(500)
 	raised.Share, raised.Capacity, other.ShareHeadroom, other.Region = 80_000, 100_000, 400_000, 1
-	raised.Raises = []Raise{{ID: 1, Until: getHour(0.1), Held: 80_000, Target: 80_000}}
+	raised.Raises = []Raise{{ID: 1, Until: getHour(0.1), Held: 80_000, Target: 80_000, Displaced: 80_000}}
 	sale := newRequest(0.25, 0.25, 10)
 	sale.Scope = 0
 	require.NotNil(t, newTestFleet(raised, other).AdmitSchedule(sale).Refusal)
@@ -252,7 +257,10 @@ func TestRaiseThatFitsBesideAShareDisplacesNone(t *testing.T) {
 	raised, other := newSite(500), newSite(500)
 	raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 95_000, 400_000, 1
 	raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: 300_000, Target: 300_000}}
-	require.Equal(t, other.Floor, newTestFleet(raised, other).Sites[1].Floor)
+	window := newWindow(10, 16, time.Hour)
+	window.Scope = 1
+	_, block := newTestFleet(raised, other).ComputeOffers(window)
+	requireFirmPower(t, 400*0.9/6, block.Up.Power)
 }
 
 // Both sites charge equally fast, and the commitment needs 100 kWh before losses.
@@ -262,8 +270,14 @@ func TestSiteChargesForItsRaiseBeforeAPendingCommitment(t *testing.T) {
 		raised.Charge, raised.ShareHeadroom = raised.Floor, 200_000
 		other := raised
 		raised.Raises = []Raise{{ID: 1, Until: getHour(10), Held: held, Target: held}}
-		sites := NewSupply([]Site{raised, other}, Reserve{Pending: 90_000}).Sites
-		pendingKWh := []float64{sites[0].pending.KWh(), sites[1].pending.KWh()}
+		f := newTestFleet()
+		f.Supply = NewSupply([]Site{raised, other}, Reserve{Pending: 90_000})
+		plan := f.solveClaims(f.Position, exact, getHour(2)).plan
+		var pendingKWh []float64
+		for index := range f.Sites {
+			steps := plan.TraceBattery(index, false, nil)
+			pendingKWh = append(pendingKWh, steps[len(steps)-1].ShareChange/1000)
+		}
 		require.InDeltaSlice(t, expectedKWh, pendingKWh, 0.01, "a raise of %v Wh", held)
 	}
 }

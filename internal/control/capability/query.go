@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
@@ -55,6 +56,16 @@ type IntervalOffers struct {
 	Start, End fleet.UnixMilli
 	Up, Down   Offer
 }
+
+// direction is the index of a side in an offer.
+type direction int
+
+const (
+	discharge direction = iota
+	charge
+)
+
+func (d direction) getSign() float64 { return float64(1 - 2*d) }
 
 // period is a range of slots for which offers are computed.
 type period struct{ first, end int }
@@ -168,13 +179,13 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	for index, interval := range intervals {
 		periods[index] = period{solved.countSlotsBefore(interval.Start), solved.countSlotsBefore(interval.End)}
 	}
-	var steps []siteStep
+	var steps []energyplan.Step
 	for cohortIndex := range f.cohorts {
 		site := &f.cohorts[cohortIndex]
 		if site.OnlyRecharges || scope != dispatch.FleetRegion && scope != site.Region {
 			continue
 		}
-		steps = solved.traceCohort(cohortIndex, steps)
+		steps = solved.plan.TraceBattery(cohortIndex, false, steps)
 		for index, slots := range periods {
 			for side := range sums[index] {
 				sums[index][side].addCohort(site, direction(side), solved.slots[slots.first:slots.end],
@@ -204,7 +215,7 @@ func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
 }
 
 // addCohort adds the most constant power that site can add throughout slots. steps starts with the first of them.
-func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps []siteStep) {
+func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps []energyplan.Step) {
 	power, binding, sign := math.Inf(1), LimitPower, side.getSign()
 	applyLimit := func(limit Limit, bound float64) {
 		if sign*bound < power-1 {
@@ -212,26 +223,27 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 		}
 	}
 	var hours, soldDrain float64
+	battery := site.getBattery()
 	for index := range slots {
 		current, step := &slots[index], &steps[index]
 		hours += current.hours
-		soldDrain += site.computeDrain(step.power, current.hours)
-		rating, meter, start := site.Power.Max, step.maxPower, steps[0].before.high
-		required := clamp(step.required.low, step.minEnergy+step.peakEnergy, math.MaxFloat64)
-		end, raised := min(step.minEnergy, 0), step.minEnergy
+		soldDrain += battery.ComputeDrain(step.Power, current.hours)
+		rating, meter, start := site.Power.Max, step.MaxPower, steps[0].Before.High
+		required := max(step.Required.Low, step.Floor+step.KeptEnergy)
+		end, raised := min(step.ShareChange, step.Floor), step.Floor
 		if side == charge {
-			rating, meter, start = site.Power.Min, step.minPower, steps[0].before.low
-			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.required.high
+			rating, meter, start = site.Power.Min, step.MinPower, steps[0].Before.Low
+			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.Required.High
 		}
 		// A sale in the other direction extends the limits of the equipment.
-		opposedPower, opposedDrain := sign*min(sign*step.power, 0), sign*min(sign*soldDrain, 0)
+		opposedPower, opposedDrain := sign*min(sign*step.Power, 0), sign*min(sign*soldDrain, 0)
 		applyLimit(LimitPower, float64(rating)-opposedPower)
 		applyLimit(LimitMeter, meter-opposedPower)
-		applyLimit(LimitEnergy, site.computePower(start-opposedDrain-end, hours))
-		applyLimit(LimitRaise, site.computePower(start-opposedDrain-raised, hours))
-		applyLimit(LimitSoldPower, meter-step.power)
-		applyLimit(LimitSoldEnergy, site.computePower(start-soldDrain-required, hours))
-		if side == charge && current.hasClaim(position.KindCall) {
+		applyLimit(LimitEnergy, battery.ComputePower(start-opposedDrain-end, hours))
+		applyLimit(LimitRaise, battery.ComputePower(start-opposedDrain-raised, hours))
+		applyLimit(LimitSoldPower, meter-step.Power)
+		applyLimit(LimitSoldEnergy, battery.ComputePower(start-soldDrain-required, hours))
+		if side == charge && current.hasCall {
 			applyLimit(LimitSoldPower, 0) // The call would displace the sale.
 		}
 	}
@@ -240,9 +252,9 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 	o.lossByLimit[binding] += max(-site.Power.Min-units.Watts(power), 0) + 1
 	var addedPeakCost float64
 	for index := range slots {
-		sold := steps[index].power
+		sold := steps[index].Power
 		energyCost, peakCost := site.computeCosts(&slots[index], sold+sign*power)
-		if steps[index].hasTarget {
+		if steps[index].HasTarget {
 			soldEnergyCost, soldPeakCost := site.computeCosts(&slots[index], sold)
 			energyCost, peakCost = energyCost-soldEnergyCost, peakCost-soldPeakCost
 		}

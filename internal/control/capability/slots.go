@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
-// noTarget is the element of slot.targetByRegion for a region whose sites follow their own plans.
-const noTarget = -1
+// callSlotCount divides a call beside a raise, whose floor rises while the call draws the sites down to it.
+const callSlotCount = 8
 
 // slot is a time in which no claim and no forecast changes.
 type slot struct {
@@ -24,35 +26,29 @@ type slot struct {
 	targets []dispatch.Target
 	// isOptional is indexed like targets. It marks those that only stand for orders and signals (Position.GetFirm).
 	isOptional []bool
-	// targetByRegion holds the index of the first target that steers each region's sites, or noTarget.
+	// targetByRegion holds the index of the first target that steers each region's sites, or energyplan.NoTarget.
 	targetByRegion []int
-	// isShared is true if the fleet's target also steers the sites of the regions that have one of their own.
-	isShared bool
 	// hasFleetOrder is true if an order of the fleet makes up for what the regions lack of their targets.
 	hasFleetOrder bool
-	// precedesDischarge is true if a discharge target follows without a slot in which all sites are free to charge.
-	precedesDischarge bool
-	// keptHours holds, by region, the time at rated power that the region's own later targets need of its present
-	// charge. Its sites count without that energy when the fleet's target is divided. It is nil if there is none.
-	keptHours []float64
-	// saleHours is the longest time at rated power that any region's own targets need of its charge at start.
-	saleHours float64
-	// releasedEnergy is what the active calls have taken from the commitment by the end of the slot. followsCall is
-	// true from the start of the first call on.
-	releasedEnergy float64
-	followsCall    bool
-	// hasActiveCall is true if one of the slot's calls has begun, so that it may have released energy already.
-	hasActiveCall bool
+	// releasedEnergy is what the slot's calls have taken from the commitment by its end, and displacedReserve is the
+	// result of Supply.sumDisplacedShares.
+	releasedEnergy, displacedReserve float64
+	hasCall                          bool
+	// endingCallFraction is the part of releasedEnergy whose calls end with the slot.
+	endingCallFraction float64
+	// activeCallFraction is the part of Reserve.Released that belongs to the slot's calls.
+	activeCallFraction float64
 	// callStart is the earliest start of the slot's calls, or else start.
 	callStart fleet.UnixMilli
-	// needsRefill is true for a discharge after a call or beside a pending commitment. Either takes the free charge of
-	// every site first.
-	needsRefill bool
-	// followsRefill is needsRefill for a sale of the fleet, or for a regional one without a target of the fleet. The
-	// sites must have charged for the whole refill by its start.
-	followsRefill bool
 	// isRefillDue is true for a slot without a call in which an outstanding refill would override the targets (D1).
 	isRefillDue bool
+	// isDisplacementDue is true if the slot ends at one of Supply.listDisplacementDeadlines.
+	isDisplacementDue bool
+	// isRanked is false if the claims are served by time alone, as dispatch does without a reservation.
+	isRanked bool
+	// yieldingRegions is energyplan.Slot.YieldingScopes. sparePowers is nil, or holds the SparePower of each target.
+	yieldingRegions []bool
+	sparePowers     []units.Watts
 }
 
 // listRefillPeriods returns the periods in which a refill overrides the targets, unless the sites have charged for it
@@ -83,12 +79,12 @@ func (s *Supply) listRefillPeriods(claims position.Position) (periods []fleet.Ru
 }
 
 // listBoundaries returns the starts and ends of the claims of positions, the extra times, the quarter hours between
-// them, the times at which refills become due, and the ends of recharges under a target. It ends with the last claim on
-// power or extra time, and at the latest after fleet.ScheduleHorizon.
+// them, and the times at which refills and raises become due. It ends with the last claim on power, extra time or
+// displacement deadline, and at the latest after fleet.ScheduleHorizon.
 func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.UnixMilli) []fleet.UnixMilli {
 	now, step := positions[0].Time, fleet.UnixMilli(OutlookStep.Milliseconds())
-	times := append([]fleet.UnixMilli{now}, extra...)
-	end, rechargeEnds := slices.Max(times), s.listRechargeEnds(now)
+	times := slices.Concat([]fleet.UnixMilli{now}, extra, s.listDisplacementDeadlines(now))
+	end, hasRaise := slices.Max(times), positions[0].Has(position.KindRaise)
 	for _, period := range s.listRefillPeriods(positions[0]) {
 		times = append(times, period.Start)
 	}
@@ -96,16 +92,15 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 		for _, claim := range claims.Claims {
 			times = append(times, claim.Start, claim.End)
 			if claim.Kind == position.KindRaise {
-				times = append(times, claim.End.Add(raiseReleaseTime))
+				times = append(times, claim.Start.Add(-fleet.ForcedChargeMargin), claim.End.Add(raiseReleaseTime))
 			}
-			if !claim.Kind.HasPower() {
-				continue
-			}
-			end = max(end, claim.End)
-			for _, rechargeEnd := range rechargeEnds {
-				if claim.Start < rechargeEnd && rechargeEnd < claim.End {
-					times = append(times, rechargeEnd)
+			if claim.Kind == position.KindCall && hasRaise {
+				for part := range fleet.UnixMilli(callSlotCount) {
+					times = append(times, claim.Start+(claim.End-claim.Start)*part/callSlotCount)
 				}
+			}
+			if claim.Kind.HasPower() {
+				end = max(end, claim.End)
 			}
 		}
 	}
@@ -122,100 +117,86 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 
 // buildSlots divides claims at boundaries, which include their starts and ends.
 func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
-	slots, followsCall := make([]slot, len(boundaries)-1), false
-	refillPeriods := s.listRefillPeriods(claims)
+	slots := make([]slot, len(boundaries)-1)
+	refillPeriods, deadlines := s.listRefillPeriods(claims), s.listDisplacementDeadlines(claims.Time)
+	var activeEnergy float64
+	for _, claim := range claims.Claims {
+		if claim.Kind == position.KindCall && claim.Start <= claims.Time {
+			activeEnergy += float64(claim.Energy)
+		}
+	}
 	for index, interval := range claims.ListIntervals(boundaries...)[:len(slots)] {
 		current := &slots[index]
 		*current = slot{
 			start: interval.Start, end: interval.End, hours: (interval.End - interval.Start).GetOffset().Hours(),
 			outlookSlot: FindOutlookSlot(interval.Start), claims: interval.Claims,
 			callStart: interval.Start, isNear: interval.Start < claims.Time.Add(loadPersistence),
+			isDisplacementDue: slices.Contains(deadlines, interval.End),
 		}
 		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
-		var commitment float64
-		for _, claim := range interval.Claims {
-			if claim.Kind == position.KindOrder && claim.Scope == dispatch.FleetRegion {
-				current.hasFleetOrder = true
-			}
-			if claim.Kind == position.KindCommitment {
-				commitment = float64(claim.Energy)
-			}
-			if claim.Kind == position.KindCall {
-				progress := float64(current.end-claim.Start) / float64(claim.End-claim.Start)
-				current.releasedEnergy, followsCall = current.releasedEnergy+progress*float64(claim.Energy), true
-				current.hasActiveCall = current.hasActiveCall || claim.Start <= claims.Time
-				current.callStart = min(current.callStart, claim.Start)
-			}
-		}
-		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
-		current.needsRefill = (followsCall || s.hasPending) && !current.hasClaim(position.KindCall) &&
-			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
-		hasFleetTarget := dispatch.FindTarget(current.targets, dispatch.FleetRegion) != nil
-		isAffectedSale := func(claim position.Claim) bool {
-			return claim.IsSale() && (claim.Scope == dispatch.FleetRegion || claim.Power > 0 && !hasFleetTarget)
-		}
-		current.followsRefill = current.needsRefill && slices.ContainsFunc(current.claims, isAffectedSale)
-		current.isRefillDue = !current.hasClaim(position.KindCall) &&
+		current.setCalls(claims.Time, activeEnergy)
+		current.displacedReserve = s.sumDisplacedShares(current)
+		current.isRefillDue = !current.hasCall &&
 			slices.ContainsFunc(refillPeriods, func(period fleet.RunPeriod) bool {
 				return period.Start <= current.start && current.start < period.End
 			})
 	}
-	for index := len(slots) - 1; index > 0; index-- {
-		next := &slots[index]
-		slots[index-1].precedesDischarge = slices.ContainsFunc(next.targets, func(target dispatch.Target) bool {
-			return target.Power > 0 || next.precedesDischarge
-		})
-	}
-	s.setKeptHours(slots, claims.RegionCount)
 	return slots
 }
 
-// setKeptHours sets saleHours, and keptHours in the slots in which the fleet has a target.
-func (s *Supply) setKeptHours(slots []slot, regionCount int) {
-	rated, kept := make([]float64, regionCount), make([]float64, regionCount)
-	for index := range s.cohorts {
-		rated[s.cohorts[index].Region] -= float64(s.cohorts[index].Power.Min)
-	}
-	isPositive := func(hours float64) bool { return hours > 0 }
-	for index := len(slots) - 1; index >= 0; index-- {
-		current := &slots[index]
-		if dispatch.FindTarget(current.targets, dispatch.FleetRegion) != nil && slices.ContainsFunc(kept, isPositive) {
-			current.keptHours = slices.Clone(kept)
+// setCalls sets the fields for the slot's calls. activeEnergy is that of all calls that have begun by now.
+func (s *slot) setCalls(now fleet.UnixMilli, activeEnergy float64) {
+	var commitment, endingEnergy float64
+	for _, claim := range s.claims {
+		if claim.Kind == position.KindCommitment {
+			commitment = float64(claim.Energy)
 		}
-		for region, targetIndex := range current.targetByRegion {
-			if targetIndex == noTarget {
-				kept[region] = max(kept[region]-preparationFraction*current.hours, 0)
-			} else if target := current.targets[targetIndex]; target.Region == region {
-				kept[region] = max(kept[region]+float64(target.Power)/max(rated[region], 1)*current.hours, 0)
-			}
-			current.saleHours = max(current.saleHours, kept[region])
+		if claim.Kind != position.KindCall {
+			continue
+		}
+		s.hasCall, s.callStart = true, min(s.callStart, claim.Start)
+		energy := float64(claim.Energy + claim.Power.For(fleet.CallOverrunTime))
+		s.releasedEnergy += energy * float64(s.end-claim.Start) / float64(claim.End-claim.Start)
+		if claim.End == s.end {
+			endingEnergy += energy
+		}
+		if claim.Start <= now {
+			s.activeCallFraction += float64(claim.Energy) / max(activeEnergy, 1)
 		}
 	}
+	s.endingCallFraction = endingEnergy / max(s.releasedEnergy, endingEnergy, 1)
+	s.releasedEnergy = min(s.releasedEnergy, commitment)
 }
 
 func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
-	s.targets, s.targetByRegion = targets, slices.Repeat([]int{noTarget}, regionCount)
+	s.targets, s.targetByRegion = targets, slices.Repeat([]int{energyplan.NoTarget}, regionCount)
 	s.isOptional = make([]bool, len(targets))
 	for index, target := range slices.Backward(targets) {
 		s.isOptional[index] = !slices.ContainsFunc(s.claims, func(claim position.Claim) bool {
-			isPlaceholder := claim.Kind == position.KindSchedule && !claim.IsSale()
-			return claim.Scope == target.Region && claim.Kind.HasPower() && !isPlaceholder
+			return claim.Scope == target.Region && claim.Kind.HasPower() && !claim.IsPlaceholder()
 		})
 		if target.Region == dispatch.FleetRegion {
-			s.targetByRegion, s.isShared = slices.Repeat([]int{index}, regionCount), target.OnTop != 0
+			s.targetByRegion = slices.Repeat([]int{index}, regionCount)
+			for _, claim := range s.claims {
+				s.hasFleetOrder = s.hasFleetOrder || claim.Kind == position.KindOrder && claim.Scope == target.Region
+				if claim.IsPlaceholder() && claim.Scope == dispatch.FleetRegion { // No region carries an order's power.
+					targets[index].OnTop -= claim.Power
+				}
+			}
 		} else {
 			s.targetByRegion[target.Region] = index
 		}
 	}
 }
 
-func (s *slot) hasClaim(kind position.Kind) bool {
-	return slices.ContainsFunc(s.claims, func(claim position.Claim) bool { return claim.Kind == kind })
+// hasOnlyCalls reports whether the slot has a call, and no other claim on a discharge.
+func (s *slot) hasOnlyCalls() bool {
+	return s.hasCall && !slices.ContainsFunc(s.claims, func(claim position.Claim) bool {
+		return claim.Kind != position.KindCall && claim.Power > 0
+	})
 }
 
-// isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
-func (s *slot) isSolvedLike(other *slot) bool {
-	return s.end == other.end && slices.Equal(s.targets, other.targets) && s.hasFleetOrder == other.hasFleetOrder &&
-		slices.Equal(s.isOptional, other.isOptional) && slices.Equal(s.keptHours, other.keptHours) &&
-		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
+// includes reports whether claim applies at the start of the slot.
+func (s *slot) includes(claim *position.Claim) bool {
+	return claim.Start <= s.start && s.start < claim.End
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -17,8 +18,10 @@ const (
 	classesPerOctave = 4
 	// classOffset puts all ratios near zero into one class.
 	classOffset = 0.05
-	// limitBlockSize is the number of outlook slots that one pass over the sites sums. Each site costs a cache miss.
-	limitBlockSize = 8
+	// maxFineCohortCount bounds the cohorts with those classes. The others, which have the least power, have
+	// coarseClassWidth classes in one.
+	maxFineCohortCount = 600
+	coarseClassWidth   = 3
 )
 
 // Supply is what the batteries can give, as a few hundred cohorts of similar sites. The time of a computation depends
@@ -27,13 +30,14 @@ type Supply struct {
 	// Sites lists the sites that can be dispatched or that only recharge, by ascending Index.
 	Sites []Site
 
-	// hasPending is set if no site holds a part of the commitment.
-	hasPending bool
-	cohorts    []cohort
+	reserve Reserve
+	cohorts []cohort
+	// batteries is indexed like cohorts.
+	batteries []energyplan.Battery
 	// cohortIndexes is indexed like Sites.
 	cohortIndexes []int32
-	// limits holds the limits of the cohorts by variant and outlook slot. A block is summed when it is first needed.
-	// nearLimits holds those of the near slots, which are summed one at a time.
+	// limits holds the limits of the cohorts by variant and outlook slot, once they have been needed. nearLimits holds
+	// those of the near slots.
 	limits, nearLimits [variantCount][OutlookSlotCount][]limits
 }
 
@@ -44,11 +48,6 @@ type cohort struct {
 	outlookScale float64
 	// freeEnergy is the sum of its sites' energies that are positive.
 	freeEnergy float64
-	// releaseFraction is the stored energy that the cohort releases for each Wh of a standby call.
-	releaseFraction float64
-	// released is that for the energy which the active calls have released. refill is the part of pending that
-	// replaces it once they end.
-	released, refill float64
 }
 
 // cohortKey holds what the sites of a cohort have in common.
@@ -56,6 +55,7 @@ type cohortKey struct {
 	region, raiseHash int
 	hasOutlook        bool
 	onlyRecharges     bool
+	isCoarse          bool
 	// classes are those of the energy, the capacity, the two meter limits and the first raise.
 	classes [5]int8
 }
@@ -70,123 +70,82 @@ type Reserve struct {
 
 // NewSupply takes ownership of sites.
 func NewSupply(sites []Site, reserve Reserve) *Supply {
-	placePending(sites, float64(reserve.Pending))
-	placeDisplacedShares(sites)
-	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites)), hasPending: reserve.Pending > 0}
-	indexByKey, shareSum := map[cohortKey]int32{}, 0.0
-	for index := range sites {
-		site, key := &sites[index], cohortKey{region: index}
-		if len(sites) > maxUngroupedSiteCount {
-			key = site.computeKey()
-		}
-		cohortIndex, exists := indexByKey[key]
-		if !exists {
-			cohortIndex = int32(len(supply.cohorts))
-			indexByKey[key] = cohortIndex
+	supply := &Supply{Sites: sites, reserve: reserve, cohortIndexes: groupSites(sites)}
+	for index, cohortIndex := range supply.cohortIndexes {
+		site := &sites[index]
+		if int(cohortIndex) == len(supply.cohorts) {
 			supply.cohorts = append(supply.cohorts, cohort{
 				Site:         Site{Region: site.Region, Outlook: site.Outlook, OnlyRecharges: site.OnlyRecharges},
 				outlookScale: float64(site.Power.Min),
 			})
 		}
-		supply.cohortIndexes[index] = cohortIndex
 		supply.cohorts[cohortIndex].addSite(site)
-		shareSum += float64(site.Share) * site.Efficiency
 	}
 	for index := range supply.cohorts {
 		sum := &supply.cohorts[index]
 		sum.outlookScale = max(float64(sum.Power.Min)/min(sum.outlookScale, -1), 1)
-		sum.releaseFraction = float64(sum.Share) / max(shareSum, 1)
-		sum.released = sum.releaseFraction * float64(reserve.Released)
-		if reserve.Pending > 0 {
-			sum.refill = float64(sum.pending) * min(float64(reserve.Released)/float64(reserve.Pending), 1)
-		}
+		supply.batteries = append(supply.batteries, sum.getBattery())
 	}
 	return supply
 }
 
-// placePending raises the floors of sites by the pending commitment, which outranks every sale (D1). Like the
-// allocator, it takes the charge that is present first, and then all that the sites charge until it is complete.
-func placePending(sites []Site, pending float64) {
-	if pending <= 0 {
-		return
-	}
-	getPresent := func(site *Site) float64 {
-		return clamp(site.getEnergy()-site.getHeldEnergy(), 0, float64(site.getPendingHeadroom()))
-	}
-	var presentSum float64
+// groupSites returns the index of each site's cohort. The cohorts are in the order of their first sites.
+func groupSites(sites []Site) []int32 {
+	indexes := make([]int32, len(sites))
+	indexByKey := map[cohortKey]int32{}
+	var keys []cohortKey
+	var powers []units.Watts
 	for index := range sites {
-		presentSum += getPresent(&sites[index]) * sites[index].Efficiency
+		key := cohortKey{region: index}
+		if len(sites) > maxUngroupedSiteCount {
+			key = sites[index].computeKey()
+		}
+		cohortIndex, exists := indexByKey[key]
+		if !exists {
+			cohortIndex, keys, powers = int32(len(keys)), append(keys, key), append(powers, 0)
+			indexByKey[key] = cohortIndex
+		}
+		indexes[index] = cohortIndex
+		powers[cohortIndex] -= sites[index].Power.Min
 	}
-	for index := range sites {
-		site := &sites[index]
-		site.addPendingShare(units.WattHours(getPresent(site) * pending / max(presentSum, pending)))
+	if len(keys) <= maxFineCohortCount {
+		return indexes
 	}
-	hours := computeChargingHours(sites, pending-presentSum)
-	for index := 0; hours > 0 && index < len(sites); index++ {
-		site := &sites[index]
-		charged := max(site.getChargingRate()*hours-site.getRaiseDeficit(), 0)
-		site.addPendingShare(min(units.WattHours(charged), site.getPendingHeadroom()))
-	}
-}
-
-// computeChargingHours returns the time in which the shares of sites gain energy, after losses, or all are full.
-// A site first charges for its raises, so each pass leaves out those that the previous result shows to add nothing.
-func computeChargingHours(sites []Site, energy float64) float64 {
-	for maxHours := math.Inf(1); ; {
-		hours, isExact := boundChargingHours(sites, energy, maxHours), true
-		for index := range sites {
-			if site := &sites[index]; site.reachesRaisesWithin(maxHours) && !site.reachesRaisesWithin(hours) {
-				isExact = false
+	minFinePower, mergedIndexes := slices.Sorted(slices.Values(powers))[len(keys)-maxFineCohortCount], make(
+		[]int32,
+		len(keys),
+	)
+	clear(indexByKey)
+	for index, key := range keys {
+		if key.isCoarse = powers[index] < minFinePower; key.isCoarse {
+			for ratio, class := range key.classes {
+				key.classes[ratio] = int8((int(class) - math.MinInt8 + coarseClassWidth - 1) / coarseClassWidth)
 			}
 		}
-		if isExact {
-			return hours
+		if _, exists := indexByKey[key]; !exists {
+			indexByKey[key] = int32(len(indexByKey))
 		}
-		maxHours = hours
+		mergedIndexes[index] = indexByKey[key]
 	}
+	for index, fineIndex := range indexes {
+		indexes[index] = mergedIndexes[fineIndex]
+	}
+	return indexes
 }
 
-// boundChargingHours returns an upper bound of computeChargingHours, in which the sites also gain the whole deficit of
-// their raises. It leaves out the sites that need more than maxHours for that.
-func boundChargingHours(sites []Site, energy, maxHours float64) (hours float64) {
-	for energy >= 1 {
-		missing, rateSum := energy, 0.0
-		for index := range sites {
-			site := &sites[index]
-			if !site.reachesRaisesWithin(maxHours) {
-				continue
-			}
-			rate, headroom := site.getChargingRate(), float64(site.getPendingHeadroom())
-			charged := rate*hours - site.getRaiseDeficit()
-			missing -= min(charged, headroom) * site.Efficiency
-			if charged < headroom {
-				rateSum += rate * site.Efficiency
-			}
-		}
-		if missing < 1 || rateSum == 0 {
-			break
-		}
-		hours += missing / rateSum
-	}
-	return hours
-}
-
-// EstimatePendingChargeTime returns the time in which the sites could charge all of their pending shares.
+// EstimatePendingChargeTime returns the time in which the sites could charge all of Reserve.Pending.
 func (s *Supply) EstimatePendingChargeTime() time.Duration {
-	var energy, rate float64
+	var rate float64
 	for index := range s.Sites {
-		energy, rate = energy+float64(s.Sites[index].pending), rate+s.Sites[index].getChargingRate()
+		site := &s.Sites[index]
+		power := -site.Power.Min
+		if site.Import.IsSet {
+			power = min(power, site.Import.Power-site.Load)
+		}
+		rate += float64(max(power, 0)) * site.Efficiency * site.Efficiency
 	}
-	return time.Duration(min(energy/max(rate, 1), fleet.ScheduleHorizon.Hours()) * float64(time.Hour))
-}
-
-// getChargingRate returns the positive power at which the site can store energy beside its present load.
-func (s *Site) getChargingRate() float64 {
-	power := -s.Power.Min
-	if s.Import.IsSet {
-		power = min(power, s.Import.Power-s.Load)
-	}
-	return max(float64(power)*s.Efficiency, 1)
+	hours := float64(max(s.reserve.Pending, 0)) / max(rate, 1)
+	return time.Duration(min(hours, fleet.ScheduleHorizon.Hours()) * float64(time.Hour))
 }
 
 func (s *Site) computeKey() cohortKey {
@@ -221,47 +180,62 @@ func (c *cohort) addSite(site *Site) {
 	c.Share += site.Share
 	c.UnshareableCapacity += site.UnshareableCapacity
 	c.NearTarget += site.NearTarget
-	c.pending += site.pending
+	c.NearCapacity += site.NearCapacity
+	c.ShareHeadroom += site.ShareHeadroom
 	c.Power.Min += site.Power.Min
 	c.Power.Max += site.Power.Max
 	c.freeEnergy += max(site.getEnergy(), 0)
-	if c.Raises == nil {
-		c.Raises = slices.Clone(site.Raises)
-		return
-	}
 	for index, raise := range site.Raises {
+		if index == len(c.Raises) {
+			c.Raises = append(c.Raises, Raise{ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until})
+		}
 		c.Raises[index].Held += raise.Held
 		c.Raises[index].Target += raise.Target
+		c.Raises[index].Displaced += raise.Displaced
 	}
 }
 
-// listLimits returns the limits of each cohort in a slot. The caller must not modify them.
-func (s *Supply) listLimits(current *slot, variant assumptions) []limits {
-	first := current.outlookSlot - current.outlookSlot%limitBlockSize
-	block := s.limits[variant.index][first : first+limitBlockSize]
-	if current.isNear {
-		first, variant.keepsLoad = current.outlookSlot, true
-		block = s.nearLimits[variant.index][first : first+1]
+// listLimits returns the limits of each cohort, by slot. The caller must not modify them.
+func (s *Supply) listLimits(slots []slot, variant assumptions) [][]limits {
+	nearCount := 0
+	variant.keepsPeaks = variant.index == peakSafe.index
+	for nearCount < len(slots) && slots[nearCount].isNear {
+		nearCount++
 	}
-	if block[0] == nil {
-		for offset := range block {
-			block[offset] = make([]limits, len(s.cohorts))
+	nearVariant := variant
+	nearVariant.keepsLoad = true
+	return append(s.sumLimits(slots[:nearCount], nearVariant, &s.nearLimits[variant.index]),
+		s.sumLimits(slots[nearCount:], variant, &s.limits[variant.index])...)
+}
+
+// sumLimits is listLimits for one cache. It sums what that lacks in one pass over the sites.
+func (s *Supply) sumLimits(slots []slot, variant assumptions, cache *[OutlookSlotCount][]limits) (bySlot [][]limits) {
+	var missing []int
+	for index := range slots {
+		outlookSlot := slots[index].outlookSlot
+		if cache[outlookSlot] == nil {
+			cache[outlookSlot], missing = make([]limits, len(s.cohorts)), append(missing, outlookSlot)
 		}
-		for index, cohortIndex := range s.cohortIndexes {
-			for offset, sums := range block {
-				bounds, sum := s.Sites[index].getLimits(first+offset, variant), &sums[cohortIndex]
-				sum.minPower += bounds.minPower
-				sum.maxPower += bounds.maxPower
-				sum.peakEnergy += bounds.peakEnergy
-			}
-		}
+		bySlot = append(bySlot, cache[outlookSlot])
 	}
-	return block[current.outlookSlot-first]
+	if len(missing) == 0 {
+		return bySlot
+	}
+	sums := make([]limits, len(s.cohorts)*len(missing))
+	for index, cohortIndex := range s.cohortIndexes {
+		s.Sites[index].addLimits(missing, variant, sums[int(cohortIndex)*len(missing):])
+	}
+	for index, sum := range sums {
+		cache[missing[index%len(missing)]][index/len(missing)] = sum
+	}
+	return bySlot
 }
 
 // Share returns a supply for another computation, with the same immutable sites and cohorts.
 func (s *Supply) Share() *Supply {
-	return &Supply{Sites: s.Sites, cohorts: s.cohorts, cohortIndexes: s.cohortIndexes, hasPending: s.hasPending}
+	return &Supply{
+		Sites: s.Sites, reserve: s.reserve, cohorts: s.cohorts, batteries: s.batteries, cohortIndexes: s.cohortIndexes,
+	}
 }
 
 // findSite returns the site with the given Index and the index of its cohort, or nil if it cannot be dispatched.

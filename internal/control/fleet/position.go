@@ -129,6 +129,9 @@ func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
 	return claims
 }
 
+// CallOverrunTime is the time by which the claim of a call outlasts its energy.
+const CallOverrunTime = callResponseTime
+
 // GetCallClaim returns a call's claim, which it has from the moment at which it is announced (D5).
 func (s *State) GetCallClaim(call *Call) position.Claim {
 	refillTime := call.RefillTime

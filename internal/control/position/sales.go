@@ -114,9 +114,9 @@ func (p Position) findNextCallEnd() (end units.UnixMilli) {
 // GetFirm returns the position in which orders and signals take nothing that a schedule or an announced call needs,
 // unless they say so (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because a sale
 // recharges in that time only if it must. An order whose direction no firm claim has keeps its power, which can only
-// help them.
-func (p Position) GetFirm() Position {
-	end, hasDirection := max(p.Time, p.findNextCallEnd()), map[bool]bool{}
+// help them. neededAt is zero, or a further time at which charge is needed, like that of a firm discharge.
+func (p Position) GetFirm(neededAt units.UnixMilli) Position {
+	end, hasDirection := max(p.Time, p.findNextCallEnd(), neededAt), map[bool]bool{true: neededAt > p.Time}
 	for _, claim := range p.Claims {
 		if isSchedule(claim) {
 			end = max(end, claim.End)
@@ -147,6 +147,9 @@ func (p Position) RemoveOptional() Position {
 
 // IsSale reports whether the claim is a part of an accepted or a requested schedule.
 func (c *Claim) IsSale() bool { return c.Kind == KindSchedule && c.ID != 0 }
+
+// IsPlaceholder reports whether the claim stands for an order or a signal in the result of GetFirm.
+func (c *Claim) IsPlaceholder() bool { return c.Kind == KindSchedule && c.ID == 0 }
 
 // HasSoldCharge reports whether a schedule has yet to charge.
 func (p Position) HasSoldCharge() bool {

@@ -62,6 +62,20 @@ func BenchmarkRounds(b *testing.B) {
 			f.leader.planLeases(view)
 		}
 	})
+	b.Run("admission", func(b *testing.B) {
+		request, start := &fleet.ScheduleRequest{Reference: "day"}, fleet.UnixMilli(f.getTime().Wall.UnixMilli())
+		for index := range units.Watts(96) {
+			start = start.Add(15 * time.Minute)
+			request.Intervals = append(request.Intervals, fleet.ScheduleInterval{
+				Start: start,
+				End:   start.Add(15 * time.Minute),
+				Power: (index%3 - 1) * benchmarkSiteCount * testRatedPower / 10,
+			})
+		}
+		for b.Loop() {
+			require.Nil(b, AdmitSchedule(func(read func(*View)) { read(f.GetView(f.getTime())) }, request).Refusal)
+		}
+	})
 	b.Run("regional_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Region: "region-0"}) })
 	f.submitChange(fleet.Change{CancelOrder: f.State.Orders.LastID})
 	f.advanceTime(time.Second)

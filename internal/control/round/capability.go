@@ -165,8 +165,10 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		if yield == yieldCapacityAndCharge {
 			site.NearTarget = site.NearCapacity
 		}
+		room := escrow.GetUsableCapacity(site.Capacity) - accounting.GetShareOffset(v.getRaiseTarget(raise, index))
 		site.Raises = append(site.Raises, capability.Raise{
 			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: held, Target: target,
+			Displaced: units.LimitAmount(row.Granted-room, site.Share),
 		})
 	}
 	return append(sites, site)

@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 var (
@@ -78,22 +76,10 @@ func listSeeds(first, count uint64) (seeds []uint64) {
 	return seeds
 }
 
-// knownFailures holds, by seed, the kinds of failure in TestFirstSeeds that are known issues.
-var knownFailures = map[int][]string{3: {"call_short"}, 4: {"call_short", "call_yields_to_trade"}, 6: {"call_short"}}
-
 func TestFirstSeeds(t *testing.T) {
 	for seed, verdict := range checkSeeds(listSeeds(0, 12)) {
-		var kinds []string
 		for _, failure := range verdict.Failures {
-			kinds = append(kinds, failure.Kind)
-			if !slices.Contains(knownFailures[seed], failure.Kind) {
-				t.Errorf("seed %d: %s: %s", seed, failure.Kind, failure.Detail)
-			}
-		}
-		for _, kind := range knownFailures[seed] {
-			expectedfailure.Run(t, fmt.Sprintf("seed %d: %s", seed, kind), func(t require.TestingT) {
-				require.NotContains(t, kinds, kind, "seed %d: %s", seed, kind)
-			})
+			t.Errorf("seed %d: %s: %s", seed, failure.Kind, failure.Detail)
 		}
 	}
 }

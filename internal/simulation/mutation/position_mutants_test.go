@@ -4,7 +4,10 @@ package mutation
 var positionMutants = []mutant{
 	{"D4 other regions spend sold energy on a region's shortfall",
 		detector{"control/capability", "TestRegionsShortfallTakesNoSoldEnergyOfAnother", "sold energy"},
-		[]replacement{{"control/capability/solve.go", "power -= regionalMissing", ""}}},
+		[]replacement{{"control/energyplan/plan.go", "if coversChildren {", "if coversChildren || true {"}}},
+	{"D1 a lower rank keeps the energy of a later, higher one",
+		detector{"control/energyplan", "TestLowerRankLacksTheEnergyWhateverItsTime", "first rank 2"},
+		[]replacement{{"control/energyplan/claim_flow.go", "if claims[0].Rank <= rank {", "if rank = 2; true {"}}},
 	{
 		"D1 a share keeps the charge that a sale lacks",
 		detector{"control/round", "TestSharesMoveAwayFromASaleThatLacksCharge", "sold energy"},
