@@ -66,7 +66,7 @@ reservations. The causes are inferred from the class of input and from the trace
 | Bug | Cause | Test |
 | --- | --- | --- |
 | An order yields two hours before a sale | I guessed a recharge against the order, and my script for that showed no early yield. A dump of the simulated day showed a band. An open-ended purchase order displaced the sale. The bands assumed both that the sale runs, and that this order holds every site at rest until then, although it was charging them. The flow alone gave the same band. Such an order now leaves the sites free in the plan. | `TestOrderGetsTheChargeThatASaleInTwoHoursDoesNotNeed` |
-| An order withholds the charge for a raise's shares | The displaced shares had no deadline. The part that the commitment needs is now due 2 minutes before the raise, and overrides orders as a sale does. Dispatch applies that only while energy is sold. | None yet |
+| An order withholds the charge for a raise's shares | The displaced shares had no deadline. The part that the commitment needs is now due 2 minutes before the raise, and overrides orders as a sale does. | `TestOrderYieldsToTheChargeThatReplacesTheShareOfARaisedSite` |
 | An order delays a raise's charge into a sale | One floor stood for both the ramp that stops a discharge and the one that forces a recharge. The plan has both, under every target. With the first fix, in the old solver, a sale still lacked 1.1%. | `TestOrderRunsUntilItsSiteMustChargeForARaiseBeforeASale` |
 
 ## Against a linear program

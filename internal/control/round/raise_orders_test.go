@@ -11,6 +11,30 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// The raise leaves site 0 no room for its share, and the other sites need an hour to charge for it.
+func TestOrderYieldsToTheChargeThatReplacesTheShareOfARaisedSite(t *testing.T) {
+	for _, power := range []units.Watts{0, 100 * units.Kilowatt} {
+		m := newSeededModel(modelFleet{[]int{1, 2}, 0, 0.99, 0.99, 100 * units.KilowattHour})
+		m.setFreeEnergy(0)
+		m.sites[0].chargeWh = float64(testCapacity)
+		m.limitImport("region-1", 60*units.Kilowatt)
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: power}})
+		readyBy := m.getTime().Wall.Add(100 * time.Minute)
+		m.submitChange(newRaiseChange(98, readyBy, time.Hour))
+		m.runUntil(readyBy.Add(-80*time.Minute), func() {
+			require.GreaterOrEqual(t, m.sites[1].getPower()+m.sites[2].getPower(), units.Watts(0), "power of the order")
+		})
+		m.runUntil(readyBy, func() { require.Zero(t, m.State.Ledger.GetDeficit()) })
+		require.Equal(
+			t,
+			testCapacity*98/100,
+			m.State.Ledger.Rows[0].ActiveBase,
+			"active base beside an order of %d W",
+			power,
+		)
+	}
+}
+
 func TestOrderYieldsToNoShareThatOnlyAContingencyNeeds(t *testing.T) {
 	m := newSeededModel(modelFleet{[]int{1, 2}, 0, 0.99, 0.99, 10 * units.KilowattHour})
 	m.updateSettings(fleet.SettingsUpdate{

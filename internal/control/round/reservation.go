@@ -107,7 +107,7 @@ func (t *allowanceTables) find(site units.SiteIndex, position int) (_ *capabilit
 // new reservation.
 func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 	state, tables := &l.dispatch, &l.dispatch.allowances
-	if l.sales.reservation == nil || !l.State.HasSoldEnergy() {
+	if l.sales.reservation == nil || !l.State.HasSoldEnergy() && !l.sales.reservation.HasPromises {
 		*tables = allowanceTables{}
 		return false
 	}

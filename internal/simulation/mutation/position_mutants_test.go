@@ -8,6 +8,9 @@ var positionMutants = []mutant{
 	{"D1 a lower rank keeps the energy of a later, higher one",
 		detector{"control/energyplan", "TestLowerRankLacksTheEnergyWhateverItsTime", "first rank 2"},
 		[]replacement{{"control/energyplan/claim_flow.go", "if claims[0].Rank <= rank {", "if rank = 2; true {"}}},
+	{"D1 an order withholds the charge for the shares that a raise displaces",
+		detector{"control/round", "TestOrderYieldsToTheChargeThatReplacesTheShareOfARaisedSite", "active base"},
+		[]replacement{{"control/capability/floors.go", "if displaced <= 0 {", "if true {"}}},
 	{
 		"D1 a share keeps the charge that a sale lacks",
 		detector{"control/round", "TestSharesMoveAwayFromASaleThatLacksCharge", "sold energy"},
