@@ -108,12 +108,12 @@ These are the ranges of three runs of `BenchmarkDayAhead`, in seconds, on a Xeon
 Those times leave out the reading of the sites. `BenchmarkRounds/admission` includes it, and takes 0.35 to 0.40 s for 250,000 equal sites without plans.
 Offers and refusals are slower because each step of their search solves a flow from the start.
 
-**Not every sale at the edge is delivered within 1%.** Of 140 sales from seed 2,000,000 on, one missed, by 2.5%. The greedy solver misses the same seed by 2.2%,
-and no other of its 120. Of 100 from seed 5,000 on, an early version missed one, by 1.3%. The 1,000 that were intended take six core-hours, and were not run. Seed 5040, which was traced, is a purchase. Its large sites
+**Not every sale at the edge is delivered within 1%.** Of 326 sales from seed 2,000,000 on, one missed, by 2.5%. The greedy solver misses the same seed by 2.2%,
+and no other of its 310. Of 100 from seed 5,000 on, an early version missed one, by 1.3%. The 1,000 that were intended take six core-hours, and were not run. Seed 5040, which was traced, is a purchase. Its large sites
 were full before the end, while small ones had kept to their demand limits and still had room.
 
 The change moved one failure into the long profiles. In `hour` seed 3 two sites lose their grid within a second, and the fleet is off its order for 3.1 s. The trace
-shows late envelopes and no band. One of the `market` seeds 0 to 999 fails: 460, for a sale of 2 Wh.
+shows late envelopes and no band. Other changes have since moved that run, and it passes at e13b95ea. One of the `market` seeds 0 to 999 fails: 460, for a sale of 2 Wh.
 
 ## What remains
 
