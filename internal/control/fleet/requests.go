@@ -35,14 +35,14 @@ func (t *transaction) applyRequest(request *Request) {
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
 	result.Fingerprint = change.Fingerprint
-	if t.HasVersion3() {
+	if t.SavesResultActors() {
 		result.Actor = change.Actor
 	}
 	switch saved := t.FindResult(change); {
 	case change.UpdateOpenADR != nil:
 		t.applyOpenADRProgress(change)
 	case change.UpdateAlarms != nil:
-		t.Alarms.ApplyUpdate(change.UpdateAlarms, t.HasVersion4())
+		t.Alarms.ApplyUpdate(change.UpdateAlarms, t.SavesDroppedAlarmDurations())
 		t.saveMissCauses(change.UpdateAlarms.MissedOrders)
 	case change.MeterCall != nil:
 		t.applyCallMetering(change.MeterCall)
@@ -58,7 +58,7 @@ func (t *transaction) applyRequest(request *Request) {
 		t.Audit.AddChange(change, result, nil)
 	case change.SetSignal != nil:
 		t.applySignalValue(change, result)
-		if t.HasVersion4() {
+		if t.DeduplicatesSignals() {
 			t.Results.addSignalResult(result)
 		}
 	case t.lacksAdmission(request):
@@ -75,7 +75,7 @@ func (t *transaction) applyRequest(request *Request) {
 		t.warnOfStops(change, result)
 		outranksSales := change.PlaceCall != nil || change.StartRaise != nil || change.SetService != nil ||
 			result.Stop != 0
-		if outranksSales && result.Refusal == nil && t.HasVersion3() {
+		if outranksSales && result.Refusal == nil && t.InvalidatesScheduleVerdicts() {
 			t.Schedules.Revision++ // A verdict that is in flight has not seen this change (D4).
 		}
 		result.Writes = t.listWrites(change, result)

@@ -29,12 +29,6 @@ func (s *State) hasVersion5() bool { return s.ClusterVersion >= 5 }
 // hasVersion6 is hasVersion3 for cluster version 6.
 func (s *State) hasVersion6() bool { return s.ClusterVersion >= 6 }
 
-// HasVersion3 is hasVersion3 for the checks that name no rule.
-func (s *State) HasVersion3() bool { return s.hasVersion3() }
-
-// HasVersion4 is hasVersion4 for the checks that name no rule.
-func (s *State) HasVersion4() bool { return s.hasVersion4() }
-
 // HasCurrentVersion reports whether every voter applies the rules of SupportedVersion. A new cluster starts there.
 func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
 

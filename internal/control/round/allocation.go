@@ -68,7 +68,8 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			command.Goals[index] = view.convertToShare(units.SiteIndex(index), goal)
 			// Some site is always silent, so a rebalance would never end if its resumption listed further ones.
 			isSilent := l.State.Ledger.Rows[index].State == escrow.Leased && !view.Records[index].IsReachable(view.Now)
-			if isSilent && (!rebalance.IsResumed || l.State.Sites[index].ResumesRebalance) && l.State.HasVersion4() {
+			if isSilent && (!rebalance.IsResumed || l.State.Sites[index].ResumesRebalance) &&
+				l.State.SavesSilentSites() {
 				command.SilentSites = append(command.SilentSites, units.SiteIndex(index))
 			}
 		}

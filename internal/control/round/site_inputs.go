@@ -125,7 +125,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	command.RegionPower = make([]units.Watts, len(state.regions))
 	for region := range state.regions {
 		command.RegionPower[region] = state.regions[region].power
-		if l.State.HasVersion3() && policy.hasCall {
+		if l.State.CorrectsCallEnergy() && policy.hasCall {
 			command.SilentCharging += state.regions[region].silentCharging
 		}
 	}
