@@ -38,34 +38,19 @@ type Batch struct {
 	// Streams.DecodeBatch sets Records, and isStreamCurrent if no record that the sender had sent is missing.
 	Records         []StatusRecord
 	isStreamCurrent bool
-
-	// isVersion2 selects batchVersion2, in which version2Records replace Part.
-	isVersion2      bool
-	version2Records []StatusRecord
 }
 
 const batchFormatVersion = 3
 
 // Code is the batch's wire layout. A decoded batch shares memory with its encoding.
 func (b *Batch) Code(c *codec.Codec) {
-	version := uint64(batchFormatVersion)
-	if b.isVersion2 {
-		version = batchVersion2
-	}
-	codec.Uint(c, codec.Untagged, &version)
-	if b.isVersion2 = version == batchVersion2; !b.isVersion2 && version != batchFormatVersion {
-		c.Fail("format version is %d, expected %d or %d", version, batchVersion2, batchFormatVersion)
-	}
+	codec.FormatVersion(c, batchFormatVersion)
 	codec.Uint(c, 1, &b.Incarnation)
 	codec.Int(c, 2, &b.Stamp)
 	codec.Int(c, 3, &b.UnixNano)
 	codec.Uint(c, 4, &b.EchoIncarnation)
 	codec.Struct(c, 5, &b.Echo, wire.CodeEcho)
 	codec.Uint(c, 6, &b.ProbeToken)
-	if b.isVersion2 {
-		b.codeVersion2(c)
-		return
-	}
 	codec.Uint(c, 7, &b.SupportedVersion)
 	codec.Uint(c, 8, &b.StateHash.Index)
 	codec.Uint(c, 9, &b.StateHash.Value)

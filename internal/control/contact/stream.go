@@ -61,7 +61,6 @@ func NewStreams(exchange *Exchange, outbox *Outbox) *Streams {
 
 type streamPeer struct {
 	incarnation uint64
-	isVersion2  bool
 	// lastID is that of the newest request to the node.
 	lastID   uint64
 	sender   streamSender
@@ -111,10 +110,6 @@ func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
 	})
 	for _, next := range heartbeats {
 		peer, batch := s.getPeer(next.To), &next.Batch
-		if peer.isVersion2 {
-			outgoing = s.appendVersion2Batches(outgoing, next, peer)
-			continue
-		}
 		if peer.receiver.request.IsActive != batch.Request.IsActive {
 			peer.restartReceiver(batch.Request.IsActive)
 		}
@@ -178,10 +173,6 @@ func (s *Streams) DecodeBatch(from units.NodeID, batch *Batch, now units.Instant
 	if peer.incarnation != batch.Incarnation {
 		peer.incarnation, peer.sender, needsFlush = batch.Incarnation, streamSender{}, true
 		peer.restartReceiver(peer.receiver.request.IsActive)
-	}
-	if peer.isVersion2 = batch.isVersion2; batch.isVersion2 {
-		batch.convertVersion2()
-		return needsFlush, nil
 	}
 	switch request := &peer.sender.request; {
 	case batch.Request.ID > request.ID:
