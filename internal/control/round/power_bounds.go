@@ -63,13 +63,7 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	if record.Closure == contact.ClosureRevoked {
 		return UnconfirmedPower{}
 	}
-	// A node that is being cut off may have extended the lease by a report that no leader has seen.
-	maxDelay := intervalGuard
-	if !record.HasLease(v.Now) {
-		maxDelay += lease.ReportInterval
-	}
-	powers := stated.Range.Join(v.GetStatedPower(index, -maxDelay).Range).
-		Join(v.GetStatedPower(index, intervalGuard).Range)
+	powers := v.boundStatedPower(index)
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	if v.isDoubtOpen(index) {
 		if now < site.Doubt.Until {
@@ -136,11 +130,19 @@ func (l *leader) saveDoubt(view *View, index units.SiteIndex, command *fleet.Com
 	l.dispatch.doubted.add(index)
 	doubt := fleet.Doubt{Version: site.Version, Until: site.AnchorTime.Add(lease.Duration)}
 	isChanged := version.Epoch != site.Version.Epoch || version.Index < site.ChangeIndex
-	if !isChanged && !view.isRecordOutdated(index) || doubt.Until <= command.Time {
+	if doubt.Until <= command.Time {
 		return
 	}
 	if view.isDoubtOpen(index) && command.Time < site.Doubt.Until {
 		doubt.Setpoints = site.Doubt.Setpoints
+	}
+	if !isChanged && !view.isRecordOutdated(index) {
+		if steps := view.boundStepsOfExtendedLease(index); steps != (lease.PowerRange{}) {
+			doubt.Version.Index++ // The status may have site.Version, so only a later envelope ends this doubt.
+			doubt.Setpoints = doubt.Setpoints.Join(steps)
+			command.Doubts.Add(index, doubt)
+		}
+		return
 	}
 	addSetpoints := func(setpoints lease.Timetable) {
 		doubt.Setpoints = doubt.Setpoints.Join(setpoints.GetRange(time.Duration(view.Time.UnixNano())))

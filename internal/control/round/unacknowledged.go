@@ -120,10 +120,7 @@ func (l *leader) applyDeliveredEnvelope(
 	if !exists || envelope.statusSequence != record.Status.Sequence || record.Closure != contact.ClosureInconclusive {
 		return stated
 	}
-	// The statement counts on the Receipt of the newest report, which extends the lease by at most one interval.
-	status := &record.Status
-	reportedAt := status.SampledAt.Add(-status.AnchorAge)
-	leaseEnd := min(reportedAt.Add(lease.ContactDuration), status.LeaseEnd.Add(lease.ReportInterval))
+	leaseEnd := getStatedLeaseEnd(&record.Status)
 	end := (record.ConvertSiteInstant(leaseEnd).Sub(view.Now) - delay).Round(time.Millisecond)
 	if end <= 0 {
 		return stated

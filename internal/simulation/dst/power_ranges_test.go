@@ -15,6 +15,10 @@ import (
 // leaseDoubtTime is the time after a cut from which no lease can be in doubt. It allows for the drift of the clocks.
 const leaseDoubtTime = lease.Duration + time.Second
 
+// silenceDetectionTime is the time after an isolation in which a new leader still saves timetables for the cut sites.
+// No site has a range before it ends.
+const silenceDetectionTime = 3 * time.Second
+
 // requireTrueRanges samples the leader's unconfirmed power of each affected site, until 2 s after closeTime. Each range
 // must contain the true power, lie within the result of getEvidence, and be one value from closeTime on.
 func (r *deliveryRun) requireTrueRanges(
@@ -60,9 +64,11 @@ func getRechargeRange(h *siteHost) lease.PowerRange {
 	return getRunningRange(h).Extend(-h.definition.RatedPower)
 }
 
-// watchSetpoints returns a function for the range of a site's present power and of its saved setpoints from now on.
+// watchSetpoints returns a function for the range of a site's present power and of its saved setpoints, from now until
+// the first call of that function.
 func (r *deliveryRun) watchSetpoints() func(*siteHost) lease.PowerRange {
-	issued := map[*siteHost]lease.PowerRange{}
+	const interval = 250 * time.Microsecond // The next entry can replace a setpoint within a few milliseconds.
+	issued, isWatching := map[*siteHost]lease.PowerRange{}, true
 	for _, h := range r.affected {
 		issued[h] = getRunningRange(h)
 	}
@@ -73,10 +79,15 @@ func (r *deliveryRun) watchSetpoints() func(*siteHost) lease.PowerRange {
 				issued[h] = issued[h].Join(new(leader.control.State.Sites[h.index].GetTimetable()).GetRange(0))
 			}
 		}
-		r.scheduleAfter(nil, deliverySampleInterval, addSetpoints)
+		if isWatching {
+			r.scheduleAfter(nil, interval, addSetpoints)
+		}
 	}
 	addSetpoints()
-	return func(h *siteHost) lease.PowerRange { return issued[h] }
+	return func(h *siteHost) lease.PowerRange {
+		isWatching = false
+		return issued[h]
+	}
 }
 
 func runDeliveryScript(t *testing.T, seed uint64, script func(*deliveryRun)) {
@@ -118,6 +129,23 @@ func TestRangeCoversSitesThatAreCutOffJustBeforeARestartOfAllVoters(t *testing.T
 			r.runFor(2 * time.Second)
 			r.stopVoters(r.voters, false)
 			r.requireTrueRanges(t, leaseDoubtTime, getIssuedRange)
+		})
+	}
+}
+
+// The order starts after the stated end of some leases, which the isolated node extends by reports that no leader sees.
+func TestRangeCoversAnOrderThatStartsWithinAnExtendedLease(t *testing.T) {
+	const settlingTime, startDelay = 3 * time.Second, lease.ContactDuration - lease.ReportInterval/2
+	for seed := range uint64(8) {
+		runSteps(t, seed, func(r *stepRun) {
+			start := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli())
+			request := &fleet.OrderRequest{Power: -r.order, Start: start.Add(settlingTime + startDelay)}
+			r.submitChange(fleet.Change{PlaceOrder: request})
+			r.runFor(settlingTime)
+			getIssuedRange := r.watchSetpoints()
+			r.isolateMinority()
+			r.runFor(silenceDetectionTime)
+			r.requireTrueRanges(t, leaseDoubtTime-silenceDetectionTime, getIssuedRange)
 		})
 	}
 }

@@ -346,7 +346,6 @@ func TestRangeCoversAStepWithinARoundTripOfACut(t *testing.T) {
 			r.runFor(2 * time.Second)
 			r.reverseOrder()
 			r.scheduleCut(delay, sweepDelay/2, true, true)
-			r.runFor(2 * time.Second) // The leader saves timetables for each site until it finds that one silent.
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -356,8 +355,8 @@ func TestRangeCoversAStepWithinARoundTripOfACut(t *testing.T) {
 					r.isStalled = true
 					getIssuedRange := r.watchSetpoints()
 					injectFault(r, time.Duration(seed)*20*time.Millisecond)
-					r.runFor(time.Second)
-					r.requireTrueRanges(t, leaseDoubtTime, getIssuedRange)
+					r.runFor(silenceDetectionTime)
+					r.requireTrueRanges(t, leaseDoubtTime+time.Second-silenceDetectionTime, getIssuedRange)
 				})
 			}
 		})
