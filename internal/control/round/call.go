@@ -29,7 +29,7 @@ type callState struct {
 	nextSplitAt units.Instant
 	// sustainedPowers holds, by site, the power at which its free energy lasts until the end of the call.
 	sustainedPowers []units.Watts
-	// releasedPowers holds, by site, the discharge that it can start after the newest round's release, or zero.
+	// releasedPowers holds, by site, the discharge that it can start after a release that is in flight, or zero.
 	releasedPowers []units.Watts
 	// suspendedRegions lists the regions whose own discharge the calls have suspended.
 	suspendedRegions []int
@@ -77,7 +77,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		command.Call = round
 	}
 	state.call.sustainedPowers, state.call.suspendedRegions = supply.listSustainedPowers(), nil
-	state.call.releasedPowers = supply.listReleasedPowers()
+	state.call.releasedPowers = supply.listReleasedPowers(state.call.releasedPowers)
 	for _, claim := range l.State.ListActiveClaims(supply.now) {
 		if round.SuspendsOrders && claim.Power >= 0 && claim.Scope != dispatch.FleetRegion {
 			state.call.suspendedRegions = append(state.call.suspendedRegions, claim.Scope)

@@ -13,9 +13,27 @@ import (
 
 // The acknowledgements of a release arrive one by one. The first sites to answer must not get the whole call.
 func TestCallStartsAtEverySiteThatReleasesAShare(t *testing.T) {
-	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
+	for seed := range uint64(4) {
+		requireProportionalCallStart(t, seed, func(*simulation) {})
+	}
+}
+
+// The slow sites acknowledge the release only after the next allocation round.
+func TestCallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound(t *testing.T) {
+	requireProportionalCallStart(t, 1, func(s *simulation) {
+		for index, h := range s.sites {
+			h.latency = time.Millisecond + time.Duration(index%2)*80*time.Millisecond
+		}
+	})
+}
+
+// requireProportionalCallStart checks that each site starts a call in proportion to the energy that it has released.
+func requireProportionalCallStart(t *testing.T, seed uint64, configureSites func(*simulation)) {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, seed, nil, func(s *simulation) {
 		s.regionCount = 2
 		s.addSites(16)
+		configureSites(s)
 		s.runFor(10 * time.Second)
 		var ratedPower units.Watts
 		for _, h := range s.sites {
@@ -38,10 +56,17 @@ func TestCallStartsAtEverySiteThatReleasesAShare(t *testing.T) {
 		}
 		s.submitChange(fleet.Change{PlaceCall: request})
 		s.runFor(time.Second)
+		// The release exceeds the energy of the call by a margin, so only its proportions predict the powers.
+		released, totalReleased := make([]units.WattHours, len(s.sites)), units.WattHours(0)
+		for index := range released {
+			released[index] = shares[index] - control.State.Ledger.Rows[index].Confirmed
+			totalReleased += released[index]
+		}
+		require.GreaterOrEqual(t, totalReleased, request.Power.For(request.Duration), "seed %d: released energy", seed)
 		for index, h := range s.sites {
-			released := shares[index] - control.State.Ledger.Rows[index].Confirmed
-			require.InDelta(t, released.Over(request.Duration).KW(), h.battery.ComputeState().Power.KW(),
-				request.Power.KW()/50, "power of site %d", index)
+			expected := request.Power.KW() * float64(released[index]) / float64(totalReleased)
+			require.InDelta(t, expected, h.battery.ComputeState().Power.KW(), request.Power.KW()/50,
+				"seed %d: power of site %d", seed, index)
 		}
 		s.runFor(70 * time.Second)
 	})
