@@ -110,3 +110,20 @@ The late offset used to cancel the loss at the sale's start, where a late step c
 although the step that changed is more exact. The test now holds each of the two parts to the original bound, with the original check of tightness.
 
 `TestRangeCoversAStepWithinARoundTripOfACut` now also covers an isolated node and an election, which had only time bounds. Both fail without the range's allowance for an unseen report.
+
+## The end of an extended lease
+
+The `isolation` case of that test failed for 55 of 600 seeds. In 12 the range excluded the true power, and in 43 it was wider than the test allowed.
+
+| Cause | Effect | Fix |
+| --- | --- | --- |
+| The range allowed 0.1 s for the time of a stated change. Two clocks drift by up to 0.24 s in an extended lease. | The range closed before the lease ended, by up to 0.13 s in five traced seeds. After a plain cut, the 2 s for an unseen report hide that. | `boundStatementTimeError` adds the drift since the statement, and half a round trip for the clock's offset. |
+| The range sampled the statement at three instants. | It missed a step in the last 2 s of the stated lease. | `boundStatedPower` visits every change. |
+| A statement ends with its lease, so it omits the timetable's steps in an extension. | A site charged at 72 kW while its range was 0 to 72 kW of discharge. | The leader saves those steps as a `Doubt`. |
+| The test collected the saved setpoints every 10 ms, until 1 s after the fault. | It lacked those of a new leader (40 seeds), and those that the next entry replaced at once (3 seeds). | It collects them every 0.25 ms for 3 s, which ends before any site has a range. |
+
+The second and third were found by reading the code. `TestRangeCoversEachStatedPowerThatASiteMayHoldNow` and
+`TestRangeCoversAnOrderThatStartsWithinAnExtendedLease` fail without the fixes. All 600 seeds now pass, and so do 60 each of `cut` and `election`.
+
+A `Doubt` has no start, so such a step widens the range for the whole silence. That needs no change of the log's format.
+One combination is untested: a step in the extension that only an older timetable has, while its replacement is unacknowledged.

@@ -21,6 +21,18 @@ Each name follows `TestKnownIssue`.
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | A schedule takes the energy of a later call; the other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
 
+## Tests that depend on their seeds
+
+These directed simulations pass for their own seeds, and [any change of the leader's wake-ups draws anew](leader-lock.md#wrong-guesses).
+
+| Test | Failures on other seeds | State |
+| --- | --- | --- |
+| `TestRangeCoversAStepWithinARoundTripOfACut` | 0 of 720, and for `isolation` 55 of 600 before | [Fixed](envelopes-and-power-ranges.md#the-end-of-an-extended-lease) |
+| `TestCallStartsAtEverySiteThatReleasesAShare` | 1 of 60, and 24 of 30 before | [Two causes are fixed](bugs/checkers/flaky-standby-call.md#other-seeds). In seed 28, a site has 40 of its 910 kW after 1 s. |
+| `TestRechargeIsCompensatedWithoutARoundTrip` | 4 of 60 | Not traced. The fleet is off target for up to 1.28 s, where the test allows 81 ms. |
+| `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease/election` | 25 of 60 | The test lists the seeds that may meet the [limit](../docs/limits.md#power-without-contact), and holds the others to 2 s. All 60 stay within a lease and 2 s. |
+| `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 60 | Not traced. The fleet is off target for 2.01 s, where the test allows 2 s. |
+
 ## Seen once, and not reproduced
 
 - A call of 35 s ran 6.9 s on through a leader kill, where 6.35 s are documented. Later runs took at most 5.55 s.

@@ -26,3 +26,14 @@ The batteries' records showed four causes.
 The scenario and its assertions are unchanged.
 
 **Cost.** One more device write and status when a discharge is lowered within 4 s of the floor.
+
+## Other seeds
+
+The test of the first cause failed for 24 of 30 other seeds. The fleet was on target in the three that were traced.
+
+- **The test was wrong.** It expected each site to spend its whole release within the call, but the release includes a margin, of 6% there.
+  It now expects the same proportions, with the same tolerance. That alone left 33 of 60 failures.
+- **The next allocation round forgot the release**, 0.2 s later. A site that had yet to acknowledge it lost its whole part, 22 of 31 MW in
+  one seed. It now counts until the acknowledgement. `TestCallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound`.
+
+One of 60 seeds [still fails](../../open-bugs.md#tests-that-depend-on-their-seeds).
