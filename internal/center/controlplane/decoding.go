@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxDecodedChunkCount bounds the chunks of records that are decoded before they are stored.
-	maxDecodedChunkCount = 16
+	// maxDecodedByteCount bounds the chunks, with about 45,000 records, that are decoded before they are stored.
+	maxDecodedByteCount = 1 << 20
+	// reusedBufferCount is the number of those chunks whose memory is kept. Only a backlog has more.
+	reusedBufferCount = 16
 	// minParallelByteCount is the size of one sender's chunks, about 700 records, that is worth a goroutine.
 	minParallelByteCount = 16 << 10
 )
@@ -26,13 +28,14 @@ type senderBatches struct {
 func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming) {
 	decoded = batches[:0]
 	var chunked []*contact.Batch
-	for ; len(batches) > 0 && len(chunked) < maxDecodedChunkCount; batches = batches[1:] {
+	for byteCount := 0; len(batches) > 0 && byteCount < maxDecodedByteCount; batches = batches[1:] {
 		incoming := batches[0]
 		if batch := incoming.Batch; batch != nil {
 			if n.logInvalidInput(incoming.From, session.ValidateEcho(batch.Echo)) {
 				continue
 			}
-			if batch.Records = nil; len(batch.Part.Chunk) > 0 {
+			batch.Records, byteCount = nil, byteCount+len(batch.Part.Chunk)
+			if len(batch.Part.Chunk) > 0 && len(chunked) < reusedBufferCount {
 				batch.Records, chunked = n.decodedRecords[len(chunked)][:0], append(chunked, batch)
 			}
 		}

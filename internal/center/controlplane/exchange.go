@@ -3,6 +3,7 @@ package controlplane
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
@@ -70,8 +71,13 @@ type Incoming struct {
 	ReceivedAt units.Instant
 }
 
-// maxStoredRecordCount is the number of records after which HandleBatches releases the lock, for about 1 ms of work.
-const maxStoredRecordCount = 4096
+const (
+	// minStoredRecordCount is the number of records after which HandleBatches may release the lock, for about 1 ms of work.
+	minStoredRecordCount = 4096
+	// delayPerStoredRecord gives late batches a hold of about a quarter of their delay. With a fixed number of records,
+	// long rounds make statuses late, and late statuses make rounds longer. See journal/leader-overload.md.
+	delayPerStoredRecord = time.Microsecond
+)
 
 // HandleBatches processes batches in order. It changes batches. Small batches share one hold of the lock: each wait
 // for it can last a whole plan, so a backlog would otherwise grow.
@@ -92,7 +98,9 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var probeToken uint64
 	n.Lock()
 	n.recordsMutex.Lock()
-	for recordCount := 0; len(batches) > 0 && recordCount < maxStoredRecordCount; batches = batches[1:] {
+	delay := n.host.ReadClocks().Now.Sub(batches[0].ReceivedAt)
+	limit := max(minStoredRecordCount, int(delay/delayPerStoredRecord))
+	for recordCount := 0; len(batches) > 0 && recordCount < limit; batches = batches[1:] {
 		incoming := batches[0]
 		if incoming.Batch == nil {
 			n.Contacts.HandleReset(incoming.From)

@@ -205,6 +205,7 @@ func (r *streamReceiver) decodePart(batch *Batch, now units.Instant) (isBroken b
 	}
 	for r.earlyChunks[*decodedCount+1] != nil {
 		*decodedCount++
+		batch.Records = slices.Grow(batch.Records, len(r.earlyChunks[*decodedCount])/typicalRecordSize)
 		batch.Records, err = r.coder.decodeChunk(batch.Records, r.earlyChunks[*decodedCount])
 		if err != nil {
 			return true, fmt.Errorf("decode chunk %d: %w", *decodedCount, err)
