@@ -21,8 +21,6 @@ import (
 const (
 	// drainBatchSize is the most sessions that a shard drains between two slots.
 	drainBatchSize = 256
-	// startSlowdown is the ratio of the rate of handshakes to that of the first start, which is no part of a measurement.
-	startSlowdown = 3
 	// eventsPerClockRead saves system calls, and leaves the clock at most about 0.1 ms behind.
 	eventsPerClockRead = 8
 )
@@ -66,7 +64,7 @@ func newShard(config *Config, table *session.Table, controlFile *os.File, record
 	}
 }
 
-// run starts the sites of unstarted at a constant rate, and runs them until ctx ends.
+// run starts the sites of unstarted at the rate of the handshakes, and runs them until ctx ends.
 func (s *shard) run(ctx context.Context, unstarted []Site) error {
 	nextStartAt, siteCount := clock.Now(), len(unstarted)
 	s.wheel.nextSlot = nextStartAt / slotDuration
@@ -90,7 +88,7 @@ func (s *shard) run(ctx context.Context, unstarted []Site) error {
 			if err := s.startSite(&unstarted[0], phase); err != nil {
 				return fmt.Errorf("site %q: %w", unstarted[0].ID, err)
 			}
-			nextStartAt = nextStartAt.Add(startSlowdown * s.handshakeInterval)
+			nextStartAt = nextStartAt.Add(s.handshakeInterval)
 		}
 		s.sweepSessions(now)
 		s.drainSessions()
