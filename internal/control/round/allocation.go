@@ -74,7 +74,11 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			}
 		}
 	}
-	for _, raise := range l.planIncreases(view, sites, requirement, isRebalancing) {
+	increases := l.planIncreases(view, sites, requirement, isRebalancing)
+	if isRebalancing {
+		increases = l.limitRebalanceSlice(sites, increases)
+	}
+	for _, raise := range increases {
 		command.Shares.Add(raise.Site, view.convertToShare(raise.Site, raise.Share))
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
@@ -137,7 +141,11 @@ func (l *leader) planLowerings(
 				site.State = allocator.Frozen
 			}
 		}
-		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, isRebalancing) {
+		lowerings := allocator.PlanLowerings(state.sites, requirement, isRebalancing)
+		if isRebalancing {
+			lowerings = l.limitRebalanceSlice(state.sites, lowerings)
+		}
+		for _, lowering := range lowerings {
 			command.Shares.Add(lowering.Site, view.convertToShare(lowering.Site, lowering.Share))
 		}
 		command.EvidenceTerm, state.check = l.term, contactCheck{}
