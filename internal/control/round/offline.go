@@ -140,7 +140,7 @@ func (l *leader) planOfflinePart(view *View, index units.SiteIndex, command *fle
 // with an offline part lasts for hours, and every sweep would read all of it.
 func (v *View) getStatementHorizon(index units.SiteIndex) time.Duration {
 	if v.State.Offline.FindPart(index) != nil {
-		return 2 * lease.Duration
+		return countedHorizon
 	}
 	return lease.Never / 2
 }

@@ -21,6 +21,9 @@ const (
 	intervalGuard = 100 * time.Millisecond
 	// statedTimeStep is the step to which the time of any other stated change is rounded, which bounds a powerSum.
 	statedTimeStep = 10 * time.Millisecond
+	// countedHorizon is the time ahead within which a stated change is counted. The sweep adds a later one in time.
+	// Most sites state a recharge that is hours away, and each would need a step in a powerSum and a timer of its own.
+	countedHorizon = 2 * lease.Duration
 )
 
 // siteInput is what dispatch knows of one site. The ranges of an unresponsive site are zero.
@@ -200,7 +203,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 // countStatement counts a site that takes no envelope at its statement (D3).
 func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteInput) {
 	state := &l.dispatch
-	now, stated := state.getNow(), view.getStatedTimetable(index, -intervalGuard)
+	now, stated := state.getNow(), view.getStatedTimetableWithin(index, -intervalGuard, countedHorizon)
 	stated = l.discountLostReceipt(view, index, stated, -intervalGuard)
 	if view.isSilentSinceBeforeCalls(index) {
 		input.unprovenPower = max(stated.GetPower(intervalGuard), 0)
