@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,5 +131,27 @@ func TestStatusesAreCopiedBesideStoresWithoutTheReplicaLock(t *testing.T) {
 			}
 		}
 		isDone = records[siteCount-1].Status.Sequence == lastSequence
+	}
+}
+
+// holdCountingHost counts the holds of the lock in HandleBatches, each of which ends with RequestPlan.
+type holdCountingHost struct {
+	removalHost
+	now       units.Instant
+	holdCount int
+}
+
+func (h *holdCountingHost) ReadClocks() contact.Time { return contact.Time{Now: h.now} }
+func (h *holdCountingHost) RequestPlan()             { h.holdCount++ }
+
+func TestLateBacklogIsStoredInOneHoldOfTheLock(t *testing.T) {
+	const siteCount, senderCount = 20_000, 40
+	for delay, expectedCount := range map[time.Duration]int{0: 5, 100 * time.Millisecond: 1} {
+		leader, senders := connectSenders(t, senderCount)
+		host := &holdCountingHost{now: units.Instant(1).Add(delay)}
+		leader.host = host
+		leader.HandleBatches(reportSites(senders, siteCount, 1)...)
+		require.Len(t, leader.Contacts.Records, siteCount)
+		require.Equal(t, expectedCount, host.holdCount, "holds after a delay of %v", delay)
 	}
 }
