@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -57,4 +58,26 @@ func BenchmarkSilentFleet(b *testing.B) {
 		b.StartTimer()
 		f.leader.planDispatch(f.GetView(f.getTime()))
 	}
+}
+
+func TestLateRecordsSaveNoStatementsUntilTheyShowSilence(t *testing.T) {
+	f := newTestFleet(t)
+	statementCount := 0
+	f.beforeCommit = func(command *fleet.Command) { statementCount += len(command.Statements) }
+	planWithoutStatuses := func(duration time.Duration) {
+		for range duration / testStep {
+			f.now = f.now.Add(testStep)
+			for _, command := range f.Plan(f.getTime()).Commands {
+				f.commitCommand(command)
+			}
+		}
+	}
+	f.setCut(len(f.sites), true)
+	f.Contacts.SetWatermark(f.now)
+	planWithoutStatuses(3 * statementSaveDelay)
+	require.Zero(t, statementCount)
+
+	f.Contacts.SetWatermark(f.now)
+	planWithoutStatuses(2 * delayedStatusRetryInterval)
+	require.Equal(t, len(f.sites), statementCount)
 }

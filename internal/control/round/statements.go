@@ -95,10 +95,18 @@ func (v *View) isRecordOutdated(index units.SiteIndex) bool {
 	return status.Anchor.Sequence < site.Anchor.Sequence
 }
 
+// awaitsDelayedStatus reports whether a site seems silent for statementSaveDelay only because its node's records are
+// late. A saved statement makes the next renewal due at once, so saving all of them would add to that delay.
+func (v *View) awaitsDelayedStatus(index units.SiteIndex) bool {
+	record := &v.Records[index]
+	return v.Now.Sub(record.ReceivedAt) >= statementSaveDelay && !record.IsOverdue && !record.Disconnected &&
+		v.Watermarks.GetTime(record, v.Now).Sub(record.ReceivedAt) < statementSaveDelay
+}
+
 // saveStatement adds the statement of a silent site to command, unless the log already has it.
 func (v *View) saveStatement(index units.SiteIndex, command *fleet.Command) {
 	record := &v.Records[index]
-	if v.Now.Sub(record.ReceivedAt) < statementSaveDelay || v.isRecordOutdated(index) {
+	if v.Now.Sub(record.ReceivedAt) < statementSaveDelay || v.awaitsDelayedStatus(index) || v.isRecordOutdated(index) {
 		return
 	}
 	saved := v.State.Sites[index].Statement
