@@ -92,7 +92,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
 		state.check = contactCheck{}
-		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 &&
+		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 && l.knowsClaimedCharge(view) &&
 			!slices.ContainsFunc(sites, func(site allocator.Site) bool {
 				return site.State == allocator.Active && site.CanIncrease &&
 					site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).

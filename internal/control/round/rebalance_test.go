@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestRebalanceDoesNotWaitForBatteriesToCharge(t *testing.T) {
@@ -37,4 +38,52 @@ func TestRebalanceMovesTheShareOfASiteThatWasSilentAtItsStart(t *testing.T) {
 		share := int64(f.State.Ledger.Rows[expensiveSite].Granted)
 		require.LessOrEqual(t, share, maxShare, "share after a further cut of %v", remainingCut)
 	}
+}
+
+// startSkewedRebalance gives every second site three times the weight of the others.
+func (f *testFleet) startSkewedRebalance() {
+	var weights []fleet.SiteWeight
+	for index := range f.sites {
+		weights = append(weights, fleet.SiteWeight{Site: f.State.Sites[index].ID, Weight: float64(1 + index%2*2)})
+	}
+	f.submitChange(fleet.Change{Rebalance: &fleet.RebalanceStart{Weights: weights}})
+}
+
+func (f *testFleet) assertRebalanceReachedGoals() {
+	f.t.Helper()
+	require.False(f.t, f.State.Rebalance.Running)
+	require.Equal(f.t, len(f.sites), f.State.Rebalance.SavedCount)
+	for index, row := range f.State.Ledger.Rows {
+		require.InDelta(f.t, int64(f.State.Sites[index].Goal), int64(row.Granted), 100, "share of site %d", index)
+	}
+}
+
+func TestRebalanceWaitsForANewLeadersReservation(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Kilowatt}}, "")
+	f.electLeader()
+	f.startSkewedRebalance()
+	for range 2 * time.Second / testStep { // No sales task finishes in this time.
+		f.now = f.now.Add(testStep)
+		for _, command := range f.planWithTasks(f.getTime()).Commands {
+			f.commitCommand(command)
+		}
+	}
+	require.True(t, f.State.Rebalance.HasGoals)
+	f.advanceTime(10 * time.Second)
+	f.assertRebalanceReachedGoals()
+}
+
+func TestLargeRebalanceSavesItsChangesInSlices(t *testing.T) {
+	f := newScaledFleet(t, 2)
+	f.ScanLimits = ScanLimits{SiteCount: 1, RoutineInterval: time.Microsecond}
+	maxShareCount := 0
+	f.beforeCommit = func(command *fleet.Command) {
+		maxShareCount = max(maxShareCount, len(command.Shares))
+		require.Zero(t, f.State.Ledger.GetRequirementShortfall())
+	}
+	f.startSkewedRebalance()
+	f.advanceTime(time.Minute)
+	require.Equal(t, 2*maxScanFactor, maxShareCount, "a slice of increases and one of lowerings")
+	f.assertRebalanceReachedGoals()
 }

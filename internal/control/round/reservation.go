@@ -23,6 +23,14 @@ const (
 	bandHorizon = 2 * time.Second
 )
 
+// knowsClaimedCharge reports whether the reservation says what each site must keep. One from before a call's release
+// would leave the released energy to the contingency (D1).
+func (l *leader) knowsClaimedCharge(view *View) bool {
+	claims, reservation := l.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())), l.sales.reservation
+	return !claims.Has(powerKinds...) || reservation != nil && reservation.Revision == l.State.Schedules.Revision &&
+		reservation.Released >= sumReleasedEnergy(l.State)
+}
+
 // addClaims sets the charge of each site that outranks restoring a contingency (D1), and the sold part of it.
 // It displaces the shares whose charge a sale lacks, so that they move to unsold charge.
 func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
@@ -44,11 +52,7 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			holdTimes[claim.Scope] = holdTime
 		}
 	}
-	// Until the reservation says what each site must keep, the claims may need all of it. One from before a call's
-	// release would leave the released energy to the contingency (D1).
-	isKnown := !claims.Has(powerKinds...) ||
-		l.sales.reservation != nil && l.sales.reservation.Revision == l.State.Schedules.Revision &&
-			l.sales.reservation.Released >= sumReleasedEnergy(l.State)
+	isKnown := l.knowsClaimedCharge(view) // Otherwise the claims may need all of it.
 	for index := range sites {
 		site := &sites[index]
 		if len(holdTimes) > 0 {
