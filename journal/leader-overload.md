@@ -1,0 +1,40 @@
+# The leader under overload
+
+Two runs with [synthetic sites](synthetic-sites.md) did not recover. A cold start of 250,000 sites granted no lease for 150 s, and in a rebalance
+of that fleet every lease ended. Both reproduce with a small fleet on two busy cores, with a trace of each hold of the lock.
+
+## Causes
+
+Statuses that reach the leader over 2 s late make their sites unreachable (L6). Three mechanisms then made each round longer, and so the statuses later.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| **Dispatch was quadratic in the silent sites.** A statement can name a recharge that is hours away, at a different time for each site. Each needed its own element in two sorted slices: the region's `powerSum` and the timers. | `memmove` in `powerSum.add` and `siteTimers.start` was 60% of the planner's profile. | Dispatch counts only the next minute of a statement. The sweep adds a later change in time. |
+| **Statuses had a fixed budget for each turn of the lock**, 16 chunks or 4,096 records. 250,000 sites then need a turn every 20 ms. | The delay of the inbox grew to 19 s, while storing held the lock for 3% of the time. | Late batches get a hold of a quarter of their delay, for up to 1 MiB of chunks. |
+| **Late records saved a statement for every site**, and a saved statement makes the next renewal due at once, outside the slices. | 30,000 sites caused 44,000 renewals and 34,000 statements in one second. | A site that its node has not timed out is judged at that node's watermark. |
+
+## Each change by itself
+
+`BenchmarkSilentFleet`, one dispatch round for 250,000 silent sites, took 97 s before the first change and 0.2 s after it. The machine was overloaded, so only the order of magnitude counts.
+
+The following are single cold starts behind eight gateways, at 16,000 sites a second. All 11 nodes shared two cores with other work, and each run had 75 s.
+
+| Changes | 30,000 sites: all leased after; longest delay of the inbox | 60,000 sites |
+| --- | --- | --- |
+| None | 11 s; 3.0 s | None leased, and the inbox 19 s late |
+| Longer holds | 11 s | 18,251 leased |
+| Also the horizon of a minute | 10 s; 1.2 s | None leased at the end, although all were reachable |
+| Also no statements for late records | Not run | All leased after 37 s |
+
+So no single change sufficed on those cores. Synthetic sites start at their full rate again.
+
+## The rebalance
+
+My first guess was that its share changes were the overload. They were not: in the small fleet, the leader fell behind before the first share was saved.
+
+- **It could end without moving anything.** A new leader with an open order takes all charge for sold until its first reservation. A rebalance then found nothing to raise,
+  and finished with 0 of 250,000 changes saved. It now waits for the reservation.
+- **Its share changes are saved in slices**, each of at most a tenth of the fleet or 16,384 sites, whichever is more. The largest go first. Increases during a shortfall, and lowerings that a floor
+  waits for, are never left out. Any subset of the allocator's lowerings is safe, so E1 to E6 are unchanged. Each slice of lowerings needs its own contact check, so a large rebalance takes longer.
+- **An entry of 100,000 weights is still one step.** `BenchmarkRebalanceEntry` gives 42 ms to encode it, 169 ms to decode it, and 187 ms to apply it under the lock, mostly for JSON. An order can wait for all three.
+  Smaller entries would need a change that spans several of them, with one result and one audit record. That is not built.
