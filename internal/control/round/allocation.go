@@ -74,11 +74,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			}
 		}
 	}
-	increases := l.planIncreases(view, sites, requirement, isRebalancing)
-	if isRebalancing {
-		increases = l.limitRebalanceSlice(sites, increases)
-	}
-	for _, raise := range increases {
+	for _, raise := range l.planIncreases(view, sites, requirement, isRebalancing) {
 		command.Shares.Add(raise.Site, view.convertToShare(raise.Site, raise.Share))
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
@@ -141,11 +137,7 @@ func (l *leader) planLowerings(
 				site.State = allocator.Frozen
 			}
 		}
-		lowerings := allocator.PlanLowerings(state.sites, requirement, isRebalancing)
-		if isRebalancing {
-			lowerings = l.limitRebalanceSlice(state.sites, lowerings)
-		}
-		for _, lowering := range lowerings {
+		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, isRebalancing) {
 			command.Shares.Add(lowering.Site, view.convertToShare(lowering.Site, lowering.Share))
 		}
 		command.EvidenceTerm, state.check = l.term, contactCheck{}

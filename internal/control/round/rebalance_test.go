@@ -73,17 +73,3 @@ func TestRebalanceWaitsForANewLeadersReservation(t *testing.T) {
 	f.advanceTime(10 * time.Second)
 	f.assertRebalanceReachedGoals()
 }
-
-func TestLargeRebalanceSavesItsChangesInSlices(t *testing.T) {
-	f := newScaledFleet(t, 2)
-	f.ScanLimits = ScanLimits{SiteCount: 1, RoutineInterval: time.Microsecond}
-	maxShareCount := 0
-	f.beforeCommit = func(command *fleet.Command) {
-		maxShareCount = max(maxShareCount, len(command.Shares))
-		require.Zero(t, f.State.Ledger.GetRequirementShortfall())
-	}
-	f.startSkewedRebalance()
-	f.advanceTime(time.Minute)
-	require.Equal(t, 2*maxScanFactor, maxShareCount, "a slice of increases and one of lowerings")
-	f.assertRebalanceReachedGoals()
-}
