@@ -1,7 +1,8 @@
 # The leader under overload
 
 Two runs with [synthetic sites](synthetic-sites.md) did not recover. A cold start of 250,000 sites granted no lease for 150 s, and in a rebalance
-of that fleet every lease ended. Both reproduce with a small fleet on two busy cores, with a trace of each hold of the lock.
+of that fleet every lease ended. After the [bounded rounds](leader-lock.md), neither recurred on 16 free cores. Both still did with a small fleet on
+two busy cores, where I traced each hold of the lock. The original runs were not profiled.
 
 ## Causes
 
@@ -10,7 +11,7 @@ Statuses that reach the leader over 2 s late make their sites unreachable (L6). 
 | Cause | Evidence | Change |
 | --- | --- | --- |
 | **Dispatch was quadratic in the silent sites.** A statement can name a recharge that is hours away, at a different time for each site. Each needed its own element in two sorted slices: the region's `powerSum` and the timers. | `memmove` in `powerSum.add` and `siteTimers.start` was 60% of the planner's profile. | Dispatch counts only the next minute of a statement. The sweep adds a later change in time. |
-| **Statuses had a fixed budget for each turn of the lock**, 16 chunks or 4,096 records. 250,000 sites then need a turn every 20 ms. | The delay of the inbox grew to 19 s, while storing held the lock for 3% of the time. | Late batches get a hold of a quarter of their delay, for up to 1 MiB of chunks. |
+| **Statuses had a fixed budget for each turn of the lock**, 16 chunks or 4,096 records. 250,000 sites then need a turn every 20 ms. | The delay of the inbox grew to 19 s, while storing held the lock for under 10% of the time. | Late batches get a hold of a quarter of their delay, for up to 1 MiB of chunks. |
 | **Late records saved a statement for every site**, and a saved statement makes the next renewal due at once, outside the slices. | 30,000 sites caused 44,000 renewals and 34,000 statements in one second. | A site that its node has not timed out is judged at that node's watermark. |
 
 ## Each change by itself
@@ -26,7 +27,8 @@ The following are single cold starts behind eight gateways, at 16,000 sites a se
 | Also the horizon of a minute | 10 s; 1.2 s | None leased at the end, although all were reachable |
 | Also no statements for late records | Not run | All leased after 37 s |
 
-So no single change sufficed on those cores. Synthetic sites start at their full rate again.
+So no single change sufficed on those cores. Synthetic sites start at their full rate again. On 16 free cores, 250,000 of them had their leases, and the
+commitment its shares, after 31 to 38 s without these changes and 32 to 34 s with them, including the registration (three runs each). So the changes gain nothing until the leader is starved.
 
 ## The rebalance
 
@@ -34,7 +36,19 @@ My first guess was that its share changes were the overload. They were not: in t
 
 - **It could end without moving anything.** A new leader with an open order takes all charge for sold until its first reservation. A rebalance then found nothing to raise,
   and finished with 0 of 250,000 changes saved. It now waits for the reservation.
-- **Its share changes are saved in slices**, each of at most a tenth of the fleet or 16,384 sites, whichever is more. The largest go first. Increases during a shortfall, and lowerings that a floor
-  waits for, are never left out. Any subset of the allocator's lowerings is safe, so E1 to E6 are unchanged. Each slice of lowerings needs its own contact check, so a large rebalance takes longer.
+- **Slices of share changes were rejected** (the commit "Save the share changes of a large rebalance in slices"). Each round saved at most a tenth of the fleet, the largest changes first.
+  Each slice of lowerings needs its own contact check, about 6 s at 250,000 sites. In three alternating runs, the final rebalance and convergence took 20 to 31 s without slices, and had not ended after 45 s with them.
+  The longest apply and publication did not shrink: an entry with all 250,000 shares took at most about 150 ms for both.
 - **An entry of 100,000 weights is still one step.** `BenchmarkRebalanceEntry` gives 42 ms to encode it, 169 ms to decode it, and 187 ms to apply it under the lock, mostly for JSON. An order can wait for all three.
   Smaller entries would need a change that spans several of them, with one result and one audit record. That is not built.
+
+## The three failures at 250,000 sites
+
+Single runs of `synthetic-faults-250000.yaml`, on 16 cores of a busy machine. Both passed, with no late renewal and no false split.
+
+| | Settling p50; p99, ms | Worst order: freeze; crash; cut, ms | Last lease after the cut |
+| --- | --- | --- | --- |
+| Bounded rounds alone, with the slow start | 215; 1,550 | 1,309; 1,086; 1,763 | 3.8 s |
+| With these changes, the fast start and the rejected slices | 210; 2,093 | 1,599; 1,178; 2,255 | 3.8 s |
+
+30,000 sites with the mixed load and a rebalance still overload two cores, whose sites then stall too. Each reserve change is an entry of its own, and after a stall hundreds of them precede the next lease round.

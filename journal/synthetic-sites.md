@@ -49,8 +49,8 @@ These sites open sessions without a certificate. The build tag changes one const
 ## What the first runs found
 
 At first, 250,000 sites started at 24,000 a second. On starved cores the leader then fell behind its statuses, took the gateways for stalled, and spent 63% of its time in
-dispatch under its lock. In one run it granted no lease for 150 s, and did not recover. Real handshakes permit no such rate, so the start is now a third as fast. The
-return from a cut keeps the full rate.
+dispatch under its lock. In one run it granted no lease for 150 s, and did not recover. A start at a third of that rate only hid the
+[causes](leader-overload.md), and the two runs below had it.
 
 Two single runs of 250,000 sites followed, on 16 cores of an overloaded machine:
 
