@@ -51,4 +51,6 @@ Single runs of `synthetic-faults-250000.yaml`, on 16 cores of a busy machine. Bo
 | Bounded rounds alone, with the slow start | 215; 1,550 | 1,309; 1,086; 1,763 | 3.8 s |
 | With these changes, the fast start and the rejected slices | 210; 2,093 | 1,599; 1,178; 2,255 | 3.8 s |
 
-30,000 sites with the mixed load and a rebalance still overload two cores, whose sites then stall too. Each reserve change is an entry of its own, and after a stall hundreds of them precede the next lease round.
+A third run, of the final code, **failed**. A test suite shared its cores, the center got 8 of them, and all site processes stalled for up to 3.8 s. It had 437,178 late renewals, 669 false splits,
+and no convergence. So a starved center under the mixed load still does not recover. Its trace shows the next queue: for seconds at a time, entries waited for the lock 90% of the time, and no lease round was applied.
+Each reserve change is an entry of its own, and each entry takes one turn of the lock, which the longer holds of statuses make rarer. Applying all committed entries in one turn is the next thing to try.
