@@ -214,7 +214,7 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
         power_w = random.choice([100_000, 200_000, 400_000])
         if options.size_sigma is not None:
             power_w = int(min(max(200_000 * random.lognormvariate(0, options.size_sigma), 10_000), 20_000_000))
-        capacity_wh = int(power_w * seconds_of_power / 3600 * random.uniform(0.7, 1.5))
+        capacity_wh = max(int(power_w * seconds_of_power / 3600 * random.uniform(0.7, 1.5)), 1000)
         site.update(capacity_wh=capacity_wh, rated_power_w=power_w, maker_minimum_wh=capacity_wh // 20,
                     client_reserve_wh=capacity_wh // 8)
         battery.update(capacity_wh=capacity_wh, rated_power_w=power_w, initial_charge_wh=int(capacity_wh * 0.75))
