@@ -75,3 +75,33 @@ both checks of the version failed on an edited probe.
 4. The checker took a blackout's supply for a discharge without a lease. L2 now omits records with `islanded`.
 5. A wrong guess: the first check of ranges compared a running trade's row with the energy of the whole trade, and reported
    thousands of violations. Such a row ends at `metered_until`.
+
+## Fleets of 300 sites and more
+
+Another model tester, who also wrote none of the product, repeated the check after pooled dispatch, the leader's bounded scans, TLS resumption and
+plans on followers. The 14 runs had 300 to 600 sites, 70 to 150 s of faults, and 3 voters except seed 42. **None showed lost data or a wrong answer.** Seed 38 did not
+start, because the load drew batteries below the API's minimum. The load now has stops, offline trades, small targets and unequal sites.
+
+| Commit | `reserves` | `trades` | Upgrades from a6bdb883 |
+| --- | --- | --- | --- |
+| 7949fef4 | | 31; 33 (equal sites, stops, offline); 34 (sigma 1.5, stops, limits) | 32 (reserves) |
+| b768068c | 35 (race detector) | | |
+| fcac59f4 before its last rebase, with the scan limits and the probe rule of a fleet above 66,000 | 36 | 37 (stops, offline) | |
+| a74ca17e | | 39 (separate, cuts) | |
+| 7da9b7fc | 42; 45 (race detector, sites of b768068c) | 40 (tight, batteries, stops) | 41 (trades, sigma 1.5, limits) |
+| cfe79cbf | | 44 (sigma 1.5, stops, offline) | 43 (reserves) |
+
+With scaled targets, only 3 to 25% of the sites ran in the lowest decile of the time, so those runs reached the pool. No turn ends in so short a run. The race detector reported
+nothing. The new check that a stopped site rests failed for 94 sites when the record's resumptions were delayed by 30 s.
+
+**Seed 43 reported one read with 3,823 Wh more enforced reserve than was held. The checker was wrong.** Shares rose, and fell again 80 ms later. Its sample
+preceded the last 4,184 Wh of the rise, and the read followed them. It now also samples at the start and the end of each read, and passes on the same record.
+
+Two scripts on real processes, which are not kept, covered the rest:
+
+- **Resumption,** at 7949fef4. During a cut, one site was revoked and another enrolled with a new key. Neither old key got an envelope afterwards, while their neighbors
+  resumed. Sites whose gateway was removed or frozen during the cut had a lease within 3 s of its end. A retirement and a recovery were only read in the code.
+- **Plans,** at b768068c with 1,100 sites. New plans arrived within 5.4 s under a new leader with followers of a6bdb883, with either follower frozen, and after
+  a leader's crash. The sampled plans kept an export limit of zero, and the fleet's power stayed steady.
+
+The [review of pooled dispatch](pooled-dispatch.md#review) found two defects that none of these runs shows.

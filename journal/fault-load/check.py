@@ -184,6 +184,9 @@ class Checker:
         """Checks P1 at every record, and returns the sum of the held shares at each sample time."""
         end = self.list_records("end")[0]["drained_at"]
         times = [self.start["at"] + step * SAMPLE_INTERVAL for step in range(int((end - self.start["at"]) / SAMPLE_INTERVAL))]
+        # A read can show a peak of shares that lasts less than SAMPLE_INTERVAL.
+        times = sorted(times + [read[field] for read in self.list_records("read_fleet")
+                                for field in ("sent_at", "answered_at") if read[field] < times[-1]])
         totals = [0.0] * len(times)
         for site, records in self.history.items():
             battery, base, share, active_floor, active_base, position = None, 0, 0, 0, None, 0
