@@ -23,6 +23,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [keys-after-a-recovery](keys-after-a-recovery.md): Revoked keys and reused node IDs.
 - [readings-after-a-recovery](readings-after-a-recovery.md): Sites send again what a backup lacks.
 - [streams-and-exports](streams-and-exports.md): Events that survive a failover, and a cursor for late readings.
+- [voter-memory-over-hours](voter-memory-over-hours.md): Where a voter's memory levels off.
 - [stated-disks](stated-disks.md): Serving after a power loss without a voter that cannot start.
 - [expiring-credentials](expiring-credentials.md): Alarms for certificates, and a lifetime for tokens.
 - [false-alarms-and-reports](false-alarms-and-reports.md): Alarms and reports that stated more than was known.

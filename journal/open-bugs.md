@@ -18,6 +18,8 @@ Each name follows `TestKnownIssue`.
 | Bug | Where it is described |
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
+| A center whose cores are starved renews leases late and reports false splits, at 250,000 synthetic sites | [leader-overload](leader-overload.md) |
+| `trust-disks` accepts a token that was revoked just before the power loss, and counts a disk that was still being refilled | [stated-disks](stated-disks.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | A schedule takes the energy of a later call; the other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
 
