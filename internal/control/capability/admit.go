@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
@@ -48,6 +49,9 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 		admission.Refusal = f.explainFailure(request, failure)
 		return admission
 	}
+	if admission.Refusal = f.checkNetworkCoverage(request); admission.Refusal != nil {
+		return admission
+	}
 	if slices.ContainsFunc(f.cohorts, func(sum cohort) bool { return sum.Outlook != nil }) {
 		if failure := f.findFailure(request, peakSafe); failure != nil {
 			warning := "delivery from " + failure.at.FormatRFC3339() + " on may raise the demand peaks of clients"
@@ -55,6 +59,25 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 		}
 	}
 	return admission
+}
+
+// checkNetworkCoverage refuses a request whose further slots move claims that need the plan's network beyond it.
+// findFailure accepts that, because its baseline has the same slots, and so the same shortfall.
+func (f *Fleet) checkNetworkCoverage(request Sale) *fleet.Refusal {
+	before := f.Position.GetPlanned().RemoveOptional()
+	after, slotLimit := request.addTo(before), energyplan.GetNetworkSlotLimit(len(f.batteries))
+	countSlots := func(claims position.Position) int { return len(f.listBoundaries([]position.Position{claims})) - 1 }
+	slotCount := countSlots(after)
+	if slotCount <= max(slotLimit, countSlots(before)) {
+		return nil
+	}
+	missed := f.solveClaims(after, firm).sumMissedPromises()
+	if missed == 0 || missed <= addSearchTolerance(f.solveClaims(before, firm).sumMissedPromises()) {
+		return nil
+	}
+	reason := fmt.Sprintf("the energy plan would have %d time slots and optimizes only the first %d, so an accepted "+
+		"trade would fall short; use fewer intervals, or submit the schedule later", slotCount, slotLimit)
+	return &fleet.Refusal{Code: fleet.RefusedCapacity, Reason: reason}
 }
 
 // findFailure returns the first shortfall that request causes or worsens, or nil. An order can be cancelled and a

@@ -40,8 +40,11 @@ type slotArcs struct {
 	yieldArc int32
 }
 
+// GetNetworkSlotLimit returns the number of slots that a network covers. Later slots keep the initial flow.
+func GetNetworkSlotLimit(batteryCount int) int { return maxNetworkSize / max(batteryCount, 1) }
+
 func (p *Plan) countNetworkSlots() int {
-	return min(len(p.Slots), maxNetworkSize/max(len(p.Batteries), 1))
+	return min(len(p.Slots), GetNetworkSlotLimit(len(p.Batteries)))
 }
 
 // canImproveFlow reports whether a network may deliver more than the initial flow, or serve a preference.
