@@ -12,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 var (
 	firstSeed   = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seeds", 0, "number of seeds of TestSeeds")
-	tracePeriod = flag.Duration("trace", 0, "print the requests, and the state at this period")
+	tracePeriod = flag.Duration("trace-period", 0, "print the requests, and the state at this period")
 )
 
 func checkSeeds(seeds []uint64) []Verdict {
@@ -82,6 +84,15 @@ func TestFirstSeeds(t *testing.T) {
 			t.Errorf("seed %d: %s: %s", seed, failure.Kind, failure.Detail)
 		}
 	}
+}
+
+// A schedule discharges until a minute before two calls that were announced later, so the sites cannot charge for them.
+func TestKnownIssueScheduleTakesTheEnergyOfALaterCall(t *testing.T) {
+	const kind = "call_yields_to_trade"
+	verdict := CheckSeed(406, 0)
+	require.Positive(t, verdict.DeliveredSaleWh)
+	require.Equal(t, 2, verdict.CheckCounts[kind], "checks of %s", kind)
+	expectedfailure.Run(t, kind, func(t require.TestingT) { require.Empty(t, verdict.Failures) })
 }
 
 func TestSeeds(t *testing.T) {

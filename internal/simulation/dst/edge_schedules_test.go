@@ -18,6 +18,7 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -29,7 +30,11 @@ const (
 	// pastLoadLength is the time before a run for which the planner has readings.
 	pastLoadLength = 10 * 24 * time.Hour
 	loadStep       = 15 * time.Minute
+	// maxEdgeError is the permitted result of measureEdgeError (D4).
+	maxEdgeError = 0.01
 )
+
+var edgeProfile = Profile{Name: "market", MaxChargeTime: 2 * time.Hour}
 
 var (
 	edgeSeedCount    = flag.Uint64("edge-seeds", 4, "number of seeds of TestSchedulesAtTheEdgeAreDelivered")
@@ -218,17 +223,16 @@ func measureEdgeError(s *simulation) float64 {
 
 func TestSchedulesAtTheEdgeAreDelivered(t *testing.T) {
 	t.Parallel()
-	profile := Profile{Name: "market", MaxChargeTime: 2 * time.Hour}
 	errorFractions := make([]float64, *edgeSeedCount)
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for offset := range *edgeSeedCount {
 		runs.Go(func() error {
 			seed := *firstSeed + offset
-			_, err := runScript(profile, seed, nil, func(s *simulation) {
+			_, err := runScript(edgeProfile, seed, nil, func(s *simulation) {
 				errorFractions[offset] = measureEdgeError(s)
 			})
-			if fraction := errorFractions[offset]; err != nil || fraction > 0.01 {
+			if fraction := errorFractions[offset]; err != nil || fraction > maxEdgeError {
 				t.Errorf("seed %d: %v", seed, cmp.Or(err, fmt.Errorf("D4: the energy error is %.2f%%", 100*fraction)))
 			}
 			return nil
@@ -239,4 +243,21 @@ func TestSchedulesAtTheEdgeAreDelivered(t *testing.T) {
 	count := len(errorFractions)
 	t.Logf("energy error of %d schedules: median %.3f%%, p99 %.3f%%, highest %.3f%%",
 		count, 100*errorFractions[count/2], 100*errorFractions[count*99/100], 100*errorFractions[count-1])
+}
+
+// The large sites are full before the purchase ends, while small ones have kept to their demand limits and have room.
+func TestKnownIssuePurchaseAtTheEdgeIsShort(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5040, 2_000_003} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var errorFraction float64
+			_, err := runScript(edgeProfile, seed, nil, func(s *simulation) { errorFraction = measureEdgeError(s) })
+			require.NoError(t, err)
+			require.Less(t, errorFraction, 3*maxEdgeError, "the energy error exceeds that of the known issue")
+			expectedfailure.Run(t, "D4: energy error", func(t require.TestingT) {
+				require.LessOrEqual(t, errorFraction, maxEdgeError, "D4: energy error")
+			})
+		})
+	}
 }
