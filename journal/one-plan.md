@@ -35,7 +35,7 @@ Both solvers ran the seeds 1,000,000 to 1,001,999 of `claimcheck` once. Only the
 | Accepted schedules, and what they got, in MWh | 744; 564 | 753; 571 |
 | What the calls and the orders got, in MWh | 442; 476 | 442; 475 |
 
-The gain comes mostly from the estimates of orders and the forecasts of calls. Part of the latter is that a forecast beside a raise is now a range.
+The gain comes mostly from the estimates of orders and the forecasts of calls. The latter comes from the range that a forecast beside a raise now has, as [the review](#review) shows.
 Sales are short about as often as before, although slightly more is accepted. `call_yields_to_trade` and the two kinds of a needless yield are worse, and were not traced.
 
 | Change, in this order | Failing seeds of 0 to 399 |
@@ -121,3 +121,35 @@ shows late envelopes and no band. Other changes have since moved that run, and i
 - The ledger still times refills, the allocator has its own view of raises (`raiseYield`), and a call's forecast still starts from the present supply.
 - The plan defers no pending floor for a call, so it gives only the upper end of that forecast.
 - The code grew by about 1,100 lines. The old solver and its special cases were 1,170.
+
+## Review
+
+**The gate.** The judge did not change. The 352 of its seeds that have both a call and a raise ran again at e13b95ea, and were also judged
+without the raise's part of `MaxShortfall`. Then 72 fail in place of 48, and 37 show `call_short` in place of 7. So the gate would be about
+153 against 252, and `call_short` 40 against 41. The 74 ranges have a median width of 19% of their call, and the widest is all of it.
+In 43 the upper end exceeds the true shortfall by over 6% of the call. The judge does not limit that width.
+
+**Changed tests.** `Raise.Displaced` became an input of `capability`, and no test of raises in `round` failed when every raise displaced the whole share.
+One now does. The scaled objective came with stricter limits, and the retargeted mutant is detected.
+
+**A schedule could move an accepted one beyond the network.** Admission compared it with a baseline on the same slots, so both had the
+shortfall, and that excused it. On 2,000 sites, 900 intervals of 1 or 2 W left an earlier regional sale 66 MW short in the plan. Such a schedule is now refused.
+Orders, and sites that return or join, can still move the network's end.
+
+**Real processes.** Each of three runs had 12 unequal sites, and sold all that fitted, in the fleet and in a region. Two sold on a6bdb883, and
+upgraded the voters before the delivery. The third had a call, a raise, a stop, an order, an offline duration, a leader's crash and a cut of 15 s.
+The fleet's true energy in each interval was within 25 Wh of the sum of its trades, of up to 72 kWh.
+
+**Large inputs.** These are single runs on a loaded machine, in seconds of CPU time for 4,000 sites with plans.
+
+| Computation | 4,090 intervals: greedy | Plan | 200 schedules in 256 regions: greedy | Plan |
+| --- | ---: | ---: | ---: | ---: |
+| Acceptance | 2.1 | 1.0 | 1.4 | 1.8 |
+| Refusal for the last interval | 2.6 | 3.9 | 2.4 | 10.1 |
+| Refusal for the energy of all intervals | 8.1 | 53.0 | | |
+| Reservation | 3.3 | 3.4 | 7.5 | 7.8 |
+| A day's offers | 16.3 | 24.3 | 29.9 | 34.8 |
+| Peak memory, in MB | 77 | 225 | 158 | 428 |
+
+A refusal solves about 20 flows, each with its own budget of steps. On 400 real sites, one of 2,028 intervals exceeded the API's timeout of 10 s, where a6bdb883
+took 3.1 s. No other admission and no reservation runs in that time. An order's true power still followed within 50 ms. One budget for the whole search would bound it.
