@@ -24,6 +24,7 @@ The first three were only reasoned. The store already keeps each site's ranges o
   reading is saved, so the earlier boots must be in the backlog before that reading leaves.
 - A confirmed file is renamed, so a restart does not upload it again. The name has the cluster and the epoch. A site that
   moves to another cluster sends it nothing, and a confirmation by a forgotten node of the earlier epoch does not count.
+- Retained files first stayed beside the others. A script that waited for the spool to empty then hung, so they have a subdirectory.
 - The site keeps 5 days and not 7. A full spool would raise `spool_nearly_full` at every site just after a recovery.
 - On a full disk the retained files yield to a new reading. A controller with little space never needed more than two files before.
 

@@ -20,6 +20,9 @@ type retainedSegment struct {
 	center wire.Center
 }
 
+// retainedDirectoryName is that of the spool's subdirectory for retained segments.
+const retainedDirectoryName = "saved"
+
 // retainedNameFormat holds the name of the segment, the cluster ID and the recovery epoch.
 const retainedNameFormat = "%s.saved-%016x-%d"
 
@@ -34,7 +37,17 @@ func parseRetainedName(name string) (r retainedSegment, isValid bool) {
 }
 
 func (s *Spool) getRetainedPath(file *retainedSegment) string {
-	return filepath.Join(s.directory, file.formatName())
+	return filepath.Join(s.directory, retainedDirectoryName, file.formatName())
+}
+
+// loadRetained ignores an unreadable directory, because a broken disk must not prevent a start.
+func (s *Spool) loadRetained() {
+	entries, _ := os.ReadDir(filepath.Join(s.directory, retainedDirectoryName))
+	for _, entry := range entries {
+		if found, isValid := parseRetainedName(entry.Name()); isValid {
+			s.retained = append(s.retained, found)
+		}
+	}
 }
 
 func ignoreMissingFile(err error) error {
@@ -83,7 +96,8 @@ func (s *Spool) retainConfirmedSegments() (err error) {
 			return false
 		}
 		file := retainedSegment{candidate, s.center}
-		if os.Rename(s.getPath(&candidate), s.getRetainedPath(&file)) != nil {
+		path := s.getRetainedPath(&file)
+		if os.MkdirAll(filepath.Dir(path), 0o700) != nil || os.Rename(s.getPath(&candidate), path) != nil {
 			err = errors.Join(err, ignoreMissingFile(os.Remove(s.getPath(&candidate))))
 			return true
 		}

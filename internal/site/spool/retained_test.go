@@ -3,6 +3,7 @@ package spool
 import (
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -79,9 +80,9 @@ func TestAnotherClusterGetsNoConfirmedReading(t *testing.T) {
 func TestEachCapacityBoundsTheRetainedSegments(t *testing.T) {
 	for _, capacities := range [][2]int{{2 * segmentLength, testCapacity}, {testCapacity, 2 * segmentLength}} {
 		s, readings := openConfirmedSpool(t, capacities[0], capacities[1])
-		entries, err := os.ReadDir(s.directory)
+		entries, err := os.ReadDir(filepath.Join(s.directory, retainedDirectoryName))
 		require.NoError(t, err)
-		require.Len(t, entries, 3)
+		require.Len(t, entries, 2)
 		require.NoError(t, s.SetCenter(recoveredCenter))
 		require.Equal(t, readings[3*segmentLength:], loadAll(t, s))
 	}
@@ -92,7 +93,7 @@ func TestRetainedSegmentsYieldToANewReadingOnAFullDisk(t *testing.T) {
 	s.SyncsEachReading = true
 	t.Cleanup(func() { syncFile = (*os.File).Sync })
 	syncFile = func(*os.File) error {
-		if entries, _ := os.ReadDir(s.directory); len(entries) > 4 {
+		if entries, _ := os.ReadDir(filepath.Join(s.directory, retainedDirectoryName)); len(entries) > 3 {
 			return syscall.ENOSPC
 		}
 		return nil

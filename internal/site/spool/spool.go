@@ -67,10 +67,9 @@ func Open(directory string, capacity int) (*Spool, error) {
 				found.pending >>= segmentLength - min(max(info.Size()/recordSize, 1), segmentLength)
 			}
 			s.segments = append(s.segments, found)
-		} else if found, isValid := parseRetainedName(entry.Name()); isValid {
-			s.retained = append(s.retained, found)
 		}
 	}
+	s.loadRetained()
 	return s, nil
 }
 
