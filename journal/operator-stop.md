@@ -27,8 +27,9 @@ The targets were 99% of the sites in contact within 1 s at 4,000 sites, and with
 figures. The slowest site took 0.66 s at 4,000, and 1.34 s at 100,000 synthetic sites.
 
 100,000 real sites (`benchmarks/stop-100000.yaml`) starved 16 shared cores: their processes stalled for up to 15 s, an order's p99 was 4.7 s, and
-the stops' were 7 s and, in the split, 12 s. That run failed, and has not been repeated on 32 cores. Each real site also writes two files for a stop,
-which synthetic sites do not.
+the stops' were 7 s and, in the split, 12 s. That run failed. Each real site also writes two files for a stop,
+which synthetic sites do not. Two runs on 32 idle cores, with those files in memory and no link delay, passed and met the target. The slower one had stalled
+site processes, and waited 40 core-seconds for its host, against 5 for the other.
 
 ## What the checks found
 

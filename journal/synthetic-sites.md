@@ -60,3 +60,35 @@ Two single runs of 250,000 sites followed, on 16 cores of an overloaded machine:
 | With faults, at ba13d619 | The worst order took 1.7 s through the leader's freeze, and 6.0 s through its crash. The center fell behind in the rebalance, which never showed as half done, so the cut and the second crash did not fire. All leases ended, 578,603 renewals were late, and the fleet was off target for 35 s. |
 
 The benchmarks with tariffs, and those of 1,000,000 sites, had not been run by then.
+
+## On 32 idle cores
+
+`synthetic-faults-250000.yaml` on 32 virtual EPYC cores with 128 GiB, with the output in memory. The first two runs were on one machine, and the other three on another.
+cb530c16 precedes the changes for an [overloaded leader](leader-overload.md). All five passed, with no late renewal, false split or failed read.
+
+| Commit | Settling p50; p99, ms | Worst order: no fault; freeze; crash; three failures, ms | Last lease after the cut, ms | Longest lag, ms |
+| --- | --- | --- | --- | --- |
+| cb530c16 | 187; 1,250 | 397; 1,404; 1,250; 538 | 3,722 | 152 |
+| cb530c16 | 192; 1,559 | 564; 1,559; 916; **2,804** | 3,731 | 150 |
+| cb530c16 | 194; 2,359 | 411; **2,818**; 1,033; 567 | 3,716 | 229 |
+| ceddbc1c | 188; 1,184 | 422; 1,642; 1,029; 490 | 3,725 | 139 |
+| ceddbc1c | 195; 2,033 | 735; **2,033**; 1,671; **2,552** | 3,786 | 254 |
+
+Three of the five runs had an order over the target of 2 s, and these runs show no difference between the commits. No slow order was traced. The two in the three failures lay in the
+windows of both the rebalance and the leader's crash, in which the fleet was off target for at most 0.47 s at a time.
+
+### A million sites
+
+One run of `synthetic-1000000.yaml` at ceddbc1c never reached its load. The runner began to start the sites after 53 s, and that step ended at its timeout of 5 minutes with
+`overloaded: wait for other reads of the whole fleet`. The number of sites with a lease was not recorded.
+
+| Time in the run | Busy cores of 32 | Available memory, GiB | Largest process, GiB |
+| --- | --- | --- | --- |
+| 51 s, before the sites | 8 | 112 | 4.5 |
+| 84 s | 31 | 80 | 6.8 |
+| 151 s | 31 | 51 | 9.2 |
+| 254 s | 31 | 24 | 10.0 |
+| 348 s | 31 | 10 | 12.2 |
+
+The cores were saturated from 151 s on, and memory still grew at the end. The nodes logged a lost node 6 times, a round proposed by a former leader twice, and 45 retries for lack of a telemetry leader.
+The sites share the center's cores, and no profile was taken, so the run does not show whether a center with its own 64 cores would start.
