@@ -15,6 +15,8 @@ Each name follows `TestKnownIssue`.
 | `RestoreRefusesASiteKeyThatWasRevokedThroughTheAPI` | [A refusal without an explicit choice](keys-after-a-recovery.md) breaks every script that follows the manual of a6bdb883, so it applies only at a terminal. |
 | `ScheduleTakesTheEnergyOfALaterCall` | [Nothing yet](one-plan.md#what-remains). Dispatch must be able to withhold a sale's energy before calls can have a rank of their own. |
 
+`TestLongProfiles/hour` expects seed 3 to fail: [a fleet order beside recharges](failing-seeds.md), which is not traced.
+
 ## Without a test
 
 | Bug | Where it is described |
