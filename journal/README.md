@@ -196,6 +196,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [rebuilt-center-runs](rebuilt-center-runs.md): The rebuilt center at 4,000 to 250,000 sites, beside its predecessor.
 - [large-fleet-runs](large-fleet-runs.md): Six runs of 100,000 and 250,000 sites, and the faults that they found.
 - [large-runs-on-one-machine](large-runs-on-one-machine.md): UDP ports, cuts in the kernel, and 100,000 real sites on 32 cores.
+- [real-sites-250000](real-sites-250000.md): 250,000 real sites on separate machines.
 - [synthetic-sites](synthetic-sites.md): Sites inside the gateways, for a million on one machine.
 - [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
 - [seeds-with-calls-and-raises](seeds-with-calls-and-raises.md): Defects of calls and raises, and the cost of seeds.

@@ -3,10 +3,10 @@
 name: multi-machine-250k-mixed
 seed: 12
 duration: 460s
-gateways: 16
+gateways: 12
 commitment_mwh: 37500
 fleet:
-  regions: {north: 75000, south: 55000, east: 55000, west: 50000, island: 15000}
+  regions: {north: 75000, south: 55000, east: 50000, west: 50000, island: 20000}
   sites_per_process: 1000
   capacity_kwh: {mean: 600, sigma: 1.5}
   clock_offset: [-5s, 5s]
