@@ -234,8 +234,8 @@ func (s *site) getDisplacedShare(t units.Instant) float64 {
 	now, current := interval{t, t}, s.findState(t)
 	requested := *current
 	_, regular := s.clientReserve.getRange(now, nil)
-	isOpen := func(r request) bool { return r.Outcome != history.Refused && t < r.Raise.Until }
-	requested.ClientReserve = max(regular, s.findHighestRaise(t, isOpen))
+	isDue := func(r request) bool { return r.Outcome != history.Refused && t < r.Raise.Until && s.isRaiseDue(r, t) }
+	requested.ClientReserve = max(regular, s.findHighestRaise(t, isDue))
 	if requested.getTotalFloor() <= current.getTotalFloor() || s.sureOutages.contains(now.extendBack(evidenceAge)) {
 		return 0
 	}

@@ -150,7 +150,8 @@ func (s *site) boundShavedLoadRise(silence interval, limit, power units.Watts) u
 	load := s.findHighestLoad(silence.end)
 	reportedLoad := min(s.findLastLoad(silence.start), s.findLastLoad(silence.start.Add(-reportInterval)))
 	unusedImport := max(0, limit-(load-power))
-	return max(0, load-reportedLoad-unusedImport)
+	powerAtReportedLoad := reportedLoad - limit // Only the power above it answers the rise.
+	return max(0, min(load-reportedLoad-unusedImport, power-powerAtReportedLoad))
 }
 
 func (a *analysis) listOutageLapses(s *site) (lapses intervalSet) {

@@ -46,11 +46,11 @@ func TestKnownOrderOutranksDemandLimitsWithoutContact(t *testing.T) {
 }
 
 func TestSilentSitesShaveALoadThatRisesInTheSilence(t *testing.T) {
-	const kW = units.Kilowatt
+	const kW, otherPower = units.Kilowatt, -200 * units.Kilowatt * testRegionSize
 	// The order fits the limits of 200 kW at the reported load of 80 kW, and exceeds them by 30 kW at 130 kW.
-	scriptShaving := func(laterLoad, power units.Watts) func(*scriptedFleet, *scriptedSite) {
+	scriptShaving := func(laterLoad, power, laterOtherPower units.Watts) func(*scriptedFleet, *scriptedSite) {
 		return func(f *scriptedFleet, _ *scriptedSite) {
-			const northPower, otherPower = -100 * kW * testRegionSize, -200 * kW * testRegionSize
+			const northPower = -100 * kW * testRegionSize
 			for _, s := range f.getNorth() {
 				s.load, s.envelope.HasImportLimit, s.envelope.ImportLimit = 80*kW, true, 200*kW
 			}
@@ -60,14 +60,15 @@ func TestSilentSitesShaveALoadThatRisesInTheSilence(t *testing.T) {
 			for _, s := range f.getNorth() {
 				s.load = laterLoad
 			}
-			f.holdPower(16, power*testRegionSize, otherPower)
+			f.holdPower(16, power*testRegionSize, laterOtherPower)
 			undoFault()
 			f.holdPower(17, northPower, otherPower)
 		}
 	}
 	runCases(t, []historyCase{
-		{"they hold their limits", "", scriptShaving(130*kW, -70*kW)},
-		{"they stop charging", offTarget, scriptShaving(130*kW, 0)},
-		{"the load has not risen", offTarget, scriptShaving(80*kW, -70*kW)},
+		{"they hold their limits", "", scriptShaving(130*kW, -70*kW, otherPower)},
+		{"they stop charging", offTarget, scriptShaving(130*kW, 0, otherPower)},
+		{"they shave nothing, and the others stop", offTarget, scriptShaving(500*kW, -100*kW, 0)},
+		{"the load has not risen", offTarget, scriptShaving(80*kW, -70*kW, otherPower)},
 	})
 }

@@ -104,11 +104,15 @@ func (s *site) isRaisedEarly(t units.Instant) bool {
 	current, chargeWh := *s.findState(t), s.getCharge(t)
 	isRaised := current.ClientReserve > regular
 	current.ClientReserve = regular
-	isDue := func(r request) bool {
-		hours := (float64(s.getRaiseTarget(r)) + float64(current.Share) - chargeWh) / (float64(s.RatedPower) / 2)
-		return r.SentAt <= t && r.Raise.ReadyBy.Sub(t.Add(maintenanceTimeout)).Hours() < max(hours, 0)
-	}
+	isDue := func(r request) bool { return s.isRaiseDue(r, t) }
 	return isRaised && chargeWh > current.getTotalFloor()+s.getRestBand() && !slices.ContainsFunc(s.raises, isDue)
+}
+
+// isRaiseDue reports whether the site may have to charge at t, to hold raise beside its share in time.
+func (s *site) isRaiseDue(raise request, t units.Instant) bool {
+	missingWh := float64(s.getRaiseTarget(raise)) + float64(s.findState(t).Share) - s.getCharge(t)
+	hours := missingWh / (float64(s.RatedPower) / 2)
+	return raise.SentAt <= t && raise.Raise.ReadyBy.Sub(t.Add(maintenanceTimeout)).Hours() < max(hours, 0)
 }
 
 // checkMaintenance checks that drains and raises take effect in time, and that raises end.
