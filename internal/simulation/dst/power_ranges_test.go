@@ -16,7 +16,6 @@ import (
 const leaseDoubtTime = lease.Duration + time.Second
 
 // silenceDetectionTime is the time after an isolation in which a new leader still saves timetables for the cut sites.
-// No site has a range before it ends.
 const silenceDetectionTime = 3 * time.Second
 
 // requireTrueRanges samples the leader's unconfirmed power of each affected site, until 2 s after closeTime. Each range
@@ -25,11 +24,20 @@ func (r *deliveryRun) requireTrueRanges(
 	t *testing.T, closeTime time.Duration, getEvidence func(*siteHost) lease.PowerRange,
 ) {
 	t.Helper()
-	evidence, sampleCount := map[*siteHost]lease.PowerRange{}, 0
+	evidence := map[*siteHost]lease.PowerRange{}
 	for _, h := range r.affected {
 		evidence[h] = getEvidence(h)
 	}
-	for start := r.now; r.now.Sub(start) < closeTime+2*time.Second; r.runFor(5 * deliverySampleInterval) {
+	sampleCount := r.checkRanges(t, closeTime+2*time.Second, closeTime, evidence)
+	require.Positive(t, sampleCount, "samples with an unconfirmed power")
+}
+
+// checkRanges makes the checks of requireTrueRanges for duration. evidence may grow meanwhile.
+func (r *deliveryRun) checkRanges(
+	t *testing.T, duration, closeTime time.Duration, evidence map[*siteHost]lease.PowerRange,
+) (sampleCount int) {
+	t.Helper()
+	for start := r.now; r.now.Sub(start) < duration; r.runFor(5 * deliverySampleInterval) {
 		leader, elapsed := r.findLeader(), r.now.Sub(start)
 		if leader == nil {
 			continue
@@ -51,7 +59,7 @@ func (r *deliveryRun) requireTrueRanges(
 			}
 		}
 	}
-	require.Positive(t, sampleCount, "samples with an unconfirmed power")
+	return sampleCount
 }
 
 // getRunningRange returns the range from zero to a site's present power.
@@ -67,6 +75,12 @@ func getRechargeRange(h *siteHost) lease.PowerRange {
 // watchSetpoints returns a function for the range of a site's present power and of its saved setpoints, from now until
 // the first call of that function.
 func (r *deliveryRun) watchSetpoints() func(*siteHost) lease.PowerRange {
+	_, getIssuedRange := r.collectSetpoints()
+	return getIssuedRange
+}
+
+// collectSetpoints is watchSetpoints, and also returns the growing ranges.
+func (r *deliveryRun) collectSetpoints() (map[*siteHost]lease.PowerRange, func(*siteHost) lease.PowerRange) {
 	const interval = 250 * time.Microsecond // The next entry can replace a setpoint within a few milliseconds.
 	issued, isWatching := map[*siteHost]lease.PowerRange{}, true
 	for _, h := range r.affected {
@@ -84,7 +98,7 @@ func (r *deliveryRun) watchSetpoints() func(*siteHost) lease.PowerRange {
 		}
 	}
 	addSetpoints()
-	return func(h *siteHost) lease.PowerRange {
+	return issued, func(h *siteHost) lease.PowerRange {
 		isWatching = false
 		return issued[h]
 	}

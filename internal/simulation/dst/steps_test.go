@@ -353,10 +353,14 @@ func TestRangeCoversAStepWithinARoundTripOfACut(t *testing.T) {
 				runSteps(t, seed, func(r *stepRun) {
 					r.startOrders(func() time.Duration { return 450 * time.Millisecond })
 					r.isStalled = true
-					getIssuedRange := r.watchSetpoints()
+					issued, getIssuedRange := r.collectSetpoints()
 					injectFault(r, time.Duration(seed)*20*time.Millisecond)
-					r.runFor(silenceDetectionTime)
-					r.requireTrueRanges(t, leaseDoubtTime+time.Second-silenceDetectionTime, getIssuedRange)
+					savingTime := silenceDetectionTime
+					if name == "cut" { // The same leader goes on, so it finds the silence by the next order.
+						savingTime = time.Second
+					}
+					r.checkRanges(t, savingTime, leaseDoubtTime, issued)
+					r.requireTrueRanges(t, leaseDoubtTime+time.Second-savingTime, getIssuedRange)
 				})
 			}
 		})
