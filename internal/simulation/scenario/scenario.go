@@ -57,9 +57,13 @@ type Settings struct {
 
 // Fleet holds the distributions from which sites are drawn.
 type Fleet struct {
-	Regions              map[string]int       `yaml:"regions"`
-	IsSynthetic          bool                 `yaml:"synthetic"`
-	SitesPerProcess      int                  `yaml:"sites_per_process"`
+	Regions map[string]int `yaml:"regions"`
+	// IsSynthetic runs the sites inside the gateways, for about a sixth of a real site's CPU time. It is off because
+	// such sites use no socket, TLS or disk, and only their sums are checked. Set it to load the voters with more
+	// sites than the machines can run as processes. See journal/synthetic-sites.md.
+	IsSynthetic     bool `yaml:"synthetic"`
+	SitesPerProcess int  `yaml:"sites_per_process"`
+	// DisableSpare and DisableDatagrams set the switches of siteconfig.Config, which says when to use them.
 	DisableSpare         bool                 `yaml:"disable_standby"`
 	DisableDatagrams     bool                 `yaml:"disable_datagrams"`
 	CapacityKWh          Lognormal            `yaml:"capacity_kwh"`
@@ -88,7 +92,9 @@ type Network struct {
 	// LossPercent and LossBurst apply to each direction between a site and the center.
 	LossPercent float64 `yaml:"loss_percent"`
 	LossBurst   float64 `yaml:"loss_burst"`
-	// IsPacketLevel selects the packet relay for a link without loss.
+	// IsPacketLevel selects the packet relay for a link without loss, so that a cut drops packets and sites keep their
+	// datagrams. It is off because it needs a private network namespace. Set it to compare a run with one that has
+	// loss. See journal/packet-loss.md.
 	IsPacketLevel bool `yaml:"packet_level"`
 	// RoutesCuts applies cuts in the kernel of a private network namespace, and relays no site's traffic. It is off because
 	// it needs privileges and cannot delay packets. A stream relay costs about 250 µs a site and second, so set it from
