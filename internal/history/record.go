@@ -20,6 +20,7 @@ type Record struct {
 
 	// Written by the site controller.
 	Boot      *Boot      `json:"boot,omitempty"`
+	Session   *Session   `json:"session,omitempty"`
 	Apply     *Apply     `json:"apply,omitempty"`
 	Fallback  *Fallback  `json:"fallback,omitempty"`
 	Reading   *Reading   `json:"reading,omitempty"`

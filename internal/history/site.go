@@ -70,6 +70,11 @@ type Apply struct {
 // Fallback is the change from a live lease to the fallback envelope.
 type Fallback struct{}
 
+// Session states that a node has accepted the site.
+type Session struct {
+	Node units.NodeID `json:"node"`
+}
+
 // Reading is a telemetry sample. The site writes it just before it spools and sends the sample.
 // Record.Time is not earlier than the time of the sample.
 type Reading struct {

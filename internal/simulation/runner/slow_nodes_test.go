@@ -39,9 +39,16 @@ type nodeFaultRun struct {
 	// orders and steps ascend by time. steps holds the changes of the fleet's true power.
 	orders, steps []timedPower
 	// applyTimes holds, by site, the times at which it applied an envelope.
-	applyTimes    map[string][]units.Instant
+	applyTimes map[string][]units.Instant
+	// sessions holds, by site, its records of new sessions.
+	sessions      map[string][]timedSession
 	alarmMessages map[string]string
 	nodeLogs      []string
+}
+
+type timedSession struct {
+	at        units.Instant
+	nodeIndex int
 }
 
 type timedPower struct {
@@ -79,7 +86,10 @@ events: [%s]
 	).CombinedOutput()
 	report, err := verify.CheckDirectory(outputDirectory)
 	require.NoError(t, err, "%s", output)
-	r := &nodeFaultRun{report: report, applyTimes: map[string][]units.Instant{}, alarmMessages: map[string]string{}}
+	r := &nodeFaultRun{
+		report: report, applyTimes: map[string][]units.Instant{}, sessions: map[string][]timedSession{},
+		alarmMessages: map[string]string{},
+	}
 	r.readHistory(t, outputDirectory)
 	logPaths, err := filepath.Glob(filepath.Join(outputDirectory, "deployment", "cluster", "node-*", "node.log"))
 	require.NoError(t, err)
@@ -104,6 +114,9 @@ func (r *nodeFaultRun) readHistory(t *testing.T, outputDirectory string) {
 			r.orders = append(r.orders, timedPower{record.Request.ScheduledAt, record.Request.Order.Power})
 		case record.Apply != nil:
 			r.applyTimes[record.Site] = append(r.applyTimes[record.Site], record.Time)
+		case record.Session != nil:
+			session := timedSession{record.Time, int(record.Session.Node) - 1}
+			r.sessions[record.Site] = append(r.sessions[record.Site], session)
 		case record.Alarms != nil:
 			for _, alarm := range record.Alarms.Active {
 				r.alarmMessages[alarm.Name] = alarm.Message
@@ -164,6 +177,23 @@ func (r *nodeFaultRun) listEnvelopeGaps(at units.Instant) (gaps []time.Duration)
 	}
 	slices.Sort(gaps)
 	return gaps
+}
+
+// listSearchTimes returns, ascending, the time from the fault to the first session at a running node, for each site
+// whose node the fault has stopped.
+func (r *nodeFaultRun) listSearchTimes() (searchTimes []time.Duration) {
+	for _, sessions := range r.sessions {
+		sessions = append(slices.Clone(sessions), timedSession{r.run.SettledAt, -1})
+		for index, session := range sessions[1:] {
+			previous := sessions[index]
+			if previous.at < r.run.End && session.at > r.fault.Start &&
+				slices.Contains(r.fault.Nodes, previous.nodeIndex) {
+				searchTimes = append(searchTimes, session.at.Sub(r.fault.Start))
+			}
+		}
+	}
+	slices.Sort(searchTimes)
+	return searchTimes
 }
 
 // listNodesWithLog returns the indexes of the nodes whose log contains text.
@@ -270,6 +300,11 @@ func TestFleetFollowsOrdersThroughTheLossOfAZone(t *testing.T) {
 			t.Logf("off target for %.0f%%, at most %v; without an envelope: p95 %v, p99 %v, at most %v",
 				100*fraction, longest, gaps[len(gaps)*95/100], gaps[len(gaps)*99/100], gaps[len(gaps)-1])
 			assert.Less(t, gaps[len(gaps)-1], maxGap, "longest time without an envelope")
+			searchTimes := r.listSearchTimes()
+			require.NotEmpty(t, searchTimes, "sites of the lost zone")
+			t.Logf("%d sites without a node: median %v, at most %v",
+				len(searchTimes), searchTimes[len(searchTimes)/2], slices.Max(searchTimes))
+			assert.Less(t, slices.Max(searchTimes), 3*time.Second, "longest time without a node")
 			assert.Empty(t, r.report.Violations)
 			assert.LessOrEqual(t, longest, 2*time.Second, "longest time off target")
 		})

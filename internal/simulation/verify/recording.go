@@ -93,6 +93,7 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 		s.states = append(s.states, state{start: t, mode: modeFallback})
 	case record.Reading != nil:
 		s.recording.addReading(reading{Reading: *record.Reading, producedAt: t})
+	case record.Session != nil: // No promise depends on the node of a site.
 	case record.SocketFailure != nil:
 		s.socketFailure = cmp.Or(s.socketFailure, record.SocketFailure)
 	case record.Stall != nil:

@@ -70,6 +70,7 @@ func (s *Site) StartSession(now Time, connection Connection, welcome *wire.Welco
 		)
 		return
 	}
+	s.config.Record(history.Record{Session: &history.Session{Node: welcome.Node}})
 	s.config.Spool.SetCenter(welcome.GetCenter())
 	s.controller.runStep(now, false)
 	s.reportReading()
