@@ -14,8 +14,12 @@ A backup that a revocation followed and one that none followed are the same file
 - **Chosen: use all evidence that exists.** `sites revoke-certificate` and `sites retire` note the change in the cluster
   directory if their profile is there, and each recovery reads that. `--node-log` reads the nodes' logs, in place of a `jq`
   recipe. A person at a terminal must choose a flag. A script still gets only the warning.
+- **Added: the earlier voters' own logs.** A recovery replays a copy of the control log of each voter whose directory is in the
+  cluster directory, and compares the keys. That needs no flag and no new record, so it covers a6bdb883's data and every client.
+  A file of revocations on each voter would have added a write to the apply path, and been lost with the same disks.
 
-A revocation through the console, and a script without flags, therefore still admit the key. That is in the limits.
+Without a log or a disk of any voter, the inputs are the same bytes with and without the revocation. That is in the limits, and
+`TestRestoreWithoutEvidenceAdmitsARevokedKeyAndWarns` asserts the admission and the warning.
 The log's index alone was not enough: after a recovery the indexes of the lost entries are used again, so lines now
 state the epoch.
 
@@ -57,5 +61,4 @@ earlier gateway's key for its epoch. A renewal of a certificate with an epoch wa
 No default makes a script's recovery safe. A revocation through the API is saved only on the voters, and a restore must
 work when all of their disks are lost. Having `zephra console` write `site-keys.log` would cover one more client, but not a
 node's own console or a program. The terminal check has a flaw too: it sees only standard error, so it refuses a script that
-is started at a terminal, and passes a person's command that is piped through `tee`. The remaining case has the test
-`TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI`.
+is started at a terminal, and passes a person's command that is piped through `tee`.

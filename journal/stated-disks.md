@@ -27,9 +27,29 @@ The first mutant of that rule survived: the voter's own disk had a separate chec
 ## Review
 
 A second reader tried the command on three voters: wrong and missing IDs, an empty reason, a gateway, and read-only, revoked and expired
-tokens. Two statements of the manual were too strong, and now name their limits:
+tokens. It found the two defects below.
 
-- An operator's token that was revoked just before the power loss ran the command. A voter saves its commit index only with its next write, so
-  it had not applied the revocation, and without a quorum it cannot know that the entry is committed.
-- A true statement can lose entries if a running voter was still refilling a lost disk. Its log looks like that of a follower that lags.
-  `TestStatementCannotCoverAVoterThatWasRefillingItsDisk` shows it.
+## A disk that was being refilled
+
+A true statement could lose entries. A voter acknowledges an entry, loses its disk, and the power fails while it catches up. Its log
+then looks like that of a follower that lags.
+
+| Option | Result |
+| --- | --- |
+| Mark the disk at every start without a witness | After a power loss every voter has such a start, so a second restart would leave no disk that counts. |
+| Mark a disk that starts empty | It misses an older copy that was catching up, and refuses although another running voter has every entry. |
+| **Save the vote floor until the log reaches it** | The floor covers all that the voter can have acknowledged. Its disk counts once any running voter's log has reached it. |
+
+The floor needs no write of its own: a recovery forces an election, whose term is saved before any entry. The key is deleted when the refill ends,
+so a6bdb883, which refuses unknown keys, opens the log as before. A refill that a6bdb883 was running at the outage leaves no floor.
+
+## A token that was revoked just before the outage
+
+A voter saves its commit index only with its next write, so it had not applied the revocation. The voter that gets the request may
+also lack the entry altogether.
+
+- **Rejected: saving the commit index before the reply.** It costs a second write, and does not help a voter that lags.
+- **Chosen: each running voter checks the token against its whole log.** A confirmed revocation is in the log of at least one of them.
+
+The unapplied entries are replayed by the state's own rules, and not only searched for revocations. Otherwise a refused revocation of the last
+operator's token, or a token that was replaced just before the outage, would leave nobody who can run the command.

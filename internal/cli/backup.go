@@ -182,6 +182,13 @@ func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
 		fmt.Fprintf(output, "Warning: the data lacks the sites %q of --revoke-site, which must enroll if added. "+
 			"If a name is misspelled, repeat this command.\n", restored.UnknownSites)
 	}
+	for _, path := range restored.UnreadableVoters {
+		fmt.Fprintf(
+			output,
+			"Warning: the log of %s is in use or corrupt, so its revocations of site keys are not applied.\n",
+			path,
+		)
+	}
 	if restored.AdmittedSiteCount > 0 {
 		fmt.Fprintf(output, "Warning: site controllers (%d) are admitted with their keys as of control index %d, "+
 			"even if you revoked, replaced or retired them later.\n"+

@@ -13,6 +13,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -33,6 +34,8 @@ type Cluster interface {
 	ListAwaitedTelemetryVoters() []units.NodeID
 	// TrustDisks calls replica.Replica.TrustDisks for both logs. It needs a voter.
 	TrustDisks(missingVoters []units.NodeID)
+	// GetLoggedTokens returns the tokens after all entries of this voter's control log, committed or not.
+	GetLoggedTokens() credential.Tokens
 	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
 	ChangeMembers(ctx context.Context, target []replica.Member) error
 	TransferLeadership(ctx context.Context, target units.NodeID) error

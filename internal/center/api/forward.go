@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -84,14 +85,21 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 		defer cancel()
 		s.waitForLeaderChange(ctx, leader)
 	}()
-	forwarded, err := http.NewRequestWithContext(
-		ctx,
-		request.Method,
-		formatForwardingOrigin(leader.ID)+request.URL.RequestURI(),
-		bytes.NewReader(body),
-	)
+	status, response, err := s.sendToNode(ctx, leader.ID, request, body)
 	if err != nil {
-		return nil, newRefusal(client.CodeInternal, "forward to node %d: %v", leader.ID, err)
+		return nil, convertBackendError(err)
+	}
+	return parseResponse(status, response)
+}
+
+// sendToNode sends request, with its token, to another node.
+func (s *Server) sendToNode(
+	ctx context.Context, id units.NodeID, request *http.Request, body []byte,
+) (status int, responseBody []byte, _ error) {
+	url := formatForwardingOrigin(id) + request.URL.RequestURI()
+	forwarded, err := http.NewRequestWithContext(ctx, request.Method, url, bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, fmt.Errorf("forward to node %d: %w", id, err)
 	}
 	for _, name := range []string{"Authorization", client.HeaderIdempotencyKey, client.HeaderFingerprint} {
 		forwarded.Header.Set(name, request.Header.Get(name))
@@ -103,14 +111,14 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 	}
 	response, err := transport.RoundTrip(forwarded)
 	if err != nil {
-		return nil, convertBackendError(fmt.Errorf("forward to node %d: %w", leader.ID, err))
+		return 0, nil, fmt.Errorf("forward to node %d: %w", id, err)
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
+	responseBody, err = io.ReadAll(response.Body)
 	if err != nil {
-		return nil, convertBackendError(fmt.Errorf("read the response of node %d: %w", leader.ID, err))
+		return 0, nil, fmt.Errorf("read the response of node %d: %w", id, err)
 	}
-	return parseResponse(response.StatusCode, data)
+	return response.StatusCode, responseBody, nil
 }
 
 // waitForLeaderChange returns when ctx ends or leader is deposed. A paused leader resets no connection.

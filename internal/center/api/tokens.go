@@ -78,6 +78,12 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 	}
 	// The comparison is of hashes, so its timing reveals nothing about a secret.
 	hash, tokens := auth.HashSecret(secret), s.listLocalTokens()
+	if s.needsLoggedTokens(request.URL.Path) {
+		tokens = s.cluster.GetLoggedTokens().MergeConfigured(s.node.ListTokens())
+		if request.Header.Get(headerForwarded) != "" && tokens.FindHash(hash) < 0 { // See checkTokenAtVoters.
+			return client.Token{}, newRefusal(client.CodeNoQuorum, "the log of node %d lacks the token", s.node.ID)
+		}
+	}
 	token, failure := s.acceptToken(tokens, tokens.FindHash(hash))
 	isRead := request.Method == http.MethodGet || request.URL.Path == backupPath || request.URL.Path == exportPath
 	readsReplica := isRead && !s.node.IsGateway() && !isNodeLocalPath(request.URL.Path)
@@ -94,6 +100,17 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 	}
 	tokens = s.listLocalTokens()
 	return s.acceptToken(tokens, tokens.FindHash(hash))
+}
+
+// needsLoggedTokens reports whether no leader checks a request for path again, and this voter may not know which of its
+// entries are committed. A voter saves its commit index only with its next write, so after a power loss a confirmed
+// revocation can be unapplied.
+func (s *Server) needsLoggedTokens(path string) bool {
+	if s.node.IsGateway() || !isNodeLocalPath(path) && path != trustDisksPath {
+		return false
+	}
+	status, _ := s.backend.WatchStatus()
+	return !status.CaughtUp || status.Leader == 0
 }
 
 // isNodeLocalPath reports whether path describes the responding node, and so must work without a quorum.

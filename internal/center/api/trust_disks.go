@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -19,6 +22,8 @@ const (
 	// A statement is repeated at statementInterval, for at most statementTimeout.
 	statementInterval = 100 * time.Millisecond
 	statementTimeout  = 6 * time.Second
+	// tokenCheckTimeout bounds checkTokenAtVoters.
+	tokenCheckTimeout = 3 * time.Second
 )
 
 // listAwaitedVoters returns the voters for which either log waits.
@@ -56,10 +61,42 @@ func (s *Server) executeWithAudit(request *http.Request, actor string, body []by
 	return response, failure
 }
 
+// checkTokenAtVoters refuses a token that the log of a running voter revokes. A confirmed revocation is in the logs of a
+// majority, but this voter need not belong to it. A voter that lags may lack the token, which is no reason to refuse it.
+func (s *Server) checkTokenAtVoters(
+	ctx context.Context, authorization string, progress replica.Progress, missing []units.NodeID,
+) *client.Error {
+	ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
+	defer cancel()
+	request := &http.Request{
+		Method: http.MethodGet, URL: &url.URL{Path: clusterPath}, Header: http.Header{"Authorization": {authorization}},
+	}
+	failures := make([]*client.Error, len(progress.Members))
+	var checks sync.WaitGroup
+	for index, voter := range progress.Members {
+		if voter.ID == s.node.ID || voter.IsLearner || slices.Contains(progress.AwaitedVoters, voter.ID) {
+			continue
+		}
+		checks.Go(func() {
+			status, response, err := s.sendToNode(ctx, voter.ID, request, nil)
+			if err != nil && !slices.Contains(missing, voter.ID) {
+				failures[index] = newRefusal(client.CodeNoQuorum, "voter %d must check the token: %v", voter.ID, err)
+			} else if status == http.StatusUnauthorized {
+				failures[index] = client.ParseError(status, response)
+			}
+		})
+	}
+	checks.Wait()
+	return cmp.Or(failures...)
+}
+
+type trustDisksInput struct {
+	Authorization string `header:"Authorization" hidden:"true"`
+	Body          client.TrustDisksRequest
+}
+
 // trustDisks returns once this node is ready. It has no effect on a node that already is.
-func (s *Server) trustDisks(
-	ctx context.Context, input *struct{ Body client.TrustDisksRequest },
-) (client.ClusterStatus, error) {
+func (s *Server) trustDisks(ctx context.Context, input *trustDisksInput) (client.ClusterStatus, error) {
 	missing := presenter.ConvertAll(input.Body.MissingNodeIDs, func(id uint64) units.NodeID { return units.NodeID(id) })
 	slices.Sort(missing)
 	missing = slices.Compact(missing)
@@ -83,13 +120,16 @@ func (s *Server) trustDisks(
 		return client.ClusterStatus{}, newFinalRefusal(client.CodeConflict,
 			"node %d waits for voters %d, but the request names %d as missing", s.node.ID, awaited, missing)
 	}
+	if failure := s.checkTokenAtVoters(ctx, input.Authorization, progress, missing); failure != nil {
+		return client.ClusterStatus{}, failure
+	}
 	actor, _ := ctx.Value(actorKey{}).(string)
 	s.logger.Warn("an operator states that the running voters' disks are current",
 		"actor", actor, "missing_voters", missing, "reason", input.Body.Reason)
 	for deadline := time.Now().Add(statementTimeout); !s.isReady(); time.Sleep(statementInterval) {
 		if time.Now().After(deadline) {
 			failure := newFinalRefusal(client.CodeNoQuorum, "node %d is not ready after %v. The statement needs a "+
-				"majority of upgraded voters whose disks are not empty", s.node.ID, statementTimeout)
+				"majority of upgraded voters whose disks are neither empty nor partly refilled", s.node.ID, statementTimeout)
 			failure.Outcome = client.OutcomeUnknown
 			return client.ClusterStatus{}, failure
 		}

@@ -37,7 +37,8 @@ type Options struct {
 	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
 	RevokedSites []string
 	// NodeLogs are files with the earlier nodes' logs. Each site whose key they show as changed after the data was
-	// saved is revoked too. The cluster directory's own log of such changes is always read.
+	// saved is revoked too. The cluster directory's own log of such changes, and the control logs of the voters in
+	// that directory, are always read.
 	NodeLogs []string
 	// DiscardsTelemetry makes ForceRecovery start with empty telemetry, for a survivor whose copy is unreadable.
 	DiscardsTelemetry bool
@@ -58,6 +59,8 @@ type Restored struct {
 	ControlIndex      uint64
 	// ChangedSites lists the sites that were revoked because of a log.
 	ChangedSites []string
+	// UnreadableVoters has the node.yaml of each voter in the cluster directory whose log is in use or corrupt.
+	UnreadableVoters []string
 	// UnknownSites lists the elements of Options.RevokedSites that the data lacks.
 	UnknownSites []string
 	// OpenCalls holds the standby calls that were open in the data. They stay open.
@@ -116,11 +119,7 @@ func ForceRecovery(path string, options Options) (Restored, error) {
 			staging.Go(func() {
 				staged, telemetryErr = stageSurvivorTelemetry(survivor, workDirectory, options.DiscardsTelemetry)
 			})
-			directory, err := copySurvivorLog(survivor, workDirectory, config.ControlDirectory)
-			if err != nil {
-				return 0, err
-			}
-			index, err := consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
+			index, err := control.replayVoter(survivor, workDirectory)
 			if options.DiscardsTelemetry {
 				control.state.MarkTelemetryDiscarded()
 			}
@@ -187,13 +186,16 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err != nil {
 		return restored, err
 	}
-	restored.ChangedSites, err = listChangedSites(
-		options,
-		lease.Version{Epoch: state.Version.Epoch, Index: controlIndex},
-	)
+	saved := lease.Version{Epoch: state.Version.Epoch, Index: controlIndex}
+	loggedSites, err := listChangedSites(options, saved)
+	if err == nil {
+		restored.ChangedSites, restored.UnreadableVoters, err = listSitesChangedOnVoters(
+			options.ClusterDirectory, workDirectory, data.clusterID, state, saved)
+	}
 	if err != nil {
 		return restored, err
 	}
+	restored.ChangedSites = slices.Compact(slices.Sorted(slices.Values(append(restored.ChangedSites, loggedSites...))))
 	restored.UnknownSites = state.RevokeSiteKeys(options.RevokedSites)
 	state.RevokeSiteKeys(restored.ChangedSites)
 	restored.OpenCalls = state.Calls.ListOpen()

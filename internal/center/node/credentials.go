@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"zephra.example/zephra/internal/control/credential"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -20,5 +21,24 @@ func startRenewal(ctx context.Context, options Options, credentials *auth.Creden
 // GetTokens takes no lock, so authentication never waits for a round.
 func (b *apiBackend) GetTokens() credential.Tokens {
 	tokens, _ := b.tokens.Load().(credential.Tokens)
+	return tokens
+}
+
+// GetLoggedTokens implements api.Cluster. It lists the entries first, so that it misses none that is applied meanwhile.
+func (s *supervisor) GetLoggedTokens() credential.Tokens {
+	entries := s.log.group.ListUnappliedEntries()
+	tokens := s.getTokens()
+	hasSite := func(string) bool { return false } // A client's token may use no path of a node without a quorum.
+	for _, entry := range entries {
+		command, err := fleet.DecodeCommand(entry.Data)
+		if err != nil {
+			break // Applying it stops the node.
+		}
+		for _, request := range command.Requests {
+			if update := request.Change.Tokens; update != nil {
+				_ = tokens.ApplyUpdate(update, command.Time, hasSite, false) // A refused update has no effect.
+			}
+		}
+	}
 	return tokens
 }

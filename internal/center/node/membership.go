@@ -12,6 +12,7 @@ import (
 
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/backup"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -41,6 +42,7 @@ type supervisor struct {
 	watchdog  *watchdog
 	logger    *slog.Logger
 	readings  *telemetry.Service
+	getTokens func() credential.Tokens
 	// controlIndex and telemetryIndex identify the memberships whose addresses are in use.
 	controlIndex, telemetryIndex uint64
 	// readyNodes holds the newest placement.Output.ReadyNodes.

@@ -263,6 +263,7 @@ func (n *node) createControlParts() {
 	n.supervisor = &supervisor{
 		clusterID: n.Node.ClusterID, nodeID: n.Node.ID, log: log, readings: n.readings,
 		exchange: n.exchange, admission: admission, watchdog: &n.watchdog, logger: n.Logger,
+		getTokens: n.backend.GetTokens,
 	}
 	n.jobs = append(n.jobs,
 		periodicJob{recordInterval, auditLog.saveRecords, "audit records of changes not saved; retrying"},

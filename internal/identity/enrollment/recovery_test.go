@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/cli"
 	"zephra.example/zephra/internal/identity/enrollment"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -123,6 +125,9 @@ func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	c.requireCommand("cluster backup " + backupPath)
 	c.requireCommand("sites revoke-certificate revoked")
 	c.stopAllNodes()
+	for index := range voterCount {
+		require.NoError(t, os.RemoveAll(c.loadNode(index).DataDirectory))
+	}
 	_, err := backup.Restore(backupPath, backup.Options{
 		ClusterSpec:      config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]},
 		ClusterDirectory: c.directory,
@@ -137,24 +142,74 @@ func TestRestoreRefusesASiteKeyThatWasRevokedLater(t *testing.T) {
 	c.requireRevocation(c.dialNode(revoked, 0, wire.NewHello("revoked")))
 }
 
-// A known issue: without Options.NodeLogs, no input of the recovery shows a revocation through the API.
-func TestKnownIssueRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI(t *testing.T) {
-	t.Parallel()
-	c := initCluster(t).startFleet()
+// revokeAfterBackup revokes the site "revoked" through the API, which leaves no note in the cluster directory, and
+// stops all nodes. The site "kept" keeps its key.
+func revokeAfterBackup(t *testing.T) (c *cluster, backupPath string, revoked, kept siteconfig.Config) {
+	c = initCluster(t).startFleet()
 	c.addSite("revoked")
-	c.enrollNewKey("revoked")
-	backupPath := filepath.Join(t.TempDir(), "backup.zip")
+	c.addSite("kept")
+	revoked, kept = c.enrollNewKey("revoked"), c.enrollNewKey("kept")
+	backupPath = filepath.Join(t.TempDir(), "backup.zip")
 	c.requireCommand("cluster backup " + backupPath)
 	_, err := c.newClient(config.GetProfileFile(c.directory), 0).RevokeCertificate(t.Context(), "revoked")
 	require.NoError(t, err)
 	c.stopAllNodes()
-	restored, err := backup.Restore(backupPath, backup.Options{
-		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
+	return c, backupPath, revoked, kept
+}
+
+// restoreWithoutFlags returns all output of a script's command. That command cannot express the test's addresses, so the
+// nodes that start are those of a second recovery.
+func (c *cluster) restoreWithoutFlags(backupPath string) string {
+	arguments := []string{"cluster", "restore", backupPath, "--cluster", c.directory,
+		"--voter", "a.example:7410,b.example:7410,c.example:7410"}
+	var output strings.Builder
+	root := &cobra.Command{}
+	root.AddCommand(cli.NewCommands()...)
+	root.SetArgs(arguments)
+	root.SetOut(&output)
+	root.SetErr(&output)
+	require.NoError(c, root.ExecuteContext(c.Context()))
+	_, err := backup.Restore(backupPath, backup.Options{
+		ClusterSpec:      config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]},
+		ClusterDirectory: c.directory,
 	})
-	require.NoError(t, err)
-	expectedfailure.Run(t, `does not contain "revoked"`, func(t require.TestingT) {
-		require.Contains(t, restored.ChangedSites, "revoked")
-	})
+	require.NoError(c, err)
+	c.idOffset = nodeCount + voterCount
+	for index := range nodeCount {
+		c.startNode(index)
+	}
+	c.waitUntilCaughtUp(0, true)
+	return output.String()
+}
+
+// The revocation is on at least two voters. The first voter's log is corrupt, and the others are under other names.
+func TestRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI(t *testing.T) {
+	t.Parallel()
+	c, backupPath, revoked, kept := revokeAfterBackup(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.loadNode(0).DataDirectory, config.ControlDirectory, "log")))
+	for _, name := range []string{"node-2", "node-3"} {
+		require.NoError(t, os.Rename(filepath.Join(c.directory, name), filepath.Join(c.directory, name+".old")))
+	}
+	output := c.restoreWithoutFlags(backupPath)
+	require.Regexp(t, `Revoked by a log +revoked\n`, output)
+	require.Regexp(t, `the log of \S+/node-1/node.yaml is in use or corrupt`, output)
+	c.waitForWelcome(kept, 0)
+	c.requireRevocation(c.dialNode(revoked, 0, wire.NewHello("revoked")))
+}
+
+// docs/limits.md states this limit: without any voter's disk or log, the inputs are the same as without a revocation.
+func TestRestoreWithoutEvidenceAdmitsARevokedKeyAndWarns(t *testing.T) {
+	t.Parallel()
+	c, backupPath, revoked, _ := revokeAfterBackup(t)
+	for index := range voterCount {
+		require.NoError(t, os.RemoveAll(c.loadNode(index).DataDirectory))
+	}
+	output := c.restoreWithoutFlags(backupPath)
+	require.NotContains(t, output, "Revoked by a log")
+	require.Regexp(t, `admitted with their keys as of control index \d+, even if you revoked`, output)
+	connection := c.waitForWelcome(revoked, 0)
+	c.requireCommand("sites revoke-certificate revoked")
+	c.requireRevocation(connection)
 }
 
 // requestStatusFromNodeKey sends an operator's request to a test server that has the certificate of node.

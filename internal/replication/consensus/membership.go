@@ -99,3 +99,13 @@ func (g *Group) IsDiskSlowerThanMajority() (isSlow bool) {
 func (g *Group) TrustDisks(missingVoters []units.NodeID) {
 	g.runReplica(func() { g.replica.TrustDisks(missingVoters) })
 }
+
+// ListUnappliedEntries calls replica.Replica.ListUnappliedEntries.
+func (g *Group) ListUnappliedEntries() (entries []Entry) {
+	g.runReplica(func() {
+		for _, entry := range g.replica.ListUnappliedEntries() {
+			entries = append(entries, convertEntry(entry))
+		}
+	})
+	return entries
+}

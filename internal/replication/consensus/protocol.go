@@ -33,10 +33,11 @@ type messageHeader struct {
 // where a release without them ignores them.
 type encodedMembership struct {
 	replica.Membership
-	HasWitness    bool            `json:"has_witness,omitempty"`
-	Fences        []replica.Fence `json:"fences,omitempty"`
-	AwaitedVoters []units.NodeID  `json:"awaited_voters,omitempty"`
-	MissingVoters []units.NodeID  `json:"missing_voters,omitempty"`
+	HasWitness    bool             `json:"has_witness,omitempty"`
+	Fences        []replica.Fence  `json:"fences,omitempty"`
+	AwaitedVoters []units.NodeID   `json:"awaited_voters,omitempty"`
+	MissingVoters []units.NodeID   `json:"missing_voters,omitempty"`
+	VoteFloor     replica.Position `json:"vote_floor,omitzero"`
 }
 
 func encodeMessage(message replica.Message) ([]byte, error) {
@@ -52,6 +53,7 @@ func encodeMessage(message replica.Message) ([]byte, error) {
 		}
 		encoded[0].HasWitness, encoded[0].Fences = message.HasWitness, message.Fences
 		encoded[0].AwaitedVoters, encoded[0].MissingVoters = message.AwaitedVoters, message.MissingVoters
+		encoded[0].VoteFloor = message.VoteFloor
 		memberships, err := json.Marshal(encoded)
 		return append(payload, memberships...), err
 	}
@@ -88,6 +90,7 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 				message.HasWitness, message.Fences = element.HasWitness, append(message.Fences, element.Fences...)
 				message.AwaitedVoters = append(message.AwaitedVoters, element.AwaitedVoters...)
 				message.MissingVoters = append(message.MissingVoters, element.MissingVoters...)
+				message.VoteFloor = element.VoteFloor
 			}
 		}
 	}

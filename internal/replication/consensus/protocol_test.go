@@ -18,7 +18,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		{Kind: replica.KindRaft, Raft: &raftpb.Message{From: new(uint64(1)), Entries: []*raftpb.Entry{{Data: []byte("value")}}}},
 		{Kind: replica.KindFenceResponse, Nonce: 1, Term: 2, Last: replica.Position{Term: 3, Index: 4}, IsRecovering: true},
 		{Kind: replica.KindTermResponse, Memberships: []replica.Membership{{Index: 5, Term: 2}, {Index: 6, Promoted: 4}},
-			HasWitness: true, Fences: []replica.Fence{{Node: 2, Term: 7}}},
+			HasWitness: true, Fences: []replica.Fence{{Node: 2, Term: 7}}, VoteFloor: replica.Position{Term: 2, Index: 9}},
 	} {
 		payload, err := encodeMessage(message)
 		require.NoError(f, err)

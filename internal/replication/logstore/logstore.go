@@ -24,6 +24,7 @@ const (
 	versionKey   = 'V' // Sorts first, so that it is checked before any other value is decoded.
 	baseKey      = 'b'
 	entryPrefix  = 'e'
+	voteFloorKey = 'f' // Exists only while the log is being refilled. Its value is a big-endian replica.Position.
 	hardStateKey = 'h'
 )
 
@@ -47,6 +48,7 @@ var ErrNoEntry = errors.New("the log no longer contains the entry")
 type Store struct {
 	db        *pebble.DB
 	lastIndex uint64
+	voteFloor replica.Position
 }
 
 // Open opens or creates the store in directory and returns its contents.
@@ -70,7 +72,7 @@ func OpenAfterState(
 	if err == nil {
 		disk, err = readDisk(db, stateIndex)
 		if err == nil {
-			return &Store{db: db, lastIndex: getLastIndex(disk)}, disk, nil
+			return &Store{db: db, lastIndex: getLastIndex(disk), voteFloor: disk.VoteFloor}, disk, nil
 		}
 		_ = db.Close() // The read error is the one to report.
 	}
@@ -122,6 +124,8 @@ func decodeRecord(disk *replica.Disk, key, value []byte) error {
 	case string(baseKey):
 		disk.Base = &raftpb.Snapshot{}
 		err = proto.Unmarshal(value, disk.Base)
+	case string(voteFloorKey):
+		_, err = binary.Decode(value, binary.BigEndian, &disk.VoteFloor)
 	case string(hardStateKey):
 		disk.HardState = &raftpb.HardState{}
 		err = proto.Unmarshal(value, disk.HardState)
@@ -145,6 +149,10 @@ func (s *Store) Save(write replica.Write) error {
 	errs := []error{
 		setMessage(batch, []byte{hardStateKey}, write.HardState),
 		batch.Set([]byte{versionKey}, []byte(formatVersion), nil),
+	}
+	if write.VoteFloor != s.voteFloor {
+		s.voteFloor = write.VoteFloor
+		errs = append(errs, setVoteFloor(batch, write.VoteFloor))
 	}
 	deleteEntries := func(firstIndex, endIndex uint64) {
 		errs = append(errs, batch.DeleteRange(getEntryKey(firstIndex), getEntryKey(endIndex), nil))
@@ -201,6 +209,17 @@ func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
 		return err
 	}
 	return batch.Set(key, value, nil)
+}
+
+func setVoteFloor(batch *pebble.Batch, floor replica.Position) error {
+	if floor == (replica.Position{}) {
+		return batch.Delete([]byte{voteFloorKey}, nil)
+	}
+	value, err := binary.Append(nil, binary.BigEndian, floor)
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte{voteFloorKey}, value, nil)
 }
 
 func getEntryKey(index uint64) []byte {

@@ -48,6 +48,9 @@ func generateWrite(random *rand.Rand, disk replica.Disk, term uint64) replica.Wr
 		)
 	}
 	write.HardState = &raftpb.HardState{Term: &term, Commit: &baseIndex}
+	if term%5 < 2 {
+		write.VoteFloor = replica.Position{Term: term / 5, Index: term/5 + 7}
+	}
 	return write
 }
 
@@ -62,6 +65,7 @@ func TestSavedWritesSurvivePowerLoss(t *testing.T) {
 		recovered, actual := openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		require.NoError(t, recovered.Close())
 		isEqual := proto.Equal(expected.HardState, actual.HardState) && proto.Equal(expected.Base, actual.Base) &&
+			expected.VoteFloor == actual.VoteFloor &&
 			slices.EqualFunc(
 				expected.Entries,
 				actual.Entries,

@@ -13,6 +13,9 @@ const InitialIndex = 1
 // Disk is the durable state of a replica. The zero value is an empty disk.
 type Disk struct {
 	HardState *raftpb.HardState
+	// VoteFloor is set while the log is being refilled. Until a log has reached it, that log may lack entries that the
+	// replica acknowledged on an earlier disk.
+	VoteFloor Position
 	// Base describes the entry that precedes Entries. Its Data is the Membership at that entry, as
 	// JSON; the state machine's contents are stored elsewhere.
 	Base    *raftpb.Snapshot
@@ -22,6 +25,7 @@ type Disk struct {
 // Write is an atomic change of a Disk. Its fields take effect in the order of their declaration.
 type Write struct {
 	HardState *raftpb.HardState
+	VoteFloor Position
 	// ClearLog deletes all entries.
 	ClearLog bool
 	// Base, if set, replaces the base and deletes the entries up to its index.
@@ -52,7 +56,7 @@ func (d Disk) CanReplayFrom(stateIndex uint64) bool {
 
 // ApplyWrite returns the disk after write, and leaves d unchanged. It is the in-memory reference for log stores.
 func (d Disk) ApplyWrite(write Write) Disk {
-	d.HardState = write.HardState
+	d.HardState, d.VoteFloor = write.HardState, write.VoteFloor
 	if write.ClearLog {
 		d.Entries = nil
 	}

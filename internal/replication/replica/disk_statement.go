@@ -35,7 +35,8 @@ func (r *Replica) acceptDiskStatement(missingVoters []units.NodeID) {
 }
 
 // isCoveredByStatement reports whether all running voters have responded, and a majority of voters has a disk that is
-// stated to be current. No statement covers an empty disk.
+// stated to be current. No statement covers an empty disk. One that was being refilled counts only if a running
+// voter's log has reached its Disk.VoteFloor.
 func (r *Replica) isCoveredByStatement(voters []Member) bool {
 	statement := &r.recovery.statement
 	if r.now >= statement.expiresAt || slices.ContainsFunc(voters, func(voter Member) bool {
@@ -43,9 +44,15 @@ func (r *Replica) isCoveredByStatement(voters []Member) bool {
 	}) {
 		return false
 	}
-	isCurrent := func(last Position) bool { return last.Index > 0 }
-	currentCount := r.countResponses(voters, func(response Message) bool { return isCurrent(response.Last) })
-	if isCurrent(r.log.saved.Last) && FindMember(voters, r.config.ID) != nil {
+	mostAdvanced := r.findMostAdvancedResponse()
+	if mostAdvanced.isBehind(r.log.saved.Last) {
+		mostAdvanced = r.log.saved.Last
+	}
+	isCurrent := func(last, voteFloor Position) bool { return last.Index > 0 && !mostAdvanced.isBehind(voteFloor) }
+	currentCount := r.countResponses(voters, func(response Message) bool {
+		return isCurrent(response.Last, response.VoteFloor)
+	})
+	if isCurrent(r.log.saved.Last, r.recovery.voteFloor) && FindMember(voters, r.config.ID) != nil {
 		currentCount++
 	}
 	return currentCount > len(voters)/2

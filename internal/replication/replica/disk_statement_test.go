@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -84,10 +87,83 @@ func TestStatementWaitsForEveryVoterThatItDoesNotName(t *testing.T) {
 	c.requireUnavailable(followers[1:]...)
 }
 
-// docs/recovery.md states this limit: a log that was being refilled looks like that of a follower that lags.
-func TestStatementCannotCoverAVoterThatWasRefillingItsDisk(t *testing.T) {
+// cutPowerDuringRefill stops three voters while refilling copies the leader's log to an empty or older disk. It lacks
+// the newest entries, which it had acknowledged. The third voter has them only if isThirdCurrent.
+func cutPowerDuringRefill(
+	t *testing.T, isEmpty, isThirdCurrent bool,
+) (c *simulatedCluster, source, refilling, third *simulatedNode) {
+	c, source, followers := startConvergedCluster(t, 3)
+	refilling, third = followers[0], followers[1]
+	replacement := refilling.disk
+	c.commitEntries(source, 3)
+	c.waitForConvergence(time.Second)
+	commonIndex := c.highestIndex
+	c.dropMessages(func(message Message) bool {
+		return message.To == third.id && !isThirdCurrent && message.Raft.GetType() == raftpb.MsgApp
+	})
+	c.commitEntries(source, 3)
+	c.getDelays = func(message Message) []time.Duration {
+		if message.Raft != nil && (message.To == refilling.id || message.To == third.id && !isThirdCurrent) {
+			message.Raft.Entries = slices.DeleteFunc(
+				slices.Clone(message.Raft.Entries),
+				func(entry *raftpb.Entry) bool {
+					return entry.GetIndex() > commonIndex
+				},
+			)
+		}
+		return []time.Duration{time.Millisecond}
+	}
+	if isEmpty { // The snapshot ends at the commit index, which a restarted voter may not have saved.
+		replacement = simulatedDisk{}
+		for _, node := range []*simulatedNode{source, third} {
+			node.disk.log.HardState = proto.CloneOf(node.disk.log.HardState)
+			node.disk.log.HardState.Commit = new(min(commonIndex, node.disk.log.HardState.GetCommit()))
+			c.startNode(node)
+		}
+	}
+	refilling.disk = replacement
+	c.startNode(refilling)
+	c.runUntil(5*time.Second, func() bool { return refilling.replica.log.saved.Last.Index == commonIndex })
+	require.Equal(t, commonIndex, refilling.replica.log.saved.Last.Index, "last index of the refilled log")
+	for _, node := range c.nodes {
+		node.replica = nil
+	}
+	c.isolateNodes()
+	return c, source, refilling, third
+}
+
+func TestStatementCoversNoDiskThatWasBeingRefilled(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		c, source, refilling, third := cutPowerDuringRefill(t, isEmpty, false)
+		for range 2 { // The floor must outlive a process that never learns a new one.
+			c.startNode(refilling)
+			c.startNode(third)
+			c.trustDisks(refilling, source)
+			c.trustDisks(third, source)
+			c.requireUnavailable(refilling, third)
+		}
+		c.startNode(source)
+		c.waitForConvergence(5 * time.Second)
+	}
+}
+
+func TestStatementCoversARefilledDiskWhoseEntriesARunningVoterHas(t *testing.T) {
+	c, source, refilling, third := cutPowerDuringRefill(t, false, true)
+	require.NotZero(t, refilling.disk.log.VoteFloor)
+	c.startNode(refilling)
+	c.startNode(third)
+	c.trustDisks(refilling, source)
+	successor, _ := c.waitForLeader(0, time.Second)
+	c.commitEntries(successor, 1)
+	c.startNode(source)
+	c.waitForConvergence(5 * time.Second)
+	require.Zero(t, refilling.disk.log.VoteFloor)
+}
+
+// docs/recovery.md states this limit: an older copy of a disk looks like that of a follower that lags.
+func TestFalseStatementCanLoseEntries(t *testing.T) {
 	c, leader, followers := startConvergedCluster(t, 3)
-	partialDisk := followers[0].disk
+	olderCopy := followers[0].disk
 	c.isolateNodes(followers[1])
 	c.commitEntries(leader, 3)
 	committedIndex := leader.replica.log.saved.Last.Index
@@ -95,7 +171,7 @@ func TestStatementCannotCoverAVoterThatWasRefillingItsDisk(t *testing.T) {
 		node.replica = nil
 	}
 	c.isolateNodes()
-	followers[0].disk = partialDisk
+	followers[0].disk = olderCopy
 	for _, node := range followers {
 		c.startNode(node)
 	}

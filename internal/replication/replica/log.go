@@ -52,6 +52,7 @@ func (r *Replica) loadDisk(disk Disk, stateIndex uint64) error {
 	saved := DiskState{}.applyWrite(contents)
 	r.log = durableLog{memory: raft.NewMemoryStorage(), hardState: disk.HardState, saved: saved, writing: saved}
 	r.log.memberships = membershipHistory{r.membership}
+	r.recovery.voteFloor = disk.VoteFloor
 	if err := r.log.appendEntries(disk.Base, disk.Entries); err != nil {
 		return err
 	}
@@ -60,6 +61,13 @@ func (r *Replica) loadDisk(disk Disk, stateIndex uint64) error {
 	r.applying = r.log.getPosition(r.appliedIndex)
 	r.activateMembership(r.appliedIndex)
 	return nil
+}
+
+// ListUnappliedEntries returns the entries that the state machine may lack. They need not be committed.
+func (r *Replica) ListUnappliedEntries() []*raftpb.Entry {
+	return slices.DeleteFunc(slices.Clone(r.log.resident.entries), func(entry *raftpb.Entry) bool {
+		return entry.GetIndex() <= max(r.appliedIndex, r.restoredIndex)
+	})
 }
 
 // HasWrite reports whether TakeWrite would return a write.
@@ -73,6 +81,7 @@ func (r *Replica) TakeWrite() (write Write, exists bool) {
 	}
 	pending := r.log.queued
 	pending.HardState, pending.startedAt = r.log.hardState, r.now
+	pending.VoteFloor = r.recovery.getUnreachedFloor()
 	r.log.inFlight, r.log.queued = pending, nil
 	r.log.writing = r.log.saved.applyWrite(pending.Write)
 	return pending.Write, true

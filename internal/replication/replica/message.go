@@ -32,6 +32,8 @@ type Message struct {
 	Last Position
 	// IsRecovering is true while the responder's own log may lack entries that it once acknowledged.
 	IsRecovering bool
+	// VoteFloor is the responder's Disk.VoteFloor.
+	VoteFloor Position
 	// Memberships holds the responder's newest committed membership, then the later ones in its log.
 	// A request holds only the first.
 	Memberships []Membership

@@ -20,7 +20,8 @@ type recoveryState struct {
 	fenceTerm uint64
 	// isFenced is true once enough peers have persisted fenceTerm. Raft messages are dropped until then.
 	isFenced bool
-	// voteFloor is the most advanced log position in the last complete fence round.
+	// voteFloor is the most advanced log position in the last complete fence round, which an earlier process may
+	// have run.
 	voteFloor Position
 	// isComplete is true once the durable log has reached voteFloor.
 	isComplete bool
@@ -44,8 +45,16 @@ func (s *recoveryState) allowsMessage(message *raftpb.Message) bool {
 	return s.isFenced
 }
 
+// getUnreachedFloor returns the value of Disk.VoteFloor.
+func (s *recoveryState) getUnreachedFloor() Position {
+	if s.isComplete {
+		return Position{}
+	}
+	return s.voteFloor
+}
+
 func (r *Replica) startRecovery() {
-	r.recovery = recoveryState{}
+	r.recovery = recoveryState{voteFloor: r.recovery.getUnreachedFloor()}
 	r.startRecoveryRound(KindTermRequest)
 }
 
@@ -119,6 +128,7 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 func (r *Replica) sendRecoveryResponse(request Message, kind Kind) {
 	r.messages = append(r.messages, Message{From: r.config.ID, To: request.From, Kind: kind, Nonce: request.Nonce,
 		Term: r.getTerm(), Last: r.log.saved.Last, IsRecovering: !r.recovery.isComplete,
+		VoteFloor:   r.recovery.getUnreachedFloor(),
 		Memberships: r.listMemberships(), HasWitness: r.recovery.hasWitness, Fences: r.fences.listFences()})
 }
 
@@ -204,15 +214,10 @@ func (r *Replica) finishRecoveryRound() {
 	if r.confirmWitness() || !r.hasEnoughResponses(r.coversVoters) {
 		return
 	}
-	state, voters := &r.recovery, r.membership.ListVoters()
-	highestTerm, mostAdvanced := max(r.getTerm(), r.fences.getFenceTerm(r.config.ID)), Position{}
+	state := &r.recovery
+	highestTerm := max(r.getTerm(), r.fences.getFenceTerm(r.config.ID))
 	for _, response := range state.responses {
 		highestTerm = max(highestTerm, response.Term)
-		// A learner's log can be ahead of every voter's, and a learner cannot campaign. One that has formed a majority
-		// with this replica alone knows of its promotion (see Propose), so its response has made it one of voters.
-		if FindMember(voters, response.From) != nil && mostAdvanced.isBehind(response.Last) {
-			mostAdvanced = response.Last
-		}
 	}
 	if state.requestKind == KindTermRequest {
 		state.fenceTerm, state.hasWitness = highestTerm+1, false
@@ -222,9 +227,22 @@ func (r *Replica) finishRecoveryRound() {
 		r.retryRecovery()
 		return
 	}
-	state.requestKind, state.isFenced, state.voteFloor = 0, true, mostAdvanced
+	state.requestKind, state.isFenced, state.voteFloor = 0, true, r.findMostAdvancedResponse()
 	r.postponeCampaign(campaignInterval)
 	r.checkRecoveryComplete()
+}
+
+// findMostAdvancedResponse returns the most advanced log position that a voter has reported in the round in progress.
+func (r *Replica) findMostAdvancedResponse() (mostAdvanced Position) {
+	voters := r.membership.ListVoters()
+	for _, response := range r.recovery.responses {
+		// A learner's log can be ahead of every voter's, and a learner cannot campaign. One that has formed a majority
+		// with this replica alone knows of its promotion (see Propose), so its response has made it one of voters.
+		if FindMember(voters, response.From) != nil && mostAdvanced.isBehind(response.Last) {
+			mostAdvanced = response.Last
+		}
+	}
+	return mostAdvanced
 }
 
 // checkRecoveryComplete ends recovery once the log has reached voteFloor. An empty log never does,

@@ -12,6 +12,13 @@ var replicationMutants = []mutant{
 	{"R5 a recovery admits a site key that a log shows as revoked",
 		detector{"identity/enrollment", "TestRestoreRefusesASiteKeyThatWasRevokedLater", "Error"},
 		[]replacement{{"center/backup/restore.go", "state.RevokeSiteKeys(restored.ChangedSites)", ""}}},
+	{
+		"R5 a recovery ignores the earlier voters in its directory",
+		detector{"identity/enrollment", "TestRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI", "Revoked by a log"},
+		[]replacement{
+			{"center/backup/earlier_voters.go", "isRetired || key != earlierKey", "isRetired && key != earlierKey"},
+		},
+	},
 	{"R5 a node that is no member moves the term",
 		detector{"replication/replica", "TestMessagesOfNonMemberChangeNothing", "Not equal"},
 		[]replacement{{"replication/replica/replica.go", "!r.AcceptsSender(message.From)", "false"}}},
@@ -58,7 +65,25 @@ var replicationMutants = []mutant{
 		[]replacement{{"replication/replica/recovery.go", "return !response.IsRecovering }", "return true }"}}},
 	{"R2 statement covers an empty disk",
 		detector{"replication/replica", "TestStatementCoversNoEmptyDisk", "applied index .* with digest"},
-		[]replacement{{"replication/replica/disk_statement.go", "return last.Index > 0 }", "return true }"}}},
+		[]replacement{{"replication/replica/disk_statement.go", "last.Index > 0 && ", ""}}},
+	{
+		"R2 statement covers a disk that was being refilled",
+		detector{
+			"replication/replica",
+			"TestStatementCoversNoDiskThatWasBeingRefilled",
+			"applied index .* with digest",
+		},
+		[]replacement{{"replication/replica/log.go", "pending.VoteFloor = r.recovery.getUnreachedFloor()", ""}},
+	},
+	{
+		"R5 a statement is checked against one voter's tokens",
+		detector{
+			"identity/enrollment",
+			"TestTrustDisksRefusesATokenThatARunningVoterShowsAsRevoked",
+			"An error is expected",
+		},
+		[]replacement{{"center/api/trust_disks.go", "voter.ID == s.node.ID ||", "true ||"}},
+	},
 	{"R2 witness omits an unsaved term",
 		detector{"replication/replica", "TestWitnessKeepsTermThatWasWonButNotSaved", "term after the restart"},
 		[]replacement{{"replication/replica/witness.go", "r.raiseTerm(witness.Term)", ""}}},

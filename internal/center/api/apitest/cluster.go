@@ -259,6 +259,8 @@ func (fixedMembership) ListAwaitedTelemetryVoters() []units.NodeID { return nil 
 
 func (fixedMembership) TrustDisks([]units.NodeID) {}
 
+func (fixedMembership) GetLoggedTokens() credential.Tokens { return nil }
+
 func (fixedMembership) IsKnownGateway(units.NodeID) bool { return false }
 
 func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {
