@@ -94,8 +94,13 @@ func DescribeRisks(state *fleet.State, risks []fleet.ScheduleRisk) []string {
 		format = "%s may fall up to %.3f MW short from %s while shares move for the new call duration"
 	}
 	return ConvertAll(risks, func(risk fleet.ScheduleRisk) string {
-		return fmt.Sprintf(format,
+		message := fmt.Sprintf(format,
 			nameSchedule(&state.Schedules, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
+		if risk.YieldsToID != 0 {
+			message += fmt.Sprintf(", because it is withheld for %s %d",
+				strings.ReplaceAll(risk.YieldsTo.String(), "_", " "), risk.YieldsToID)
+		}
+		return message
 	})
 }
 

@@ -123,6 +123,8 @@ func codeScheduleRisk(coder *codec.Codec, risk *ScheduleRisk) {
 	codec.Uint(coder, 1, &risk.Schedule)
 	codec.Int(coder, 2, &risk.At)
 	codec.Int(coder, 3, &risk.Shortfall)
+	codec.Uint(coder, 4, &risk.YieldsTo)
+	codec.Uint(coder, 5, &risk.YieldsToID)
 }
 
 func codeCallRound(coder *codec.Codec, round *CallRound) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -120,7 +121,14 @@ type ScheduleRisk struct {
 	At       UnixMilli
 	// Shortfall is the magnitude of the missing power.
 	Shortfall units.Watts
+	// YieldsTo and YieldsToID identify the claim for which the schedule is withheld from At on. YieldsToID is zero for any
+	// other shortfall, and unless SavesRiskCauses.
+	YieldsTo   position.Kind `json:",omitempty"`
+	YieldsToID uint64        `json:",omitempty"`
 }
+
+// SavesRiskCauses reports whether an entry may have ScheduleRisk.YieldsTo.
+func (s *State) SavesRiskCauses() bool { return s.hasVersion6() }
 
 // Find returns the schedule with the given ID, or nil.
 func (b *ScheduleBook) Find(id ScheduleID) *Schedule {

@@ -25,13 +25,16 @@ type TargetInterval struct {
 // ProjectTargets returns the targets that would hold from command on, without changing the state. The first interval
 // starts at the command's time. All requests of command must satisfy Change.IsDispatch.
 func (s *State) ProjectTargets(command *Command) []TargetInterval {
-	intervals, _ := s.ProjectRequests(command)
+	intervals, _ := s.ProjectRequests(command, nil)
 	return intervals
 }
 
-// ProjectRequests is ProjectTargets, and also reports whether a request would be saved, and not refused or repeated.
-func (s *State) ProjectRequests(command *Command) (intervals []TargetInterval, hasNewRequest bool) {
-	if len(command.Requests) == 0 && s.hasConstantTargets(command.Time) {
+// ProjectRequests is ProjectTargets without the withheld sales. It also reports whether a request would be saved, and
+// not refused or repeated.
+func (s *State) ProjectRequests(
+	command *Command, withheld position.Withholdings,
+) (intervals []TargetInterval, hasNewRequest bool) {
+	if len(command.Requests)+len(withheld) == 0 && s.hasConstantTargets(command.Time) {
 		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}, false
 	}
 	projection := transaction{State: s.cloneTargetSources(), command: command}
@@ -41,7 +44,7 @@ func (s *State) ProjectRequests(command *Command) (intervals []TargetInterval, h
 			projection.applyRequest(request)
 		}
 	}
-	for interval := range projection.iterateTargets(command.Time) {
+	for interval := range projection.iterateTargets(command.Time, withheld) {
 		if interval.Start > command.Time.Add(TargetHorizon) || len(intervals) == MaxIntervalCount {
 			break
 		}
@@ -62,10 +65,14 @@ func (s *State) hasConstantTargets(now UnixMilli) bool {
 }
 
 // iterateTargets returns every interval from start, to which s has advanced. It advances s further.
-func (s *State) iterateTargets(start UnixMilli) iter.Seq[TargetInterval] {
+func (s *State) iterateTargets(start UnixMilli, withheld position.Withholdings) iter.Seq[TargetInterval] {
 	return func(yield func(TargetInterval) bool) {
-		for start != 0 && yield(TargetInterval{Start: start, Targets: s.GetTargets(start)}) {
-			start = s.GetNextTargetChange(start)
+		for start != 0 {
+			served := withheld.RemoveFrom(s.ListActiveClaims(start), start)
+			if !yield(TargetInterval{Start: start, Targets: position.ComputeTargets(served)}) {
+				return
+			}
+			start = withheld.MergeNextChange(s.GetNextTargetChange(start), start)
 			s.advanceTargets(&Command{Time: start})
 		}
 	}

@@ -88,6 +88,9 @@ func (l *leader) listDueRisks(view *View) (risks []fleet.ScheduleRisk) {
 	state, previous := &l.sales.risks, l.sales.risks.dueTimes
 	state.dueTimes = map[fleet.ScheduleID]units.Instant{}
 	for _, risk := range l.sales.reservation.Risks {
+		if !l.State.SavesRiskCauses() {
+			risk.YieldsTo, risk.YieldsToID = 0, 0
+		}
 		dueAt, isKnown := previous[risk.Schedule]
 		if !isKnown && l.State.Schedules.FindRisk(risk.Schedule) == nil && l.hasSilentLease() {
 			dueAt = view.Now.Add(cutRiskDelay)
@@ -111,7 +114,8 @@ func (l *leader) hasSilentLease() bool {
 }
 
 func isSameRisk(saved, found fleet.ScheduleRisk) bool {
-	return saved.Schedule == found.Schedule && (saved.At-found.At).GetOffset().Abs() < riskTimeTolerance &&
+	return saved.Schedule == found.Schedule && saved.YieldsToID == found.YieldsToID &&
+		(saved.At-found.At).GetOffset().Abs() < riskTimeTolerance &&
 		(saved.Shortfall-found.Shortfall).Abs() <= saved.Shortfall/riskShortfallDivisor
 }
 
