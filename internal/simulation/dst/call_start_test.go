@@ -56,18 +56,22 @@ func requireProportionalCallStart(t *testing.T, seed uint64, configureSites func
 		}
 		s.submitChange(fleet.Change{PlaceCall: request})
 		s.runFor(time.Second)
-		// The release exceeds the energy of the call by a margin, so only its proportions predict the powers.
-		released, totalReleased := make([]units.WattHours, len(s.sites)), units.WattHours(0)
-		for index := range released {
-			released[index] = shares[index] - control.State.Ledger.Rows[index].Confirmed
-			totalReleased += released[index]
+		var totalReleased units.WattHours
+		for index, h := range s.sites {
+			delivery := control.State.GetDelivery(h.index) // A share is stored energy, of which the grid gets less.
+			released := delivery.SubtractLoss(shares[index] - control.State.Ledger.Rows[index].Confirmed)
+			totalReleased += released
+			require.InDelta(t, released.Over(request.Duration).KW(), h.battery.ComputeState().Power.KW(),
+				request.Power.KW()/50, "seed %d: power of site %d", seed, index)
 		}
 		require.GreaterOrEqual(t, totalReleased, request.Power.For(request.Duration), "seed %d: released energy", seed)
-		for index, h := range s.sites {
-			expected := request.Power.KW() * float64(released[index]) / float64(totalReleased)
-			require.InDelta(t, expected, h.battery.ComputeState().Power.KW(), request.Power.KW()/50,
-				"seed %d: power of site %d", seed, index)
-		}
+		require.LessOrEqual(
+			t,
+			totalReleased,
+			request.Power.For(request.Duration+time.Second),
+			"seed %d: released energy",
+			seed,
+		)
 		s.runFor(70 * time.Second)
 	})
 	require.NoError(t, err)
