@@ -63,6 +63,22 @@ With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `min
 | `8cccdff`: the release test ignores an order's estimate and warnings, and `metered_until` | None is stored. The archive's only such warning is about present contact. |
 | `7dddcf4`: it ignores audit records of later entries | Every record of the saved response is still compared. |
 
+## Changes from `5a86556a` to `08384416`
+
+| Change | Verdict | Evidence, and the fix |
+| --- | --- | --- |
+| `37c4f36d`: a requested reserve explains an early move of the shares that it displaces | Too loose | A temporary raise that was due in a day explained the move too. It now counts only once the site may have to charge for it. |
+| `37c4f36d`: a silent site no longer keeps its demand limit against a known order, but may shave a load that has risen | Stricter, with one gap | A load that rose by 420 kW excused that much at a site that shaved nothing, so the other regions could stop (shown). The excuse now ends at the power that the site adds for the rise. |
+| `24a96ebb`: `TestRangeCoversAStepWithinARoundTripOfACut` sampled from 3 s after the fault, not 1 s | Too loose | A wrong range in between passed, and after a plain cut the range could hold 2 s more of setpoints. It now samples from the fault on, and a cut has its 1 s again. The product passes. |
+| `5be69c87`: `TestCallStartsAtEverySiteThatReleasesAShare` compared only proportions | Too loose | A release of any size passed. The supposed margin of 6% is the batteries' loss of 5%, and 0.35 s. The test compares absolute powers again, after that loss, and bounds the release by the call and 1 s. 59 of 60 seeds pass, as before. |
+| `5ebd3c6e`: at 4,002 sites, a site may lack an envelope for 7 s in the loss of a zone, not 4 s | Too loose | The old limit was below the renewal interval, but the new one passed a search of 6.9 s. Sites now record their sessions, and each site of the lost zone must have a new one within 3 s. The slowest of about 1,330 took 1.1 and 1.2 s, in one run of each zone. |
+| `4e00192a`: the fault load's E1 check also samples the shares at each read | Sound | Each added sample is a true sum, the window around a read becomes shorter, and P2 is checked at more instants. |
+| `c5acbd92`: the test that a very large fleet is probed for isolated requests | Sound | The behavior changed on purpose, and the new test is as exact. `TestVeryLargeFleetIsProbedIfReportsDoNotDecideALowering` still requires the probe that remains. |
+| `ba254c0b`: a script detects the mutant that spends the shares of silent sites | Sound | The script fails with the mutant and passes without it. Another mutant still shows that the simulation's check of E5 can fail. |
+
+In seed 28 of the call's test, the call starts from free charge 0.35 s before the release. One site takes much of it, and later
+splits spread it. So that seed lacks the test's premise, that every site starts at its floor.
+
 ## Limits that remain
 
 - The recharge of a sale may charge against an order. The first form of D1 did not allow that, and

@@ -54,5 +54,5 @@ allows 1 Wh. The width must allow for the next run's first update within the loo
   that time is open in both passes. In the 285 of the first 2,400 seeds that step back, no range then misses. In two, a complete row within 30 s of the
   repeated time still changed, for two reasons. A query that loaded only the start of the repeated time took the second pass for the continuation of the
   first. And a boot that started in the second pass was sorted before its predecessor. A query at an end of the repeated time now loads all of it, and a
-  boot that outlasts it comes last. All 285 seeds then pass. Treating the repeated readings as undated was simpler, but 6 ranges then missed the truth.
+  boot that outlasts it comes last. All 285 seeds then pass, and so do all 469 that step back among the first 4,000. Treating the repeated readings as undated was simpler, but 6 ranges then missed the truth.
 - `BenchmarkMeterInterval`, alternately on a loaded machine: 258, 215 and 307 µs before, and 302, 345 and 397 µs after.

@@ -63,7 +63,8 @@ The first test of a zone's loss passed without zones too: the fleet was off targ
 take over the power of the few that search. The test now also measures each site's time without an envelope. With 60 sites and
 three zones 70 ms apart, the longest is 1.2 s with zones and 9.5 s without, in one run each.
 With 4,002 sites it is 6.0 and 6.1 s with zones, and 14.5 s without. That 6 s equals the longest time between two renewals of a site that no
-order moves, so the first limit of 4 s was wrong at that size, and the measure there shows only a search that outlasts a renewal. In six runs
+order moves, so the first limit of 4 s was wrong at that size, and the measure there shows only a search that outlasts a renewal.
+The test therefore also [times the search itself](check-reviews.md#changes-from-5a86556a-to-08384416), which took at most 1.2 s. In six runs
 with zones the fleet was off target for at most 0.4 to 0.8 s, in the loss of the leader's zone or of another.
 
 ## Not covered

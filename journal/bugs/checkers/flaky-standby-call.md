@@ -31,8 +31,8 @@ The scenario and its assertions are unchanged.
 
 The test of the first cause failed for 24 of 30 other seeds. The fleet was on target in the three that were traced.
 
-- **The test was wrong.** It expected each site to spend its whole release within the call, but the release includes a margin, of 6% there.
-  It now expects the same proportions, with the same tolerance. That alone left 33 of 60 failures.
+- **The test was wrong.** It expected each site to spend its whole release within the call, but 5% of the release is lost in the battery.
+  It now subtracts that loss, and has the same tolerance. That alone left 33 of 60 failures.
 - **The next allocation round forgot the release**, 0.2 s later. A site that had yet to acknowledge it lost its whole part, 22 of 31 MW in
   one seed. It now counts until the acknowledgement. `TestCallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound`.
 
