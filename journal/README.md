@@ -71,6 +71,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
   **Partly superseded** by position and one-plan.
 - [one-plan](one-plan.md): Replacing the greedy solver with one maximum flow.
+- [plan-answers](plan-answers.md): Bounded refusals, purchases without a margin, the end of the network, and estimates of orders.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
 
 ## Replication and recovery

@@ -11,7 +11,6 @@ Each name follows `TestKnownIssue`.
 | --- | --- |
 | `CallBesideASilentSiteExceedsItsTarget` | [The call does not depend on a site that may be frozen](failing-seeds.md), and the check requires the opposite. One of the two has to change. |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
-| `PurchaseAtTheEdgeIsShort` | [Nothing yet](one-plan.md#time-and-delivery). The greedy solver missed one of its two seeds too. |
 | `ScheduleTakesTheEnergyOfALaterCall` | [Nothing yet](one-plan.md#what-remains). Dispatch must be able to withhold a sale's energy before calls can have a rank of their own. |
 
 `TestLongProfiles/hour` expects seed 3 to fail: [a fleet order beside recharges](failing-seeds.md), which is not traced.
@@ -24,7 +23,6 @@ Each name follows `TestKnownIssue`.
 | A center whose cores are starved renews leases late and reports false splits, at 250,000 synthetic sites | [leader-overload](leader-overload.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
-| The refusal of a schedule with 2,000 intervals exceeds the request's timeout | [one-plan](one-plan.md#review) |
 
 ## Tests that depend on their seeds
 

@@ -45,8 +45,9 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 		admission.Refusal = &fleet.Refusal{Code: fleet.RefusedCapacity, Reason: reason}
 		return admission
 	}
+	startWork := f.work
 	if failure := f.findFailure(request, firm); failure != nil {
-		admission.Refusal = f.explainFailure(request, failure)
+		admission.Refusal = f.explainFailure(request, failure, f.work-startWork)
 		return admission
 	}
 	if admission.Refusal = f.checkNetworkCoverage(request); admission.Refusal != nil {
@@ -61,18 +62,23 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 	return admission
 }
 
-// checkNetworkCoverage refuses a request whose further slots move claims that need the plan's network beyond it.
-// findFailure accepts that, because its baseline has the same slots, and so the same shortfall.
+// checkNetworkCoverage refuses a request that harms an accepted claim beyond energyplan.CoverLimit, or for which the
+// network must grow to reach one. findFailure accepts both, because its baseline has the same shortfall there.
 func (f *Fleet) checkNetworkCoverage(request Sale) *fleet.Refusal {
 	before := f.Position.GetPlanned().RemoveOptional()
 	after, slotLimit := request.addTo(before), energyplan.GetNetworkSlotLimit(len(f.batteries))
-	countSlots := func(claims position.Position) int { return len(f.listBoundaries([]position.Position{claims})) - 1 }
-	slotCount := countSlots(after)
-	if slotCount <= max(slotLimit, countSlots(before)) {
+	slotCount := len(f.listBoundaries([]position.Position{after})) - 1
+	if slotCount <= slotLimit {
 		return nil
 	}
-	missed := f.solveClaims(after, firm).sumMissedPromises()
-	if missed == 0 || missed <= addSearchTolerance(f.solveClaims(before, firm).sumMissedPromises()) {
+	solved := f.solveClaims(after, firm)
+	missed, coveredCount := solved.sumMissedPromises(), solved.plan.NetworkSlotCount
+	if missed == 0 && coveredCount <= slotLimit {
+		return nil
+	}
+	baseline := f.solveClaims(before, firm)
+	if missed <= addSearchTolerance(baseline.sumMissedPromises()) &&
+		coveredCount <= max(slotLimit, baseline.plan.NetworkSlotCount) {
 		return nil
 	}
 	reason := fmt.Sprintf("the energy plan would have %d time slots and optimizes only the first %d, so an accepted "+
@@ -86,6 +92,7 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	if len(request.Intervals) == 0 {
 		return nil
 	}
+	variant.coverage = max(variant.coverage, energyplan.CoverLimit)
 	before := f.Position.GetPlanned()
 	after := request.addTo(before)
 	failures := []*shortfall{f.findNewShortfall(before, after, variant)}
@@ -139,7 +146,9 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 		if oldSlots == nil {
 			oldSlots = f.buildSlots(before, boundaries)
 		}
-		hadTarget := dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
+		// A baseline without a network would excuse a shortfall that the network removes.
+		hadTarget := variant.coverage != energyplan.CoverNone &&
+			dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
 		if hadTarget && baseline == nil {
 			baseline = f.solveSlots(oldSlots, variant, nil)
 		}
@@ -152,23 +161,19 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 }
 
 // explainFailure returns a refusal that names the first interval of request that does not fit, and what would.
-func (f *Fleet) explainFailure(request Sale, failure *shortfall) *fleet.Refusal {
-	intervals := request.Intervals
-	canDeliver := func(candidate []fleet.ScheduleInterval) bool {
-		request.Intervals = candidate
-		return f.findFailure(request, firm) == nil
-	}
+// failureWork is what it took to find failure.
+func (f *Fleet) explainFailure(request Sale, failure *shortfall, failureWork int) *fleet.Refusal {
+	intervals, search := request.Intervals, fitSearch{Fleet: f, request: request, workLimit: f.work + maxSearchWork}
 	index := findFailingInterval(intervals, failure.at, func(count int) bool {
-		return canDeliver(intervals[:count])
+		return search.canDeliver(intervals[:count])
 	})
 	failing := intervals[index]
 	estimate := 1 - float64(failure.missing.Abs())/float64(max(failing.Power.Abs(), 1))
-	intervalFraction := searchFraction(estimate, func(fraction float64) bool {
-		return canDeliver(slices.Concat(intervals[:index], scaleIntervals(intervals[index:index+1], fraction)))
-	})
-	scheduleFraction := searchFraction(intervalFraction, func(fraction float64) bool {
-		return canDeliver(scaleIntervals(intervals, fraction))
-	})
+	intervalFraction := search.findFraction(estimate, intervals[:index], intervals[index:index+1])
+	if search.workLimit = f.work; failureWork*minExactProbeCount < maxSearchWork {
+		search.workLimit += maxSearchWork
+	}
+	scheduleFraction := search.findFraction(intervalFraction, nil, intervals)
 	fit := &fleet.ScheduleFit{
 		Interval: failing, Power: scalePower(failing.Power, intervalFraction),
 		Percent: math.Floor(1000*scheduleFraction) / 10,
@@ -193,6 +198,9 @@ func (f *Fleet) explainFailure(request Sale, failure *shortfall) *fleet.Refusal 
 		reason += ", because the rest is needed at " + failure.at.FormatRFC3339()
 	}
 	reason += fmt.Sprintf("; the whole schedule would fit at %.1f%% of its power", fit.Percent)
+	if search.isLowerBound {
+		reason += "; the search reached its work limit, so more may fit"
+	}
 	return &fleet.Refusal{Code: fleet.RefusedCapacity, Reason: reason, Fit: fit}
 }
 

@@ -40,6 +40,8 @@ type Fleet struct {
 
 	// keepsCharge lets a site without a target discharge only as its plan does.
 	keepsCharge bool
+	// work is the sum of energyplan.Plan.Work over all solutions.
+	work int
 }
 
 // Site is the present state of one battery.
@@ -119,6 +121,9 @@ func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits)
 		lowLoad, highLoad = min(float64(s.Load), least), max(float64(s.Load), least)
 	}
 	usesOutlook := s.Outlook != nil && (s.Import.IsSet || s.Export.IsSet || variant.keepsPeaks)
+	if variant.measuresLoad {
+		lowLoad, highLoad, usesOutlook = float64(s.Load), float64(s.Load), false
+	}
 	for index, outlookSlot := range outlookSlots {
 		sum, safePower := &sums[index], minPower
 		if usesOutlook {

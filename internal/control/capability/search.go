@@ -1,11 +1,23 @@
 package capability
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/control/energyplan"
+	"zephra.example/zephra/internal/control/fleet"
+)
 
 const (
 	// searchPrecision is the relative error of a search, and minSearchFraction the result below which it returns zero.
 	searchPrecision   = 0.005
 	minSearchFraction = 1e-5
+	// maxSearchWork is the energyplan.Plan.Work, about a second of a core, that a refusal spends on exact solutions for
+	// its interval, and again for the whole schedule. coarseSearchPrecision replaces searchPrecision after twice that.
+	maxSearchWork         = 30_000_000
+	coarseSearchPrecision = 0.05
+	// A search for the whole schedule uses no network if maxSearchWork would end it within minExactProbeCount solutions.
+	minExactProbeCount = 4
 )
 
 // searchFraction returns about the largest fraction from 0 to 1 that satisfies canDeliver, or 0 if it finds none.
@@ -30,4 +42,41 @@ func searchFraction(estimate float64, canDeliver func(fraction float64) bool) fl
 		ratio *= ratio * ratio * ratio
 	}
 	return lower
+}
+
+// fitSearch finds what fits of a refused request. Once Fleet.work reaches workLimit it solves no further network, so
+// each of its results still fits, but can be too low.
+type fitSearch struct {
+	*Fleet
+	request   Sale
+	workLimit int
+	// isLowerBound is set once a candidate has been rejected without a network.
+	isLowerBound bool
+}
+
+func (s *fitSearch) canDeliver(candidate []fleet.ScheduleInterval) bool {
+	variant := firm
+	if s.work >= s.workLimit {
+		variant.coverage = energyplan.CoverNone
+	}
+	s.request.Intervals = candidate
+	fits := s.findFailure(s.request, variant) == nil
+	s.isLowerBound = s.isLowerBound || !fits && variant.coverage == energyplan.CoverNone
+	return fits
+}
+
+// findFraction is searchFraction for the powers of scaled, which follow fixed.
+func (s *fitSearch) findFraction(estimate float64, fixed, scaled []fleet.ScheduleInterval) float64 {
+	var best float64
+	return searchFraction(estimate, func(fraction float64) bool {
+		if s.work >= s.workLimit+maxSearchWork && fraction < best*(1+coarseSearchPrecision) {
+			s.isLowerBound = true
+			return false
+		}
+		fits := s.canDeliver(slices.Concat(fixed, scaleIntervals(scaled, fraction)))
+		if fits {
+			best = fraction
+		}
+		return fits
+	})
 }

@@ -197,6 +197,11 @@ func (c *cohort) addSite(site *Site) {
 
 // listLimits returns the limits of each cohort, by slot. The caller must not modify them.
 func (s *Supply) listLimits(slots []slot, variant assumptions) [][]limits {
+	if variant.measuresLoad && len(slots) > 0 {
+		measured := s.sumLimits(slots[:1], variant, new([OutlookSlotCount][]limits))
+		variant.measuresLoad = false
+		return append(measured, s.listLimits(slots[1:], variant)...)
+	}
 	nearCount := 0
 	variant.keepsPeaks = variant.index == peakSafe.index
 	for nearCount < len(slots) && slots[nearCount].isNear {
@@ -272,4 +277,8 @@ func (c *cohort) getPlannedPower(current *slot) float64 {
 // dividePower returns a site's part of a power of its cohort.
 func (c *cohort) dividePower(site *Site, power float64) float64 {
 	return power * float64(site.Power.Min) / float64(min(c.Power.Min, -1))
+}
+
+func (s *Supply) hasMeterLimits() bool {
+	return slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Import.IsSet || site.Export.IsSet })
 }

@@ -11,6 +11,11 @@ const (
 	// searches visit. Later slots and claims keep the flow that they have, which is feasible but may deliver less.
 	maxNetworkSize = 600_000
 	maxStepCount   = 30_000_000
+	// maxExtensionFactor multiplies both for CoverPromises. It covers the longest timeline on 1,000 batteries.
+	maxExtensionFactor = 10
+	// These are the Plan.Work of dividing a pair of a battery and a slot, and of adding it to a network.
+	initialWorkPerPair = 5
+	networkWorkPerPair = 12
 	// These are the same for the search for cycles. Each cycle moves two batteries, so it gains little in a large network.
 	maxCycleNetworkSize = 20_000
 	maxCycleStepCount   = 20_000_000
@@ -40,24 +45,31 @@ type slotArcs struct {
 	yieldArc int32
 }
 
-// GetNetworkSlotLimit returns the number of slots that a network covers. Later slots keep the initial flow.
+// GetNetworkSlotLimit returns the number of slots of CoverLimit.
 func GetNetworkSlotLimit(batteryCount int) int { return maxNetworkSize / max(batteryCount, 1) }
 
+// countNetworkSlots returns zero unless a network may deliver more than the initial flow, or serve a preference.
 func (p *Plan) countNetworkSlots() int {
-	return min(len(p.Slots), GetNetworkSlotLimit(len(p.Batteries)))
+	limit := min(len(p.Slots), GetNetworkSlotLimit(len(p.Batteries)))
+	for index := min(len(p.Slots), maxExtensionFactor*limit) - 1; p.Coverage == CoverPromises && index >= limit; index-- {
+		if p.Slots[index].HasPromise && p.lacksPower(index) {
+			return index + 1
+		}
+	}
+	hasSparePower := func(target Target) bool { return target.SparePower != 0 }
+	for index, slot := range p.Slots[:limit] {
+		if p.lacksPower(index) || slices.ContainsFunc(slot.Targets, hasSparePower) ||
+			slices.Contains(slot.YieldingScopes, true) {
+			return limit
+		}
+	}
+	return 0
 }
 
-// canImproveFlow reports whether a network may deliver more than the initial flow, or serve a preference.
-func (p *Plan) canImproveFlow() bool {
-	for slotIndex := range p.countNetworkSlots() {
-		slot := &p.Slots[slotIndex]
-		for index := range slot.Targets {
-			missing := p.computeDuePower(slotIndex, index, math.MaxInt) - p.slots[slotIndex].targets[index].power
-			if math.Abs(missing) > p.getTolerance(slotIndex, index) || slot.Targets[index].SparePower != 0 {
-				return true
-			}
-		}
-		if slices.Contains(slot.YieldingScopes, true) {
+// lacksPower reports whether a target of the slot differs from its due power.
+func (p *Plan) lacksPower(slotIndex int) bool {
+	for index, outcome := range p.slots[slotIndex].targets {
+		if math.Abs(p.computeDuePower(slotIndex, index, math.MaxInt)-outcome.power) > p.getTolerance(slotIndex, index) {
 			return true
 		}
 	}
@@ -66,11 +78,14 @@ func (p *Plan) canImproveFlow() bool {
 
 // buildFlow returns the network with the initial flow. The shares are those of that flow, but for Plan.choice.
 func (p *Plan) buildFlow() *claimFlow {
-	f := &claimFlow{plan: p, slots: make([]slotArcs, p.countNetworkSlots())}
+	f := &claimFlow{plan: p, slots: make([]slotArcs, p.NetworkSlotCount)}
 	if len(f.slots) == len(p.Slots) {
 		f.choice = p.choice
 	}
-	f.arcs, f.stepBudget = make([]arc, 0, len(f.slots)*(2*len(p.Batteries)+4)), maxStepCount
+	pairCount := len(f.slots) * len(p.Batteries)
+	p.Work += pairCount * networkWorkPerPair
+	f.arcs = make([]arc, 0, 2*pairCount+4*len(f.slots))
+	f.stepBudget = max(pairCount, maxNetworkSize) * (maxStepCount / maxNetworkSize)
 	if len(p.Slots)*len(p.Batteries) <= maxCycleNetworkSize {
 		f.cycleBudget, f.maxAbsorbed = maxCycleStepCount, p.boundCycleLoss()
 	}

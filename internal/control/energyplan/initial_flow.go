@@ -37,8 +37,8 @@ type divider struct {
 	portions []portion
 }
 
-// divideClaims sets p.slots to the initial flow.
-func (p *Plan) divideClaims() {
+// divideClaims sets p.slots to the initial flow, until shouldContinue returns false for a divided target.
+func (p *Plan) divideClaims(shouldContinue func(slotIndex, targetIndex int) bool) {
 	count := len(p.Batteries)
 	d := divider{
 		Plan: p, reaches: make([]Range, count), previous: make([]Range, count),
@@ -57,6 +57,12 @@ func (p *Plan) divideClaims() {
 	}
 	for index := range p.Slots {
 		d.divideSlot(index, precedesDischarge[index])
+		p.Work += count * initialWorkPerPair
+		for targetIndex := range p.Slots[index].Targets {
+			if !shouldContinue(index, targetIndex) {
+				return
+			}
+		}
 	}
 	p.choice = d.pool.choice
 }

@@ -19,6 +19,10 @@ type Plan struct {
 	Shortfalls []Shortfall
 	// MissingReserve is the most that the displaced reserve lacks when it is due, after losses.
 	MissingReserve float64
+	// NetworkSlotCount is the number of slots that the network covered. It is zero if the initial flow was final.
+	NetworkSlotCount int
+	// Work is about proportional to the time that Solve took. Its unit is the visit of one edge.
+	Work int
 
 	slots []slotResult
 	// choice is nil, or the last change of the shares.
@@ -61,10 +65,9 @@ type targetResult struct {
 type rechargePeak struct{ missingPower, startFraction float64 }
 
 // Solve returns the plan for problem. Unless shouldStop is nil, it ends at the first shortfall that satisfies it. That
-// is then the last of Plan.Shortfalls, and the rest of the plan is incomplete.
+// is then the last of Plan.Shortfalls. A plan with shouldStop or CoverNone cannot be traced.
 func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 	p := &Plan{Problem: problem}
-	p.divideClaims()
 	// settleTarget records the shortfall of a target whose power is final, and reports whether to go on.
 	settleTarget := func(slotIndex, targetIndex int) bool {
 		found, exists := p.findShortfall(slotIndex, targetIndex)
@@ -73,9 +76,16 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 		}
 		return !exists || shouldStop == nil || !shouldStop(found)
 	}
+	if problem.Coverage == CoverNone {
+		p.divideClaims(settleTarget)
+		return p
+	}
+	p.divideClaims(func(int, int) bool { return true })
 	var flow *claimFlow
-	if p.canImproveFlow() {
+	if p.NetworkSlotCount = p.countNetworkSlots(); p.NetworkSlotCount > 0 {
 		flow = p.buildFlow()
+		budget := flow.stepBudget + flow.cycleBudget
+		defer func() { p.Work += budget - flow.stepBudget - flow.cycleBudget }()
 	}
 	ranks := p.listRanks()
 	for _, rank := range ranks {
@@ -97,7 +107,9 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 		}
 		flow.readPlacement()
 	}
-	p.bindsReserve = p.findReserveBindings()
+	if shouldStop == nil {
+		p.bindsReserve = p.findReserveBindings()
+	}
 	return p
 }
 

@@ -19,7 +19,21 @@ type Problem struct {
 	UnplacedReserve float64
 	// CalledReserve is what the running calls have released so far, after losses.
 	CalledReserve float64
+	// Coverage selects the slots of the network. The others keep the initial flow.
+	Coverage Coverage
 }
+
+// Coverage is a set of slots, from the first on.
+type Coverage uint8
+
+// Values of Coverage.
+const (
+	// CoverPromises extends CoverLimit to the last slot with Slot.HasPromise that the initial flow leaves short.
+	CoverPromises Coverage = iota
+	// CoverLimit ends at GetNetworkSlotLimit.
+	CoverLimit
+	CoverNone
+)
 
 // Battery is one site, or the sum of similar sites.
 type Battery struct {
@@ -73,6 +87,8 @@ type Slot struct {
 	ForcesReserve bool
 	// HasOnlyCalls is set if no other claim asks for a discharge. A call can spend a share, so it awaits no refill.
 	HasOnlyCalls bool
+	// HasPromise is set if the slot has a schedule or a call.
+	HasPromise bool
 }
 
 // Target is the sum of the claims on one scope. A parent's claims come on top of those of its children.

@@ -63,8 +63,13 @@ func (r *run) sumOrderEnergy() (energyWh float64) {
 }
 
 func (c *checker) checkOrder(accepted *request) {
-	order, estimate, outcome := accepted.change.PlaceOrder, accepted.estimate, c.measureOrder(accepted)
+	outcome := c.measureOrder(accepted)
 	c.checkOrderYield(accepted, outcome)
+	c.checkOrderEstimate(accepted, outcome)
+}
+
+func (c *checker) checkOrderEstimate(accepted *request, outcome *orderOutcome) {
+	order, estimate := accepted.change.PlaceOrder, accepted.estimate
 	// The estimate is for an order that runs to its end, in the position of its answer.
 	stepCount := len(outcome.powers)
 	if estimate == nil || stepCount < countSteps(order.Duration) ||

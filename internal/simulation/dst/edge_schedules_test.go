@@ -18,7 +18,6 @@ import (
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -245,8 +244,8 @@ func TestSchedulesAtTheEdgeAreDelivered(t *testing.T) {
 		count, 100*errorFractions[count/2], 100*errorFractions[count*99/100], 100*errorFractions[count-1])
 }
 
-// The large sites are full before the purchase ends, while small ones have kept to their demand limits and have room.
-func TestKnownIssuePurchaseAtTheEdgeIsShort(t *testing.T) {
+// Loads beyond their forecast take the margin of these purchases, so only a division by the present load delivers them.
+func TestPurchaseAtTheEdgeIsDeliveredWithoutItsMargin(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{5040, 2_000_003} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -254,10 +253,7 @@ func TestKnownIssuePurchaseAtTheEdgeIsShort(t *testing.T) {
 			var errorFraction float64
 			_, err := runScript(edgeProfile, seed, nil, func(s *simulation) { errorFraction = measureEdgeError(s) })
 			require.NoError(t, err)
-			require.Less(t, errorFraction, 3*maxEdgeError, "the energy error exceeds that of the known issue")
-			expectedfailure.Run(t, "D4: energy error", func(t require.TestingT) {
-				require.LessOrEqual(t, errorFraction, maxEdgeError, "D4: energy error")
-			})
+			require.LessOrEqual(t, errorFraction, maxEdgeError, "D4: energy error")
 		})
 	}
 }
