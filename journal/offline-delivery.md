@@ -67,8 +67,38 @@ With a6bdb883 as a gateway and as a controller, the other sites took the whole s
   extremes, because the history lacks its steps.
 - [The stop's answers](operator-stop.md#review) omitted several timetables.
 
-Of the seeds 1000 to 1199, two miss a target. In 1017, all sites are in contact, and a region with its own order serves a call but not the fleet's order,
-for 22 s. In 1044, a region recharges for 3.4 s against its target, just after one of its controllers pauses. Neither cause was traced further.
+## Evidence that a part has ended
+
+A part was delivered twice, for up to 4 hours, in two cases. A node took its own dismissal of a site for evidence, although a cut can lose that
+message. And it took any close without a notice for a kill, although a failing proxy sends the same. Under a lease both errors end within 21 s.
+
+| Option | Result |
+| --- | --- |
+| The site ends its timetable when its connection is closed | A killed center closes it too, and that outage is the purpose of the timetable. |
+| No close is evidence | Never twice, but every kill costs the part, also where the close is true evidence. |
+| Distrust only a site with the setting `proxy` | It misses a load balancer in front of the nodes, which no site knows of. |
+| Trust a close only if both ends see the same source address | Chosen. It needs no setting. A NAT looks like a proxy, so a kill behind one costs the part until the restart. |
+
+The node decides, because it knows which envelopes it sent, and so no record between nodes changes. An unproven end counts as a cut. A reset is never
+proof, because a firewall that rejects a connection forges it. A controller that exits says so. A dismissed site dials again at once, and its Hello
+says that it holds no timetable, which confirms the dismissal without a new message. The close of a spare connection no longer counts for a site with
+a part. A proxy that keeps the site's source address is still taken for the site. Sites without a timetable keep the faster, weaker evidence.
+
+`offline_evidence_test.go` in the simulation has each case, and the mutants remove each rule. The history checker now takes a kill behind a proxy
+for a stop without evidence, only if the site held a timetable. With 32 sites as processes, a kill of a region with direct connections
+left a sale off target for 0.01 s. Behind the fault proxy, the sale lacked those parts until the restart.
+
+## Two seeds
+
+At a054e694, two of the seeds 1000 to 1199 missed a target. Later commits drew them anew, so I traced them there. Both were errors of the
+tracking check, and both pass at that commit with its corrections.
+
+- **1017.** A site with a deferred change to `stacked` stopped trading exactly at its margin, which the center computes with the registered efficiency.
+  The check used the battery's true one, and so found 2.9 kWh more. My first guess, that it counted a call twice, was wrong.
+- **1044.** An order yielded to a sale, whose energy balance included the recharges that the fleet offsets. When a recharging controller paused, the check
+  dropped that recharge, although the battery went on charging and the center must count it (D3).
+
+At 08384416 one seed of that range fails, 1162: an order stops beside a call while a raised commitment has no shares. I did not trace it further.
 
 ## Left out
 

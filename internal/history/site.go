@@ -40,6 +40,8 @@ type Battery struct {
 // Boot is the start of a controller, before its first command or reading.
 type Boot struct {
 	BootID uint64 `json:"id"`
+	// HasProxy is set if the site's connections pass a proxy or the simulated network.
+	HasProxy bool `json:"proxy,omitempty"`
 }
 
 // Apply is an applied envelope. The site writes it before it commands the battery or acknowledges.

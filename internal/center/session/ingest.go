@@ -66,6 +66,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 	s.site.limitToRatings(&record.Status)
 	s.removeUnissued(&record.Status)
 	s.delivery.recordStatus(record.Status.Version, now, &s.table.deliveries)
+	s.evidence.recordStatus(record.Status.Version, !s.record.IsKnown())
 	s.siteClock.dateRecord(&record)
 	record.Meter = s.record.EstimateMeter(status.SampledAt)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent

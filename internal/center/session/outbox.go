@@ -11,6 +11,8 @@ import (
 // outbox holds a session's unsent messages. A newer message replaces an older one, so its size is bounded.
 type outbox struct {
 	grant wire.Grant
+	// offlineVersion is that of the newest envelope with an offline timetable.
+	offlineVersion lease.Version
 	// stepClass and copyCount belong to the steps that grant makes.
 	stepClass StepClass
 	copyCount int
@@ -66,6 +68,9 @@ func (s *Session) storeEnvelope(envelope *lease.Envelope) (step units.Watts) {
 		step, o.isGrantDue = measureStep(previous, envelope), true
 	}
 	o.grant.Envelope = *envelope
+	if envelope.Offline.IsSet() {
+		o.offlineVersion = envelope.Version
+	}
 	return step
 }
 

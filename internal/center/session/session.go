@@ -4,9 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
-	"io"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +31,7 @@ const (
 var (
 	errClosedBySite = errors.New("the site has ended the session")
 	errMoved        = fmt.Errorf("%w and moved to another node", errClosedBySite)
+	errStopped      = errors.New("the site's controller has stopped")
 	errSilent       = errors.New("the site has sent nothing for 15 s")
 )
 
@@ -52,7 +51,8 @@ type Session struct {
 	id  string
 	key auth.SiteKey
 	// bootID is that of the Hello.
-	bootID lease.BootID
+	bootID   lease.BootID
+	evidence closureEvidence
 	// secret is from the TLS connection. channel is nil until Welcome.
 	secret  *datagram.Secret
 	channel *datagram.Channel
@@ -127,8 +127,11 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}
 	if notice, isNotice := message.(*wire.CloseNotice); isNotice {
-		if notice.HasMoved {
+		switch {
+		case notice.HasMoved:
 			return errMoved
+		case notice.HasStopped:
+			return errStopped
 		}
 		return errClosedBySite
 	}
@@ -155,6 +158,7 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
 		}
 		s.placement.canMove, s.bootID = message.CanMove, message.BootID
+		s.evidence.recordHello(message)
 		return s.answerHello(now)
 	case *wire.Spare:
 		if message.Primary == 0 {
@@ -177,7 +181,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 	if err != nil && !wasServing { // The state of this node may predate the site's registration or key.
 		return errNotServing
 	}
-	if errors.Is(err, ErrRevoked) && primary == 0 {
+	if errors.Is(err, ErrRevoked) && primary == 0 && !s.evidence.hasInheritedTimetable {
 		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, s.bootID, now)), true)
 	}
 	if err != nil {
@@ -228,28 +232,11 @@ func (s *Session) Close(now units.Instant, failure error) {
 	if errors.Is(failure, errMoved) {
 		return
 	}
-	closure := classifyClosure(failure)
+	closure := s.classifyClosure(failure)
 	if s.primary != 0 && closure == contact.ClosureStopped {
 		s.table.config.Handler.HandleRecord(new(contact.NewSpareClosureRecord(s.site.Index, now)), true)
 	}
 	s.record.RecordDisconnect(closure, now)
 	s.hasNewRecord, s.isRecordUrgent = s.record.IsKnown(), true
 	s.PublishRecord()
-}
-
-// classifyClosure returns what the failure of a session proves about the site's controller.
-func classifyClosure(failure error) contact.Closure {
-	switch {
-	case errors.Is(failure, ErrRevoked):
-		return contact.ClosureRevoked
-	case errors.Is(failure, io.EOF), errors.Is(failure, syscall.ECONNRESET), errors.Is(failure, syscall.EPIPE):
-		return contact.ClosureStopped
-	}
-	return contact.ClosureInconclusive
-}
-
-// IsRoutine reports whether failure is an ordinary end of a session, which needs no log record.
-func IsRoutine(failure error) bool {
-	return classifyClosure(failure) == contact.ClosureStopped || errors.Is(failure, errClosedBySite) ||
-		errors.Is(failure, errNotServing) || errors.Is(failure, errSpareInZone)
 }

@@ -88,6 +88,7 @@ func (c *connection) openSession(ctx context.Context) error {
 		return err
 	}
 	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), (*datagram.Secret)(material), c)
+	c.session.SetRemoteAddress(c.socket.RemoteAddr().String())
 	c.route = newDatagramRoute(c.socket.LocalAddr(), c.socket.RemoteAddr())
 	return c.socket.Detach()
 }

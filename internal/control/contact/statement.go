@@ -46,6 +46,15 @@ func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) StatusRecord
 	return StatusRecord{Site: site, Closure: ClosureStopped, ReceivedAt: now}
 }
 
+// WithoutSpareClosure returns the record without the evidence of NewSpareClosureRecord.
+func (r *StatusRecord) WithoutSpareClosure() *StatusRecord {
+	if r.isSpareClosed {
+		r = new(*r)
+		r.isSpareClosed = false
+	}
+	return r
+}
+
 // StatedPower is the power of a site that takes no new envelope, according to its own newest statement (D3).
 type StatedPower struct {
 	// Expected is the value to count. It assumes that the node's confirmation of a step has arrived.

@@ -25,6 +25,9 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 		return contact.StatedPower{ChangesIn: lease.Never}
 	}
 	if !v.isRecordOutdated(index) {
+		if v.State.Offline.FindPart(index) != nil { // A proxy may have closed it, and the part would run for hours (F1).
+			record = record.WithoutSpareClosure()
+		}
 		return record.GetStatedPower(v.Now.Add(delay))
 	}
 	var timetable lease.Timetable

@@ -201,18 +201,26 @@ func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
 
 // The untagged values of Hello and Refusal are the same in every protocol version, so that a node can tell a site of
 // any version why it is refused.
+// maxSourceAddressLength holds an IPv6 address with a zone and a port.
+const maxSourceAddressLength = 80
+
 func (m *Hello) code(c *codec.Codec) {
 	codec.Uint(c, codec.Untagged, &m.ProtocolVersion)
 	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)
 	codec.Bool(c, 5, &m.CanMove)
 	codec.Uint(c, 6, &m.BootID)
+	codec.Bool(c, 7, &m.HoldsOfflineTimetable)
+	codec.String(c, 8, &m.SourceAddress, maxSourceAddressLength)
 }
 
 func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
-func (m *CloseNotice) code(c *codec.Codec) { codec.Bool(c, 1, &m.HasMoved) }
+func (m *CloseNotice) code(c *codec.Codec) {
+	codec.Bool(c, 1, &m.HasMoved)
+	codec.Bool(c, 2, &m.HasStopped)
+}
 
 func (m *Report) code(c *codec.Codec) {
 	codec.Struct(c, 1, &m.Status, CodeStatus)

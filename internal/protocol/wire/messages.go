@@ -183,6 +183,11 @@ type Hello struct {
 	CanMove bool
 	// BootID tells a refused controller from the one that has replaced it. It is zero from an earlier release.
 	BootID lease.BootID
+	// HoldsOfflineTimetable is set until that timetable has ended. A dismissed site confirms its dismissal by a Hello
+	// without it (F1).
+	HoldsOfflineTimetable bool
+	// SourceAddress is the site's end of the TCP connection. The node sees another one behind a proxy or a NAT.
+	SourceAddress string
 }
 
 // NewHello returns the Hello of this protocol version.
@@ -204,6 +209,8 @@ type Takeover struct{}
 type CloseNotice struct {
 	// HasMoved means that another node has answered a report of the site, which is therefore not disconnected.
 	HasMoved bool
+	// HasStopped means that the controller exits instead. Only a site with an offline timetable sends it (F1).
+	HasStopped bool
 }
 
 // Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.

@@ -93,6 +93,7 @@ func (c *connection) sendSYN() {
 		c.node = n
 		c.toNode = stream{from: &site.host, to: &n.host, receiver: n.process}
 		c.toSite = stream{from: &n.host, to: &site.host, receiver: site.process}
+		c.link.SourceAddress = site.sourceAddress
 		site.dialer.HandleConnect(now, c.link)
 		s.scheduleAt(n.process, s.drawArrival(&site.host, &n.host), func() {
 			c.acceptAtNode()

@@ -32,6 +32,8 @@ type siteHost struct {
 	// spool holds the unconfirmed readings on the site's disk, and spoolBackup an old copy of that disk.
 	spool, spoolBackup []wire.Reading
 	stopMarker         stopMarker
+	// sourceAddress is empty, like the address that a node sees, unless the site is behind a proxy.
+	sourceAddress string
 	// controller is the newest process, which may have stopped.
 	controller *siteProcess
 	boots      map[lease.BootID]*siteProcess

@@ -204,7 +204,7 @@ func (r *offlineRun) startConstantSale(t *testing.T, duration time.Duration) (af
 	r.startSale(t, "", duration, r.power, r.power, r.power)
 	r.runFor(time.Minute)
 	for _, h := range r.affected {
-		affectedPower += h.controller.envelope.Offline.Setpoints.Initial
+		affectedPower += h.controller.envelope.Offline.Setpoints.GetPower(leaseDuration)
 	}
 	require.Positive(t, affectedPower)
 	return affectedPower

@@ -2,6 +2,9 @@ package mutation
 
 const offlineModelTest = "TestPartsNeverRiseAboveTheTradesWhicheverVersionsTheSitesHold"
 
+// doubleDelivery matches either check that sees a part at two sites.
+const doubleDelivery = "F1: the offline parts rise|within the offline duration"
+
 // offlineMutants break the rules of offline delivery.
 var offlineMutants = []mutant{
 	{
@@ -58,6 +61,31 @@ var offlineMutants = []mutant{
 				"target.floor = target.floors.Base()\n\ttarget.leaseEnd = f.origin",
 			},
 		},
+	},
+	{
+		"F1 close by a proxy is evidence",
+		detector{"simulation/dst", "TestOfflinePartIsDeliveredOnceAfterAProxyClosesTheConnections", doubleDelivery},
+		[]replacement{{"center/session/closure.go", " && s.evidence.isDirect", ""}},
+	},
+	{
+		"F1 reset is evidence",
+		detector{"simulation/dst", "TestOfflinePartIsDeliveredOnceAfterAFirewallResetsTheConnections", doubleDelivery},
+		[]replacement{{"center/session/closure.go", " && !errors.Is(failure, syscall.ECONNRESET)", ""}},
+	},
+	{
+		"F1 close of a spare connection is evidence",
+		detector{"simulation/dst", "TestOfflinePartIsDeliveredOnceAfterAProxyClosesTheSpareConnection", doubleDelivery},
+		[]replacement{{"control/round/statements.go", "record = record.WithoutSpareClosure()", ""}},
+	},
+	{
+		"F1 unconfirmed dismissal is evidence",
+		detector{"simulation/dst", "TestOfflinePartIsDeliveredOnceAfterALostDismissal", doubleDelivery},
+		[]replacement{{"center/session/closure.go", "isProven := ", "isProven := errors.Is(failure, ErrRevoked) || "}},
+	},
+	{
+		"F1 refusal of a Hello is evidence",
+		detector{"simulation/dst", "TestOfflinePartIsDeliveredOnceAfterTheRefusalOfAHelloIsLost", doubleDelivery},
+		[]replacement{{"center/session/session.go", " && !s.evidence.hasInheritedTimetable", ""}},
 	},
 	{
 		"F1 statement omits the timetable",

@@ -61,6 +61,8 @@ func (a *analysis) newCapability(s *site) *capability {
 		onset := interval{fault.Start, fault.AppliedAt}
 		isEvident := fault.Action == history.KillSites && !s.isDisturbed(onset, fault) &&
 			!a.quorumLosses.overlaps(onset)
+		// A proxy closes the connection of a running site too, so that close ends no offline part (F1).
+		isEvident = isEvident && (!s.hasProxy || s.getOfflinePower(s.findState(fault.Start)) == tracking.PowerRange{})
 		if silence, _ := c.silences.findOverlap(onset); stopsSites(fault) && !isEvident {
 			end := min(silence.end, s.getTradeDeadline(s.findState(fault.AppliedAt)))
 			c.hiddenStops = append(c.hiddenStops, interval{fault.Start, max(fault.Start, end)})

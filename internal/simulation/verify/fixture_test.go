@@ -28,6 +28,7 @@ func getInstant(seconds float64) units.Instant {
 
 // scriptedSite writes the records of a correct site, except where a test intervenes.
 type scriptedSite struct {
+	hasProxy          bool
 	load              units.Watts
 	fleet             *scriptedFleet
 	id                string
@@ -138,7 +139,7 @@ func (s *scriptedSite) injectCharge(chargeWh float64) {
 
 func (s *scriptedSite) bootController() {
 	s.bootID, s.sequence, s.confirmedSequence, s.leaseEnd = s.bootID+1, 0, 0, 0
-	s.addRecord(history.Record{Boot: &history.Boot{BootID: s.bootID}})
+	s.addRecord(history.Record{Boot: &history.Boot{BootID: s.bootID, HasProxy: s.hasProxy}})
 	s.produceReading()
 }
 

@@ -80,7 +80,7 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 		s.clock = cmp.Or(clock, s.clock)
 		err = s.appendBatteryRecord(t, record.Battery)
 	case record.Boot != nil:
-		s.bootID = record.Boot.BootID
+		s.bootID, s.hasProxy = record.Boot.BootID, record.Boot.HasProxy
 		s.states = append(s.states, state{start: t, mode: modeHold})
 	case record.Apply != nil:
 		next := newLeasedState(t, record.Apply)

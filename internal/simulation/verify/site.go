@@ -79,6 +79,8 @@ type site struct {
 	region  int
 	battery trajectory
 	states  []state
+	// hasProxy is that of the newest history.Boot.
+	hasProxy bool
 	// offlineTimetables holds those of the applied envelopes that have one.
 	offlineTimetables map[history.Version]*history.OfflineTimetable
 	// maxShareWh is the largest share that the rated power delivers within the call duration (E8).

@@ -59,7 +59,23 @@ func scriptFault(action history.Action, order, northPower, otherPower units.Watt
 	})
 }
 
+// scriptKill kills the north, whose power no other site takes. part is its offline timetable, or nil.
+func scriptKill(hasProxy bool, part *history.OfflineTimetable) func(*scriptedFleet, *scriptedSite) {
+	return func(f *scriptedFleet, first *scriptedSite) {
+		f.sendRequest(history.Unknown, history.Request{Schedule: &history.Schedule{
+			Start: getInstant(900), Interval: time.Minute, Powers: []units.Watts{1}, OfflineDuration: time.Minute,
+		}})
+		for _, s := range f.getNorth() {
+			s.envelope.Offline, s.hasProxy = part, hasProxy
+			s.bootController()
+			s.applyEnvelope()
+		}
+		scriptFault(history.KillSites, 0, 0, 2*megawatt)(f, first)
+	}
+}
+
 func TestTrackingInFaults(t *testing.T) {
+	offlinePart := &history.OfflineTimetable{End: 59 * time.Second, MaxPower: megawatt}
 	runCases(t, []historyCase{
 		{"cut sites keep their power", "", scriptFault(history.IsolateSites, 0, megawatt, 2*megawatt)},
 		{"cut sites drop their power", offTarget, scriptFault(history.IsolateSites, 0, 0, 2*megawatt)},
@@ -71,6 +87,9 @@ func TestTrackingInFaults(t *testing.T) {
 		{"paused sites stop", "", scriptFault(history.PauseSites, 0, 0, 2*megawatt)},
 		{"more is missing than paused sites had", offTarget, scriptFault(history.PauseSites, 0, 0, megawatt*19/10)},
 		{"killed sites are not replaced", offTarget, scriptFault(history.KillSites, 0, 0, 2*megawatt)},
+		{"killed sites behind a proxy are not replaced", offTarget, scriptKill(true, nil)},
+		{"killed sites with offline parts are not replaced", offTarget, scriptKill(false, offlinePart)},
+		{"killed sites behind a proxy keep their offline parts", "", scriptKill(true, offlinePart)},
 		{"sites are killed behind a cut", "", scriptHeldOrder(func(f *scriptedFleet) {
 			defer f.startFault(history.Fault{Action: history.KillSites}, f.getNorth()...)()
 			defer f.cutSites(f.getNorth()...)()

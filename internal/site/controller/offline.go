@@ -46,3 +46,9 @@ func (f *offlineFollower) describeTimetable() *history.OfflineTimetable {
 	powers := f.setpoints.GetRange(0)
 	return &history.OfflineTimetable{End: f.setpoints.GetLastChange(), MinPower: powers.Min, MaxPower: powers.Max}
 }
+
+// HoldsOfflineTimetable reports whether the site would follow any setpoint after its lease, from now on.
+// The zero Site holds none.
+func (s *Site) HoldsOfflineTimetable(now units.Instant) bool {
+	return s.controller != nil && s.controller.offline.getNextChange(now) != lease.Never
+}

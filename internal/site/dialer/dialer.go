@@ -58,6 +58,8 @@ type Link struct {
 	NodeIndex int
 	// IsSpare is true if the link was opened as a spare connection.
 	IsSpare bool
+	// SourceAddress is the local end of the TCP connection. The Network sets it before HandleConnect.
+	SourceAddress string
 
 	connection             Connection
 	startedAt, helloSentAt units.Instant
@@ -200,6 +202,14 @@ func (d *Dialer) HandleClose(now controller.Time, link *Link, reason error) {
 		d.closeSpare(now.Instant, reason, spareRetryDelay)
 	case slices.Contains(d.attempts, link):
 		d.failAttempt(now, link, reason)
+	}
+}
+
+// AnnounceStop is the last call, before the controller exits. Behind a proxy, the close alone would leave the site's
+// offline timetable counted until it ends (F1).
+func (d *Dialer) AnnounceStop(now controller.Time) {
+	if d.session != nil && d.config.Site.HoldsOfflineTimetable(now.Instant) {
+		d.session.Send(&wire.CloseNotice{HasStopped: true})
 	}
 }
 

@@ -118,7 +118,8 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 func (d *Dialer) sendHello(now units.Instant, link *Link) {
 	link.helloSentAt = now
 	hello := wire.NewHello(d.config.SiteID)
-	hello.BootID = d.config.Site.GetBootID()
+	hello.BootID, hello.SourceAddress = d.config.Site.GetBootID(), link.SourceAddress
+	hello.HoldsOfflineTimetable = d.config.Site.HoldsOfflineTimetable(now)
 	link.Send(hello)
 }
 

@@ -115,7 +115,10 @@ func (c *connection) openStream() error {
 	if err != nil {
 		return err
 	}
-	c.callSite(func(now controller.Time) { c.dialer.HandleConnect(now, c.link) })
+	c.callSite(func(now controller.Time) {
+		c.link.SourceAddress = plain.LocalAddr().String()
+		c.dialer.HandleConnect(now, c.link)
+	})
 	c.stream = tls.Client(socket, c.tickets.NewClientConfig(c.address))
 	if err := c.process.handshakes.runHandshake(c.ctx, c.stream, socket); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)

@@ -138,6 +138,9 @@ func (r *runner) readTime() controller.Time {
 func (r *runner) appendRecord(record history.Record) {
 	if r.recorder != nil {
 		record.Time, record.Site = clock.Now(), r.settings.ID
+		if record.Boot != nil {
+			record.Boot.HasProxy = r.settings.Proxy != "" || r.settings.NodeHost != ""
+		}
 		if record.Reading != nil {
 			record.Reading.StepMillis = record.Time.Sub(r.stepStartedAt).Milliseconds()
 		}
@@ -159,6 +162,7 @@ func (r *runner) injectFaults(settings siteconfig.Site) error {
 func (r *runner) stopController() {
 	r.mutex.Lock()
 	r.isStopped = true
+	r.dialer.AnnounceStop(r.readTime())
 	r.timer.Stop()
 	if r.inverter != nil {
 		r.inverter.Close()
