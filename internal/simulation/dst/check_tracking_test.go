@@ -9,7 +9,6 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -80,27 +79,7 @@ func TestRegionThatACallSuspendsHasNoTargetWhileTheCallRunsOn(t *testing.T) {
 // still get all that the first site has left.
 func TestOrderGetsOnlyThePowerOfSitesWithoutADeferredStackedFloor(t *testing.T) {
 	requireTracking(t, func(r *deliveryRun) {
-		var reserves []fleet.ReserveUpdate
-		for _, h := range r.sites {
-			reserve := &fleet.Amount{Energy: 300 * units.KilowattHour}
-			reserves = append(reserves, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
-		}
-		r.submitChange(fleet.Change{SetReserves: reserves})
-		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
-			Accounting: new(lease.Overlapping), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
-		}})
-		r.runFor(10 * time.Second)
-		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(900 * units.KilowattHour)}})
-		r.runFor(10 * time.Second)
-		r.sites[0].injectBatteryEvent(
-			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: r.sites[0].definition.Capacity})
-		r.runFor(3 * time.Second)
-		r.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(lease.Stacked)}})
-		r.runFor(500 * time.Millisecond)
-		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Minute}})
-		r.runFor(5 * time.Second)
-		ledger := &r.findLeader().control.GetPresentView().State.Ledger
-		require.Equal(t, []bool{false, true}, []bool{ledger.DefersAccounting(0), ledger.DefersAccounting(1)})
+		r.deferStackedFloors(t)
 		r.setOrder(1500 * units.Kilowatt)
 		r.runFor(30 * time.Second)
 	}, wrongPower{50 * time.Second, 55 * time.Second, []units.Watts{900}})

@@ -127,7 +127,8 @@ func (o *siteObserver) excludeDeferredCharge(state *tracking.SiteState, limits t
 		return
 	}
 	efficiency := o.battery.GetNameplate().Efficiency
-	marginWh := float64(o.definition.RatedPower.For(deferredTradeMargin)) / efficiency
+	marginWh := float64(o.definition.RatedPower.For(deferredTradeMargin)) /
+		o.sim.reserve.economics.GetTerms(o.index).Efficiency // The center knows only the registered efficiency.
 	limits.HeadroomWh = max(chargeWh-float64(saved.Total())-marginWh, 0)
 	state.DeliverableWh = min(state.DeliverableWh, efficiency*limits.HeadroomWh)
 	state.CallOnlyPower = max(state.Range.High-limits.ComputeRange().High, 0)
