@@ -243,7 +243,9 @@ func sumSupplies(
 			continue
 		}
 		state := site.GetState(t)
-		if !state.IsLeased || state.SilentSince != 0 {
+		// A silent site supplies nothing, but the others go on offsetting the recharge that it has stated (D3).
+		isSilent := state.SilentSince != 0
+		if !state.IsLeased || isSilent && (sign < 0 || !state.MustCharge) {
 			continue
 		}
 		power, rechargePower, energyWh := state.Range.High, -state.Range.Low, state.DeliverableWh
@@ -258,6 +260,9 @@ func sumSupplies(
 		rechargedWh := min(energyWh+rechargeFraction*float64(rechargePower)*freeTime.Hours(), fullWh)
 		// A site that is nearly empty, or nearly full, has its whole power again after a recharge.
 		fullPower := max(power, rechargePower)
+		if isSilent {
+			power, fullPower, energyWh = 0, 0, min(energyWh, 0)
+		}
 		var hours float64
 		for index, next := range blocks {
 			hours += next.duration.Hours()
