@@ -25,7 +25,8 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 		return contact.StatedPower{ChangesIn: lease.Never}
 	}
 	if !v.isRecordOutdated(index) {
-		if v.State.Offline.FindPart(index) != nil { // A proxy may have closed it, and the part would run for hours (F1).
+		// A proxy may have closed the spare connection, and the part would then run for hours (F1).
+		if v.State.Offline.FindPart(index) != nil {
 			record = record.WithoutSpareClosure()
 		}
 		return record.GetStatedPower(v.Now.Add(delay))
