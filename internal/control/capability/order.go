@@ -4,13 +4,18 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// minDeliveryTime is the time for which sites must hold a power for it to count as deliverable.
-const minDeliveryTime = time.Minute
+const (
+	// minDeliveryTime is the time for which sites must hold a power for it to count as deliverable.
+	minDeliveryTime = time.Minute
+	// rampSlotCount divides the time in which the floor of a raise rises under an order.
+	rampSlotCount = 32
+)
 
 // OrderEstimate is what the fleet can deliver of an order, without a margin.
 type OrderEstimate struct {
@@ -39,25 +44,16 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	// Sites discharge ahead only to make room for a sold charge.
 	estimator := &Fleet{Supply: f.Supply, keepsCharge: order.Power < 0 && !f.Position.HasSoldCharge()}
 	var solved *solution
-	findShortfall := func(power units.Watts, extra ...fleet.UnixMilli) (first *shortfall) {
+	rampTimes := listRampTimes(claims, start, end)
+	findShortfall := func(power units.Watts, extra ...fleet.UnixMilli) *shortfall {
 		edited := claims.Edit(func(claim *position.Claim) {
 			if isOrder(*claim) {
 				claim.Power = power
 			}
 		})
-		solved = estimator.solveClaims(edited, exact, extra...)
-		for _, found := range solved.shortfalls {
-			// A region's order is the first to lack the power that its sites give to the fleet's claims (D1).
-			isCarried := float64(found.target.OnTop)*float64(power) > 0 && float64(found.missing)*float64(power) > 0
-			if (found.target.Region == order.Scope || isCarried) && start <= found.at && found.at < end {
-				first = &found
-				break
-			}
-		}
-		if displaced := solved.findDisplacement(
-			isOrder,
-		); displaced != nil &&
-			(first == nil || displaced.at <= first.at) {
+		solved = estimator.solveWithPresentLoad(edited, exact, end, slices.Concat(extra, rampTimes)...)
+		first, displaced := solved.findOrderShortfall(isOrder), solved.findDisplacement(isOrder)
+		if displaced != nil && (first == nil || displaced.at <= first.at) {
 			return displaced
 		}
 		return first
@@ -89,6 +85,81 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	return estimate, true
 }
 
+// listRampTimes divides the time from start to end in which a raise's floor rises. A slot has the floor of its end.
+func listRampTimes(claims position.Position, start, end fleet.UnixMilli) (times []fleet.UnixMilli) {
+	rampEnd := start
+	for _, claim := range claims.Claims {
+		if claim.Kind == position.KindRaise {
+			rampEnd = max(rampEnd, min(claim.Start, end))
+		}
+	}
+	for part := fleet.UnixMilli(1); part < rampSlotCount && rampEnd > start; part++ {
+		times = append(times, start+(rampEnd-start)*part/rampSlotCount)
+	}
+	return times
+}
+
+// solveWithPresentLoad is solveClaims in which a site without a forecast keeps its load until the time keptUntil.
+// That is the expected case, whereas a promise must also hold if that load ends.
+func (f *Fleet) solveWithPresentLoad(
+	claims position.Position, variant assumptions, keptUntil fleet.UnixMilli, extra ...fleet.UnixMilli,
+) *solution {
+	slots := f.buildSlots(claims, f.listBoundaries([]position.Position{claims}, extra...))
+	for index := range slots {
+		slots[index].isNear = slots[index].isNear || slots[index].start < keptUntil
+	}
+	return f.solveSlots(slots, variant, nil)
+}
+
+// findOrderShortfall returns the first shortfall of the order that satisfies isOrder, or nil.
+func (s *solution) findOrderShortfall(isOrder func(position.Claim) bool) *shortfall {
+	for _, found := range s.shortfalls {
+		current := &s.slots[found.slot]
+		index := slices.IndexFunc(current.claims, isOrder)
+		if index < 0 || s.awaitsRelease(found.slot) {
+			continue
+		}
+		order := &current.claims[index]
+		if found.target.Region != order.Scope {
+			// A region's order lacks the power that its sites give to the fleet's calls and schedules (D1). An order of
+			// the fleet lacks its own first.
+			found.missing -= units.LimitAmount(found.missing, current.getFleetOrderPower())
+			if units.LimitAmount(found.target.OnTop, order.Power) == 0 ||
+				units.LimitAmount(found.missing, order.Power) == 0 {
+				continue
+			}
+		}
+		// A reduced power has the error of a search, so the sites may exceed it by that.
+		if found.missing.Abs() > scalePower(order.Power, searchPrecision).Abs() ||
+			units.LimitAmount(found.missing, order.Power) != 0 {
+			return &found
+		}
+	}
+	return nil
+}
+
+// awaitsRelease reports whether a slot lies in the raiseReleaseTime of a raise, which is only a bound.
+func (s *solution) awaitsRelease(slotIndex int) bool {
+	current := &s.slots[slotIndex]
+	return slices.ContainsFunc(s.supply.cohorts, func(sum cohort) bool {
+		return slices.ContainsFunc(sum.Raises, func(raise Raise) bool {
+			return raise.Until <= current.start && current.end <= raise.Until.Add(raiseReleaseTime)
+		})
+	})
+}
+
+// getFleetOrderPower returns what an order of the fleet adds to the targets of the regions.
+func (s *slot) getFleetOrderPower() (power units.Watts) {
+	for _, target := range s.targets {
+		if target.Region == dispatch.FleetRegion {
+			power += target.Power - target.OnTop
+		} else {
+			power -= target.Power
+		}
+	}
+	return power
+}
+
 // findDisplacement returns the first time in which a call displaces the claim that satisfies matches, or nil.
 func (s *solution) findDisplacement(matches func(position.Claim) bool) *shortfall {
 	for index := range s.slots {
@@ -112,46 +183,4 @@ func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
 		}
 	}
 	return 0, false
-}
-
-// findUnsoldEnd returns the time until which an order or a signal takes nothing that the schedules need with their
-// margin (D4).
-func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
-	if order.IsFirm() || !f.hasPromises() && !f.Position.Has(position.KindCall) {
-		return order.End
-	}
-	end := f.searchUnsoldEnd(f.getFirm(f.Position), order)
-	if _, needsRecharge := f.solveServed(exact); needsRecharge {
-		// A site spreads its recharge over a whole slot.
-		latest := f.searchUnsoldEnd(f.getFirm(f.getServed().RemoveOptional()), order)
-		if latest < order.End {
-			end = min(end, latest-latest%fleet.UnixMilli(OutlookStep.Milliseconds()))
-		}
-	}
-	return max(end, order.Start, f.Position.Time)
-}
-
-// sumMissedEnergy returns what the schedules, calls and raises lack for want of energy. No band keeps power for them.
-func (s *solution) sumMissedEnergy() float64 {
-	energy := s.plan.MissingReserve
-	for _, found := range s.shortfalls {
-		if found.missing -= found.unreachable; len(s.listSales(&found)) > 0 {
-			energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
-		} else if s.slots[found.slot].hasCall {
-			energy += s.getMissedFirmEnergy(&found)
-		}
-	}
-	return energy
-}
-
-// searchUnsoldEnd returns the latest end of order at which it costs the schedules of claims nothing.
-func (f *Fleet) searchUnsoldEnd(claims position.Position, order position.Claim) fleet.UnixMilli {
-	start := max(order.Start, f.Position.Time)
-	length := float64(order.End - start)
-	order.Power = scalePower(order.Power, 1/marginFactor)
-	tolerated := addSearchTolerance(f.solveClaims(claims, firm).sumMissedEnergy())
-	return start + fleet.UnixMilli(length*searchFraction(1, func(fraction float64) bool {
-		order.End = start + fleet.UnixMilli(length*fraction)
-		return f.solveClaims(claims.Add(order), firm).sumMissedEnergy() <= tolerated
-	}))
 }
