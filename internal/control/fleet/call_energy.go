@@ -140,6 +140,9 @@ func (t *transaction) recordCallPower() {
 		if diverted < 0 && t.RoundsCatchUpCumulatively() {
 			divertedEnergy = diverted.For(call.Run.Observed) - diverted.For(observed)
 		}
+		if t.CatchesUpForRefutedEnergy() && call.getNeededEnd(now) > call.GetLatestEnd() {
+			divertedEnergy += max(-correction.GetEnergy(), 0)
+		}
 		call.updateCatchUp(divertedEnergy-max(correction.GetEnergy(), 0), now)
 		if t.command.CallCorrection > 0 {
 			// An extension may have been for the energy that the registers have now shown.
@@ -149,9 +152,13 @@ func (t *transaction) recordCallPower() {
 	}
 }
 
+// CatchesUpForRefutedEnergy reports whether a call makes up with power for energy that its samples have counted and the
+// registers refute, such as that of a frozen controller, unless it can run on for that energy.
+func (s *State) CatchesUpForRefutedEnergy() bool { return s.hasVersion6() }
+
 // updateCatchUp adds diverted, which is negative for energy that was made up, and spreads the sum over the rest of the
-// call's duration. A call outranks the order that a silent site still follows (D1). Any other shortfall is not made up
-// with power, because the utility asked for no more than Power.
+// call's duration. A call outranks the order that a silent site still follows (D1). A shortfall that the samples show
+// for another reason is not made up with power, because the utility asked for no more than Power.
 func (c *Call) updateCatchUp(diverted units.WattHours, now UnixMilli) {
 	c.Diverted = min(max(c.Diverted+diverted, 0), c.Power.For(lease.Duration))
 	remaining := max((c.GetDueEnd() - now).GetOffset(), callResponseTime)

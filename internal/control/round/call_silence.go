@@ -1,14 +1,30 @@
 package round
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// isSilentSinceBeforeCalls reports whether the site's newest status precedes the start of any active call. A site
-// with an offline part is left out, because no other site may deliver that part again (F1).
-func (v *View) isSilentSinceBeforeCalls(site units.SiteIndex) bool {
-	call, record, saved := v.State.Calls.GetActive(), &v.Records[site], &v.State.Sites[site]
+// findShortCall returns the newest active call that a silent site's statement can outlast, or nil. If that site is
+// frozen, such a call lacks its power from start to end. A longer call counts the statement (D3), and makes up the energy.
+func (v *View) findShortCall() *fleet.Call {
+	active := v.State.Calls.ListActive()
+	for index := range slices.Backward(active) {
+		if active[index].Duration <= lease.ContactDuration {
+			return &active[index]
+		}
+	}
+	return nil
+}
+
+// isSilentSinceBeforeShortCall reports whether the site's newest status precedes the start of findShortCall's result.
+// A site with an offline part is left out, because no other site may deliver that part again (F1).
+func (v *View) isSilentSinceBeforeShortCall(site units.SiteIndex) bool {
+	call, record, saved := v.findShortCall(), &v.Records[site], &v.State.Sites[site]
 	if call == nil || record.IsReachable(v.Now) || v.State.Offline.FindPart(site) != nil {
 		return false
 	}
@@ -21,7 +37,7 @@ func (v *View) isSilentSinceBeforeCalls(site units.SiteIndex) bool {
 }
 
 // needsUnprovenPower reports whether the active calls would be short if the sites that have been silent since before
-// them had stopped. A frozen controller looks like a cut, and too much power is the lesser error for the utility (D5).
+// a short call had stopped. A frozen controller looks like a cut, and an excess is the lesser error for the utility (D5).
 func (l *leader) needsUnprovenPower() bool {
 	state, calledPower := &l.dispatch, l.State.Calls.GetActivePower()
 	target := dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion)

@@ -8,10 +8,11 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
+func TestShortCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		earlierPower units.Watts
 		silence      time.Duration
@@ -23,12 +24,12 @@ func TestCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t)
-			placeCall := func(power units.Watts) {
-				f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: time.Minute}}, "")
+			placeCall := func(power units.Watts, duration time.Duration) {
+				f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration}}, "")
 			}
 			f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 4 * units.Megawatt}}, "")
 			if test.earlierPower > 0 {
-				placeCall(test.earlierPower)
+				placeCall(test.earlierPower, time.Minute)
 			}
 			f.advanceTime(12 * time.Second)
 			f.setCut(testRegionSize, true)
@@ -40,7 +41,7 @@ func TestCallDoesNotCountOnSitesThatFellSilentBeforeIt(t *testing.T) {
 				f.advanceTime(time.Second)
 			}
 			f.assertOutcome(fleet.Change{CancelOrder: 1}, "")
-			placeCall(units.Megawatt)
+			placeCall(units.Megawatt, lease.ContactDuration)
 			f.advanceTime(3 * time.Second)
 			for index := range testRegionSize { // Their controllers are frozen.
 				f.sites[index].status.Power = 0

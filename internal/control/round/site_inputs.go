@@ -205,7 +205,7 @@ func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteIn
 	state := &l.dispatch
 	now, stated := state.getNow(), view.getStatedTimetableWithin(index, -intervalGuard, countedHorizon)
 	stated = l.discountLostReceipt(view, index, stated, -intervalGuard)
-	if view.isSilentSinceBeforeCalls(index) {
+	if view.isSilentSinceBeforeShortCall(index) {
 		input.unprovenPower = max(stated.GetPower(intervalGuard), 0)
 	}
 	if input.unprovenPower > 0 && state.policy.ignoresUnprovenPower {

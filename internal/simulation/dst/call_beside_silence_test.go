@@ -7,25 +7,42 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-// The first site is cut off while it discharges 300 kW for an order. A later call does not depend on that power, because
-// the controller may be frozen (D3), so the fleet delivers it twice.
-func TestKnownIssueCallBesideASilentSiteExceedsItsTarget(t *testing.T) {
-	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		recorder := s.startTracking()
-		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
-		r := &deliveryRun{simulation: s, affected: s.sites[:1]}
-		r.setOrder(900 * units.Kilowatt)
-		r.scheduleAfter(nil, 5*time.Second, r.cutBothWays)
-		r.scheduleAfter(nil, 8*time.Second, func() { r.setOrder(0) })
-		r.runFor(10 * time.Second)
-		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 300 * units.Kilowatt, Duration: time.Minute}})
-		r.runFor(30 * time.Second)
-		recorder.checkTracking()
+// placeCallBesideSilence silences the first site while it discharges 300 kW for an order. It then ends that order, and
+// places a call of the same power 5 s after the start of the silence.
+func (r *deliveryRun) placeCallBesideSilence(silenceSite func(), duration time.Duration) *fleet.CallRequest {
+	r.setOrder(900 * units.Kilowatt)
+	r.scheduleAfter(nil, 5*time.Second, silenceSite)
+	r.scheduleAfter(nil, 8*time.Second, func() { r.setOrder(0) })
+	r.runFor(10 * time.Second)
+	call := &fleet.CallRequest{Power: 300 * units.Kilowatt, Duration: duration}
+	r.submitChange(fleet.Change{PlaceCall: call})
+	return call
+}
+
+func TestCallCountsASilentSiteAtItsStatement(t *testing.T) {
+	requireTracking(t, func(r *deliveryRun) {
+		call := r.placeCallBesideSilence(r.cutBothWays, time.Minute)
+		metered := r.meterFor(70 * time.Second)
+		require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "the call is short")
+		require.Less(t, metered, call.Power.For(call.Duration+2*time.Second), "the call got the statement twice")
 	})
-	expectedfailure.Run(t, "expected 0.300 MW, actual 0.600 MW", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// The call lacks about 15 s of its power, which is more than it may run on for.
+func TestCallMakesUpForAControllerThatFrozeBeforeIt(t *testing.T) {
+	for _, pause := range []time.Duration{12 * time.Second, 25 * time.Second, 45 * time.Second} {
+		requireTracking(t, func(r *deliveryRun) {
+			controller := r.affected[0].controller
+			call := r.placeCallBesideSilence(func() {
+				controller.isPaused = true
+				r.scheduleAfter(nil, pause, controller.resumeEvents)
+			}, time.Minute)
+			metered := r.meterFor(70 * time.Second)
+			require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "energy after a pause of %v", pause)
+			require.Less(t, metered, call.Power.For(call.Duration+2*time.Second), "energy after a pause of %v", pause)
+		})
+	}
 }

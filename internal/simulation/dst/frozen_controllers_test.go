@@ -29,7 +29,7 @@ func runCallAfterSilence(t *testing.T, silenceSites func(*stepRun)) (fraction fl
 	return fraction
 }
 
-func TestCallDoesNotCountOnControllersThatFrozeBeforeIt(t *testing.T) {
+func TestShortCallDoesNotCountOnControllersThatFrozeBeforeIt(t *testing.T) {
 	fraction := runCallAfterSilence(t, func(r *stepRun) {
 		for _, h := range r.affected {
 			h.controller.isPaused = true
