@@ -166,6 +166,11 @@ func (c *Call) updateCatchUp(diverted units.WattHours, now UnixMilli) {
 	c.CatchUpPower = min((c.Diverted.Over(remaining)+step-1)/step*step, c.Power)
 }
 
+// GetMaxRunOn returns the time by which missing energy can extend the call.
+func (c *Call) GetMaxRunOn() time.Duration {
+	return (c.GetLatestEnd() - c.GetDueEnd()).GetOffset() - callResponseTime
+}
+
 // getNeededEnd returns the time at which the call has its energy, if it gets its power from now on.
 func (c *Call) getNeededEnd(now UnixMilli) UnixMilli {
 	return now.Add(time.Duration(float64(c.GetMissingEnergy()) / float64(c.GetPower()) * float64(time.Hour)))

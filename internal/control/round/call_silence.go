@@ -36,17 +36,19 @@ func (v *View) isSilentSinceBeforeShortCall(site units.SiteIndex) bool {
 	return saved.AnchorTime < call.Start && (saved.Statement != nil || v.leader.allocation.electedAt < startedAt)
 }
 
-// needsUnprovenPower reports whether the active calls would be short if the sites that have been silent since before
-// a short call had stopped. A frozen controller looks like a cut, and an excess is the lesser error for the utility (D5).
-func (l *leader) needsUnprovenPower() bool {
-	state, calledPower := &l.dispatch, l.State.Calls.GetActivePower()
+// needsUnprovenPower reports whether a short call would lack more energy than it may run on for, if the sites that have
+// been silent since before it had stopped. A frozen controller looks like a cut, and an excess is then the lesser error
+// for the utility (D5).
+func (l *leader) needsUnprovenPower(view *View) bool {
+	state, call, calledPower := &l.dispatch, view.findShortCall(), l.State.Calls.GetActivePower()
 	target := dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion)
-	if calledPower == 0 || target == nil {
+	if call == nil || target == nil {
 		return false
 	}
 	var unprovenPower units.Watts
 	for index := range state.regions {
 		unprovenPower += state.regions[index].unprovenPower
 	}
-	return unprovenPower > 0 && target.Power-unprovenPower < calledPower
+	return target.Power-unprovenPower < calledPower &&
+		unprovenPower.For(call.Duration) > call.Power.For(call.GetMaxRunOn())
 }

@@ -40,7 +40,7 @@ type siteInput struct {
 	fixedFrom time.Duration
 	// power is the measured or stated power at present.
 	power, ratedPower units.Watts
-	// unprovenPower is the stated discharge of a site that has been silent since before the active calls.
+	// unprovenPower is the stated discharge of a site that has been silent since before a short call.
 	unprovenPower units.Watts
 	// isRamping is set if the site has a ramp.
 	isResponsive, isSlow, hasLapsed, isRamping bool
@@ -109,7 +109,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 		hasPlans: l.startSitePlans(), hasCall: l.State.Calls.GetActive() != nil,
 		chargesUnderFleetOrder: dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion) != nil &&
 			slices.ContainsFunc(l.allocation.charging.effects, hasEffect),
-		ignoresUnprovenPower: l.needsUnprovenPower(),
+		ignoresUnprovenPower: l.needsUnprovenPower(view),
 	}
 	if policy != state.policy {
 		state.policy = policy
