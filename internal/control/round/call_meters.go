@@ -24,6 +24,9 @@ type callMeters struct {
 	// served is what the samples have given the calls. They count a net import as zero, so the corrections take no
 	// more. ignoredImport is what they have left out for that, as long as the registers show it.
 	served, ignoredImport float64
+	// maxRefuted is the most that the registers have lacked of the samples, and tradeLoss the part of it that the trades
+	// beside the calls have lost.
+	maxRefuted, tradeLoss float64
 	// inherited is the checkpoint of an earlier leader, until this one saves its own at checkpointAt.
 	// inheritedExcess is the newest result of measureInheritedExcess.
 	inherited       fleet.CallCheckpoint
@@ -109,7 +112,10 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 	}
 	excess += m.inheritedExcess
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
-	sampleError := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+float64(m.samples.Surplus), 0)
+	// What a trade delivers after a loss makes up for none of it.
+	m.tradeLoss = min(m.tradeLoss+max(-excess-m.maxRefuted, 0), float64(m.samples.Surplus))
+	m.maxRefuted = max(m.maxRefuted, -excess)
+	sampleError := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+m.tradeLoss, 0)
 	m.ignoredImport = max(min(m.ignoredImport, -sampleError), -sampleError-m.served, 0)
 	correction := sampleError + m.ignoredImport - m.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.

@@ -46,3 +46,17 @@ func TestCallMakesUpForAControllerThatFrozeBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterOrderMakesUpForNoneOfACallsEnergy(t *testing.T) {
+	requireTracking(t, func(r *deliveryRun) {
+		controller := r.affected[0].controller
+		call := r.placeCallBesideSilence(func() {
+			controller.isPaused = true
+			r.scheduleAfter(nil, 25*time.Second, controller.resumeEvents)
+		}, time.Minute)
+		metered := r.meterFor(25 * time.Second)
+		r.setOrder(200 * units.Kilowatt)
+		metered += r.meterFor(45*time.Second) - r.order.For(45*time.Second)
+		require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "the call is short")
+	})
+}
