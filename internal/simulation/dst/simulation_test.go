@@ -60,8 +60,6 @@ var expectedEvents = []string{
 // knownFailures holds, by profile and seed, the violation of a seed that shows a known issue. Tracking is judged last,
 // so any other violation still fails. Remove an entry once a change has moved its seed.
 var knownFailures = map[string]map[uint64]string{
-	// See TestKnownIssueCallBesideASilentSiteExceedsItsTarget.
-	Minute.Name: {264: "tracking: from 1m6.5"},
 	// Sites recharge after blackouts, and a fleet order is missed for 7.5 s. See journal/failing-seeds.md.
 	Hour.Name: {3: "tracking: from 56m27.666s"},
 }
