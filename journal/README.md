@@ -46,6 +46,8 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [standby-call](standby-call.md): Spending the commitment for the utility.
   **Partly superseded** by several-calls.
 - [several-calls](several-calls.md): Overlapping calls, and the limit on what they release.
+- [calls-beside-silent-sites](calls-beside-silent-sites.md): Whether a call counts a site that may be frozen.
+- [site-clock-drift](site-clock-drift.md): Timing the steps of a ramp at sites whose clocks drift.
 - [openadr-client](openadr-client.md): Following the utility's events through a failover.
 - [standby-minima](standby-minima.md): The lowest reserve of each reported interval.
 - [standby-cost](standby-cost.md): The yearly cost of the reserve settings.

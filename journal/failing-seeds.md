@@ -14,7 +14,7 @@ Of the `minute` seeds 0 to 19,999, 42 fail, and of the `market` seeds 0 to 9,999
 
 | Kind | Count | Seeds | State |
 | --- | ---: | --- | --- |
-| A call counts sites at zero that fell silent before it (D3) | 16 | 4917, 6822, 7004, 7007, 8623, 9733, 10514, 11083, 14138, 14883, 16345, m2436, m2826, m3800, m6427, m9478 | Open. See below. |
+| A call counts sites at zero that fell silent before it (D3) | 16 | 4917, 6822, 7004, 7007, 8623, 9733, 10514, 11083, 14138, 14883, 16345, m2436, m2826, m3800, m6427, m9478 | [Fixed](calls-beside-silent-sites.md), except for the shortest calls |
 | Trades beside a call lack charge that is deferred, released or owed to an overrun | 7 | 7171, 7768, 10619, 11886, 12604, 12701, 13154 | Check corrected |
 | Not traced one by one, but they pass with the corrected checks | 3 | 7084, 14462, 19040 | Check corrected |
 | A timetable that no message could have changed | 2 | 8460, 9388 | Check corrected |
