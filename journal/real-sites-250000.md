@@ -10,3 +10,19 @@ does power settle, and how many cores and how much memory does the center need?*
 
 The smallest set of machines that answers it has one for each node, one for the operator, and 25 for the sites, because a machine has ports for at most 14,000.
 A first run gives profiles of real gateways. Three runs of the changed code follow.
+
+## The first run (94e168e1)
+
+It failed. Three voters had four cores each, and twelve gateways one. P1 to P6 held, and none of 70.8 million readings was lost. But there were 138,866 late renewals,
+4 violations of tracking and 4 wrong refusals. 18 of the 250 site processes stalled for up to 3.5 s.
+
+| Settling without a fault: p50; p99 | Worst order: freeze; crash; three failures | Last lease | CPU; memory a site | Failed reads |
+| --- | --- | --- | --- | --- |
+| 256 ms; 2.5 s | 16.8; 8.3; 10.2 s | 32 s | 42 µs; 65 KiB | 20,018 of 92,289 |
+
+- **The leader slowed with time.** Its machine's user time rose from 29% to 55% of six cores in 330 s, and the median reply to an order from 52 to 421 ms. So it was saturated
+  before the first fault. The synthetic benchmarks last 110 s, and had hidden that.
+- **Twelve gateways were my mistake.** The machines allow 20,000 open files, so a gateway takes 18,000 sites, and the voters served the rest. That was a tenth of the leader's CPU.
+- **Reads timed out from the first second on**, on their way to the leader.
+- A gateway with 18,000 sites used 0.47 cores, a follower 0.9 and a site machine 0.7, its software network included. So the site machines can be smaller.
+- A first attempt lost five minutes, because the site machines had 16,384 ephemeral ports and I started the load without reading their error.
