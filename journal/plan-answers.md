@@ -37,3 +37,27 @@ The rest of seed 2000003 is a site whose export limit kept it from making room i
 A network without a limit would have 5 million pairs for the longest request, in each probe of its refusal. So admission keeps
 the limit, and every other solution extends the network to the last schedule or call that the initial flow leaves short. Without that,
 `TestNetworkGrowsToCoverAnAcceptedSale` shows a risk of 10 MW for a sale that fits, once 250 further sites have joined.
+
+## Estimates of orders
+
+The counts are the failures of `order_estimate_optimistic` and `order_estimate_pessimistic` in `claimcheck`, whose rules did not change.
+
+| Seeds | Estimates | Before | After |
+| --- | ---: | ---: | ---: |
+| 0 to 1,999, which were read for the fixes | 984 | 42 | 24, before the last two fixes |
+| 10,000 to 11,499, which were not | 679 | 44 (16 optimistic) | 26 (13 optimistic) |
+
+| Cause | Example seeds | Fix |
+| --- | --- | --- |
+| An order that displaces a schedule freed its energy in the estimate, but dispatch keeps that until the displacement. | 295, 842, 902 | The search serves the real claims up to its end, and the firm ones after it. It also checks the ends of each displacement. |
+| The reverse: a sale that another order displaces still spent its energy. | 271, 593 | The same, with the other orders up to their own unsold ends |
+| A site without a forecast lost its load after 15 minutes, and with it the room under its export limit. | 163, 947 | It keeps that load under the order. |
+| An active call got a margin, which no band keeps without a promise. | 673, 1145, 1202 | No margin then |
+| A region's order got the shortfall of the fleet's order. | 453, 851 | It gets only what exceeds that order. |
+| A raise's floor was that of the end of a slot, and stayed for 10 s after the raise. | 102, 905 | 32 slots for the ramp, and no shortfall in those 10 s |
+
+The fixes were measured only together. Two guesses failed. With the other orders at their full time, they spent sold energy in the model, and the
+estimate was seconds (seed 266). Without the search on resting orders beside a recharge, three pessimistic estimates became right, and three right ones optimistic.
+
+Most of the remaining failures are of two kinds. If the sales have lost their margin, or need a recharge, the estimate ends at once, although the bands leave
+some sites free (seeds 829 and 10512). And the plan divides an order perfectly, whereas dispatch follows costs and the allocator takes any unsold charge (929 and 1397).
