@@ -43,12 +43,13 @@ func TestPeriodicReportsDateASiteClockDespiteJitter(t *testing.T) {
 }
 
 func TestAnchorTimeAllowsForTheDriftOfASiteClock(t *testing.T) {
-	const delay = 3 * time.Second
+	// The drift in delay is 90 ms. The tolerance is the jitter, plus half of the drift since the echoed receipt.
+	const delay, tolerance = 10 * time.Second, 34 * time.Millisecond
 	for _, drift := range []float64{-0.009, 0, 0.009} {
 		storeReports(drift, 30, func(record *StatusRecord, sampledAt units.Instant) {
 			usedAt := sampledAt.Add(delay)
 			offset := usedAt.Sub(record.EstimateAnchorTime(usedAt))
-			require.InDelta(t, delay, float64(offset)/(1+drift), float64(20*time.Millisecond), "drift %v", drift)
+			require.InDelta(t, delay, float64(offset)/(1+drift), float64(tolerance), "drift %v", drift)
 		})
 	}
 }
