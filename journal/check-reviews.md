@@ -79,6 +79,16 @@ With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `min
 In seed 28 of the call's test, the call starts from free charge 0.35 s before the release. One site takes much of it, and later
 splits spread it. So that seed lacks the test's premise, that every site starts at its floor.
 
+## Changes after `08384416`
+
+| Change | Verdict | Evidence |
+| --- | --- | --- |
+| `550ba55c`: a killed site behind a proxy keeps its offline part | Sound | A proxy's close proves no stop. Without the proxy, or without the part, the same history still fails. |
+| `79bfb5c7`: a deferred floor's margin follows the registered efficiency | Sound | The center knows no other. With 60 kWh the site must still serve the order. |
+| `ca69b321`: a silent site's recharge counts in the energy balance | Sound | Only the missing energy of a site that recharges counts, and 8 Wh in place of 10 still fail. |
+| `ceec0816`: 34 ms in 10 s for the drift of a site's clock, not 20 ms in 3 s | Sound | The test now allows 38% of the drift, and allowed 74%. |
+| `1763dc19`: only a call of 21.7 s must be independent of a controller that froze before it, and one of 60 s must catch up | Too loose | In between nothing was tested. Calls of 22, 31 and 36 s got 31, 51 and 58% of their energy, and 102 to 103% before. |
+
 ## Limits that remain
 
 - The recharge of a sale may charge against an order. The first form of D1 did not allow that, and
