@@ -31,7 +31,7 @@ These directed simulations pass for their own seeds, and [any change of the lead
 | --- | --- | --- |
 | `TestRangeCoversAStepWithinARoundTripOfACut` | 0 of 720, and for `isolation` 55 of 600 before | [Fixed](envelopes-and-power-ranges.md#the-end-of-an-extended-lease) |
 | `TestCallStartsAtEverySiteThatReleasesAShare` | 1 of 60, and 24 of 30 before | [Two causes are fixed](bugs/checkers/flaky-standby-call.md#other-seeds). In seed 28, a site has 40 of its 910 kW after 1 s. |
-| `TestRechargeIsCompensatedWithoutARoundTrip` | 4 of 120, and 10 before | [Traced](site-clock-drift.md) to clocks that drift by almost 1%, and partly fixed. |
+| `TestRechargeIsCompensatedWithoutARoundTrip` | 10 of 120 | [Traced](site-clock-drift.md) to clocks that drift by almost 1%. With 200 ppm, 3 of 239 fail, by 9 ms. |
 | `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease/election` | 25 of 60 | The test lists the seeds that may meet the [limit](../docs/limits.md#power-without-contact), and holds the others to 2 s. All 60 stay within a lease and 2 s. |
 | `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 60 | Not traced. The fleet is off target for 2.01 s, where the test allows 2 s. |
 

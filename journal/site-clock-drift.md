@@ -12,8 +12,9 @@ apart by almost 1%. The estimate of a site's clock allowed for 500 ppm, so it ke
 | A measured rate for every site, from 10 s after its first status | 2 of 120 | 120 ms |
 | A measured rate only where the bounds prove over 500 ppm | 4 of 120 | 580 ms |
 
-**Decision.** The last row. The third takes 15 ms of jitter over 10 s for a drift of 1,500 ppm, which would harm the ordinary clocks of real sites. The rate shifts the earlier bounds, and the anchor
-is dated for the middle of the renewal interval.
+**Decision.** None is kept. The third row takes 15 ms of jitter over 10 s for a drift of 1,500 ppm, which would harm ordinary clocks. The last row is commit ae265442, and was reverted.
+It changes nothing for a clock within 500 ppm, and real ones are. It also redrew seed 6 of `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease/election`: the cut then lost the
+receipts of two sites, whose leases ended one report interval before their statements. That error lasts 2 s, which is that test's limit, and no center can know of it.
 
-**What remains.** The test starts 25 s after the sites, when a rate is known only roughly, and a renewal interval still holds 25 ms of drift each way. The errors of 90 ms have another cause:
+**What remains.** A site whose clock drifts by over 500 ppm follows a ramp up to 130 ms early or late. The errors of 90 ms have another cause:
 a raise that is too large for a ramp reaches its site one commit before the other sites' setpoints.

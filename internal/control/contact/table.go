@@ -38,8 +38,8 @@ type StatusRecord struct {
 	driftMargin time.Duration
 	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.
 	relayedAt units.Instant
-	// Table.Store sets clock, and isSpareClosed if the site's host closed the spare connection after the status.
-	clock         siteClock
+	// Table.Store sets clockOffset, and isSpareClosed if the site's host closed the spare connection after the status.
+	clockOffset   clockOffset
 	isSpareClosed bool
 }
 
@@ -231,9 +231,9 @@ func (r *StatusRecord) merge(record *StatusRecord) {
 		r.isSpareClosed = r.isSpareClosed ||
 			!r.Disconnected && delay >= 0 && record.ReceivedAt.Sub(r.SampledAt) < EvidenceTimeout
 	case record.supersedes(r):
-		clock := record.estimateClock(r)
+		offset := record.estimateClockOffset(r)
 		*r = *record
-		r.clock = clock
+		r.clockOffset = offset
 	case record.Status.Anchor.BootID == r.Status.Anchor.BootID && record.Status.Sequence == r.Status.Sequence:
 		r.IsOverdue = r.IsOverdue || record.IsOverdue
 	}
