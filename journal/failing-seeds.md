@@ -99,10 +99,25 @@ yield to a sale that fits beside the recharge.
 
 ## `hour` seed 3
 
-It fails at ceddbc1c, and is marked as expected to. It passed at e13b95ea, and had failed once on an earlier draft of the energy plan.
-Six sites recharge at 59 MW after blackouts, and a fleet order of 15 MW gets -7 MW for 7.5 s. The largest site runs at 47 of its
-72 MW, which holds its region at 147 kW. The check counts that site's whole power as available. I did not find out whether the
-dispatch or the check is wrong, or whether the energy plan is the cause.
+At 08384416 six sites recharged at 59 MW after blackouts, and a fleet order of 15 MW got -7 MW for 7.5 s. The first guess was that the check
+counted the power of a region that its own order held at 147 kW. It did not. A table of the check's energy balance showed three sites held at rest for a
+later sale. That trace and its scripts found one error of the check and three of the product.
+
+| Error | Fix | Test |
+| --- | --- | --- |
+| For 10 s after a battery event the check gave a site no energy, and so also dropped its deficit of 1.25 MWh. The sale then seemed to have enough. | A site that recharges counts with its deficit (D1). | `TestOrderYieldsToTheDeficitOfABlackoutOnlyIfTheSaleNeedsThatEnergy` |
+| The plan kept energy from orders so that a fleet sale could offset a region's net recharge. Settlement gives that error to the region, so the order yielded for nothing. | The bands leave that offset out, except during a call. Admission still includes it. | `TestRegionalOrderYieldsToNoOffsetOfItsRechargeForAFleetSale` |
+| Dispatch exceeded the bands for the same offset, and the sale's sites were empty before its end. | The offset takes only unsold energy. | `TestOffsetOfARegionsRechargeSpendsNoSoldEnergy` |
+| The plan assumed that a site refills after a blackout at its full power, where it uses a quarter. An order spent the difference, and a sale got 96 to 98%. | The site gets a setpoint for the charge on which a sale counts. | `TestSaleThatCountsOnTheRefillAfterABlackoutIsDelivered` |
+
+Each change of the product moved the seed, and three of those runs failed for the second error at other times. I first built a check that accepted
+that yield, because a region with a target cannot offset another region's recharge. It accepted one of those failures, and needed a model of peak power for the
+next, so it was dropped. Requiring the refill also during the sale made the site's setpoint change more often, and the sale got 101.6%. Such a change
+still leaves the fleet about 300 kW above the sale for a second, about once a minute in that script. I did not trace why.
+
+**One case is open.** If a site outside every regional target recharges during a fleet sale, and the only spare energy is in a region with an order, the sale
+lacks that recharge: 59% of its energy in a script with three sites. The plan lets that order yield, but dispatch never gives a region more than its target
+and the sale's power. The alarm `schedule_at_risk` names the sale once the other sites are empty.
 
 ## Corrections of the checks
 

@@ -12,14 +12,13 @@ Each name follows `TestKnownIssue`.
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
 | `ScheduleTakesTheEnergyOfALaterCall` | [Nothing yet](one-plan.md#what-remains). Dispatch must be able to withhold a sale's energy before calls can have a rank of their own. |
 
-`TestLongProfiles/hour` expects seed 3 to fail: [a fleet order beside recharges](failing-seeds.md), which is not traced.
-
 ## Without a test
 
 | Bug | Where it is described |
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late and reports false splits, at 250,000 synthetic sites | [leader-overload](leader-overload.md) |
+| A region with an order offsets no recharge elsewhere, so a fleet sale can lack that power | [failing-seeds](failing-seeds.md#hour-seed-3) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
 

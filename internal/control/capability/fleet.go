@@ -69,6 +69,9 @@ type Site struct {
 	// OnlyRecharges is set for a site below its floor that is draining or out of service. It has no part in any claim,
 	// but the other sites must offset its recharge. Its Share, ShareHeadroom and Power.Max are zero.
 	OnlyRecharges bool
+	// IsRefilling is set while the site replaces the reserve that it used in a blackout. It limits the power for that
+	// unless a setpoint asks for more (S4).
+	IsRefilling bool
 }
 
 // Outlook is a site's plan for the 24 hours from PlannedAt. Later days are taken to repeat it. It is immutable.
@@ -159,7 +162,7 @@ func (s *Site) getUsableCapacity() float64 { return float64(max(s.Capacity-s.Flo
 func (s *Site) getBattery() energyplan.Battery {
 	return energyplan.Battery{
 		Scope: s.Region, Energy: s.getEnergy(), Capacity: s.getUsableCapacity(), Efficiency: s.Efficiency,
-		Share: float64(s.Share), IsPassive: s.OnlyRecharges,
+		Share: float64(s.Share), IsPassive: s.OnlyRecharges, RechargesSlowly: s.IsRefilling,
 	}
 }
 

@@ -178,6 +178,7 @@ func (c *cohort) addSite(site *Site) {
 	c.Floor += min(site.Floor, site.Capacity)
 	c.Charge += min(site.Charge, site.Capacity)
 	c.Share += site.Share
+	c.IsRefilling = c.IsRefilling || site.IsRefilling
 	c.UnshareableCapacity += site.UnshareableCapacity
 	c.NearTarget += site.NearTarget
 	c.NearCapacity += site.NearCapacity

@@ -47,6 +47,9 @@ type Battery struct {
 	Share float64
 	// IsPassive is set for a battery that follows no target. The others must offset its forced recharge.
 	IsPassive bool
+	// RechargesSlowly is set if its floor alone makes the battery charge at less than Limits.MinPower. A claim that needs
+	// that charge must then ask for it, so Step.Required includes it.
+	RechargesSlowly bool
 }
 
 // Limits bound one battery in one slot. The energies apply at the end of the slot.

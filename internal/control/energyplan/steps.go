@@ -68,7 +68,7 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 	battery := &p.Batteries[batteryIndex]
 	required := Range{math.Inf(-1), battery.Capacity}
 	// rested is required.Low if the battery did not charge in the slots in which that costs an order its power.
-	prepared, rested := required, required.Low
+	prepared, rested, precedesFirm := required, required.Low, false
 	for index := len(steps) - 1; index >= 0; index-- {
 		step, slot := &steps[index], &p.Slots[index]
 		floor, isFirm := math.Inf(-1), step.HasTarget && p.isFirm(slot, slot.TargetByScope[battery.Scope])
@@ -79,6 +79,8 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 			floor = step.Floor - min(step.placed, battery.Share+step.ShareChange)
 		case isPrepared && isFirm && step.ForcedFloor > step.ShareChange:
 			floor = step.ForcedFloor
+		case isPrepared && battery.RechargesSlowly && !isFirm && precedesFirm:
+			floor = step.ForcedFloor // The next slot offsets only what is missing after a recharge at full power.
 		}
 		if due := step.placed * p.slots[index].dueReserveFraction; due > 0 {
 			floor = max(floor, step.Floor-step.placed+due)
@@ -98,7 +100,7 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 		if slot.ForcesReserve {
 			forcedFloor = step.ForcedFloor
 		}
-		if !isFirm && required.Low <= min(forcedFloor, step.after.High) {
+		if !isFirm && !battery.RechargesSlowly && required.Low <= min(forcedFloor, step.after.High) {
 			required.Low, prepared.Low = math.Inf(-1), math.Inf(-1)
 			if rested <= forcedFloor {
 				rested = math.Inf(-1)
@@ -109,6 +111,7 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 		}
 		required = battery.limitRange(battery.ExtendRange(step, required, slot.Hours, 1))
 		prepared = battery.limitRange(battery.ExtendRange(step, prepared, slot.Hours, PreparationFraction))
+		precedesFirm = isFirm
 	}
 }
 

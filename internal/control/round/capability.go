@@ -140,6 +140,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		Export:        terms.Export,
 		Load:          status.Load,
 		Outlook:       v.GetOutlook(index),
+		IsRefilling:   status.Flags&wire.FlagRefilling != 0,
 	}
 	maxShare := max(site.Capacity-site.Floor, 0) + max(row.Granted, accounting.GetOverlap(site.Floor))
 	site.UnshareableCapacity = max(maxShare-delivery.AddLoss(delivery.ComputeReserve(maxShare)), 0)

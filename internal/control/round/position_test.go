@@ -322,7 +322,7 @@ func TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive(t *testing.T) {
 	// A band in region 0 widens too, but that region still may give no more.
 	for _, regionalMax := range []units.Watts{1000, 110, 100, 10} {
 		ranges := []lease.PowerRange{{Min: -1000, Max: regionalMax}, available[1], {Min: -1000}}
-		widenFleetRanges(sites, ranges, targets, 110)
+		widenFleetRanges(sites, ranges, targets, 110, 0)
 		require.EqualValues(t, 110, min(ranges[0].Max, 110)+ranges[1].Max+ranges[2].Max,
 			"usable power with a band of %d W in region 0", regionalMax)
 	}

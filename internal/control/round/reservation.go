@@ -192,6 +192,7 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	ranges := l.listUnsoldRanges(view, interval.Start)
 	var missing units.Watts // The firm power that the regions cannot deliver. Their targets precede the fleet's.
 	var optional lease.PowerRange
+	var recharge units.Watts // What the regions import against their targets. Only a call offsets that from sold energy.
 	for _, target := range interval.Targets {
 		firm, own := target.Power-target.Optional, target.Optional
 		if target.Region == dispatch.FleetRegion {
@@ -203,9 +204,16 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		}
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
 		if target.Region == dispatch.FleetRegion {
-			widenFleetRanges(state.sites, ranges, interval.Targets, needed)
-		} else {
-			missing += widenRanges(state.sites, ranges, target.Region, needed, nil)
+			widenFleetRanges(state.sites, ranges, interval.Targets, needed, recharge)
+			continue
+		}
+		missing += widenRanges(state.sites, ranges, target.Region, needed, 0, nil)
+		if l.State.Calls.GetActive() == nil {
+			var highest units.Watts
+			for _, index := range state.regions[target.Region].sites {
+				highest += ranges[index].Max
+			}
+			recharge += max(min(target.Power, 0)-highest, 0)
 		}
 	}
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
@@ -229,11 +237,17 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 
 // widenFleetRanges is widenRanges for the fleet, whose target is the last of targets. A region with a target may be
 // unable to give the fleet what its wider ranges add, so the sites of the other regions then make up for that.
-func widenFleetRanges(sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power units.Watts) {
+// A discharge counts recharge as delivered.
+func widenFleetRanges(
+	sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power, recharge units.Watts,
+) {
+	if power < 0 {
+		recharge = 0
+	}
 	unusable := sumUnusablePower(sites, ranges, targets, power)
-	widenRanges(sites, ranges, dispatch.FleetRegion, power+unusable, nil)
+	widenRanges(sites, ranges, dispatch.FleetRegion, power+unusable, recharge, nil)
 	if widened := sumUnusablePower(sites, ranges, targets, power); widened != unusable {
-		widenRanges(sites, ranges, dispatch.FleetRegion, power+widened, targets[:len(targets)-1])
+		widenRanges(sites, ranges, dispatch.FleetRegion, power+widened, recharge, targets[:len(targets)-1])
 	}
 }
 
@@ -255,10 +269,12 @@ func sumUnusablePower(
 	return sign * max(unusable, 0)
 }
 
-// widenRanges moves the ranges of the sites of scope toward their available ones, until their sum includes power.
+// widenRanges moves the ranges of the sites of scope toward their available ones, until their sum and base
+// include power.
 // It returns the part of power that the available ranges lack. The sites under fixedTargets keep their ranges.
 func widenRanges(
-	sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts, fixedTargets []dispatch.Target,
+	sites []dispatch.Site, ranges []lease.PowerRange, scope int, power, base units.Watts,
+	fixedTargets []dispatch.Target,
 ) (missing units.Watts) {
 	getLimit := func(limits *lease.PowerRange) *units.Watts {
 		if power < 0 {
@@ -272,7 +288,7 @@ func widenRanges(
 		}
 		return *getLimit(&sites[index].Available)
 	}
-	var sum, availableSum units.Watts
+	sum, availableSum := base, base
 	for index := range sites {
 		if scope == dispatch.FleetRegion || scope == sites[index].Region {
 			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+getAvailable(index)

@@ -230,6 +230,10 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() || o.applied.IsOperatorStop ||
 		o.sim.now < o.chargeInvalidUntil {
 		state.MustCharge = state.Power < 0
+		if state.MustCharge { // The site supplies nothing, but the others must offset its recharge during a sale (D1).
+			headroomWh := min(o.computeHeadroom(battery, o.reachedShare), 0)
+			state.DeliverableWh = o.battery.GetNameplate().Efficiency * headroomWh
+		}
 		return
 	}
 	capacity := float64(o.definition.Capacity)

@@ -15,8 +15,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 const (
@@ -55,13 +53,6 @@ var expectedEvents = []string{
 	"saved cancel_order",
 	"saved stop",
 	"saved resume",
-}
-
-// knownFailures holds, by profile and seed, the violation of a seed that shows a known issue. Tracking is judged last,
-// so any other violation still fails. Remove an entry once a change has moved its seed.
-var knownFailures = map[string]map[uint64]string{
-	// Sites recharge after blackouts, and a fleet order is missed for 7.5 s. See journal/failing-seeds.md.
-	Hour.Name: {3: "tracking: from 56m27.666s"},
 }
 
 var expectedMarketEvents = []string{
@@ -108,9 +99,7 @@ func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int
 			takeOffset := func() uint64 { return startedCount.Add(1) - 1 }
 			for offset := takeOffset(); offset < count && failureCount.Load() < *maxFailureCount; offset = takeOffset() {
 				summary, err := Run(profile, first+offset, trace)
-				if expected := knownFailures[profile.Name][first+offset]; expected != "" && *checksTracking {
-					expectedfailure.Run(t, expected, func(t require.TestingT) { require.NoError(t, err) })
-				} else if err != nil {
+				if err != nil {
 					failureCount.Add(1)
 					t.Errorf("seed %d %v\nreplay: %s", first+offset, err, formatReplayCommand(profile, first+offset))
 				}

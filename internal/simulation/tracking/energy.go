@@ -251,6 +251,8 @@ func sumSupplies(
 		power, rechargePower, energyWh := state.Range.High, -state.Range.Low, state.DeliverableWh
 		if sign < 0 {
 			power, rechargePower, energyWh = rechargePower, power, state.FreeCapacityWh
+		} else if state.MustCharge { // A site that takes no setpoint has an empty range, and still recharges.
+			rechargePower = max(rechargePower, -state.Power)
 		}
 		freeTime, hasClaims := freeTimes[site.Region]
 		if !hasClaims {
