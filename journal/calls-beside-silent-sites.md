@@ -17,7 +17,8 @@ The runs are on real processes, one for each figure. 40 of 120 sites fall silent
 
 The last row is built. It has three parts:
 
-- **A call counts a silent site at its statement.** The exception is a call that a statement can outlast (21.7 s), and that would lack more energy than it may
+- **A call counts a silent site at its statement.** The exception is a call of at most twice a statement's length (43 s)
+  that would lack more energy than it may
   run on for. It can end before a frozen site returns, so no catch-up could serve it. Removing the exception too would need an excuse in the check of calls.
 - **Energy that the registers refute is made up with power,** unless the call can run on for it. Running on covers 4 s plus 1% of the duration, so a call of 30 minutes
   needs no catch-up. This needs cluster version 6.
@@ -29,7 +30,8 @@ The last row is built. It has three parts:
 - The short call of the exception still exceeds its target after a cut.
 - If a frozen controller does not return during the call, the call lacks its power for up to a lease, as after a freeze during a call. Only the metered result shows it.
 
-My first rule exempted every call of up to 21.7 s. `minute` seed 264 then still failed: its call of 16.7 s depended on a silent site for 13% of its power.
+With a limit of one statement, a second reader found that calls of 22 to 36 s got 31 to 58% of their energy beside a controller that stayed frozen.
+My first rule also had no condition on the energy. `minute` seed 264 then still failed: its call of 16.7 s depended on a silent site for 13% of its power.
 
 **Tests.** `TestCallCountsASilentSiteAtItsStatement`, `TestCallMakesUpForAControllerThatFrozeBeforeIt`, `TestLaterOrderMakesUpForNoneOfACallsEnergy`,
-and the two tests that start with `TestShortCallDoesNotCountOn`.
+and the tests that start with `TestShortCall`.

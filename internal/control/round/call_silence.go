@@ -9,12 +9,15 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// findShortCall returns the newest active call that a silent site's statement can outlast, or nil. If that site is
-// frozen, such a call lacks its power from start to end. A longer call counts the statement (D3), and makes up the energy.
+// maxShortCallDuration covers the longest statement of a site that may be frozen, and a catch-up of the same length.
+const maxShortCallDuration = 2 * lease.ContactDuration
+
+// findShortCall returns the newest active call of at most maxShortCallDuration, or nil. A longer call counts a silent
+// site at its statement (D3), and has the time to make up that energy.
 func (v *View) findShortCall() *fleet.Call {
 	active := v.State.Calls.ListActive()
 	for index := range slices.Backward(active) {
-		if active[index].Duration <= lease.ContactDuration {
+		if active[index].Duration <= maxShortCallDuration {
 			return &active[index]
 		}
 	}

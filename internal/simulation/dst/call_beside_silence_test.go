@@ -60,3 +60,14 @@ func TestLaterOrderMakesUpForNoneOfACallsEnergy(t *testing.T) {
 		require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "the call is short")
 	})
 }
+
+// The controller returns after these calls, so they cannot catch up.
+func TestShortCallGetsItsEnergyBesideAControllerThatStaysFrozen(t *testing.T) {
+	for _, seconds := range []time.Duration{10, 22, 31, 43} {
+		requireTracking(t, func(r *deliveryRun) {
+			call := r.placeCallBesideSilence(r.pauseControllers, seconds*time.Second)
+			metered := r.meterFor(call.Duration + time.Second)
+			require.GreaterOrEqual(t, metered, call.Power.For(call.Duration), "call of %v", call.Duration)
+		})
+	}
+}
