@@ -57,7 +57,8 @@ func (c *testCenter) ProposeCommand(term uint64, command *fleet.Command) error {
 	data, err := command.Encode()
 	require.NoError(c.t, err)
 	c.index++
-	return c.node.ApplyEntry(c.index, term, data)
+	_, err = c.node.ApplyEntries([]Entry{{c.index, term, data}})
+	return err
 }
 
 func (*testCenter) DrawRandom() uint32                        { return 1 }

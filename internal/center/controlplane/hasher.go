@@ -8,15 +8,17 @@ import (
 // hashPeriod is the span of the entries' calendar time in which at most one is hashed.
 const hashPeriod fleet.UnixMilli = 1000
 
-// hashStateIfDue hashes a sample of the state, which the status exchange compares between nodes (R4). The entries
-// alone decide when and what it hashes, so every replica takes the same samples. It runs without the lock.
-// It skips dispatch rounds, which must not wait, and power samples, which a steady order adds every second.
-func (n *Node) hashStateIfDue(command *fleet.Command) {
-	period := command.Time / hashPeriod
-	if period == n.lastHashPeriod || command.Kind == fleet.KindDispatch || len(command.RegionPower) > 0 {
-		return
-	}
-	n.lastHashPeriod = period
+// isHashDue reports whether the state after command is hashed. The entries alone decide that, so every replica takes the
+// same samples. It skips dispatch rounds, which must not wait, and power samples, which a steady order adds every second.
+func (n *Node) isHashDue(command *fleet.Command) bool {
+	return command.Time/hashPeriod != n.lastHashPeriod && command.Kind != fleet.KindDispatch &&
+		len(command.RegionPower) == 0
+}
+
+// hashState hashes a sample of the state after command, which the status exchange compares between nodes (R4).
+// It runs without the lock.
+func (n *Node) hashState(command *fleet.Command) {
+	n.lastHashPeriod = command.Time / hashPeriod
 	state := n.State
 	hash := contact.StateHash{Index: state.Version.Index, Value: n.hasher.HashSample(state, state.Version.Index)}
 	n.Lock()

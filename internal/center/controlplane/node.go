@@ -42,7 +42,7 @@ type Host interface {
 	AbandonChange(abandoned *round.AbandonedChange)
 }
 
-// Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, one FlushRecords,
+// Node is safe for concurrent use, but one goroutine must call ApplyEntries and RestoreState, one FlushRecords,
 // and one HandleBatches. Other users of Replica hold the lock.
 type Node struct {
 	sync.RWMutex
@@ -108,36 +108,6 @@ func (n *Node) GetPresentView() *round.View { return n.GetView(n.host.ReadClocks
 
 // RequestPlan is called after a change of the leader's input.
 func (n *Node) RequestPlan() { n.host.RequestPlan() }
-
-// ApplyEntry applies a committed entry and sends the resulting envelopes to gateways and to this node's sites (L1).
-func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
-	command, err := fleet.DecodeCommand(data)
-	if err != nil {
-		return fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", index, err)
-	}
-	n.Lock()
-	n.stateMutex.Lock()
-	n.recordsMutex.Lock() // An entry can add sites.
-	effect := n.Apply(index, term, command, n.host.ReadClocks().Now)
-	n.recordsMutex.Unlock()
-	n.stateMutex.Unlock()
-	n.host.HandleEntry(command, &effect)
-	n.Unlock()
-
-	// Only this goroutine changes the state, so it reads it without the lock.
-	n.Publisher.PublishEffect(n.host.ReadClocks().Now, n.State, &effect)
-	n.deliverChanges(effect.Updated, effect.Revoked, func(site units.SiteIndex) (lease.Envelope, bool) {
-		return n.State.GetEnvelope(n.clusterID, site)
-	})
-	for _, site := range effect.Revoked {
-		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
-		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index,
-			"epoch", n.State.Version.Epoch)
-	}
-	n.host.RequestPlan()
-	n.hashStateIfDue(command)
-	return nil
-}
 
 // RestoreState replaces the state with a snapshot. Connected sites get their envelopes with the next renewal.
 func (n *Node) RestoreState(state *fleet.State) {

@@ -21,14 +21,20 @@ type stateMachine struct {
 	logger    *slog.Logger
 	// tokens holds the credential.Tokens of the applied state.
 	tokens *atomic.Value
+	// deferred holds the entries that Apply has yet to pass to plane.
+	deferred []controlplane.Entry
 }
 
-// Apply applies a committed entry.
-func (m *stateMachine) Apply(entry consensus.Entry) error {
-	m.monitor.startStep()
-	defer m.monitor.endStep()
+// Apply collects the entries that were committed together, and applies them with the last one.
+func (m *stateMachine) Apply(entry consensus.Entry) (err error) {
 	m.reads.QueueEntry(entry.Index, entry.Term, entry.Data)
-	return m.plane.ApplyEntry(entry.Index, entry.Term, entry.Data)
+	m.deferred = append(m.deferred, controlplane.Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data})
+	for !entry.HasSuccessor && len(m.deferred) > 0 && err == nil {
+		m.monitor.startStep()
+		m.deferred, err = m.plane.ApplyEntries(m.deferred)
+		m.monitor.endStep()
+	}
+	return err
 }
 
 // PrepareSnapshot leaves all work to the function that it returns.

@@ -74,34 +74,55 @@ func (a *applier) runTasks() error {
 	g := a.group
 	var tasks []replica.Task
 	g.runReplica(func() { tasks = g.replica.TakeTasks() })
-	for _, task := range tasks {
-		switch {
+	for len(tasks) > 0 {
+		taskCount := 1
+		switch task := tasks[0]; {
 		case task.SendSnapshot != nil:
 			a.startSnapshotTransfer(*task.SendSnapshot)
 		case task.Notification != nil:
 			g.publishStatus(task.Notification.Status)
 			g.readSequence.setValue(task.Notification.ReadSequence)
 		default:
-			if err := a.applyEntries(task.Entries); err != nil {
+			taskCount = countEntryTasks(tasks)
+			if err := a.applyTasks(tasks[:taskCount]); err != nil {
 				return err
 			}
-			g.runReplica(func() { g.replica.CompleteTask(task) })
 			a.startCheckpointIfDue()
 		}
+		tasks = tasks[taskCount:]
 	}
 	return nil
 }
 
-func (a *applier) applyEntries(committed []*raftpb.Entry) error {
-	entries := make([]Entry, 0, len(committed))
-	for _, entry := range committed {
-		if entry.GetIndex() > a.index {
-			entries = append(entries, convertEntry(entry))
-			a.bytesSinceCheckpoint += replica.GetEntrySize(entry)
-			a.appliedBytes += int64(replica.GetEntrySize(entry))
+// countEntryTasks returns the number of leading tasks that have entries, and at least 1.
+func countEntryTasks(tasks []replica.Task) (count int) {
+	for count = 1; count < len(tasks) && len(tasks[count].Entries) > 0; {
+		count++
+	}
+	return count
+}
+
+// applyTasks passes the entries of tasks to the state machine as one sequence.
+func (a *applier) applyTasks(tasks []replica.Task) error {
+	var entries []Entry
+	for _, task := range tasks {
+		for _, entry := range task.Entries {
+			if entry.GetIndex() > a.index {
+				entries = append(entries, convertEntry(entry))
+				a.bytesSinceCheckpoint += replica.GetEntrySize(entry)
+				a.appliedBytes += int64(replica.GetEntrySize(entry))
+			}
 		}
 	}
-	return applyEntries(entries, &a.index, a.machine.Apply)
+	if err := applyEntries(entries, &a.index, a.machine.Apply); err != nil {
+		return err
+	}
+	a.group.runReplica(func() {
+		for _, task := range tasks {
+			a.group.replica.CompleteTask(task)
+		}
+	})
+	return nil
 }
 
 // convertEntry presents a membership change to the state machine as an empty entry.
@@ -115,10 +136,11 @@ func convertEntry(entry *raftpb.Entry) Entry {
 
 // applyEntries passes the entries after *index to apply, and advances *index.
 func applyEntries(entries []Entry, index *uint64, apply func(Entry) error) error {
-	for _, entry := range entries {
+	for position, entry := range entries {
 		if entry.Index <= *index {
 			continue
 		}
+		entry.HasSuccessor = position < len(entries)-1
 		if entry.Index != *index+1 {
 			return fmt.Errorf("entry index is %d, expected %d", entry.Index, *index+1)
 		}

@@ -8,6 +8,9 @@ type Entry struct {
 	Index uint64
 	Term  uint64
 	Data  []byte
+	// HasSuccessor is set if the next call of the state machine is Apply, without a wait. The state machine may then
+	// defer this entry to that call.
+	HasSuccessor bool
 }
 
 // StateMachine is the replicated state of a Group. The Group never calls two of its methods

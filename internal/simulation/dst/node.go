@@ -47,8 +47,8 @@ type node struct {
 	connections []*connection
 	// pendingContactAt is the true time at which the sender of the present input had last heard from a node.
 	pendingContactAt units.Instant
-	// entry is the one that is being applied.
-	entry *raftpb.Entry
+	// entries holds the entry that is being applied, and those that were committed with it.
+	entries []*raftpb.Entry
 	reads []pendingRead
 	// taskResultTimer ends the running reserve task, so entries and statuses arrive while it runs.
 	taskResultTimer timer
@@ -115,9 +115,24 @@ func (n *node) ReadClocks() contact.Time {
 	return contact.Time{Now: n.readClock(), Wall: n.sim.readWallClock(&n.host)}
 }
 
-func (n *node) applyEntry(entry *raftpb.Entry) {
-	n.entry = entry
-	requireNoError(n.control.ApplyEntry(entry.GetIndex(), entry.GetTerm(), entry.Data))
+// applyEntries skips the entries that the state has. They share holds of the lock only with the backlogs of a large fleet.
+func (n *node) applyEntries(committed []*raftpb.Entry) {
+	var entries []controlplane.Entry
+	for _, entry := range committed {
+		if entry.GetIndex() > n.getAppliedIndex() {
+			entries = append(entries, controlplane.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+			n.entries = append(n.entries, entry)
+		}
+	}
+	for len(entries) > 0 {
+		count := 1
+		if n.sim.profile.scanLimits.SiteCount != 0 {
+			count = len(entries)
+		}
+		remaining, err := n.control.ApplyEntries(entries[:count])
+		requireNoError(err)
+		entries = entries[count-len(remaining):]
+	}
 }
 
 func (n *node) handleStatus(status replica.Status) {
@@ -206,7 +221,8 @@ func (n *node) ProposeCommand(term uint64, command *fleet.Command) error {
 func (*node) IsNodeRemoved(units.NodeID) bool { return false }
 
 func (n *node) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
-	n.sim.checkEntry(n, n.entry, command)
+	n.sim.checkEntry(n, n.entries[0], command)
+	n.entries = n.entries[1:]
 	n.sim.recordEnvelopes(n.control.State, effect)
 	for _, result := range effect.Results {
 		n.sim.handleResult(result)

@@ -127,11 +127,7 @@ func (n *node) sendConsensusMessage(message replica.Message, receive func(*node,
 
 func (n *node) runTasks() {
 	for _, task := range n.consensus.TakeTasks() {
-		for _, entry := range task.Entries {
-			if entry.GetIndex() > n.getAppliedIndex() {
-				n.applyEntry(entry)
-			}
-		}
+		n.applyEntries(task.Entries)
 		if task.SendSnapshot != nil {
 			n.sendSnapshot(*task.SendSnapshot)
 		}
