@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	openAPIPath = "/openapi"
-	clusterPath = "/v1/cluster"
+	openAPIPath        = "/openapi"
+	clusterPath        = "/v1/cluster"
+	clientReservesPath = "/v1/client-reserves"
 )
 
 func (s *Server) registerOperations() *http.ServeMux {
@@ -118,7 +119,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(
 		api,
 		http.MethodPost,
-		"/v1/client-reserves",
+		clientReservesPath,
 		"set-client-reserves",
 		"Set client reserves, site by site",
 		s.setClientReserves,

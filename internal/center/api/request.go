@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/web"
+	"zephra.example/zephra/internal/identity/auth"
 )
 
 // actorKey is the context key of the name of the request's token.
@@ -119,7 +120,15 @@ func (s *Server) authorizeRequest(request *http.Request) (actor string, failure 
 	if request.Method == http.MethodPost && request.URL.Path == enrollmentPath {
 		return enrollmentActor, nil
 	}
-	token, failure := s.authenticateRequest(request)
+	// Shedding precedes the round trip to a majority that authenticates a read. A forbidden request takes no turn.
+	tokens := s.listLocalTokens()
+	token, failure := s.acceptToken(tokens, tokens.FindHash(auth.HashSecret(getSecret(request))))
+	if failure == nil && s.checkRole(token, request) == nil {
+		if failure := s.shedder.admitRequest(request); failure != nil {
+			return token.Name, failure
+		}
+	}
+	token, failure = s.authenticateRequest(request)
 	if failure == nil {
 		failure = s.checkRole(token, request)
 	}

@@ -103,6 +103,7 @@ type Server struct {
 	reports                  *reporting.Service
 	capabilityLimiter        capabilityLimiter
 	reads                    readAdmission
+	shedder                  *loadShedder
 
 	records    RecordStore
 	settlement *settlement.Service
@@ -132,7 +133,7 @@ func New(settings Config) *Server {
 		logger: settings.Logger, certificateEpoch: settings.CertificateEpoch,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
-	s.capabilityLimiter = newCapabilityLimiter()
+	s.capabilityLimiter, s.shedder = newCapabilityLimiter(), newLoadShedder(settings.Backend.IsOverloaded)
 	s.metrics = newServerMetrics(s, append(newExpiryGauges(settings), settings.Collectors...)...)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()

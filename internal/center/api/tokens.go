@@ -72,8 +72,8 @@ func (s *Server) acceptToken(tokens credential.Tokens, index int) (client.Token,
 // only to refuse a revoked token, to pass a request to the leader, which checks again, and to describe this node
 // itself.
 func (s *Server) authenticateRequest(request *http.Request) (client.Token, *client.Error) {
-	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret := getSecret(request)
+	if secret == "" {
 		return s.acceptToken(nil, -1)
 	}
 	// The comparison is of hashes, so its timing reveals nothing about a secret.
@@ -111,6 +111,14 @@ func (s *Server) needsLoggedTokens(path string) bool {
 	}
 	status, _ := s.backend.WatchStatus()
 	return !status.CaughtUp || status.Leader == 0
+}
+
+// getSecret returns the bearer token of request, or "".
+func getSecret(request *http.Request) string {
+	if scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return secret
+	}
+	return ""
 }
 
 // isNodeLocalPath reports whether path describes the responding node, and so must work without a quorum.

@@ -34,6 +34,8 @@ type Backend interface {
 	ReadApplied(read func(*round.View))
 	// ReadFleet is ReadApplied for a pass over the fleet. No order waits for read, and an overloaded node sheds it.
 	ReadFleet(ctx context.Context, read func(*round.View)) error
+	// IsOverloaded reports whether the control logic is behind, so that reads must yield to it. It does not block.
+	IsOverloaded() bool
 	// GetTokens returns the saved API tokens as of this node's applied index.
 	GetTokens() credential.Tokens
 	// WatchStatus returns the status and a channel that is closed when it changes.

@@ -8,8 +8,13 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// maxAppliedByteCount is the size of the entries, about 30,000 renewals, after which ApplyEntries releases the lock.
-const maxAppliedByteCount = 256 << 10
+const (
+	// maxAppliedByteCount is the size of the entries after which ApplyEntries releases the lock.
+	maxAppliedByteCount = 256 << 10
+	// maxInnerEntrySize bounds an entry that is not the last of its hold. The feed has a short form only for the envelopes
+	// of the newest entry.
+	maxInnerEntrySize = 2 << 10
+)
 
 // Entry is a committed entry of the control log.
 type Entry struct {
@@ -26,7 +31,10 @@ func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
 		return nil, err
 	}
 	effects := make([]fleet.Effect, len(commands))
+	decodedAt := n.host.ReadClocks().Now
 	n.Lock()
+	lockedAt := n.host.ReadClocks().Now
+	n.recordDelay(lockedAt.Sub(decodedAt), lockedAt)
 	for position, command := range commands {
 		n.stateMutex.Lock()
 		n.recordsMutex.Lock() // An entry can add sites.
@@ -58,7 +66,7 @@ func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
 }
 
 // decodeEntries returns the commands of the first entries, which share a hold of the lock. They end with a dispatch
-// round, whose envelopes must not wait for later entries, and with an entry whose state is hashed.
+// round, whose envelopes must not wait for later entries, with a large entry, and with one whose state is hashed.
 func (n *Node) decodeEntries(entries []Entry) (commands []*fleet.Command, _ error) {
 	byteCount := 0
 	for _, entry := range entries {
@@ -67,7 +75,8 @@ func (n *Node) decodeEntries(entries []Entry) (commands []*fleet.Command, _ erro
 			return nil, fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", entry.Index, err)
 		}
 		commands, byteCount = append(commands, command), byteCount+len(entry.Data)
-		if byteCount >= maxAppliedByteCount || command.Kind == fleet.KindDispatch || n.isHashDue(command) {
+		isLarge := len(entry.Data) > maxInnerEntrySize || byteCount >= maxAppliedByteCount
+		if isLarge || command.Kind == fleet.KindDispatch || n.isHashDue(command) {
 			break
 		}
 	}

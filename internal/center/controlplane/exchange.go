@@ -43,6 +43,7 @@ func (n *Node) FlushRecords() {
 	outgoing := n.Contacts.Publish(probeToken, at)
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
+		outgoing[index].Batch.IsOverloaded = int64(at.Now) < n.overloadedUntil.Load()
 	}
 	n.timeConverter.Store(n.Contacts.GetTimeConverter(at))
 	hasJustLostMajority, isMajorityStopped := n.Contacts.HasJustLostMajority(at.Now), n.Contacts.IsMajorityStopped()
@@ -98,13 +99,19 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var probeToken uint64
 	n.Lock()
 	n.recordsMutex.Lock()
-	delay := n.host.ReadClocks().Now.Sub(batches[0].ReceivedAt)
+	now := n.host.ReadClocks().Now
+	delay := now.Sub(batches[0].ReceivedAt)
+	n.recordDelay(delay, now)
+	n.Contacts.SetInputDelay(delay, now)
 	limit := max(minStoredRecordCount, int(delay/delayPerStoredRecord))
 	for recordCount := 0; len(batches) > 0 && recordCount < limit; batches = batches[1:] {
 		incoming := batches[0]
 		if incoming.Batch == nil {
 			n.Contacts.HandleReset(incoming.From)
 			continue
+		}
+		if incoming.Batch.IsLeading && incoming.Batch.IsOverloaded {
+			n.leaderOverloadedUntil.Store(int64(now.Add(leaderOverloadDuration)))
 		}
 		recordCount += len(incoming.Batch.Records)
 		orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)

@@ -76,6 +76,9 @@ type Node struct {
 	outboxCursor uint64
 	// probeToken is that of a probe for the next FlushRecords, or 0.
 	probeToken atomic.Uint64
+	// overloadedUntil and leaderOverloadedUntil are the units.Instant at which an overload of this node, and one that the
+	// leader has reported, ends. Only holders of the lock change them.
+	overloadedUntil, leaderOverloadedUntil atomic.Int64
 	// invalidInputLog limits the log records about invalid batches.
 	invalidInputLog rate.Sometimes
 	// timeConverter holds the contact.TimeConverter of the newest FlushRecords.

@@ -35,6 +35,8 @@ func (b *apiBackend) WatchStatus() (consensus.Status, <-chan struct{}) {
 	return status, changed
 }
 
+func (b *apiBackend) IsOverloaded() bool { return b.plane.IsOverloaded() }
+
 func (b *apiBackend) WaitForRead(ctx context.Context) error {
 	if err := b.group.WaitForRead(ctx); err != nil {
 		return err

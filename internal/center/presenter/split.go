@@ -17,21 +17,23 @@ func DescribeSplit(view *round.View) string {
 	return strings.Join(append([]string{split}, ConvertAll(ListCutRegions(view), DescribeCutRegion)...), "; ")
 }
 
-// IsOutOfContact ignores a site that has never had a lease, is retired or is out of service.
+// IsOutOfContact ignores a site that has never had a lease, is retired or is out of service. A delay of the
+// center is no loss of contact.
 func IsOutOfContact(view *round.View, site units.SiteIndex) bool {
-	return view.State.Ledger.Rows[site].IsContactExpected() && !view.Records[site].IsReachable(view.Now)
+	return view.State.Ledger.Rows[site].IsContactExpected() &&
+		view.Watermarks.IsSurelyOutOfContact(&view.Records[site], view.Now)
 }
 
 // DescribeCutRegion returns the message for a region of ListCutRegions.
 func DescribeCutRegion(name string) string { return fmt.Sprintf("region %q is cut off", name) }
 
-// ListCutRegions returns each region that has had leases and has no reachable site.
+// ListCutRegions returns each region that has had leases, and whose sites are all out of contact.
 func ListCutRegions(view *round.View) (names []string) {
 	hadLease, hasContact := make([]bool, len(view.State.Regions)), make([]bool, len(view.State.Regions))
 	for index := range view.Records {
 		if row := &view.State.Ledger.Rows[index]; row.IsContactExpected() {
 			hadLease[row.Region] = true
-			hasContact[row.Region] = hasContact[row.Region] || view.Records[index].IsReachable(view.Now)
+			hasContact[row.Region] = hasContact[row.Region] || !IsOutOfContact(view, units.SiteIndex(index))
 		}
 	}
 	for region, name := range view.State.Regions {

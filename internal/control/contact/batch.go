@@ -31,6 +31,8 @@ type Batch struct {
 	// AppliedIndex is the log index up to which the sender has passed envelopes to its sessions.
 	AppliedIndex uint64
 	IsLeading    bool
+	// IsOverloaded asks the nodes that forward requests to a leader to shed them too.
+	IsOverloaded bool
 	// Request asks for the receiver's records, and Part carries the sender's.
 	Request StreamRequest
 	Part    StreamPart
@@ -61,6 +63,7 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Struct(c, 14, &b.Request, codeRequest)
 	codec.Struct(c, 15, &b.Part, codePart)
 	codec.Int(c, 16, &b.DeferredStep)
+	codec.Bool(c, 17, &b.IsOverloaded)
 }
 
 func codeRequest(c *codec.Codec, request *StreamRequest) {

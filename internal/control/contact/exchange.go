@@ -35,6 +35,8 @@ type link struct {
 	// silence is the input time since the node's newest batch. watermark is on the local clock.
 	silence   time.Duration
 	watermark units.Instant
+	// lateAt is the newest time at which the node was heard, but late. See Exchange.recordLateness.
+	lateAt units.Instant
 	nodeProgress
 }
 
@@ -81,6 +83,7 @@ type Exchange struct {
 	inputTime units.Instant
 	// watermark is that of this node's own records, and leadingSince the time of the newest StartLeading.
 	watermark, leadingSince units.Instant
+	lateness
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps
@@ -131,6 +134,7 @@ func (e *Exchange) HandleReset(node units.NodeID) {
 // Publish returns one batch for each other node, which Streams.FillBatches completes.
 // Call it at least every FlushInterval.
 func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
+	e.recordLateness(at.Now)
 	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
 	e.updateSuccession(at.Now)
 	for _, link := range e.links {

@@ -55,18 +55,22 @@ type Watermarks struct {
 	nodes []nodeWatermark
 	// isIncomplete is set while a running node has yet to send all of its records.
 	isIncomplete bool
+	// inputDelay is that of Exchange.SetInputDelay. It does not count toward maxWatermarkAge.
+	inputDelay time.Duration
 }
 
 type nodeWatermark struct {
 	node units.NodeID
 	at   units.Instant
+	// lateAt is the newest time at which the node or the table's own node was late, or 0.
+	lateAt units.Instant
 }
 
 // GetTime returns the time, at most now, at which the silence of record's site is measured.
 func (w *Watermarks) GetTime(record *StatusRecord, now units.Instant) units.Instant {
 	for _, watermark := range w.nodes {
 		if watermark.node == record.Node {
-			return min(max(watermark.at, now.Add(-maxWatermarkAge)), now)
+			return min(max(watermark.at, now.Add(-maxWatermarkAge-w.inputDelay)), now)
 		}
 	}
 	return now
@@ -86,16 +90,20 @@ func (e *Exchange) SetWatermark(watermark units.Instant) { e.watermark = waterma
 // GetWatermarks returns those of the present records. They stay valid for any later records.
 func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 	watermarks.nodes = make([]nodeWatermark, 0, len(e.links)+1)
+	watermarks.inputDelay = e.inputDelay
+	ownLateAt := e.getLateAt(now)
 	if e.watermark != 0 {
-		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark})
+		lateAt := max(ownLateAt, e.sitesLateAt)
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark, lateAt})
 	}
 	for _, link := range e.links {
-		if link.incarnation == 0 || link.isLost() || !e.needsRecords(link) {
+		if link.incarnation == 0 || link.isLost() && !e.isLostToOverload(link, now) || !e.needsRecords(link) {
 			continue
 		}
-		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark})
+		lateAt := max(ownLateAt, link.lateAt)
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark, lateAt})
 		watermarks.isIncomplete = watermarks.isIncomplete ||
-			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge
+			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge+e.inputDelay
 	}
 	return watermarks
 }

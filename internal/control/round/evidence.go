@@ -97,8 +97,12 @@ func (c *contactChecks) hasAnswered(check contactCheck, record *contact.StatusRe
 
 // hasFailed reports whether the site has failed check although its node has given it the time to answer.
 func (c *contactChecks) hasFailed(check contactCheck, record *contact.StatusRecord, view *View) bool {
-	if isOutOfContact := view.Watermarks.IsOutOfContact(record, view.Now); isOutOfContact || !record.IsKnown() {
+	isOutOfContact := view.Watermarks.IsSurelyOutOfContact(record, view.Now)
+	if isOutOfContact || !record.IsKnown() {
 		return isOutOfContact
+	}
+	if view.Watermarks.WasLateSince(record, check.startedAt.Add(-lease.ReportInterval)) {
+		return false // The probe or the Receipt that the site would echo may have been late too.
 	}
 	watermark := view.Watermarks.GetTime(record, view.Now)
 	if watermark.Sub(check.startedAt) >= staleEvidenceTimeout {
@@ -150,6 +154,9 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 		dueAt = max(checks.probedAt, checks.lowerings[waiting].check.startedAt).Add(maxEvidenceAge)
 	default:
 		return 0, 0
+	}
+	if l.allocation.call.id == 0 && view.Watermarks.AreMostNodesLate(view.Now) {
+		dueAt = max(dueAt, checks.probedAt.Add(maxEvidenceAge)) // The answers would delay renewals further.
 	}
 	if view.Now < dueAt {
 		return 0, dueAt

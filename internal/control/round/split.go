@@ -45,7 +45,7 @@ func (v *View) FindSplit() string {
 	type knownSplit string
 	return string(Memoize(v, func(v *View) knownSplit {
 		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool {
-			return !v.Watermarks.IsOutOfContact(record, v.Now)
+			return !v.Watermarks.IsSurelyOutOfContact(record, v.Now)
 		})
 		return knownSplit(split)
 	}))

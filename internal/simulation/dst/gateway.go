@@ -108,7 +108,7 @@ func (s *simulation) sendResetsToGateways(stopped *node) {
 	for _, machine := range s.gateways {
 		peer := machine.node
 		s.sendDatagram(&stopped.host, &peer.host, peer.process, func() {
-			peer.control.HandleBatches(controlplane.Incoming{From: stopped.id})
+			peer.control.HandleBatches(controlplane.Incoming{From: stopped.id, ReceivedAt: peer.readClock()})
 			peer.gateway.Subscriber.HandleReset(stopped.id)
 		})
 	}

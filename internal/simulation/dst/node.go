@@ -105,7 +105,7 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 	for _, v := range s.voters {
 		peer := v.node
 		s.sendDatagram(&n.host, &peer.host, peer.process, func() {
-			peer.control.HandleBatches(controlplane.Incoming{From: n.id})
+			peer.control.HandleBatches(controlplane.Incoming{From: n.id, ReceivedAt: peer.readClock()})
 			peer.runConsensus(func() { peer.consensus.ReportPeerDown(n.id) })
 		})
 	}

@@ -51,13 +51,15 @@ func Serve(ctx context.Context, config *Config, table *session.Table) (err error
 		shards = append(shards, added)
 		group.Go(func() error { return added.run(ctx, sites) })
 	}
+	polledAt := clock.Now()
+	isBehind := func(running *shard) bool { return units.Instant(running.readThrough.Load()) < polledAt }
 	for ticks := time.Tick(pollInterval); ctx.Err() == nil && writer.Err() == nil; <-ticks {
-		readThrough := clock.Now()
-		table.HandOverSites(readThrough, handoversPerPoll)
-		for _, running := range shards {
-			readThrough = min(readThrough, units.Instant(running.readThrough.Load()))
+		table.HandOverSites(clock.Now(), handoversPerPoll)
+		// As in package siteserver, a poll ends when all that preceded it is processed. A lag thus counts as a stall.
+		if !slices.ContainsFunc(shards, isBehind) {
+			table.DetectTimeouts(polledAt)
+			polledAt = clock.Now()
 		}
-		table.DetectTimeouts(readThrough)
 	}
 	group.Go(writer.Err)
 	return group.Wait()

@@ -1,0 +1,3 @@
+package apitest
+
+func (backend) IsOverloaded() bool { return false }

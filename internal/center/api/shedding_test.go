@@ -1,0 +1,72 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
+	const requestCount = 1000
+	for _, test := range []struct {
+		method, path string
+		isShed       bool
+	}{
+		{http.MethodGet, "/v1/fleet", true},
+		{http.MethodPost, clientReservesPath, true},
+		{http.MethodPost, "/v1/orders", false},
+		{http.MethodGet, clusterPath, false},
+		{http.MethodGet, ownTokenPath, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var servedCount atomic.Int64
+			var isOverloaded atomic.Bool
+			shedder := newLoadShedder(isOverloaded.Load)
+			serve := func(writer http.ResponseWriter) {
+				if failure := shedder.admitRequest(httptest.NewRequest(test.method, test.path, nil)); failure != nil {
+					writeError(writer, failure)
+				} else {
+					servedCount.Add(1)
+				}
+			}
+			sendRequests := func() (responses []*httptest.ResponseRecorder) {
+				servedCount.Store(0)
+				for range requestCount {
+					response := httptest.NewRecorder()
+					responses = append(responses, response)
+					go serve(response)
+					synctest.Wait()
+				}
+				return responses
+			}
+			sendRequests()
+			require.EqualValues(t, requestCount, servedCount.Load(), "%s without an overload", test.path)
+
+			isOverloaded.Store(true)
+			responses := sendRequests()
+			if !test.isShed {
+				require.EqualValues(t, requestCount, servedCount.Load(), test.path)
+				return
+			}
+			time.Sleep(requestTimeout)
+			synctest.Wait()
+			require.InDelta(t, int(maxShedWait/shedInterval), servedCount.Load(), 1, test.path)
+			last := responses[requestCount-1]
+			require.Equal(t, http.StatusServiceUnavailable, last.Code)
+			require.Contains(t, last.Body.String(), "the center is behind")
+
+			sendRequests()
+			isOverloaded.Store(false)
+			time.Sleep(shedHalfLife)
+			require.Less(t, servedCount.Load(), int64(20), "%s just after the overload", test.path)
+			time.Sleep(maxHalvingCount * shedHalfLife)
+			synctest.Wait()
+			require.EqualValues(t, requestCount, servedCount.Load(), "%s after the overload", test.path)
+		})
+	}
+}

@@ -1,0 +1,30 @@
+package controlplane
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// overloadDelay is the wait of statuses or entries from which a node is overloaded. Renewals bear about 2 s (L6).
+	overloadDelay = 200 * time.Millisecond
+	// maxOverloadDuration bounds the time for which one long wait, as in a pause of the process, sheds requests.
+	maxOverloadDuration = 2 * time.Second
+	// leaderOverloadDuration outlasts the gaps between the batches of an overloaded leader.
+	leaderOverloadDuration = time.Second
+)
+
+// recordDelay notes that statuses or entries have waited for delay. The node is overloaded for twice as long.
+// The caller holds the lock.
+func (n *Node) recordDelay(delay time.Duration, now units.Instant) {
+	if delay >= overloadDelay {
+		n.overloadedUntil.Store(max(n.overloadedUntil.Load(), int64(now.Add(min(2*delay, maxOverloadDuration)))))
+	}
+}
+
+// IsOverloaded reports whether statuses or entries have recently waited so long, in this node or in the leader, that
+// other work must yield to them. It takes no lock.
+func (n *Node) IsOverloaded() bool {
+	return int64(n.host.ReadClocks().Now) < max(n.overloadedUntil.Load(), n.leaderOverloadedUntil.Load())
+}
