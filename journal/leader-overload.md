@@ -54,3 +54,30 @@ Single runs of `synthetic-faults-250000.yaml`, on 16 cores of a busy machine. Bo
 A third run, of the final code, **failed**. A test suite shared its cores, the center got 8 of them, and all site processes stalled for up to 3.8 s. It had 437,178 late renewals, 669 false splits,
 and no convergence. So a starved center under the mixed load still does not recover. Its trace shows the next queue: for seconds at a time, entries waited for the lock 90% of the time, and no lease round was applied.
 Each reserve change is an entry of its own, and each entry takes one turn of the lock, which the longer holds of statuses make rarer. Applying all committed entries in one turn is the next thing to try.
+
+## Starved cores under the mixed load
+
+`benchmarks/run-starved` starts a synthetic fleet, and then takes cores away. With 60,000 sites and all six nodes on two cores, I traced each hold of the lock and profiled the leader.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Each entry took a turn of the lock. | The applier of a deposed leader was over 20 s behind, and the watchdog started an election every 10 s. | Entries that commit together share a hold, up to a dispatch round or a large entry. |
+| Repeated requests took the leader's cores. | A client sends a slow request to all three voters, and repeats refusals. HTTP took over half of the leader's CPU, planning 5%, and 10,000 goroutines ran. | Each node queues reads and reserve changes before it authenticates them with a majority. The leader's batches tell the other nodes to do so. |
+| A contact check had a fixed deadline. | By the code, a probe that left 2 s late failed every site. | A site whose node or leader was late since the request fails no check. |
+| An overloaded gateway delays every leg of a round trip. | With gateways 2 to 5 s late, up to 32% of the sites were out of contact at their watermarks. | Such sites make no split for a minute. They still give no evidence. |
+| Synthetic gateways hid their lag. | They passed their progress to `DetectTimeouts` continuously, and a real gateway only when it has caught up. | They do the same. |
+
+These are single runs, five at a time on separate cores of a 32-core machine whose host was contended. "After" lacks the fourth change. No change was measured by itself.
+
+| Synthetic sites; cores | Before: late renewals; false splits; last term | After |
+| --- | --- | --- |
+| 100,000; voters on 2, gateways on 4 | 103,700; 0; 8 | 0; 0; 4 |
+| 40,000; voters on 1, gateways on 2 | 50,089; 333; 14 | 30,345; 0; 4 |
+| 100,000; all on 4 | 186,289; 0; 6 | 130,798; 116; 4 |
+| 60,000; all on 3 | 94,280; 285; 7 | 196,603; 191; 4 |
+| 250,000; all on 8 | No result in 170 s | 299,310; 137; 3 |
+
+In the last four rows, the gateways ran their sites up to 2 to 7 s late. No shedding cures that: a status that is 6 s old renews no lease (L6).
+
+**Wrong guesses.** Applying entries together did not suffice: 79,305 renewals were still late at 40,000 sites with the voters on one core. Shedding in the leader's handlers left 70,581,
+because each attempt had by then paid for its forwarding and its read index, and the whole queue passed at once when the overload ended. A prompt refusal was not tried: the Go client repeats up to 1,500 attempts a second for each kind of request.
