@@ -64,8 +64,12 @@ func (s *loadShedder) admitRequest(request *http.Request) *client.Error {
 		ctx, cancel := context.WithTimeout(request.Context(), maxShedWait)
 		defer cancel()
 		if queue.turn.Acquire(ctx, 1) != nil {
-			return newRefusal(client.CodeOverloaded, "the center is behind, and serves orders and lease renewals first; "+
-				"the request waited for %s, so repeat it later", maxShedWait)
+			return newRefusal(
+				client.CodeOverloaded,
+				"the center is behind, and serves orders and lease renewals first; "+
+					"the request waited for %s, so repeat it later",
+				maxShedWait,
+			)
 		}
 	}
 	now := time.Now()

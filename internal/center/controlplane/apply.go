@@ -72,7 +72,11 @@ func (n *Node) decodeEntries(entries []Entry) (commands []*fleet.Command, _ erro
 	for _, entry := range entries {
 		command, err := fleet.DecodeCommand(entry.Data)
 		if err != nil {
-			return nil, fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", entry.Index, err)
+			return nil, fmt.Errorf(
+				"cannot decode control entry %d, which may need a newer program: %w",
+				entry.Index,
+				err,
+			)
 		}
 		commands, byteCount = append(commands, command), byteCount+len(entry.Data)
 		isLarge := len(entry.Data) > maxInnerEntrySize || byteCount >= maxAppliedByteCount

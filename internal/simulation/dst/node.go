@@ -49,7 +49,7 @@ type node struct {
 	pendingContactAt units.Instant
 	// entries holds the entry that is being applied, and those that were committed with it.
 	entries []*raftpb.Entry
-	reads []pendingRead
+	reads   []pendingRead
 	// taskResultTimer ends the running reserve task, so entries and statuses arrive while it runs.
 	taskResultTimer timer
 
@@ -120,7 +120,10 @@ func (n *node) applyEntries(committed []*raftpb.Entry) {
 	var entries []controlplane.Entry
 	for _, entry := range committed {
 		if entry.GetIndex() > n.getAppliedIndex() {
-			entries = append(entries, controlplane.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+			entries = append(
+				entries,
+				controlplane.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data},
+			)
 			n.entries = append(n.entries, entry)
 		}
 	}
