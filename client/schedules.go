@@ -84,6 +84,8 @@ type Displacement struct {
 type ScheduleRisk struct {
 	At        time.Time `json:"at"`
 	Shortfall Watts     `json:"shortfall_w"`
+
+	WithheldForCallID uint64 `json:"withheld_for_call_id,omitempty" doc:"The standby call that needs the energy."`
 }
 
 // ScheduleList holds the open schedules by ID, then ended ones, newest first.

@@ -72,6 +72,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [position](position.md): One list of all claims on energy and power.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
   **Partly superseded** by position and one-plan.
+- [withheld-sales](withheld-sales.md): Ranking calls above schedules, and four causes of short calls and sales.
 - [one-plan](one-plan.md): Replacing the greedy solver with one maximum flow.
 - [plan-answers](plan-answers.md): Bounded refusals, purchases without a margin, the end of the network, and estimates of orders.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.

@@ -117,7 +117,7 @@ shows late envelopes and no band. Other changes have since moved that run, and i
 
 ## What remains
 
-- Calls and schedules share a rank, because dispatch cannot yet withhold a sale's energy for a later call. `claimcheck` seed 406 shows it.
+- Calls and schedules shared a rank, until [dispatch could withhold a sale](withheld-sales.md).
 - The ledger still times refills, the allocator has its own view of raises (`raiseYield`), and a call's forecast still starts from the present supply.
 - The plan defers no pending floor for a call, so it gives only the upper end of that forecast.
 - The code grew by about 1,100 lines. The old solver and its special cases were 1,170.

@@ -10,7 +10,6 @@ Each name follows `TestKnownIssue`.
 | Test | What was tried |
 | --- | --- |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
-| `ScheduleTakesTheEnergyOfALaterCall` | [Nothing yet](one-plan.md#what-remains). Dispatch must be able to withhold a sale's energy before calls can have a rank of their own. |
 
 ## Without a test
 

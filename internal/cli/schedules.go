@@ -226,6 +226,11 @@ func writeSchedules(output io.Writer, list client.ScheduleList) {
 		if risk := schedule.Risk; risk != nil {
 			table.addRow(fmt.Sprintf("Schedule %d is at risk: %s short from %s",
 				schedule.ID, formatValue(risk.Shortfall), formatValue(risk.At)))
+			if risk.WithheldForCallID != 0 {
+				table.addRow(
+					fmt.Sprintf("Schedule %d is withheld for standby call %d", schedule.ID, risk.WithheldForCallID),
+				)
+			}
 		}
 	}
 }

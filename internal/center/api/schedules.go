@@ -191,7 +191,11 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 		}
 	}
 	if risk := view.State.Schedules.FindRisk(schedule.ID); risk != nil {
-		converted.Risk = &client.ScheduleRisk{At: risk.At.Time(), Shortfall: risk.Shortfall}
+		converted.Risk = &client.ScheduleRisk{
+			At:                risk.At.Time(),
+			Shortfall:         risk.Shortfall,
+			WithheldForCallID: risk.YieldsToID,
+		}
 	}
 	switch {
 	case schedule.IsWithdrawn:

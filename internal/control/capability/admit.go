@@ -96,6 +96,12 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	before := f.Position.GetPlanned()
 	after := request.addTo(before)
 	failures := []*shortfall{f.findNewShortfall(before, after, variant)}
+	if after.Has(position.KindCall) && after.Has(position.KindRaise) {
+		// A call that defers the raises leaves more for a sale during the call, and less for one after it.
+		deferring := variant
+		deferring.defersRaises, deferring.defersForcedFloors = true, true
+		failures = append(failures, f.findNewShortfall(before, after, deferring))
+	}
 	if after.Has(position.KindOrder, position.KindSignal) || len(after.ListDisplacements()) > 0 {
 		isOrder := func(claim position.Claim) bool {
 			return claim.Kind == position.KindOrder || claim.Kind == position.KindSignal

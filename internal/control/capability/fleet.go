@@ -37,6 +37,8 @@ type Fleet struct {
 	Position position.Position
 	// SkipsAllowances saves ComputeReservation most of its time, for a caller that has no sold energy to protect.
 	SkipsAllowances bool
+	// PreviousWithholdings are those that dispatch follows until ComputeReservation returns.
+	PreviousWithholdings position.Withholdings
 
 	// keepsCharge lets a site without a target discharge only as its plan does.
 	keepsCharge bool

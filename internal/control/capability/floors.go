@@ -74,11 +74,11 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) en
 	}
 	// A call suspends the sales unless all of its energy is free at its start, so none may count on a later release.
 	start := current.callStart
-	if variant == exact {
+	if variant.defersRaises {
 		start = current.start
 	}
 	// During a call a floor rises only once it is forced, and its recharge waits if the call needs that (D5).
-	defersRaises := variant == exact && current.hasCall
+	defersRaises := variant.defersRaises && current.hasCall
 	var presentHeld, highestTarget units.WattHours
 	maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
 	for index := range c.Raises {
@@ -95,10 +95,11 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) en
 			result.Floor = max(result.Floor, float64(raise.Target-slack))
 		}
 		chargeable := float64(maxPower.For(max(remaining-fleet.ForcedChargeMargin, 0))) / fleet.ForcedChargeFactor
-		if forced := max(
-			float64(raise.Held),
-			float64(raise.Target)-chargeable*c.Efficiency,
-		); forced > result.ForcedFloor {
+		forced := max(float64(raise.Held), float64(raise.Target)-chargeable*c.Efficiency)
+		if defersRaises && variant.defersForcedFloors {
+			forced = float64(raise.Held)
+		}
+		if forced > result.ForcedFloor {
 			result.ForcedFloor = forced
 			result.IsRamp = forced > float64(raise.Held) && current.start < raise.ReadyBy.Add(-fleet.ForcedChargeMargin)
 			result.MayStopRecharge = variant != exact && current.start >= raise.Until

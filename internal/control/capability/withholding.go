@@ -14,8 +14,8 @@ const (
 	withholdingStep fleet.UnixMilli = 5000
 	// minResumedTime is the least time for which a withheld sale resumes, so that it does not alternate.
 	minResumedTime = 2 * time.Minute
-	// maxExaminedScopeCount bounds the solutions that seek the scopes whose sales cost a higher claim nothing.
-	maxExaminedScopeCount = 16
+	// minBisectionCount is the number of steps that the search for that start takes even beyond maxSearchWork.
+	minBisectionCount = 8
 )
 
 // listWithholdings returns the times in which sales yield to the announced calls (D1). They yield as late as possible,
@@ -52,10 +52,13 @@ func (f *Fleet) withholdFor(higher position.Claim, claims position.Position, has
 			scopes = append(scopes, claim.Scope)
 		}
 	}
+	var keepsPurchases bool
 	listFrom := func(start fleet.UnixMilli, scopes []int) (withheld position.Withholdings) {
 		for _, scope := range scopes {
-			withheld = append(withheld,
-				position.Withholding{Scope: scope, Start: start, End: higher.End, Kind: higher.Kind, ID: higher.ID})
+			withheld = append(withheld, position.Withholding{
+				Scope: scope, Start: start, End: higher.End, Kind: higher.Kind, ID: higher.ID,
+				KeepsPurchases: keepsPurchases,
+			})
 		}
 		return withheld
 	}
@@ -86,8 +89,8 @@ func (f *Fleet) withholdFor(higher position.Claim, claims position.Position, has
 		return nil
 	}
 	first := claims.Time - claims.Time%withholdingStep
-	start := first
-	for tooLate := higher.End; tooLate-start >= 2*withholdingStep; {
+	start, tooLate, workLimit := first, higher.End, f.work+maxSearchWork
+	for count := 0; tooLate-start >= 2*withholdingStep && (count < minBisectionCount || f.work < workLimit); count++ {
 		middle := start + (tooLate-start)/withholdingStep/2*withholdingStep
 		if sumMissed(listFrom(middle, scopes), firm) <= tolerated {
 			start = middle
@@ -95,11 +98,15 @@ func (f *Fleet) withholdFor(higher position.Claim, claims position.Position, has
 			tooLate = middle
 		}
 	}
-	for index := min(len(scopes), maxExaminedScopeCount) - 1; index >= 0 && len(scopes) > 1; index-- {
+	workLimit = f.work + maxSearchWork
+	for index := len(scopes) - 1; index >= 0 && len(scopes) > 1 && f.work < workLimit; index-- {
 		others := slices.Delete(slices.Clone(scopes), index, index+1)
 		if sumMissed(listFrom(start, others), firm) <= tolerated {
 			scopes = others
 		}
+	}
+	if keepsPurchases = true; sumMissed(listFrom(start, scopes), firm) > tolerated {
+		keepsPurchases = false // They charge more slowly than the call needs.
 	}
 	if hasBegun && start < claims.Time.Add(minResumedTime) {
 		start = first

@@ -95,11 +95,34 @@ func (d *divider) divideSlot(slotIndex int, precedesDischarge bool) {
 	for index, before := range d.previous {
 		d.reaches[index] = d.advanceReach(slotIndex, index, before, &d.limits[index])
 	}
-	d.pool.endSlot(slot, d.given, d.previous, d.reaches)
+	d.pool.endSlot(d.given, d.previous, d.reaches)
+	if slot.EndingCallFraction > 0 {
+		d.improveEarlierSlots(slotIndex)
+		d.pool.endCalls(slot.EndingCallFraction, d.given, d.reaches)
+	}
 	result.changes = d.pool.changes
 	if due := d.pool.displaced + min(d.pool.unplaced, 0); slot.IsDisplacementDue && due >= minReserveEnergy {
 		result.dueReserveFraction = min(due/max(d.pool.placed, minReserveEnergy), 1)
 		d.MissingReserve = max(d.MissingReserve, due-d.pool.placed)
+	}
+}
+
+// improveEarlierSlots replaces the initial flow up to the end of a slot with a maximum flow, if it has a shortfall.
+// The refill that is placed next would otherwise keep the charge that the initial flow has failed to give to the calls.
+func (d *divider) improveEarlierSlots(lastSlotIndex int) {
+	problem := *d.Problem
+	problem.Slots, problem.Coverage = d.Slots[:lastSlotIndex+1], CoverLimit
+	d.slots[lastSlotIndex].changes = d.pool.changes
+	earlier := &Plan{Problem: &problem, slots: d.slots[:lastSlotIndex+1], choice: d.pool.choice}
+	if d.Coverage == CoverNone || !earlier.lacksPower(lastSlotIndex) || earlier.countNetworkSlots() <= lastSlotIndex {
+		return
+	}
+	earlier.improveFlow(func(int, int) bool { return true })
+	d.pool.choice, d.Work = nil, d.Work+earlier.Work
+	var steps []Step
+	for index := range d.Batteries {
+		steps = earlier.listSteps(index, steps)
+		d.reaches[index] = steps[lastSlotIndex].after
 	}
 }
 

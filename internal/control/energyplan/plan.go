@@ -81,6 +81,15 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 		return p
 	}
 	p.divideClaims(func(int, int) bool { return true })
+	if p.improveFlow(settleTarget) && shouldStop == nil {
+		p.bindsReserve = p.findReserveBindings()
+	}
+	return p
+}
+
+// improveFlow turns the initial flow into a maximum flow, until settleTarget returns false for a target whose power is
+// final. It reports whether the flow is complete.
+func (p *Plan) improveFlow(settleTarget func(slotIndex, targetIndex int) bool) (isComplete bool) {
 	var flow *claimFlow
 	if p.NetworkSlotCount = p.countNetworkSlots(); p.NetworkSlotCount > 0 {
 		flow = p.buildFlow()
@@ -95,7 +104,7 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 					flow.serveTarget(slotIndex, targetIndex, rank)
 				}
 				if rank == ranks[len(ranks)-1] && !settleTarget(slotIndex, targetIndex) {
-					return p
+					return false
 				}
 			}
 		}
@@ -107,10 +116,7 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 		}
 		flow.readPlacement()
 	}
-	if shouldStop == nil {
-		p.bindsReserve = p.findReserveBindings()
-	}
-	return p
+	return true
 }
 
 func (p *Plan) listRanks() (ranks []int) {

@@ -73,15 +73,18 @@ func (r *reservePool) startSlot(slot *Slot, limits []Limits, reaches []Range) (i
 	return isShort
 }
 
-// endSlot places what the batteries have gained in a slot, and then takes back
-// the energy of the calls that end.
-func (r *reservePool) endSlot(slot *Slot, limits []Limits, before, after []Range) {
+// endSlot places what the batteries have gained in a slot.
+func (r *reservePool) endSlot(limits []Limits, before, after []Range) {
 	r.placeCharge(limits, func(index int) (energy, gain float64) {
 		return after[index].High, after[index].High - before[index].High
 	})
-	if ended := r.called * slot.EndingCallFraction; ended > 0 {
+}
+
+// endCalls takes back a fraction of what the running calls have released.
+func (r *reservePool) endCalls(fraction float64, limits []Limits, reaches []Range) {
+	if ended := r.called * fraction; ended > 0 {
 		r.unplaced, r.called = r.unplaced+ended, r.called-ended
-		r.placePresentCharge(limits, after)
+		r.placePresentCharge(limits, reaches)
 	}
 }
 

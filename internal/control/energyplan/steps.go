@@ -97,8 +97,12 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 		}
 		// The floor itself makes the battery charge up to forcedFloor, which costs no claim anything without a firm target.
 		forcedFloor := step.ForcedFloor - step.placed
-		if slot.ForcesReserve {
-			forcedFloor = step.ForcedFloor
+		if slot.ForcesReserve && !isFirm && forcedFloor < required.Low && required.Low <= step.ForcedFloor {
+			// So does an overdue refill, but only from the start of the slot. The rest must be charged before.
+			low := required.Low + battery.ComputeDrain(step.MinPower, slot.Hours)
+			required = battery.limitRange(Range{low, battery.ExtendRange(step, required, slot.Hours, 1).High})
+			prepared, rested = required, low
+			continue
 		}
 		if !isFirm && !battery.RechargesSlowly && required.Low <= min(forcedFloor, step.after.High) {
 			required.Low, prepared.Low = math.Inf(-1), math.Inf(-1)

@@ -14,11 +14,14 @@ type Withholding struct {
 	// Kind and ID identify the higher claim.
 	Kind Kind
 	ID   uint64
+	// KeepsPurchases exempts the sales that charge.
+	KeepsPurchases bool
 }
 
 // AppliesTo reports whether claim is a sale of w.Scope that overlaps w in time.
 func (w *Withholding) AppliesTo(claim *Claim) bool {
-	return claim.IsSale() && claim.Scope == w.Scope && claim.Start < w.End && w.Start < claim.End
+	return claim.IsSale() && claim.Scope == w.Scope && claim.Start < w.End && w.Start < claim.End &&
+		(claim.Power >= 0 || !w.KeepsPurchases)
 }
 
 // Withholdings may overlap, and have no order.

@@ -73,7 +73,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if previous == nil {
 		previous = []fleet.TargetInterval{{Targets: l.State.GetTargets(command.Time)}}
 	}
-	intervals, hasNewRequest := l.State.ProjectRequests(command, l.sales.reservation.GetWithholdings())
+	intervals, hasNewRequest := l.State.ProjectRequests(command, l.getWithholdings())
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit := l.prepareReservation(command.Time)
 	l.updateInputs(view, command)

@@ -85,7 +85,7 @@ func (l *leader) continueOfflinePass(view *View, now fleet.UnixMilli) bool {
 	if revision.supply != state.revision.supply {
 		state.nextMoveAt = 0
 	}
-	profile := offline.NewProfile(l.State.GetOfflinePosition(now).Withhold(l.sales.reservation.GetWithholdings()))
+	profile := offline.NewProfile(l.State.GetOfflinePosition(now).Withhold(l.getWithholdings()))
 	isContinued := state.profile.IsContinuedBy(&profile)
 	state.revision = revision
 	if isContinued && (state.division != nil || view.Now < l.getNextOfflinePass()) {

@@ -73,6 +73,7 @@ type SalesTask struct {
 	request     *fleet.Request
 	reservation *capability.Reservation
 	reading     supplyReading
+	withheld    position.Withholdings
 }
 
 // Run performs the computation. read is that of VisitSites.
@@ -87,6 +88,7 @@ func (t *SalesTask) Run(read func(func(*View))) {
 		})
 		inputs, reading := readCapability(read, countsSilentShares, nil)
 		inputs.SkipsAllowances, inputs.Position = t.isUnsold, SubtractOfflineParts(read, inputs.Position)
+		inputs.PreviousWithholdings = t.withheld
 		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
 		t.reservation.Revision, t.reservation.Released = t.revision, t.released
 		if !countsSilentShares && reading.needsSilentShares && len(t.reservation.Risks) > 0 {
@@ -165,7 +167,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	case isReservationDue || state.reservation.GetRevision() != task.revision,
 		state.isUnsold && r.State.HasSoldEnergy(),
 		state.isOutdated && view.Now >= state.earliestReservationAt:
-		task.isUnsold = !r.State.HasSoldEnergy()
+		task.isUnsold, task.withheld = !r.State.HasSoldEnergy(), r.leader.getWithholdings()
 		task.reservation, state.isOutdated, state.isUnsold = state.reservation, false, task.isUnsold
 		return task
 	}

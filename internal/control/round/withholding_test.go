@@ -65,3 +65,14 @@ func TestWithheldSaleResumesWhenTheCallIsCancelled(t *testing.T) {
 	require.InEpsilon(t, withheldSalePower.KW(), m.sumPower((*modelSite).getPower).KW(), 0.005)
 	require.Empty(t, m.State.Schedules.Risks)
 }
+
+func TestNewLeaderContinuesAWithholding(t *testing.T) {
+	m, callStart := announceCallAfterSale(550 * units.Kilowatt)
+	m.runUntil(callStart.Add(-2*time.Minute), func() {})
+	m.StartLeading(1, 2, m.now)
+	intervals, _ := m.State.ProjectRequests(
+		newCommand(fleet.KindDispatch, m.GetView(m.getTime())),
+		m.leader.getWithholdings(),
+	)
+	require.Empty(t, intervals[0].Targets, "targets before the first reservation")
+}

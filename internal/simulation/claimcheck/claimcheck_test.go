@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 var (
@@ -86,13 +84,22 @@ func TestFirstSeeds(t *testing.T) {
 	}
 }
 
-// A schedule discharges until a minute before two calls that were announced later, so the sites cannot charge for them.
-func TestKnownIssueScheduleTakesTheEnergyOfALaterCall(t *testing.T) {
-	const kind = "call_yields_to_trade"
-	verdict := CheckSeed(406, 0)
-	require.Positive(t, verdict.DeliveredSaleWh)
-	require.Equal(t, 2, verdict.CheckCounts[kind], "checks of %s", kind)
-	expectedfailure.Run(t, kind, func(t require.TestingT) { require.Empty(t, verdict.Failures) })
+// No draw of a workload depends on an answer, so each seed keeps its requests when the planner changes.
+func TestSeedsOfFixedCauses(t *testing.T) {
+	for cause, seed := range map[string]uint64{
+		"a schedule takes the time in which the sites must charge for two later calls": 406,
+		"a schedule beside a call takes the charge that a raise will force":            646,
+		"an order keeps the sites at rest before a refill that a call cuts short":      775,
+		"a sale counts on charge that a call takes from a deferred raise":              876,
+		"a signal spends the margin of an active call, out of a sale's energy":         1386,
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			verdict := CheckSeed(seed, 0)
+			require.Positive(t, verdict.DeliveredCallWh)
+			require.Empty(t, verdict.Failures)
+		})
+	}
 }
 
 func TestSeeds(t *testing.T) {

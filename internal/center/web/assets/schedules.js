@@ -155,7 +155,8 @@ function createStateCell(schedule, source) {
     withdrawn && createNote(`Had sold ${formatEnergy(withdrawn.discharge_wh)} of discharge and `
       + `${formatEnergy(withdrawn.charge_wh)} of charge, ${formatDateTime(withdrawn.start)} to ${formatDateTime(withdrawn.end)}`),
     risk && createHtml("p", { class: "note critical" },
-      `At risk: ${formatPower(risk.shortfall_w)} short from ${formatDateTime(risk.at)}`),
+      `At risk: ${formatPower(risk.shortfall_w)} short from ${formatDateTime(risk.at)}`,
+      risk.withheld_for_call_id ? `, withheld for standby call ${risk.withheld_for_call_id}` : ""),
     displacers && createHtml("p", { class: "note warning" }, `${formatEnergy(displaced)} displaced by ${displacers}`));
 }
 
