@@ -53,3 +53,6 @@ also lack the entry altogether.
 
 The unapplied entries are replayed by the state's own rules, and not only searched for revocations. Otherwise a refused revocation of the last
 operator's token, or a token that was replaced just before the outage, would leave nobody who can run the command.
+
+A review found that an unapplied creation authenticated anywhere. A deposed leader can log one for a revoked token, and no other voter would know the new
+token to refuse it. Such a creation now counts only at a voter whose log is the newest of a responding majority, which the next leader must match.

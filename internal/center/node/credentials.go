@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
@@ -26,10 +28,17 @@ func (b *apiBackend) GetTokens() credential.Tokens {
 
 // GetLoggedTokens implements api.Cluster. It lists the entries first, so that it misses none that is applied meanwhile.
 func (s *supervisor) GetLoggedTokens() credential.Tokens {
-	entries := s.log.group.ListUnappliedEntries()
-	tokens := s.getTokens()
+	entries, hasNewestLog := s.log.group.ListUnappliedEntries()
+	applied := s.getTokens()
+	tokens := applied
 	hasSite := func(string) bool { return false } // A client's token may use no path of a node without a quorum.
 	for _, entry := range entries {
+		if !bytes.Contains(
+			entry.Data,
+			[]byte(`"Tokens":`),
+		) { // Requests are JSON. Decoding a replayed log takes seconds.
+			continue
+		}
 		command, err := fleet.DecodeCommand(entry.Data)
 		if err != nil {
 			break // Applying it stops the node.
@@ -40,5 +49,8 @@ func (s *supervisor) GetLoggedTokens() credential.Tokens {
 			}
 		}
 	}
-	return tokens
+	// A deposed leader may have logged a creation for a token that its successor had revoked.
+	return slices.DeleteFunc(slices.Clone(tokens), func(token credential.Token) bool {
+		return !hasNewestLog && !token.IsRevoked && applied.FindName(token.Name) < 0
+	})
 }

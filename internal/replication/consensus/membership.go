@@ -100,12 +100,13 @@ func (g *Group) TrustDisks(missingVoters []units.NodeID) {
 	g.runReplica(func() { g.replica.TrustDisks(missingVoters) })
 }
 
-// ListUnappliedEntries calls replica.Replica.ListUnappliedEntries.
-func (g *Group) ListUnappliedEntries() (entries []Entry) {
+// ListUnappliedEntries returns the results of that method of replica.Replica, and of HasNewestLog.
+func (g *Group) ListUnappliedEntries() (entries []Entry, hasNewestLog bool) {
 	g.runReplica(func() {
+		hasNewestLog = g.replica.HasNewestLog()
 		for _, entry := range g.replica.ListUnappliedEntries() {
 			entries = append(entries, convertEntry(entry))
 		}
 	})
-	return entries
+	return entries, hasNewestLog
 }

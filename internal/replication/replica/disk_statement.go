@@ -57,3 +57,11 @@ func (r *Replica) isCoveredByStatement(voters []Member) bool {
 	}
 	return currentCount > len(voters)/2
 }
+
+// HasNewestLog reports whether this replica awaits its recovery, and no log of a responding majority is ahead of its own.
+// Unless a disk is old, its uncommitted entries then conflict with no committed one.
+func (r *Replica) HasNewestLog() bool {
+	voters := r.membership.ListVoters()
+	return !r.recovery.isFenced && !r.log.saved.Last.isBehind(r.findMostAdvancedResponse()) &&
+		r.countResponses(voters, func(Message) bool { return true }) >= len(voters)/2
+}

@@ -182,3 +182,23 @@ func TestFalseStatementCanLoseEntries(t *testing.T) {
 		require.Less(t, node.replica.recovery.voteFloor.Index, committedIndex)
 	}
 }
+
+func TestDeposedLeaderLacksTheNewestLog(t *testing.T) {
+	c, deposed, followers := startConvergedCluster(t, 3)
+	c.isolateNodes(deposed)
+	require.NoError(t, c.proposeEntry(deposed))
+	successor, _ := c.waitForLeader(deposed.status.Term, 5*time.Second)
+	c.commitEntries(successor, 1)
+	require.False(t, deposed.replica.HasNewestLog(), "a running replica has no responses")
+	for _, node := range followers {
+		node.replica = nil
+	}
+	c.isolateNodes()
+	c.startNode(deposed)
+	c.runFor(time.Second)
+	require.False(t, deposed.replica.HasNewestLog(), "no majority has responded")
+	c.startNode(successor)
+	c.runFor(time.Second)
+	require.False(t, deposed.replica.HasNewestLog())
+	require.True(t, successor.replica.HasNewestLog())
+}
