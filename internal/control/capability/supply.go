@@ -55,6 +55,7 @@ type cohortKey struct {
 	region, raiseHash int
 	hasOutlook        bool
 	onlyRecharges     bool
+	isRefilling       bool
 	isCoarse          bool
 	// classes are those of the energy, the capacity, the two meter limits and the first raise.
 	classes [5]int8
@@ -158,7 +159,12 @@ func (s *Site) computeKey() cohortKey {
 		maxPower, minPower = maxPower+bounds.maxPower/sampleCount, minPower+bounds.minPower/sampleCount
 	}
 	rated, capacity := max(-float64(s.Power.Min), 1), s.getUsableCapacity()+1
-	key := cohortKey{region: s.Region, hasOutlook: s.Outlook != nil, onlyRecharges: s.OnlyRecharges}
+	key := cohortKey{
+		region:        s.Region,
+		hasOutlook:    s.Outlook != nil,
+		onlyRecharges: s.OnlyRecharges,
+		isRefilling:   s.IsRefilling,
+	}
 	ratios := [len(key.classes)]float64{s.getEnergy() / capacity, capacity / rated, maxPower / rated, -minPower / rated}
 	for _, raise := range slices.Backward(s.Raises) {
 		key.raiseHash, ratios[4] = key.raiseHash*1_000_003+int(raise.ID), float64(raise.Target)/capacity
@@ -178,7 +184,7 @@ func (c *cohort) addSite(site *Site) {
 	c.Floor += min(site.Floor, site.Capacity)
 	c.Charge += min(site.Charge, site.Capacity)
 	c.Share += site.Share
-	c.IsRefilling = c.IsRefilling || site.IsRefilling
+	c.IsRefilling = site.IsRefilling
 	c.UnshareableCapacity += site.UnshareableCapacity
 	c.NearTarget += site.NearTarget
 	c.NearCapacity += site.NearCapacity

@@ -42,6 +42,9 @@ type Change struct {
 	StartRaise *RaiseRequest  `json:",omitempty"`
 	EndRaise   RaiseID        `json:",omitempty"`
 
+	// SetGroups, and a group in another change, need State.HasGroups.
+	SetGroups []GroupUpdate `json:",omitempty"`
+
 	// Stop and Resume need State.AcceptsStops.
 	Stop   *StopRequest `json:",omitempty"`
 	Resume StopID       `json:",omitempty"`
@@ -76,6 +79,8 @@ type SiteDefinition struct {
 	ID, Region                            string
 	Capacity, MakerMinimum, ClientReserve units.WattHours
 	RatedPower                            units.Watts
+	// Group is like GroupUpdate.Group.
+	Group string `json:",omitempty"`
 	// Terms, unless nil, replaces some of commercial.DefaultTerms. It selects no sites.
 	Terms *commercial.TermsUpdate `json:",omitempty"`
 }

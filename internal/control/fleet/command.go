@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"iter"
 	"time"
 
 	"zephra.example/zephra/internal/control/commercial"
@@ -33,6 +34,17 @@ type SiteValues[T any] []SiteValue[T]
 // Add appends an item.
 func (v *SiteValues[T]) Add(site units.SiteIndex, value T) {
 	*v = append(*v, SiteValue[T]{Site: site, Value: value})
+}
+
+// ListSites returns the site of each item.
+func (v *SiteValues[T]) ListSites() iter.Seq[units.SiteIndex] {
+	return func(yield func(units.SiteIndex) bool) {
+		for index := range *v {
+			if !yield((*v)[index].Site) {
+				return
+			}
+		}
+	}
 }
 
 // Command is one entry of the control log: a round for many sites, operator requests, or both.

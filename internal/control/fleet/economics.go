@@ -114,8 +114,8 @@ func (t *transaction) setInitialTerms(definitions []SiteDefinition) *Refusal {
 	return nil
 }
 
-// selectSites returns the sites with the given IDs, and the unretired sites of regionName unless that is empty.
-func (t *transaction) selectSites(ids []string, regionName string) (sites []units.SiteIndex, _ *Refusal) {
+// selectSites returns the sites with the given IDs, and the unretired sites under path unless that is empty.
+func (t *transaction) selectSites(ids []string, path string) (sites []units.SiteIndex, _ *Refusal) {
 	for _, id := range ids {
 		site, refusal := t.findActiveSite(id)
 		if refusal != nil {
@@ -123,12 +123,15 @@ func (t *transaction) selectSites(ids []string, regionName string) (sites []unit
 		}
 		sites = append(sites, site)
 	}
-	region := slices.Index(t.Regions, regionName)
-	if region < 0 && regionName != "" {
-		return nil, newRefusal(RefusedNotFound, "region %q does not exist", regionName)
+	scope, refusal := t.FindScope(path)
+	if refusal != nil {
+		return nil, refusal
 	}
-	for site := range units.SiteIndex(len(t.Sites)) {
-		if row := &t.Ledger.Rows[site]; row.Region == region && row.State != escrow.Retired {
+	if path == "" {
+		return sites, nil
+	}
+	for site := range t.ListScopeSites(scope) {
+		if t.Ledger.Rows[site].State != escrow.Retired {
 			sites = append(sites, site)
 		}
 	}

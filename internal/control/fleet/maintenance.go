@@ -21,6 +21,8 @@ type SiteEdit struct {
 	Region     string          `json:",omitempty"`
 	Capacity   units.WattHours `json:",omitempty"`
 	RatedPower units.Watts     `json:",omitempty"`
+	// Group is like GroupUpdate.Group. Without it, a site that changes its region has no group.
+	Group *string `json:",omitempty"`
 }
 
 // maxFormerRegionCount bounds Site.FormerRegions.
@@ -30,6 +32,25 @@ const maxFormerRegionCount = 100
 type FormerRegion struct {
 	Region int
 	Until  UnixMilli
+	// GroupScope is the scope index of the site's group in that time, or zero.
+	GroupScope int
+}
+
+// GetScope returns the innermost scope that had the site.
+func (f FormerRegion) GetScope() int { return cmp.Or(f.GroupScope, f.Region) }
+
+// recordFormerScope precedes a change of the site's region or group.
+func (t *transaction) recordFormerScope(index units.SiteIndex) {
+	site, row := &t.Sites[index], &t.Ledger.Rows[index]
+	if row.State == escrow.NeverLeased || !t.SavesFormerRegistrations() {
+		return
+	}
+	left := FormerRegion{Region: row.Region, Until: t.command.Time}
+	if site.Group != 0 {
+		left.GroupScope = t.GetSiteScope(index)
+	}
+	kept := site.FormerRegions[max(len(site.FormerRegions)+1-maxFormerRegionCount, 0):]
+	site.FormerRegions = append(slices.Clip(kept), left)
 }
 
 // ServiceUpdate takes a site out of service, or returns it.
@@ -45,7 +66,8 @@ func (s *State) readRegistration(id string) *SiteEdit {
 		return &SiteEdit{Site: id}
 	}
 	row := &s.Ledger.Rows[index]
-	return &SiteEdit{id, s.Regions[row.Region], row.Capacity, s.Sites[index].RatedPower}
+	group := s.GetGroupPath(s.Sites[index].NextGroup)
+	return &SiteEdit{id, s.Regions[row.Region], row.Capacity, s.Sites[index].RatedPower, &group}
 }
 
 // editSite lowers no floor and no total: an edit that could reduce a counted share needs a site that has none.
@@ -73,16 +95,28 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	if err := escrow.ValidateBase(capacity, row.GetBase()); err != nil {
 		return newRefusal(RefusedCapacity, "site %q: %v; first lower that floor", edit.Site, err)
 	}
+	path := region
+	if edit.Group != nil {
+		if path, refusal = ResolveGroupPath(*edit.Group, region, t.Regions); refusal != nil {
+			return refusal
+		}
+	}
+	if refusal := t.checkGroupCount(path); refusal != nil {
+		return refusal
+	}
 	if !slices.Contains(t.Regions, region) {
 		if len(t.Regions) >= MaxRegionCount {
 			return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", region, MaxRegionCount)
 		}
 		t.Regions = append(slices.Clip(t.Regions), region)
 	}
-	if region != previous.Region && row.State != escrow.NeverLeased && t.SavesFormerRegistrations() {
-		former := t.Sites[index].FormerRegions
-		former = slices.Clip(former[max(len(former)+1-maxFormerRegionCount, 0):])
-		t.Sites[index].FormerRegions = append(former, FormerRegion{Region: row.Region, Until: t.command.Time})
+	if edit.Group != nil || region != previous.Region {
+		t.startGroupMove(index, path)
+	}
+	if region != previous.Region { // The site is at rest, so its group changes at once.
+		t.recordFormerScope(index)
+		t.finishGroupMove(index)
+		t.updateGroupIndex()
 	}
 	t.Ledger.EditSite(index, slices.Index(t.Regions, region), capacity)
 	if power < previous.RatedPower && t.SavesFormerRegistrations() {
@@ -91,6 +125,7 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	t.Sites[index].RatedPower = power
 	t.issueEnvelope(index)
 	result.Sites = []units.SiteIndex{index}
+	t.finishGroupMoves(slices.Values(result.Sites), false)
 	t.updateRaiseTargets(result.Sites)
 	t.applyStops(slices.Values(result.Sites))
 	return nil

@@ -35,9 +35,9 @@ const (
 	reorderWindow = 64
 )
 
-// OrderRequest asks for a summed battery power in the fleet or in one region.
+// OrderRequest asks for a summed battery power in one scope.
 type OrderRequest struct {
-	// Region is empty for the fleet.
+	// Region is the path of a region or a group. It is empty for the fleet.
 	Region string `json:",omitempty"`
 	Power  units.Watts
 	// Start is zero for an immediate order.
@@ -185,18 +185,12 @@ func (s *State) advanceOrders(command *Command) {
 
 func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	book := &t.Orders
-	order := Order{
-		OrderRequest: *change.PlaceOrder,
-		Actor:        change.Actor,
-		Version:      t.Version,
-		State:        OrderScheduled,
-		Scope:        dispatch.FleetRegion,
+	scope, refusal := t.findTradeScope(change.PlaceOrder.Region)
+	if refusal != nil {
+		return refusal
 	}
-	if order.Region != "" {
-		order.Scope = slices.Index(t.Regions, order.Region)
-		if order.Scope < 0 {
-			return newRefusal(RefusedNotFound, "region %q does not exist", order.Region)
-		}
+	order := Order{
+		OrderRequest: *change.PlaceOrder, Actor: change.Actor, Version: t.Version, State: OrderScheduled, Scope: scope,
 	}
 	isImmediate := order.Start == 0
 	order.Start = cmp.Or(order.Start, t.command.Time)

@@ -25,6 +25,8 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 		return []Change{{Stop: new(t.Stops.Find(change.Resume).StopRequest)}}
 	case change.EditSite != nil:
 		return []Change{{EditSite: selectFields(change.EditSite, t.readRegistration(change.EditSite.Site))}}
+	case len(change.SetGroups) > 0:
+		return []Change{{SetGroups: t.readGroups(change.SetGroups)}}
 	case change.Rebalance != nil:
 		return []Change{{Rebalance: &RebalanceStart{Weights: t.readWeights(change.Rebalance.Weights)}}}
 	case change.Economics != nil && change.Economics.SetTerms != nil:

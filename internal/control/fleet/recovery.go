@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -201,10 +202,10 @@ func (s *State) CountAdmittedSites() (siteCount int) {
 // UsedIdentifiers bounds the identifiers that recovered telemetry refers to. It can be newer than the control state,
 // and a site or a trade that took one of them again would show the readings or the settlement of another.
 type UsedIdentifiers struct {
-	SiteCount, RegionCount int
-	LastOrderID            OrderID
-	LastScheduleID         ScheduleID
-	LastCallID             CallID
+	SiteCount, RegionCount, GroupCount int
+	LastOrderID                        OrderID
+	LastScheduleID                     ScheduleID
+	LastCallID                         CallID
 }
 
 // ReserveIdentifiers keeps the used identifiers from being assigned again. Retired sites take the indexes of lost
@@ -213,6 +214,10 @@ func (s *State) ReserveIdentifiers(used UsedIdentifiers) {
 	s.Orders.LastID = max(s.Orders.LastID, used.LastOrderID)
 	s.Schedules.LastID = max(s.Schedules.LastID, used.LastScheduleID)
 	s.LastLostCallID = max(s.LastLostCallID, used.LastCallID)
+	for len(s.Groups) < used.GroupCount { // No request can name these, because their paths have a space.
+		number := scopetree.GroupNumber(len(s.Groups) + 1)
+		s.appendGroup(Group{Path: fmt.Sprintf("lost group %d", number), Scope: scopetree.NewGroup(0, number)})
+	}
 	for range max(used.SiteCount-len(s.Sites), used.RegionCount-len(s.Regions)) {
 		id := fmt.Sprintf("lost-%v-%d", s.Version, len(s.Sites))
 		definition := SiteDefinition{ID: id, Region: id, Capacity: units.KilowattHour, RatedPower: 1}

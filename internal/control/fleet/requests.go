@@ -133,6 +133,8 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationRetireSite, t.retireSite(change.RetireSite, evidence)
 	case change.EditSite != nil:
 		return OperationEditSite, t.editSite(change.EditSite, result)
+	case len(change.SetGroups) > 0:
+		return OperationSetGroups, t.setGroups(change.SetGroups, result)
 	case change.SetService != nil:
 		return OperationSetService, t.setService(change.SetService, evidence, result)
 	case change.Stop != nil:

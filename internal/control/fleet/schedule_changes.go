@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -72,18 +71,6 @@ func (t *transaction) lacksAdmission(request *Request) bool {
 		(request.Admission == nil || request.Admission.Revision != t.Schedules.Revision)
 }
 
-// FindScope returns the index of region, or dispatch.FleetRegion for "".
-func (s *State) FindScope(region string) (int, *Refusal) {
-	if region == "" {
-		return dispatch.FleetRegion, nil
-	}
-	scope := slices.Index(s.Regions, region)
-	if scope < 0 {
-		return 0, newRefusal(RefusedNotFound, "region %q does not exist", region)
-	}
-	return scope, nil
-}
-
 // CheckSchedule returns the scope of request, or the refusal that it would get whatever the fleet can deliver.
 func (s *State) CheckSchedule(request *ScheduleRequest, now UnixMilli) (scope int, refusal *Refusal) {
 	projection, result := transaction{State: s.cloneTargetSources(), command: &Command{Time: now}}, &Result{}
@@ -134,7 +121,7 @@ func (t *transaction) setSchedule(request *Request, result *Result) (Operation, 
 
 func (t *transaction) createSchedule(update *ScheduleRequest) (*Schedule, *Refusal) {
 	book := &t.Schedules
-	scope, refusal := t.FindScope(update.Region)
+	scope, refusal := t.findTradeScope(update.Region)
 	duplicate := slices.IndexFunc(book.Open, func(other Schedule) bool { return other.Reference == update.Reference })
 	switch {
 	case refusal != nil:

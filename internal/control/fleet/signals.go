@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -85,7 +86,7 @@ func (s *Signal) rememberSource(nextSource string) {
 // GetExpiry returns the time at which the signal returns to zero.
 func (s *Signal) GetExpiry() UnixMilli { return s.SavedAt.Add(s.Timeout) }
 
-// Signals holds one element for each scope that has ever had a signal.
+// Signals holds one element for each scope that has ever had a signal. That of a group is removed after its expiry.
 type Signals []Signal
 
 // mergeNextChange returns the earlier of next and the first expiry.
@@ -117,12 +118,16 @@ func (t *transaction) rewindSignals() {
 // applySignalValue saves a value in place of the previous one.
 func (t *transaction) applySignalValue(change *Change, result *Result) {
 	value, now := change.SetSignal, t.command.Time
-	scope, refusal := t.FindScope(value.Region)
+	scope, refusal := t.findTradeScope(value.Region)
 	result.Operation, result.Refusal = OperationStartSignal, refusal
 	if refusal != nil {
 		t.Audit.AddChange(change, result, nil)
 		return
 	}
+	t.Signals = slices.DeleteFunc(t.Signals, func(signal Signal) bool {
+		return scopetree.IsGroup(signal.Scope) && signal.IsExpired &&
+			signal.GetExpiry().Add(maxValueDelay) < min(now, t.SignalsRecordedUntil)
+	})
 	index := slices.IndexFunc(t.Signals, func(signal Signal) bool { return signal.Scope == scope })
 	if index < 0 {
 		index = len(t.Signals)

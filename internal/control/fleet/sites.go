@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -14,7 +15,7 @@ import (
 // Limits of a fleet. Retired sites count toward MaxSiteCount.
 const (
 	MaxSiteCount   = 1_000_000
-	MaxRegionCount = 256
+	MaxRegionCount = scopetree.MaxRegionCount
 )
 
 func (t *transaction) findActiveSite(id string) (units.SiteIndex, *Refusal) {
@@ -74,12 +75,21 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 			}
 		}
 	}
-	refusal := t.setInitialTerms(definitions)
-	if refusal != nil {
+	paths := make([]string, len(definitions))
+	for position, definition := range definitions {
+		var refusal *Refusal
+		if paths[position], refusal = ResolveGroupPath(definition.Group, definition.Region, regions); refusal != nil {
+			return newRefusal(refusal.Code, "site %q: %s", definition.ID, refusal.Reason)
+		}
+	}
+	if refusal := t.checkGroupCount(paths...); refusal != nil {
+		return refusal
+	}
+	if refusal := t.setInitialTerms(definitions); refusal != nil {
 		return refusal
 	}
 	t.Regions = regions
-	for _, definition := range definitions {
+	for position, definition := range definitions {
 		index := units.SiteIndex(len(t.Sites))
 		t.siteIndexes[definition.ID] = index
 		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1})
@@ -90,6 +100,11 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 			definition.ClientReserve,
 			t.Version,
 		)
+		if definition.Group != "" {
+			t.startGroupMove(index, paths[position])
+			t.Sites[index].Group = t.Sites[index].NextGroup
+			t.indexSite(index)
+		}
 		if _, isRevoked := slices.BinarySearch(t.RevokedSiteIDs, definition.ID); isRevoked {
 			t.Credentials.Edit(index, len(t.Sites)).Revoke()
 		}

@@ -90,6 +90,7 @@ func (s *State) rebuildIndexes() {
 	for index := range units.SiteIndex(len(s.Sites)) {
 		s.siteIndexes[s.Sites[index].ID] = index
 	}
+	s.rebuildGroupIndex()
 	saved := s.Results
 	s.Results = ResultLog{}
 	for _, result := range saved.Results {

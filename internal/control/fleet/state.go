@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/openadrstate"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -20,9 +21,11 @@ type Site struct {
 	// FormerPower is the highest RatedPower that an edit has lowered, which past readings may show. It is zero before
 	// cluster version 4.
 	FormerPower units.Watts
-	// FormerRegions holds the newest regions that the site has left, oldest first. It is never modified in place, and
-	// is empty before cluster version 4.
+	// FormerRegions holds the newest regions and groups that the site has left, oldest first. It is never modified in
+	// place, and is empty before cluster version 4.
 	FormerRegions []FormerRegion
+	// Group is the innermost group that has the site, and NextGroup the one that an operator has set. They need HasGroups.
+	Group, NextGroup scopetree.GroupNumber
 	// RetiredAt is zero unless the site was retired while DatesRetirements held.
 	RetiredAt UnixMilli
 	Weight    float64
@@ -179,7 +182,11 @@ type State struct {
 	// DrainingSites lists the rows whose Service is escrow.Draining.
 	DrainingSites []units.SiteIndex
 
+	// Groups is indexed by scopetree.GroupNumber less one. It only grows.
+	Groups []Group
+
 	siteIndexes map[string]units.SiteIndex
+	groups      groupIndex
 }
 
 // NewState returns the state of a new cluster, with default settings and no sites.

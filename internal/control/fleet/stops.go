@@ -108,17 +108,18 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	if t.Stops.LastID == 0 {
 		return
 	}
-	isStopped, isRegionStopped := map[scopetree.Scope]bool{}, make([]bool, len(t.Regions))
+	isSiteStopped, stoppedScopes := map[string]bool{}, map[int]bool{}
 	for _, stop := range t.Stops.Open {
-		isStopped[stop.Scope] = true
-	}
-	for region, name := range t.Regions {
-		for _, scope := range scopetree.ListEnclosing(name) {
-			isRegionStopped[region] = isRegionStopped[region] || isStopped[scope]
+		if scope, _ := t.FindScope(stop.Scope.Path); stop.Scope.SiteID == "" && !stop.Scope.IsAdopted {
+			stoppedScopes[scope] = true
 		}
+		isSiteStopped[stop.Scope.SiteID] = true
 	}
 	for site := range sites {
-		isBlocked := isRegionStopped[t.Ledger.Rows[site].Region] || isStopped[scopetree.Scope{SiteID: t.Sites[site].ID}]
+		isBlocked := stoppedScopes[scopetree.Fleet] || isSiteStopped[t.Sites[site].ID]
+		for scope := t.GetSiteScope(site); scope != scopetree.Fleet && !isBlocked; scope = scopetree.GetParent(scope) {
+			isBlocked = stoppedScopes[scope]
+		}
 		t.Ledger.SetBlocked(site, isBlocked || t.Stops.isAdopted(site))
 		if t.Ledger.Rows[site].State != escrow.Retired {
 			t.updateStop(site)

@@ -99,7 +99,8 @@ func (s *State) cloneTargetSources() *State {
 		LastID: s.Orders.LastID,
 	}
 	return &State{
-		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Orders: book, Calls: s.Calls.cloneOpen(),
+		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Groups: s.Groups, groups: s.groups, Orders: book,
+		Calls:     s.Calls.cloneOpen(),
 		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals), LastLostCallID: s.LastLostCallID,
 	}
 }

@@ -70,6 +70,9 @@ func (t *transaction) addSiteWrites(written writeSet, change *Change, result *Re
 			addSite("maker minimum", update.Site)
 		}
 	}
+	for _, update := range change.SetGroups {
+		addSite("registration Group", update.Site)
+	}
 	for _, site := range change.AddSites {
 		addSite("membership", site.ID)
 	}

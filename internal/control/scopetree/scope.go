@@ -3,6 +3,7 @@ package scopetree
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -61,6 +62,19 @@ func Parse(text string) (Scope, error) {
 		}
 	}
 	return scope, nil
+}
+
+// ValidatePath returns an error unless path is a region followed by its nested groups.
+func ValidatePath(path string) error {
+	names := strings.Split(path, separator)
+	if len(names) > MaxDepth {
+		return fmt.Errorf("path %.100q has %d levels with its region, expected at most %d", path, len(names), MaxDepth)
+	}
+	if index := slices.IndexFunc(names, func(name string) bool { return !isValidName(name) }); index >= 0 {
+		return fmt.Errorf("path %.100q has the invalid name %.70q, expected 1 to %d letters, digits, '.', '_' or '-', "+
+			"starting with a letter or digit", path, names[index], maxNameLength)
+	}
+	return nil
 }
 
 // String returns the text that Parse converts to s, unless s.IsAdopted.

@@ -1,0 +1,114 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// newGroupedState returns the sites a, b and c in the north, of which a has a lease, and d in the south.
+func newGroupedState(t *testing.T) tradingState {
+	t.Helper()
+	s := tradingState{NewState(), t}
+	s.ClusterVersion = SupportedVersion
+	sites := []SiteDefinition{
+		{ID: "a", Region: "north", Group: "node/feeder-1"}, {ID: "b", Region: "north", Group: "north/node"},
+		{ID: "c", Region: "north"}, {ID: "d", Region: "south", Group: "node"},
+	}
+	for index := range sites {
+		sites[index].Capacity, sites[index].RatedPower = units.MegawattHour, units.Megawatt
+	}
+	require.Nil(t, s.applyChange(1, Change{AddSites: sites}).Refusal)
+	s.applyLeaseRound(2, &Command{Renewals: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1, Sequence: 1}}}})
+	return s
+}
+
+func (s tradingState) applyLeaseRound(second UnixMilli, command *Command) {
+	command.Kind, command.Time = KindLease, second*1000
+	s.Apply(s.Version.Index+1, 1, command)
+}
+
+func (s *State) listSiteIDs(path string) (ids string) {
+	for site := range s.ListSitesIn(scopetree.Scope{Path: path}) {
+		ids += s.Sites[site].ID
+	}
+	return ids
+}
+
+func TestGroupsListTheirSitesAlsoAfterASnapshot(t *testing.T) {
+	s := newGroupedState(t)
+	moves := []GroupUpdate{{Site: "b"}, {Site: "c", Group: "node/feeder-2/pole"}}
+	require.Nil(t, s.applyChange(3, Change{SetGroups: moves}).Refusal)
+	restored, err := ReadSnapshot(bytes.NewReader(s.EncodeSnapshot()))
+	require.NoError(t, err)
+	for _, state := range []*State{s.State, s.Clone(), restored} {
+		for path, expected := range map[string]string{
+			"north": "abc", "north/node": "ac", "north/node/feeder-1": "a", "north/node/feeder-2": "c", "south/node": "d",
+		} {
+			assert.Equal(t, expected, state.listSiteIDs(path), path)
+		}
+	}
+}
+
+func TestLeasedSiteChangesItsGroupOnlyAtARenewalOrItsExpiry(t *testing.T) {
+	for name, command := range map[string]*Command{
+		"renewal": {Renewals: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1, Sequence: 2}}}},
+		"expiry":  {Expiries: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1, Sequence: 1}}}},
+	} {
+		s := newGroupedState(t)
+		former := s.GetSiteScope(0)
+		require.Nil(t, s.applyChange(3, Change{EditSite: &SiteEdit{Site: "a", Group: new("other")}}).Refusal)
+		s.applyChange(4, Change{Stop: &StopRequest{Scope: scopetree.Scope{Path: "north/other"}}})
+		s.applyLeaseRound(5, &Command{Expiries: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1}}}})
+		assert.Equal(t, "north/node/feeder-1", s.GetPath(0), "before the %s", name)
+		s.applyLeaseRound(9, command)
+		assert.Equal(t, "a", s.listSiteIDs("north/other"), name)
+		assert.True(t, s.Ledger.Rows[0].IsBlocked, "the new group's stop applies after the %s", name)
+		assert.Equal(t, []FormerRegion{{Until: 9000, GroupScope: former}}, s.Sites[0].FormerRegions, name)
+	}
+}
+
+func TestSiteLeavesItsGroupWithItsRegion(t *testing.T) {
+	s := newGroupedState(t)
+	require.Nil(t, s.applyChange(3, Change{EditSite: &SiteEdit{Site: "b", Region: "south"}}).Refusal)
+	require.Nil(t, s.applyChange(4, Change{EditSite: &SiteEdit{Site: "d", Region: "east", Group: new("x")}}).Refusal)
+	assert.Equal(t, []string{"south", "east/x"}, []string{s.GetPath(1), s.GetPath(3)})
+	assert.Equal(t, "a", s.listSiteIDs("north/node"))
+	assert.Empty(t, s.listSiteIDs("south/node"))
+}
+
+func TestInvalidGroupMovesNoSite(t *testing.T) {
+	for group, expected := range map[string]string{
+		"south/node": `is in region "south"`, "a/b/c/d": "has 5 levels", "a//b": `invalid name ""`, "a b": "invalid name",
+	} {
+		s := newGroupedState(t)
+		groups := slices.Clone(s.Groups)
+		refusal := s.applyChange(3, Change{SetGroups: []GroupUpdate{{"b", "new"}, {"c", group}}}).Refusal
+		require.NotNil(t, refusal, group)
+		assert.Contains(t, refusal.Reason, expected)
+		assert.Equal(t, groups, s.Groups)
+		assert.Equal(t, "north/node", s.GetPath(1))
+	}
+}
+
+func TestNumberOfGroupsWithOpenTradesIsLimited(t *testing.T) {
+	s := newGroupedState(t)
+	placeOrder := func(number int) *Refusal {
+		path := fmt.Sprint("north/g", number)
+		s.createGroup(path)
+		return s.applyChange(3, Change{PlaceOrder: &OrderRequest{Region: path}}).Refusal
+	}
+	for number := range maxTradedGroupCount {
+		require.Nil(t, placeOrder(number))
+	}
+	assert.Nil(t, placeOrder(0), "an order that replaces another")
+	assert.Equal(t, RefusedCapacity, placeOrder(maxTradedGroupCount).Code)
+}
