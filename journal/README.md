@@ -101,6 +101,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [read-replica](read-replica.md): A second state, so that no read delays an order.
 - [leader-lock](leader-lock.md): Bounded holds of the leader's lock, and routine statuses at a fixed rate.
 - [leader-overload](leader-overload.md): Why a starved leader did not recover, and what a rebalance costs.
+- [million-sites](million-sites.md): The periodic work that grows with the fleet: renewals, readings and settlement.
 - [frozen-leader](frozen-leader.md): A shorter timeout while heartbeats are regular.
 - [slow-nodes-and-zones](slow-nodes-and-zones.md): Taking work from a slow node, and alternatives in another zone.
 - [site-placement](site-placement.md): Spreading sites over the gateways.

@@ -47,6 +47,7 @@ func requireEqualSlices[T comparable](t tester, name string, expected, actual []
 // readingGenerator produces the readings of a 200 kW battery whose power changes about every 5 s,
 // with noise in power, load and sample time.
 type readingGenerator struct {
+	isResting                   bool
 	random                      *rand.Rand
 	previous                    Reading
 	setpoint, load              float64
@@ -67,6 +68,9 @@ func (g *readingGenerator) generateReading() Reading {
 		g.setpoint = (2*g.random.Float64() - 1) * 200e3
 	}
 	power := g.setpoint + 100*g.random.NormFloat64()
+	if g.isResting {
+		power = 0
+	}
 	energy := power * lease.ReportInterval.Hours()
 	g.charge -= energy
 	g.charged += max(-energy, 0)

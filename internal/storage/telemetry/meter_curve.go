@@ -35,13 +35,15 @@ type curvePoint struct {
 // accept steps back.
 type meterPass []curvePoint
 
-// meterCurve holds the points of one site near one TotalInterval. rows and totals are reused memory.
+// meterCurve holds the points of one site near one TotalInterval. The fields after passes are reused memory.
 type meterCurve struct {
 	points []curvePoint
 	// passes has one element, and another for each step back of the readings' times.
-	passes []meterPass
-	rows   []row
-	totals totalList
+	passes        []meterPass
+	rows          []row
+	totals        totalList
+	states        []pointState
+	neighborhoods []neighborhood
 }
 
 var meterCurvePool = sync.Pool{New: func() any { return new(meterCurve) }}
@@ -81,6 +83,9 @@ func (s *store) loadPoints(curve *meterCurve, site units.SiteIndex, window TimeR
 // sortPoints puts the points in the order in which the site took them, and removes those that were loaded twice.
 // Time alone does not give that order, because calendar time can step back (R6).
 func (c *meterCurve) sortPoints() {
+	if c.isOneSortedBoot() {
+		return
+	}
 	slices.SortStableFunc(c.points, func(a, b curvePoint) int { return cmp.Compare(a.time, b.time) })
 	var bootIDs []lease.BootID
 	for index := range c.points {
@@ -96,6 +101,16 @@ func (c *meterCurve) sortPoints() {
 	}
 	slices.SortFunc(c.points, comparePoints)
 	c.points = slices.CompactFunc(c.points, func(a, b curvePoint) bool { return comparePoints(a, b) == 0 })
+}
+
+func (c *meterCurve) isOneSortedBoot() bool {
+	for index := 1; index < len(c.points); index++ {
+		if before, after := &c.points[index-1], &c.points[index]; before.bootID != after.bootID ||
+			before.sequence >= after.sequence {
+			return false
+		}
+	}
+	return true
 }
 
 // buildPasses divides the loaded points into passes, and computes their energies. It reports whether a register may lag.

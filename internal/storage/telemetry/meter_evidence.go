@@ -17,12 +17,16 @@ type meterEvidence struct {
 	points meterPass
 	// states has an element for each point.
 	states []pointState
+	// neighborhoods has an element for each point too.
+	neighborhoods []neighborhood
 	// passStarts has the index of the first point, and of each point after a step back.
 	passStarts []int
 	// hasStart is set if the site took no valid reading before the points.
 	hasStart bool
 	// isHeadFinal and isTailFinal are set if no reading can arrive that precedes, or follows, all points.
 	isHeadFinal, isTailFinal bool
+	// copied is the storage of copyWithoutOffsets.
+	copied meterPass
 }
 
 // pointState describes a point and the pair that it forms with its predecessor.
@@ -33,14 +37,14 @@ type pointState struct {
 	isReset bool
 	// changeIndex is that of the newest point up to this one whose registers differ from its predecessor's, or 0.
 	changeIndex int
+	// runningIndex is the same for a power of at least minLaggingPower.
+	runningIndex int
 	// The remaining fields are sums from the first point on.
 	elapsed time.Duration
 	// sampled bounds the energy that the power samples show, in W·ms, for each of registerDirections.
 	sampled [len(registerDirections)]int64
 	// awaitedCount counts the pairs between which a reading may yet arrive.
 	awaitedCount int
-	// runningCount counts the points with at least minLaggingPower.
-	runningCount int
 }
 
 // evidenceLoader collects the points of a meterEvidence in its curve.
@@ -190,7 +194,10 @@ func (l *evidenceLoader) buildEvidence() *meterEvidence {
 	curve.points = slices.DeleteFunc(curve.points, func(point curvePoint) bool { return point.isTimeEstimated })
 	curve.sortPoints() // An estimated time must not decide the order of two boots.
 	l.orderBootsAroundStep()
-	e.points, e.states = curve.points, make([]pointState, len(curve.points))
+	count := len(curve.points)
+	curve.states = append(curve.states[:0], make([]pointState, count)...)
+	curve.neighborhoods = slices.Grow(curve.neighborhoods[:0], count)[:count]
+	e.points, e.states, e.neighborhoods = curve.points, curve.states, curve.neighborhoods
 	if len(e.points) == 0 {
 		return e
 	}
@@ -210,6 +217,7 @@ func (l *evidenceLoader) buildEvidence() *meterEvidence {
 		e.isTailFinal = true // An earlier pass has ended the search for the readings that continue the last one.
 	}
 	e.points.sumEnergies()
+	e.findNeighborhoods()
 	return e
 }
 
@@ -229,7 +237,7 @@ func (e *meterEvidence) addPair(index int, isAwaited, isSkipped bool) {
 		state.awaitedCount++
 	}
 	if after.batteryPower.Abs() >= minLaggingPower {
-		state.runningCount++
+		state.runningIndex = index
 	}
 	for number, direction := range registerDirections {
 		// A command times out without its controller, so the earlier power does not last through a gap.
@@ -258,11 +266,4 @@ func (e *meterEvidence) getFall(index int) Energy {
 // isIrregular reports whether the registers changed at the point at index in a way that no time can be assigned to.
 func (e *meterEvidence) isIrregular(index int) bool {
 	return e.isReset(index) || e.states[index].changeIndex == index && (e.isGap(index) || e.getFall(index) != Energy{})
-}
-
-// findElapsed returns the index of the first point at least offset after the one at index, or the count of points.
-func (e *meterEvidence) findElapsed(index int, offset time.Duration) int {
-	found, _ := slices.BinarySearchFunc(e.states, e.states[index].elapsed+offset,
-		func(state pointState, elapsed time.Duration) int { return cmp.Compare(state.elapsed, elapsed) })
-	return found
 }

@@ -208,7 +208,7 @@ type boundary struct{ earlier, later int }
 
 // addObserved adds the energy between two boundaries that are duration apart.
 func (b *periodBounds) addObserved(start, end boundary, duration time.Duration) {
-	first, last := b.findHistory(start.earlier), b.findLookahead(end.later)
+	first, last := b.neighborhoods[start.earlier].history, b.neighborhoods[end.later].lookahead
 	b.LacksReadings = b.LacksReadings || b.states[last].awaitedCount > b.states[first].awaitedCount
 	b.resolution = b.inferResolution(first, last)
 	b.checkWidth(start)
@@ -269,7 +269,7 @@ func (b *periodBounds) sumMost(number int, start, end boundary) (energy units.Wa
 	}
 	visitPieces(start.earlier, end.later, isExcluded, func(first, last int) {
 		b.checkWidth(boundary{last, last})
-		if lookahead := b.findLookahead(last); b.states[lookahead].changeIndex <= first {
+		if lookahead := b.neighborhoods[last].lookahead; b.states[lookahead].changeIndex <= first {
 			energy += b.boundPending(number, first, last) // What was pending before first is not the period's.
 		} else {
 			energy += b.boundRegister(number, last) - b.getRegister(number, first) + b.resolution
@@ -286,7 +286,7 @@ func (b *periodBounds) sumMost(number int, start, end boundary) (energy units.Wa
 
 // checkWidth clears IsExact if the range of a register at the boundary exceeds maxNarrowTime.
 func (b *periodBounds) checkWidth(at boundary) {
-	if last := b.findLookahead(at.later); b.isLookaheadCut(at.later, last) && last+1 == len(b.points) {
+	if last := b.neighborhoods[at.later].lookahead; b.isLookaheadCut(at.later, last) && last+1 == len(b.points) {
 		b.LacksLookahead = !b.isTailFinal
 		b.IsExact = b.IsExact && !b.isTailFinal && !b.query.IsInactive
 		return
@@ -304,16 +304,27 @@ func (e *meterEvidence) getRegister(number, index int) units.WattHours {
 // boundRegister returns the most that a register's true value can be at the point at index, less its resolution.
 // A refresh after that point shows all energy up to it. Without one, the power samples bound what is pending.
 func (b *periodBounds) boundRegister(number, index int) units.WattHours {
-	if last := b.findLookahead(index); b.states[last].changeIndex > index && !b.isReset(last) {
+	nearby := &b.neighborhoods[index]
+	if !nearby.hasBounds {
+		nearby.hasBounds = true
+		for each := range nearby.bounds {
+			nearby.bounds[each] = b.computeRegisterBound(each, index)
+		}
+	}
+	return nearby.bounds[number]
+}
+
+func (b *periodBounds) computeRegisterBound(number, index int) units.WattHours {
+	if last := b.neighborhoods[index].lookahead; b.states[last].changeIndex > index && !b.isReset(last) {
 		return b.getRegister(number, last)
 	}
-	return b.getRegister(number, index) + b.boundPending(number, b.findHistory(index), index)
+	return b.getRegister(number, index) + b.boundPending(number, b.neighborhoods[index].history, index)
 }
 
 // boundPending bounds the energy of a register from the point at first to that at index, which no refresh confirms.
 func (b *periodBounds) boundPending(number, first, index int) units.WattHours {
-	last := b.findLookahead(index)
-	sampled := b.states[min(b.findElapsed(index, maxPowerAge), last)].sampled[number] - b.states[first].sampled[number]
+	last := b.neighborhoods[index].lookahead
+	sampled := b.states[min(b.neighborhoods[index].powerRefresh, last)].sampled[number] - b.states[first].sampled[number]
 	energy := addPowerError(float64(sampled) / float64(time.Hour.Milliseconds()))
 	var unobserved time.Duration
 	if b.isLookaheadCut(index, last) {
@@ -325,33 +336,13 @@ func (b *periodBounds) boundPending(number, first, index int) units.WattHours {
 	return energy + BoundUnobservedEnergy(b.query.RatedPower, unobserved)
 }
 
-// findLookahead returns the index of the first change or reset after the point at index, but at most that of the first point
-// after changeSearchTime, or of the last point.
-func (e *meterEvidence) findLookahead(index int) int {
-	last := index
-	for last+1 < len(e.points) && e.states[last].changeIndex <= index && (last == index || !e.isReset(last)) &&
-		e.states[last].elapsed-e.states[index].elapsed < changeSearchTime {
-		last++
-	}
-	return last
-}
-
-// isLookaheadCut takes the result of findLookahead for index. It reports whether a reset or the end of the points
+// isLookaheadCut takes the neighborhood.lookahead of index. It reports whether a reset or the end of the points
 // ended that search.
 func (e *meterEvidence) isLookaheadCut(index, last int) bool {
 	if e.states[last].changeIndex > index {
 		return e.isReset(last)
 	}
 	return e.states[last].elapsed-e.states[index].elapsed < changeSearchTime
-}
-
-// findHistory returns the index of the point before the last change up to the one at index, but at least that of the
-// last point before lagSearchMargin.
-func (e *meterEvidence) findHistory(index int) int {
-	if changeIndex := e.states[index].changeIndex; changeIndex == index {
-		return max(index-1, 0)
-	}
-	return max(max(e.states[index].changeIndex, e.findElapsed(index, -lagSearchMargin))-1, 0)
 }
 
 // inferResolution returns the highest power of ten, up to maxRegisterResolution, that divides the registers of the
@@ -370,8 +361,7 @@ func (e *meterEvidence) inferResolution(first, last int) units.WattHours {
 	return resolution
 }
 
-// estimateNet returns the net energy from the first point to a time just before the point at index. It estimates a lag
-// only from the points that also bound the registers at that time, and takes a power below minLaggingPower for an offset.
+// estimateNet returns the net energy from the first point to a time just before the point at index.
 func (e *meterEvidence) estimateNet(index int, at int64) units.WattHours {
 	if index == 0 || at > e.points[index].time {
 		return e.points[index].net
@@ -380,20 +370,43 @@ func (e *meterEvidence) estimateNet(index int, at int64) units.WattHours {
 	if e.isGap(index) || before.time == after.time {
 		return before.net
 	}
-	first, last := min(e.findHistory(index-1), e.findElapsed(index, -MeterLookahead)), e.findLookahead(index)
-	if e.states[last].runningCount > e.states[first].runningCount && e.points[first:last+1].hasSlowRegister() {
-		nearby := slices.Clone(e.points[first : last+1])
-		for number := range nearby {
-			if nearby[number].batteryPower.Abs() < minLaggingPower {
-				nearby[number].batteryPower = 0
-			}
-		}
-		if nearby.hasSlowRegister() &&
-			!slices.ContainsFunc(nearby, func(point curvePoint) bool { return point.isIslanded }) {
-			nearby.estimateLags(math.MinInt64)
-			before.net += nearby[index-1-first].lag.GetNet()
-			after.net += nearby[index-first].lag.GetNet()
+	nearby := &e.neighborhoods[index]
+	if !nearby.hasLags {
+		nearby.lags, nearby.hasLags = e.estimatePairLags(index), true
+	}
+	before.net, after.net = before.net+nearby.lags[0], after.net+nearby.lags[1]
+	return before.net + estimateEnergy(before, after, at)
+}
+
+// estimatePairLags returns the net lags of the points before and at index. It uses only the points that also bound the
+// registers between the two, and takes a power below minLaggingPower for an offset.
+func (e *meterEvidence) estimatePairLags(index int) (lags [2]units.WattHours) {
+	first, last := min(
+		e.neighborhoods[index-1].history,
+		e.neighborhoods[index].lookback,
+	), e.neighborhoods[index].lookahead
+	// The points after the last running one cannot show a slow register, and a resting site has hundreds of them.
+	runningEnd := min(e.states[last].runningIndex+1, last)
+	if e.states[last].runningIndex <= first || !e.copyWithoutOffsets(first, runningEnd).hasSlowRegister() {
+		return lags
+	}
+	nearby := e.copyWithoutOffsets(first, last)
+	if !e.points[first:last+1].hasSlowRegister() ||
+		slices.ContainsFunc(nearby, func(point curvePoint) bool { return point.isIslanded }) {
+		return lags
+	}
+	nearby.estimateLags(math.MinInt64)
+	return [...]units.WattHours{nearby[index-1-first].lag.GetNet(), nearby[index-first].lag.GetNet()}
+}
+
+// copyWithoutOffsets returns the points from first to last, with zero for each power below minLaggingPower. The result
+// is valid until the next call.
+func (e *meterEvidence) copyWithoutOffsets(first, last int) meterPass {
+	e.copied = append(e.copied[:0], e.points[first:last+1]...)
+	for index := range e.copied {
+		if e.copied[index].batteryPower.Abs() < minLaggingPower {
+			e.copied[index].batteryPower = 0
 		}
 	}
-	return before.net + estimateEnergy(before, after, at)
+	return e.copied
 }

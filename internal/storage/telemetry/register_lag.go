@@ -79,6 +79,9 @@ func (p meterPass) getSampledDuration(index int) time.Duration {
 func (p meterPass) hasUnregisteredPower(direction registerDirection) bool {
 	var energyWh float64
 	for index := 1; index < len(p); index++ {
+		if direction.getPower(&p[index]) == 0 { // Both terms are zero.
+			continue
+		}
 		energyWh += p.integrateLeastPower(direction, index)
 		if index+1 < len(p) && direction.getPower(&p[index-1]) == 0 && direction.getPower(&p[index+1]) == 0 {
 			energyWh += min(p.integratePower(direction, index), p.integratePower(direction, index+1))
