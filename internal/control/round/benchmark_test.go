@@ -76,16 +76,16 @@ func BenchmarkRounds(b *testing.B) {
 			require.Nil(b, AdmitSchedule(func(read func(*View)) { read(f.GetView(f.getTime())) }, request).Refusal)
 		}
 	})
-	b.Run("regional_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Region: "region-0"}) })
+	b.Run("regional_order", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{Region: "region-0"}) })
 	f.submitChange(fleet.Change{CancelOrder: f.State.Orders.LastID})
 	f.advanceTime(time.Second)
-	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("order", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{}) })
 	f.setRampless(true)
 	b.Run(
 		"pooled_small_order",
-		func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Power: benchmarkRatedPower / 10}) },
+		func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{Power: benchmarkRatedPower / 10}) },
 	)
-	b.Run("pooled_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("pooled_order", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{}) })
 	f.setRampless(false)
 	f.submitChange(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, testRatedPower))
 	f.advanceTime(time.Second)
@@ -99,17 +99,33 @@ func BenchmarkRounds(b *testing.B) {
 	f.submitChange(fleet.Change{WithdrawSchedule: 1})
 	f.setSitePlans(time.Hour)
 	f.advanceTime(testStep)
-	b.Run("order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("order_with_plans", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{}) })
 	b.Run("order_with_plans_and_timetables", func(b *testing.B) {
-		f.timeOrders(b, fleet.OrderRequest{Duration: 10 * time.Second})
+		f.timeSteps(b, fleet.OrderRequest{Duration: 10 * time.Second})
 	})
 	f.setRampless(true)
-	b.Run("pooled_order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("pooled_order_with_plans", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{}) })
 }
 
-// timeOrders reports the time of each stage of an order, and the size of its entry. The orders alternate between a half
-// and a fifth of request.Power, or else of the rated power.
-func (f *testFleet) timeOrders(b *testing.B, request fleet.OrderRequest) {
+func alternatePower(count int, even, odd units.Watts) units.Watts {
+	return [2]units.Watts{even, odd}[count%2]
+}
+
+// timeSteps is timeOrders for orders that alternate between a half and a fifth of request.Power, or of the rated power.
+func (f *testFleet) timeSteps(b *testing.B, request fleet.OrderRequest) {
+	b.Helper()
+	power := cmp.Or(request.Power, benchmarkRatedPower)
+	if request.Region != "" {
+		power /= 10
+	}
+	f.timeOrders(b, func(count int) fleet.OrderRequest {
+		request.Power = alternatePower(count, power/2, power/5)
+		return request
+	})
+}
+
+// timeOrders reports the time of each stage of an order, and the size of its entry.
+func (f *testFleet) timeOrders(b *testing.B, createOrder func(count int) fleet.OrderRequest) {
 	b.Helper()
 	view, sums := f.GetView(f.getTime()), map[string]float64{}
 	timeStage := func(unit string, runStage func()) {
@@ -118,11 +134,7 @@ func (f *testFleet) timeOrders(b *testing.B, request fleet.OrderRequest) {
 		sums[unit] += time.Since(start).Seconds() * 1000
 	}
 	for b.Loop() {
-		order := request
-		order.Power = cmp.Or(request.Power, benchmarkRatedPower) / units.Watts(2+f.changeCount%2*3)
-		if order.Region != "" {
-			order.Power /= 10
-		}
+		order := createOrder(f.changeCount)
 		f.leader.dispatch.fanOut = fanOutLimit{}
 		f.submitChange(fleet.Change{PlaceOrder: &order})
 		var command *fleet.Command
