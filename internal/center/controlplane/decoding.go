@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxDecodedByteCount bounds the chunks, with about 45,000 records, that are decoded before they are stored.
-	maxDecodedByteCount = 1 << 20
+	// maxDecodedRecordCount bounds the records that are decoded before they are stored. It covers all sites of three
+	// gateways, so that a new leader decodes their first chunks in parallel.
+	maxDecodedRecordCount = 1 << 16
 	// reusedBufferCount is the number of those chunks whose memory is kept. Only a backlog has more.
 	reusedBufferCount = 16
 	// minParallelByteCount is the size of one sender's chunks, about 700 records, that is worth a goroutine.
@@ -28,13 +29,13 @@ type senderBatches struct {
 func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming) {
 	decoded = batches[:0]
 	var chunked []*contact.Batch
-	for byteCount := 0; len(batches) > 0 && byteCount < maxDecodedByteCount; batches = batches[1:] {
+	for recordCount := 0; len(batches) > 0 && recordCount < maxDecodedRecordCount; batches = batches[1:] {
 		incoming := batches[0]
 		if batch := incoming.Batch; batch != nil {
 			if n.logInvalidInput(incoming.From, session.ValidateEcho(batch.Echo)) {
 				continue
 			}
-			batch.Records, byteCount = nil, byteCount+len(batch.Part.Chunk)
+			batch.Records, recordCount = nil, recordCount+contact.EstimateRecordCount(batch.Part.Chunk)
 			if len(batch.Part.Chunk) > 0 && len(chunked) < reusedBufferCount {
 				batch.Records, chunked = n.decodedRecords[len(chunked)][:0], append(chunked, batch)
 			}

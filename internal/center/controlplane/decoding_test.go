@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"log/slog"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -102,6 +103,37 @@ func BenchmarkStatusBacklog(b *testing.B) {
 		backlog := reportSites(senders, siteCount, sequence)
 		b.StartTimer()
 		leader.HandleBatches(backlog...)
+	}
+}
+
+// BenchmarkFirstStatuses times the records that a new leader gets from 12 gateways, each of which sends all at once.
+func BenchmarkFirstStatuses(b *testing.B) {
+	const siteCount = 250_000
+	for b.Loop() {
+		b.StopTimer()
+		leader, senders := connectSenders(b, 12)
+		leader.State.Sites = make([]fleet.Site, siteCount)
+		leader.Contacts.Grow(siteCount)
+		for site := range units.SiteIndex(siteCount) {
+			sender, at := senders[int(site)%len(senders)], units.Instant(time.Hour)+units.Instant(site)*8000
+			status := wire.Status{
+				Anchor: lease.Anchor{BootID: 1<<60 + lease.BootID(site), Sequence: 900}, Sequence: 2000,
+				SampledAt: at, LeaseEnd: at.Add(lease.Duration), SiteUnixMilli: 1_800_000_000_000, InverterID: 1 << 60,
+				Charge: 400_000, Held: 300_000, RestLevel: 300_000, Capacity: 600_000, RatedPower: 200_000,
+				Available: lease.PowerRange{Min: -200_000, Max: 200_000}, Power: 50_000, Setpoint: 50_000,
+			}
+			status.Statement.Power.SetPowerFrom(lease.Duration, 50_000)
+			leader.State.Sites[site].RatedPower = status.RatedPower
+			sender.outbox.AddRecord(new(contact.NewStatusRecord(site, sender.id, &status, at)))
+		}
+		var backlog []Incoming
+		for _, sender := range senders {
+			backlog = append(backlog, sender.listBatches()...)
+		}
+		runtime.GC()
+		b.StartTimer()
+		leader.HandleBatches(backlog...)
+		require.True(b, leader.Contacts.Records[siteCount-1].IsKnown())
 	}
 }
 

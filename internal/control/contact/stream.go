@@ -44,6 +44,11 @@ type StreamPart struct {
 	Watermark units.Instant
 }
 
+// EstimateRecordCount returns the likely number of records in chunk. A stream's first records exceed the typical size.
+func EstimateRecordCount(chunk []byte) int {
+	return min(len(chunk)/typicalRecordSize, maxChunkRecordCount)
+}
+
 // Streams carries the records of an Outbox to the voters that ask for them, and decodes those of other nodes.
 // Batches may be lost, repeated or reordered. Only FillBatches reads the Outbox.
 type Streams struct {
@@ -205,7 +210,7 @@ func (r *streamReceiver) decodePart(batch *Batch, now units.Instant) (isBroken b
 	}
 	for r.earlyChunks[*decodedCount+1] != nil {
 		*decodedCount++
-		batch.Records = slices.Grow(batch.Records, len(r.earlyChunks[*decodedCount])/typicalRecordSize)
+		batch.Records = slices.Grow(batch.Records, EstimateRecordCount(r.earlyChunks[*decodedCount]))
 		batch.Records, err = r.coder.decodeChunk(batch.Records, r.earlyChunks[*decodedCount])
 		if err != nil {
 			return true, fmt.Errorf("decode chunk %d: %w", *decodedCount, err)
