@@ -115,9 +115,10 @@ that yield, because a region with a target cannot offset another region's rechar
 next, so it was dropped. Requiring the refill also during the sale made the site's setpoint change more often, and the sale got 101.6%. Such a change
 still leaves the fleet about 300 kW above the sale for a second, about once a minute in that script. I did not trace why.
 
-**One case is open.** If a site outside every regional target recharges during a fleet sale, and the only spare energy is in a region with an order, the sale
-lacks that recharge: 59% of its energy in a script with three sites. The plan lets that order yield, but dispatch never gives a region more than its target
-and the sale's power. The alarm `schedule_at_risk` names the sale once the other sites are empty.
+**A fifth error needed a wider rule.** If the sites outside every regional target recharged during a fleet sale, and the only spare energy was in a region with an
+order, the sale lacked that recharge: 59% of its energy in a script with three sites. Dispatch never gave a region more than its target and the sale's power. Regions
+that have only orders and signals now also offset that net recharge (`TestRegionWithAnOrderOffsetsARechargeElsewhereForAFleetSale`). The plan and the checks already
+assumed that, and did not change. Suspending the order instead would have cost it power that the region has. Beside a region's own sale the limit stays, and the plan has it too.
 
 ## Corrections of the checks
 

@@ -17,7 +17,6 @@ Each name follows `TestKnownIssue`.
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
-| A region with an order offsets no recharge elsewhere, so a fleet sale can lack that power | [failing-seeds](failing-seeds.md#hour-seed-3) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
 

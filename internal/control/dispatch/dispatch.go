@@ -196,6 +196,9 @@ func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (flee
 	}
 	if fleet != nil {
 		fleet.members = make([]units.SiteIndex, 0, len(sites))
+		if fleet.target.AddsToRegions {
+			fleet.target.OnTop = ComputeMaxOnTop(sites, targets)
+		}
 	}
 	return fleet, regions
 }

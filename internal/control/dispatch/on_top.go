@@ -1,9 +1,30 @@
 package dispatch
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
+
+// ComputeMaxOnTop returns the most that the regions with a target deliver beyond it, for the fleet's target, which is
+// the last of targets. That is its OnTop. For a sale or a call, regions that have only orders and signals also offset
+// the net recharge that floors force on the other sites (D1).
+func ComputeMaxOnTop(sites []Site, targets []Target) units.Watts {
+	fleet, regional := &targets[len(targets)-1], targets[:len(targets)-1]
+	isFirm := func(target Target) bool { return target.Power != target.Optional }
+	if !fleet.AddsToRegions || fleet.OnTop <= 0 || fleet.Power <= fleet.Optional ||
+		slices.ContainsFunc(regional, isFirm) {
+		return fleet.OnTop
+	}
+	var highest units.Watts
+	for index := range sites {
+		if !HasTarget(regional, sites[index].Region) {
+			highest += sites[index].Available.Max
+		}
+	}
+	return fleet.OnTop + max(-highest, 0)
+}
 
 // getCarriedOnTop returns the part of the fleet's OnTop that region delivers. A miss of the region's own target that
 // its sites cannot avoid is no such part.

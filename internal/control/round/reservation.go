@@ -257,7 +257,7 @@ func sumUnusablePower(
 	sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power units.Watts,
 ) units.Watts {
 	regional, sign := targets[:len(targets)-1], units.Watts(cmp.Compare(power, 0))
-	unusable := -max(sign*targets[len(regional)].OnTop, 0)
+	unusable := -max(sign*dispatch.ComputeMaxOnTop(sites, targets), 0)
 	for _, target := range regional {
 		unusable -= sign * target.Power
 	}

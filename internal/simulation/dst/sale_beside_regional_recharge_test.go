@@ -53,3 +53,36 @@ func TestRegionalOrderYieldsToNoOffsetOfItsRechargeForAFleetSale(t *testing.T) {
 func TestOffsetOfARegionsRechargeSpendsNoSoldEnergy(t *testing.T) {
 	runSaleBesideRegionalRecharge(t, 15*units.KilowattHour, false)
 }
+
+// The south has no order, and recharges at 1 MW throughout the sale. The north must offset that beyond its order, which
+// ends once the rest of northCharge is needed for that (D1).
+func TestRegionWithAnOrderOffsetsARechargeElsewhereForAFleetSale(t *testing.T) {
+	for northCharge, expectedOrder := range map[units.WattHours]units.Watts{500_000: 100_000, 66_000: 0} {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+			recorder := s.startTracking()
+			r := startSaleRun(s, 2, func(h *siteHost, battery *siteconfig.Battery) {
+				if h.definition.Region = "south"; h.definition.ID == "site-1" {
+					h.definition.Region, h.definition.RatedPower = "north", 2*units.Megawatt
+					battery.InitialCharge = northCharge
+				}
+			})
+			start := r.getTime().Add(time.Minute)
+			sale := fleet.ScheduleInterval{Start: start, End: start.Add(3 * time.Minute), Power: 200 * units.Kilowatt}
+			r.submitSale(t, "sale", "", sale)
+			reserve := fleet.ReserveUpdate{Site: "site-0", ClientReserve: &fleet.Amount{Percent: 60}}
+			r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{reserve}})
+			r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "north", Power: 100 * units.Kilowatt}})
+			for at := sale.Start.Add(5 * time.Second); at < sale.End; at = at.Add(10 * time.Second) {
+				r.readMeters(at)
+				power := r.sites[0].battery.ComputeState().Power + r.sites[1].battery.ComputeState().Power
+				require.GreaterOrEqual(t, power, sale.Power*99/100, "power of the fleet at %s", at.FormatRFC3339())
+				if at.Add(10*time.Second) > sale.End {
+					require.InDelta(t, (sale.Power + expectedOrder).KW(), power.KW(), 10, "last power of the fleet")
+				}
+			}
+			r.readMeters(sale.End)
+			recorder.checkTracking()
+		})
+		require.NoError(t, err)
+	}
+}
