@@ -179,7 +179,7 @@ func (f *Fleet) explainFailure(request Sale, failure *shortfall, failureWork int
 	if search.workLimit = f.work; failureWork*minExactProbeCount < maxSearchWork {
 		search.workLimit += maxSearchWork
 	}
-	scheduleFraction := search.findFraction(intervalFraction, nil, intervals)
+	scheduleFraction := search.findLaterFraction(search.findFraction(intervalFraction, nil, intervals), intervals)
 	fit := &fleet.ScheduleFit{
 		Interval: failing, Power: scalePower(failing.Power, intervalFraction),
 		Percent: math.Floor(1000*scheduleFraction) / 10,

@@ -44,6 +44,8 @@ type Fleet struct {
 	keepsCharge bool
 	// work is the sum of energyplan.Plan.Work over all solutions.
 	work int
+	// skipsNetworks gives every solution energyplan.CoverNone.
+	skipsNetworks bool
 }
 
 // Site is the present state of one battery.

@@ -15,6 +15,8 @@ const (
 	minDeliveryTime = time.Minute
 	// rampSlotCount divides the time in which the floor of a raise rises under an order.
 	rampSlotCount = 32
+	// maxEstimateWork is the energyplan.Plan.Work that an estimate spends on exact solutions. Other answers wait for it.
+	maxEstimateWork = maxSearchWork / 3
 )
 
 // OrderEstimate is what the fleet can deliver of an order, without a margin.
@@ -33,6 +35,14 @@ type OrderEstimate struct {
 // EstimateOrder returns the estimate for an open order. It returns false for any other order, and for one that starts
 // after fleet.ScheduleHorizon.
 func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
+	estimator := f.withhold(f.listWithholdings(nil))
+	estimator.work = 0
+	defer func() { f.work += estimator.work }()
+	return estimator.estimateServedOrder(id)
+}
+
+// estimateServedOrder is EstimateOrder for a copy of a fleet, which it modifies.
+func (f *Fleet) estimateServedOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	claims, horizonEnd := f.Position.GetPlanned(), f.Position.Time.Add(fleet.ScheduleHorizon)
 	isOrder := func(claim position.Claim) bool { return claim.Kind == position.KindOrder && claim.ID == uint64(id) }
 	index := slices.IndexFunc(claims.Claims, isOrder)
@@ -42,7 +52,7 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	order := claims.Claims[index]
 	start, end := max(order.Start, claims.Time), min(order.End, horizonEnd)
 	// Sites discharge ahead only to make room for a sold charge.
-	estimator := &Fleet{Supply: f.Supply, keepsCharge: order.Power < 0 && !f.Position.HasSoldCharge()}
+	f.keepsCharge = order.Power < 0 && !f.Position.HasSoldCharge()
 	var solved *solution
 	rampTimes := listRampTimes(claims, start, end)
 	findShortfall := func(power units.Watts, extra ...fleet.UnixMilli) *shortfall {
@@ -51,7 +61,8 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 				claim.Power = power
 			}
 		})
-		solved = estimator.solveWithPresentLoad(edited, exact, end, slices.Concat(extra, rampTimes)...)
+		f.limitWork()
+		solved = f.solveWithPresentLoad(edited, exact, end, slices.Concat(extra, rampTimes)...)
 		first, displaced := solved.findOrderShortfall(isOrder), solved.findDisplacement(isOrder)
 		if displaced != nil && (first == nil || displaced.at <= first.at) {
 			return displaced
@@ -77,13 +88,16 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	if first != nil {
 		end = first.at
 	}
-	order.End = end
+	order.End, f.keepsCharge = end, false
 	if unsoldEnd := f.findUnsoldEnd(order); unsoldEnd < end {
 		end, estimate.IsComplete, estimate.YieldsToSales = unsoldEnd, false, true
 	}
 	estimate.Power, estimate.Duration = order.Power, (end - order.Start).GetOffset()
 	return estimate, true
 }
+
+// limitWork ends the use of networks once an estimate has spent maxEstimateWork. The initial flow may deliver less.
+func (f *Fleet) limitWork() { f.skipsNetworks = f.work >= maxEstimateWork }
 
 // listRampTimes divides the time from start to end in which a raise's floor rises. A slot has the floor of its end.
 func listRampTimes(claims position.Position, start, end fleet.UnixMilli) (times []fleet.UnixMilli) {
@@ -178,7 +192,7 @@ func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
 	for _, claim := range f.Position.Claims {
 		if claim.Kind == position.KindSignal && claim.Scope == scope && claim.Power != 0 &&
 			claim.End > f.Position.Time {
-			end := f.findUnsoldEnd(claim)
+			end := (&Fleet{Supply: f.Supply, Position: f.Position}).findUnsoldEnd(claim)
 			return (end - f.Position.Time).GetOffset(), end < claim.End
 		}
 	}

@@ -1,6 +1,7 @@
 package capability
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -108,4 +109,13 @@ func TestOrderEstimateEndsWhereTheRisingFloorMeetsTheCharge(t *testing.T) {
 	estimate, _ := f.EstimateOrder(estimatedID)
 	floorRate := float64(initialSlack - fleet.ComputeRaiseSlack(time.Hour, 100_000))
 	require.InDelta(t, 15_000/(floorRate+45_000/0.9), estimate.Duration.Hours(), 0.01)
+}
+
+func TestOrderEstimateBesideALongScheduleHasBoundedWork(t *testing.T) {
+	f := drawFleet(rand.New(rand.NewPCG(1, 4)), 100)
+	f.Position = newLongRequest(f, 2_028, -30, 36).addTo(f.Position).
+		Add(newClaim(position.KindOrder, estimatedID, dispatch.FleetRegion, 0, 1, 15_000))
+	estimate, _ := f.EstimateOrder(estimatedID)
+	require.True(t, estimate.YieldsToSales)
+	require.Less(t, f.work, 3*maxSearchWork)
 }

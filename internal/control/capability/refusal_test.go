@@ -42,3 +42,16 @@ func BenchmarkLongRefusal(b *testing.B) {
 		}
 	}
 }
+
+// The first sale needs nearly all that the site can charge until its start, so each second lowers what else fits.
+func TestFitOfARefusalIsAcceptedSomeSecondsLater(t *testing.T) {
+	f := newTestFleet(newSite(100))
+	require.Nil(t, f.submitSchedule(newRequest(1, 1, 75)).Refusal)
+	request := newRequest(1, 1, 20)
+	percent := f.AdmitSchedule(request).Refusal.Fit.Percent
+	require.InDelta(t, 17.5, percent, 0.5)
+
+	f.Position = f.state.GetPosition(testTime.Add(fitValidity))
+	request.Intervals = scaleIntervals(request.Intervals, percent/100)
+	require.Nil(t, f.AdmitSchedule(request).Refusal)
+}

@@ -3,9 +3,11 @@ package capability
 import (
 	"math"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	coarseSearchPrecision = 0.05
 	// A search for the whole schedule uses no network if maxSearchWork would end it within minExactProbeCount solutions.
 	minExactProbeCount = 4
+	// fitValidity is the time for which the percentage of a refusal still fits, although the sites do not charge for it.
+	fitValidity = 5 * time.Second
 )
 
 // searchFraction returns about the largest fraction from 0 to 1 that satisfies canDeliver, or 0 if it finds none.
@@ -79,4 +83,15 @@ func (s *fitSearch) findFraction(estimate float64, fixed, scaled []fleet.Schedul
 		}
 		return fits
 	})
+}
+
+// findLaterFraction returns the part of fraction with which intervals also fit after fitValidity.
+func (s *fitSearch) findLaterFraction(fraction float64, intervals []fleet.ScheduleInterval) float64 {
+	present := s.Position
+	s.Position = position.New(present.Time.Add(fitValidity), present.RegionCount, slices.Clone(present.Claims))
+	defer func() { s.Position = present }()
+	if fraction == 0 || s.isLowerBound || s.canDeliver(scaleIntervals(intervals, fraction)) {
+		return fraction
+	}
+	return fraction * s.findFraction(1-searchPrecision, nil, scaleIntervals(intervals, fraction))
 }

@@ -15,24 +15,24 @@ func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
 		return order.End
 	}
 	end := f.searchUnsoldEnd(f.listCompetitors(order), order)
+	f.limitWork()
 	if _, needsRecharge := f.solveServed(exact); needsRecharge {
 		// A site spreads its recharge over a whole slot.
-		recharging := &Fleet{Supply: f.Supply, Position: f.getServed().RemoveOptional()}
+		recharging := &Fleet{Supply: f.Supply, Position: f.getServed().RemoveOptional(), work: f.work}
 		if latest := recharging.searchUnsoldEnd(nil, order); latest < order.End {
 			end = min(end, latest-latest%fleet.UnixMilli(OutlookStep.Milliseconds()))
 		}
+		f.work = recharging.work
 	}
 	return max(end, order.Start, f.Position.Time)
 }
 
 // listCompetitors returns the other optional orders before the end of order, each for the time in which it alone would
-// take no sold energy. It leaves out those for which maxSearchWork does not suffice.
+// take no sold energy. It leaves out those for which maxEstimateWork does not suffice.
 func (f *Fleet) listCompetitors(order position.Claim) (others []position.Claim) {
-	workLimit := f.work + maxSearchWork
 	for _, other := range f.Position.GetPlanned().Claims {
 		if other.Kind == position.KindOrder && !other.IsFirm() && !isSameTrade(other, order) &&
-			other.Start < order.End &&
-			f.work < workLimit {
+			other.Start < order.End && f.work < maxEstimateWork {
 			other.End = min(other.End, order.End)
 			other.End = f.searchUnsoldEnd(nil, other)
 			others = append(others, other)
@@ -68,6 +68,9 @@ func (f *Fleet) searchUnsoldEnd(others []position.Claim, order position.Claim) f
 	checkpoints = slices.DeleteFunc(checkpoints, func(at fleet.UnixMilli) bool { return at <= start || at > order.End })
 	slices.Sort(checkpoints)
 	for _, end := range slices.Compact(checkpoints) {
+		if f.work >= maxEstimateWork && end < order.End {
+			continue
+		}
 		length := float64(end - start)
 		if fraction := searchFraction(1, func(fraction float64) bool {
 			return f.leavesSoldEnergy(others, order, start+fleet.UnixMilli(length*fraction))
@@ -83,6 +86,7 @@ func (f *Fleet) searchUnsoldEnd(others []position.Claim, order position.Claim) f
 // then it runs beside others and the served schedules, all without a margin. After that every optional order rests,
 // and displaces no schedule. An order that f.Position lacks also takes the time in which its sites could charge.
 func (f *Fleet) leavesSoldEnergy(others []position.Claim, order position.Claim, end fleet.UnixMilli) bool {
+	f.limitWork()
 	variant := firm
 	if !f.hasPromises() {
 		variant = exact // An active call suspends the orders only once it needs all that is left.
