@@ -31,6 +31,7 @@ room, because it was cheaper than a small site's demand peak, and the last inter
 | Once the margin is lost, divide the present slot by the present load | Chosen. Seed 5040: from 1.17% to 0.00%. Seed 2000003: from 2.50% to 0.98%. |
 
 The rest of seed 2000003 is a site whose export limit kept it from making room in the six minutes after the plan first asked for that.
+`TestPurchaseIsDeliveredAfterTheLossOfItsMargin` scripts the cause on three sites, and is 6.6% short without the fix. It replaces the test of the two seeds.
 
 ## Orders and further sites moved a sale beyond the network
 
@@ -61,3 +62,16 @@ estimate was seconds (seed 266). Without the search on resting orders beside a r
 
 Most of the remaining failures are of two kinds. If the sales have lost their margin, or need a recharge, the estimate ends at once, although the bands leave
 some sites free (seeds 829 and 10512). And the plan divides an order perfectly, whereas dispatch follows costs and the allocator takes any unsold charge (929 and 1397).
+
+An estimate beside a schedule of 2,028 intervals on 100 sites took 167 million units of work, and held up the answers to later orders. With a limit it takes 82 million.
+
+## What a refusal said would fit was refused
+
+All six seeds of `offer_refused` among 0 to 1,399 resubmit a small schedule beside one that needs nearly all the time to charge. I took them to lose a second or two of the fleet's
+charging, which is several percent of the small one. The percentage must now also fit 5 s later, which costs one more flow.
+
+## Fleets with pools and cohorts
+
+`claimcheck` had at most 9 sites, so it reached neither pooled dispatch nor sums of sites. With `-sites 260`, 2 of the seeds 0 to 39 fail, and with `-sites 700`, 1 of the seeds
+100 to 123. One is an optimistic estimate, and two are `order_yields_to_delivered_sale`. Those counts are too small to show a rate that differs from the small fleets'.
+A band stops a small site soon after an order starts, with and without pools, so `TestPooledOrderLastsForItsEstimateAndLeavesTheSoldEnergy` looks for the pool in the first seconds.

@@ -31,8 +31,22 @@ type checker struct {
 
 // CheckSeed runs and judges the workload of seed. If tracePeriod is positive, it describes the state at that period.
 func CheckSeed(seed uint64, tracePeriod time.Duration) Verdict {
-	w := drawWorkload(seed)
-	c := &checker{run: executeActions(w, w.actions, countSteps(runLength))}
+	return CheckSizedSeed(seed, 0, tracePeriod)
+}
+
+// CheckSizedSeed is CheckSeed for siteCount very unequal sites, unless that is zero. From 256 sites on dispatch uses
+// pools, and above 500 the energy plan sums similar sites.
+func CheckSizedSeed(seed uint64, siteCount int, tracePeriod time.Duration) Verdict {
+	c := checkWorkload(drawWorkload(seed, siteCount), runLength)
+	if tracePeriod > 0 {
+		c.Trace = c.formatTrace(tracePeriod)
+	}
+	return c.Verdict
+}
+
+// checkWorkload runs w for length, within which all of its claims must end, and judges it.
+func checkWorkload(w *workload, length time.Duration) *checker {
+	c := &checker{run: executeActions(w, w.actions, countSteps(length))}
 	c.CheckCounts = map[string]int{}
 	for _, submitted := range c.requests {
 		c.checkAnswer(submitted)
@@ -53,10 +67,7 @@ func CheckSeed(seed uint64, tracePeriod time.Duration) Verdict {
 	c.DeliveredOrderWh = c.sumOrderEnergy()
 	c.checkUnusedEnergy()
 	c.checkDemandLimits()
-	if tracePeriod > 0 {
-		c.Trace = c.formatTrace(tracePeriod)
-	}
-	return c.Verdict
+	return c
 }
 
 // assertRule counts one check of kind, and records a failure unless holds.

@@ -17,6 +17,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount   = flag.Uint64("seeds", 0, "number of seeds of TestSeeds")
+	siteCount   = flag.Int("sites", 0, "number of sites in each seed; 0 draws 4 to 9")
 	tracePeriod = flag.Duration("trace-period", 0, "print the requests, and the state at this period")
 )
 
@@ -26,7 +27,7 @@ func checkSeeds(seeds []uint64) []Verdict {
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for index, seed := range seeds {
 		runs.Go(func() error {
-			verdicts[index] = CheckSeed(seed, *tracePeriod)
+			verdicts[index] = CheckSizedSeed(seed, *siteCount, *tracePeriod)
 			return nil
 		})
 	}

@@ -112,6 +112,7 @@ func (s *site) updateStatus(now units.Instant, load units.Watts) {
 	status.Sequence++
 	status.SampledAt, status.Load, status.Charge = now, load, units.WattHours(s.chargeWh)
 	status.AnchorAge, status.TogglesDemandLimit = now.Sub(startInstant)%stepLength, true
+	status.IsRampless = true
 	if status.Mode != wire.ModeLeased {
 		return
 	}

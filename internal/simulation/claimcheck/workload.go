@@ -30,6 +30,10 @@ const (
 	// callDuration is the contract's setting. Each battery can deliver its share in that time.
 	callDuration   = 2 * time.Hour
 	signalInterval = 20 * time.Second
+	// These are the standard deviations of the logarithm of a site's capacity. A pool needs many sites that are
+	// small beside their fleet. maxSizeExponent keeps the largest near 60 MWh.
+	sizeSpread, largeFleetSizeSpread = 0.4, 1.5
+	maxSizeExponent                  = 5
 )
 
 // action is a request that an operator sends at step. It may size the request by the center's answers.
@@ -47,9 +51,10 @@ type workload struct {
 	actions     []action
 }
 
-func drawWorkload(seed uint64) *workload {
+// drawWorkload draws 4 to 9 sites if siteCount is zero.
+func drawWorkload(seed uint64, siteCount int) *workload {
 	w := &workload{random: rand.New(rand.NewPCG(seed, 0))}
-	w.drawFleet()
+	w.drawFleet(siteCount)
 	// These descend by rank.
 	addRequests := []func(step int){
 		w.addCommitmentChange, w.addReserveChange, w.addRaise, w.addCall, w.addCall,
@@ -127,14 +132,16 @@ func (w *workload) addChange(step int, change fleet.Change) {
 	w.actions = append(w.actions, action{step, func(*model) fleet.Change { return change }})
 }
 
-func (w *workload) drawFleet() {
+func (w *workload) drawFleet(siteCount int) {
 	w.regionCount = 2 + w.random.IntN(2)
 	hasTariffs, hasMeterLimits, meanCharge := w.drawBool(0.4), w.drawBool(0.4), w.drawFloat(0.45, 0.85)
-	var definitions []fleet.SiteDefinition
 	for region := range w.regionCount {
-		for range 2 + w.random.IntN(2) {
-			w.sites = append(w.sites, w.drawSite(region, meanCharge, hasTariffs, hasMeterLimits))
-			definitions = append(definitions, w.sites[len(w.sites)-1].SiteDefinition)
+		count, spread := 2+w.random.IntN(2), sizeSpread
+		if siteCount > 0 {
+			count, spread = (siteCount+region)/w.regionCount, largeFleetSizeSpread
+		}
+		for range count {
+			w.sites = append(w.sites, w.drawSite(region, spread, meanCharge, hasTariffs, hasMeterLimits))
 		}
 	}
 	w.commitment = units.WattHours(float64(w.sumCapacity()) * w.drawFloat(0.04, 0.22))
@@ -142,14 +149,7 @@ func (w *workload) drawFleet() {
 		escrow.Contingency{Kind: escrow.ContingencyNone}, escrow.Contingency{Kind: escrow.ContingencyNone},
 		escrow.Contingency{Kind: escrow.ContingencyLargestRegion},
 		escrow.Contingency{Kind: escrow.ContingencyFixed, Energy: w.commitment / 3})
-	w.addChange(1, fleet.Change{Economics: &commercial.Update{
-		SetTariff: &commercial.Tariff{Name: "sample", Source: string(examples.Tariff)},
-	}})
-	w.addChange(2, fleet.Change{AddSites: definitions})
-	w.addChange(4, fleet.Change{SetSettings: &fleet.SettingsUpdate{
-		CallDuration: new(callDuration), Contingency: &contingency,
-	}})
-	w.addChange(7, fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(w.commitment)}})
+	w.addSetup(contingency)
 	for region := 0; hasTariffs && region < w.regionCount; region++ {
 		prices := &commercial.PriceUpdate{Region: formatRegion(region), Start: convertToTime(0), Interval: loadStep}
 		for range 2 * 24 * time.Hour / loadStep {
@@ -160,8 +160,24 @@ func (w *workload) drawFleet() {
 	}
 }
 
-func (w *workload) drawSite(region int, meanCharge float64, hasTariff, hasMeterLimits bool) siteSpec {
-	capacityWh := 400_000 * math.Exp(0.4*w.random.NormFloat64())
+// addSetup saves the tariff, the sites and the settings.
+func (w *workload) addSetup(contingency escrow.Contingency) {
+	var definitions []fleet.SiteDefinition
+	for index := range w.sites {
+		definitions = append(definitions, w.sites[index].SiteDefinition)
+	}
+	w.addChange(1, fleet.Change{Economics: &commercial.Update{
+		SetTariff: &commercial.Tariff{Name: "sample", Source: string(examples.Tariff)},
+	}})
+	w.addChange(2, fleet.Change{AddSites: definitions})
+	w.addChange(4, fleet.Change{SetSettings: &fleet.SettingsUpdate{
+		CallDuration: new(callDuration), Contingency: &contingency,
+	}})
+	w.addChange(7, fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(w.commitment)}})
+}
+
+func (w *workload) drawSite(region int, spread, meanCharge float64, hasTariff, hasMeterLimits bool) siteSpec {
+	capacityWh := 400_000 * math.Exp(spread*min(w.random.NormFloat64(), maxSizeExponent/spread))
 	rated := capacityWh / w.drawFloat(0.8, 2)
 	spec := siteSpec{
 		region: region, initialChargeWh: capacityWh * (meanCharge + w.drawFloat(-0.14, 0.14)),

@@ -243,17 +243,3 @@ func TestSchedulesAtTheEdgeAreDelivered(t *testing.T) {
 	t.Logf("energy error of %d schedules: median %.3f%%, p99 %.3f%%, highest %.3f%%",
 		count, 100*errorFractions[count/2], 100*errorFractions[count*99/100], 100*errorFractions[count-1])
 }
-
-// Loads beyond their forecast take the margin of these purchases, so only a division by the present load delivers them.
-func TestPurchaseAtTheEdgeIsDeliveredWithoutItsMargin(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{5040, 2_000_003} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			var errorFraction float64
-			_, err := runScript(edgeProfile, seed, nil, func(s *simulation) { errorFraction = measureEdgeError(s) })
-			require.NoError(t, err)
-			require.LessOrEqual(t, errorFraction, maxEdgeError, "D4: energy error")
-		})
-	}
-}
