@@ -97,6 +97,7 @@ var alarmRules = []alarmRule{
 	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
 	{name: nodeSlowName, severity: "warning", delay: time.Second},
 	{name: logSlowName, severity: "warning", delay: 15 * time.Second},
+	{name: "center_behind", severity: "warning", delay: 5 * time.Second, describeFleet: (*round.View).DescribeLateness},
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
 	{name: settlementFailingName, severity: "critical", delay: time.Minute},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,

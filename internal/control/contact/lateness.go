@@ -85,13 +85,17 @@ func (w *Watermarks) IsSurelyOutOfContact(record *StatusRecord, now units.Instan
 	}
 }
 
-// AreMostNodesLate reports whether over half of the nodes were late within a report interval.
+// AreMostNodesLate reports whether CountLateNodes is over half of the nodes.
 func (w *Watermarks) AreMostNodesLate(now units.Instant) bool {
-	lateCount := 0
+	return 2*w.CountLateNodes(now) > len(w.nodes)
+}
+
+// CountLateNodes returns the number of nodes that were late within a report interval.
+func (w *Watermarks) CountLateNodes(now units.Instant) (lateCount int) {
 	for _, watermark := range w.nodes {
 		if watermark.lateAt != 0 && now.Sub(watermark.lateAt) < lease.ReportInterval {
 			lateCount++
 		}
 	}
-	return 2*lateCount > len(w.nodes)
+	return lateCount
 }

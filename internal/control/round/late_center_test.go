@@ -30,6 +30,7 @@ func TestUnansweredProbeIsASplitOnlyIfTheLeaderWasPrompt(t *testing.T) {
 		result := f.State.Results.Find(key)
 		if expectsSplit {
 			require.Equal(t, fleet.RefusedSplit, result.Refusal.Code)
+			require.Empty(t, f.GetView(f.getTime()).DescribeLateness())
 			continue
 		}
 		require.Nil(t, result, "a late leader has decided without evidence")
@@ -49,6 +50,7 @@ func TestLateLeaderLowersNothingInASplitAndNamesItAfterAMinute(t *testing.T) {
 	require.Len(t, abandoned, 1)
 	require.Empty(t, abandoned[0].Split)
 	require.Empty(t, f.GetView(f.getTime()).FindSplit())
+	require.Contains(t, f.GetView(f.getTime()).DescribeLateness(), "why 10 of 40 sites are out of contact")
 
 	f.advanceWithFlushes(time.Minute, time.Second)
 	require.NotEmpty(t, f.GetView(f.getTime()).FindSplit())

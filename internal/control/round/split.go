@@ -51,6 +51,22 @@ func (v *View) FindSplit() string {
 	}))
 }
 
+// DescribeLateness returns "" unless most nodes are late, or a late one keeps FindSplit from naming a split.
+func (v *View) DescribeLateness() string {
+	if v.Watermarks.CountLateNodes(v.Now) > 0 && v.FindSplit() == "" {
+		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool {
+			return !v.Watermarks.IsOutOfContact(record, v.Now)
+		})
+		if split != "" {
+			return "the center is behind, and cannot tell whether that or a split is why " + split
+		}
+	}
+	if v.Watermarks.AreMostNodesLate(v.Now) {
+		return "the center is behind, so statuses and lease renewals are late"
+	}
+	return ""
+}
+
 // listExpectedSites yields the sites from which contact is expected.
 func (v *View) listExpectedSites(yield func(units.SiteIndex) bool) {
 	for index := range units.SiteIndex(len(v.Records)) {
