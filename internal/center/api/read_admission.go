@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"strconv"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -29,6 +30,14 @@ type readQueue struct{ operationID, actor string }
 // result. A large fleet has about one view a second, so this bounds their rate.
 const sharedResultSlotCount = 250
 
+// A page of up to maxSmallPageLength readings takes little CPU, but waits for a round trip to a majority of the telemetry
+// log. Such reads have their own queue, with smallPageSlotCount slots.
+const (
+	smallPageQueue     = "list-readings with a small limit"
+	maxSmallPageLength = 1000
+	smallPageSlotCount = 64
+)
+
 // getTokenSlotCount returns how many reads of one operation a token may run at once.
 func getTokenSlotCount() int64 { return int64(max(2, runtime.GOMAXPROCS(0))) }
 
@@ -43,8 +52,11 @@ func (a *readAdmission) getSlots(queue readQueue, count int64) *semaphore.Weight
 // acquireSlot waits in order of arrival. release may be called more than once.
 func (a *readAdmission) acquireSlot(ctx context.Context, operationID, actor string) (release func(), _ error) {
 	count := getTokenSlotCount()
-	if operationID == "get-fleet-status" || operationID == "list-alarms" {
+	switch operationID {
+	case "get-fleet-status", "list-alarms":
 		count = sharedResultSlotCount
+	case smallPageQueue:
+		count = smallPageSlotCount
 	}
 	own, shared := a.getSlots(readQueue{operationID, actor}, count), a.getSlots(readQueue{operationID, ""}, 2*count)
 	if err := own.Acquire(ctx, 1); err != nil {
@@ -68,6 +80,9 @@ func (s *Server) admitRead(request huma.Context, next func(huma.Context)) {
 	}
 	actor, _ := request.Context().Value(actorKey{}).(string)
 	operationID := request.Operation().OperationID
+	if limit, _ := strconv.Atoi(request.Query("limit")); operationID == "list-readings" && limit <= maxSmallPageLength {
+		operationID = smallPageQueue // An absent limit is 1,000, and an invalid one is refused.
+	}
 	release, err := s.reads.acquireSlot(request.Context(), operationID, actor)
 	if err != nil {
 		_, writer := humago.Unwrap(request)
