@@ -2,6 +2,8 @@ package api
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,8 +33,15 @@ func BenchmarkPassesOver250000Sites(b *testing.B) {
 		status := &wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Minute), Charge: 300_000}
 		live.Records = append(live.Records, contact.NewStatusRecord(site, 1, status, 1))
 	}
-	var copier round.ViewCopier
-	copyView := func() *round.View { return copier.CopyView(func(read func(*round.View)) { read(live) }, live.State) }
+	table := contact.Table{Records: live.Records, Revisions: slices.Repeat([]uint32{1}, len(definitions))}
+	copier := round.ViewCopier{ReadRecords: func(read func(*contact.Table)) { read(&table) }}
+	copyView := func() *round.View {
+		for range len(definitions) / 10 { // These sites report within 200 ms.
+			table.Revisions[rand.N(len(definitions))]++
+		}
+		return copier.CopyView(func(read func(*round.View)) { read(live) }, live.State)
+	}
+	copyView()
 	for name, runPass := range map[string]func(){
 		"copy_view":        func() { copyView() },
 		"copy_with_status": func() { presenter.GetFleetStatus(copyView()) },

@@ -131,10 +131,10 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	return batches
 }
 
-// ReadRecords calls read with the statuses by site index. It takes no lock that a plan holds, but new statuses and
+// ReadRecords lets read use Records and Revisions of the table. It takes no lock that a plan holds, but new statuses and
 // entries wait for read, so that must not pass over the fleet.
-func (n *Node) ReadRecords(read func([]contact.StatusRecord)) {
+func (n *Node) ReadRecords(read func(*contact.Table)) {
 	n.recordsMutex.RLock()
 	defer n.recordsMutex.RUnlock()
-	read(n.Contacts.Records)
+	read(&n.Contacts.Table)
 }

@@ -65,9 +65,12 @@ func computeSummary(view *round.View) *fleetSummary {
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
-			summary.fleet.addSite(view, index)
 			summary.regions[row.Region].addSite(view, index)
+			summary.regions[row.Region].addLiveDetails(view, index)
 		}
+	}
+	for index := range summary.regions {
+		summary.fleet.addRegion(&summary.regions[index])
 	}
 	free := summary.fleet.Tradable
 	summary.fleet.Tradable = max(free-view.State.GetEnergyReservedForCalls(now), 0)
@@ -78,7 +81,6 @@ func computeSummary(view *round.View) *fleetSummary {
 		region.Tradable = units.WattHours(float64(region.Tradable) * tradableFraction)
 		region.setCoverage(view.Time)
 	}
-	summary.addLiveDetails(view)
 	return summary
 }
 
@@ -173,6 +175,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 func (s *scopeSummary) setCoverage(now time.Time) {
 	s.Coverage = client.Coverage{ReportingCount: s.measuredCount, SiteCount: s.SiteCount}
 	if s.ReachableCount > 0 {
+		s.LastContact = nil
 		s.Coverage.OldestTimestamp, s.Coverage.StalenessMS = describeAge(now, s.oldestAge)
 	}
 }
@@ -183,21 +186,55 @@ func (s *scopeSummary) compareWithTarget(target units.Watts) (difference units.W
 	return difference, difference > s.getTolerance(target)
 }
 
-// addLiveDetails adds to each scope's totals what only the fleet status shows: what its sites can still do, and
-// what its sums leave out, so that an unknown sum is not taken for zero.
-func (f *fleetSummary) addLiveDetails(view *round.View) {
-	for index := range view.Records {
-		row, record := &view.State.Ledger.Rows[index], &view.Records[index]
-		if row.State == escrow.Retired || row.Service == escrow.OutOfService || !record.IsKnown() {
-			continue
-		}
-		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
-			if record.IsReachable(view.Now) {
-				addOffer(totals, view, record.Site)
-			} else if totals.ReachableCount == 0 {
-				addLastContact(totals, view, record)
-			}
-		}
+// addLiveDetails adds what only the fleet status shows: what a site can still do, and what the sums leave out, so that
+// an unknown sum is not taken for zero.
+func (s *scopeSummary) addLiveDetails(view *round.View, site units.SiteIndex) {
+	switch record := &view.Records[site]; {
+	case view.State.Ledger.Rows[site].Service == escrow.OutOfService || !record.IsKnown():
+	case record.IsReachable(view.Now):
+		addOffer(&s.Totals, view, site)
+	case s.ReachableCount == 0:
+		addLastContact(&s.Totals, view, record)
+	}
+}
+
+// addRegion adds the sums of addSite and addLiveDetails.
+func (s *scopeSummary) addRegion(region *scopeSummary) {
+	s.SiteCount += region.SiteCount
+	s.ReachableCount += region.ReachableCount
+	s.LeasedCount += region.LeasedCount
+	s.ExpiredCount += region.ExpiredCount
+	s.PendingCount += region.PendingCount
+	s.UnknownChargeCount += region.UnknownChargeCount
+	s.Capacity += region.Capacity
+	s.FreeCapacity += region.FreeCapacity
+	s.Charge += region.Charge
+	s.Tradable += region.Tradable
+	s.GrantedReserve += region.GrantedReserve
+	s.EnforcedReserve += region.EnforcedReserve
+	s.ConfirmedReserve += region.ConfirmedReserve
+	s.LeasedReserve += region.LeasedReserve
+	s.Undeliverable += region.Undeliverable
+	s.releasableReserve += region.releasableReserve
+	s.RatedPower += region.RatedPower
+	s.Power += region.Power
+	s.MinPower += region.MinPower
+	s.MaxPower += region.MaxPower
+	s.dispatchedPower += region.dispatchedPower
+	s.unconfirmedPower += region.unconfirmedPower
+	s.unconfirmedRange.Min += region.unconfirmedRange.Min
+	s.unconfirmedRange.Max += region.unconfirmedRange.Max
+	s.available.Min += region.available.Min
+	s.available.Max += region.available.Max
+	s.measuredCount += region.measuredCount
+	s.unacknowledgedCount += region.unacknowledgedCount
+	for limit, count := range region.countByLimit {
+		s.countByLimit[limit] += count
+	}
+	s.oldestAge = max(s.oldestAge, region.oldestAge)
+	if last := region.LastContact; last != nil &&
+		(s.LastContact == nil || last.StalenessMS < s.LastContact.StalenessMS) {
+		s.LastContact = last
 	}
 }
 

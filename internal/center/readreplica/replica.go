@@ -56,7 +56,7 @@ type Replica struct {
 
 // New returns a replica with the state of a new cluster. readLive is the argument of round.VisitSites, and readRecords
 // is round.ViewCopier.ReadRecords.
-func New(readLive func(func(*round.View)), readRecords func(func([]contact.StatusRecord))) *Replica {
+func New(readLive func(func(*round.View)), readRecords func(func(*contact.Table))) *Replica {
 	return &Replica{
 		readLive: readLive, copier: round.ViewCopier{ReadRecords: readRecords},
 		state: fleet.NewState(), readTurn: semaphore.NewWeighted(1),

@@ -26,7 +26,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	live := round.NewEngine(contact.NewExchange(1, 1))
 	readLive := func(read func(*round.View)) { read(live.GetView(contact.Time{Now: 1, Wall: time.Now()})) }
-	readRecords := func(read func([]contact.StatusRecord)) { read(live.Contacts.Records) }
+	readRecords := func(read func(*contact.Table)) { read(&live.Contacts.Table) }
 	return &fixture{Replica: New(readLive, readRecords), t: t, live: live}
 }
 

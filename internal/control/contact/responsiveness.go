@@ -157,6 +157,7 @@ func (e *Exchange) markOrphans(node units.NodeID) (orphans []StatusRecord) {
 	for site := range units.SiteIndex(len(e.Records)) {
 		if record := &e.Records[site]; record.Node == node {
 			record.IsOverdue = true
+			e.Revisions[site]++
 			e.markChanged(site, changeSignificant)
 			orphans = append(orphans, *record)
 		}

@@ -110,6 +110,8 @@ func (r *StatusRecord) supersedes(stored *StatusRecord) bool {
 // Table holds one Record for each site, by site index.
 type Table struct {
 	Records []StatusRecord
+	// Revisions counts the changes of each of Records, so that a copy of them can be updated.
+	Revisions []uint32
 	// siteCount is the size of the fleet.
 	siteCount int
 	// isGateway is set if the table stays empty.
@@ -156,6 +158,7 @@ func (t *Table) Grow(siteCount int) {
 func (t *Table) extendRecords(count int) {
 	if addedCount := count - len(t.Records); addedCount > 0 {
 		t.Records = append(t.Records, make([]StatusRecord, addedCount)...)
+		t.Revisions = append(t.Revisions, make([]uint32, addedCount)...)
 		t.changeKinds = append(t.changeKinds, make([]changeKind, addedCount)...)
 	}
 }
@@ -202,6 +205,7 @@ func (t *Table) Store(records []StatusRecord) {
 		}
 		previousNode := stored.Node
 		stored.merge(record)
+		t.Revisions[record.Site]++
 		t.markChanged(record.Site, kind)
 		if stored.Node != previousNode {
 			t.moveSite(previousNode, stored.Node)

@@ -22,8 +22,12 @@ func newSiteTally(view *View) siteTally {
 	return siteTally{regionCounts: make([]int, len(view.State.Regions))}
 }
 
+// addSite leaves out a site from which no contact is expected.
 func (t *siteTally) addSite(v *View, index units.SiteIndex) {
 	row := &v.State.Ledger.Rows[index]
+	if !row.IsContactExpected() {
+		return
+	}
 	t.count++
 	t.shares += max(row.Confirmed, v.State.Sites[index].ShareBeforeCalls)
 	t.regionCounts[row.Region]++
@@ -67,25 +71,29 @@ func (v *View) DescribeLateness() string {
 	return ""
 }
 
-// listExpectedSites yields the sites from which contact is expected.
-func (v *View) listExpectedSites(yield func(units.SiteIndex) bool) {
-	for index := range units.SiteIndex(len(v.Records)) {
-		if v.State.Ledger.Rows[index].IsContactExpected() && !yield(index) {
-			return
+// sumExpectedSites returns the tally of the sites from which contact is expected. Callers must not change it.
+func (v *View) sumExpectedSites() *siteTally {
+	return Memoize(v, func(v *View) *siteTally {
+		total := newSiteTally(v)
+		for index := range units.SiteIndex(len(v.Records)) {
+			total.addSite(v, index)
 		}
-	}
+		return &total
+	})
 }
 
 // findSplitBy is judgeSplit for the sites without hasContact.
 func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) (split string, minConfirmed units.WattHours) {
-	silent, total := newSiteTally(v), newSiteTally(v)
-	for index := range v.listExpectedSites {
-		total.addSite(v, index)
+	silent := newSiteTally(v)
+	for index := range units.SiteIndex(len(v.Records)) {
 		if !hasContact(&v.Records[index]) {
 			silent.addSite(v, index)
 		}
 	}
-	return v.judgeSplit(&silent, &total)
+	if silent.count == 0 {
+		return "", 0
+	}
+	return v.judgeSplit(&silent, v.sumExpectedSites())
 }
 
 // judgeSplit applies the split thresholds. The fleet's applies to the number of sites and to their confirmed share (E5).

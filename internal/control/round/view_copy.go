@@ -12,8 +12,26 @@ import (
 // ViewCopier builds views that need no lock of the replica. Each one is valid until the next.
 type ViewCopier struct {
 	// ReadRecords, if set, passes the live statuses under a lock for which no round waits.
-	ReadRecords func(read func([]contact.StatusRecord))
-	records     []contact.StatusRecord
+	ReadRecords func(read func(*contact.Table))
+	// revisions holds the Table.Revisions of records.
+	records   []contact.StatusRecord
+	revisions []uint32
+}
+
+// copyPage updates the copies of the sites from first up to end. A site reports once in several views, so most are current.
+func (c *ViewCopier) copyPage(read func(func(*View)), first, end int) {
+	if c.ReadRecords == nil {
+		page := c.records[first:end]
+		read(func(live *View) { clear(page[copy(page, live.Records[min(first, len(live.Records)):]):]) })
+		return
+	}
+	c.ReadRecords(func(live *contact.Table) {
+		for site := first; site < min(end, len(live.Records)); site++ {
+			if c.revisions[site] != live.Revisions[site] {
+				c.records[site], c.revisions[site] = live.Records[site], live.Revisions[site]
+			}
+		}
+	})
 }
 
 // CopyView returns a view of state, which is the caller's own copy, and of the present statuses.
@@ -23,21 +41,19 @@ func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View 
 	var startedAt units.Instant
 	var watermarks contact.Watermarks
 	read(func(live *View) { startedAt, watermarks = live.Now, live.Watermarks })
-	c.records = slices.Grow(c.records[:0], len(state.Sites))[:len(state.Sites)]
-	for first := 0; first < len(c.records); first += supplyPageSize {
-		page := c.records[first:min(first+supplyPageSize, len(c.records))]
-		copyPage := func(live []contact.StatusRecord) { clear(page[copy(page, live[min(first, len(live)):]):]) }
-		if c.ReadRecords != nil {
-			c.ReadRecords(copyPage)
-		} else {
-			read(func(live *View) { copyPage(live.Records) })
-		}
+	siteCount := len(state.Sites)
+	if addedCount := siteCount - len(c.records); addedCount > 0 {
+		c.records = append(c.records, make([]contact.StatusRecord, addedCount)...)
+		c.revisions = append(c.revisions, make([]uint32, addedCount)...)
+	}
+	for first := 0; first < siteCount; first += supplyPageSize {
+		c.copyPage(read, first, min(first+supplyPageSize, siteCount))
 	}
 	read(func(live *View) { // The clocks are read last, so that no age is understated (T4).
 		copied = *live
 		copied.Divergences, copied.leader = slices.Clone(live.Divergences), live.leader.copyFor(state)
 	})
-	copied.State, copied.Records, copied.memos = state, c.records, map[reflect.Type]any{}
+	copied.State, copied.Records, copied.memos = state, c.records[:siteCount], map[reflect.Type]any{}
 	copied.Watermarks, copied.copyTime = watermarks, copied.Now.Sub(startedAt)
 	return &copied
 }
