@@ -27,6 +27,9 @@ const (
 	minDecisionInterval = 10 * time.Millisecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
+	// reportTimeout is the time after which periodic reports have failed to decide a check. They need reportCycle, a round
+	// trip and a verdict, and a probe before that would double the statuses of a fleet with continual lowerings.
+	reportTimeout = reportCycle + 1500*time.Millisecond
 	// After staleEvidenceTimeout, a site also fails a check if its contact is too old to be evidence.
 	staleEvidenceTimeout = 2 * reportCycle
 	// abandonTimeout ends a check that the center's own delay keeps undecided, before the API's timeout does.
@@ -151,7 +154,7 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 		dueAt = checks.probedAt.Add(max(probeRepeatInterval, l.getProbeInterval()))
 	case waiting >= 0:
 		// Reports that reach the leader late are too old to be evidence, but the answers to a probe are not.
-		dueAt = max(checks.probedAt, checks.lowerings[waiting].check.startedAt).Add(maxEvidenceAge)
+		dueAt = max(checks.probedAt, checks.lowerings[waiting].check.startedAt).Add(reportTimeout)
 	default:
 		return 0, 0
 	}
@@ -178,7 +181,7 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 // evidence than an earlier one, so one pass over the fleet finds the first check that each site has yet to answer.
 func (c *contactChecks) countPassedLowerings(view *View) int {
 	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
-	total, added := newSiteTally(view), make([]siteTally, len(c.lowerings))
+	total, added := view.sumExpectedSites(), make([]siteTally, len(c.lowerings))
 	compareToAnswers := func(check contactCheck, record *contact.StatusRecord) int {
 		if c.hasAnswered(check, record, view.Now) {
 			return -1
@@ -189,9 +192,8 @@ func (c *contactChecks) countPassedLowerings(view *View) int {
 	for index := range checks {
 		checks[index] = c.lowerings[index].check
 	}
-	for site := range view.listExpectedSites {
+	for site := range units.SiteIndex(len(view.Records)) {
 		record := &view.Records[site]
-		total.addSite(view, site)
 		first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
 		if first < len(added) {
 			if added[first].regionCounts == nil {
@@ -203,7 +205,7 @@ func (c *contactChecks) countPassedLowerings(view *View) int {
 	silent := newSiteTally(view)
 	for index := range added {
 		silent.addTally(&added[index])
-		split, minConfirmed := view.judgeSplit(&silent, &total)
+		split, minConfirmed := view.judgeSplit(&silent, total)
 		if split != "" {
 			return index
 		}

@@ -113,7 +113,7 @@ func TestVeryLargeFleetIsProbedIfReportsDoNotDecideALowering(t *testing.T) {
 	l.checks.lowerings = []pendingLowering{{check: l.checks.startCheck(now)}}
 	token, dueAt := l.planProbe(&View{Now: now})
 	require.Zero(t, token)
-	require.Equal(t, now.Add(maxEvidenceAge), dueAt)
+	require.Equal(t, now.Add(reportTimeout), dueAt)
 	token, _ = l.planProbe(&View{Now: dueAt})
 	require.Equal(t, uint64(1), token)
 }

@@ -16,6 +16,8 @@ const (
 	urgentPauseFactor = 2
 	// maxTaskPause bounds the pause after a task that a stall has prolonged.
 	maxTaskPause = 2 * time.Second
+	// maxVerdictPause bounds the pause after a verdict, which adds to the time of every lowering.
+	maxVerdictPause = 150 * time.Millisecond
 	// maxTaskAge is the age of a task's view beyond which its evidence is checked again. With maxEvidenceAge, it leaves
 	// half a second of the 5 s of E5 for the commit.
 	maxTaskAge = 250 * time.Millisecond
@@ -133,8 +135,14 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		check, l.raises = l.raises.check, worker.raises
 		l.raises.check = l.adoptCheck(check, task, worker.raises.check, view.Now)
 	default:
-		if isLate {
+		switch {
+		case age > maxTaskAge && !l.canProbeOften():
+			// The leader is behind, and a pass over so large a fleet would keep orders and renewals from the lock.
+			task.verdict = splitVerdict{at: view.Now, count: task.verdict.count}
+		case isLate:
 			task.verdict = l.checks.findVerdict(view)
+		default:
+			pause = min(pause, maxVerdictPause)
 		}
 		l.decideLowerings(view, task.verdict)
 		l.tasks.pausedUntil[task.kind] = view.Now.Add(max(pause, minDecisionInterval))

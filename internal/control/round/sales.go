@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/capability"
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -23,8 +22,6 @@ const (
 	// unsoldPauseFactor is the ratio of the pause after a reservation without sold energy to the time that it took.
 	unsoldPauseFactor      = 30
 	maxReservationInterval = time.Minute
-	// supplyAnswerTimeout covers the round trip of a probe with a retransmission.
-	supplyAnswerTimeout = time.Second
 	// maxExpiryDelay exceeds the time until the share of a silent site expires.
 	maxExpiryDelay = 2 * lease.Duration
 )
@@ -37,6 +34,7 @@ type salesState struct {
 	unadmitted []fleet.Change
 	// checks holds a contact check for each of the first elements of unadmitted.
 	checks []contactCheck
+	scan   supplyScan
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
 	// reservation is nil while no claim on power is open, and until a new leader has computed it.
@@ -161,6 +159,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		r.leader.confirmSupply(view):
 		task.request, task.unanswered = &fleet.Request{Change: state.unadmitted[0]}, r.leader.listUnansweredSites(view)
 		state.unadmitted, state.checks, state.awaitsEntry = state.unadmitted[1:], state.checks[1:], true
+		state.scan = supplyScan{}
 		return task
 	case !hasClaims:
 		state.reservation, state.reading, state.nextReservationAt = nil, supplyReading{}, 0
@@ -172,39 +171,6 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		return task
 	}
 	return nil
-}
-
-// confirmSupply reports whether the oldest unadmitted schedule may get its verdict. It waits until each reachable site
-// has answered since its arrival. If the others are too few for a split, it waits only for the answers to one probe,
-// because a large fleet always has a new cut. The verdict then leaves them out.
-func (l *leader) confirmSupply(view *View) bool {
-	state := &l.sales
-	for len(state.checks) < len(state.unadmitted) {
-		state.checks = append(state.checks, l.startUrgentCheck(view.Now))
-	}
-	if len(l.listUnansweredSites(view)) == 0 {
-		return true
-	}
-	check, timeout := state.checks[0], maxEvidenceAge
-	if l.canProbeOften() {
-		timeout = l.getProbeInterval() + supplyAnswerTimeout
-	}
-	if view.Now.Sub(check.startedAt) < timeout {
-		return false
-	}
-	split, _ := view.findSplitBy(func(record *contact.StatusRecord) bool { return l.checks.hasEchoed(check, record) })
-	return split == ""
-}
-
-// listUnansweredSites returns the reachable sites that have yet to answer the check of the oldest unadmitted schedule.
-func (l *leader) listUnansweredSites(view *View) (sites []units.SiteIndex) {
-	for index := range units.SiteIndex(len(view.Records)) {
-		if record := &view.Records[index]; record.IsReachable(view.Now) &&
-			!l.checks.hasEchoed(l.sales.checks[0], record) {
-			sites = append(sites, index)
-		}
-	}
-	return sites
 }
 
 func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {
