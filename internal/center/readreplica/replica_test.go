@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/control/statehash"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 type fixture struct {
@@ -56,7 +57,7 @@ func TestReadIncludesEveryEarlierEntryAndStatus(t *testing.T) {
 			f.RestoreState(f.live.State)
 		}
 		last := len(f.live.State.Sites) - 1
-		f.live.Contacts.Records[last].Status.Charge = 7
+		f.live.Contacts.Store([]contact.StatusRecord{{Site: units.SiteIndex(last), Node: 1}})
 		require.NoError(t, f.Read(t.Context(), func(view *round.View) {
 			require.Equal(t, statehash.Hash(f.live.State), statehash.Hash(view.State))
 			require.Equal(t, f.live.Contacts.Records, view.Records)

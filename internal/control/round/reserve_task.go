@@ -122,8 +122,8 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		pauseFactor = urgentPauseFactor
 	}
 	runTime := task.finishedAt.Sub(task.plannedAt) + task.copyTime
-	pause, isLate := min(pauseFactor*runTime, maxTaskPause), age > maxTaskAge
-	isLate = isLate || l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
+	pause, isOld := min(pauseFactor*runTime, maxTaskPause), age > maxTaskAge
+	isLate := isOld || l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
 	var check contactCheck
 	switch worker := task.worker; task.kind {
 	case taskAllocation:
@@ -136,7 +136,7 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		l.raises.check = l.adoptCheck(check, task, worker.raises.check, view.Now)
 	default:
 		switch {
-		case age > maxTaskAge && !l.canProbeOften():
+		case isOld && !l.canProbeOften():
 			// The leader is behind, and a pass over so large a fleet would keep orders and renewals from the lock.
 			task.verdict = splitVerdict{at: view.Now, count: task.verdict.count}
 		case isLate:
