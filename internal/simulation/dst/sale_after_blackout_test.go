@@ -27,7 +27,8 @@ func orderAfterBlackout(t *testing.T, blackoutDuration, orderDuration time.Durat
 		r.sites[0].recordEnergyLoss()
 		r.sites[0].injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionBlackout, Load: units.Megawatt})
 		r.runUntil(restoredAt.Add(-5 * time.Second))
-		start := r.getTime().Add(orderDuration + 6*time.Second)
+		now := fleet.UnixMilli(r.findLeader().control.GetPresentView().Time.UnixMilli())
+		start := now.Add(orderDuration + 6*time.Second)
 		sale := fleet.ScheduleInterval{Start: start, End: start.Add(20 * time.Minute), Power: 150 * units.Kilowatt}
 		r.submitSale(t, "sale", "", sale)
 		r.runUntil(restoredAt)
