@@ -115,7 +115,7 @@ func TestStopIsRefusedOnlyForBadInputAndDuringAnUpgrade(t *testing.T) {
 	for expected, request := range map[string]client.StopRequest{
 		"reason is blank":                       {Reason: " "},
 		`no region is named "moon"`:             {Scope: "moon", Reason: "fire"},
-		`no region is named "north/node-11"`:    {Scope: "north/node-11", Reason: "fire"},
+		`group "north/node-11" does not exist`:  {Scope: "north/node-11", Reason: "fire"},
 		"the scope of that site is site:site-0": {Scope: "site-0", Reason: "fire"},
 		`site "x" does not exist`:               {Scope: "site:x", Reason: "fire"},
 		`has the invalid name "a b"`:            {Scope: "a b", Reason: "fire"},
