@@ -35,11 +35,14 @@ type statusExchange struct {
 	logger    *slog.Logger
 
 	flushRequests signal
+	// filter belongs to publishRecords.
+	filter heartbeatFilter
 	// nodeCount is the number of running voters and gateways, or 0 before the first tick of the placement.
 	nodeCount atomic.Int64
 }
 
 func (e *statusExchange) publishRecords(ctx context.Context) {
+	var heartbeatAt time.Time
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
@@ -47,7 +50,10 @@ func (e *statusExchange) publishRecords(ctx context.Context) {
 		case <-e.flushRequests:
 		case <-timer.C:
 		}
-		timer.Reset(contact.FlushInterval)
+		if now := time.Now(); !now.Before(heartbeatAt) {
+			heartbeatAt, e.filter = now.Add(contact.FlushInterval), heartbeatFilter{}
+			timer.Reset(contact.FlushInterval)
+		}
 		e.monitor.startStep()
 		e.plane.FlushRecords()
 		e.monitor.endStep()
@@ -59,6 +65,9 @@ func (e *statusExchange) RequestFlush() { e.flushRequests.notify() }
 
 func (e *statusExchange) SendBatches(outgoing []contact.Outgoing) {
 	for index := range outgoing {
+		if !e.filter.admitBatch(&outgoing[index]) {
+			continue
+		}
 		batch := &outgoing[index].Batch
 		buffer := make([]byte, 0, maxBatchHeaderSize+len(batch.Part.Chunk))
 		e.transport.Send(outgoing[index].To, channelStatus, codec.Append(buffer, batch.Code))

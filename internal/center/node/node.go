@@ -309,8 +309,8 @@ func (n *node) createOperatorAPI() {
 			n.jobs,
 			periodicJob{interval: leaderTimeoutInterval, runOnce: n.updateLeaderTimeout},
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
-			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
-			periodicJob{salesPollInterval, n.plane.RunSalesTask, "schedules were not checked"},
+			periodicJob{reservePollInterval, n.log.limitToLeader(n.runReserveTask), "the reserve was not planned"},
+			periodicJob{salesPollInterval, n.log.limitToLeader(n.plane.RunSalesTask), "schedules were not checked"},
 			periodicJob{
 				alarming.MinEvaluationInterval,
 				alarms.SaveTransitionsAfterJitter,

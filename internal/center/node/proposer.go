@@ -49,6 +49,7 @@ func (p *proposer) run(ctx context.Context) {
 		if wakeAt != 0 {
 			timer.Reset(wakeAt.Sub(clock.Now()))
 		}
+		p.log.pauseWhileFollowing(ctx)
 	}
 }
 

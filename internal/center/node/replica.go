@@ -1,6 +1,10 @@
 package node
 
 import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
@@ -31,4 +35,24 @@ type controlLog struct {
 func (l *controlLog) getStatus() consensus.Status {
 	status, _ := l.WatchStatus()
 	return status
+}
+
+// pauseWhileFollowing slows a loop down that has work only on the leader. On another node it waits for
+// contact.FlushInterval, or until the status changes.
+func (l *controlLog) pauseWhileFollowing(ctx context.Context) {
+	if status, changed := l.WatchStatus(); !status.IsLeader {
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(contact.FlushInterval):
+		}
+	}
+}
+
+// limitToLeader returns run, followed by pauseWhileFollowing.
+func (l *controlLog) limitToLeader(run func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		defer l.pauseWhileFollowing(ctx)
+		return run(ctx)
+	}
 }
