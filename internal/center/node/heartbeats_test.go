@@ -20,7 +20,11 @@ func TestOnlyBatchesWithNewsPassBetweenHeartbeats(t *testing.T) {
 	} {
 		filter := heartbeatFilter{}
 		require.True(t, filter.admitBatch(&contact.Outgoing{To: 2}), "first batch")
-		require.False(t, filter.admitBatch(&contact.Outgoing{To: 2, Batch: contact.Batch{Stamp: 1}}), "only a later time")
+		require.False(
+			t,
+			filter.admitBatch(&contact.Outgoing{To: 2, Batch: contact.Batch{Stamp: 1}}),
+			"only a later time",
+		)
 		require.True(t, filter.admitBatch(&contact.Outgoing{To: 3}), "first batch to another node")
 		require.True(t, filter.admitBatch(&contact.Outgoing{To: 2, Batch: batch}), name)
 	}

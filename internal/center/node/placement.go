@@ -30,7 +30,7 @@ func (n *node) runPlacement(ctx context.Context) {
 		}
 		n.sites.Balancer.SetCatchingUp(!n.readings.IsCaughtUp())
 		n.sites.Balancer.DescribeNode(n.Node.Zone, n.timings.updateMeans())
-		output := n.sites.RunPlacementTick()
+		output := n.sites.RunPlacementTick(n.log.getStatus().IsLeader)
 		n.timings.health.Store(&output.Health)
 		if own := output.Health[n.Node.ID]; n.supervisor.isSlow.Swap(own.IsSlow) != own.IsSlow {
 			n.Logger.Warn("the node's speed relative to its peers has changed",

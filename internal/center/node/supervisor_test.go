@@ -82,5 +82,5 @@ func TestPlacementCountsOnlyVoters(t *testing.T) {
 		n.sites.Balancer.HandleReport(0, voter,
 			placement.Report{Nodes: []placement.NodeStatus{{Node: voter}, {Node: 3, IsSilent: true}}})
 	}
-	require.Equal(t, []units.NodeID{3}, n.sites.RunPlacementTick().LostNodes)
+	require.Equal(t, []units.NodeID{3}, n.sites.RunPlacementTick(false).LostNodes)
 }

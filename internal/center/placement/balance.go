@@ -41,7 +41,8 @@ func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount
 }
 
 // computeTargets returns the nodes that take part in the placement, and the number of sites that each should hold.
-// Voters keep only the sites for which gateways have no room.
+// Followers keep only the sites for which gateways have no room, and the leader those for which followers have none.
+// Without a gateway, the leader takes its part, so that an election moves no site.
 func computeTargets(reachable []NodeStatus) (nodes []NodeStatus, targets map[units.NodeID]float64) {
 	// No site can be sent to a node without an address, so it keeps those that have found it.
 	nodes = slices.DeleteFunc(
@@ -50,7 +51,18 @@ func computeTargets(reachable []NodeStatus) (nodes []NodeStatus, targets map[uni
 	)
 	targets = map[units.NodeID]float64{}
 	gateways, voters := listHosts(nodes)
-	divideSites(targets, voters, divideSites(targets, gateways, float64(countSites(nodes))))
+	var followers, leaders []NodeStatus
+	for _, voter := range voters {
+		if voter.IsLeader && len(gateways) > 0 {
+			leaders = append(leaders, voter)
+		} else {
+			followers = append(followers, voter)
+		}
+	}
+	siteCount := float64(countSites(nodes))
+	for _, hosts := range [][]NodeStatus{gateways, followers, leaders} {
+		siteCount = divideSites(targets, hosts, siteCount)
+	}
 	return nodes, targets
 }
 

@@ -63,6 +63,23 @@ func TestVotersKeepOnlyWhatGatewaysHaveNoRoomFor(t *testing.T) {
 	require.InEpsilonSlice(t, []int{1100, 1100, 1100, 950, 4750}, runFlows(t, nodes), 0.05)
 }
 
+func TestLeaderKeepsOnlyWhatFollowersHaveNoRoomFor(t *testing.T) {
+	nodes := createStatuses(3000, 3000, 3000, 0)
+	nodes[0].IsLeader, nodes[3].Capacity = true, 1000
+	counts := runFlows(t, nodes)
+	require.Zero(t, counts[0])
+	require.InEpsilonSlice(t, []int{4025, 4025, 950}, counts[1:], 0.05)
+
+	nodes[1].Capacity, nodes[2].Capacity = 3000, 3000
+	require.InEpsilonSlice(t, []int{2350, 2850, 2850, 950}, runFlows(t, nodes), 0.1)
+}
+
+func TestElectionMovesNoSiteWithoutAGateway(t *testing.T) {
+	nodes := createStatuses(1000, 1000, 1000)
+	nodes[0].IsLeader = true
+	require.Empty(t, planFlows(nodes, 1))
+}
+
 func TestSitesAreSentOnlyToNodesThatCanAdmitThem(t *testing.T) {
 	nodes := createStatuses(600, 0, 0, 0, 0, 0)
 	nodes[3].IsServing, nodes[4].Address = false, ""

@@ -21,6 +21,8 @@ type Load struct {
 	SiteCount, Capacity int
 	// IsBusy means that the node has no CPU time for further sites at present.
 	IsBusy bool
+	// IsLeader means that the node leads the control log, so that its CPU time is the scarcest.
+	IsLeader bool
 }
 
 // LogTimes holds a voter's recent mean times to save a write of a log, and to commit a proposal. Each is 0 without any.
@@ -80,4 +82,5 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Int(c, 15, &status.Sync)
 	codec.Int(c, 16, &status.Commit)
 	codec.Bool(c, 17, &status.IsSlow)
+	codec.Bool(c, 18, &status.IsLeader)
 }

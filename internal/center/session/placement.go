@@ -14,6 +14,8 @@ const (
 	moveRetryDelay = 10 * time.Second
 	// maxAssignmentCount bounds the messages of one AssignWatchers, so that they delay no order.
 	maxAssignmentCount = 1000
+	// maxCandidateCount bounds the sessions among which one MoveSites draws.
+	maxCandidateCount = 1024
 )
 
 var errSpareInZone = errors.New("this node is in the same zone as the node of the site's session")
@@ -41,8 +43,13 @@ func (t *Table) MoveSites(now units.Instant, addresses []string, random *rand.Ra
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var movable []*Session
-	for session := range t.primaries.iterateSessions {
-		if session.placement.canMove && now >= session.placement.nextMoveAt {
+	bySite, start := t.primaries.bySite, 0
+	if t.primaries.count > maxCandidateCount {
+		start = random.IntN(len(bySite))
+	}
+	for offset := 0; offset < len(bySite) && len(movable) < max(maxCandidateCount, len(addresses)); offset++ {
+		session := bySite[(start+offset)%len(bySite)]
+		if session != nil && session.placement.canMove && now >= session.placement.nextMoveAt {
 			movable = append(movable, session)
 		}
 	}

@@ -41,11 +41,12 @@ func (m *cpuMeter) measureUtilization(now units.Instant) float64 {
 
 // RunPlacementTick runs a tick of Balancer, and sends its notices to the sites. The caller sends the report.
 // Calls must not overlap.
-func (s *Server) RunPlacementTick() placement.Output {
+func (s *Server) RunPlacementTick(isLeader bool) placement.Output {
 	now := clock.Now()
 	output := s.Balancer.RunTick(now, placement.Load{
 		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
 		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
+		IsLeader: isLeader,
 	})
 	s.hasLargeSurplus.Store(output.HasLargeSurplus)
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
