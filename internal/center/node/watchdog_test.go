@@ -33,7 +33,10 @@ func TestWatchdogReportsStalledPlanningUntilItResumes(t *testing.T) {
 		host, logger := blockingHost{release: make(chan struct{})}, slog.New(slog.DiscardHandler)
 		replica := controlplane.New(lease.ClusterID(1), contact.NewExchange(1, 1), host, logger)
 		ctx, cancel := context.WithCancel(t.Context())
-		workers.Go(func() { (&proposer{plane: replica, monitor: &monitored.planning, logger: logger}).run(ctx) })
+		log := &controlLog{logReader: fixedStatus{}}
+		workers.Go(
+			func() { (&proposer{plane: replica, log: log, monitor: &monitored.planning, logger: logger}).run(ctx) },
+		)
 		workers.Go(func() { monitored.run(ctx, logger) })
 		isStalledAfter := func(delay time.Duration) bool {
 			time.Sleep(delay)
