@@ -7,22 +7,27 @@ import (
 	"time"
 )
 
-// From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's
-// 100%.
-// In a smaller fleet the memory saved would not repay the CPU. See journal/center-memory.md.
+// From largeFleetSiteCount sites on, the heap may grow by these percentages between collections, and not by Go's 100%.
+// A gateway needs more, because each handshake leaves 60 kB of garbage. In a smaller fleet the memory saved would not
+// repay the CPU. See journal/center-memory.md.
 const (
 	largeFleetSiteCount = 50_000
-	largeFleetGCPercent = 40
+	voterGCPercent      = 20
+	gatewayGCPercent    = 40
 )
 
 // heapCheckInterval is the period of limitHeapGrowth.
 const heapCheckInterval = time.Second
 
-// limitHeapGrowth applies largeFleetGCPercent once the fleet is large, unless the operator has set GOGC.
-func limitHeapGrowth(ctx context.Context, countSites func() int) {
+// limitHeapGrowth applies its percentage once the fleet is large, unless the operator has set GOGC.
+func (n *node) limitHeapGrowth(ctx context.Context) {
+	percent := voterGCPercent
+	if n.Node.IsGateway() {
+		percent = gatewayGCPercent
+	}
 	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
-		if countSites() >= largeFleetSiteCount {
-			debug.SetGCPercent(largeFleetGCPercent)
+		if n.countSites() >= largeFleetSiteCount {
+			debug.SetGCPercent(percent)
 			return
 		}
 		select {

@@ -394,7 +394,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })
 	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
-	workers.Go(func() { limitHeapGrowth(ctx, n.countSites) })
+	workers.Go(func() { n.limitHeapGrowth(ctx) })
 	workerResults := make(chan error, 3)
 	n.transport.HandleStream(channelRequests, n.operatorAPI.ServeStream)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
