@@ -36,6 +36,9 @@ func (e *closureEvidence) recordStatus(version lease.Version, isFirst bool) {
 // SetRemoteAddress takes the source of the TCP connection, before the first message.
 func (s *Session) SetRemoteAddress(address string) { s.evidence.remoteAddress = address }
 
+// GetRemoteAddress returns the argument of SetRemoteAddress.
+func (s *Session) GetRemoteAddress() string { return s.evidence.remoteAddress }
+
 // mayHoldOfflineTimetable reports whether the site has yet to acknowledge an envelope that ends all such timetables.
 func (s *Session) mayHoldOfflineTimetable() bool {
 	s.mutex.Lock()

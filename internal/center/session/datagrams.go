@@ -24,6 +24,14 @@ const (
 // messagePool holds a site's frequent messages, which a session does not retain.
 var messagePool = sync.Pool{New: func() any { return &[2]wire.Message{new(wire.Report), new(wire.Status)} }}
 
+// frameEncoder is the storage of appendMessage, which sessions share so that it stays in the CPU's cache.
+type frameEncoder struct {
+	wire.Coder
+	frame []byte
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(frameEncoder) }}
+
 // FindOutput returns the Output of the session to which packet claims to belong, or nil.
 func (t *Table) FindOutput(packet []byte) Output {
 	t.mutex.RLock()
@@ -44,24 +52,27 @@ func (s *Session) HandleDatagram(now units.Instant, packet []byte) (isAuthentic 
 	arrival, err := s.channel.Receive(now, packet, reusable[:]...)
 	if arrival.IsAuthentic {
 		s.table.loss.addPacket(s.site.Index, arrival.MissingCount)
-		if len(arrival.Messages) == 0 && !takeToken(s.emptyPacketLimiter, now) {
+		if len(arrival.Messages) == 0 && !s.emptyPacketLimiter.takeToken(now, emptyPacketRate, emptyPacketBurst) {
 			return true, fmt.Errorf("the site exceeds %d packets without a message per second", emptyPacketRate)
 		}
 	}
 	for index := 0; err == nil && index < len(arrival.Messages); index++ {
 		err = s.processMessage(now, arrival.Messages[index])
 	}
+	clear(arrival.Messages) // The channel would keep them alive.
 	return arrival.IsAuthentic, err
 }
 
 // appendMessage queues message on the datagram channel if that is up, and otherwise appends it to the stream's frames.
 func (s *Session) appendMessage(frames []byte, message wire.Message) []byte {
-	extended := s.coder.AppendFrame(frames, message)
+	encoder := encoderPool.Get().(*frameEncoder)
+	defer encoderPool.Put(encoder)
+	encoder.frame = encoder.AppendFrame(encoder.frame[:0], message)
 	if s.channel == nil || !s.channel.IsUp() {
-		return extended
+		return append(frames, encoder.frame...)
 	}
-	s.channel.Queue(extended[len(frames):])
-	return extended[:len(frames)]
+	s.channel.Queue(encoder.frame)
+	return frames
 }
 
 func (s *Session) flushChannel(now units.Instant, frames []byte) []byte {

@@ -86,7 +86,7 @@ func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) erro
 		return nil
 	}
 	s.isBacklogInFlight = true
-	isWithinRate := !s.table.IsOverloaded(now) && takeToken(s.backlogLimiter, now)
+	isWithinRate := !s.table.IsOverloaded(now) && s.backlogLimiter.takeToken(now, backlogRate, backlogBurst)
 	s.updateOutbox(func(o *outbox) { o.isBacklogWithinRate = isWithinRate })
 	for index := range readings {
 		if err := validateIdentity(&readings[index]); err != nil {

@@ -17,7 +17,6 @@ func (t *Table) PrefetchSessions(sessions []*Session) {
 	var sites [PrefetchCount]units.SiteIndex
 	for index, s := range sessions {
 		prefetch.Value(s.channel)
-		prefetch.Value(s.limiter)
 		prefetch.Slice(s.record.Status.Statement.Power.Changes)
 		sites[index] = s.site.Index
 	}

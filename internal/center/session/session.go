@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/datagram"
@@ -53,10 +51,9 @@ type Session struct {
 	// bootID is that of the Hello.
 	bootID   lease.BootID
 	evidence closureEvidence
-	// secret is from the TLS connection. channel is nil until Welcome.
+	// secret is from the TLS connection. Welcome replaces it with channel.
 	secret  *datagram.Secret
 	channel *datagram.Channel
-	coder   wire.Coder
 	// sentAnchor is that of the newest Grant, and solicitedVersion that of the newest one that a Status must answer.
 	sentAnchor       lease.Anchor
 	solicitedVersion lease.Version
@@ -69,7 +66,7 @@ type Session struct {
 	// ratingsReadAt is the time at which the ratings of site, which only the session's own goroutine uses, were read.
 	ratingsReadAt units.Instant
 
-	limiter                   *rate.Limiter
+	limiter                   tokenBucket
 	welcomedAt, lastMessageAt units.Instant
 	// waitingElement is nil unless the Hello or Spare that arrived at lastMessageAt is in Table.waiting.
 	// waitingPrimary is the node that such a Spare names.
@@ -85,10 +82,10 @@ type Session struct {
 	confirmation wire.Confirmation
 	// solicitedCount is the number of messages that the site may send outside the rate limit.
 	solicitedCount    int
-	backlogLimiter    *rate.Limiter
+	backlogLimiter    tokenBucket
 	isBacklogInFlight bool
 	// emptyPacketLimiter limits the packets that deliver no message.
-	emptyPacketLimiter *rate.Limiter
+	emptyPacketLimiter tokenBucket
 
 	// mutex protects outbox.
 	mutex  sync.Mutex
@@ -101,9 +98,6 @@ func (t *Table) OpenSession(
 ) *Session {
 	return &Session{
 		table: t, output: output, id: id, key: key, secret: secret, lastMessageAt: now,
-		limiter:            rate.NewLimiter(unsolicitedRate, unsolicitedBurst),
-		backlogLimiter:     rate.NewLimiter(backlogRate, backlogBurst),
-		emptyPacketLimiter: rate.NewLimiter(emptyPacketRate, emptyPacketBurst),
 	}
 }
 
@@ -123,7 +117,7 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 	s.lastMessageAt = now
 	if s.solicitedCount > 0 {
 		s.solicitedCount = min(s.solicitedCount-1, maxSolicitedCount)
-	} else if !takeToken(s.limiter, now) {
+	} else if !s.limiter.takeToken(now, unsolicitedRate, unsolicitedBurst) {
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}
 	if notice, isNotice := message.(*wire.CloseNotice); isNotice {
@@ -142,10 +136,6 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 		return s.handleFirstMessage(now, message)
 	}
 	return s.ingestMessage(now, message)
-}
-
-func takeToken(limiter *rate.Limiter, now units.Instant) bool {
-	return limiter.AllowN(time.Unix(0, int64(now)), 1)
 }
 
 func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) error {
@@ -204,6 +194,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 		ChannelID: uint64(site.Index) + 1, Wait: now.Sub(s.lastMessageAt),
 	}
 	s.channel = datagram.NewChannel(s.secret, s.welcome.ChannelID, false, initialRoundTrip)
+	s.secret = nil
 	return nil
 }
 

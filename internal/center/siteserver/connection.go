@@ -49,9 +49,8 @@ type connection struct {
 	failure error
 
 	isQueued atomic.Bool
+	reader   wire.FrameReader
 	inbox    packetInbox
-	// reader is last, so that the other fields share few cache lines.
-	reader wire.FrameReader
 }
 
 // authenticateConnection runs the TLS handshake, and passes the connection to the loop.
@@ -60,7 +59,8 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	defer cancel()
 	c := &connection{server: s, socket: netpoll.Conn{Conn: plain}}
 	if err := c.openSession(ctx); err != nil {
-		s.dropConnection(&c.socket, err)
+		_ = c.socket.Close() // It may be detached from plain.
+		s.dropConnection(plain, err)
 		return
 	}
 	c.RequestDrain()
@@ -128,6 +128,8 @@ func (c *connection) flushOutbox(now units.Instant) {
 	if len(c.frames) > 0 {
 		_, err := c.stream.Write(c.frames)
 		c.failure = cmp.Or(c.failure, err)
+	} else {
+		c.frames = nil // A session with datagrams rarely needs that storage again.
 	}
 }
 

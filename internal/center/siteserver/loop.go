@@ -178,7 +178,7 @@ func (l *loop) writeBatch(count int) {
 func (l *loop) finishBatch() {
 	for _, c := range l.batch {
 		if c.failure != nil && !c.isClosed {
-			l.logRefusal(&c.socket, c.failure)
+			l.logRefusal(c.session.GetRemoteAddress(), c.failure)
 			l.closeConnection(c)
 		}
 		l.listRepetition(c)

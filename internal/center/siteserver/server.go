@@ -117,15 +117,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // dropConnection closes a counted connection that has not reached the loop.
 func (s *Server) dropConnection(connection net.Conn, reason error) {
-	s.logRefusal(connection, reason)
+	s.logRefusal(connection.RemoteAddr().String(), reason)
 	_ = connection.Close()
 	s.connectionCount.Add(-1)
 }
 
-func (s *Server) logRefusal(connection net.Conn, err error) {
+func (s *Server) logRefusal(address string, err error) {
 	if !session.IsRoutine(err) {
 		s.refusalLog.Do(func() {
-			s.config.Logger.Warn("site connection ended", "address", connection.RemoteAddr(), "error", err)
+			s.config.Logger.Warn("site connection ended", "address", address, "error", err)
 		})
 	}
 }

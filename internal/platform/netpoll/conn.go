@@ -19,8 +19,8 @@ var ErrWouldBlock error = syscall.EAGAIN
 
 var errSendBufferFull = errors.New("the peer does not read: the socket's send buffer is full")
 
-// Conn is an ordinary TCP connection until Detach. Afterwards Read and Write never block, deadlines
-// have no effect, and it is not safe for concurrent use.
+// Conn is an ordinary TCP connection until Detach. Afterwards Read and Write never block, it has no
+// deadlines or addresses, and it is not safe for concurrent use.
 type Conn struct {
 	net.Conn
 	isDetached bool
@@ -42,8 +42,9 @@ func (c *Conn) Detach() error {
 	if err != nil {
 		return err
 	}
-	c.isDetached = true
-	return c.Conn.Close()
+	original := c.Conn
+	c.Conn, c.isDetached = nil, true
+	return original.Close()
 }
 
 // transferBytes bypasses the scheduler's bookkeeping for blocking calls, which would wake its monitor thread.
