@@ -120,6 +120,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
 - [bad-messages](bad-messages.md): Keeping one bad report from stalling a leader.
 - [center-memory](center-memory.md): The center's memory for each site.
+- [center-wakeups](center-wakeups.md): The threads that a small center wakes.
 - [voter-cost](voter-cost.md): A voter's compression and memtables.
 - [scale-limits](scale-limits.md): 100,000 sites, and what breaks beyond.
 - [large-fleet-datagrams](large-fleet-datagrams.md): The cost of 100,000 sites on lossy links.
