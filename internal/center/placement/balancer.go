@@ -36,6 +36,8 @@ type Config struct {
 	// MaxSpareSiteCount is the cluster's session count above which sites replace their spare connection with a watch.
 	MaxSpareSiteCount int
 	Random            *rand.Rand
+	// CreateResumptionKey returns a new secret and the time. It is nil on a node without TLS.
+	CreateResumptionKey func() ResumptionKey
 }
 
 // Output is the result of a tick.
@@ -71,6 +73,7 @@ type Balancer struct {
 	roundTrip     roundTripMeter
 	slowness      slowness
 	spareRefusals spareRefusals
+	resumptionKey ResumptionKey
 	// watchers holds the nodes among which those of this node's sites were last selected.
 	watchers []NodeStatus
 	// servedAtTick is the newest tick in which any known node served.
@@ -115,6 +118,7 @@ func (b *Balancer) HandleReport(now units.Instant, from units.NodeID, report Rep
 		return
 	}
 	b.directory.storeReport(now, report.Nodes)
+	b.resumptionKey.adoptIfOlder(report.ResumptionKey)
 	// TicketKey tells this process from an earlier one. A voter of an earlier release returns no SentAt.
 	index := slices.IndexFunc(report.Nodes, func(node NodeStatus) bool { return node.Node == b.config.Own.Node })
 	if index > 0 && report.Nodes[index].SentAt != 0 && report.Nodes[index].TicketKey == b.config.Own.TicketKey {
@@ -144,6 +148,8 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	}
 	b.directory.ageReports()
 	output.Report, output.Receivers = b.directory.createReport(own)
+	b.updateResumptionKey()
+	output.Report.ResumptionKey = b.resumptionKey
 	output.ReadyNodes, output.UnreachableVoters = b.directory.listReadyNodes(), b.directory.listUnreachableVoters(
 		b.tick,
 	)

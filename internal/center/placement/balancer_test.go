@@ -103,6 +103,8 @@ type testCluster struct {
 	isCut     func(from, to units.NodeID) bool
 	// pausedNodes run no tick.
 	pausedNodes []units.NodeID
+	// keyCount is the number of calls of Config.CreateResumptionKey.
+	keyCount int64
 }
 
 func newTestCluster(t *testing.T) *testCluster {
@@ -111,6 +113,10 @@ func newTestCluster(t *testing.T) *testCluster {
 		balancer := NewBalancer(Config{
 			Own: own, Sessions: session.NewTable(session.Config{FlushOutput: func() {}}),
 			Random: rand.New(rand.NewPCG(1, 1)),
+			CreateResumptionKey: func() ResumptionKey {
+				c.keyCount++
+				return ResumptionKey{Secret: fmt.Sprint("secret", c.keyCount), CreatedUnixNano: c.keyCount}
+			},
 		})
 		balancer.SetVoters([]units.NodeID{1, 2, 3}, nil)
 		c.balancers = append(c.balancers, balancer)
@@ -222,7 +228,7 @@ func TestWatchersAreSpreadAndStable(t *testing.T) {
 
 func FuzzReportAndTicket(f *testing.F) {
 	nodes := createStatuses(1, 2, 3, 4)
-	f.Add(codec.Append(nil, (&Report{nodes}).Code), createTicket(&nodes[1], 1))
+	f.Add(codec.Append(nil, (&Report{Nodes: nodes}).Code), createTicket(&nodes[1], 1))
 	f.Fuzz(func(t *testing.T, payload, packet []byte) {
 		c := newTestCluster(t)
 		var report Report

@@ -112,7 +112,7 @@ func (d *directory) createReport(own NodeStatus) (report Report, receivers []uni
 		status.IsSilent = received.ageTickCount > silentTickCount && !status.IsBusy ||
 			received.ageTickCount > busySilentTickCount
 		report.Nodes = append(report.Nodes, status)
-		if !status.IsSilent && !d.isVoter(status.Node) {
+		if !status.IsSilent && !d.isVoter(status.Node) && !slices.Contains(d.removedVoters, status.Node) {
 			receivers = append(receivers, status.Node)
 		}
 	}

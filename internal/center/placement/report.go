@@ -59,10 +59,17 @@ type NodeStatus struct {
 }
 
 // Report is the heartbeat between nodes. Nodes starts with its sender. A voter adds each node that it has heard.
-type Report struct{ Nodes []NodeStatus }
+type Report struct {
+	Nodes []NodeStatus
+	// ResumptionKey is the sender's. No voter passes it on without having adopted it.
+	ResumptionKey ResumptionKey
+}
 
 // Code is the report's wire layout.
-func (r *Report) Code(c *codec.Codec) { codec.List(c, 1, &r.Nodes, maxNodeCount, codeNodeStatus) }
+func (r *Report) Code(c *codec.Codec) {
+	codec.List(c, 1, &r.Nodes, maxNodeCount, codeNodeStatus)
+	codec.Struct(c, 2, &r.ResumptionKey, codeResumptionKey)
+}
 
 func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Uint(c, 1, &status.Node)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,12 +46,16 @@ type connection struct {
 	isPolled, isStarted, isClosed bool
 	// hasInvalidPacket is set once the session is refused for a packet. It then gets no other.
 	hasInvalidPacket bool
+	// keyGeneration is that of the Server at the start of the handshake, and isResumed is set if that used a ticket.
+	isResumed     bool
+	keyGeneration int32
 	// failure is set when the connection must be closed.
 	failure error
 
 	isQueued atomic.Bool
-	reader   wire.FrameReader
-	inbox    packetInbox
+	// reader is nil between frames.
+	reader *wire.FrameReader
+	inbox  packetInbox
 }
 
 // authenticateConnection runs the TLS handshake, and passes the connection to the loop.
@@ -67,11 +72,13 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 }
 
 func (c *connection) openSession(ctx context.Context) error {
+	c.keyGeneration = c.server.keyGeneration.Load()
 	handshake := c.server.handshakes.NewHandshake(&c.socket)
 	if err := handshake.HandshakeContext(ctx); err != nil {
 		return err
 	}
 	state := handshake.ConnectionState()
+	c.isResumed = state.DidResume
 	if state.NegotiatedProtocol != "" {
 		return cmp.Or(c.server.config.ServeEnrollment(ctx, handshake.Conn), io.EOF)
 	}
@@ -102,7 +109,18 @@ func (c *connection) RequestDrain() {
 	}
 }
 
+var readerPool = sync.Pool{New: func() any { return new(wire.FrameReader) }}
+
 func (c *connection) readMessages() {
+	if c.reader == nil {
+		c.reader = readerPool.Get().(*wire.FrameReader)
+	}
+	defer func() {
+		if !c.reader.HasPartialFrame() {
+			readerPool.Put(c.reader)
+			c.reader = nil
+		}
+	}()
 	for c.failure == nil {
 		message, err := c.reader.ReadFrame(c.stream)
 		if errors.Is(err, netpoll.ErrWouldBlock) {

@@ -194,9 +194,13 @@ func (l *loop) closeConnection(c *connection) {
 }
 
 func (l *loop) sweepConnections() {
-	now := clock.Now()
+	now, refusalCount := clock.Now(), 1+l.poller.Len()/resumedSweepCount
 	for c := range l.poller.All {
 		c.session.RefuseIfSilent(now)
+		if refusalCount > 0 && c.isResumedUnderOldKey() {
+			refusalCount--
+			c.session.Refuse(errResumedBeforeRemoval)
+		}
 		c.stream.ReleaseIdleCiphers()
 	}
 }

@@ -48,6 +48,7 @@ func (s *Server) RunPlacementTick(isLeader bool) placement.Output {
 		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
 		IsLeader: isLeader,
 	})
+	s.setResumptionKey(output.Report.ResumptionKey)
 	s.hasLargeSurplus.Store(output.HasLargeSurplus)
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
 		s.datagrams.SendDatagrams([]netpoll.Datagram{{Data: notice.Ticket[:], Peer: netpoll.NewAddress(notice.To)}})

@@ -47,8 +47,10 @@ type Server struct {
 	Balancer   *placement.Balancer
 	config     Config
 	handshakes *tlsstream.Server
-	refusalLog rate.Sometimes
-	wake       chan struct{}
+	// keyGeneration is that of the placement.ResumptionKey of handshakes.
+	keyGeneration atomic.Int32
+	refusalLog    rate.Sometimes
+	wake          chan struct{}
 	// Serve sets datagrams.
 	datagrams *netpoll.DatagramSocket
 	// connectionCount is the number of open sockets, handshakes included.
@@ -78,9 +80,10 @@ func New(config Config) *Server {
 			Address:   config.Address,
 			TicketKey: cryptorand.Text(),
 		},
-		Sessions:          s.Table,
-		MaxSpareSiteCount: placement.MaxSpareSiteCount,
-		Random:            rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		Sessions:            s.Table,
+		MaxSpareSiteCount:   placement.MaxSpareSiteCount,
+		Random:              rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		CreateResumptionKey: createResumptionKey,
 	})
 	return s
 }

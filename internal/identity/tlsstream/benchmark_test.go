@@ -29,11 +29,14 @@ func measureThreadTime(run func()) time.Duration {
 func BenchmarkHandshake(b *testing.B) {
 	issuer, listener := authtest.NewIssuer(b), authtest.OpenListener(b)
 	server := NewServer(issuer.IssueNode(1).NewMutualServerConfig())
-	for _, exchange := range []tls.CurveID{tls.X25519MLKEM768, tls.SecP256r1MLKEM768, tls.CurveP256} {
+	// Sites offer the first pair.
+	for _, exchanges := range [][]tls.CurveID{
+		{tls.X25519MLKEM768, tls.X25519}, {tls.X25519MLKEM768}, {tls.SecP256r1MLKEM768}, {tls.CurveP256},
+	} {
 		for _, tickets := range []string{"none", "issued", "resumed"} {
-			b.Run(fmt.Sprint(exchange, "/", tickets), func(b *testing.B) {
+			b.Run(fmt.Sprint(exchanges, "/", tickets), func(b *testing.B) {
 				config := issuer.IssueSite("a").NewClientConfig()
-				config.CurvePreferences = []tls.CurveID{exchange}
+				config.CurvePreferences = exchanges
 				var nodeTime, siteTime time.Duration
 				for b.Loop() {
 					if tickets == "issued" || tickets == "resumed" && config.ClientSessionCache == nil {

@@ -5,24 +5,33 @@ package tlsstream
 
 import (
 	"cmp"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 )
 
 // Server starts handshakes of TLS 1.3. It is safe for concurrent use.
 //
-// A client that asks for no application protocol gets a session ticket, with which it can resume at this Server for
-// 7 days. crypto/tls then checks the validity periods of the client's chain again, and returns the same chain. The ticket
-// keys are random, change daily and never leave the process, so no other node can read or forge a ticket.
-type Server struct{ config tls.Config }
+// A client that asks for no application protocol gets a session ticket, with which it can resume for 7 days at each
+// Server that has the same TicketKey. crypto/tls then checks the validity periods of the client's chain again, and returns
+// the same chain.
+type Server struct {
+	config  tls.Config
+	tickets atomic.Pointer[ticketCipher]
+}
 
-// NewServer returns a Server that takes all but the version and the use of tickets from config.
+// NewServer returns a Server that takes all but the version and the use of tickets from config. Its TicketKey is random.
 func NewServer(config *tls.Config) *Server {
-	return &Server{tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	s := &Server{}
+	var key TicketKey
+	_, _ = rand.Read(key[:]) // It never fails.
+	s.SetTicketKey(key)
+	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		selected := config
 		if config.GetConfigForClient != nil {
 			specific, err := config.GetConfigForClient(hello)
@@ -33,9 +42,15 @@ func NewServer(config *tls.Config) *Server {
 		}
 		selected = selected.Clone()
 		selected.MinVersion, selected.SessionTicketsDisabled = tls.VersionTLS13, len(hello.SupportedProtos) > 0
-		selected.KeyLogWriter = &hello.Conn.(*recordSocket).secrets
+		socket := hello.Conn.(*recordSocket)
+		selected.KeyLogWriter = &socket.secrets
+		if !selected.SessionTicketsDisabled {
+			s.tickets.Load().configureTickets(selected, socket.clientHello, hello)
+		}
+		socket.clientHello, socket.hasClientHello = nil, true
 		return selected, nil
-	}}}
+	}
+	return s
 }
 
 // Handshake is a server's tls.Conn that Detach can replace with a Stream.
@@ -94,6 +109,9 @@ type recordSocket struct {
 	header   []byte
 	bodySize int
 	secrets  secretLog
+	// clientHello collects the bodies of the records until hasClientHello is set.
+	clientHello    []byte
+	hasClientHello bool
 	// written holds all records that the tls.Conn has sent.
 	written []byte
 }
@@ -106,7 +124,9 @@ func (s *recordSocket) Write(records []byte) (int, error) {
 func (s *recordSocket) Read(buffer []byte) (int, error) {
 	if s.bodySize > 0 {
 		count, err := s.Conn.Read(buffer[:min(len(buffer), s.bodySize)])
-		s.bodySize -= count
+		if s.bodySize -= count; !s.hasClientHello {
+			s.clientHello = append(s.clientHello, buffer[:count]...)
+		}
 		return count, err
 	}
 	count, err := s.Conn.Read(buffer[:min(len(buffer), headerSize-len(s.header))])

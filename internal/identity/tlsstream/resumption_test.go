@@ -25,6 +25,7 @@ func exchangeData(t *testing.T, server *Server, config *tls.Config) (tls.Connect
 	defer socket.Close()
 	handshake := server.NewHandshake(socket)
 	if err := handshake.Handshake(); err != nil {
+		<-results // The client may drop its ticket.
 		return tls.ConnectionState{}, err
 	}
 	require.NoError(t, <-results)
@@ -44,27 +45,38 @@ func requireResumption(t *testing.T, expected bool, server *Server, config *tls.
 	return state
 }
 
-func TestSiteResumesWithItsIdentityOnlyAtTheIssuerOfItsTicket(t *testing.T) {
+func TestSiteResumesWithItsIdentityAtEachServerWithTheKey(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
-	config, tickets := issuer.IssueNode(1).NewMutualServerConfig(), issuer.IssueSite("a").NewTicketStore()
-	server, other := NewServer(config), NewServer(config)
-	first := requireResumption(t, false, server, tickets.NewClientConfig("first"))
-	requireResumption(t, false, other, tickets.NewClientConfig("other"))
-	for range 2 {
-		resumed := requireResumption(t, true, server, tickets.NewClientConfig("first"))
+	tickets := issuer.IssueSite("a").NewTicketStore()
+	server, other := NewServer(
+		issuer.IssueNode(1).NewMutualServerConfig(),
+	), NewServer(
+		issuer.IssueNode(2).NewMutualServerConfig(),
+	)
+	requireResumption(t, false, server, tickets.NewClientConfig())
+	requireResumption(t, false, other, tickets.NewClientConfig())
+	server.SetTicketKey(TicketKey{1})
+	other.SetTicketKey(TicketKey{1})
+	first := requireResumption(t, false, server, tickets.NewClientConfig())
+	require.Equal(t, tls.X25519MLKEM768, first.CurveID, "exchange after a ticket of another key")
+	for _, next := range []*Server{other, server, server} {
+		resumed := requireResumption(t, true, next, tickets.NewClientConfig())
 		id, err := auth.GetSiteID(resumed)
 		require.NoError(t, err)
 		require.Equal(t, "a", id)
 		require.Equal(t, auth.GetSiteKey(first), auth.GetSiteKey(resumed))
+		require.Equal(t, tls.X25519, resumed.CurveID)
+		require.False(t, resumed.HelloRetryRequest)
 	}
-	requireResumption(t, false, other, tickets.NewClientConfig("first"))
+	other.SetTicketKey(TicketKey{2})
+	requireResumption(t, false, other, tickets.NewClientConfig())
 }
 
 func TestEnrollmentAndRenewalNeverResume(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
 	server, tickets := NewServer(issuer.IssueNode(1).NewMutualServerConfig()), issuer.IssueSite("a").NewTicketStore()
-	requireResumption(t, false, server, tickets.NewClientConfig(""))
-	config := tickets.NewClientConfig("")
+	requireResumption(t, false, server, tickets.NewClientConfig())
+	config := tickets.NewClientConfig()
 	config.NextProtos = []string{"zephra-renew/1"}
 	requireResumption(t, false, server, config)
 }
@@ -76,12 +88,14 @@ func TestTicketOutlastsNeitherAWeekNorItsCertificate(t *testing.T) {
 	now := expiry.AddDate(0, 0, -8)
 	config.Time = func() time.Time { return now }
 	server, tickets := NewServer(config), site.NewTicketStore()
-	requireResumption(t, false, server, tickets.NewClientConfig(""))
+	requireResumption(t, false, server, tickets.NewClientConfig())
 	now = expiry.Add(-time.Minute)
-	requireResumption(t, false, server, tickets.NewClientConfig(""))
-	requireResumption(t, true, server, tickets.NewClientConfig(""))
+	_, err := exchangeData(t, server, tickets.NewClientConfig())
+	require.ErrorContains(t, err, "ticket has expired")
+	requireResumption(t, false, server, tickets.NewClientConfig())
+	requireResumption(t, true, server, tickets.NewClientConfig())
 	now = expiry.Add(time.Minute)
-	_, err := exchangeData(t, server, tickets.NewClientConfig(""))
+	_, err = exchangeData(t, server, tickets.NewClientConfig())
 	require.ErrorContains(t, err, "certificate has expired")
 }
 
@@ -90,7 +104,7 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
 	site, node := issuer.IssueSite("a"), issuer.IssueNode(2)
 	server, tickets := NewServer(node.NewMutualServerConfig()), site.NewTicketStore()
-	require.Zero(t, auth.GetSiteKey(requireResumption(t, false, server, tickets.NewClientConfig(""))).Issuer)
+	require.Zero(t, auth.GetSiteKey(requireResumption(t, false, server, tickets.NewClientConfig())).Issuer)
 
 	leaf := site.GetCertificate().Leaf
 	leaf.NotAfter = time.Now() // This makes the renewal due.
@@ -108,7 +122,7 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 		require.EqualValues(
 			t,
 			2,
-			auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig(""))).Issuer,
+			auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig())).Issuer,
 		)
 	}
 }

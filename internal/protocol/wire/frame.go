@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"zephra.example/zephra/internal/protocol/codec"
 )
@@ -109,29 +108,16 @@ func ReadFrame(reader io.Reader) (Message, error) { return new(FrameReader).Read
 
 // FrameReader reads messages from a reader that may fail temporarily in the middle of a frame.
 type FrameReader struct {
-	// frame holds the bytes read so far, in storage if they fit. Between frames, both are nil.
+	// frame holds the bytes read so far, in storage if they fit.
 	frame   []byte
-	storage *frameStorage
-}
-
-type frameStorage [256]byte
-
-var frameStoragePool = sync.Pool{New: func() any { return new(frameStorage) }}
-
-func (r *FrameReader) releaseIfIdle() {
-	if len(r.frame) == 0 {
-		frameStoragePool.Put(r.storage)
-		*r = FrameReader{}
-	}
+	storage [256]byte
 }
 
 // ReadFrame is like the function ReadFrame. After an error of reader, the next call continues the same frame.
 func (r *FrameReader) ReadFrame(reader io.Reader) (Message, error) {
 	if r.frame == nil {
-		r.storage = frameStoragePool.Get().(*frameStorage)
 		r.frame = r.storage[:0]
 	}
-	defer r.releaseIfIdle()
 	if err := r.fillFrame(reader, headerSize); err != nil {
 		return nil, err
 	}
@@ -149,6 +135,9 @@ func (r *FrameReader) ReadFrame(reader io.Reader) (Message, error) {
 	r.frame = nil
 	return new(Coder).DecodeMessage(messageType, body)
 }
+
+// HasPartialFrame reports whether the next ReadFrame continues a frame.
+func (r *FrameReader) HasPartialFrame() bool { return len(r.frame) > 0 }
 
 // SplitFrame returns the parts of one complete frame.
 func SplitFrame(frame []byte) (messageType byte, body []byte) {

@@ -119,7 +119,7 @@ func (c *connection) openStream() error {
 		c.link.SourceAddress = plain.LocalAddr().String()
 		c.dialer.HandleConnect(now, c.link)
 	})
-	c.stream = tls.Client(socket, c.tickets.NewClientConfig(c.address))
+	c.stream = tls.Client(socket, c.tickets.NewClientConfig())
 	if err := c.process.handshakes.runHandshake(c.ctx, c.stream, socket); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}

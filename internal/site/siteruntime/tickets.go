@@ -45,7 +45,7 @@ func (r *runner) fetchTicket(ctx context.Context, address string) {
 	}
 	defer plain.Close()
 	defer context.AfterFunc(ctx, func() { _ = plain.Close() })()
-	stream := tls.Client(plain, r.tickets.NewClientConfig(address))
+	stream := tls.Client(plain, r.tickets.NewClientConfig())
 	if stream.HandshakeContext(ctx) == nil && stream.CloseWrite() == nil {
 		_, _ = stream.Read(make([]byte, 1)) // The ticket precedes the node's close.
 	}
