@@ -24,7 +24,7 @@ The [earlier estimate](site-connections.md#resumption) of a fifth to a quarter w
 | Option | Outcome |
 | --- | --- |
 | Ticket keys that all nodes share | Reasoned only. Any node could then forge a session of any site at any other. Removing a node would need a new key everywhere, and the end of every resumed session, because a session does not show who made its ticket |
-| Each process has its own keys, and a site returns to its node | Chosen. No secret travels, and admission gets the same chain as from a full handshake |
+| Each process has its own keys, and a site returns to its node | Chosen [at first](#resumption-at-any-node). No secret travels, and admission gets the same chain as from a full handshake |
 | P-256 with ML-KEM | Saves under 10%, within the noise. Not adopted |
 | P-256 alone for a resumption | Saves another 250 µs. But the site chooses before it knows that its ticket is valid, so a restarted node would get a full handshake without ML-KEM |
 | One round trip | `crypto/tls` always repeats the key exchange, and takes no early data outside QUIC. A resumption saves CPU, and no round trip |
@@ -53,3 +53,30 @@ The return alone saves CPU and no time here, because the idle voters had done ha
 The last lease came up to 2 s after the last backlog. The node still awaited the acknowledgement of an envelope that the cut had lost, so the site's
 first report counted as overdue, and only its second was renewed. At any other node that wait did not exist. It now ends with the session.
 A unit test shows that cause, and the gain was not measured again.
+
+## Resumption at any node
+
+With a key for each process, the sites of a lost or restarted gateway, and every site that a voter moves, paid a full handshake.
+All nodes now share one key, as RFC 5077 describes for a cluster. The objection above was the removal of a node, which has three answers:
+
+- The key has a generation, which is the number of removed nodes. A node creates a new key when that number rises.
+- It adopts only a key of its own generation, the oldest, and sends its key to no node that it knows as removed. A key therefore passes only between
+  nodes that know the same removals. Relaying each node's key, as for watch tickets, would let a voter that lags pass the new one to the removed node.
+- Sessions that were resumed under an older generation are closed, 0.5% of a node's connections each second.
+
+Until its removal, a stolen node can now open a session in any site's name at another node. It could already send the leader any status.
+The key is not rotated by time. Every handshake has its own key exchange, so a stolen key opens no recorded traffic, and it lies in the same memory as the node's own.
+
+The table above says that the site must choose the key exchange before it knows its ticket to be valid. That was wrong: it offers X25519 beside the hybrid anyway, so
+the node can choose. `BenchmarkHandshake`, three runs of 1,000 on a loaded machine:
+
+| Handshake | Node, µs | Site, µs |
+| --- | --- | --- |
+| Full, and issue a ticket | 1,000 to 1,040 | 1,108 to 1,139 |
+| Resumed, X25519 with ML-KEM | 596 to 635 | 731 to 781 |
+| Resumed, X25519 (chosen) | 431 to 445 | 584 to 604 |
+
+An expired ticket must not lead to a full handshake without ML-KEM. Refusing that in `VerifyConnection` was too late: the site had finished its
+handshake, kept the ticket, and would have been refused for good by a node whose clock is ahead. The node now fails when it selects its certificate.
+
+TLS takes one round trip, after one of TCP and before one for Hello. A session over UDP alone was not built.
