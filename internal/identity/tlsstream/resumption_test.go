@@ -25,7 +25,7 @@ func exchangeData(t *testing.T, server *Server, config *tls.Config) (tls.Connect
 	defer socket.Close()
 	handshake := server.NewHandshake(socket)
 	if err := handshake.Handshake(); err != nil {
-		<-results // The client may drop its ticket.
+		_ = authtest.ReceiveValue(t, results) // The client may drop its ticket.
 		return tls.ConnectionState{}, err
 	}
 	require.NoError(t, <-results)
@@ -95,8 +95,10 @@ func TestTicketOutlastsNeitherAWeekNorItsCertificate(t *testing.T) {
 	requireResumption(t, false, server, tickets.NewClientConfig())
 	requireResumption(t, true, server, tickets.NewClientConfig())
 	now = expiry.Add(time.Minute)
-	_, err = exchangeData(t, server, tickets.NewClientConfig())
-	require.ErrorContains(t, err, "certificate has expired")
+	for _, expected := range []string{"ticket has expired", "certificate has expired"} {
+		_, err = exchangeData(t, server, tickets.NewClientConfig())
+		require.ErrorContains(t, err, expected)
+	}
 }
 
 // The node that certified the site's key decides whether that key outlasts the node's removal.
