@@ -63,6 +63,8 @@ type Apply struct {
 	IsStop bool `json:"stop,omitempty"`
 	// IsOperatorStop is true if the site may only supply its building in a blackout, and replace self-discharge.
 	IsOperatorStop bool `json:"operator_stop,omitempty"`
+	// Allowance is nil for a site without a limit.
+	Allowance *Allowance `json:"allowance,omitempty"`
 	// Offline is nil unless the site trades after the lease.
 	Offline *OfflineTimetable `json:"offline,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.

@@ -53,7 +53,7 @@ func compareEnvelopes(previous, next *lease.Envelope) (fields fieldSet, isComple
 	return fields, next.ClusterID == previous.ClusterID && next.Anchor.BootID == previous.Anchor.BootID &&
 		next.Duration == previous.Duration && next.Power == previous.Power &&
 		next.FallbackPower == previous.FallbackPower && next.IsIslandLossSaved == previous.IsIslandLossSaved &&
-		next.Offline.IsEqual(&previous.Offline)
+		next.Offline.IsEqual(&previous.Offline) && next.Allowance.IsEqual(previous.Allowance)
 }
 
 // codeSite codes site as its distance from previous, and returns it.

@@ -67,6 +67,8 @@ func changeEachField(value reflect.Value, name string, check func(name string)) 
 		value.SetUint(value.Uint() + 1)
 	case value.Kind() == reflect.Bool:
 		value.SetBool(!value.Bool())
+	case value.Kind() == reflect.Pointer:
+		value.Set(reflect.New(value.Type().Elem()))
 	default:
 		value.Set(reflect.ValueOf(lease.PowerChanges{{Offset: time.Second, Power: 5}}))
 	}

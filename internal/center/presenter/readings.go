@@ -35,6 +35,7 @@ var (
 		wire.LimitStopping:      "stopping",
 		wire.LimitStopped:       "stopped",
 		wire.LimitOperatorStop:  "operator_stop",
+		wire.LimitAllowance:     "allowance",
 		"other",
 	}
 	flagNames = []struct {

@@ -106,6 +106,8 @@ type Envelope struct {
 	FallbackPower PowerRange
 	// Offline replaces the fallback wherever its setpoint is not zero. FallbackPower and Floors still hold (F1).
 	Offline OfflineTimetable
+	// Allowance is nil for a site without a limit.
+	Allowance *Allowance
 	// Meter bounds the power through the grid connection.
 	Meter MeterLimits
 	// IsIslandLossSaved states that the log holds a status, no older than Anchor, in which the site is islanded and

@@ -12,6 +12,7 @@ func (e *Envelope) IsRenewalOf(previous *Envelope) bool {
 	}
 	keepsLimits := e.Floors == previous.Floors && e.Power == previous.Power && e.Meter == previous.Meter &&
 		e.FallbackPower == previous.FallbackPower && e.Duration == previous.Duration && !e.IsIslandLossSaved
+	keepsLimits = keepsLimits && e.Allowance.IsEqual(previous.Allowance) && (e.Allowance == nil || e.Allowance.End == 0)
 	// Only a confirmable lapse may remain or end. Any other needs each envelope in time.
 	keepsLapse := e.Lapse.Timeout == 0 && previous.Lapse.Timeout == 0 ||
 		previous.Lapse.IsConfirmable() && (e.Lapse.Timeout == 0 || e.Lapse.Step == previous.Lapse.Step)

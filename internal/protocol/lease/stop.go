@@ -15,6 +15,9 @@ const (
 	StopByOperator
 	// StopOutOfService leaves no power, whatever the floors (S5).
 	StopOutOfService
+	// StopUntilAllowance is in no envelope. A site with an Allowance saves it, and after a restart enforces it like
+	// StopByOperator until its first envelope (G2).
+	StopUntilAllowance
 )
 
 // operatorStopRange has no discharge, and differs from the empty range by 1 W.

@@ -56,6 +56,28 @@ func CodeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Struct(c, 12, &envelope.Lapse, CodeLapse)
 	codec.Bool(c, 15, &envelope.IsIslandLossSaved)
 	codec.Struct(c, 20, &envelope.Offline, CodeOfflineTimetable)
+	codeAllowance(c, 21, &envelope.Allowance)
+}
+
+// codeAllowance codes nothing for nil. Decoding never modifies the previous value, which copies of an envelope share.
+func codeAllowance(c *codec.Codec, tag codec.Tag, field **lease.Allowance) {
+	if c.IsDecoding() {
+		*field = nil
+	} else if *field == nil {
+		return
+	}
+	codec.Struct(c, tag, field, func(c *codec.Codec, field **lease.Allowance) {
+		isSet := true // An allowance of no power has no other field.
+		if codec.Bool(c, 1, &isSet); !isSet {
+			return
+		}
+		if c.IsDecoding() {
+			*field = new(lease.Allowance)
+		}
+		codec.Struct(c, 2, &(*field).Leased, codePowerRange)
+		codec.Struct(c, 3, &(*field).Fallback, codePowerRange)
+		codeMilliseconds(c, 4, &(*field).End)
+	})
 }
 
 // CodePowerChange is the layout of an item in a packed list of changes.
@@ -191,6 +213,8 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
 	codec.Bool(c, 60, &status.IsRampless)
 	codec.Bool(c, 61, &status.MayPredateStart)
+	codec.Bool(c, 62, &status.HasAllowance)
+	codec.Bool(c, 63, &status.KeepsAllowance)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
@@ -199,11 +223,11 @@ func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
 	codec.Uint(c, codec.Untagged, &sequences.Last)
 }
 
-// The untagged values of Hello and Refusal are the same in every protocol version, so that a node can tell a site of
-// any version why it is refused.
 // maxSourceAddressLength holds an IPv6 address with a zone and a port.
 const maxSourceAddressLength = 80
 
+// The untagged values of Hello and Refusal are the same in every protocol version, so that a node can tell a site of
+// any version why it is refused.
 func (m *Hello) code(c *codec.Codec) {
 	codec.Uint(c, codec.Untagged, &m.ProtocolVersion)
 	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)

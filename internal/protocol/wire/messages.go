@@ -45,6 +45,8 @@ const (
 	LimitStopped
 	// LimitOperatorStop means that the site enforces lease.StopByOperator (G3).
 	LimitOperatorStop
+	// LimitAllowance is the site's part of a limit on its scope (G2).
+	LimitAllowance
 )
 
 // Flags mark the quality of a reading and the condition of its site.
@@ -156,6 +158,9 @@ type Status struct {
 	// MayPredateStart is true under an operator's stop while Power may be a measurement from before the battery's last
 	// start or reversal. It then proves no rest (G3).
 	MayPredateStart bool
+	// HasAllowance is true if the applied envelope has a lease.Allowance. KeepsAllowance adds that the measured power and
+	// every command that may be running are within it, and that it would outlast a restart (G2).
+	HasAllowance, KeepsAllowance bool
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.

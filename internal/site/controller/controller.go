@@ -60,6 +60,12 @@ type controller struct {
 	stopMarker    StopMarker
 	// isStopInDoubt is that of StopMarker.Load until the first envelope.
 	isStopInDoubt bool
+
+	// awaitsAllowance is set from a restart under an allowance until the first envelope.
+	awaitsAllowance bool
+	// allowanceEnd is lease.Allowance.End on the site's clock. A confirmation is awaited until allowanceDueAt.
+	allowanceEnd, allowanceDueAt units.Instant
+	keepsAllowance               bool
 }
 
 func newController(now Time, config Config) *controller {
@@ -71,6 +77,9 @@ func newController(now Time, config Config) *controller {
 	}
 	if c.stopMarker != nil {
 		c.stop, c.isStopInDoubt = c.stopMarker.Load()
+	}
+	if c.stop == lease.StopUntilAllowance {
+		c.stop, c.awaitsAllowance = lease.StopNone, true
 	}
 	if c.stop == lease.StopNone { // The previous boot may just have started the battery.
 		c.regulator.recordStart(device.Command{IssuedAt: now.Instant, Power: c.regulator.nameplate.RatedPower})
@@ -103,7 +112,8 @@ func (c *controller) getLeaseGoal(now units.Instant) goal {
 		fallbackPower: c.envelope.FallbackPower, meter: meter,
 		floors: c.envelope.Floors, appliedAt: c.appliedAt,
 		isStop: c.stop == lease.StopOutOfService || c.isStopInDoubt, isStopInDoubt: c.isStopInDoubt,
-		isOperatorStop: c.stop == lease.StopByOperator,
+		isOperatorStop: c.stop == lease.StopByOperator || c.awaitsAllowance,
+		allowance:      c.envelope.Allowance, allowanceEnd: min(c.allowanceEnd, c.leaseEnd),
 	}
 }
 
@@ -118,7 +128,9 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 	if c.regulator.island.isActive() { // The refill after a blackout needs that energy (F1).
 		c.offline = offlineFollower{}
 	}
-	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.stop)
+	c.isStopDurable = c.stopMarker != nil && !c.isStopInDoubt && c.stopMarker.Save(c.getStopAfterRestart())
+	c.keepsAllowance = c.envelope.Allowance != nil && (c.isStopDurable || c.stopMarker == nil) &&
+		c.regulator.keepsAllowance(now.Instant, c.getLeaseGoal(now.Instant))
 }
 
 // recordReport notes the time to which the next Receipt extends the lease.
@@ -175,6 +187,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		c.reportedEnd = max(c.reportedEnd, leaseEnd)
 		c.contactEnd = c.reportedEnd
 	}
+	c.startAllowance(now.Instant, c.reports[index].sentAt, envelope.Allowance)
 	c.mode, c.envelope, c.appliedAt, c.stop = wire.ModeLeased, envelope, now.Instant, envelope.GetStopKind()
 	c.isStopInDoubt = false
 	if envelope.IsIslandLossSaved {
@@ -194,6 +207,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		Setpoint:          envelope.Setpoint,
 		AnchorSequence:    envelope.Anchor.Sequence,
 		Offline:           c.offline.describeTimetable(),
+		Allowance:         describeAllowance(envelope.Allowance),
 		HasMeterLimits:    importLimit.IsSet || envelope.Meter.Export.IsSet,
 		HasImportLimit:    importLimit.IsSet,
 		ImportLimit:       importLimit.Power,
@@ -216,7 +230,7 @@ func isEnvelopeValid(envelope lease.Envelope) bool {
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 &&
 		max(floors.Base(), floors.Share) <= maxFloor &&
 		envelope.Power.Min <= envelope.Power.Max &&
-		envelope.Duration > 0 && envelope.Offline.IsValid() &&
+		envelope.Duration > 0 && envelope.Offline.IsValid() && envelope.Allowance.IsValid() &&
 		areMeterLimitsValid(envelope.Meter) &&
 		timetable.IsValid(math.MaxInt64) &&
 		envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
@@ -264,6 +278,8 @@ func (c *controller) getStatus() wire.Status {
 	now, limit := r.sampledAt.Instant, r.limit
 	if c.stop != lease.StopNone {
 		limit = c.getStopLimit()
+	} else if c.awaitsAllowance && limit == wire.LimitOperatorStop {
+		limit = wire.LimitNoLease
 	} else if c.timetable.hasLapsed(now) {
 		limit = wire.LimitNoContact
 	}
@@ -276,6 +292,7 @@ func (c *controller) getStatus() wire.Status {
 		Available: r.available, Limit: limit, Flags: r.getFlags(),
 		AwaitsConfirmation: c.timetable.awaitsConfirmation(now), TogglesDemandLimit: true,
 		MayPredateStart: c.stop == lease.StopByOperator && now < r.startMeasuredAt,
+		HasAllowance:    c.envelope.Allowance != nil, KeepsAllowance: c.keepsAllowance,
 	}
 	r.describeDevice(&status)
 	return status
@@ -293,5 +310,5 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 		steppedAt := c.regulator.sampledAt.Instant
 		deadline = min(deadline, steppedAt.Add(c.offline.getNextChange(steppedAt)))
 	}
-	return c.regulator.limitDeadline(deadline)
+	return c.regulator.limitDeadline(c.limitDeadlineByAllowance(deadline))
 }

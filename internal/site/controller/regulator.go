@@ -26,7 +26,7 @@ const (
 	// holdMarginDelay is the time without a floor from which a site stores the self-discharge of its next downtime.
 	holdMarginDelay = lease.Duration
 
-	maxConstraintCount = 14
+	maxConstraintCount = 15
 )
 
 // goal is the input of one regulator step.
@@ -52,13 +52,16 @@ type goal struct {
 	// fallbackPower applies from leaseEnd.
 	fallbackPower lease.PowerRange
 	meter         lease.MeterLimits
+	// allowance, unless nil, overrides all of those. Its leased range ends at allowanceEnd (G2).
+	allowance    *lease.Allowance
+	allowanceEnd units.Instant
 }
 
 // getMaxTimeout returns the longest timeout of a command. Only a recharge that does not depend on the load
 // may exceed CommandTimeout: the charge can fall at any time, and a stopped controller would not notice.
 func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
 	switch {
-	case isForced && g.meter == (lease.MeterLimits{}):
+	case isForced && g.meter == (lease.MeterLimits{}) && g.allowance == nil:
 		return maxRechargeTimeout
 	case !isForced && now < g.leaseEnd:
 		return min(CommandTimeout, g.leaseEnd.Sub(now))
@@ -113,6 +116,8 @@ type regulator struct {
 	startMeasuredAt units.Instant
 	// stopLevel is the result of updateStopLevel, or zero.
 	stopLevel units.WattHours
+	// excessMeasuredAt is the time from which every sample is newer than the last command beyond the allowance.
+	excessMeasuredAt units.Instant
 
 	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
 	restLevel units.WattHours
@@ -159,6 +164,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.updateRecharge(target) // A restLevel above capacity keeps the battery full.
 	}
 	r.updateStopLevel(target)
+	r.recordExcess(now.Instant, target)
 	command, expectedPower := r.planCommand(now.Instant, target)
 	r.updateHeld(command, target)
 	r.isExtendable = false
@@ -203,6 +209,9 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 		// A setpoint that equals the recharge power does not end the recharge with the lease.
 		rechargeTimeout := min(r.computeTimeout(now, command.Power, true), target.getMaxTimeout(now, true))
 		command.Timeout = max(command.Timeout, rechargeTimeout)
+	}
+	if target.allowance != nil && !command.IsBackup {
+		r.applyAllowance(&command, target)
 	}
 	if command.Power == 0 || command.Timeout < r.nameplate.MinTimeout {
 		command.Power, command.Timeout, power = 0, CommandTimeout, 0
@@ -279,6 +288,9 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 		power = allowed.Clamp(r.getOperatorStopPower())
 		r.available, r.limit, r.refillLevel = lease.PowerRange{Min: power, Max: power}, wire.LimitOperatorStop, 0
 		return power, false
+	}
+	if target.allowance != nil {
+		constraints = append(constraints, constraint{wire.LimitAllowance, r.getAllowedRange(now, target)})
 	}
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
 	if r.rechargePower > 0 {

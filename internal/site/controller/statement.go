@@ -30,6 +30,7 @@ func (c *controller) createStatement() wire.Statement {
 	}
 	if c.mode == wire.ModeLeased {
 		target.leaseEnd = min(c.grantedEnd, c.reportedEnd)
+		target.allowanceEnd = min(c.allowanceEnd, target.leaseEnd)
 	}
 	statement := wire.Statement{
 		Power:          r.projectPower(target, &c.timetable, &c.offline),
@@ -85,6 +86,9 @@ func (r *regulator) projectPower(
 			next = min(next, target.leaseEnd.Sub(start))
 		} else {
 			next = min(next, offset+offline.getNextChange(now))
+		}
+		if target.allowance != nil && now < target.allowanceEnd {
+			next = min(next, target.allowanceEnd.Sub(start))
 		}
 		level := r.nameplate.Capacity
 		if power > 0 || projected.rechargePower > 0 {

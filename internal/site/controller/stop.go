@@ -45,11 +45,11 @@ func (r *regulator) recordStart(command device.Command) {
 	}
 }
 
-// updateStopLevel sets the charge that a site keeps under an operator's stop while it is further below its floor than
-// self-discharge explains. The level follows a blackout or a loss down, because refills wait for the end of the stop.
+// updateStopLevel sets the charge that a site keeps under an operator's stop, or an allowance, while it is further below
+// its floor than self-discharge explains. The level follows a blackout or a loss down, because refills wait.
 func (r *regulator) updateStopLevel(target goal) {
 	switch charge := r.getCharge(); {
-	case !target.isOperatorStop || r.island.isActive() || r.rechargePower == 0:
+	case !target.isOperatorStop && target.allowance == nil || r.island.isActive() || r.rechargePower == 0:
 		r.stopLevel = 0
 	case r.isChargeValid() && (r.stopLevel == 0 || r.stopLevel-charge > r.guardBand):
 		r.stopLevel = charge

@@ -23,6 +23,8 @@ const (
 	// operatorStopMarkerName exists during an operator's stop. It is not synced: a controller without it only holds its
 	// charge (S3).
 	operatorStopMarkerName = "operator-stop"
+	// limitMarkerName exists while the site has an allowance. It is synced, because the center counts on it (G2).
+	limitMarkerName = "power-limit"
 )
 
 // stopWitness is a file that no copy of a data directory includes. During a stop it holds its lease.StopKind as one
@@ -59,7 +61,10 @@ func (w stopWitness) readKind() lease.StopKind {
 	if _, err := file.Read(content[:]); err != nil {
 		return lease.StopNone
 	}
-	return min(lease.StopKind(content[0]), lease.StopOutOfService)
+	if kind := lease.StopKind(content[0]); kind <= lease.StopUntilAllowance {
+		return kind
+	}
+	return lease.StopOutOfService
 }
 
 func (w stopWitness) writeKind(kind lease.StopKind) error {
@@ -118,6 +123,8 @@ func openStopMarker(
 		_ = os.WriteFile(path, nil, 0o600)
 	case exists(filepath.Join(directory, operatorStopMarkerName)):
 		m.initialKind = lease.StopByOperator
+	case exists(filepath.Join(directory, limitMarkerName)):
+		m.initialKind = lease.StopUntilAllowance
 	default:
 		m.isDurable = true // In any other case a file may be missing or not synced, so Save writes them again.
 	}
@@ -142,8 +149,10 @@ func (m *stopMarker) Save(kind lease.StopKind) (isDurable bool) {
 // writeFiles does not sync a removal. A marker that returns stops the battery only until the next envelope.
 func (m *stopMarker) writeFiles(kind lease.StopKind) error {
 	path, operatorPath := filepath.Join(m.directory, stopMarkerName), filepath.Join(m.directory, operatorStopMarkerName)
+	limitPath := filepath.Join(m.directory, limitMarkerName)
 	if kind == lease.StopNone {
-		return errors.Join(removeIfPresent(m.witness.path), removeIfPresent(path), removeIfPresent(operatorPath))
+		return errors.Join(removeIfPresent(m.witness.path), removeIfPresent(path), removeIfPresent(operatorPath),
+			removeIfPresent(limitPath))
 	}
 	if err := m.witness.writeKind(kind); err != nil {
 		m.logger.Warn(
@@ -151,6 +160,13 @@ func (m *stopMarker) writeFiles(kind lease.StopKind) error {
 			"error",
 			err,
 		)
+	}
+	if kind == lease.StopUntilAllowance {
+		const text = "After a restart, the controller waits for its allowance while this file exists.\n"
+		if err := atomicfile.Replace(limitPath, []byte(text)); err != nil {
+			return err
+		}
+		return errors.Join(removeIfPresent(path), removeIfPresent(operatorPath))
 	}
 	if kind == lease.StopByOperator {
 		return errors.Join(os.WriteFile(operatorPath, nil, 0o600), removeIfPresent(path))

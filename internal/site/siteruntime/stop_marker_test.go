@@ -13,6 +13,8 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
+var savedStopKinds = []lease.StopKind{lease.StopByOperator, lease.StopOutOfService, lease.StopUntilAllowance}
+
 // markerFixture is a site with an inverter, whose operations wait for completeWrite.
 type markerFixture struct {
 	t              *testing.T
@@ -85,7 +87,7 @@ func (f *markerFixture) rebootHost() {
 }
 
 func TestStopIsInDoubtFromANewDirectoryUntilItIsSaved(t *testing.T) {
-	for _, kind := range []lease.StopKind{lease.StopNone, lease.StopByOperator, lease.StopOutOfService} {
+	for _, kind := range append([]lease.StopKind{lease.StopNone}, savedStopKinds...) {
 		f := newMarkerFixture(t)
 		f.isNewDirectory = true
 		f.requireLoaded(lease.StopNone, true)
@@ -99,7 +101,7 @@ func TestStopIsInDoubtFromANewDirectoryUntilItIsSaved(t *testing.T) {
 }
 
 func TestOldOrEmptyDataDirectoryDoesNotEndAStop(t *testing.T) {
-	for _, kind := range []lease.StopKind{lease.StopByOperator, lease.StopOutOfService} {
+	for _, kind := range savedStopKinds {
 		for _, isNewDirectory := range []bool{false, true} {
 			f := newMarkerFixture(t)
 			f.saveKind(kind)
