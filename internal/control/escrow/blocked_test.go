@@ -52,3 +52,14 @@ func TestCallDurationWaitsForDeliverableReserve(t *testing.T) {
 	next.SetBlocked(0, false)
 	require.True(t, ledger.IsCoveredBy(&next))
 }
+
+func TestLimitBlocksOnlyTheReserveThatCannotPassIt(t *testing.T) {
+	ledger, version := newBlockedLedger(t), lease.Version{Epoch: lease.FirstEpoch, Index: 2}
+	ledger.SetBlocked(0, false)
+	ledger.SetMaxDeliverable(0, true, 100)
+	require.EqualValues(t, 400, ledger.GetDeliverable())
+	require.Error(t, ledger.SetShare(0, 400, version), "a raise that cannot reach the grid")
+	require.Error(t, ledger.SetShare(1, 150, version), "a lowering that relies on the blocked part")
+	require.NoError(t, ledger.SetShare(1, 200, version))
+	require.NoError(t, ledger.CheckInvariants())
+}

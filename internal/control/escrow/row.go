@@ -57,6 +57,9 @@ type Row struct {
 	Deferral Deferral
 	// IsBlocked is set while an operator's stop keeps the share from the grid. It is then neither raised nor lowered (G3).
 	IsBlocked bool
+	// IsLimited is set while a limit lets at most MaxDeliverable of the reserve reach the grid (G3).
+	IsLimited      bool
+	MaxDeliverable units.WattHours
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.

@@ -147,7 +147,10 @@ func TestAllowanceOfNoPowerKeepsTheBackupAndTheCharge(t *testing.T) {
 	require.NoError(t, f.battery.ApplyEvents(events))
 	f.advanceTime(40 * time.Minute)
 	require.Equal(t, stopTestLoad, f.getTruePower())
-	require.NoError(t, f.battery.ApplyEvents(append(events, siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid})))
+	require.NoError(
+		t,
+		f.battery.ApplyEvents(append(events, siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid})),
+	)
 	remaining := f.getTrueCharge()
 	f.advanceTime(12 * time.Hour)
 	require.InDelta(t, float64(remaining), float64(f.getTrueCharge()), 20)

@@ -1,0 +1,290 @@
+package allowance
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// SavedLimit is a limit and the change that set it.
+type SavedLimit struct {
+	Limit
+	Actor   string
+	SavedAt units.UnixMilli
+	Version lease.Version
+}
+
+// Book holds the limits and the allowances. It is zero until the first limit.
+type Book struct {
+	// Limits ascend by name, and Rows by site.
+	Limits []SavedLimit
+	Rows   []Row
+	// Revision counts the changes of the limits and of their sites.
+	Revision uint64
+	// ReviewAt is the time at which the deliverable reserve under limits with steps is computed again.
+	ReviewAt units.UnixMilli
+
+	// index is derived by Rebuild. Its slices are replaced, and never modified.
+	index index
+}
+
+// index relates the limits to the rows. A position is an index of Book.Rows.
+type index struct {
+	// positions holds one more than the position of each site, or 0. It may lack the last sites.
+	positions []int32
+	rows      []rowIndex
+	// limits is indexed like Book.Limits.
+	limits []limitIndex
+	groups []Group
+}
+
+type rowIndex struct {
+	// limits lists those that contain the site, innermost first.
+	limits     []int
+	group      int
+	ratedPower units.Watts
+}
+
+type limitIndex struct {
+	// positions lists the sites in the limit's scope, and departed those that may have a Departure from it.
+	positions, departed []int
+	// ratedPower is that of the sites that are not retired.
+	ratedPower units.Watts
+}
+
+// Group holds the limits and the sites inside one outermost limit. No other site shares a limit with them.
+type Group struct {
+	// limits are innermost first.
+	limits    []int
+	Positions []int
+}
+
+// Member describes a site for Rebuild.
+type Member struct {
+	ID, Path   string
+	RatedPower units.Watts
+	// A retired site gets no new row. One that has never had an envelope starts without power.
+	IsRetired, MayHoldEnvelope bool
+}
+
+// FindLimit returns the index in Limits of the limit with the given name.
+func (b *Book) FindLimit(name string) (index int, exists bool) {
+	return slices.BinarySearchFunc(b.Limits, name, func(limit SavedLimit, name string) int {
+		return strings.Compare(limit.Name, name)
+	})
+}
+
+// FindPosition returns the index in Rows of a site's row.
+func (b *Book) FindPosition(site units.SiteIndex) (position int, exists bool) {
+	if int(site) >= len(b.index.positions) {
+		return 0, false
+	}
+	position = int(b.index.positions[site]) - 1
+	return position, position >= 0
+}
+
+// FindRow returns nil for a site without an allowance.
+func (b *Book) FindRow(site units.SiteIndex) *Row {
+	if position, exists := b.FindPosition(site); exists {
+		return &b.Rows[position]
+	}
+	return nil
+}
+
+// ListLimits returns the indexes in Limits of those that contain the site at position. Sites with equal results may
+// share the slice.
+func (b *Book) ListLimits(position int) []int { return b.index.rows[position].limits }
+
+// ListPositions returns the rows of the sites in the scope of the limit at index.
+func (b *Book) ListPositions(index int) []int { return b.index.limits[index].positions }
+
+// ListGroups returns the sets of sites that can be divided independently.
+func (b *Book) ListGroups() []Group { return b.index.groups }
+
+// GetGroupIndex returns the index in ListGroups of the site at position.
+func (b *Book) GetGroupIndex(position int) int { return b.index.rows[position].group }
+
+// Rebuild derives the index, gives a row to each site that a limit contains, and removes the rows that nothing counts.
+// It must follow each change of a limit's scope, and of the result of describeSite. It returns the sites that have
+// gained or lost a row or changed their path, and need an envelope of version.
+func (b *Book) Rebuild(
+	siteCount int, describeSite func(units.SiteIndex) Member, version lease.Version, now units.UnixMilli,
+) (changed []units.SiteIndex) {
+	previous := b.Rows
+	b.Rows, b.index = nil, index{}
+	if len(b.Limits) == 0 && len(previous) == 0 {
+		return nil
+	}
+	finder := newLimitFinder(b.Limits)
+	b.index.limits = make([]limitIndex, len(b.Limits))
+	for site := range units.SiteIndex(siteCount) {
+		member := describeSite(site)
+		limits, hasRow := finder.listSiteLimits(member), len(previous) > 0 && previous[0].Site == site
+		if hasRow && previous[0].Path != member.Path {
+			previous[0].movePath(member.Path, version, now)
+			changed = append(changed, site)
+		}
+		switch {
+		case hasRow && (len(limits) > 0 || finder.countsDeparture(&previous[0])):
+			b.addRow(previous[0], member, limits, finder)
+		case hasRow:
+			changed = append(changed, site)
+		case len(limits) > 0 && !member.IsRetired:
+			row := Row{Site: site, Path: member.Path, Version: version}
+			if member.MayHoldEnvelope {
+				row.Current = UnlimitedGrant
+			}
+			b.addRow(row, member, limits, finder)
+			changed = append(changed, site)
+		}
+		if hasRow {
+			previous = previous[1:]
+		}
+	}
+	b.buildGroups()
+	return changed
+}
+
+func (b *Book) addRow(row Row, member Member, limits []int, finder *limitFinder) {
+	position := len(b.Rows)
+	b.Rows = append(b.Rows, row)
+	b.index.rows = append(b.index.rows, rowIndex{limits: limits, ratedPower: member.RatedPower})
+	b.index.positions = append(b.index.positions, make([]int32, int(row.Site)-len(b.index.positions))...)
+	b.index.positions = append(b.index.positions, int32(position+1))
+	for _, limit := range limits {
+		entry := &b.index.limits[limit]
+		if entry.positions = append(entry.positions, position); !member.IsRetired {
+			entry.ratedPower += member.RatedPower
+		}
+	}
+	for _, departure := range row.Departures {
+		for _, limit := range finder.listPathLimits(departure.Path) {
+			if entry := &b.index.limits[limit]; !slices.Contains(limits, limit) &&
+				!slices.Contains(entry.departed, position) {
+				entry.departed = append(entry.departed, position)
+			}
+		}
+	}
+}
+
+func (b *Book) buildGroups() {
+	groupByOutermost, depths := map[int]int{}, make([]int, len(b.Limits))
+	for position := range b.index.rows {
+		row, outermost := &b.index.rows[position], -1 // The sites that have left all limits form one group.
+		if len(row.limits) > 0 {
+			outermost = row.limits[len(row.limits)-1]
+		}
+		groupIndex, exists := groupByOutermost[outermost]
+		if !exists {
+			groupIndex, b.index.groups = len(b.index.groups), append(b.index.groups, Group{})
+			groupByOutermost[outermost] = groupIndex
+		}
+		group := &b.index.groups[groupIndex]
+		row.group, group.Positions = groupIndex, append(group.Positions, position)
+		for order, limit := range row.limits {
+			if depths[limit] == 0 {
+				depths[limit], group.limits = len(row.limits)-order, append(group.limits, limit)
+			}
+		}
+	}
+	for _, group := range b.index.groups {
+		slices.SortStableFunc(group.limits, func(x, y int) int { return cmp.Compare(depths[y], depths[x]) })
+	}
+}
+
+// limitFinder lists the limits that contain a site, innermost first.
+type limitFinder struct {
+	byScope map[scopetree.Scope][]int
+	byPath  map[string][]int
+}
+
+func newLimitFinder(limits []SavedLimit) *limitFinder {
+	finder := &limitFinder{byScope: map[scopetree.Scope][]int{}, byPath: map[string][]int{}}
+	for index := range limits {
+		finder.byScope[limits[index].Scope] = append(finder.byScope[limits[index].Scope], index)
+	}
+	return finder
+}
+
+func (f *limitFinder) listPathLimits(path string) []int {
+	limits, exists := f.byPath[path]
+	if !exists {
+		for _, scope := range scopetree.ListEnclosing(path) {
+			limits = append(limits, f.byScope[scope]...)
+		}
+		f.byPath[path] = limits
+	}
+	return limits
+}
+
+func (f *limitFinder) listSiteLimits(member Member) []int {
+	if own := f.byScope[scopetree.Scope{SiteID: member.ID}]; own != nil {
+		return slices.Concat(own, f.listPathLimits(member.Path))
+	}
+	return f.listPathLimits(member.Path)
+}
+
+func (f *limitFinder) countsDeparture(row *Row) bool {
+	return slices.ContainsFunc(row.Departures, func(left Departure) bool { return f.listPathLimits(left.Path) != nil })
+}
+
+// ShiftTimes follows a step of the calendar. The limits keep their calendar times.
+func (b *Book) ShiftTimes(step time.Duration) {
+	for position := range b.Rows {
+		b.Rows[position].shiftTimes(step)
+	}
+	if len(b.Limits) > 0 {
+		b.Revision, b.ReviewAt = b.Revision+1, 1
+	}
+}
+
+// StartEpoch counts every site as unlimited, because a lost entry may have raised or removed its allowance.
+// version is the first of the new recovery epoch.
+func (b *Book) StartEpoch(version lease.Version) {
+	for position := range b.Rows {
+		row := &b.Rows[position]
+		row.Current, row.Previous, row.Version = row.Current.EndLease(), []Grant{UnlimitedGrant}, version
+	}
+}
+
+// GetProportionalPower returns the part of its limits that the site at position has in proportion to its rated power.
+// getPower returns the value of a limit that is divided.
+func (b *Book) GetProportionalPower(position int, getPower func(limitIndex int) Powers) Powers {
+	row := &b.index.rows[position]
+	rated := Powers{row.ratedPower, row.ratedPower}
+	result := rated
+	for _, limit := range row.limits {
+		sum := b.index.limits[limit].ratedPower
+		result = result.Min(rated.Scale(getPower(limit), Powers{sum, sum}))
+	}
+	return result
+}
+
+// GetMeanPower returns the mean of the limit at index from start up to end, as far as its sites can use it.
+func (b *Book) GetMeanPower(index int, start, end units.UnixMilli) (mean Powers) {
+	rated := b.index.limits[index].ratedPower
+	lowest := b.Limits[index].GetLowest(start, end).Min(Powers{rated, rated})
+	for step := range b.Limits[index].ListSteps(start, end) {
+		for direction, power := range step.Power {
+			above := min(power, rated) - lowest[direction]
+			mean[direction] += scalePower(above, units.Watts(step.End-step.Start), units.Watts(end-start))
+		}
+	}
+	return mean.Add(lowest)
+}
+
+// scalePower returns power times available/sum, rounded down, and at most power. It uses only integers.
+func scalePower(power, available, sum units.Watts) units.Watts {
+	if available >= sum {
+		return power
+	}
+	high, low := bits.Mul64(uint64(power), uint64(available))
+	quotient, _ := bits.Div64(high, low, uint64(sum))
+	return units.Watts(quotient)
+}
