@@ -1,0 +1,19 @@
+# 250,000 synthetic sites hold one order for 3 minutes, through three new divisions of its power.
+# It needs make build-synthetic. See docs/synthetic-sites.md.
+name: synthetic-held-250000
+seed: 12
+duration: 185s
+warm_up: 5s
+gateways: 12
+commitment_mwh: 37500
+fleet:
+  synthetic: true
+  disable_datagrams: true
+  regions: {north: 75000, south: 62500, east: 50000, west: 37500, island: 25000}
+  capacity_kwh: {mean: 600, sigma: 0.5}
+network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms}
+load:
+  reserve_changes: {per_second: 50, percent: [10, 40], zipf: 1.1}
+  reads: {per_second: 200, zipf: 1.1}
+events:
+  - {at: 2s, action: order, power_mw: 20000}
