@@ -92,6 +92,7 @@ linters:
           allow:
             - zephra.example/zephra/internal/protocol/
             - zephra.example/zephra/internal/control/
+            - zephra.example/zephra/internal/platform/parallel
             - zephra.example/zephra/internal/platform/prefetch
             - bytes
             - cmp

@@ -11,6 +11,8 @@ import (
 const (
 	// scanInterval is the least time between two rounds that answer statuses and timers.
 	scanInterval = 5 * time.Millisecond
+	// maxScanDeferral is the longest time for which the orders of a large fleet delay those rounds.
+	maxScanDeferral = 150 * time.Millisecond
 	// pausePerVisit is the pause of corrections after a dispatch round, for each site that it passed to the dispatcher.
 	// A target that the fleet cannot meet then takes a bounded part of a core. Orders do not wait.
 	pausePerVisit = 400 * time.Nanosecond
@@ -33,9 +35,13 @@ type leader struct {
 	// isInFlight marks the kinds of round that await their commit. Each kind plans from applied state,
 	// and kinds are independent, so lease and allocation rounds never delay an order.
 	isInFlight [fleet.KindCount]bool
+	// isOrderInFlight is set if that dispatch round has a request.
+	isOrderInFlight bool
 	// orders and requests hold the changes for the next dispatch command and the next operator command.
 	orders, requests             []fleet.Request
 	nextScanAt, nextCorrectionAt units.Instant
+	// scanDeferredAt is the time from which orders have delayed the next scan, or 0.
+	scanDeferredAt units.Instant
 	// delayed holds the requests that wait for ramps.
 	delayed []delayedRequest
 	// waitingRaises holds the requests that wait for shares to move. It is replaced, and never changed.
@@ -90,6 +96,7 @@ func (l *leader) submit(change fleet.Change) {
 
 func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
 	l.isInFlight[command.Kind] = false
+	l.isOrderInFlight = l.isOrderInFlight && l.isInFlight[fleet.KindDispatch]
 	l.quorum = quorumCheck{committedAt: now}
 	l.sales.handleApplied(command, effect)
 	l.missingReserves.handleResults(effect.Results)
@@ -141,6 +148,18 @@ func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
 	}
 }
 
+// deferScan delays a scan that is due until an order is proposed and applied, if the fleet is large. A slice of its
+// renewals takes tens of milliseconds.
+func (l *leader) deferScan(now units.Instant, hasDueOrders bool) {
+	if (!hasDueOrders && !l.isOrderInFlight) || now < l.nextScanAt || !l.defersRoutineWork() {
+		return
+	}
+	l.scanDeferredAt = cmp.Or(l.scanDeferredAt, now)
+	if now.Sub(l.scanDeferredAt) < maxScanDeferral {
+		l.nextScanAt = now.Add(scanInterval)
+	}
+}
+
 func (l *leader) plan(view *View) (plan Proposal) {
 	propose := func(command *fleet.Command) {
 		if !command.IsEmpty() {
@@ -152,9 +171,10 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	l.delayDisplacingRaises(view)
 	l.delayLargeRaises(view)
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
+	l.deferScan(view.Now, hasDueOrders)
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
-		l.nextScanAt = view.Now.Add(scanInterval)
+		l.nextScanAt, l.scanDeferredAt = view.Now.Add(scanInterval), 0
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
@@ -172,6 +192,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		(l.continueRecharges(view, reserveCommands) || hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
 		command := l.planDispatch(view)
 		l.nextCorrectionAt = view.Now.Add(pausePerVisit * time.Duration(l.dispatch.visitCount))
+		l.isOrderInFlight = len(command.Requests) > 0
 		propose(command)
 		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
 	} else if isScanDue {
