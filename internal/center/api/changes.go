@@ -23,6 +23,8 @@ const (
 	maxChangeSize = replica.MaxEntrySize * 7 / 8
 	// maxUncheckedSiteCount is the length of the longest list of sites that only the log checks.
 	maxUncheckedSiteCount = 10_000
+	// minPackedWeightCount weights take about 4 ms as JSON objects, on the path of every order.
+	minPackedWeightCount = 1000
 	// goalTimeout and goalPollInterval apply to the wait for the first step of a rebalance.
 	goalTimeout      = time.Second
 	goalPollInterval = 5 * time.Millisecond
@@ -64,7 +66,10 @@ func (s *Server) checkLargeSiteList(ctx context.Context, change *fleet.Change) e
 	case change.StartRaise != nil:
 		siteIDs = change.StartRaise.Sites
 	case change.Rebalance != nil:
-		siteIDs = presenter.ConvertAll(change.Rebalance.Weights, func(w fleet.SiteWeight) string { return w.Site })
+		siteIDs = presenter.ConvertAll(
+			change.Rebalance.ListWeights(),
+			func(w fleet.SiteWeight) string { return w.Site },
+		)
 	case change.SetReserves != nil:
 		siteIDs = presenter.ConvertAll(change.SetReserves, func(u fleet.ReserveUpdate) string { return u.Site })
 	}
@@ -269,11 +274,28 @@ func (s *Server) startRebalance(
 	weights := presenter.ConvertAll(input.Body.Weights, func(weight client.SiteWeight) fleet.SiteWeight {
 		return fleet.SiteWeight{Site: weight.SiteID, Weight: weight.Weight}
 	})
-	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, Rebalance: &fleet.RebalanceStart{Weights: weights}})
+	change, err := s.submitChange(ctx, s.newRebalance(ctx, input.Key, weights))
 	if err == nil {
 		s.waitForGoals(ctx)
 	}
 	return change, err
+}
+
+// newRebalance packs many weights, unless an attempt from before the upgrade has saved them unpacked under key (R3).
+func (s *Server) newRebalance(ctx context.Context, key string, weights []fleet.SiteWeight) fleet.Change {
+	change := fleet.Change{Key: key, Rebalance: fleet.NewRebalanceStart(weights, false)}
+	change.Actor, _ = ctx.Value(actorKey{}).(string)
+	var saved *fleet.Result
+	isPacked := len(weights) >= minPackedWeightCount
+	s.backend.ReadApplied(func(view *round.View) {
+		isPacked, saved = isPacked && view.State.PacksWeights(), view.State.Results.FindForActor(change.Actor, key)
+	})
+	if isPacked && saved != nil {
+		digest, _ := change.ComputeDigest() // The weights were decoded from JSON.
+		isPacked = digest != saved.Digest
+	}
+	change.Rebalance = fleet.NewRebalanceStart(weights, isPacked)
+	return change
 }
 
 // waitForGoals ignores failures: the request is saved, so any leader saves the goals later.

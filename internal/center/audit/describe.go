@@ -120,8 +120,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", formatFields("event_id", change.UpdateOpenADR.Events[0].ID))
 	case change.CloseMonth != nil:
 		addPart("", formatFields("month", change.CloseMonth.Month, "sha256", change.CloseMonth.Digest))
-	case change.Rebalance != nil && len(change.Rebalance.Weights) > 0:
-		for _, weight := range change.Rebalance.Weights {
+	case change.Rebalance != nil && len(change.Rebalance.ListWeights()) > 0:
+		for _, weight := range change.Rebalance.ListWeights() {
 			addPart(weight.Site, formatFields("weight", &weight.Weight))
 		}
 	case change.Economics != nil:

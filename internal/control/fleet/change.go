@@ -116,7 +116,9 @@ type SettingsUpdate struct {
 
 // RebalanceStart sets the allocation weights of the named sites, if any, and starts a rebalance.
 type RebalanceStart struct {
-	Weights []SiteWeight `json:",omitempty"`
+	// At most one of these is set. Packed needs State.PacksWeights.
+	Weights []SiteWeight  `json:",omitempty"`
+	Packed  PackedWeights `json:",omitempty"`
 }
 
 // SiteWeight is an operator's preference for placing reserve at a site. The default is 1.

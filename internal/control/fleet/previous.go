@@ -28,7 +28,8 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 	case len(change.SetGroups) > 0:
 		return []Change{{SetGroups: t.readGroups(change.SetGroups)}}
 	case change.Rebalance != nil:
-		return []Change{{Rebalance: &RebalanceStart{Weights: t.readWeights(change.Rebalance.Weights)}}}
+		weights := t.readWeights(change.Rebalance.ListWeights())
+		return []Change{{Rebalance: NewRebalanceStart(weights, change.Rebalance.Packed != nil)}}
 	case change.Economics != nil && change.Economics.SetTerms != nil:
 		return t.readTerms(change.Economics.SetTerms)
 	default:
@@ -65,7 +66,8 @@ func (t *transaction) readReserves(updates []ReserveUpdate) (reserves []ReserveU
 	return reserves
 }
 
-func (t *transaction) readWeights(updates []SiteWeight) (weights []SiteWeight) {
+func (t *transaction) readWeights(updates []SiteWeight) []SiteWeight {
+	weights := make([]SiteWeight, 0, len(updates))
 	for _, update := range updates {
 		if index, exists := t.FindSite(update.Site); exists {
 			weights = append(weights, SiteWeight{Site: update.Site, Weight: t.Sites[index].Weight})

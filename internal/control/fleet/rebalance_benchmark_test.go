@@ -28,7 +28,7 @@ func BenchmarkRebalanceEntry(b *testing.B) {
 	}
 	require.Nil(b, state.Apply(1, 1, createCommand(Change{AddSites: definitions})).Results[0].Refusal)
 	encode := func() []byte {
-		data, err := createCommand(Change{Rebalance: &RebalanceStart{Weights: weights}}).Encode()
+		data, err := createCommand(Change{Rebalance: NewRebalanceStart(weights, true)}).Encode()
 		require.NoError(b, err)
 		return data
 	}

@@ -169,7 +169,7 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 	case change.RevokeCertificate != "":
 		return OperationRevokeCertificate, t.revokeCertificate(change.RevokeCertificate)
 	case change.Rebalance != nil:
-		return OperationRebalance, t.startRebalance(change.Rebalance.Weights)
+		return OperationRebalance, t.startRebalance(change.Rebalance.ListWeights())
 	default:
 		return "", newRefusal(RefusedInvalid, "the change has no operation")
 	}

@@ -250,13 +250,15 @@ func (t *transaction) setReserve(
 }
 
 func (t *transaction) startRebalance(weights []SiteWeight) *Refusal {
-	for _, weight := range weights {
-		if _, refusal := t.findActiveSite(weight.Site); refusal != nil {
+	sites := make([]units.SiteIndex, len(weights))
+	for position, weight := range weights {
+		var refusal *Refusal
+		if sites[position], refusal = t.findActiveSite(weight.Site); refusal != nil {
 			return refusal
 		}
 	}
-	for _, weight := range weights {
-		t.Sites[t.siteIndexes[weight.Site]].Weight = weight.Weight
+	for position, weight := range weights {
+		t.Sites[sites[position]].Weight = weight.Weight
 	}
 	t.Rebalance = Rebalance{Version: t.Version, Running: true, StartedAt: t.command.Time}
 	return nil

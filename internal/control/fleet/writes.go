@@ -88,7 +88,7 @@ func (t *transaction) addSiteWrites(written writeSet, change *Change, result *Re
 	case change.RetireSite != "":
 		addSite("membership", change.RetireSite)
 	case change.Rebalance != nil:
-		for _, weight := range change.Rebalance.Weights {
+		for _, weight := range change.Rebalance.ListWeights() {
 			addSite("weight", weight.Site)
 		}
 	case change.EnrollmentTokens != nil:

@@ -165,7 +165,7 @@ func (s *simulation) startRebalance() {
 			)
 		}
 	}
-	s.submitChange(fleet.Change{Rebalance: start})
+	s.submitChange(fleet.Change{Rebalance: fleet.NewRebalanceStart(start.Weights, len(start.Weights)%2 == 1)})
 }
 
 func (s *simulation) addSite() {
