@@ -9,6 +9,7 @@ import (
 type stateMachine struct {
 	*store
 	confirmBatch func(header batchHeader, result batchResult)
+	proposals    *proposalSet
 }
 
 // Apply implements consensus.StateMachine.
@@ -21,7 +22,9 @@ func (m stateMachine) Apply(entry consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	m.confirmBatch(parsed.batchHeader, m.applyBatch(entry.Index, &parsed))
+	result := m.applyBatch(entry.Index, &parsed)
+	m.proposals.removeEntry(entry.Data) // If the confirmation is lost, only a second entry repeats it.
+	m.confirmBatch(parsed.batchHeader, result)
 	return nil
 }
 
@@ -51,7 +54,9 @@ func (s *Service) handleStatus(status consensus.Status) {
 	if status.IsLeader {
 		term = status.Term
 	}
-	s.leaderTerm.Store(term)
+	if s.leaderTerm.Swap(term) != term {
+		s.proposals.removeAll()
+	}
 }
 
 // sendMessage never blocks and may lose m.
@@ -66,6 +71,9 @@ func (s *Service) sendMessage(to units.NodeID, m message) {
 func (s *Service) handlePayload(from units.NodeID, payload []byte) {
 	if s.group != nil && s.group.Membership().IsRemoved(from) {
 		return
+	}
+	if len(payload) > 0 && s.proposals.containsEntry(s.leaderTerm.Load(), payload[1:]) {
+		return // Validating the entry would cost a sixth of applying it.
 	}
 	m, err := parseMessage(payload)
 	if err != nil {
@@ -86,8 +94,10 @@ func (s *Service) handleMessage(from units.NodeID, m message) {
 		// The sender receives no confirmation and then queries the voters for the leader.
 	case m.kind == messageLeaderQuery:
 		s.sendMessage(from, message{kind: messageLeaderReply, value: term})
-	case m.kind == messageProposal:
+	case m.kind == messageProposal && !s.proposals.containsEntry(term, m.entry):
+		s.proposals.addEntry(term, m.entry)
 		if err := s.group.Propose(term, m.entry); err != nil {
+			s.proposals.removeEntry(m.entry)
 			s.config.Logger.Debug(
 				"telemetry batch was not proposed; its origin resends it",
 				"origin",

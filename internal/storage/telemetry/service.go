@@ -47,6 +47,7 @@ type Service struct {
 	// leaderTerm is the term that this node leads, or zero.
 	leaderTerm    atomic.Uint64
 	allowsCompact atomic.Bool
+	proposals     proposalSet
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -116,7 +117,7 @@ func (s *Service) openReplica() (err error) {
 		Members:            config.Members,
 		Transport:          config.Transport,
 		Channel:            config.ReplicationChannel,
-		StateMachine:       stateMachine{s.store, s.confirmBatch},
+		StateMachine:       stateMachine{s.store, s.confirmBatch, &s.proposals},
 		CheckpointInterval: config.Retention.computeCheckpointInterval(),
 		CheckpointBytes:    cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
 		IsCheckpointDue:    s.store.isCheckpointDue,
