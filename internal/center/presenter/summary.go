@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -108,7 +109,7 @@ func (f *fleetSummary) getOwnSummary(scope int) *scopeSummary {
 	for index := range f.regions {
 		powers[index] = f.regions[index].dispatchedPower + f.regions[index].unconfirmedPower
 	}
-	own.subtractPower(powers[scope] - position.ComputeSettledPowers(f.claims, powers)[scope])
+	own.subtractPower(powers[scope] - position.ComputeSettledPowers(f.claims, scopetree.ByRegion(powers)).Sum(scope))
 	return &own
 }
 

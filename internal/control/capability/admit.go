@@ -22,7 +22,7 @@ const requestedID = math.MaxUint64
 // Sale is a requested schedule, or the new remainder of the one with ID.
 type Sale struct {
 	ID fleet.ScheduleID
-	// Scope is the index of a region, or dispatch.FleetRegion.
+	// Scope is a scope index.
 	Scope     int
 	Intervals []fleet.ScheduleInterval
 }
@@ -37,6 +37,7 @@ func (s Sale) addTo(claims position.Position) position.Position {
 // AdmitSchedule decides whether the fleet can deliver request with its margin, and at no cost to an earlier claim.
 // It does not set the verdict's Revision.
 func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
+	f.includeScopes(request.Scope)
 	// Orders can take the timeline past the limit, so only a request that lengthens it is refused.
 	length := len(request.addTo(f.Position).ListIntervals())
 	if length > maxTimelineLength && length > len(f.Position.ListIntervals()) {

@@ -50,7 +50,8 @@ type Fleet struct {
 
 // Site is the present state of one battery.
 type Site struct {
-	Index  units.SiteIndex
+	Index units.SiteIndex
+	// Region is the index of the site's innermost scope. In a cohort it is that of the cohort's zone.
 	Region int
 	// Floor is the total floor without Raises. Charge may be below it.
 	Floor, Charge, Capacity units.WattHours
@@ -165,7 +166,7 @@ func (s *Site) getUsableCapacity() float64 { return float64(max(s.Capacity-s.Flo
 
 func (s *Site) getBattery() energyplan.Battery {
 	return energyplan.Battery{
-		Scope: s.Region, Energy: s.getEnergy(), Capacity: s.getUsableCapacity(), Efficiency: s.Efficiency,
+		Energy: s.getEnergy(), Capacity: s.getUsableCapacity(), Efficiency: s.Efficiency,
 		Share: float64(s.Share), IsPassive: s.OnlyRecharges, RechargesSlowly: s.IsRefilling,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -35,6 +36,7 @@ type OrderEstimate struct {
 // EstimateOrder returns the estimate for an open order. It returns false for any other order, and for one that starts
 // after fleet.ScheduleHorizon.
 func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
+	f.includeScopes()
 	estimator := f.withhold(f.listWithholdings(nil))
 	estimator.work = 0
 	defer func() { f.work += estimator.work }()
@@ -135,11 +137,14 @@ func (s *solution) findOrderShortfall(isOrder func(position.Claim) bool) *shortf
 		}
 		order := &current.claims[index]
 		if found.target.Region != order.Scope {
-			// A region's order lacks the power that its sites give to the fleet's calls and schedules (D1). An order of
-			// the fleet lacks its own first.
-			found.missing -= units.LimitAmount(found.missing, current.getFleetOrderPower())
+			// An order lacks the power that its sites give to the calls and schedules of a scope around it (D1). An
+			// order of that scope lacks its own first.
 			if units.LimitAmount(found.target.OnTop, order.Power) == 0 ||
-				units.LimitAmount(found.missing, order.Power) == 0 {
+				!scopetree.Contains(found.target.Region, order.Scope) {
+				continue
+			}
+			found.missing -= units.LimitAmount(found.missing, current.getOrderPower(found.target))
+			if units.LimitAmount(found.missing, order.Power) == 0 {
 				continue
 			}
 		}
@@ -162,16 +167,9 @@ func (s *solution) awaitsRelease(slotIndex int) bool {
 	})
 }
 
-// getFleetOrderPower returns what an order of the fleet adds to the targets of the regions.
-func (s *slot) getFleetOrderPower() (power units.Watts) {
-	for _, target := range s.targets {
-		if target.Region == dispatch.FleetRegion {
-			power += target.Power - target.OnTop
-		} else {
-			power -= target.Power
-		}
-	}
-	return power
+// getOrderPower returns what the order of a target adds to its inner targets.
+func (s *slot) getOrderPower(target dispatch.Target) units.Watts {
+	return target.Power - target.OnTop - dispatch.SumPower(dispatch.ListChildren(s.targets, target.Region))
 }
 
 // findDisplacement returns the first time in which a call displaces the claim that satisfies matches, or nil.
@@ -189,6 +187,7 @@ func (s *solution) findDisplacement(matches func(position.Claim) bool) *shortfal
 // EstimateSignal returns the time for which the present value of the signal of scope takes no sold energy (D4).
 // isCurtailed is false if that is until the value expires.
 func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
+	f.includeScopes()
 	for _, claim := range f.Position.Claims {
 		if claim.Kind == position.KindSignal && claim.Scope == scope && claim.Power != 0 &&
 			claim.End > f.Position.Time {

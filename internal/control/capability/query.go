@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -33,7 +33,7 @@ const (
 
 // Window is a future time in a scope, divided into intervals. The last interval may be shorter than Step.
 type Window struct {
-	// Scope is the index of a region, or dispatch.FleetRegion.
+	// Scope is a scope index.
 	Scope      int
 	Start, End fleet.UnixMilli
 	Step       time.Duration
@@ -74,6 +74,7 @@ type period struct{ first, end int }
 // AdmitSchedule accepts the latter. The former are estimates if there are other claims, which it may divide
 // differently.
 func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block IntervalOffers) {
+	f.includeScopes(window.Scope)
 	var boundaries []fleet.UnixMilli
 	for start := window.Start; start < window.End; start = start.Add(window.Step) {
 		intervals = append(intervals, IntervalOffers{Start: start, End: min(start.Add(window.Step), window.End)})
@@ -104,7 +105,7 @@ func (f *Fleet) refineBlock(window Window, side direction, offers [][2]Offer) {
 	block := &offers[len(offers)-1][side]
 	var bound units.Watts
 	for index := range f.cohorts {
-		if sum := &f.cohorts[index]; window.Scope == dispatch.FleetRegion || window.Scope == sum.Region {
+		if sum := &f.cohorts[index]; scopetree.Contains(window.Scope, sum.Region) {
 			bound += units.Watts(side.getSign()) * (sum.Power.Max - sum.Power.Min)
 		}
 	}
@@ -151,6 +152,7 @@ func findBinding(
 
 // FindLongestDuration returns the longest time from the start of window, and within it, for which power can be sold.
 func (f *Fleet) FindLongestDuration(window Window, power units.Watts) time.Duration {
+	f.includeScopes(window.Scope)
 	length := (window.End - window.Start).GetOffset()
 	failure := f.findFailure(window.newBlock(power, window.End), firm)
 	if failure == nil {
@@ -182,7 +184,7 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	var steps []energyplan.Step
 	for cohortIndex := range f.cohorts {
 		site := &f.cohorts[cohortIndex]
-		if site.OnlyRecharges || scope != dispatch.FleetRegion && scope != site.Region {
+		if site.OnlyRecharges || !scopetree.Contains(scope, site.Region) {
 			continue
 		}
 		steps = solved.plan.TraceBattery(cohortIndex, false, steps)

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -26,10 +27,13 @@ type slot struct {
 	targets []dispatch.Target
 	// isOptional is indexed like targets. It marks those that only stand for orders and signals (Position.GetFirm).
 	isOptional []bool
-	// targetByRegion holds the index of the first target that steers each region's sites, or energyplan.NoTarget.
+	// targetByRegion holds the index of the target that steers each of zones, or energyplan.NoTarget.
+	zones          scopetree.Partition
 	targetByRegion []int
-	// hasFleetOrder is true if an order of the fleet makes up for what the regions lack of their targets.
-	hasFleetOrder bool
+	// hasOrder is indexed like targets. It marks those with an order, which makes up for what their inner targets lack.
+	hasOrder []bool
+	// parents is the result of dispatch.ListParents for targets.
+	parents []int
 	// releasedEnergy is what the slot's calls have taken from the commitment by its end, and displacedReserve is the
 	// result of Supply.sumDisplacedShares.
 	releasedEnergy, displacedReserve float64
@@ -133,7 +137,8 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 			callStart: interval.Start, isNear: interval.Start < claims.Time.Add(loadPersistence),
 			isDisplacementDue: slices.Contains(deadlines, interval.End),
 		}
-		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
+		current.zones = scopetree.Partition{RegionCount: claims.RegionCount, Groups: s.zones.Groups}
+		current.setTargets(position.ComputeTargets(interval.Claims))
 		current.setCalls(claims.Time, activeEnergy)
 		current.displacedReserve = s.sumDisplacedShares(current)
 		current.isRefillDue = !current.hasCall &&
@@ -168,23 +173,25 @@ func (s *slot) setCalls(now fleet.UnixMilli, activeEnergy float64) {
 	s.releasedEnergy = min(s.releasedEnergy, commitment)
 }
 
-func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
-	s.targets, s.targetByRegion = targets, slices.Repeat([]int{energyplan.NoTarget}, regionCount)
-	s.isOptional = make([]bool, len(targets))
-	for index, target := range slices.Backward(targets) {
-		s.isOptional[index] = !slices.ContainsFunc(s.claims, func(claim position.Claim) bool {
-			return claim.Scope == target.Region && claim.Kind.HasPower() && !claim.IsPlaceholder()
-		})
-		if target.Region == dispatch.FleetRegion {
-			s.targetByRegion = slices.Repeat([]int{index}, regionCount)
-			for _, claim := range s.claims {
-				s.hasFleetOrder = s.hasFleetOrder || claim.Kind == position.KindOrder && claim.Scope == target.Region
-				if claim.IsPlaceholder() && claim.Scope == dispatch.FleetRegion { // No region carries an order's power.
-					targets[index].OnTop -= claim.Power
-				}
-			}
-		} else {
-			s.targetByRegion[target.Region] = index
+func (s *slot) setTargets(targets []dispatch.Target) {
+	s.targets, s.parents = targets, dispatch.ListParents(targets)
+	s.targetByRegion = slices.Repeat([]int{energyplan.NoTarget}, s.zones.Len())
+	s.isOptional, s.hasOrder = slices.Repeat([]bool{true}, len(targets)), make([]bool, len(targets))
+	indexes := dispatch.IndexTargets(targets)
+	for zone := range s.targetByRegion {
+		if index, exists := scopetree.FindEnclosing(indexes, s.zones.GetScope(zone)); exists {
+			s.targetByRegion[zone] = index
+		}
+	}
+	for _, claim := range s.claims {
+		index, exists := indexes[claim.Scope]
+		if !exists || !claim.Kind.HasPower() {
+			continue
+		}
+		s.isOptional[index] = s.isOptional[index] && claim.IsPlaceholder()
+		s.hasOrder[index] = s.hasOrder[index] || claim.Kind == position.KindOrder
+		if claim.IsPlaceholder() && (claim.Scope == dispatch.FleetRegion || slices.Contains(s.parents, index)) {
+			targets[index].OnTop -= claim.Power // No inner scope carries an order's power.
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -31,6 +32,8 @@ type Supply struct {
 	Sites []Site
 
 	reserve Reserve
+	// zones has the groups that a claim may address. No cohort spans two zones.
+	zones   scopetree.Partition
 	cohorts []cohort
 	// batteries is indexed like cohorts.
 	batteries []energyplan.Battery
@@ -71,12 +74,32 @@ type Reserve struct {
 
 // NewSupply takes ownership of sites.
 func NewSupply(sites []Site, reserve Reserve) *Supply {
-	supply := &Supply{Sites: sites, reserve: reserve, cohortIndexes: groupSites(sites)}
+	return NewZonedSupply(sites, reserve, scopetree.Partition{})
+}
+
+// includeScopes replaces the supply unless it has a zone for each of scopes and for each claim's. Every exported method
+// calls it before it solves.
+func (f *Fleet) includeScopes(scopes ...int) {
+	zones := scopetree.Partition{RegionCount: f.Position.RegionCount, Groups: f.zones.Groups}
+	if zones = zones.Add(
+		append(f.Position.ListScopes(), scopes...)...); len(zones.Groups) > 0 &&
+		!zones.Equal(f.zones) {
+		f.Supply = NewZonedSupply(f.Sites, f.reserve, zones)
+	}
+}
+
+// NewZonedSupply is NewSupply for claims on the groups of zones. It saves dividing the sites a second time.
+func NewZonedSupply(sites []Site, reserve Reserve, zones scopetree.Partition) *Supply {
+	supply := &Supply{Sites: sites, reserve: reserve, zones: zones, cohortIndexes: groupSites(sites, zones)}
 	for index, cohortIndex := range supply.cohortIndexes {
 		site := &sites[index]
 		if int(cohortIndex) == len(supply.cohorts) {
 			supply.cohorts = append(supply.cohorts, cohort{
-				Site:         Site{Region: site.Region, Outlook: site.Outlook, OnlyRecharges: site.OnlyRecharges},
+				Site: Site{
+					Region:        zones.GetZoneScope(site.Region),
+					Outlook:       site.Outlook,
+					OnlyRecharges: site.OnlyRecharges,
+				},
 				outlookScale: float64(site.Power.Min),
 			})
 		}
@@ -86,12 +109,13 @@ func NewSupply(sites []Site, reserve Reserve) *Supply {
 		sum := &supply.cohorts[index]
 		sum.outlookScale = max(float64(sum.Power.Min)/min(sum.outlookScale, -1), 1)
 		supply.batteries = append(supply.batteries, sum.getBattery())
+		supply.batteries[index].Scope = zones.FindZone(sum.Region)
 	}
 	return supply
 }
 
 // groupSites returns the index of each site's cohort. The cohorts are in the order of their first sites.
-func groupSites(sites []Site) []int32 {
+func groupSites(sites []Site, zones scopetree.Partition) []int32 {
 	indexes := make([]int32, len(sites))
 	indexByKey := map[cohortKey]int32{}
 	var keys []cohortKey
@@ -100,6 +124,7 @@ func groupSites(sites []Site) []int32 {
 		key := cohortKey{region: index}
 		if len(sites) > maxUngroupedSiteCount {
 			key = sites[index].computeKey()
+			key.region = zones.FindZone(sites[index].Region)
 		}
 		cohortIndex, exists := indexByKey[key]
 		if !exists {
@@ -160,7 +185,6 @@ func (s *Site) computeKey() cohortKey {
 	}
 	rated, capacity := max(-float64(s.Power.Min), 1), s.getUsableCapacity()+1
 	key := cohortKey{
-		region:        s.Region,
 		hasOutlook:    s.Outlook != nil,
 		onlyRecharges: s.OnlyRecharges,
 		isRefilling:   s.IsRefilling,
@@ -246,7 +270,12 @@ func (s *Supply) sumLimits(slots []slot, variant assumptions, cache *[OutlookSlo
 // Share returns a supply for another computation, with the same immutable sites and cohorts.
 func (s *Supply) Share() *Supply {
 	return &Supply{
-		Sites: s.Sites, reserve: s.reserve, cohorts: s.cohorts, batteries: s.batteries, cohortIndexes: s.cohortIndexes,
+		Sites:         s.Sites,
+		reserve:       s.reserve,
+		zones:         s.zones,
+		cohorts:       s.cohorts,
+		batteries:     s.batteries,
+		cohortIndexes: s.cohortIndexes,
 	}
 }
 

@@ -7,16 +7,17 @@ import (
 	"math"
 	"slices"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // FleetRegion is the Region of a Target for the whole fleet.
-const FleetRegion = -1
+const FleetRegion = scopetree.Fleet
 
 // Site is the dispatcher's input for one site.
 type Site struct {
-	// Region is not negative.
+	// Region is the index of the site's region, or of its innermost group with a target.
 	Region int
 	// Available is the power that the site can deliver now. Min equals Max for a site that cannot be
 	// dispatched, and Max is negative for a site that must charge.
@@ -52,43 +53,6 @@ func (s *Site) Restrict(power units.Watts, targets []Target, keepsPeak bool) uni
 	}
 }
 
-// Target is an order for the summed battery power of a scope. A regional order counts toward the
-// fleet's: the regions without their own order make up the rest. Of several targets for one scope the
-// last applies.
-type Target struct {
-	// Region is a region's index, or FleetRegion.
-	Region int
-	Power  units.Watts
-	// OnTop is the part of the fleet's Power that the regions with a target may deliver beyond that target, as far as
-	// the other regions cannot (D4).
-	OnTop units.Watts
-	// Optional is the part of Power that must not spend sold energy. The caller restricts the sites for it.
-	Optional units.Watts
-	// CoversRegions is set if a firm order of the fleet may spend sold energy on power that a region cannot deliver.
-	CoversRegions bool
-	// AddsToRegions is set if the fleet's Power is only OnTop plus regional targets. No other site then delivers what a
-	// region cannot, because no claim asks for that power elsewhere.
-	AddsToRegions bool
-}
-
-// FindTarget returns the element of targets for the scope region, or nil.
-func FindTarget(targets []Target, region int) *Target {
-	if index := slices.IndexFunc(targets, func(target Target) bool { return target.Region == region }); index >= 0 {
-		return &targets[index]
-	}
-	return nil
-}
-
-// HasTarget reports whether one of targets controls the sites of region.
-func HasTarget(targets []Target, region int) bool {
-	for index := range targets {
-		if scope := targets[index].Region; scope == region || scope == FleetRegion {
-			return true
-		}
-	}
-	return false
-}
-
 // scope is one order and the sites that it controls.
 type scope struct {
 	target Target
@@ -104,17 +68,27 @@ type scope struct {
 	ratedPower units.Watts
 	// reach bounds the power that the members can deliver together.
 	reach lease.PowerRange
-	// nettedPower is the power that regions cannot reach, and that an opposite OnTop cancels there.
+	// nettedPower is the power that children cannot reach, and that an opposite OnTop cancels there.
 	nettedPower units.Watts
 	// hasOffers is set if any member has an Offer, and hasPooling if any has Pooling.
 	hasOffers, hasPooling bool
 	// idleHeadroom sums the IdleHeadroom of the members. needsIdleSites is set once the members lack power without it.
 	idleHeadroom   [2]units.Watts
 	needsIdleSites bool
-	// isFailed is the IsRegionFailed of a region's members.
-	isFailed bool
-	// regions lists the solved regional scopes, for a fleet target with OnTop.
-	regions []*scope
+	// hasWorkingSite is false if every site of the scope has IsRegionFailed, and hasSite if it has none.
+	hasSite, hasWorkingSite bool
+	// parent is the innermost scope with a target around this one, or nil.
+	parent *scope
+	// children lists the solved scopes that have this one as their parent, if those may deliver for it or its ancestors.
+	children []*scope
+	// highest and hasFirmChild are the arguments of Target.ComputeMaxOnTop.
+	highest      units.Watts
+	hasFirmChild bool
+	// inherited is the most that the scope may deliver for the OnTop of its ancestors, and carried what it is delivering
+	// for them while its parent moves power into it.
+	inherited, carried units.Watts
+	// excused is the power that the inner targets cannot reach, and that no site replaces.
+	excused units.Watts
 }
 
 // tiers are the ranges that a scope uses up, in order.
@@ -126,9 +100,9 @@ func (s *Site) getSustained() lease.PowerRange {
 	return lease.PowerRange{Min: s.Available.Clamp(s.Sustained.Min), Max: s.Available.Clamp(s.Sustained.Max)}
 }
 
-// solveScopes sets each site under an order to getStart and every other site to Preferred. It then
-// calls solve for each regional order, and last for the fleet order. With keepsOnTop, a region that starts beyond its
-// target keeps that power as its part of the fleet's OnTop.
+// solveScopes sets each site under an order to getStart and every other site to Preferred. It then calls solve for each
+// order, after those inside it. With keepsOnTop, a scope that starts beyond its target keeps that power as its part of
+// the OnTop of its ancestors.
 func solveScopes(
 	sites []Site, targets []Target, setpoints []units.Watts, keepsOnTop bool,
 	getStart func(*Site) units.Watts, solve func(*scope),
@@ -136,12 +110,10 @@ func solveScopes(
 	if len(setpoints) != len(sites) {
 		panic(fmt.Sprintf("dispatch: len(setpoints) %d differs from len(sites) %d", len(setpoints), len(sites)))
 	}
-	fleet, regions := createScopes(sites, targets, setpoints)
+	scopes, finder := createScopes(sites, targets, setpoints)
 	for index := range sites {
-		site, s := &sites[index], fleet
-		if site.Region < len(regions) && regions[site.Region] != nil {
-			s = regions[site.Region]
-		}
+		site := &sites[index]
+		s := finder.findScope(site.Region)
 		if s == nil {
 			setpoints[index] = site.getPhysical().Clamp(site.Preferred) // The site itself holds its demand limit.
 			continue
@@ -153,54 +125,77 @@ func solveScopes(
 		s.hasPooling = s.hasPooling || site.Pooling.IsEnabled
 		s.idleHeadroom[Discharge] += site.IdleHeadroom[Discharge]
 		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
-		s.isFailed = site.IsRegionFailed
+		s.hasSite, s.hasWorkingSite = true, s.hasWorkingSite || !site.IsRegionFailed
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 		s.reach.Min += site.getPhysical().Min - site.MergedWidth
 		s.reach.Max += site.Available.Max + site.MergedWidth
+		s.highest += site.Available.Max
 	}
-	for _, s := range regions {
-		if s == nil {
+	for _, s := range slices.Backward(scopes) {
+		if s.target.OnTop = s.target.ComputeMaxOnTop(s.highest, s.hasFirmChild); s.parent != nil {
+			s.inherited = s.parent.getMaxOnTop()
+		}
+	}
+	for _, s := range scopes {
+		if s.parent == nil {
+			solve(s)
 			continue
 		}
-		if !keepsOnTop || fleet == nil || !fleet.keepOnTop(s) {
+		s.target.Power -= s.excused
+		if !keepsOnTop || !s.parent.keepOnTop(s) {
 			solve(s)
 		}
-		if fleet != nil {
-			if fleet.target.OnTop != 0 {
-				fleet.regions = append(fleet.regions, s)
-			}
-			fleet.shortfall -= s.target.Power - s.shortfall
-			if fleet.target.AddsToRegions {
-				fleet.removeUnreachablePower(s)
-			}
-			fleet.width += s.width
-		}
-	}
-	if fleet != nil {
-		solve(fleet)
+		s.parent.addChild(s)
 	}
 }
 
-// createScopes returns scopes without members. A scope without a target is nil.
-func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (fleet *scope, regions []*scope) {
-	for _, target := range targets {
-		s := &scope{target: target, sites: sites, setpoints: setpoints, shortfall: target.Power}
-		if target.Region == FleetRegion {
-			fleet = s
+// scopeFinder finds the scope that steers a site.
+type scopeFinder struct {
+	byScope map[int]*scope
+	// byRegion spares the sites outside the groups with a target a lookup in byScope.
+	byRegion [scopetree.MaxRegionCount]struct {
+		found   *scope
+		isKnown bool
+	}
+}
+
+func (f *scopeFinder) findScope(index int) (found *scope) {
+	if !scopetree.IsGroup(index) && f.byRegion[index].isKnown {
+		return f.byRegion[index].found
+	}
+	found, _ = scopetree.FindEnclosing(f.byScope, index)
+	if !scopetree.IsGroup(index) {
+		f.byRegion[index].found, f.byRegion[index].isKnown = found, true
+	}
+	return found
+}
+
+// createScopes returns a scope without members for each target. Each precedes its parent.
+func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (scopes []*scope, finder scopeFinder) {
+	finder.byScope = make(map[int]*scope, len(targets))
+	memory := make([]scope, len(targets))
+	for position, target := range slices.Backward(targets) {
+		if finder.byScope[target.Region] == nil {
+			s := &memory[position]
+			*s = scope{target: target, sites: sites, setpoints: setpoints, shortfall: target.Power}
+			scopes, finder.byScope[target.Region] = append(scopes, s), s
+		}
+	}
+	slices.SortFunc(
+		scopes,
+		func(x, y *scope) int { return scopetree.CompareInnerFirst(x.target.Region, y.target.Region) },
+	)
+	for _, s := range scopes {
+		if s.target.Region == FleetRegion {
+			s.members = make([]units.SiteIndex, 0, len(sites))
 			continue
 		}
-		for len(regions) <= target.Region {
-			regions = append(regions, nil)
-		}
-		regions[target.Region] = s
-	}
-	if fleet != nil {
-		fleet.members = make([]units.SiteIndex, 0, len(sites))
-		if fleet.target.AddsToRegions {
-			fleet.target.OnTop = ComputeMaxOnTop(sites, targets)
+		s.parent, _ = scopetree.FindEnclosing(finder.byScope, scopetree.GetParent(s.target.Region))
+		if s.parent != nil && s.target.IsFirm() {
+			s.parent.hasFirmChild = true
 		}
 	}
-	return fleet, regions
+	return scopes, finder
 }
 
 // selectFunc is a policy that chooses the members of s within a tier. It reduces the elements of headrooms, whose
@@ -255,10 +250,9 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
-		s.useRegions(getRange, selectHeadrooms)
+		s.useChildren(getRange, selectHeadrooms)
 	}
-	ranges, hasOffers := tiers, s.hasOffers ||
-		slices.ContainsFunc(s.regions, func(r *scope) bool { return r.hasOffers })
+	ranges, hasOffers := tiers, s.canUseOffers()
 	if hasOffers {
 		ranges = offerTiers
 	}

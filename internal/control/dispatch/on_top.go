@@ -7,114 +7,148 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// ComputeMaxOnTop returns the most that the regions with a target deliver beyond it, for the fleet's target, which is
-// the last of targets. That is its OnTop. For a sale or a call, regions that have only orders and signals also offset
-// the net recharge that floors force on the other sites (D1).
-func ComputeMaxOnTop(sites []Site, targets []Target) units.Watts {
-	fleet, regional := &targets[len(targets)-1], targets[:len(targets)-1]
-	isFirm := func(target Target) bool { return target.Power != target.Optional }
-	if !fleet.AddsToRegions || fleet.OnTop <= 0 || fleet.Power <= fleet.Optional ||
-		slices.ContainsFunc(regional, isFirm) {
-		return fleet.OnTop
+// ComputeMaxOnTop returns the most that the inner targets deliver beyond their power. That is OnTop. For a sale or a call,
+// inner targets of orders and signals alone also offset the net recharge that floors force on the other sites (D1).
+// highest is the summed Available.Max of those sites.
+func (t *Target) ComputeMaxOnTop(highest units.Watts, hasFirmChild bool) units.Watts {
+	if !t.AddsToRegions || t.OnTop <= 0 || t.Power <= t.Optional || hasFirmChild {
+		return t.OnTop
 	}
-	var highest units.Watts
-	for index := range sites {
-		if !HasTarget(regional, sites[index].Region) {
-			highest += sites[index].Available.Max
-		}
-	}
-	return fleet.OnTop + max(-highest, 0)
+	return t.OnTop + max(-highest, 0)
 }
 
-// getCarriedOnTop returns the part of the fleet's OnTop that region delivers. A miss of the region's own target that
-// its sites cannot avoid is no such part.
-func (s *scope) getCarriedOnTop(region *scope) units.Watts {
-	reachable := region.reach.Clamp(region.target.Power)
-	return units.LimitAmount(region.target.Power-region.shortfall-reachable, s.target.OnTop)
+// IsFirm reports whether a part of the power may spend sold energy.
+func (t *Target) IsFirm() bool { return t.Power != t.Optional }
+
+// getOnTop returns the power that the children may deliver together beyond their targets.
+func (s *scope) getOnTop() units.Watts { return s.target.OnTop + s.carried }
+
+// getMaxOnTop bounds getOnTop for any part that the scope may carry for its ancestors.
+func (s *scope) getMaxOnTop() units.Watts {
+	if s.target.OnTop != 0 && (s.target.OnTop > 0) != (s.inherited > 0) {
+		return s.target.OnTop
+	}
+	return s.target.OnTop + s.inherited
 }
 
-// removeUnreachablePower removes what region cannot reach of its target from the fleet's shortfall. Its sold power stays
-// as far as an opposite OnTop cancels it, because the region then delivers both without that power. A failed region
-// delivers neither.
-func (s *scope) removeUnreachablePower(region *scope) {
-	target := &region.target
-	unreachable := target.Power - region.reach.Clamp(target.Power)
+// canUseOffers reports whether a site that the scope may move has an Offer.
+func (s *scope) canUseOffers() bool {
+	return s.hasOffers || s.getOnTop() != 0 && slices.ContainsFunc(s.children, (*scope).canUseOffers)
+}
+
+// addChild counts a solved scope toward its parent.
+func (s *scope) addChild(child *scope) {
+	if s.getMaxOnTop() != 0 {
+		s.children = append(s.children, child)
+	}
+	s.shortfall -= child.target.Power - child.shortfall
+	if s.target.AddsToRegions {
+		excused := child.excused + s.getUnreachablePower(child)
+		s.shortfall, s.excused = s.shortfall-excused, s.excused+excused
+	}
+	permitted := lease.PowerRange{Min: child.target.Power, Max: child.target.Power}
+	reach := child.reach.ClampRange(permitted.Extend(child.target.Power + s.getMaxOnTop()))
+	s.reach = lease.PowerRange{Min: s.reach.Min + reach.Min, Max: s.reach.Max + reach.Max}
+	s.hasSite, s.hasWorkingSite = s.hasSite || child.hasSite, s.hasWorkingSite || child.hasWorkingSite
+	s.width += child.width
+}
+
+// getCarriedPart returns the part of onTop that the scope delivers for its ancestors. A miss of its own target that its
+// sites cannot avoid is no such part.
+func (s *scope) getCarriedPart(onTop units.Watts) units.Watts {
+	return units.LimitAmount(s.target.Power-s.shortfall-s.reach.Clamp(s.target.Power), onTop)
+}
+
+// getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Its sold power is
+// replaced as far as an opposite OnTop cancels it, because the child then delivers both without that power. A failed
+// child delivers neither.
+func (s *scope) getUnreachablePower(child *scope) units.Watts {
+	target := &child.target
+	unreachable := target.Power - child.reach.Clamp(target.Power)
 	missing := units.LimitAmount(unreachable, target.Power)
 	lapsed := units.LimitAmount(missing, target.Optional)
-	if target.Power < 0 && region.reach.Min > 0 {
+	if target.Power < 0 && child.reach.Min > 0 {
 		lapsed = 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
 	}
 	netted := units.LimitAmount(unreachable-lapsed, -s.target.OnTop-s.nettedPower)
-	if region.isFailed {
+	if child.hasSite && !child.hasWorkingSite {
 		netted = 0
 	}
 	s.nettedPower += netted
-	s.shortfall -= units.LimitAmount(unreachable-netted, missing)
+	return units.LimitAmount(unreachable-netted, missing)
 }
 
-// getUnusedOnTop returns the part of the fleet's OnTop that the regions with a target do not deliver.
-func (s *scope) getUnusedOnTop() units.Watts {
-	unused := s.target.OnTop
-	for _, region := range s.regions {
-		unused -= s.getCarriedOnTop(region)
+// getUnusedPart returns the part of onTop that the children do not deliver.
+func (s *scope) getUnusedPart(onTop units.Watts) units.Watts {
+	unused := onTop
+	for _, child := range s.children {
+		unused -= child.getCarriedPart(onTop)
 	}
-	return units.LimitAmount(unused, s.target.OnTop)
+	return units.LimitAmount(unused, onTop)
 }
 
-// keepOnTop reports whether all that region delivers beyond its target counts as a part of the fleet's OnTop.
-func (s *scope) keepOnTop(region *scope) bool {
-	carried := s.getCarriedOnTop(region)
-	return region.shortfall != 0 && units.LimitAmount(-region.shortfall, s.target.OnTop) == -region.shortfall &&
-		units.LimitAmount(carried, s.getUnusedOnTop()) == carried
+// keepOnTop reports whether all that child delivers beyond its target counts as a part of an ancestor's OnTop.
+func (s *scope) keepOnTop(child *scope) bool {
+	onTop := s.getMaxOnTop()
+	carried := child.getCarriedPart(onTop)
+	return child.shortfall != 0 && units.LimitAmount(-child.shortfall, onTop) == -child.shortfall &&
+		units.LimitAmount(carried, s.getUnusedPart(onTop)) == carried
 }
 
-// returnOnTop takes an excess of the fleet from the regions that are beyond their targets, before any other site.
+// returnOnTop takes an excess of the scope from the children that are beyond their targets, before any other site.
 //
-// A region that gives up more than its own target returns every site toward its preferred power. Reversing a few sites
-// instead would leave them running against the rest, and the slices that undo that would cost a part of the target.
+// A region or a group that gives up more than its own target returns every site toward its preferred power. Reversing a
+// few sites instead would leave them running against the rest, and the slices that undo that would cost a part of the
+// target.
 func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
+	for _, child := range s.children {
+		amount := units.LimitAmount(s.shortfall, units.LimitAmount(child.shortfall, -s.getMaxOnTop()))
+		if amount != 0 {
+			s.moveShortfall(child, amount, func() { child.removeShortfall(selectHeadrooms) })
+		}
+	}
 	if s.target.Region != FleetRegion && s.shortfall.Abs() > s.target.Power.Abs() {
 		s.useTier(func(site *Site) lease.PowerRange {
 			preferred := site.getSustained().Clamp(site.Preferred)
 			return lease.PowerRange{Min: preferred, Max: preferred}
 		}, make([]units.Watts, len(s.members)), selectProportionally)
 	}
-	for _, region := range s.regions {
-		amount := units.LimitAmount(s.shortfall, units.LimitAmount(region.shortfall, -s.target.OnTop))
-		if amount != 0 {
-			s.moveShortfall(region, amount, func() { region.removeShortfall(selectHeadrooms) })
-		}
-	}
 }
 
-// useRegions moves as much of the fleet's shortfall to the regions with a target as the tier allows. They share OnTop,
-// and none departs from its target by more than that.
-func (s *scope) useRegions(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
-	for _, region := range s.regions {
-		allowed := s.target.OnTop - units.LimitAmount(-region.shortfall, s.target.OnTop)
-		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedOnTop(), allowed))
+// useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
+// from its target by more than that.
+func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+	for _, child := range s.children {
+		onTop := s.getOnTop()
+		if units.LimitAmount(s.shortfall, onTop) == 0 {
+			return
+		}
+		allowed := onTop - units.LimitAmount(-child.shortfall, onTop)
+		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
 		if amount == 0 {
 			continue
 		}
-		s.moveShortfall(region, amount, func() {
-			region.useTier(getRange, make([]units.Watts, len(region.members)), selectHeadrooms)
+		s.moveShortfall(child, amount, func() {
+			child.useTier(getRange, make([]units.Watts, len(child.members)), selectHeadrooms)
+			child.useChildren(getRange, selectHeadrooms)
 		})
 	}
 }
 
-// moveShortfall lets solve remove amount of the fleet's shortfall in region.
-func (s *scope) moveShortfall(region *scope, amount units.Watts, solve func()) {
-	remainder := region.shortfall - amount
-	region.shortfall = amount
+// moveShortfall lets solve remove amount of the scope's shortfall in child.
+func (s *scope) moveShortfall(child *scope, amount units.Watts, solve func()) {
+	remainder := child.shortfall - amount
+	child.carried = units.LimitAmount(amount+units.LimitAmount(-child.shortfall, s.getOnTop()), s.getOnTop())
+	child.shortfall = amount
 	solve()
-	s.shortfall -= amount - region.shortfall
-	region.shortfall += remainder
+	s.shortfall -= amount - child.shortfall
+	child.shortfall, child.carried = child.shortfall+remainder, 0
 }
 
-// restoreSustainedRanges gives the fleet's OnTop first to those sites of the regions that it returns toward their
-// sustained ranges. A region's sale may count on that charge.
+// restoreSustainedRanges gives OnTop first to those sites of the children that it returns toward their sustained
+// ranges. A child's sale may count on that charge.
 func (s *scope) restoreSustainedRanges(selectHeadrooms selectFunc) {
-	s.useRegions(func(site *Site) lease.PowerRange {
+	s.useChildren(func(site *Site) lease.PowerRange {
 		limit := site.getSustained().Min
 		if s.shortfall < 0 {
 			limit = site.getSustained().Max

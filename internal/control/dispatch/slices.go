@@ -5,7 +5,7 @@ import "zephra.example/zephra/internal/protocol/units"
 // MoveCurrent moves the Current of each site under a target by one slice toward goals, and reports whether that was
 // the last slice. In each scope the changes sum to zero, and are small enough to arrive in any order. They are larger
 // only if they would otherwise need more than maxSliceCount slices. With allowsSingleStep, a move that exceeds a firm
-// target then takes one. The fleet's OnTop moves between the scopes last, when no region has changes in both directions
+// target then takes one. An OnTop moves between the scopes last, when no inner scope has changes in both directions
 // left, so that each stays between its present power and its goal.
 func MoveCurrent(
 	sites []Site,
@@ -15,8 +15,10 @@ func MoveCurrent(
 	allowsSingleStep bool,
 ) (isComplete bool) {
 	isComplete = moveWithinScopes(sites, targets, goals, maxSliceCount, allowsSingleStep)
-	if fleet := FindTarget(targets, FleetRegion); isComplete && len(targets) > 1 && fleet != nil && fleet.OnTop != 0 {
-		return moveWithinScopes(sites, []Target{*fleet}, goals, maxSliceCount, allowsSingleStep)
+	for _, target := range targets {
+		if isComplete && len(targets) > 1 && target.OnTop != 0 {
+			isComplete = moveWithinScopes(sites, []Target{target}, goals, maxSliceCount, allowsSingleStep)
+		}
 	}
 	return isComplete
 }

@@ -1,10 +1,6 @@
 package dispatch
 
-import (
-	"slices"
-
-	"zephra.example/zephra/internal/protocol/units"
-)
+import "zephra.example/zephra/internal/protocol/units"
 
 // Split writes a fresh division of targets to setpoints, which must be as long as sites. Sites move
 // from Preferred in proportion to their room, first within Sustained and then within Available. Each
@@ -29,14 +25,4 @@ func SplitPooled(
 			isComplete = isComplete && !s.needsIdleSites
 		})
 	return isComplete
-}
-
-// IsRegionAffected reports whether the sites of region have another share of next than of previous.
-func IsRegionAffected(region int, previous, next []Target) bool {
-	before, after := FindTarget(previous, region), FindTarget(next, region)
-	if before != nil || after != nil {
-		return before == nil || after == nil || *before != *after
-	}
-	hasFleetTarget := FindTarget(previous, FleetRegion) != nil || FindTarget(next, FleetRegion) != nil
-	return hasFleetTarget && !slices.Equal(previous, next)
 }

@@ -3,7 +3,7 @@ package fleet
 import (
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -92,7 +92,7 @@ func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {
 
 // SumRegionPower returns the fleet's power according to the command's sample.
 func (c *Command) SumRegionPower() units.Watts {
-	return sumScopePower(dispatch.FleetRegion, c.RegionPower)
+	return scopetree.ByRegion(c.RegionPower).Sum(scopetree.Fleet)
 }
 
 // updateCallCheckpoint must precede recordCallPower.

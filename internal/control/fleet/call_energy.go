@@ -117,7 +117,7 @@ func (t *transaction) recordCallPower() {
 	for _, call := range active {
 		calledPower, catchUpPower = calledPower+call.Power, catchUpPower+call.CatchUpPower
 	}
-	servedPower := t.Calls.getServedPower(t.command.RegionPower)
+	servedPower := t.Calls.getServedPower(t.command.SumRegionPower())
 	catchUpFraction := float64(max(servedPower-calledPower, 0)) / float64(max(catchUpPower, 1))
 	maxGap := maxCallSampleGap
 	if !t.SavesCalendarTime() {

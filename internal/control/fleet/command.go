@@ -131,6 +131,8 @@ type Command struct {
 	Lapses SiteValues[LapseKind]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
+	// GroupPower holds the parts of RegionPower in the groups with a target, by ascending scope. It needs State.HasGroups.
+	GroupPower []GroupPower
 	// SilentCharging is the magnitude of the part of RegionPower with which silent sites charge during a standby call.
 	SilentCharging units.Watts
 	// CallCorrection is the energy, in watt-seconds, that the registers add to the samples of the active calls.

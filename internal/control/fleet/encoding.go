@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -113,6 +114,12 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 81, &c.OfflineConfirmations, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 82, &c.OfflineReleases, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 90, &c.AdoptedOperatorStops, MaxSiteCount, codeSiteIndex)
+	codec.List(coder, 110, &c.GroupPower, scopetree.MaxGroupCount, codeGroupPower)
+}
+
+func codeGroupPower(coder *codec.Codec, power *GroupPower) {
+	codec.Int(coder, 1, &power.Scope)
+	codec.Int(coder, 2, &power.Power)
 }
 
 func codeSiteIndex(coder *codec.Codec, site *units.SiteIndex) {

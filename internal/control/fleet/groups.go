@@ -191,7 +191,7 @@ func (t *transaction) finishGroupMoves(sites iter.Seq[units.SiteIndex], isRenewe
 // finishGroupMove is the only function that changes the group of a registered site.
 func (t *transaction) finishGroupMove(site units.SiteIndex) {
 	t.groups.isOutdated = t.groups.isOutdated || t.Sites[site].IsChangingGroup()
-	t.Sites[site].Group = t.Sites[site].NextGroup
+	t.Sites[site].Group, t.effect.Moved = t.Sites[site].NextGroup, append(t.effect.Moved, site)
 	t.issueEnvelope(site)
 }
 

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -76,30 +78,44 @@ func (o *Order) GetReportedState() OrderState {
 	return o.State
 }
 
-// sumScopePower returns the part of regionPower that is in scope.
-func sumScopePower(scope int, regionPower []units.Watts) (total units.Watts) {
-	for region, power := range regionPower {
-		if scope == dispatch.FleetRegion || scope == region {
-			total += power
-		}
+// GroupPower is the power of the sites in a group that lie in no other group of the same list.
+type GroupPower struct {
+	Scope int
+	Power units.Watts
+}
+
+// SetPowers sets RegionPower and GroupPower.
+func (c *Command) SetPowers(powers position.Powers) {
+	c.RegionPower, c.GroupPower = powers.SumRegions(), nil
+	for index, scope := range powers.Groups {
+		c.GroupPower = append(c.GroupPower, GroupPower{scope, powers.ByZone[powers.RegionCount+index]})
 	}
-	return total
+}
+
+// getPowers is the inverse of SetPowers.
+func (c *Command) getPowers() position.Powers {
+	powers := scopetree.ByRegion(slices.Clone(c.RegionPower))
+	for _, group := range c.GroupPower {
+		powers.ByZone[scopetree.GetRegion(group.Scope)] -= group.Power
+		powers.Groups, powers.ByZone = append(powers.Groups, group.Scope), append(powers.ByZone, group.Power)
+	}
+	return powers
 }
 
 // getServedPower returns the part of the fleet's power that serves the active calls, which have the first claim on it.
-func (l CallLog) getServedPower(regionPower []units.Watts) units.Watts {
-	return min(max(sumScopePower(dispatch.FleetRegion, regionPower), 0), l.GetActivePower())
+func (l CallLog) getServedPower(fleetPower units.Watts) units.Watts {
+	return min(max(fleetPower, 0), l.GetActivePower())
 }
 
-// GetTradedPower returns the power of scope that does not serve a standby call, so that none is counted twice (P6).
-func (l CallLog) GetTradedPower(scope int, regionPower []units.Watts) units.Watts {
-	switch call, power := l.GetActive(), sumScopePower(scope, regionPower); {
+// getTradedPower returns the power of scope that does not serve a standby call, so that none is counted twice (P6).
+func (l CallLog) getTradedPower(scope int, powers position.Powers) units.Watts {
+	switch call, power := l.GetActive(), powers.Sum(scope); {
 	case call != nil && call.SuspendsOrders:
 		return 0
 	case call != nil && scope == dispatch.FleetRegion:
-		return power - l.getServedPower(regionPower)
+		return power - l.getServedPower(power)
 	case call != nil:
-		return min(power, l.GetTradedPower(dispatch.FleetRegion, regionPower))
+		return min(power, l.getTradedPower(dispatch.FleetRegion, powers))
 	default:
 		return power
 	}
@@ -111,20 +127,20 @@ func (s *State) RecordsSettledOrderPower() bool { return s.hasVersion6() }
 // recordOrderPower adds the command's power to the run of each active order. A sample is the power before its
 // command changes any setpoint, so it stands for the time since the previous sample.
 func (t *transaction) recordOrderPower() {
-	if len(t.command.RegionPower) == 0 || !t.keepsHistory() {
+	if len(t.command.RegionPower) == 0 || len(t.Orders.Open) == 0 || !t.keepsHistory() {
 		return
 	}
 	computeOwnPowers := position.ComputeOwnPowers
 	if t.RecordsSettledOrderPower() {
 		computeOwnPowers = position.ComputeSettledPowers
 	}
+	claims, powers := t.ListActiveClaims(t.Schedules.AdvancedTo), t.command.getPowers()
+	own := computeOwnPowers(claims, powers)
 	for index := range t.Orders.Open {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
-			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
-			claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
-			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) &&
-				t.RecordsRegionalOrderPower() {
-				power = computeOwnPowers(claims, t.command.RegionPower)[order.Scope]
+			power := t.Calls.getTradedPower(order.Scope, powers)
+			if order.Scope != dispatch.FleetRegion && own.Has(order.Scope) && t.RecordsRegionalOrderPower() {
+				power = own.Sum(order.Scope)
 			}
 			if t.ExcludesSignalsFromOrderRuns() {
 				power -= position.ComputeSignalPower(claims, order.Scope, power)

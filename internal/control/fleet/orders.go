@@ -144,7 +144,7 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 			return false
 		}
 		if order.State == OrderActive {
-			order.FinalPower = sumScopePower(order.Scope, command.RegionPower)
+			order.FinalPower = command.getPowers().Sum(order.Scope)
 		}
 		order.State, order.ClosedAt = state, command.Time
 		b.Closed = append(b.Closed, order)

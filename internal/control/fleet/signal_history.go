@@ -170,7 +170,7 @@ func (s *State) listTradeBoundaries(period RunPeriod) (times []UnixMilli) {
 }
 
 // listDirections returns the signs on which the division of energy among the active trades depends: that of each claim
-// unless it is displaced, and those of what the fleet adds to the regions. A single trade has only its own energy.
+// unless it is displaced, and those of what a scope adds to its inner ones. A single trade has only its own energy.
 func (s *State) listDirections(now UnixMilli) (signs []int) {
 	claims := s.ListActiveClaims(now)
 	if len(claims) == 1 {
@@ -182,12 +182,16 @@ func (s *State) listDirections(now UnixMilli) (signs []int) {
 		}
 		signs = append(signs, cmp.Compare(claim.Power, 0))
 	}
-	var regionalPower units.Watts
-	for _, target := range position.ComputeTargets(claims) {
-		if target.Region == dispatch.FleetRegion {
-			signs = append(signs, cmp.Compare(target.Power, regionalPower), cmp.Compare(target.OnTop, 0))
+	targets := position.ComputeTargets(claims)
+	innerPowers, hasInner := make([]units.Watts, len(targets)), make([]bool, len(targets))
+	for index, parent := range dispatch.ListParents(targets) {
+		target := &targets[index]
+		if hasInner[index] || target.Region == dispatch.FleetRegion {
+			signs = append(signs, cmp.Compare(target.Power, innerPowers[index]), cmp.Compare(target.OnTop, 0))
 		}
-		regionalPower += target.Power
+		if parent != dispatch.NoParent {
+			innerPowers[parent], hasInner[parent] = innerPowers[parent]+target.Power, true
+		}
 	}
 	return signs
 }

@@ -2,60 +2,167 @@ package position
 
 import (
 	"cmp"
+	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// Powers holds a power for each zone of a partition.
+type Powers = scopetree.Amounts[units.Watts]
+
 // ComputeOwnPowers is ComputeSettledPowers with the rule that log entries of cluster version 5 are applied
 // with: a region keeps the fleet's signal while the regions without a claim run against that.
-func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
-	return computeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower, true)
+func ComputeOwnPowers(active []Claim, delivered Powers) Powers {
+	return computeOwnParts(listServed(active), delivered, true)
 }
 
-// ComputeSettledPowers is ComputeOwnParts for the power of each region.
-func ComputeSettledPowers(active []Claim, regionPower []units.Watts) []units.Watts {
-	return ComputeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower)
+// ComputeSettledPowers is ComputeOwnParts for the power of each zone.
+func ComputeSettledPowers(active []Claim, delivered Powers) Powers {
+	return computeOwnParts(listServed(active), delivered, false)
 }
 
-// ComputeOwnParts returns the part of each region's delivered power or energy that serves the region's own claims.
-// getDue returns what an element of active asks for, in the same unit.
+// ComputeOwnParts returns, for each zone, the part of the delivered power or energy that serves the claims of exactly
+// its scope. The rest is the fleet's. getDue returns what an element of active asks for, in the same unit. A claim
+// whose scope has no zone gets nothing.
 //
-// The fleet's claims can land on any site. As far as they lack it, they get what a region delivers beyond its claims.
-// The fleet's calls and schedules then also get that of the regions' orders and signals, which they outrank (D1).
-func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T) []T {
-	return computeOwnParts(active, getDue, delivered, false)
+// A scope's claims can land on any of its sites. As far as they lack it, they get what an inner scope delivers beyond
+// its claims. Calls and schedules then also get that of the inner orders and signals, which they outrank (D1).
+func ComputeOwnParts[T ~int64](
+	active []Claim, getDue func(index int) T, delivered scopetree.Amounts[T],
+) scopetree.Amounts[T] {
+	return computeOwnParts(listDue(active, getDue), delivered, false)
 }
 
-func computeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T, keepsOpposedSignal bool) []T {
-	served := listDue(active, getDue)
-	fleet, regions := sumByScope[T](served, len(delivered))
-	own := make([]T, len(delivered))
-	order, onTop := findClaim(served, KindOrder, dispatch.FleetRegion), fleet.due
-	if order != nil {
-		onTop -= T(order.Power)
-	}
-	sign, requested := T(cmp.Compare(onTop, 0)), fleet.due
-	var unclaimed T
-	for region, amount := range delivered {
-		if regions[region].hasClaims {
-			// The fleet makes up for what a region lacks, and no other region's claims get that.
-			own[region], requested = amount, requested+sign*max(sign*(regions[region].due-amount), 0)
-		} else {
-			unclaimed += amount
+// claimSum holds the sums of some served claims. sold is that of the calls and schedules.
+type claimSum[T ~int64] struct{ due, sold T }
+
+func (s claimSum[T]) add(other claimSum[T]) claimSum[T] {
+	return claimSum[T]{s.due + other.due, s.sold + other.sold}
+}
+
+// claimNode is the fleet, or a scope with a served claim.
+type claimNode[T ~int64] struct {
+	scope int
+	// own sums the claims of the scope, and total also those inside it. order is the part of own.due of an order.
+	own, total claimSum[T]
+	order      T
+	hasOrder   bool
+	// delivered includes the children, which ascend by scope.
+	delivered T
+	children  []*claimNode[T]
+}
+
+// buildClaimTree returns the nodes by scope.
+func buildClaimTree[T ~int64](served []Claim, delivered scopetree.Amounts[T]) map[int]*claimNode[T] {
+	nodes, scopes := map[int]*claimNode[T]{scopetree.Fleet: {scope: scopetree.Fleet}}, []int{}
+	for _, claim := range served {
+		if !delivered.Has(claim.Scope) {
+			continue
 		}
+		if nodes[claim.Scope] == nil {
+			nodes[claim.Scope], scopes = &claimNode[T]{scope: claim.Scope}, append(scopes, claim.Scope)
+		}
+		node, sum := nodes[claim.Scope], claimSum[T]{due: T(claim.Power)}
+		if claim.Kind <= KindSchedule {
+			sum.sold = sum.due
+		} else if claim.Kind == KindOrder {
+			node.order, node.hasOrder = sum.due, true
+		}
+		node.own, node.total = node.own.add(sum), node.total.add(sum)
 	}
-	if order != nil {
-		// The order itself lands only on regions without a claim, so it explains no region's shortfall.
+	for zone, amount := range delivered.ByZone {
+		node, _ := scopetree.FindEnclosing(nodes, delivered.GetScope(zone))
+		node.delivered += amount
+	}
+	slices.Sort(scopes)
+	for _, scope := range slices.Backward(scopes) {
+		node := nodes[scope]
+		parent, _ := scopetree.FindEnclosing(nodes, scopetree.GetParent(scope))
+		parent.total, parent.delivered = parent.total.add(node.total), parent.delivered+node.delivered
+		parent.children = append(parent.children, node)
+		slices.Reverse(node.children)
+	}
+	slices.Reverse(nodes[scopetree.Fleet].children)
+	return nodes
+}
+
+func computeOwnParts[T ~int64](
+	served []Claim, delivered scopetree.Amounts[T], keepsOpposedSignal bool,
+) scopetree.Amounts[T] {
+	own := scopetree.NewAmounts[T](delivered.Partition)
+	buildClaimTree(served, delivered)[scopetree.Fleet].divide(own, claimSum[T]{}, keepsOpposedSignal)
+	return own
+}
+
+// divide sets the parts of the node and of its descendants in own. taken is what its ancestors take of its delivery.
+// That comes on top of its children like a claim of its own.
+func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], keepsOpposedSignal bool) {
+	claims, rest := n.own.add(taken), n.delivered-taken.due
+	for index, kept := range n.listChildParts(claims, keepsOpposedSignal) {
+		child := n.children[index]
+		given := claimSum[T]{due: child.delivered - kept}
+		if n.scope != scopetree.Fleet { // LimitCarriedParts does this for the fleet's children.
+			given.due = units.LimitAmount(given.due, claims.due-n.order)
+		}
+		given.sold = units.LimitAmount(given.due, claims.sold)
+		child.divide(own, given, false)
+		rest -= child.delivered - given.due
+	}
+	if n.scope != scopetree.Fleet {
+		own.ByZone[own.FindZone(n.scope)] = rest
+	}
+}
+
+// listChildParts returns what each child keeps of its delivery beside claims, which are those on top of it.
+func (n *claimNode[T]) listChildParts(claims claimSum[T], keepsOpposedSignal bool) []T {
+	kept, onTop := make([]T, len(n.children)), claims.due-n.order
+	sign, requested, unclaimed := T(cmp.Compare(onTop, 0)), claims.due, n.delivered
+	for index, child := range n.children {
+		// The scope makes up for what a child lacks, and no other child's claims get that.
+		kept[index], requested = child.delivered, requested+sign*max(sign*(child.total.due-child.delivered), 0)
+		unclaimed -= child.delivered
+	}
+	if n.hasOrder {
+		// The order itself lands only on sites without another claim, so it explains no child's shortfall.
 		requested = unclaimed + units.LimitAmount(requested-unclaimed, onTop)
-		if requested*sign <= 0 && (keepsOpposedSignal || fleet.sold != 0) { // Settlement moves a call's energy itself.
+		if requested*sign <= 0 && (keepsOpposedSignal || claims.sold != 0) { // Settlement moves a call's energy itself.
 			sign = 0
 		}
 	}
-	yieldToFleet(own, delivered, func(region int) T { return regions[region].due }, requested, sign)
-	sold := units.LimitAmount(fleet.due, fleet.sold)
-	yieldToFleet(own, delivered, func(region int) T { return regions[region].sold }, sold, T(cmp.Compare(sold, 0)))
-	return own
+	n.takeFromChildren(kept, func(child *claimNode[T]) T { return child.total.due }, requested, sign)
+	sold := units.LimitAmount(claims.due, claims.sold)
+	n.takeFromChildren(kept, func(child *claimNode[T]) T { return child.total.sold }, sold, T(cmp.Compare(sold, 0)))
+	return kept
+}
+
+// takeFromChildren moves each element of kept toward getMinimum, until the rest of the delivery reaches due in the
+// direction of sign.
+func (n *claimNode[T]) takeFromChildren(kept []T, getMinimum func(*claimNode[T]) T, due, sign T) {
+	surpluses := make([]T, len(kept))
+	due -= n.delivered
+	for index, child := range n.children {
+		due += kept[index]
+		surpluses[index] = max(sign*(kept[index]-getMinimum(child)), 0)
+	}
+	units.ReduceProportionally(surpluses, sign*due)
+	for index, surplus := range surpluses {
+		kept[index] -= sign * surplus
+	}
+}
+
+// LimitCarriedParts changes own, a result of ComputeOwnParts, so that no outermost one of scopes gives the fleet more
+// than onTop. The rest is its own error, even if other scopes offset it.
+func LimitCarriedParts[T ~int64](own, delivered scopetree.Amounts[T], scopes []int, onTop T) {
+	given := map[int]T{}
+	slices.Sort(scopes)
+	for _, scope := range scopes {
+		if _, isInner := scopetree.FindEnclosing(given, scope); !isInner && scope != scopetree.Fleet && own.Has(scope) {
+			given[scope] = delivered.Sum(scope) - own.Sum(scope)
+			own.ByZone[own.FindZone(scope)] += given[scope] - units.LimitAmount(given[scope], onTop)
+		}
+	}
 }
 
 // ComputeSignalPower returns the part of power that serves the signal of scope, where power serves that signal and the
@@ -69,67 +176,24 @@ func ComputeSignalPower(active []Claim, scope int, power units.Watts) units.Watt
 	return signal.Power + units.Watts(fraction*float64(power-order.Power-signal.Power))
 }
 
-// scopeSum holds the sums of the served claims of one scope. sold is that of its calls and schedules.
-type scopeSum[T ~int64] struct {
-	due, sold T
-	hasClaims bool
-}
-
-func sumByScope[T ~int64](served []Claim, regionCount int) (fleet scopeSum[T], regions []scopeSum[T]) {
-	regions = make([]scopeSum[T], regionCount)
-	for _, claim := range served {
-		sum := &fleet
-		if claim.Scope >= regionCount {
-			continue
-		} else if claim.Scope != dispatch.FleetRegion {
-			sum = &regions[claim.Scope]
-		}
-		sum.due, sum.hasClaims = sum.due+T(claim.Power), true
-		if claim.Kind <= KindSchedule {
-			sum.sold += T(claim.Power)
-		}
-	}
-	return fleet, regions
-}
-
 // ComputeSaleShortfalls returns the power that each element of active lacks if it is a sale, with the sale's sign.
 // A scope's shortfall comes first out of its orders and signals, and a call's out of the fleet's sales (D1).
-func ComputeSaleShortfalls(active []Claim, regionPower []units.Watts) []units.Watts {
-	own, shortfalls := ComputeOwnPowers(active, regionPower), make([]units.Watts, len(active))
-	fleet, regions := sumByScope[units.Watts](listServed(active), len(own))
-	var fleetPower, onTop units.Watts
-	if target := dispatch.FindTarget(ComputeTargets(active), dispatch.FleetRegion); target != nil {
-		onTop = target.OnTop
-	}
-	for region, power := range own {
-		fleetPower += regionPower[region] - power
-		// A region carries at most the fleet's OnTop. The rest is its own error, even if other regions offset it.
-		own[region] = regionPower[region] - units.LimitAmount(regionPower[region]-power, onTop)
-	}
+func ComputeSaleShortfalls(active []Claim, delivered Powers) []units.Watts {
+	served, shortfalls := listServed(active), make([]units.Watts, len(active))
+	own, nodes := computeOwnParts(served, delivered, true), buildClaimTree(served, delivered)
+	root := nodes[dispatch.FleetRegion]
+	fleetPower := root.delivered - own.Sum(dispatch.FleetRegion)
+	LimitCarriedParts(own, delivered, Position{Claims: served}.ListScopes(), root.own.due-root.order)
 	for index, claim := range active {
-		if !claim.IsSale() || claim.Scope >= len(own) || FindDisplacer(active, &claim) != nil {
+		if !claim.IsSale() || !own.Has(claim.Scope) || FindDisplacer(active, &claim) != nil {
 			continue
 		}
-		sum, power := fleet, fleetPower
+		sum, power := nodes[claim.Scope].own, fleetPower
 		if claim.Scope != dispatch.FleetRegion {
-			sum, power = regions[claim.Scope], own[claim.Scope]
+			power = own.ByZone[own.FindZone(claim.Scope)]
 		}
 		missing := sum.due - power
 		shortfalls[index] = units.LimitAmount(missing-units.LimitAmount(missing, sum.due-sum.sold), claim.Power)
 	}
 	return shortfalls
-}
-
-// yieldToFleet moves each element of own toward getKept, until the rest of delivered reaches fleetDue in the
-// direction of sign.
-func yieldToFleet[T ~int64](own, delivered []T, getKept func(region int) T, fleetDue, sign T) {
-	surpluses := make([]T, len(own))
-	for region := range own {
-		fleetDue -= delivered[region] - own[region]
-		surpluses[region] = max(sign*(own[region]-getKept(region)), 0)
-	}
-	units.ReduceProportionally(surpluses, sign*fleetDue)
-	for region, surplus := range surpluses {
-		own[region] -= sign * surplus
-	}
 }

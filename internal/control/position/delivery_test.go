@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -50,7 +51,7 @@ func TestComputeOwnPowers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.Equal(t, test.expected, ComputeOwnPowers(test.claims, test.delivered))
+			require.Equal(t, test.expected, ComputeOwnPowers(test.claims, scopetree.ByRegion(test.delivered)).ByZone)
 		})
 	}
 }
@@ -69,7 +70,12 @@ func TestComputeSaleShortfalls(t *testing.T) {
 		"a call comes first":    {newClaim(KindCall, fleet, 200), []units.Watts{500, 450}, []units.Watts{250, 0}},
 		"an order displaces it": {newClaim(KindOrder, fleet, 200), []units.Watts{0, 0}, []units.Watts{0, 0}},
 	} {
-		require.Equal(t, test.expected, ComputeSaleShortfalls([]Claim{sale, test.other}, test.delivered), name)
+		require.Equal(
+			t,
+			test.expected,
+			ComputeSaleShortfalls([]Claim{sale, test.other}, scopetree.ByRegion(test.delivered)),
+			name,
+		)
 	}
 }
 
@@ -78,6 +84,10 @@ func TestRegionsSaleIsShortAlthoughAnotherRegionOffsetsItsError(t *testing.T) {
 	sale, regionalSale := newClaim(KindSchedule, fleet, 500), newClaim(KindSchedule, north, -300)
 	sale.ID, regionalSale.ID = 1, 2
 	active := []Claim{sale, regionalSale}
-	require.Equal(t, []units.Watts{0, -300}, ComputeSaleShortfalls(active, []units.Watts{1400, -1200}))
-	require.Equal(t, []units.Watts{0, 0}, ComputeSaleShortfalls(active, []units.Watts{200, 0}))
+	require.Equal(
+		t,
+		[]units.Watts{0, -300},
+		ComputeSaleShortfalls(active, scopetree.ByRegion([]units.Watts{1400, -1200})),
+	)
+	require.Equal(t, []units.Watts{0, 0}, ComputeSaleShortfalls(active, scopetree.ByRegion([]units.Watts{200, 0})))
 }

@@ -40,7 +40,7 @@ type Claim struct {
 	Kind Kind
 	// ID is that of the raise, call, schedule or order.
 	ID uint64
-	// Scope is the index of a region, or dispatch.FleetRegion.
+	// Scope is a scope index. See package scopetree.
 	Scope      int
 	Start, End units.UnixMilli
 	Power      units.Watts
@@ -102,6 +102,16 @@ func (p Position) Edit(edit func(*Claim)) Position {
 // Has reports whether the position has a claim of one of kinds.
 func (p Position) Has(kinds ...Kind) bool {
 	return slices.ContainsFunc(p.Claims, func(claim Claim) bool { return slices.Contains(kinds, claim.Kind) })
+}
+
+// ListScopes returns the scope of each claim on power.
+func (p Position) ListScopes() (scopes []int) {
+	for index := range p.Claims {
+		if p.Claims[index].Kind.HasPower() {
+			scopes = append(scopes, p.Claims[index].Scope)
+		}
+	}
+	return scopes
 }
 
 // Interval is a time in which no claim starts or ends.

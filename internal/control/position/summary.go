@@ -3,7 +3,7 @@ package position
 import (
 	"slices"
 
-	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -15,11 +15,11 @@ type Summary struct {
 
 // Concerns reports whether the claim's scope shares a site with scope.
 func (c *Claim) Concerns(scope int) bool {
-	return c.Scope == scope || c.Scope == dispatch.FleetRegion || scope == dispatch.FleetRegion
+	return scopetree.Overlaps(c.Scope, scope)
 }
 
 // Summarize returns a Summary for each time between two of boundaries, which ascend and are not before p.Time.
-// The fleet's includes the regions' claims.
+// It includes the claims inside scope.
 func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
 	summaries := make([]Summary, len(boundaries)-1)
 	for _, interval := range p.ListIntervals(boundaries...) {
@@ -30,7 +30,7 @@ func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
 		sum := &summaries[next-1]
 		fraction := float64(interval.End-interval.Start) / float64(boundaries[next]-boundaries[next-1])
 		addPower := func(mean *units.Watts, claim *Claim) {
-			if scope == dispatch.FleetRegion || claim.Scope == scope {
+			if scopetree.Contains(scope, claim.Scope) {
 				*mean += units.Watts(fraction * float64(claim.Power))
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -59,8 +60,8 @@ func sumTrades(active []Claim, scope int) (base, signal units.Watts) {
 	return base, signal
 }
 
-// listServed returns the claims of active that set a target, by rank and with the regions' before the fleet's.
-// The power of a fleet order is reduced to what it adds, because it includes the regions' targets (D4).
+// listServed returns the claims of active that set a target, by rank and with the inner scopes first. The power of an
+// order is reduced to what it adds, because it includes the targets inside its scope (D4).
 func listServed(active []Claim) []Claim {
 	return listDue(active, func(index int) units.Watts { return active[index].Power })
 }
@@ -68,50 +69,60 @@ func listServed(active []Claim) []Claim {
 // listDue is listServed with getDue in place of each Power. An energy is due like the power that gives it in an hour.
 func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 	served := make([]Claim, 0, len(active))
-	var regionalPower units.Watts
+	hasCall := findClaim(active, KindCall, scopetree.Fleet) != nil
 	for index, claim := range active {
-		if claim.Kind.HasPower() && FindDisplacer(active, &active[index]) == nil {
+		mayBeDisplaced := hasCall || claim.Kind == KindSchedule
+		if claim.Kind.HasPower() && (!mayBeDisplaced || FindDisplacer(active, &active[index]) == nil) {
 			claim.Power = units.Watts(getDue(index))
 			served = append(served, claim)
-			if claim.Scope != dispatch.FleetRegion {
-				regionalPower += claim.Power
-			}
 		}
 	}
-	if order := findClaim(served, KindOrder, dispatch.FleetRegion); order != nil {
-		order.Power -= regionalPower
+	slices.SortStableFunc(served, func(x, y Claim) int { return cmp.Compare(y.Scope, x.Scope) })
+	innerPowers := map[int]units.Watts{}
+	for index := range served {
+		claim := &served[index]
+		if claim.Kind == KindOrder {
+			claim.Power -= innerPowers[claim.Scope]
+		}
+		for scope := claim.Scope; scope != scopetree.Fleet; {
+			scope = scopetree.GetParent(scope)
+			innerPowers[scope] += claim.Power
+		}
 	}
-	slices.SortStableFunc(served, func(x, y Claim) int {
-		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(y.Scope, x.Scope))
-	})
+	slices.SortStableFunc(served, func(x, y Claim) int { return cmp.Compare(x.Kind, y.Kind) })
 	return served
 }
 
-// ComputeTargets returns the target of each scope that has one under the claims that apply at one time. The regions'
-// come first. Schedules, signals and calls add up, and the fleet's come on top of the regions' targets (D4).
+// ComputeTargets returns the target of each scope that has one under the claims that apply at one time, in the order of
+// scopetree.CompareInnerFirst. Schedules, signals and calls add up, and come on top of the inner targets (D4).
 func ComputeTargets(active []Claim) (targets []dispatch.Target) {
-	fleet, hasFleetTarget := dispatch.Target{Region: dispatch.FleetRegion}, false
 	served := listServed(active)
-	for _, claim := range served {
-		addClaim(&fleet, &claim)
-		if claim.Scope == dispatch.FleetRegion {
-			hasFleetTarget = true
-			if claim.Kind != KindOrder {
-				fleet.OnTop += claim.Power
-			} else {
-				fleet.CoversRegions = claim.IsFirm()
-			}
-			continue
+	slices.SortStableFunc(served, func(x, y Claim) int { return scopetree.CompareInnerFirst(x.Scope, y.Scope) })
+	for index := range served {
+		claim := &served[index]
+		if index == 0 || claim.Scope != served[index-1].Scope {
+			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true})
 		}
-		if dispatch.FindTarget(targets, claim.Scope) == nil {
-			targets = append(targets, dispatch.Target{Region: claim.Scope})
+		target := &targets[len(targets)-1]
+		addClaim(target, claim)
+		if claim.Kind == KindOrder {
+			target.CoversRegions, target.AddsToRegions = claim.IsFirm(), false
+		} else {
+			target.OnTop += claim.Power
 		}
-		addClaim(dispatch.FindTarget(targets, claim.Scope), &claim)
 	}
-	slices.SortFunc(targets, func(x, y dispatch.Target) int { return cmp.Compare(x.Region, y.Region) })
-	if hasFleetTarget {
-		fleet.AddsToRegions = len(targets) > 0 && findClaim(served, KindOrder, dispatch.FleetRegion) == nil
-		targets = append(targets, fleet)
+	hasInner := make([]bool, len(targets))
+	for index, parent := range dispatch.ListParents(targets) {
+		target := &targets[index]
+		if !hasInner[index] && target.Region != scopetree.Fleet {
+			target.OnTop, target.CoversRegions = 0, false
+		}
+		target.AddsToRegions = target.AddsToRegions && hasInner[index]
+		if parent != dispatch.NoParent {
+			hasInner[parent] = true
+			targets[parent].Power += target.Power
+			targets[parent].Optional += target.Optional
+		}
 	}
 	return targets
 }

@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -31,7 +32,7 @@ type callState struct {
 	sustainedPowers []units.Watts
 	// releasedPowers holds, by site, the discharge that it can start after a release that is in flight, or zero.
 	releasedPowers []units.Watts
-	// suspendedRegions lists the regions whose own discharge the calls have suspended.
+	// suspendedRegions lists the regions and groups whose own discharge the calls have suspended.
 	suspendedRegions []int
 }
 
@@ -150,8 +151,9 @@ func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
 
 // suspendCharging keeps a region whose discharge is suspended from charging instead, for example to offset a silent
 // site. That ends with the calls, so it depends on the start of the interval.
-func (l *leader) suspendCharging(start fleet.UnixMilli, site *dispatch.Site) {
-	if !slices.Contains(l.allocation.call.suspendedRegions, site.Region) ||
+func (l *leader) suspendCharging(index units.SiteIndex, start fleet.UnixMilli, site *dispatch.Site) {
+	hasSite := func(scope int) bool { return scopetree.Contains(scope, l.State.GetSiteScope(index)) }
+	if !slices.ContainsFunc(l.allocation.call.suspendedRegions, hasSite) ||
 		!slices.ContainsFunc(l.State.Calls.ListActive(), func(call fleet.Call) bool { return start < call.End }) {
 		return
 	}

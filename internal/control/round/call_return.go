@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -33,7 +34,7 @@ func (s *callSupply) keepsReleaseReturnable(traded units.WattHours) bool {
 		returnable-min(restMargins, free-returnable) >= s.view.State.SumUndeliveredRelease()+traded
 }
 
-// regionSupply compares the discharge of a region's own trades with the sustained power of its sites.
+// regionSupply compares the discharge of the own trades of a region or a group with the sustained power of its zone.
 type regionSupply struct {
 	tradedPower, sustainedPower units.Watts
 	hasClaim                    bool
@@ -46,21 +47,23 @@ type regionSupply struct {
 // sustained power, because the returnable charge then falls no faster than the calls' remaining energy.
 func (s *callSupply) canTradeBesideRelease(margin time.Duration) bool {
 	state := s.view.State
-	regions := make([]regionSupply, len(state.Regions))
+	claims := state.ListActiveClaims(s.now)
+	zones := scopetree.Partition{RegionCount: len(state.Regions)}.Add(position.Position{Claims: claims}.ListScopes()...)
+	regions := make([]regionSupply, zones.Len())
 	for index, sustained := range s.listSustainedPowers() {
-		site, region := &s.sites[index], &regions[state.Ledger.Rows[index].Region]
+		site, region := &s.sites[index], &regions[zones.FindZone(state.GetSiteScope(units.SiteIndex(index)))]
 		region.sustainedPower += min(sustained, site.power)
 		if max(site.free-site.power.For(margin), 0) < min(s.getReturnHeadroom(index), site.free) {
 			region.spendsReturnableCharge = true
 		}
 	}
 	var fleetPower, orderPower units.Watts
-	for _, claim := range state.ListActiveClaims(s.now) {
+	for _, claim := range claims {
 		switch power := max(claim.Power, 0); {
-		case claim.Kind == position.KindCall || claim.Scope >= len(regions):
+		case claim.Kind == position.KindCall || !zones.Has(claim.Scope):
 		case claim.Scope != dispatch.FleetRegion:
-			regions[claim.Scope].tradedPower += power
-			regions[claim.Scope].hasClaim = true
+			region := &regions[zones.FindZone(claim.Scope)]
+			region.tradedPower, region.hasClaim = region.tradedPower+power, true
 		case claim.Kind == position.KindOrder:
 			fleetPower, orderPower = fleetPower+power, orderPower+power
 		default:

@@ -49,8 +49,8 @@ func (l *leader) needsUnprovenPower(view *View) bool {
 		return false
 	}
 	var unprovenPower units.Watts
-	for index := range state.regions {
-		unprovenPower += state.regions[index].unprovenPower
+	for _, zone := range state.zones {
+		unprovenPower += zone.unprovenPower
 	}
 	return target.Power-unprovenPower < calledPower &&
 		unprovenPower.For(call.Duration) > call.Power.For(call.GetMaxRunOn())

@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -61,7 +62,9 @@ func readCapability(
 	var siteCount int
 	var yield raiseYield
 	var surplus units.WattHours
+	var zones scopetree.Partition
 	read(func(view *View) {
+		zones = view.State.GetTradedZones()
 		siteCount, yield = len(view.Records), view.getRaiseYield()
 		surplus = max(view.State.Ledger.GetDeliverable()-view.getUrgentCommitment(), 0)
 		if l := view.leader; l != nil {
@@ -100,7 +103,7 @@ func readCapability(
 				sites[index].NearTarget, sites[index].NearCapacity = 0, 0
 			}
 		}
-		reading.supply = capability.NewSupply(sites, reserve)
+		reading.supply = capability.NewZonedSupply(sites, reserve, zones)
 	}
 	return ReadPosition(read, reading.supply.Share()), reading
 }
@@ -128,7 +131,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 	delivery := v.getInstalledDelivery(index)
 	site := capability.Site{
 		Index:         index,
-		Region:        row.Region,
+		Region:        v.State.GetSiteScope(index),
 		Charge:        v.estimateCharge(index),
 		Capacity:      v.GetCapacity(index),
 		Floor:         floor + guard,

@@ -81,11 +81,11 @@ func (s *dispatchState) isDistantStep(position int, at, leadTime time.Duration) 
 	return at > s.getNow()+leadTime && at > s.intervals[position].Start.GetOffset()
 }
 
-// findNextChange returns the first offset after at where the summed timetables of any region change, or lease.Never.
+// findNextChange returns the first offset after at where the summed timetables of any zone change, or lease.Never.
 func (s *dispatchState) findNextChange(at time.Duration) time.Duration {
 	next := lease.Never
-	for region := range s.regions {
-		next = min(next, s.regions[region].timetable.getNextChange(at))
+	for _, zone := range s.zones {
+		next = min(next, zone.timetable.getNextChange(at))
 	}
 	return next
 }
@@ -95,12 +95,12 @@ func (s *dispatchState) findNextChange(at time.Duration) time.Duration {
 func (l *leader) correctPower(view *View, position int, at time.Duration, isExact bool) (isComplete bool) {
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
 	candidateCount := 0
-	countCandidates := func(region int) int {
-		if !dispatch.HasTarget(targets, region) {
+	countCandidates := func(zone *zoneState) int {
+		if candidateCount == 0 || !dispatch.HasTarget(targets, zone.scope) {
 			return 0
 		}
 		siteCount := max(len(state.inputs), 1)
-		return (candidateCount*len(state.regions[region].sites) + siteCount - 1) / siteCount
+		return (candidateCount*len(zone.sites) + siteCount - 1) / siteCount
 	}
 	for {
 		isAll := l.selectSites(view, position, at, countCandidates)
@@ -112,8 +112,8 @@ func (l *leader) correctPower(view *View, position int, at time.Duration, isExac
 		candidateCount = max(candidateCount*candidateGrowthFactor, minCandidateCount)
 	}
 	state.applySetpoints(position, at)
-	for region := range state.regions {
-		state.regions[region].cursor += countCandidates(region)
+	for _, zone := range state.zones {
+		zone.cursor += countCandidates(zone)
 	}
 	return isComplete
 }

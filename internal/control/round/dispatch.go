@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -18,9 +19,13 @@ const sustainHorizon = time.Minute
 // dispatchState is the leader's memory between dispatch rounds. Its timetables have their origin at the Unix epoch.
 // See journal/incremental-dispatch.md.
 type dispatchState struct {
-	// inputs is by site index, and regions by region index.
-	inputs  []siteInput
-	regions []regionState
+	// inputs is by site index, regions by region index, and zones like partition.
+	inputs    []siteInput
+	regions   []regionState
+	zones     []*zoneState
+	partition scopetree.Partition
+	// moved holds the sites that have changed their region or group since the newest round.
+	moved siteSet
 	// changed holds the sites whose inputs are outdated, and unsaved those whose timetables the round must compare
 	// with the saved ones.
 	changed, unsaved siteSet
@@ -76,9 +81,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	intervals, hasNewRequest := l.State.ProjectRequests(command, l.getWithholdings())
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit := l.prepareReservation(command.Time)
-	l.updateInputs(view, command)
+	l.updateInputs(view, previous, command)
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
-		command.RegionPower = nil // This command closes that call, and the next sample stands for the gap.
+		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
 	}
 	hasEndedTurn := state.rotateSites(view)
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || hasEndedTurn || l.sitePlans.needsSplit)
@@ -131,8 +136,8 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 			command.SetpointChanges = make(fleet.SiteValues[[]lease.PowerChange], 0, cap(command.Setpoints))
 		}
 	}
-	for region := range state.regions {
-		state.regions[region].step = 0
+	for _, zone := range state.zones {
+		zone.step = 0
 	}
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
 		input, saved := &state.inputs[index], &l.State.Sites[index]
@@ -156,7 +161,7 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 		}
 		timetable.LimitChanges(view.getMaxChangeCount())
 		if input.hasLapsed || !state.isSaved(&timetable, saved) {
-			state.regions[input.Region].step += timetable.Initial - saved.GetSetpoint(command.Time)
+			input.zone.step += timetable.Initial - saved.GetSetpoint(command.Time)
 			addTimetable(index, timetable, command)
 		}
 		input.hasLapsed = false
@@ -185,12 +190,12 @@ func addTimetable(index units.SiteIndex, timetable lease.Timetable, command *fle
 	}
 }
 
-// repeatTimetables issues the envelope of one responsive site in each region. A saved request that changes no setpoint
+// repeatTimetables issues the envelope of one responsive site in each zone. A saved request that changes no setpoint
 // is enforced once a site of its scope has acknowledged its version.
 func (l *leader) repeatTimetables(command *fleet.Command) {
 	var repeated siteSet
-	for region := range l.dispatch.regions {
-		sites := l.dispatch.regions[region].sites
+	for _, zone := range l.dispatch.zones {
+		sites := zone.sites
 		position := slices.IndexFunc(sites, l.dispatch.isResponsive)
 		if position >= 0 {
 			repeated.add(sites[position])
@@ -213,7 +218,7 @@ func (s *dispatchState) getSetpoints(input *siteInput) lease.Timetable {
 		return *counted
 	}
 	isDischarge := func(target dispatch.Target) bool {
-		return target.Power > 0 && (target.Region == input.Region || target.Region == dispatch.FleetRegion)
+		return target.Power > 0 && scopetree.Contains(target.Region, input.Region)
 	}
 	return s.mapTimetable(counted, func(position int, _ time.Duration, power units.Watts) units.Watts {
 		if power == forcedPower && slices.ContainsFunc(s.intervals[position].Targets, isDischarge) {

@@ -49,27 +49,27 @@ type idleDemand struct {
 	maxRank     uint8
 }
 
-// selectBusySites is selectSites for the marked regions, without the idle sites that the targets are unlikely to need.
+// selectBusySites is selectSites for the marked zones, without the idle sites that the targets are unlikely to need.
 // It returns false, and no valid selection, if plans, sales or calls make every site matter, or if most sites do anyway.
 func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bool) bool {
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
-	// Such a target depends on what each region can reach, which the sum of its idle sites does not show.
-	needsRegions := slices.ContainsFunc(targets, func(target dispatch.Target) bool {
+	// Such a target depends on what each zone can reach, which the sum of its idle sites does not show.
+	needsZones := slices.ContainsFunc(targets, func(target dispatch.Target) bool {
 		return target.AddsToRegions || target.OnTop != 0 && len(targets) > 1
 	})
 	if len(state.inputs) < minPooledSiteCount || state.policy.hasPlans || state.policy.hasCall ||
-		state.allowances.reservation != nil || needsRegions {
+		state.allowances.reservation != nil || needsZones {
 		return false
 	}
 	var members siteSet
 	var idleCount, siteCount int
-	idleHeadrooms := make([][2]units.Watts, len(state.regions))
-	for region, demand := range state.listIdleDemands(targets, at, isSelected) {
+	idleHeadrooms := make([][2]units.Watts, len(state.zones))
+	for zone, demand := range state.listIdleDemands(targets, at, isSelected) {
 		if demand == nil {
 			continue
 		}
-		siteCount += len(state.regions[region].sites)
-		for _, index := range state.regions[region].sites {
+		siteCount += len(state.zones[zone].sites)
+		for _, index := range state.zones[zone].sites {
 			headroom, rank := state.idle[index], state.rotation.pooling[index].Ranks[demand.direction]
 			if needed := units.Watts(headroom[demand.direction]); needed > demand.blockSize ||
 				needed > 0 && rank <= demand.maxRank && demand.power > 0 {
@@ -77,8 +77,8 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 				continue
 			}
 			idleCount++
-			idleHeadrooms[region][dispatch.Discharge] += units.Watts(headroom[dispatch.Discharge])
-			idleHeadrooms[region][dispatch.Charge] += units.Watts(headroom[dispatch.Charge])
+			idleHeadrooms[zone][dispatch.Discharge] += units.Watts(headroom[dispatch.Discharge])
+			idleHeadrooms[zone][dispatch.Charge] += units.Watts(headroom[dispatch.Charge])
 		}
 	}
 	if idleCount <= siteCount/4 {
@@ -87,34 +87,34 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 	state.members = slices.AppendSeq(state.members[:0], members.listBelow(len(state.inputs)))
 	l.describeMembers(position, at)
 	state.appendOtherSites(at)
-	for region, headroom := range idleHeadrooms {
-		state.sites[len(state.members)+region].IdleHeadroom = headroom
+	for zone, headroom := range idleHeadrooms {
+		state.sites[len(state.members)+zone].IdleHeadroom = headroom
 	}
 	state.resizeSetpoints()
 	return true
 }
 
-// listIdleDemands returns the demand of each marked region, and nil for the others. The regions of a scope share one.
+// listIdleDemands returns the demand of each marked zone, and nil for the others. The zones of a scope share one.
 func (s *dispatchState) listIdleDemands(targets []dispatch.Target, at time.Duration, isSelected []bool) []*idleDemand {
-	byRegion, byTarget := make([]*idleDemand, len(s.regions)), map[*dispatch.Target]*idleDemand{}
-	for region := range s.regions {
-		if !isSelected[region] {
+	byZone, byTarget := make([]*idleDemand, len(s.zones)), map[*dispatch.Target]*idleDemand{}
+	steering := s.listSteeringTargets(targets)
+	for zone, target := range steering {
+		if !isSelected[zone] {
 			continue
 		}
-		target := findScopeTarget(targets, region)
 		if byTarget[target] == nil {
-			byTarget[target] = s.newIdleDemand(targets, target, at)
+			byTarget[target] = s.newIdleDemand(targets, steering, target, at)
 		}
 		demand := byTarget[target]
-		byRegion[region] = demand
-		for _, index := range s.regions[region].sites {
+		byZone[zone] = demand
+		for _, index := range s.zones[zone].sites {
 			if headroom := units.Watts(s.idle[index][demand.direction]); headroom <= demand.blockSize {
 				rank := s.rotation.pooling[index].Ranks[demand.direction]
 				demand.powerByRank[rank] += min(headroom, demand.stepBlockSize)
 			}
 		}
 	}
-	for _, demand := range byRegion {
+	for _, demand := range byZone {
 		if demand == nil {
 			continue
 		}
@@ -124,12 +124,14 @@ func (s *dispatchState) listIdleDemands(targets []dispatch.Target, at time.Durat
 			sum += demand.powerByRank[demand.maxRank]
 		}
 	}
-	return byRegion
+	return byZone
 }
 
-// newIdleDemand returns the demand of target, which is nil or an element of targets, without its ranks.
+// newIdleDemand returns the demand of target, which is nil or an element of targets, without its ranks. steering is
+// the result of listSteeringTargets.
 func (s *dispatchState) newIdleDemand(
 	targets []dispatch.Target,
+	steering []*dispatch.Target,
 	target *dispatch.Target,
 	at time.Duration,
 ) *idleDemand {
@@ -137,13 +139,11 @@ func (s *dispatchState) newIdleDemand(
 		return &idleDemand{blockSize: busyHeadroom - 1}
 	}
 	power, ratedPower := target.Power, s.sumRatedPower(target.Region)
+	power -= dispatch.SumPower(dispatch.ListChildren(targets, target.Region))
 	var current units.Watts
-	for region := range s.regions {
-		own := findScopeTarget(targets, region)
+	for zone, own := range steering {
 		if own == target {
-			current += s.regions[region].timetable.getPower(at)
-		} else if target.Region == dispatch.FleetRegion {
-			power -= own.Power
+			current += s.zones[zone].timetable.getPower(at)
 		}
 	}
 	needed := power + power/spareDivisor

@@ -43,35 +43,36 @@ func (s *splitState) startSlice(now units.Instant, needsSplit bool) (maxSliceCou
 // finish schedules the next split for the time at which the sustained ranges behind this one are outdated.
 func (s *splitState) finish(now units.Instant) { *s = splitState{nextAt: now.Add(sustainHorizon)} }
 
-// splitChangedTargets replans each region from the first time at which its target differs from that of previous, the
-// intervals of the previous round. A region whose target stays the same keeps its setpoints, so that a change in one
+// splitChangedTargets replans each zone from the first time at which its target differs from that of previous, the
+// intervals of the previous round. A zone whose target stays the same keeps its setpoints, so that a change in one
 // scope neither moves the sites of another nor takes room in their timetables. It reports whether it has split the
-// present power of every region.
+// present power of every zone.
 func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval) (isComplete bool) {
 	state := &l.dispatch
-	isReplanned, needsSplit := make([]bool, len(state.regions)), make([]bool, len(state.regions))
+	isReplanned, needsSplit := make([]bool, len(state.zones)), make([]bool, len(state.zones))
 	for at := state.getNow(); at != lease.Never; {
 		position, previousPosition := findInterval(state.intervals, at), findInterval(previous, at)
 		interval := &state.intervals[position]
-		for region := range state.regions {
-			isFirst := !isReplanned[region] &&
-				dispatch.IsRegionAffected(region, previous[previousPosition].Targets, interval.Targets)
-			isReplanned[region] = isReplanned[region] || isFirst
-			needsSplit[region] = isReplanned[region] && at == interval.Start.GetOffset() &&
-				state.startsTarget(region, position)
-			if isFirst && !needsSplit[region] { // A change that the timetables hold has been withdrawn.
-				for _, index := range state.regions[region].sites {
-					state.setPower(index, at, state.inputs[index].timetable.GetPower(at-1))
+		isChanged := !slices.Equal(previous[previousPosition].Targets, interval.Targets)
+		for index, zone := range state.zones {
+			isFirst := isChanged && !isReplanned[index] &&
+				dispatch.IsScopeAffected(zone.scope, previous[previousPosition].Targets, interval.Targets)
+			isReplanned[index] = isReplanned[index] || isFirst
+			needsSplit[index] = isReplanned[index] && at == interval.Start.GetOffset() &&
+				state.startsTarget(zone.scope, position)
+			if isFirst && !needsSplit[index] { // A change that the timetables hold has been withdrawn.
+				for _, site := range zone.sites {
+					state.setPower(site, at, state.inputs[site].timetable.GetPower(at-1))
 				}
 			}
-			if !isReplanned[region] && at > state.getNow() && at != interval.Start.GetOffset() {
-				state.removeSteps(region, at)
+			if !isReplanned[index] && at > state.getNow() && at != interval.Start.GetOffset() {
+				state.removeSteps(zone, at)
 			}
 		}
 		if slices.Contains(needsSplit, true) {
-			l.splitRegions(view, position, at, needsSplit)
+			l.splitZones(view, position, at, needsSplit)
 			for member, index := range state.members {
-				if needsSplit[state.sites[member].Region] {
+				if needsSplit[state.inputs[index].zone.index] {
 					state.setPower(index, at, state.setpoints[member])
 				}
 				if state.inputs[index].fixedFrom != lease.Never {
@@ -85,10 +86,10 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 	return isComplete
 }
 
-// removeSteps removes the steps of a region's sites at the offset at, where no interval starts any longer. They made up
+// removeSteps removes the steps of a zone's sites at the offset at, where no interval starts any longer. They made up
 // for silent sites.
-func (s *dispatchState) removeSteps(region int, at time.Duration) {
-	for _, index := range s.regions[region].sites {
+func (s *dispatchState) removeSteps(zone *zoneState, at time.Duration) {
+	for _, index := range zone.sites {
 		s.removeStep(index, at, lease.Never)
 	}
 }
@@ -110,16 +111,17 @@ func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duratio
 	return lease.Never
 }
 
-// splitRegions selects the sites of the marked regions at the offset at, and divides the targets of the interval at
-// position anew. It also selects a region that is below its target, because only its sites show what it cannot reach.
-func (l *leader) splitRegions(view *View, position int, at time.Duration, isSelected []bool) {
+// splitZones selects the sites of the marked zones at the offset at, and divides the targets of the interval at
+// position anew. It also selects a zone that is below its target, because only its sites show what it cannot reach.
+func (l *leader) splitZones(view *View, position int, at time.Duration, isSelected []bool) {
 	state, interval := &l.dispatch, &l.dispatch.intervals[position]
 	if l.selectBusySites(position, at, isSelected) &&
 		dispatch.SplitPooled(state.sites, interval.Targets, state.setpoints, state.sumRatedPower) {
 		return
 	}
-	l.selectSites(view, position, at, func(region int) int {
-		if isSelected[region] || state.isBelowTarget(region, interval.Targets, at) {
+	isBelow, steering := state.listTargetsBelow(interval.Targets, at), state.listSteeringTargets(interval.Targets)
+	l.selectSites(view, position, at, func(zone *zoneState) int {
+		if isSelected[zone.index] || isBelow[steering[zone.index]] {
 			return len(state.inputs)
 		}
 		return 0
@@ -127,15 +129,19 @@ func (l *leader) splitRegions(view *View, position int, at time.Duration, isSele
 	dispatch.SplitPooled(state.sites, interval.Targets, state.setpoints, state.sumRatedPower)
 }
 
-// isBelowTarget reports whether region lacks more than its tolerance at the offset at, beside a target of the fleet
+// listTargetsBelow marks the elements of targets that lack more than their tolerance at the offset at, inside a target
 // with AddsToRegions.
-func (s *dispatchState) isBelowTarget(region int, targets []dispatch.Target, at time.Duration) bool {
-	own, total := dispatch.FindTarget(targets, region), dispatch.FindTarget(targets, dispatch.FleetRegion)
-	if own == nil || total == nil || !total.AddsToRegions {
-		return false
+func (s *dispatchState) listTargetsBelow(targets []dispatch.Target, at time.Duration) map[*dispatch.Target]bool {
+	isBelow := map[*dispatch.Target]bool{}
+	for position, parent := range dispatch.ListParents(targets) {
+		if own := &targets[position]; parent != dispatch.NoParent && targets[parent].AddsToRegions {
+			missing := units.LimitAmount(own.Power-s.sumCountedPower(own.Region, at), own.Power)
+			isBelow[own] = missing.Abs() > units.Watts(
+				dispatch.ComputeTolerance(own.Power, s.sumRatedPower(own.Region)),
+			)
+		}
 	}
-	missing := units.LimitAmount(own.Power-s.regions[region].timetable.getPower(at), own.Power)
-	return missing.Abs() > units.Watts(dispatch.ComputeTolerance(own.Power, s.regions[region].ratedPower))
+	return isBelow
 }
 
 // moveSlice moves the division of each interval by one slice toward a new split. The slice is timed ahead, so that
@@ -144,10 +150,11 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 	state := &l.dispatch
 	// A site times a change from its anchor, which an earlier leader on a failing link may have dated seconds wrong.
 	hasOwnAnchorTimes := view.Now.Sub(l.allocation.electedAt) > maxRenewalAge
-	isComplete, isSelected := true, make([]bool, len(state.regions))
+	isComplete, isSelected := true, make([]bool, len(state.zones))
 	for position, interval := range state.intervals {
-		for region := range isSelected {
-			isSelected[region] = dispatch.HasTarget(interval.Targets, region) && state.startsTarget(region, position)
+		for index, zone := range state.zones {
+			isSelected[index] = dispatch.HasTarget(interval.Targets, zone.scope) &&
+				state.startsTarget(zone.scope, position)
 		}
 		at := max(interval.Start.GetOffset(), state.getNow()+rampLeadTime)
 		if !slices.Contains(isSelected, true) {
@@ -156,7 +163,7 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 		if !hasOwnAnchorTimes || at >= getIntervalEnd(state.intervals, position) {
 			at = interval.Start.GetOffset()
 		}
-		l.splitRegions(view, position, at, isSelected)
+		l.splitZones(view, position, at, isSelected)
 		// The error of one large step would enter the power samples from which a call's energy is counted.
 		if !dispatch.MoveCurrent(state.sites, interval.Targets, state.setpoints, maxSliceCount, !state.policy.hasCall) {
 			isComplete = false

@@ -10,7 +10,7 @@ import (
 
 // See journal/step-lapses.md for the measurements behind these values.
 const (
-	// A region's step is large if it exceeds both 1/stepPowerDivisor of its power and 1/stepRatingDivisor of its rating.
+	// A zone's step is large if it exceeds both 1/stepPowerDivisor of its power and 1/stepRatingDivisor of its rating.
 	stepPowerDivisor  = 10
 	stepRatingDivisor = 100
 	// A burst starts when burstWindow holds burstStartCount large steps. It ends when that holds fewer than
@@ -22,7 +22,7 @@ const (
 	maxBurstPause   = 3 * time.Second
 )
 
-// stepHistory holds the recent large steps of one region.
+// stepHistory holds the recent large steps of one zone.
 type stepHistory struct {
 	// stepTimes holds the times of up to burstStartCount steps, oldest first.
 	stepTimes []units.Instant
@@ -47,8 +47,8 @@ func (h *stepHistory) addStep(now units.Instant) fleet.LapseKind {
 }
 
 // hasLargeStep reports whether the setpoints that the round saves are a large step from the saved ones.
-func (r *regionState) hasLargeStep(now time.Duration) bool {
-	return r.step.Abs() > max(r.timetable.getPower(now).Abs()/stepPowerDivisor, r.ratedPower/stepRatingDivisor)
+func (z *zoneState) hasLargeStep(now time.Duration) bool {
+	return z.step.Abs() > max(z.timetable.getPower(now).Abs()/stepPowerDivisor, z.ratedPower/stepRatingDivisor)
 }
 
 // isProlonged reports whether a leader of an earlier release has left a lapse to zero in the envelope of site.
@@ -63,10 +63,10 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 	if !l.State.SavesLapses() {
 		return
 	}
-	isLargeStep, kinds := make([]bool, len(state.regions)), make([]fleet.LapseKind, len(state.regions))
-	for index := range state.regions {
-		if region := &state.regions[index]; hasNewRequest && region.hasLargeStep(state.getNow()) {
-			isLargeStep[index], kinds[index] = true, region.history.addStep(view.Now)
+	isLargeStep, kinds := make([]bool, len(state.zones)), make([]fleet.LapseKind, len(state.zones))
+	for index, zone := range state.zones {
+		if hasNewRequest && zone.hasLargeStep(state.getNow()) {
+			isLargeStep[index], kinds[index] = true, zone.history.addStep(view.Now)
 		}
 	}
 	for ; state.lapseCheckedCount < len(state.inputs); state.lapseCheckedCount++ {
@@ -83,10 +83,10 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 			setpoints = setpoints[1:]
 		}
 		input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
-		hasStep := isLargeStep[input.Region] && hasSetpoint
+		hasStep := isLargeStep[input.zone.index] && hasSetpoint
 		switch {
 		// The setpoints of an unresponsive site are its own statement, which already includes any lapse (D3).
-		case !input.isResponsive, l.isProlonged(index), hasStep && kinds[input.Region] == fleet.LapseNever:
+		case !input.isResponsive, l.isProlonged(index), hasStep && kinds[input.zone.index] == fleet.LapseNever:
 			if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
 				command.Lapses.Add(index, fleet.LapseNever)
 			}

@@ -138,6 +138,7 @@ func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
 		clear(l.dispatch.endingRecharges)
 	}
 	l.markChanged(effect.Revoked...)
+	l.dispatch.moved.addAll(effect.Moved)
 	for _, result := range effect.Results {
 		l.markChanged(result.Sites...)
 		if command.Kind != fleet.KindDispatch && result.Operation != fleet.OperationSetReserves {

@@ -32,13 +32,13 @@ func TestDistantStatedChangeIsCountedOnlyOnceItIsNear(t *testing.T) {
 	f.silenceBeforeRecharge(func(site int) time.Duration { return firstOffset + time.Duration(site)*time.Hour })
 	f.advanceTime(time.Second)
 	state := &f.leader.dispatch
-	for region := range state.regions {
-		require.Empty(t, state.regions[region].timetable.steps)
+	for region := range state.zones {
+		require.Empty(t, state.zones[region].timetable.steps)
 	}
 	require.Empty(t, state.timers.buckets)
 
 	f.advanceTime(firstOffset - lease.Duration - time.Second)
-	sum := &state.regions[0].timetable
+	sum := &state.zones[0].timetable
 	require.Zero(t, sum.getPower(state.getNow()+lease.Duration-time.Second))
 	require.Equal(t, -testRatedPower, sum.getPower(state.getNow()+lease.Duration+time.Second))
 	require.Len(t, sum.steps, 1)

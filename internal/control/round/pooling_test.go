@@ -128,7 +128,7 @@ func TestOrderVisitsFewIdleSitesAndEqualsTheSplitOfAll(t *testing.T) {
 	for _, percent := range []units.Watts{2, 4, 10, 3, -2, 0} {
 		view, power := f.GetView(f.getTime()), pooledRatedPower*percent/100
 		f.leader.planDispatch(view)
-		f.leader.selectSites(view, 0, state.getNow(), func(int) int { return pooledSiteCount })
+		f.leader.selectSites(view, 0, state.getNow(), func(*zoneState) int { return pooledSiteCount })
 		targets := []dispatch.Target{{Region: dispatch.FleetRegion, Power: power}}
 		dispatch.SplitPooled(state.sites, targets, state.setpoints, state.sumRatedPower)
 		expected := slices.Clone(state.setpoints)
@@ -211,10 +211,10 @@ func TestUpgradedSitesKeepTheProportionalDivisionOfAHeldOrder(t *testing.T) {
 }
 
 func TestRanksPreferLargeSitesAndPutTheSmallestLast(t *testing.T) {
-	state := dispatchState{inputs: make([]siteInput, 1024), regions: make([]regionState, 1)}
+	state := dispatchState{inputs: make([]siteInput, 1024), zones: []*zoneState{{}}}
 	for index := range state.inputs {
 		state.inputs[index].ratedPower = []units.Watts{4000, 2000, 100, 100}[index%4]
-		state.regions[0].add(&state.inputs[index], 1)
+		state.zones[0].add(&state.inputs[index], 1)
 	}
 	state.rotateSites(&View{Now: 1})
 	state.rotation.turns[0][dispatch.Discharge].count = 3

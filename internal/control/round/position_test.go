@@ -322,7 +322,11 @@ func TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive(t *testing.T) {
 	// A band in region 0 widens too, but that region still may give no more.
 	for _, regionalMax := range []units.Watts{1000, 110, 100, 10} {
 		ranges := []lease.PowerRange{{Min: -1000, Max: regionalMax}, available[1], {Min: -1000}}
-		widenFleetRanges(sites, ranges, targets, 110, 0)
+		state := dispatchState{zones: []*zoneState{
+			{sites: []units.SiteIndex{0}}, {index: 1, scope: 1, sites: []units.SiteIndex{1, 2}},
+		}}
+		state.sites = sites
+		state.widenForFirmPower(targets, ranges, true)
 		require.EqualValues(t, 110, min(ranges[0].Max, 110)+ranges[1].Max+ranges[2].Max,
 			"usable power with a band of %d W in region 0", regionalMax)
 	}

@@ -27,7 +27,8 @@ func (l *leader) planPowerSample(view *View, planned *fleet.Command) []*fleet.Co
 	}
 	l.nextPowerSampleAt = view.Now.Add(fleet.PowerSampleInterval)
 	sample := newCommand(fleet.KindOperator, view)
-	sample.RegionPower, sample.SilentCharging = planned.RegionPower, planned.SilentCharging
+	sample.RegionPower, sample.GroupPower = planned.RegionPower, planned.GroupPower
+	sample.SilentCharging = planned.SilentCharging
 	return []*fleet.Command{sample}
 }
 

@@ -123,9 +123,9 @@ func (v *View) getOrderProgress(result *fleet.Result) Progress {
 // getTargetProgress returns the stage of a target of scope that was saved, or cancelled, at version.
 func (v *View) getTargetProgress(scope int, version lease.Version, isCancellation bool) Progress {
 	isConfirmed, hasLease := false, false
-	for index := range v.Records {
-		if scope != dispatch.FleetRegion && scope != v.State.Ledger.Rows[index].Region {
-			continue
+	for index := range v.State.ListScopeSites(scope) {
+		if int(index) >= len(v.Records) {
+			break
 		}
 		record := &v.Records[index]
 		hasApplied := !record.Status.Version.Before(version)

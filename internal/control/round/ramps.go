@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -62,36 +61,31 @@ func newRampTimetable(from, to units.Watts, firstStep time.Duration, stepCount i
 	return timetable
 }
 
-// findRampTarget returns the present target of the scope that makes up for a change in region, or nil.
-func (s *dispatchState) findRampTarget(region int) *dispatch.Target {
-	return findScopeTarget(s.intervals[0].Targets, region)
-}
-
-// findScopeTarget returns the element of targets that steers the sites of region, or nil.
-func findScopeTarget(targets []dispatch.Target, region int) *dispatch.Target {
-	return cmp.Or(dispatch.FindTarget(targets, region), dispatch.FindTarget(targets, dispatch.FleetRegion))
+// findRampTarget returns the present target that makes up for a change in the zone of scope, or nil.
+func (s *dispatchState) findRampTarget(scope int) *dispatch.Target {
+	return dispatch.FindSteeringTarget(s.intervals[0].Targets, scope)
 }
 
 // getTolerance returns the tolerance of the result of findRampTarget, or 0 without one.
-func (s *dispatchState) getTolerance(region int) dispatch.Tolerance {
-	target := s.findRampTarget(region)
+func (s *dispatchState) getTolerance(scope int) dispatch.Tolerance {
+	target := s.findRampTarget(scope)
 	if target == nil {
 		return 0
 	}
 	return dispatch.ComputeTolerance(target.Power, s.sumRatedPower(target.Region))
 }
 
-// countRampSteps returns the number of steps for a change of power in region, or 0 if that needs no ramp.
+// countRampSteps returns the number of steps for a change of power in scope, or 0 if that needs no ramp.
 // It is also 0 for a change that no ramp keeps within tolerance, because a single step then has the shortest error.
-func (s *dispatchState) countRampSteps(region int, change, maxStepCount units.Watts) int {
-	target := s.findRampTarget(region)
+func (s *dispatchState) countRampSteps(scope int, change, maxStepCount units.Watts) int {
+	target := s.findRampTarget(scope)
 	if target == nil {
 		return 0
 	}
-	if change > 0 && s.sumCountedPower(target.Region)+change <= target.Power {
+	if change > 0 && s.sumCountedPower(target.Region, s.getNow())+change <= target.Power {
 		return 0 // The scope lacks that power, so a ramp would only go on charging against its target (D1).
 	}
-	step := s.getTolerance(region).GetStep()
+	step := s.getTolerance(scope).GetStep()
 	if change.Abs() <= step || change.Abs() > maxStepRatio*step*maxStepCount {
 		return 0
 	}
@@ -123,26 +117,6 @@ func (s *dispatchState) resizeRamps() {
 		stepCount := min(len(rest.Changes)*int(active.tolerance)/int(tolerance)+1, maxEndStepCount)
 		s.startRamp(index, now, rampStepInterval, newRampTimetable(rest.Initial, to, next, stepCount))
 	}
-}
-
-// sumRatedPower returns the rated power of a region, or of the fleet.
-func (s *dispatchState) sumRatedPower(scope int) (sum units.Watts) {
-	for region := range s.regions {
-		if scope == dispatch.FleetRegion || scope == region {
-			sum += s.regions[region].ratedPower
-		}
-	}
-	return sum
-}
-
-// sumCountedPower returns the power at which a region, or the fleet, is counted now.
-func (s *dispatchState) sumCountedPower(scope int) (sum units.Watts) {
-	for region := range s.regions {
-		if scope == dispatch.FleetRegion || scope == region {
-			sum += s.regions[region].timetable.getPower(s.getNow())
-		}
-	}
-	return sum
 }
 
 // getRechargePower returns the power at which a site recharges to its floor. No demand limit applies to it.

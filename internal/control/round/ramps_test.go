@@ -82,8 +82,8 @@ func TestRechargeEndsWithoutARampIfItsRequestStartsLargerOnes(t *testing.T) {
 
 func TestCorrectionKeepsTheLaterStepsOfASite(t *testing.T) {
 	state := dispatchState{
-		intervals: []fleet.TargetInterval{{Start: 1000}}, regions: make([]regionState, 1),
-		inputs: []siteInput{{fixedFrom: lease.Never}},
+		intervals: []fleet.TargetInterval{{Start: 1000}},
+		inputs:    []siteInput{{fixedFrom: lease.Never, zone: &zoneState{}}},
 	}
 	newTimetable := func(powers ...units.Watts) lease.Timetable {
 		timetable := lease.Timetable{Initial: powers[0]}

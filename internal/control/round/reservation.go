@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -52,11 +52,17 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			holdTimes[claim.Scope] = holdTime
 		}
 	}
+	getInnerHoldTime := func(site units.SiteIndex) (longest time.Duration) {
+		for scope := l.State.GetSiteScope(site); scope != scopetree.Fleet; scope = scopetree.GetParent(scope) {
+			longest = max(longest, holdTimes[scope])
+		}
+		return longest
+	}
 	isKnown := l.knowsClaimedCharge(view) // Otherwise the claims may need all of it.
 	for index := range sites {
 		site := &sites[index]
 		if len(holdTimes) > 0 {
-			siteHoldTime := max(holdTimes[dispatch.FleetRegion], holdTimes[site.Region])
+			siteHoldTime := max(holdTimes[dispatch.FleetRegion], getInnerHoldTime(units.SiteIndex(index)))
 			site.Claimed += l.State.Sites[index].RatedPower.For(siteHoldTime)
 		}
 		if !isKnown {
@@ -76,7 +82,7 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
 		site.Sold, site.Claimed = holding.Sold, site.Claimed+holding.Claimed
-		if holdTimes[site.Region] == 0 {
+		if getInnerHoldTime(holding.Site) == 0 {
 			site.Ordered = max(holding.Claimed-holding.Sold, 0)
 		}
 		delivery := l.State.GetDelivery(holding.Site)
@@ -175,13 +181,14 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 		return schedule.Scope != dispatch.FleetRegion
 	})
 	competes := func(target dispatch.Target) bool {
-		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
-		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
+		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale
 	}
+	includesInner := func(parent int) bool { return parent != dispatch.NoParent && !interval.Targets[parent].CoversRegions }
 	// The reservation has read each charge from a status, which was up to a report interval old.
 	isNearBand := interval.Start.Add(bandHorizon+lease.ReportInterval) >= l.sales.reservation.UnlimitedUntil
 	return l.sales.reservation.OverridesOrders && len(interval.Targets) > 0 ||
-		isNearBand && slices.ContainsFunc(interval.Targets, competes)
+		isNearBand && (slices.ContainsFunc(interval.Targets, competes) ||
+			slices.ContainsFunc(dispatch.ListParents(interval.Targets), includesInner))
 }
 
 // withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
@@ -190,32 +197,7 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, interval.Start)
-	var missing units.Watts // The firm power that the regions cannot deliver. Their targets precede the fleet's.
-	var optional lease.PowerRange
-	var recharge units.Watts // What the regions import against their targets. Only a call offsets that from sold energy.
-	for _, target := range interval.Targets {
-		firm, own := target.Power-target.Optional, target.Optional
-		if target.Region == dispatch.FleetRegion {
-			own -= optional.Min + optional.Max
-		}
-		optional = lease.PowerRange{Min: optional.Min + min(own, 0), Max: optional.Max + max(own, 0)}
-		if target.Region == dispatch.FleetRegion && !target.CoversRegions {
-			firm -= missing
-		}
-		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
-		if target.Region == dispatch.FleetRegion {
-			widenFleetRanges(state.sites, ranges, interval.Targets, needed, recharge)
-			continue
-		}
-		missing += widenRanges(state.sites, ranges, target.Region, needed, 0, nil)
-		if l.State.Calls.GetActive() == nil {
-			var highest units.Watts
-			for _, index := range state.regions[target.Region].sites {
-				highest += ranges[index].Max
-			}
-			recharge += max(min(target.Power, 0)-highest, 0)
-		}
-	}
+	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil)
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
 		unsold := &ranges[recharge.Site]
 		*unsold = state.sites[recharge.Site].Available.ClampRange(recharge.Power.ClampRange(*unsold))
@@ -233,78 +215,6 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		l.sales.isOutdated = l.sales.isOutdated || isStopped
 		site.Available = unsold
 	}
-}
-
-// widenFleetRanges is widenRanges for the fleet, whose target is the last of targets. A region with a target may be
-// unable to give the fleet what its wider ranges add, so the sites of the other regions then make up for that.
-// A discharge counts recharge as delivered.
-func widenFleetRanges(
-	sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power, recharge units.Watts,
-) {
-	if power < 0 {
-		recharge = 0
-	}
-	unusable := sumUnusablePower(sites, ranges, targets, power)
-	widenRanges(sites, ranges, dispatch.FleetRegion, power+unusable, recharge, nil)
-	if widened := sumUnusablePower(sites, ranges, targets, power); widened != unusable {
-		widenRanges(sites, ranges, dispatch.FleetRegion, power+widened, recharge, targets[:len(targets)-1])
-	}
-}
-
-// sumUnusablePower returns the part of ranges, in the direction of power, that the regions with a target cannot give to
-// the fleet's, which is the last of targets. They deliver at most its OnTop beyond their own (D4).
-func sumUnusablePower(
-	sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power units.Watts,
-) units.Watts {
-	regional, sign := targets[:len(targets)-1], units.Watts(cmp.Compare(power, 0))
-	unusable := -max(sign*dispatch.ComputeMaxOnTop(sites, targets), 0)
-	for _, target := range regional {
-		unusable -= sign * target.Power
-	}
-	for index := range sites {
-		if dispatch.HasTarget(regional, sites[index].Region) {
-			unusable += max(sign*ranges[index].Min, sign*ranges[index].Max)
-		}
-	}
-	return sign * max(unusable, 0)
-}
-
-// widenRanges moves the ranges of the sites of scope toward their available ones, until their sum and base
-// include power.
-// It returns the part of power that the available ranges lack. The sites under fixedTargets keep their ranges.
-func widenRanges(
-	sites []dispatch.Site, ranges []lease.PowerRange, scope int, power, base units.Watts,
-	fixedTargets []dispatch.Target,
-) (missing units.Watts) {
-	getLimit := func(limits *lease.PowerRange) *units.Watts {
-		if power < 0 {
-			return &limits.Min
-		}
-		return &limits.Max
-	}
-	getAvailable := func(index int) units.Watts {
-		if dispatch.HasTarget(fixedTargets, sites[index].Region) {
-			return *getLimit(&ranges[index])
-		}
-		return *getLimit(&sites[index].Available)
-	}
-	sum, availableSum := base, base
-	for index := range sites {
-		if scope == dispatch.FleetRegion || scope == sites[index].Region {
-			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+getAvailable(index)
-		}
-	}
-	missing = lease.PowerRange{Min: min(power, 0), Max: max(power, 0)}.Clamp(power - availableSum)
-	if power == 0 || sum == availableSum {
-		return missing
-	}
-	fraction := min(max(float64(power-sum)/float64(availableSum-sum), 0), 1)
-	for index := range sites {
-		if limit := getLimit(&ranges[index]); scope == dispatch.FleetRegion || scope == sites[index].Region {
-			*limit += units.Watts(math.Round(fraction * float64(getAvailable(index)-*limit)))
-		}
-	}
-	return missing
 }
 
 // listUnsoldRanges returns the part of each site's available range that keeps it within its band at the given time.

@@ -121,7 +121,7 @@ func isSameRisk(saved, found fleet.ScheduleRisk) bool {
 
 // sampleSales compares the power that the newest dispatch round has summed with the sales of its time.
 func (l *leader) sampleSales() {
-	state, regions := &l.sales.risks, l.dispatch.regions
+	state := &l.sales.risks
 	if len(l.State.Schedules.Open)+len(state.shortSales) == 0 || len(l.dispatch.intervals) == 0 {
 		return
 	}
@@ -135,10 +135,7 @@ func (l *leader) sampleSales() {
 	if !slices.Equal(state.targets, interval.Targets) || elapsed < 0 {
 		state.targets, state.changedAt = interval.Targets, now
 	}
-	powers, active := make([]units.Watts, len(regions)), l.State.ListActiveClaims(now)
-	for region := range regions {
-		powers[region] = regions[region].power
-	}
+	powers, active := l.dispatch.getPowers(), l.State.ListActiveClaims(now)
 	for index, shortfall := range position.ComputeSaleShortfalls(active, powers) {
 		sale := &active[index]
 		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor ||

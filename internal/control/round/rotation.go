@@ -38,8 +38,6 @@ type rotation struct {
 	pooling []dispatch.Pooling
 	turns   [][2]turns
 	nextAt  units.Instant
-	// regionPowers holds, by region, the power under a target at the previous rotation.
-	regionPowers []units.Watts
 }
 
 // turns is the work of one site in one direction.
@@ -87,20 +85,19 @@ type scopeTurns struct {
 	scopeEnergy
 }
 
-// listScopeTurns returns empty sums by region. The regions of a scope share one, as do those without a target.
+// listScopeTurns returns empty sums by zone. The zones of a scope share one, as do those without a target.
 func (s *dispatchState) listScopeTurns() []*scopeTurns {
-	byRegion, byTarget := make([]*scopeTurns, len(s.regions)), map[*dispatch.Target]*scopeTurns{nil: {}}
-	for region := range byRegion {
-		target := s.findRampTarget(region)
+	byZone, byTarget := make([]*scopeTurns, len(s.zones)), map[*dispatch.Target]*scopeTurns{nil: {}}
+	for zone, target := range s.listSteeringTargets(s.intervals[0].Targets) {
 		if byTarget[target] == nil {
 			byTarget[target] = &scopeTurns{
-				yieldLimit: maxYieldStepCount * s.getTolerance(region).GetStep(),
+				yieldLimit: maxYieldStepCount * s.getTolerance(target.Region).GetStep(),
 				blockSize:  dispatch.ComputeBlockSize(s.sumRatedPower(target.Region)),
 			}
 		}
-		byRegion[region] = byTarget[target]
+		byZone[zone] = byTarget[target]
 	}
-	return byRegion
+	return byZone
 }
 
 // advanceTurns counts each site's present departure from its plan as its work in the last rotationInterval.
@@ -111,7 +108,7 @@ func (s *dispatchState) advanceTurns(scopes []*scopeTurns) (hasEndedTurn bool) {
 		if !input.Pooling.IsEnabled {
 			continue
 		}
-		scope, power := scopes[input.Region], input.timetable.GetPower(
+		scope, power := scopes[input.zone.index], input.timetable.GetPower(
 			s.getNow(),
 		)-input.Sustained.Clamp(
 			input.Preferred,
@@ -127,7 +124,7 @@ func (s *dispatchState) advanceTurns(scopes []*scopeTurns) (hasEndedTurn bool) {
 	}
 	// Each mean count stays below 2, so a site that was absent for long catches up for at most two turns.
 	for index := range s.rotation.turns {
-		scope := scopes[s.inputs[index].Region]
+		scope := scopes[s.inputs[index].zone.index]
 		for direction, sum := range scope.weightedCounts {
 			count, offset := &s.rotation.turns[index][direction].count, max(sum/max(scope.ratedPower, 1), 1)-1
 			*count -= min(*count, uint8(offset))

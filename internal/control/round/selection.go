@@ -13,7 +13,7 @@ import (
 // selection is the part of the fleet that one call of the dispatcher may move.
 type selection struct {
 	members []units.SiteIndex
-	// sites and setpoints are indexed like members. One more element for each region stands for its other sites.
+	// sites and setpoints are indexed like members. One more element for each zone stands for its other sites.
 	sites     []dispatch.Site
 	setpoints []units.Watts
 	arena     lease.ChangeArena
@@ -28,17 +28,17 @@ type unsoldRanges struct {
 	second      int64
 }
 
-// selectSites describes countSites(region) sites of each region, from its cursor on, at the offset at of the interval
+// selectSites describes countSites(zone) sites of each zone, from its cursor on, at the offset at of the interval
 // at position. It reports whether that is every site under a target.
-func (l *leader) selectSites(view *View, position int, at time.Duration, countSites func(region int) int) (isAll bool) {
+func (l *leader) selectSites(view *View, position int, at time.Duration, countSites func(*zoneState) int) (isAll bool) {
 	state, interval := &l.dispatch, l.dispatch.intervals[position]
 	state.members, isAll = state.members[:0], true
-	for region := range state.regions {
-		sites := state.regions[region].sites
-		count, first := min(countSites(region), len(sites)), 0
+	for _, zone := range state.zones {
+		sites := zone.sites
+		count, first := min(countSites(zone), len(sites)), 0
 		if count < len(sites) {
-			first = state.regions[region].cursor % len(sites)
-			isAll = isAll && !dispatch.HasTarget(interval.Targets, region)
+			first = zone.cursor % len(sites)
+			isAll = isAll && !dispatch.HasTarget(interval.Targets, zone.scope)
 		}
 		end := min(first+count, len(sites))
 		state.members = append(append(state.members, sites[first:end]...), sites[:count-(end-first)]...)
@@ -103,32 +103,31 @@ func (s *dispatchState) selectFleet() {
 
 func (l *leader) describeMembers(position int, at time.Duration) {
 	state := &l.dispatch
-	state.visitCount += len(state.members) + len(state.regions)
-	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.regions))[:len(state.members)]
+	state.visitCount += len(state.members) + len(state.zones)
+	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.zones))[:len(state.members)]
 	for member, index := range state.members {
 		site := &state.sites[member]
 		l.describeSiteAt(index, position, at, site)
 		state.rotation.describePooling(index, &site.Pooling)
-		site.IsRegionFailed = state.regions[site.Region].workingCount == 0
+		site.IsRegionFailed = state.inputs[index].zone.workingCount == 0
 	}
 }
 
-// appendOtherSites appends one fixed element for each region's sites that are no members.
+// appendOtherSites appends one fixed element for each zone's sites that are no members.
 func (s *dispatchState) appendOtherSites(at time.Duration) {
-	for region := range s.regions {
-		sums := &s.regions[region]
-		s.sites = append(s.sites, dispatch.Site{Current: sums.timetable.getPower(at), MergedWidth: sums.width})
+	for _, zone := range s.zones {
+		s.sites = append(s.sites, dispatch.Site{Current: zone.timetable.getPower(at), MergedWidth: zone.width})
 	}
 	others := s.sites[len(s.members):]
 	for member, index := range s.members {
-		site := &s.sites[member]
-		others[site.Region].Current -= s.inputs[index].timetable.GetPower(at)
-		others[site.Region].MergedWidth -= site.Available.Max - site.Available.Min
+		site, input := &s.sites[member], &s.inputs[index]
+		others[input.zone.index].Current -= input.timetable.GetPower(at)
+		others[input.zone.index].MergedWidth -= site.Available.Max - site.Available.Min
 	}
-	for region, other := range others {
-		others[region] = newFixedSite(region, other.Current)
-		others[region].MergedWidth = other.MergedWidth
-		others[region].IsRegionFailed = s.regions[region].workingCount == 0
+	for index, other := range others {
+		others[index] = newFixedSite(s.zones[index].scope, other.Current)
+		others[index].MergedWidth = other.MergedWidth
+		others[index].IsRegionFailed = s.zones[index].workingCount == 0
 	}
 }
 
@@ -182,33 +181,33 @@ func (s *dispatchState) shiftPower(
 }
 
 // applySetpoints gives each member that has moved its new setpoint, from the offset at of the interval at position
-// until the target of its region changes.
+// until the target of its zone changes.
 func (s *dispatchState) applySetpoints(position int, at time.Duration) {
-	ends := make([]time.Duration, len(s.regions))
+	ends := make([]time.Duration, len(s.zones))
 	for member, index := range s.members {
 		input := &s.inputs[index]
 		if !input.isResponsive || at >= input.fixedFrom || s.setpoints[member] == input.timetable.GetPower(at) {
 			continue
 		}
-		if ends[input.Region] == 0 {
-			ends[input.Region] = s.findTargetEnd(input.Region, position)
+		if ends[input.zone.index] == 0 {
+			ends[input.zone.index] = s.findTargetEnd(input.Region, position)
 		}
-		s.shiftPower(index, at, ends[input.Region], s.setpoints[member], s.sites[member].Available)
+		s.shiftPower(index, at, ends[input.zone.index], s.setpoints[member], s.sites[member].Available)
 	}
 }
 
-// findTargetEnd returns the offset of the first change of region's target after the interval at position.
-func (s *dispatchState) findTargetEnd(region, position int) time.Duration {
+// findTargetEnd returns the offset of the first change of a zone's target after the interval at position.
+func (s *dispatchState) findTargetEnd(scope, position int) time.Duration {
 	for position++; position < len(s.intervals); position++ {
-		if s.startsTarget(region, position) {
+		if s.startsTarget(scope, position) {
 			return s.intervals[position].Start.GetOffset()
 		}
 	}
 	return lease.Never
 }
 
-// startsTarget reports whether the interval at position is the first, or changes the target of region.
-func (s *dispatchState) startsTarget(region, position int) bool {
+// startsTarget reports whether the interval at position is the first, or changes the target of the zone of scope.
+func (s *dispatchState) startsTarget(scope, position int) bool {
 	return position == 0 ||
-		dispatch.IsRegionAffected(region, s.intervals[position-1].Targets, s.intervals[position].Targets)
+		dispatch.IsScopeAffected(scope, s.intervals[position-1].Targets, s.intervals[position].Targets)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -14,6 +15,12 @@ const (
 	missedReportCount = 16
 	minRegionSilence  = 2 * contact.FlushInterval
 )
+
+// regionState holds the sites of one region, with those of its groups.
+type regionState struct {
+	sites   []units.SiteIndex
+	contact regionContact
+}
 
 // regionContact is the leader's evidence of a cut of one whole region. See journal/step-lapses.md.
 type regionContact struct {
@@ -89,7 +96,7 @@ func (c *regionContact) recordCut() {
 func (l *leader) discountLostReceipt(
 	view *View, index units.SiteIndex, stated lease.Timetable, delay time.Duration,
 ) lease.Timetable {
-	record, region := &view.Records[index], &l.dispatch.regions[l.dispatch.inputs[index].Region]
+	record, region := &view.Records[index], &l.dispatch.regions[scopetree.GetRegion(l.dispatch.inputs[index].Region)]
 	cutAt := region.contact.cutAt.Add(lease.ReportInterval / time.Duration(2*max(len(region.sites), 1)))
 	reportedAt := record.ConvertSiteInstant(record.Status.SampledAt.Add(-record.Status.AnchorAge))
 	if cutAt.Sub(reportedAt).Abs() >= record.GetRoundTrip() || view.isRecordOutdated(index) {

@@ -29,7 +29,9 @@ const (
 // siteInput is what dispatch knows of one site. The ranges of an unresponsive site are zero.
 type siteInput struct {
 	// Site holds in every interval, and has no Current.
+	// Site.Region is the scope of zone.
 	dispatch.Site
+	zone *zoneState
 	// timetable is the power at which the site is counted: its setpoints as it will deliver them, or its statement.
 	timetable lease.Timetable
 	// forcedPower is the power of a responsive site that must recharge, or else zero.
@@ -50,36 +52,6 @@ type siteInput struct {
 	mayWork bool
 }
 
-// regionState holds the sums of the inputs of one region's sites.
-type regionState struct {
-	sites     []units.SiteIndex
-	timetable powerSum
-	// width sums the widths of the Available ranges, and silentCharging the magnitudes of silent sites' charging.
-	power, ratedPower, width, silentCharging, unprovenPower units.Watts
-	// step is the sum of the changes of present setpoints that the newest round saves.
-	step units.Watts
-	// workingCount is the number of sites with mayWork.
-	workingCount int
-	// cursor is the position in sites of the first candidate for the next correction.
-	cursor  int
-	history stepHistory
-	contact regionContact
-}
-
-// add adds input to the sums if sign is 1, and removes it if sign is -1. It leaves out the timetable.
-func (r *regionState) add(input *siteInput, sign units.Watts) {
-	r.power += sign * input.power
-	r.ratedPower += sign * input.ratedPower
-	r.unprovenPower += sign * input.unprovenPower
-	r.width += sign * (input.Available.Max - input.Available.Min)
-	if input.mayWork {
-		r.workingCount += int(sign)
-	}
-	if !input.isResponsive {
-		r.silentCharging += sign * max(-input.power, 0)
-	}
-}
-
 // sitePolicy holds the conditions of all inputs that a new order must not find outdated.
 type sitePolicy struct {
 	hasPlans, hasCall bool
@@ -93,16 +65,19 @@ func (s *dispatchState) growRegions(count int) {
 	s.regions = append(s.regions, make([]regionState, count-len(s.regions))...)
 }
 
-// updateInputs describes the sites that have changed, and sets the power sample of command.
-func (l *leader) updateInputs(view *View, command *fleet.Command) {
+// updateInputs describes the sites that have changed, and sets the power sample of command. previous holds the
+// intervals of the previous round.
+func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, command *fleet.Command) {
 	state, siteCount := &l.dispatch, len(view.Records)
 	state.growRegions(len(l.State.Regions))
+	l.updateZones(previous)
 	state.inputs = slices.Grow(state.inputs, siteCount-len(state.inputs))
 	for index := len(state.inputs); index < siteCount; index++ {
-		region := l.State.Ledger.Rows[index].Region
-		state.inputs = append(state.inputs, siteInput{Site: dispatch.Site{Region: region}})
-		state.regions[region].sites = append(state.regions[region].sites, units.SiteIndex(index))
-		state.changed.add(units.SiteIndex(index))
+		site := units.SiteIndex(index)
+		region, zone := l.State.Ledger.Rows[index].Region, state.findZone(l.State.GetSiteScope(site))
+		state.inputs = append(state.inputs, siteInput{Site: dispatch.Site{Region: zone.scope}, zone: zone})
+		state.regions[region].sites, zone.sites = append(state.regions[region].sites, site), append(zone.sites, site)
+		state.changed.add(site)
 	}
 	hasEffect := func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect }
 	policy := sitePolicy{
@@ -125,12 +100,11 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 		l.updateInput(view, index)
 	}
 	clear(state.changed)
-	command.RegionPower = make([]units.Watts, len(state.regions))
-	for region := range state.regions {
-		command.RegionPower[region] = state.regions[region].power
-		if l.State.CorrectsCallEnergy() && policy.hasCall {
-			command.SilentCharging += state.regions[region].silentCharging
-		}
+	command.SetPowers(state.getPowers())
+	if l.State.CorrectsCallEnergy() && policy.hasCall {
+		command.SilentCharging = state.sumZones(dispatch.FleetRegion, func(zone *zoneState) units.Watts {
+			return zone.silentCharging
+		})
 	}
 }
 
@@ -138,18 +112,20 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	state, row := &l.dispatch, &l.State.Ledger.Rows[index]
 	input := &state.inputs[index]
 	previous := *input
-	state.regions[input.Region].add(input, -1)
+	input.zone.add(input, -1)
 	*input = siteInput{
-		Site: dispatch.Site{Region: row.Region}, timetable: previous.timetable, fixedFrom: lease.Never,
+		Site: dispatch.Site{
+			Region: previous.Region,
+		},
+		zone:       previous.zone,
+		timetable:  previous.timetable,
+		fixedFrom:  lease.Never,
 		ratedPower: l.State.Sites[index].RatedPower,
 		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
 			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
 	}
 	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService && !row.IsBlocked &&
 		(!input.isResponsive || !isHeldAtZero(&view.Records[index].Status))
-	if row.Region != previous.Region {
-		state.moveSite(index, previous.Region)
-	}
 	if input.isResponsive {
 		l.describeSite(view, index, input)
 		timetable := l.restrictSetpoints(index, !previous.isResponsive)
@@ -170,19 +146,9 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 	}
 	state.sweep.timeDependent.setMember(index,
 		!input.isResponsive || input.forcedPower != 0 || isContactEnding(&view.Records[index], view.Now))
-	state.regions[input.Region].add(input, 1)
+	input.zone.add(input, 1)
 	state.unsaved.add(index)
 	state.idle.update(index, input)
-}
-
-// moveSite moves a site and its timetable from previousRegion to the region of its input.
-func (s *dispatchState) moveSite(index units.SiteIndex, previousRegion int) {
-	input := &s.inputs[index]
-	from, to := &s.regions[previousRegion], &s.regions[input.Region]
-	from.sites = slices.DeleteFunc(from.sites, func(site units.SiteIndex) bool { return site == index })
-	to.sites = append(to.sites, index)
-	from.timetable.add(&input.timetable, -1)
-	to.timetable.add(&input.timetable, 1)
 }
 
 // setTimetable replaces the timetable at which a site is counted.
@@ -191,7 +157,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 	if timetable.IsSimilar(&input.timetable, 0) {
 		return
 	}
-	sum := &s.regions[input.Region].timetable
+	sum := &input.zone.timetable
 	sum.add(&input.timetable, -1)
 	sum.add(&timetable, 1)
 	input.timetable = timetable
@@ -248,6 +214,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 		available.Max = max(available.Max, 0)
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
+	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	// A ramp takes longer for a block than for a proportional part.
 	site.Pooling.IsEnabled = record.Status.IsRampless && len(view.Records) >= minPooledSiteCount
@@ -286,7 +253,7 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	if position > 0 && input.projection != nil {
 		input.projection.extendRanges(&input.timetable, l.dispatch.getNow(), at, site)
 	}
-	l.suspendCharging(l.dispatch.intervals[position].Start, site)
+	l.suspendCharging(index, l.dispatch.intervals[position].Start, site)
 	l.applyAllowance(index, position, site)
 	if position > 0 && site.Offer != nil && !input.togglesDemandLimit && !l.isLimitSuspended(index, at) {
 		site.Offer = new(*site.Offer) // The site's input shares it.
@@ -363,6 +330,9 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 	}
 	end := (now + stated.ChangesIn).Round(statedTimeStep)
 	nextPower := view.GetStatedPower(index, stated.ChangesIn).Expected
+	if nextPower < input.forcedPower { // A setpoint speeds up a refill, which does not end there.
+		return lease.Timetable{}
+	}
 	isNear, maxDrift := stated.ChangesIn <= anticipationHorizon, intervalGuard
 	if isNear {
 		maxDrift = statedTimeStep

@@ -28,19 +28,19 @@ func (e *scopeEnergy) getHeldPower() units.Watts { return units.LimitAmount(e.po
 // updateUrgencies sets turns.urgency of every site. It reads statuses only in the scopes that hold a power.
 func (s *dispatchState) updateUrgencies(view *View, scopes []*scopeTurns) {
 	state := &s.rotation
-	state.regionPowers = append(state.regionPowers, make([]units.Watts, len(s.regions)-len(state.regionPowers))...)
-	for region, scope := range scopes {
+	for index, scope := range scopes {
 		var power units.Watts
+		zone := s.zones[index]
 		if scope.blockSize > 0 {
-			power = s.regions[region].timetable.getPower(s.getNow())
+			power = zone.timetable.getPower(s.getNow())
 		}
-		scope.power, scope.previousPower = scope.power+power, scope.previousPower+state.regionPowers[region]
-		state.regionPowers[region] = power
+		scope.power, scope.previousPower = scope.power+power, scope.previousPower+zone.rotatedPower
+		zone.rotatedPower = power
 	}
 	durations := make([]time.Duration, len(s.inputs))
 	for index := range s.inputs {
 		input := &s.inputs[index]
-		scope := scopes[input.Region]
+		scope := scopes[input.zone.index]
 		direction := dispatch.GetDirection(scope.getHeldPower())
 		limit := [...]units.Watts{input.Available.Max, -input.Available.Min}[direction]
 		if scope.getHeldPower() != 0 && limit > 0 {
@@ -49,7 +49,7 @@ func (s *dispatchState) updateUrgencies(view *View, scopes []*scopeTurns) {
 		}
 	}
 	for index, duration := range durations {
-		siteTurns, scope := &state.turns[index], scopes[s.inputs[index].Region]
+		siteTurns, scope := &state.turns[index], scopes[s.inputs[index].zone.index]
 		siteTurns[dispatch.Discharge].urgency, siteTurns[dispatch.Charge].urgency = 0, 0
 		if power := scope.getHeldPower(); duration > 0 {
 			slack := max(computeRunTime(scope.energy, power.Abs())-duration, 0)

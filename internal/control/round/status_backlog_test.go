@@ -91,7 +91,7 @@ func TestRoutineStatusesAreExaminedAtAFixedRateAndAtRenewals(t *testing.T) {
 	f.leader.planDispatch(f.GetView(f.getTime()))
 	require.Less(t, f.countInputsWithPower(7), len(f.sites)/10)
 	f.advanceTime(maxRenewalAge)
-	require.Zero(t, f.leader.dispatch.regions[0].power, "power after the acknowledged renewals")
+	require.Zero(t, f.leader.dispatch.zones[0].power, "power after the acknowledged renewals")
 	for site := range f.sites {
 		require.LessOrEqual(t, f.now.Sub(f.anchorAppliedAt[site]), maxRenewalAge, "lease of site %d", site)
 	}

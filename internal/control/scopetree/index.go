@@ -1,6 +1,7 @@
 package scopetree
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 )
@@ -65,6 +66,25 @@ func Contains(outer, inner int) bool {
 // Overlaps reports whether one of two scopes contains the other.
 func Overlaps(x, y int) bool { return Contains(min(x, y), max(x, y)) }
 
+// CompareInnerFirst orders scopes so that each precedes those that contain it: the groups, the ascending regions, and the
+// fleet.
+func CompareInnerFirst(x, y int) int {
+	if IsGroup(x) || IsGroup(y) || x == Fleet || y == Fleet {
+		return cmp.Compare(y, x)
+	}
+	return cmp.Compare(x, y)
+}
+
+// FindEnclosing returns the element of byScope for the innermost scope that contains scope, which may be scope itself.
+func FindEnclosing[V any](byScope map[int]V, scope int) (value V, exists bool) {
+	for {
+		if value, exists = byScope[scope]; exists || scope == Fleet {
+			return value, exists
+		}
+		scope = GetParent(scope)
+	}
+}
+
 // Partition divides the fleet into zones: first every region, and then some groups. A zone holds the sites of its scope
 // that no zone inside it holds. So a sum by zone does no work for the other groups. A Partition is immutable.
 type Partition struct {
@@ -75,10 +95,7 @@ type Partition struct {
 
 // Add returns the partition with a zone for each group among scopes.
 func (p Partition) Add(scopes ...int) Partition {
-	added := slices.DeleteFunc(slices.Clone(scopes), func(scope int) bool {
-		_, exists := slices.BinarySearch(p.Groups, scope)
-		return exists || !IsGroup(scope)
-	})
+	added := slices.DeleteFunc(slices.Clone(scopes), func(scope int) bool { return !IsGroup(scope) || p.Has(scope) })
 	if len(added) > 0 {
 		added = append(added, p.Groups...)
 		slices.Sort(added)
@@ -98,6 +115,20 @@ func (p Partition) GetScope(zone int) int {
 	return p.Groups[zone-p.RegionCount]
 }
 
+// Has reports whether scope is the fleet or has a zone.
+func (p Partition) Has(scope int) bool {
+	if !IsGroup(scope) {
+		return scope < p.RegionCount
+	}
+	_, exists := slices.BinarySearch(p.Groups, scope)
+	return exists
+}
+
+// Equal reports whether two partitions have the same zones.
+func (p Partition) Equal(other Partition) bool {
+	return p.RegionCount == other.RegionCount && slices.Equal(p.Groups, other.Groups)
+}
+
 // FindZone returns the innermost zone whose scope contains scope, which is not Fleet.
 func (p Partition) FindZone(scope int) int {
 	for ; IsGroup(scope); scope = GetParent(scope) {
@@ -108,12 +139,45 @@ func (p Partition) FindZone(scope int) int {
 	return scope
 }
 
-// Sum returns the sum of the elements of byZone that lie in scope.
-func Sum[T ~int64](p Partition, byZone []T, scope int) (sum T) {
-	for zone, value := range byZone {
-		if Contains(scope, p.GetScope(zone)) {
+// GetZoneScope returns the scope of the zone that FindZone returns.
+func (p Partition) GetZoneScope(scope int) int {
+	for IsGroup(scope) && !p.Has(scope) {
+		scope = GetParent(scope)
+	}
+	return scope
+}
+
+// Amounts holds a power or an energy for each zone of a partition.
+type Amounts[T ~int64] struct {
+	Partition
+	ByZone []T
+}
+
+// NewAmounts returns zero for each zone.
+func NewAmounts[T ~int64](zones Partition) Amounts[T] {
+	return Amounts[T]{zones, make([]T, zones.Len())}
+}
+
+// ByRegion returns the amounts of a partition without groups.
+func ByRegion[T ~int64](values []T) Amounts[T] {
+	return Amounts[T]{Partition{RegionCount: len(values)}, values}
+}
+
+// Sum returns the sum of the zones in scope.
+func (a Amounts[T]) Sum(scope int) (sum T) {
+	for zone, value := range a.ByZone {
+		if Contains(scope, a.GetScope(zone)) {
 			sum += value
 		}
 	}
 	return sum
+}
+
+// SumRegions returns the sum of each region, with its groups.
+func (a Amounts[T]) SumRegions() []T {
+	sums := make([]T, a.RegionCount)
+	for zone, value := range a.ByZone {
+		sums[GetRegion(a.GetScope(zone))] += value
+	}
+	return sums
 }

@@ -36,5 +36,5 @@ func TestPartitionGivesASiteToTheInnermostZone(t *testing.T) {
 	for scope, expected := range map[int]int{0: 0, NewGroup(1, 4): 1, other: node, NewGroup(feeder, 5): feeder} {
 		assert.Equal(t, expected, zones.GetScope(zones.FindZone(scope)))
 	}
-	assert.Equal(t, int64(1110), Sum(zones, []int64{1, 10, 100, 1000}, 1))
+	assert.Equal(t, int64(1110), Amounts[int64]{zones, []int64{1, 10, 100, 1000}}.Sum(1))
 }

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -104,7 +105,7 @@ func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regi
 ) (regional, remaining []units.WattHours) {
 	claims := slices.Concat(calls, slices.Concat(slices.Collect(maps.Values(scopes))...))
 	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
-	regional = position.ComputeOwnParts(convertClaims(claims), getDue, regionEnergy)
+	regional = position.ComputeOwnParts(convertClaims(claims), getDue, scopetree.ByRegion(regionEnergy)).ByZone
 	remaining = slices.Clone(regionEnergy)
 	// As in position.ComputeSaleShortfalls, a region carries at most the fleet's own claims. The rest is its own error.
 	carried := slices.DeleteFunc(slices.Concat(calls, scopes[dispatch.FleetRegion]), claim.isOrder)

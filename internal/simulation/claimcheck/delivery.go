@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -87,7 +88,7 @@ func (r *run) measureSale(accepted *request) delivery {
 // computeSaleShortfall returns the power that the sale s.claims[index] lacks. As in settlement, the calls take their
 // power first, also from the regions' sales.
 func (s *sample) computeSaleShortfall(index int) units.Watts {
-	shortfalls := position.ComputeSaleShortfalls(s.claims, s.regionPower)
+	shortfalls := position.ComputeSaleShortfalls(s.claims, scopetree.ByRegion(s.regionPower))
 	var calledPower, soldPower, regionalPower units.Watts
 	for other, claim := range s.claims {
 		switch delivered := claim.Power - shortfalls[other]; {
@@ -145,7 +146,7 @@ func (s *sample) getTargetError(scope int) units.Watts {
 	if scope == dispatch.FleetRegion {
 		return target.Power - s.sumPower()
 	}
-	return target.Power - position.ComputeSettledPowers(s.claims, s.regionPower)[scope]
+	return target.Power - position.ComputeSettledPowers(s.claims, scopetree.ByRegion(s.regionPower)).Sum(scope)
 }
 
 // getMissingPower returns what the true power of scope lacks of its target, in that target's direction. A region lacks
