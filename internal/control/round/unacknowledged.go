@@ -84,7 +84,9 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 	delivered, cutAt := map[units.SiteIndex]deliveredEnvelope{}, region.contact.cutAt
 	for _, index := range region.sites {
 		record := &view.Records[index]
-		if cutAt.Sub(record.ReceivedAt) > lease.ReportInterval || l.isProlonged(index) {
+		// Most sites have acknowledged their newest envelope, and need no search of the rounds.
+		if cutAt.Sub(record.ReceivedAt) > lease.ReportInterval || l.isProlonged(index) ||
+			!record.Status.Version.Before(l.State.Sites[index].Version) {
 			continue
 		}
 		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, cutAt)
