@@ -251,4 +251,5 @@ func (c *recordCoder) codeRareFields(record, base *StatusRecord) {
 	codeValue(r, &status.InheritedFloors.Raise.RegularReserve, previous.InheritedFloors.Raise.RegularReserve)
 	codeValue(r, &status.InheritedFloors.Raise.Until, previous.InheritedFloors.Raise.Until)
 	codeValue(r, &status.InverterID, previous.InverterID) // An earlier release ignores the values after its last one.
+	codeValue(r, &status.RampPercent, previous.RampPercent)
 }

@@ -41,6 +41,8 @@ type Pooling struct {
 	Ranks [2]uint8
 	// Yields is set if only its rank, and not its Current, gives the site a part of the pool.
 	Yields [2]bool
+	// Band is, for a site outside the pool, the power in watts by which it may differ from its proportional part.
+	Band int32
 }
 
 // ComputeBlockSize returns the most power that one site takes from the pool of a scope of ratedPower.
@@ -65,12 +67,19 @@ func LimitBlockSize(ratedPower, power units.Watts) units.Watts {
 // See journal/pooled-dispatch.md.
 func selectPooled(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
 	idleHeadroom := s.idleHeadroom[GetDirection(s.shortfall)]
-	if !s.hasPooling && idleHeadroom == 0 {
+	hasBands := slices.ContainsFunc(
+		s.members,
+		func(index units.SiteIndex) bool { return s.sites[index].Pooling.Band > 0 },
+	)
+	if !s.hasPooling && !hasBands && idleHeadroom == 0 {
 		selectProportionally(s, headrooms, headroomSum, amount)
 		return
 	}
 	p := pool{power: amount, blocks: slices.Clone(headrooms)}
 	selectProportionally(s, headrooms, headroomSum+idleHeadroom, amount)
+	if hasBands {
+		s.applyBands(p.blocks, headrooms)
+	}
 	p.collectParts(s, headrooms)
 	// A site may always take its proportional part, so the blocks of all sites cover the pool.
 	blockSize, added, addedSum := LimitBlockSize(s.ratedPower, p.power-p.keptSum), p.blocks, units.Watts(0)

@@ -215,6 +215,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 61, &status.MayPredateStart)
 	codec.Bool(c, 62, &status.HasAllowance)
 	codec.Bool(c, 63, &status.KeepsAllowance)
+	codec.Uint(c, 64, &status.RampPercent)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

@@ -155,6 +155,8 @@ type Status struct {
 	AwaitsConfirmation bool
 	// IsRampless is true if the battery reaches a distant setpoint as soon as a near one.
 	IsRampless bool
+	// RampPercent is the part of its rated power by which any other battery changes its power in a second, up to 255.
+	RampPercent uint8
 	// MayPredateStart is true under an operator's stop while Power may be a measurement from before the battery's last
 	// start or reversal. It then proves no rest (G3).
 	MayPredateStart bool

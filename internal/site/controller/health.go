@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -197,7 +198,7 @@ func (r *regulator) describeDevice(status *wire.Status) {
 	status.Faults, status.Capacity, status.RatedPower = r.getFaults(), r.capacity, r.nameplate.RatedPower
 	status.Derating = r.nameplate.RatedPower - r.getDeliverable().Max
 	status.SelfDischarge, status.InverterID = r.nameplate.SelfDischarge, r.nameplate.InverterID
-	status.IsRampless = r.nameplate.IsRampless
+	status.IsRampless, status.RampPercent = r.nameplate.IsRampless, uint8(min(r.nameplate.RampPercent, math.MaxUint8))
 	status.IsUnmetered, status.HasSolar, status.Solar = r.nameplate.IsUnmetered, r.hasSolar, r.solar
 	if r.island.isActive() {
 		status.BackupPower = r.power

@@ -41,6 +41,8 @@ type Nameplate struct {
 	ResponseDelay time.Duration
 	// IsRampless is true if the device does not limit the rate at which its power changes.
 	IsRampless bool
+	// RampPercent is that limit, in percent of RatedPower each second, or zero.
+	RampPercent float64
 	// PowerUpdateInterval bounds the time for which Sample.Power can repeat one measurement.
 	PowerUpdateInterval time.Duration
 	// MeterDelay bounds the time from a change of the grid power until Sample.Load reflects it. It is zero only if

@@ -125,7 +125,7 @@ func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Namep
 		MeasurementError: units.WattHours(math.Ceil(chargeError)),
 		MeterError:       units.WattHours(math.Ceil(r.meterResolution + r.ratedPower*maxUpdateInterval.Hours())),
 		MinTimeout:       minTimeout, ResponseDelay: responseDelay, PowerUpdateInterval: maxUpdateInterval,
-		IsRampless: r.rampPercent == 0,
+		IsRampless: r.rampPercent == 0, RampPercent: r.rampPercent,
 	}
 }
 
