@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"zephra.example/zephra/internal/platform/hugepages"
 )
 
 // From largeFleetSiteCount sites on, the heap may grow by these percentages between collections, and not by Go's 100%.
@@ -28,6 +30,7 @@ func (n *node) limitHeapGrowth(ctx context.Context) {
 	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
 		if n.countSites() >= largeFleetSiteCount {
 			debug.SetGCPercent(percent)
+			n.useHugePages(ctx)
 			return
 		}
 		select {
@@ -46,4 +49,12 @@ func (n *node) countSites() int {
 	n.plane.RLock()
 	defer n.plane.RUnlock()
 	return len(n.plane.State.Sites)
+}
+
+// useHugePages backs the heap of a large fleet's voter with huge pages until ctx ends. Statuses and readings arrive for
+// scattered sites, and each would otherwise miss the TLB. See journal/million-sites.md.
+func (n *node) useHugePages(ctx context.Context) {
+	if !n.Node.IsGateway() {
+		hugepages.CollapseHeap(ctx)
+	}
 }

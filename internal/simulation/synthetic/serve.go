@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ func Serve(ctx context.Context, config *Config, table *session.Table) (err error
 	group, ctx := errgroup.WithContext(ctx)
 	go hugepages.CollapseHeap(ctx)
 	shardCount := len(config.Sites)/maxShardSize + 1
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), shardCount+1)) // Idle processors spin, and mark the heap at once.
 	var shards []*shard
 	for sites := range slices.Chunk(config.Sites, len(config.Sites)/shardCount+1) {
 		added := newShard(config, table, controlFile, writer)
