@@ -12,11 +12,13 @@ const (
 	// maxDecodedRecordCount bounds the records that are decoded before they are stored. It covers all sites of three
 	// gateways, so that a new leader decodes their first chunks in parallel.
 	maxDecodedRecordCount = 1 << 16
-	// reusedBufferCount is the number of those chunks whose memory is kept. Only a backlog has more.
-	reusedBufferCount = 16
 	// minParallelByteCount is the size of one sender's chunks, about 700 records, that is worth a goroutine.
 	minParallelByteCount = 16 << 10
 )
+
+// recordBuffers holds a *[]contact.StatusRecord for each chunk of a recent backlog. Without it, a backlog would make half
+// of the leader's garbage. See journal/million-sites.md.
+var recordBuffers = sync.Pool{New: func() any { return new([]contact.StatusRecord) }}
 
 // senderBatches holds the batches of one node, which must be decoded in order.
 type senderBatches struct {
@@ -27,7 +29,10 @@ type senderBatches struct {
 // decodeBatches decodes the records of the first batches, which stay valid until the next call. It leaves out the
 // batches and the records whose values no node can have sent (R5). It needs no lock of the replica.
 func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming) {
-	decoded = batches[:0]
+	for _, buffer := range n.decodedRecords {
+		recordBuffers.Put(buffer)
+	}
+	decoded, n.decodedRecords = batches[:0], nil
 	var chunked []*contact.Batch
 	for recordCount := 0; len(batches) > 0 && recordCount < maxDecodedRecordCount; batches = batches[1:] {
 		incoming := batches[0]
@@ -36,8 +41,15 @@ func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming)
 				continue
 			}
 			batch.Records, recordCount = nil, recordCount+contact.EstimateRecordCount(batch.Part.Chunk)
-			if len(batch.Part.Chunk) > 0 && len(chunked) < reusedBufferCount {
-				batch.Records, chunked = n.decodedRecords[len(chunked)][:0], append(chunked, batch)
+			if len(batch.Part.Chunk) > 0 {
+				buffer, _ := recordBuffers.Get().(*[]contact.StatusRecord)
+				batch.Records, chunked, n.decodedRecords = (*buffer)[:0], append(
+					chunked,
+					batch,
+				), append(
+					n.decodedRecords,
+					buffer,
+				)
 			}
 		}
 		decoded = append(decoded, incoming)
@@ -58,7 +70,7 @@ func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming)
 	}
 	decoders.Wait()
 	for index, batch := range chunked {
-		n.decodedRecords[index] = batch.Records
+		*n.decodedRecords[index] = batch.Records
 	}
 	return decoded, batches
 }

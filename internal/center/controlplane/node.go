@@ -70,7 +70,7 @@ type Node struct {
 	outbox                    contact.Outbox
 	streams                   *contact.Streams
 	// decodedRecords holds the buffers of decodeBatches.
-	decodedRecords [reusedBufferCount][]contact.StatusRecord
+	decodedRecords []*[]contact.StatusRecord
 	// ownRecords is a buffer, and outboxCursor marks what Contacts has of outbox. Only FlushRecords uses them.
 	ownRecords   []contact.StatusRecord
 	outboxCursor uint64

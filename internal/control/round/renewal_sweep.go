@@ -29,22 +29,22 @@ type renewalSweep struct {
 	renewed siteSet
 }
 
-// advance adds the sites whose turn has come to due and to changed. A first call takes the position from calendar time,
-// so that a new leader continues the cycle of its predecessor.
-func (s *renewalSweep) advance(view *View, changed *siteSet) {
+// advance adds the sites whose turn has come to due and to changed, and returns their number. A first call takes the
+// position from calendar time, so that a new leader continues the cycle of its predecessor.
+func (s *renewalSweep) advance(view *View, changed *siteSet) (count int) {
 	s.siteCount = len(view.Records)
 	if s.cycleStart == 0 {
 		s.cycleStart, s.sweptUntil = view.Now.Add(-time.Duration(view.Time.UnixNano())%renewalCycle), view.Now
 		s.nextSite = s.findSite(view.Now)
 	}
 	if view.Now.Sub(s.sweptUntil) < renewalStep {
-		return
+		return 0
 	}
 	s.sweptUntil = min(view.Now, max(s.sweptUntil.Add(maxRenewalSpan), view.Now.Add(-maxRenewalLag)))
 	markUntil := func(end int) {
 		s.due.addRange(s.nextSite, end)
 		changed.addRange(s.nextSite, end)
-		s.nextSite = max(s.nextSite, end)
+		count, s.nextSite = count+max(end-s.nextSite, 0), max(s.nextSite, end)
 	}
 	if cycleCount := s.sweptUntil.Sub(s.cycleStart) / renewalCycle; cycleCount > 0 {
 		if cycleCount > 1 {
@@ -54,6 +54,7 @@ func (s *renewalSweep) advance(view *View, changed *siteSet) {
 		s.cycleStart, s.nextSite = s.cycleStart.Add(cycleCount*renewalCycle), 0
 	}
 	markUntil(s.findSite(s.sweptUntil))
+	return count
 }
 
 // findSite returns the number of sites that the present cycle has reached at the given time.

@@ -17,6 +17,9 @@ const compactVersion = 2
 // evicted runs. Its layout is that of compactVersion. The leader writes it once every voter can apply it (R4).
 const adjustmentVersion = 3
 
+// smallSuccessorSize is the size in bytes of the successor of a resting site.
+const smallSuccessorSize = 10
+
 // batchHeader starts a log entry, after its version. Submissions follow it, as docs/telemetry.md describes.
 type batchHeader struct {
 	// origin is the node that waits for the confirmation of id.
@@ -118,7 +121,8 @@ func parseBatch(data []byte) (batch, error) {
 	parsed := batch{
 		batchHeader: batchHeader{units.NodeID(origin), uint64(id), Priority(priority)},
 		isCompact:   version >= compactVersion, startsAdjustments: version == adjustmentVersion,
-		submissions: reader.Data,
+		submissions:    reader.Data,
+		successorSites: make([]units.SiteIndex, 0, len(reader.Data)/smallSuccessorSize),
 	}
 	listSite := func(_ int, site units.SiteIndex, _ uint32, _ *row) bool {
 		parsed.successorSites = append(parsed.successorSites, site)
