@@ -8,7 +8,7 @@ import (
 
 // buildOutlook returns plan in quarter hours. It averages the slots of a finer calendar.
 func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inputs *Inputs) *capability.Outlook {
-	outlook := &capability.Outlook{PlannedAt: fleet.UnixMilli(inputs.Time.UnixMilli())}
+	var slots capability.OutlookSlots
 	efficiency := inputs.Saved.GetTerms(site.Index).Efficiency
 	var counts [capability.OutlookSlotCount]float32
 	var priced planner.Offer
@@ -20,7 +20,7 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 			priced = offer
 		}
 		position := capability.FindOutlookSlot(fleet.UnixMilli(interval.Start.UnixMilli()))
-		slot := &outlook.Slots[position]
+		slot := &slots[position]
 		counts[position]++
 		updateMean := func(mean *float32, value float64) { *mean += (float32(value) - *mean) / counts[position] }
 		updateMean(&slot.LoadKW, planned.LoadKW)
@@ -31,7 +31,7 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 		slot.ChargeKWh, slot.DemandLimitKW = float32(planned.ChargeKWh), float32(planned.DemandLimitKW)
 		slot.PeakKWh = float32(max(planned.ChargeKWh-site.Floor.KWh()-offer.SpareKWh/efficiency, 0))
 	}
-	return outlook
+	return capability.NewOutlook(fleet.UnixMilli(inputs.Time.UnixMilli()), &slots)
 }
 
 // listDuties returns a site's part of the fleet's sales in each slot of calendar, or nil if it has none.

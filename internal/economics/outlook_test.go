@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
 )
@@ -18,7 +19,8 @@ func TestOutlookCostsHoldNoPenaltyForAMissingPrice(t *testing.T) {
 	readUsage := economicstest.NewReader(inputs, func(time.Time) (int64, int64) { return -1, 0 })
 	plans, err := (&economics.Replanner{}).ComputePlans(t.Context(), inputs, readUsage)
 	require.NoError(t, err)
-	for index, slot := range plans[0].Outlook.Slots {
+	for index := range capability.OutlookSlotCount {
+		slot := plans[0].Outlook.GetSlot(index)
 		require.Less(t, max(slot.DischargeCostPerKWh, slot.ChargeCostPerKWh), float32(1), "slot %d", index)
 	}
 }

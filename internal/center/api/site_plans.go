@@ -34,10 +34,10 @@ func convertOutlook(
 	outlook *capability.Outlook, reservation *capability.Reservation, site units.SiteIndex,
 ) []client.PlanInterval {
 	first := fleet.UnixMilli(outlook.PlannedAt.Time().Truncate(capability.OutlookStep).UnixMilli())
-	intervals := make([]client.PlanInterval, len(outlook.Slots))
+	intervals := make([]client.PlanInterval, capability.OutlookSlotCount)
 	for index := range intervals {
 		start := first.Add(time.Duration(index) * capability.OutlookStep)
-		slot := &outlook.Slots[capability.FindOutlookSlot(start)]
+		slot := outlook.GetSlot(capability.FindOutlookSlot(start))
 		intervals[index] = client.PlanInterval{
 			Start: start.Time(), Load: units.ConvertKW(float64(slot.LoadKW)),
 			Power:  units.ConvertKW(float64(slot.PowerKW)),

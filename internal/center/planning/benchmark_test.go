@@ -54,6 +54,10 @@ func BenchmarkBlock(b *testing.B) {
 	computePlans()
 	historyBytes := measureLiveBytes() - bytesBefore
 
+	plans := computePlans()
+	planBytes := measureLiveBytes() - bytesBefore - historyBytes
+	runtime.KeepAlive(plans)
+
 	var planning, sending, receiving time.Duration
 	var sentBytes int
 	for b.Loop() {
@@ -61,16 +65,16 @@ func BenchmarkBlock(b *testing.B) {
 		stream, startedAt := newMessageStream(connection), time.Now()
 		plans := computePlans()
 		planning, startedAt = planning+time.Since(startedAt), time.Now()
-		require.NoError(b, stream.sendMessage(reply{Plans: plans, Outlooks: packOutlooks(nil, plans)}, 0))
+		require.NoError(b, stream.sendMessage(reply{Plans: plans}, 0))
 		sending, sentBytes, startedAt = sending+time.Since(startedAt), connection.buffer.Len(), time.Now()
 		var answer reply
 		require.NoError(b, stream.decoder.Decode(&answer))
-		require.NoError(b, unpackOutlooks(answer.Outlooks, answer.Plans))
 		receiving += time.Since(startedAt)
 	}
 	for name, duration := range map[string]time.Duration{"plan": planning, "send": sending, "receive": receiving} {
 		b.ReportMetric(float64(duration.Microseconds())/float64(b.N*blockSize), name+"-µs/site")
 	}
 	b.ReportMetric(float64(sentBytes)/blockSize, "sent-B/site")
+	b.ReportMetric(planBytes/blockSize, "plan-B/site")
 	b.ReportMetric(historyBytes/blockSize, "history-B/site")
 }

@@ -21,14 +21,12 @@ const (
 	compressionWindow = 256 << 10
 )
 
-// reply answers a passStart with HeldBlocks, and a blockRequest with Plans and Outlooks.
+// reply answers a passStart with HeldBlocks, and a blockRequest with Plans.
 type reply struct {
 	// Failure is the text of an error, after which the stream ends.
 	Failure    string
 	HeldBlocks []int
-	// The Outlook of each of Plans is in Outlooks. See packOutlooks.
-	Plans    []round.SitePlan
-	Outlooks []byte
+	Plans      []round.SitePlan
 }
 
 // messageStream carries gob values in Zstandard. Each pass has one for each follower.
@@ -79,19 +77,14 @@ func (w *Worker) answerRequests(ctx context.Context, stream *messageStream) erro
 		if err := stream.decoder.Decode(&request); err != nil {
 			return err
 		}
-		answer = reply{Outlooks: answer.Outlooks[:0]}
+		answer = reply{}
 		answer.Plans, err = pass.planBlock(ctx, request)
-		answer.Outlooks = packOutlooks(answer.Outlooks, answer.Plans)
 	}
 	return err
 }
 
 // remotePass is the blockPlanner of another node's Worker.
-type remotePass struct {
-	stream *messageStream
-	// outlooks is the storage of reply.Outlooks.
-	outlooks []byte
-}
+type remotePass struct{ stream *messageStream }
 
 // startRemotePass is Worker.startPass at the other end of connection.
 func startRemotePass(connection net.Conn, start passStart) (_ blockPlanner, heldBlocks []int, _ error) {
@@ -101,11 +94,10 @@ func startRemotePass(connection net.Conn, start passStart) (_ blockPlanner, held
 }
 
 func (p *remotePass) exchangeMessages(request any, timeout time.Duration) (answer reply, err error) {
-	answer.Outlooks = p.outlooks[:0]
 	if err = p.stream.sendMessage(request, timeout); err == nil {
 		err = p.stream.decoder.Decode(&answer)
 	}
-	if p.outlooks = answer.Outlooks; err == nil && answer.Failure != "" {
+	if err == nil && answer.Failure != "" {
 		err = errors.New(answer.Failure)
 	}
 	return answer, err
@@ -125,5 +117,5 @@ func (p *remotePass) planBlock(_ context.Context, request blockRequest) ([]round
 			plan.Steps = []round.Step{}
 		}
 	}
-	return answer.Plans, unpackOutlooks(answer.Outlooks, answer.Plans)
+	return answer.Plans, nil
 }

@@ -47,12 +47,9 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	_, block = newTestFleet(site).ComputeOffers(newWindow(0, 0.25, time.Hour))
 	requireFirmPower(t, 40*0.9+10, block.Up.Power) // It lasts for a quarter hour.
 
-	site.Outlook = &Outlook{}
-	for index := range site.Outlook.Slots {
-		site.Outlook.Slots[index] = OutlookSlot{
-			LoadKW: 40, DemandLimitKW: 60, PeakKWh: 170, DischargeCostPerKWh: 0.1, PeakCostPerKW: 20,
-		}
-	}
+	site.Outlook = newConstantOutlook(OutlookSlot{
+		LoadKW: 40, DemandLimitKW: 60, PeakKWh: 170, DischargeCostPerKWh: 0.1, PeakCostPerKW: 20,
+	})
 	f := newTestFleet(site)
 	_, block = f.ComputeOffers(newWindow(0, 1, time.Hour))
 	requireFirmPower(t, 40*0.9+10, block.Up.Power)

@@ -102,17 +102,18 @@ func drawFleet(random *rand.Rand, siteCount int) *testFleet {
 		peakKW, peakSlot := rated.KW()*drawUniform(random, 0.5, 2.5), drawUniform(random, 40, 76)
 		sites[index] = Site{
 			Region: index % 2, Capacity: units.WattHours(capacity), Efficiency: drawUniform(random, 0.9, 0.97),
-			Floor:   units.WattHours(capacity * drawUniform(random, 0.2, 0.6)),
-			Charge:  units.WattHours(capacity * drawUniform(random, 0.6, 1)),
-			Power:   lease.PowerRange{Min: -rated, Max: rated},
-			Export:  lease.MeterLimit{IsSet: random.IntN(2) == 0},
-			Import:  lease.MeterLimit{IsSet: random.IntN(3) == 0, Power: units.ConvertKW(1.1 * peakKW)},
-			Outlook: &Outlook{},
+			Floor:  units.WattHours(capacity * drawUniform(random, 0.2, 0.6)),
+			Charge: units.WattHours(capacity * drawUniform(random, 0.6, 1)),
+			Power:  lease.PowerRange{Min: -rated, Max: rated},
+			Export: lease.MeterLimit{IsSet: random.IntN(2) == 0},
+			Import: lease.MeterLimit{IsSet: random.IntN(3) == 0, Power: units.ConvertKW(1.1 * peakKW)},
 		}
-		for slot := range OutlookSlotCount {
+		var slots OutlookSlots
+		for slot := range slots {
 			loadKW := peakKW * (0.65 + 0.35*math.Cos(2*math.Pi*(float64(slot)-peakSlot)/float64(OutlookSlotCount)))
-			sites[index].Outlook.Slots[slot] = OutlookSlot{LoadKW: float32(loadKW), DemandLimitKW: float32(peakKW)}
+			slots[slot] = OutlookSlot{LoadKW: float32(loadKW), DemandLimitKW: float32(peakKW)}
 		}
+		sites[index].Outlook = NewOutlook(0, &slots)
 	}
 	return newTestFleet(sites...)
 }

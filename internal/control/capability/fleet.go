@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/energyplan"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -79,31 +78,6 @@ type Site struct {
 	IsRefilling bool
 }
 
-// Outlook is a site's plan for the 24 hours from PlannedAt. Later days are taken to repeat it. It is immutable.
-type Outlook struct {
-	PlannedAt fleet.UnixMilli
-	// Slots is indexed by FindOutlookSlot.
-	Slots [OutlookSlotCount]OutlookSlot
-}
-
-// OutlookSlot is one quarter hour of an Outlook.
-type OutlookSlot struct {
-	// DemandLimitKW is +Inf if no demand charge applies. PeakKWh is the energy above the floor that later slots
-	// need at the end of this one, in order to hold their demand limits.
-	LoadKW, DemandLimitKW, PeakKWh float32
-	// ChargeKWh is the charge at the end of the slot.
-	PowerKW, ChargeKWh float32
-	// DischargeCostPerKWh and ChargeCostPerKWh are the marginal costs of more and of less power than PowerKW.
-	DischargeCostPerKWh, ChargeCostPerKWh float32
-	// PeakCostPerKW is the demand charge for an import above DemandLimitKW.
-	PeakCostPerKW float32
-}
-
-// FindOutlookSlot returns the index in Outlook.Slots for the given time.
-func FindOutlookSlot(at fleet.UnixMilli) int {
-	return int(at.GetOffset()/OutlookStep) % OutlookSlotCount
-}
-
 // limits bound one site in one slot, whatever its charge.
 type limits struct {
 	// minPower is positive if the load exceeds an import limit.
@@ -135,12 +109,11 @@ func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits)
 	for index, outlookSlot := range outlookSlots {
 		sum, safePower := &sums[index], minPower
 		if usesOutlook {
-			slot := &s.Outlook.Slots[outlookSlot]
-			load := convertKilo(slot.LoadKW)
+			load := convertKilo(s.Outlook.getValue(fieldLoad, outlookSlot))
 			lowLoad, highLoad = load-variant.loadMargin*math.Abs(load), load+variant.loadMargin*math.Abs(load)
 			if variant.keepsPeaks {
-				safePower = load - convertKilo(slot.DemandLimitKW)
-				sum.peakEnergy += convertKilo(slot.PeakKWh)
+				safePower = load - convertKilo(s.Outlook.getValue(fieldDemandLimit, outlookSlot))
+				sum.peakEnergy += convertKilo(s.Outlook.getValue(fieldPeakEnergy, outlookSlot))
 			}
 		}
 		highest := clamp(lowLoad+exportLimit, minPower, maxPower)

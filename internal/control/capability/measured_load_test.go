@@ -14,10 +14,7 @@ import (
 func TestPurchaseWithoutItsMarginUsesThePowerThatThePresentLoadLeaves(t *testing.T) {
 	limited, nearlyFull := newSite(100), newSite(477)
 	limited.Import, limited.Load = lease.MeterLimit{IsSet: true, Power: 200_000}, 100_000
-	limited.Outlook = &Outlook{}
-	for index := range limited.Outlook.Slots {
-		limited.Outlook.Slots[index].LoadKW = 150
-	}
+	limited.Outlook = newConstantOutlook(OutlookSlot{LoadKW: 150})
 	f := newTestFleet(limited, nearlyFull)
 	f.Position = newRequest(0, 0.25, -90, -130).addTo(f.Position)
 

@@ -271,7 +271,7 @@ func (s *cohort) computeCosts(current *slot, power float64) (energyCost, peakCos
 	if s.Outlook == nil {
 		return 0, 0
 	}
-	planned, powerKW := &s.Outlook.Slots[current.outlookSlot], power/s.outlookScale/float64(units.Kilowatt)
+	planned, powerKW := s.Outlook.GetSlot(current.outlookSlot), power/s.outlookScale/float64(units.Kilowatt)
 	if excessKW := float64(planned.LoadKW-planned.DemandLimitKW) - powerKW; excessKW > 0 {
 		peakCost = s.outlookScale * excessKW * float64(planned.PeakCostPerKW)
 	}

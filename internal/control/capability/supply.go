@@ -307,7 +307,7 @@ func (c *cohort) getPlannedPower(current *slot) float64 {
 	if c.Outlook == nil {
 		return 0
 	}
-	return c.outlookScale * convertKilo(c.Outlook.Slots[current.outlookSlot].PowerKW)
+	return c.outlookScale * convertKilo(c.Outlook.getValue(fieldPower, current.outlookSlot))
 }
 
 // dividePower returns a site's part of a power of its cohort.
