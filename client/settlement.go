@@ -78,6 +78,7 @@ type SettlementRow struct {
 type SiteSettlement struct {
 	SiteID  string           `json:"site_id"`
 	Region  string           `json:"region"`
+	Group   string           `json:"group,omitempty" doc:"The site's group in that time. A site that moved has a row for each."`
 	Battery WattHours        `json:"battery_wh" doc:"All that the battery metered while the trade applied."`
 	Metered WattHours        `json:"metered_wh" doc:"The part of battery_wh that belongs to this trade."`
 	Status  SettlementStatus `json:"status" enum:"incomplete,in_progress,estimated,complete"`

@@ -3,6 +3,7 @@
 package economics
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -44,7 +45,9 @@ type Site struct {
 	RatedPower, Load        units.Watts
 	// FormerPower is a higher RatedPower that the site has had, or 0.
 	FormerPower units.Watts
-	// FormerRegions is that of fleet.Site.
+	// PriceGroup is the scope index of the group whose prices apply, or zero.
+	PriceGroup int
+	// FormerRegions is that of fleet.Site, with the same groups, and without the moves between two that share prices.
 	FormerRegions []fleet.FormerRegion
 	// HasSharedInverter is that of fleet.Site.
 	HasSharedInverter bool
@@ -106,13 +109,15 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	inputs.Sites = make([]Site, 0, end-first)
 	for index := first; index < end; index++ {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]
-		list := &inputs.MovedSites
-		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
+		list, priceGroup := &inputs.MovedSites, findPriceGroup(&inputs.Saved, state.GetSiteScope(index))
+		former := listPriceMoves(&inputs.Saved, state.Sites[index].FormerRegions, cmp.Or(priceGroup, row.Region))
+		if inputs.Saved.GetTerms(index).Tariff != "" || inputs.Saved.HasPrices(cmp.Or(priceGroup, row.Region)) {
 			list = &inputs.Sites
 		}
-		if list == &inputs.Sites || len(state.Sites[index].FormerRegions) > 0 {
+		if list == &inputs.Sites || len(former) > 0 {
 			*list = append(*list, Site{
-				FormerRegions: state.Sites[index].FormerRegions,
+				FormerRegions: former,
+				PriceGroup:    priceGroup,
 				Index:         index,
 				ID:            state.Sites[index].ID,
 				Region:        row.Region,
@@ -169,7 +174,7 @@ type Group struct {
 
 type groupKey struct {
 	tariff, timeZone string
-	region           int
+	priceScope       int
 }
 
 // groupSet finds the groups of sites under one value of the saved inputs.
@@ -185,7 +190,7 @@ func newGroupSet(saved *commercial.Inputs) *groupSet {
 
 func (s *groupSet) getGroup(site *Site) (*Group, error) {
 	terms := s.saved.GetTerms(site.Index)
-	key := groupKey{terms.Tariff, terms.TimeZone, site.Region}
+	key := groupKey{terms.Tariff, terms.TimeZone, site.GetPriceScope()}
 	if s.byKey[key] == nil {
 		location, err := time.LoadLocation(terms.TimeZone)
 		if err == nil && terms.Tariff != "" && s.tariffs[terms.Tariff] == nil {
@@ -197,7 +202,7 @@ func (s *groupSet) getGroup(site *Site) (*Group, error) {
 		s.byKey[key] = &Group{
 			Tariff:   s.tariffs[terms.Tariff],
 			Location: location,
-			prices:   s.saved.GetPrices(site.Region),
+			prices:   s.saved.GetPrices(site.GetPriceScope()),
 		}
 	}
 	return s.byKey[key], nil
@@ -221,7 +226,7 @@ func (i *Inputs) groupSites() (groups []*Group, _ error) {
 func (g *Group) BuildCalendar(from, to time.Time, step time.Duration) planner.Calendar {
 	slotCount := max(int((to.Sub(from)+step-1)/step), 0)
 	return planner.NewCalendar(g.Tariff, from.In(g.Location), step, slotCount, func(start time.Time) (float64, bool) {
-		return getPricePerKWh(g.prices, start, step)
+		return getPricePerKWh(start, step, g.prices)
 	})
 }
 

@@ -11,8 +11,12 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/replication/replica"
 )
+
+// maxNamedTargetCount bounds the length of a message.
+const maxNamedTargetCount = 20
 
 // findMissedTargets describes each scope that is off its target, whatever its silent sites deliver within their
 // stated range. A target may come from an order, a schedule, a signal or a standby call.
@@ -25,14 +29,20 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 	for _, target := range targets {
 		name, regions := "the fleet", view.State.Regions
 		if target.Region != dispatch.FleetRegion {
-			regions = regions[target.Region : target.Region+1]
+			regions = regions[scopetree.GetRegion(target.Region):][:1]
 			name = fmt.Sprintf("region %q", regions[0])
+		}
+		if scopetree.IsGroup(target.Region) {
+			name = fmt.Sprintf("group %q", view.State.GetScopePath(target.Region))
 		}
 		if difference, isMissed := presenter.CompareWithTarget(view, target); isMissed {
 			missedRegions = append(missedRegions, regions...)
 			messages = append(messages,
 				fmt.Sprintf("%s misses its target of %.3f MW by %.3f MW", name, target.Power.MW(), difference.MW()))
 		}
+	}
+	if count := len(messages) - maxNamedTargetCount; count > 0 { // The widest scopes come last.
+		messages = append(messages[count:], fmt.Sprintf("%d further scopes miss their targets", count))
 	}
 	slices.Sort(missedRegions)
 	return strings.Join(messages, "; "), alarmlog.Scope{Regions: slices.Compact(missedRegions)}

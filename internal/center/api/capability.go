@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -115,7 +114,7 @@ func (i *WindowQuery) resolveWindow(view *round.View) (capability.Window, error)
 type capabilityQuery struct {
 	inputs   *capability.Fleet
 	window   capability.Window
-	regions  []string
+	names    fleet.ScopeNames
 	coverage client.Coverage
 }
 
@@ -128,7 +127,7 @@ func (s *Server) runQuery(ctx context.Context, input *WindowQuery, compute func(
 	defer s.capabilityLimiter.queries.Release(1)
 	query := &capabilityQuery{inputs: round.ReadCapability(s.backend.ReadApplied)}
 	query.window, err = readAppliedView(s.backend, func(view *round.View) (capability.Window, error) {
-		query.regions = slices.Clone(view.State.Regions)
+		query.names = view.State.GetScopeNames()
 		return input.resolveWindow(view)
 	})
 	if err != nil {
@@ -160,7 +159,7 @@ func (q *capabilityQuery) convertOffers(offers capability.IntervalOffers) client
 			Limit: capabilityLimitNames[offer.Limit],
 		}
 		if offer.Binding != nil {
-			converted.Binding = new(presenter.ConvertClaim(*offer.Binding, q.regions))
+			converted.Binding = new(presenter.ConvertClaim(*offer.Binding, q.names))
 		}
 		return converted
 	}

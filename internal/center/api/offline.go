@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -106,7 +107,7 @@ func describeLostTimetables(view *round.View, result *fleet.Result) string {
 	sites, latestEnd := view.ListUnknownTimetables()
 	if schedule := view.State.Schedules.Find(result.Schedule); schedule != nil && schedule.Region != "" {
 		sites = slices.DeleteFunc(sites, func(site units.SiteIndex) bool {
-			return view.State.Ledger.Rows[site].Region != schedule.Scope
+			return !scopetree.Contains(schedule.Scope, view.State.GetSiteScope(site))
 		})
 	}
 	return presenter.DescribeUnknownTimetables(view, sites, latestEnd)
@@ -124,7 +125,7 @@ func describeUnreachedSites(view *round.View, result *fleet.Result) string {
 	concerned, schedule := slices.Sorted(slices.Values(concerned)), view.State.Schedules.Find(result.Schedule)
 	sites := slices.DeleteFunc(slices.Clone(view.ListOfflineSites()), func(site round.OfflineSite) bool {
 		if schedule != nil && schedule.Region != "" {
-			return view.State.Ledger.Rows[site.Site].Region != schedule.Scope
+			return !scopetree.Contains(schedule.Scope, view.State.GetSiteScope(site.Site))
 		}
 		_, isConcerned := slices.BinarySearch(concerned, site.Site)
 		return len(concerned) > 0 && !isConcerned

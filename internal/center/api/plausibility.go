@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -200,9 +199,11 @@ func checkSignalPower(view *round.View, value *fleet.SignalValue) ([]string, err
 	state := view.State
 	scope, refusal := state.FindScope(value.Region)
 	var ratedPower units.Watts
-	for site := 0; site < len(state.Sites) && ratedPower < value.Power.Abs(); site++ {
-		row := &state.Ledger.Rows[site]
-		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
+	for site := range state.ListScopeSites(scope) {
+		if ratedPower >= value.Power.Abs() {
+			break
+		}
+		if state.Ledger.Rows[site].State != escrow.Retired {
 			ratedPower += state.Sites[site].RatedPower
 		}
 	}

@@ -27,7 +27,7 @@ func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result cl
 			return claim.End <= window.Start || claim.Start >= window.End || !claim.Concerns(window.Scope)
 		})
 		for _, claim := range claims.Claims {
-			result.Claims = append(result.Claims, presenter.ConvertClaim(claim, query.regions))
+			result.Claims = append(result.Claims, presenter.ConvertClaim(claim, query.names))
 		}
 		intervals, _ := query.inputs.ComputeOffers(window)
 		boundaries := []fleet.UnixMilli{window.Start}

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -48,14 +49,15 @@ func countRepricedSites(state *fleet.State, update *commercial.Update) (count in
 	case update.SetTariff != nil && !slices.Contains(saved.Tariffs, *update.SetTariff):
 		isChanged = func(_ units.SiteIndex, terms commercial.Terms) bool { return terms.Tariff == update.SetTariff.Name }
 	case update.SetTerms != nil && (update.SetTerms.Tariff != nil || update.SetTerms.TimeZone != nil):
-		isNamed := map[string]bool{}
+		isNamed, selected := map[string]bool{}, scopetree.Scope{Path: update.SetTerms.Region}
 		for _, siteID := range update.SetTerms.Sites {
 			isNamed[siteID] = true
 		}
 		isChanged = func(site units.SiteIndex, terms commercial.Terms) bool {
 			row, changed := &state.Ledger.Rows[site], update.SetTerms.Apply(terms)
 			isSelected := isNamed[state.Sites[site].ID] ||
-				state.Regions[row.Region] == update.SetTerms.Region && row.State != escrow.Retired
+				update.SetTerms.Region != "" && selected.ContainsPath(state.GetPath(site)) &&
+					row.State != escrow.Retired
 			return isSelected && (changed.Tariff != terms.Tariff || changed.TimeZone != terms.TimeZone)
 		}
 	default:
@@ -63,7 +65,8 @@ func countRepricedSites(state *fleet.State, update *commercial.Update) (count in
 	}
 	for site := range units.SiteIndex(len(state.Sites)) {
 		row, terms := &state.Ledger.Rows[site], saved.GetTerms(site)
-		hasEarnings := row.State != escrow.NeverLeased && (terms.Tariff != "" || len(saved.GetPrices(row.Region)) > 0)
+		hasEarnings := row.State != escrow.NeverLeased &&
+			(terms.Tariff != "" || saved.HasPrices(state.GetSiteScope(site)))
 		if hasEarnings && isChanged(site, terms) {
 			count++
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/presenter"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -40,9 +39,8 @@ func describeInterruption(next fleet.Interruption) []string {
 }
 
 func hasReachableSite(view *round.View, scope int) bool {
-	for index := range view.Records {
-		isInScope := scope == dispatch.FleetRegion || scope == view.State.Ledger.Rows[index].Region
-		if isInScope && view.Records[index].IsReachable(view.Now) {
+	for site := range view.State.ListScopeSites(scope) {
+		if int(site) < len(view.Records) && view.Records[site].IsReachable(view.Now) {
 			return true
 		}
 	}

@@ -11,15 +11,13 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/control/scopetree"
 )
 
-// ConvertClaim converts claim, whose scope is an index of regions.
-func ConvertClaim(claim position.Claim, regions []string) client.Claim {
+// ConvertClaim converts claim, whose scope has one of names.
+func ConvertClaim(claim position.Claim, names fleet.ScopeNames) client.Claim {
 	converted := client.Claim{Kind: claim.Kind.String(), ID: claim.ID, Power: claim.Power, Energy: claim.Energy}
-	if claim.Scope != dispatch.FleetRegion {
-		converted.Region = regions[claim.Scope]
-	}
+	converted.Region = names.GetPath(claim.Scope)
 	if claim.Start != 0 {
 		converted.Start = claim.Start.Time()
 	}
@@ -32,7 +30,7 @@ func ConvertClaim(claim position.Claim, regions []string) client.Claim {
 // listActiveClaims returns the claims on power that apply now.
 func listActiveClaims(view *round.View) []client.Claim {
 	return ConvertAll(view.State.ListActiveClaims(fleet.UnixMilli(view.Time.UnixMilli())),
-		func(claim position.Claim) client.Claim { return ConvertClaim(claim, view.State.Regions) })
+		func(claim position.Claim) client.Claim { return ConvertClaim(claim, view.State.GetScopeNames()) })
 }
 
 // DescribeDisplacements describes the displacements of the open schedules that satisfy isIncluded.
@@ -51,36 +49,42 @@ func DescribeDisplacements(view *round.View, isIncluded func(position.Displaceme
 	return messages
 }
 
-// DescribeOffset returns "" unless a fleet order, while the given trade applies, makes the other regions run against
-// the targets of some regions. A fleet order includes those targets (D4).
+// DescribeOffset returns "" unless an order, while the given trade applies, makes the other sites of its scope run against
+// the targets inside that scope. An order includes those targets (D4).
 func DescribeOffset(view *round.View, kind position.Kind, id uint64) string {
 	isTrade := func(claim position.Claim) bool { return claim.Kind == kind && claim.ID == id }
-	isFleetOrder := func(claim position.Claim) bool {
-		return claim.Kind == position.KindOrder && claim.Scope == dispatch.FleetRegion
-	}
-	isRegional := func(claim position.Claim) bool { return claim.Kind.HasPower() && claim.Scope != dispatch.FleetRegion }
 	claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli()))
-	if !slices.ContainsFunc(claims.Claims, isFleetOrder) || !slices.ContainsFunc(claims.Claims, isRegional) {
+	index := slices.IndexFunc(claims.Claims, isTrade)
+	if index < 0 {
+		return ""
+	}
+	scope, scopes := claims.Claims[index].Scope, claims.ListScopes()
+	includesOthers := func(claim position.Claim) bool {
+		return claim.Kind == position.KindOrder && scopetree.Overlaps(claim.Scope, scope) &&
+			slices.ContainsFunc(scopes, func(inner int) bool {
+				return inner != claim.Scope && scopetree.Contains(claim.Scope, inner)
+			})
+	}
+	if !slices.ContainsFunc(claims.Claims, includesOthers) {
 		return ""
 	}
 	for _, interval := range claims.ListIntervals() {
-		index := slices.IndexFunc(interval.Claims, isFleetOrder)
-		if index < 0 || !slices.ContainsFunc(interval.Claims, isTrade) {
-			continue
-		}
-		order := &interval.Claims[index]
-		var regional units.Watts
-		for _, target := range position.ComputeTargets(interval.Claims) {
-			if target.Region != dispatch.FleetRegion {
-				regional += target.Power
+		for _, order := range interval.Claims {
+			if !includesOthers(order) || !slices.ContainsFunc(interval.Claims, isTrade) {
+				continue
 			}
-		}
-		rest := order.Power - regional
-		isOpposed := rest < 0 && regional > 0 || rest > 0 && regional < 0
-		if isOpposed && position.FindDisplacer(interval.Claims, order) == nil {
-			return fmt.Sprintf("from %s, fleet order %d includes regional trades of %.3f MW, "+
-				"so the other regions run at %.3f MW, which is what settlement counts for that order",
-				interval.Start.FormatRFC3339(), order.ID, regional.MW(), rest.MW())
+			inner := dispatch.SumPower(dispatch.ListChildren(position.ComputeTargets(interval.Claims), order.Scope))
+			rest := order.Power - inner
+			isOpposed := rest < 0 && inner > 0 || rest > 0 && inner < 0
+			if !isOpposed || position.FindDisplacer(interval.Claims, &order) != nil {
+				continue
+			}
+			format := "from %s, fleet order %d includes regional trades of %.3f MW, so the other regions run at %.3f MW"
+			if order.Scope != dispatch.FleetRegion {
+				format = "from %s, order %d includes trades of %.3f MW in its groups, so its other sites run at %.3f MW"
+			}
+			return fmt.Sprintf(format, interval.Start.FormatRFC3339(), order.ID, inner.MW(), rest.MW()) +
+				", which is what settlement counts for that order"
 		}
 	}
 	return ""

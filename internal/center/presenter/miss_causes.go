@@ -10,6 +10,9 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
+// maxNamedScopeCount bounds the length of a cause.
+const maxNamedScopeCount = 10
+
 // findBindingClaim names the other claim that keeps a missed order from power that its sites could deliver, if any.
 // Like findPhysicalCause, it states no figure, so that its result changes only with the cause.
 func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary, target units.Watts) string {
@@ -25,10 +28,12 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 		return SoldEnergyReason
 	case (attainable - scope.available.Clamp(remaining)).Abs() > tolerance:
 		var regions []string
-		for _, other := range f.targets {
-			if other.Region != dispatch.FleetRegion {
-				regions = append(regions, f.regionNames[other.Region])
-			}
+		children := dispatch.ListChildren(f.targets, order.Scope)
+		for _, other := range children[:min(len(children), maxNamedScopeCount)] {
+			regions = append(regions, f.names.GetPath(other.Region))
+		}
+		if len(children) > len(regions) {
+			regions = append(regions, "others")
 		}
 		return fmt.Sprintf("a regional order takes precedence, or a regional sale or signal, in %s",
 			strings.Join(regions, " and "))

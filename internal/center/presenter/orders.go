@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -29,7 +30,7 @@ const (
 func ConvertOrders(view *round.View, orders ...fleet.Order) []client.Order {
 	summary := summarizeFleet(view)
 	return ConvertAll(orders, func(order fleet.Order) client.Order {
-		converted := summary.convertOrder(order)
+		converted := summary.convertOrder(view, order)
 		if next := view.State.Orders.FindInterruption(&order); next.Order != 0 {
 			converted.Interruption = &client.Interruption{OrderID: uint64(next.Order), At: next.At.Time()}
 		}
@@ -37,7 +38,7 @@ func ConvertOrders(view *round.View, orders ...fleet.Order) []client.Order {
 	})
 }
 
-func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
+func (f *fleetSummary) convertOrder(view *round.View, order fleet.Order) client.Order {
 	converted := client.Order{
 		ID: uint64(order.ID), State: client.OrderState(order.GetReportedState()), Region: order.Region,
 		Requested: order.Power, Actor: order.Actor, Version: client.Version(order.Version),
@@ -50,7 +51,7 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		converted.EndedAt, converted.FinalPower = order.GetRunEnd().Time(), order.FinalPower
 		converted.Run = convertOrderRun(order.Run, converted.EndedAt.Sub(converted.Start))
 		if run := converted.Run; run != nil && order.MissCause != "" &&
-			(run.MeanPower-order.Power).Abs() > f.getOwnSummary(order.Scope).getTolerance(order.Power) {
+			(run.MeanPower-order.Power).Abs() > f.summarizeScope(view, order.Scope).getTolerance(order.Power) {
 			run.IsMissed, run.Cause = true, order.MissCause
 		}
 	}
@@ -96,15 +97,13 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 	return delivery
 }
 
-// limitToRegionTargets returns the part of available that an order of scope can use. A region with its own target gives
-// a fleet order only that target (D4).
+// limitToRegionTargets returns the part of available that an order of scope can use. A scope inside it with its own
+// target gives the order only that target (D4).
 func (f *fleetSummary) limitToRegionTargets(scope int, available lease.PowerRange) lease.PowerRange {
-	for _, target := range f.targets {
-		if scope == dispatch.FleetRegion && target.Region != dispatch.FleetRegion {
-			own := f.regions[target.Region].available
-			available.Min += own.Clamp(target.Power) - own.Min
-			available.Max += own.Clamp(target.Power) - own.Max
-		}
+	for _, target := range dispatch.ListChildren(f.targets, scope) {
+		own := f.getScope(target.Region).available
+		available.Min += own.Clamp(target.Power) - own.Min
+		available.Max += own.Clamp(target.Power) - own.Max
 	}
 	available.Min = min(available.Min, available.Max)
 	return available
@@ -112,9 +111,7 @@ func (f *fleetSummary) limitToRegionTargets(scope int, available lease.PowerRang
 
 // hasScheduleIn reports whether an open schedule can need the energy of sites in scope.
 func (f *fleetSummary) hasScheduleIn(scope int) bool {
-	return slices.ContainsFunc(f.scheduleScopes, func(other int) bool {
-		return other == scope || other == dispatch.FleetRegion || scope == dispatch.FleetRegion
-	})
+	return slices.ContainsFunc(f.scheduleScopes, func(other int) bool { return scopetree.Overlaps(other, scope) })
 }
 
 // convertOrderRun returns nil for a run of which nothing was observed.

@@ -19,7 +19,7 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 	summary, split := summarizeFleet(view), DescribeSplit(view)
 	regions := make([]client.Region, len(state.Regions))
 	for index, name := range state.Regions {
-		regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
+		regions[index] = client.Region{Name: name, Totals: summary.scopes[index].Totals}
 	}
 	callable := min(ledger.ActiveCommitment, summary.fleet.releasableReserve)
 	if split != "" && !state.Standby.AllowsCallInSplit { // No share is lowered (P4).
@@ -81,7 +81,7 @@ func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 	}
 }
 
-// NewFleetSample returns the fleet's totals. With regional targets only, its power covers just their regions.
+// NewFleetSample returns the fleet's totals. Without a target of the fleet, its power covers just the scopes with one.
 func NewFleetSample(view *round.View) client.FleetSample {
 	summary := summarizeFleet(view)
 	total := &summary.fleet
@@ -98,10 +98,10 @@ func NewFleetSample(view *round.View) client.FleetSample {
 	if len(targets) > 0 {
 		sample.Ordered, sample.Delivered, sample.Unconfirmed = new(client.Watts), 0, 0
 	}
-	for _, target := range targets {
+	for _, target := range dispatch.ListChildren(targets, dispatch.FleetRegion) {
 		*sample.Ordered += target.Power
-		sample.Delivered += summary.regions[target.Region].Power
-		sample.Unconfirmed += summary.regions[target.Region].unconfirmedPower
+		sample.Delivered += summary.getScope(target.Region).Power
+		sample.Unconfirmed += summary.getScope(target.Region).unconfirmedPower
 	}
 	return sample
 }

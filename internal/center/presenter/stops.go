@@ -118,7 +118,7 @@ const maxRounding = 999 * time.Millisecond
 func listStopTrades(view *round.View, stop *fleet.Stop) []client.StopTrade {
 	trades, scheduleIndexes := []client.StopTrade{}, map[uint64]int{}
 	for _, claim := range view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())).Claims {
-		trade := client.StopTrade{Claim: ConvertClaim(claim, view.State.Regions), Effect: "reassigned"}
+		trade := client.StopTrade{Claim: ConvertClaim(claim, view.State.GetScopeNames()), Effect: "reassigned"}
 		if !claim.Kind.HasPower() || !view.State.Overlaps(stop.Scope, trade.Region) {
 			continue
 		}

@@ -16,7 +16,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// scopeSummary aggregates the sites of the fleet or of one region.
+// scopeSummary aggregates the sites of one scope.
 type scopeSummary struct {
 	client.Totals
 	// unconfirmedPower is the power of the sites without a valid measurement, and unconfirmedRange what it may really be.
@@ -36,8 +36,12 @@ type scopeSummary struct {
 
 // fleetSummary is the result of one pass over all sites.
 type fleetSummary struct {
-	fleet   scopeSummary
-	regions []scopeSummary
+	fleet scopeSummary
+	// zones has the groups with an active claim. scopes is indexed like them, and each element includes the zones inside.
+	zones  scopetree.Partition
+	scopes []scopeSummary
+	// ownPowers is the result of position.ComputeSettledPowers for the dispatched power.
+	ownPowers position.Powers
 	// claims are those that apply now, and targets follow from them.
 	claims  []position.Claim
 	targets []dispatch.Target
@@ -47,42 +51,92 @@ type fleetSummary struct {
 	missingReserve units.WattHours
 	// chargesForReserve is set while the commitment or its refill takes the charge that orders would discharge.
 	chargesForReserve bool
-	regionNames       []string
+	names             fleet.ScopeNames
+	// tradableFraction is the part of the free charge that the calls leave.
+	tradableFraction float64
 }
 
 // summarizeFleet returns a summary that other readers of view may share.
 func summarizeFleet(view *round.View) *fleetSummary { return round.Memoize(view, computeSummary) }
 
 func computeSummary(view *round.View) *fleetSummary {
-	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions))}
+	summary := &fleetSummary{names: view.State.GetScopeNames()}
 	now := fleet.UnixMilli(view.Time.UnixMilli())
 	summary.claims = view.State.ListActiveClaims(now)
 	summary.scheduleScopes = ConvertAll(view.State.Schedules.Open, func(open fleet.Schedule) int { return open.Scope })
 	if view.State.Calls.HasScheduled() {
 		summary.scheduleScopes = append(summary.scheduleScopes, dispatch.FleetRegion)
 	}
-	summary.targets, summary.regionNames = position.ComputeTargets(summary.claims), view.State.Regions
+	summary.targets = position.ComputeTargets(summary.claims)
+	summary.zones = scopetree.Partition{RegionCount: len(view.State.Regions)}.
+		Add(position.Position{Claims: summary.claims}.ListScopes()...)
+	summary.scopes = make([]scopeSummary, summary.zones.Len())
 	summary.chargesForReserve = view.State.GetCalledEnergy() > 0 || view.GetUncoveredCommitment() > 0
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
-			summary.regions[row.Region].addSite(view, index)
-			summary.regions[row.Region].addLiveDetails(view, index)
+			summary.scopes[row.Region].addSite(view, index)
+			summary.scopes[row.Region].addLiveDetails(view, index)
 		}
 	}
-	for index := range summary.regions {
-		summary.fleet.addRegion(&summary.regions[index])
+	for index := range summary.zones.RegionCount {
+		summary.fleet.addRegion(&summary.scopes[index])
 	}
 	free := summary.fleet.Tradable
 	summary.fleet.Tradable = max(free-view.State.GetEnergyReservedForCalls(now), 0)
-	tradableFraction := float64(summary.fleet.Tradable) / float64(max(free, 1))
+	summary.tradableFraction = float64(summary.fleet.Tradable) / float64(max(free, 1))
 	summary.fleet.setCoverage(view.Time)
-	for index := range summary.regions {
-		region := &summary.regions[index]
-		region.Tradable = units.WattHours(float64(region.Tradable) * tradableFraction)
-		region.setCoverage(view.Time)
+	for index := range summary.zones.RegionCount {
+		summary.finishScope(view, &summary.scopes[index])
 	}
+	for index, scope := range summary.zones.Groups {
+		summary.scopes[summary.zones.RegionCount+index] = summary.summarizeGroup(view, scope)
+	}
+	powers := scopetree.NewAmounts[units.Watts](summary.zones)
+	for zone := range summary.scopes {
+		power, scope := summary.scopes[zone].getCountedPower(), summary.zones.GetScope(zone)
+		if powers.ByZone[zone] += power; scopetree.IsGroup(scope) {
+			powers.ByZone[summary.zones.FindZone(scopetree.GetParent(scope))] -= power
+		}
+	}
+	summary.ownPowers = position.ComputeSettledPowers(summary.claims, powers)
 	return summary
+}
+
+func (s *scopeSummary) getCountedPower() units.Watts { return s.dispatchedPower + s.unconfirmedPower }
+
+// finishScope follows the last addSite of a region or a group.
+func (f *fleetSummary) finishScope(view *round.View, sum *scopeSummary) {
+	sum.Tradable = units.WattHours(float64(sum.Tradable) * f.tradableFraction)
+	sum.setCoverage(view.Time)
+}
+
+// summarizeGroup visits only the sites of the group.
+func (f *fleetSummary) summarizeGroup(view *round.View, scope int) (sum scopeSummary) {
+	for site := range view.State.ListScopeSites(scope) {
+		if view.State.Ledger.Rows[site].State != escrow.Retired {
+			sum.addSite(view, site)
+			sum.addLiveDetails(view, site)
+		}
+	}
+	f.finishScope(view, &sum)
+	return sum
+}
+
+// getScope returns the summary of the fleet, a region, or a group with an active claim.
+func (f *fleetSummary) getScope(scope int) *scopeSummary {
+	if scope == dispatch.FleetRegion {
+		return &f.fleet
+	}
+	return &f.scopes[f.zones.FindZone(scope)]
+}
+
+// summarizeScope is getScope for any scope.
+func (f *fleetSummary) summarizeScope(view *round.View, scope int) *scopeSummary {
+	if f.zones.Has(scope) {
+		return f.getScope(scope)
+	}
+	return new(f.summarizeGroup(view, scope))
 }
 
 // sumTargets returns the power that the fleet's targets add up to, or nil without any.
@@ -90,26 +144,19 @@ func (f *fleetSummary) sumTargets() *units.Watts {
 	if len(f.targets) == 0 {
 		return nil
 	}
-	var sum units.Watts
-	for _, target := range f.targets {
-		if target.Region == dispatch.FleetRegion {
-			return &target.Power
-		}
-		sum += target.Power
+	if target := dispatch.FindTarget(f.targets, dispatch.FleetRegion); target != nil {
+		return &target.Power
 	}
-	return &sum
+	return new(dispatch.SumPower(dispatch.ListChildren(f.targets, dispatch.FleetRegion)))
 }
 
-// getOwnSummary returns the summary of scope without the power that it delivers for the fleet's claims on top.
+// getOwnSummary returns the summary of scope without the power that it delivers for the claims around it.
 func (f *fleetSummary) getOwnSummary(scope int) *scopeSummary {
 	if scope == dispatch.FleetRegion {
 		return &f.fleet
 	}
-	own, powers := f.regions[scope], make([]units.Watts, len(f.regions))
-	for index := range f.regions {
-		powers[index] = f.regions[index].dispatchedPower + f.regions[index].unconfirmedPower
-	}
-	own.subtractPower(powers[scope] - position.ComputeSettledPowers(f.claims, scopetree.ByRegion(powers)).Sum(scope))
+	own := *f.getScope(scope)
+	own.subtractPower(own.getCountedPower() - f.ownPowers.Sum(scope))
 	return &own
 }
 
@@ -265,7 +312,7 @@ func ReadCoverage(readView func(read func(*round.View)), scope int) client.Cover
 	var summary scopeSummary
 	round.VisitSites(readView, func(view *round.View, site units.SiteIndex) {
 		row := &view.State.Ledger.Rows[site]
-		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
+		if row.State != escrow.Retired && scopetree.Contains(scope, view.State.GetSiteScope(site)) {
 			summary.addSite(view, site)
 		}
 	})

@@ -15,6 +15,8 @@ type Inputs struct {
 	Prices []PriceBook
 	// RealTimePrices settle the imbalance of trades. Everything else uses Prices, which are the day-ahead prices.
 	RealTimePrices []PriceBook
+	// GroupPrices ascends by scope.
+	GroupPrices []GroupPrices
 	// PastLoads is indexed like Terms.
 	PastLoads []SavedPastLoad
 }
@@ -28,5 +30,5 @@ type Update struct {
 	SetPastLoad  *PastLoadUpdate `json:",omitempty"`
 }
 
-// GetPrices returns the day-ahead prices of a region.
-func (i *Inputs) GetPrices(region int) PriceBook { return i.GetMarketPrices(region, DayAhead) }
+// GetPrices returns the day-ahead prices of a region or a group.
+func (i *Inputs) GetPrices(scope int) PriceBook { return i.GetMarketPrices(scope, DayAhead) }

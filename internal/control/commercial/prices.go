@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/refusal"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -75,10 +76,13 @@ func (i *Inputs) selectBooks(market Market) *[]PriceBook {
 	return &i.Prices
 }
 
-// GetMarketPrices returns the prices of a region in one market.
-func (i *Inputs) GetMarketPrices(region int, market Market) PriceBook {
-	if books := *i.selectBooks(market); region < len(books) {
-		return books[region]
+// getOwnPrices returns the prices that were saved for exactly scope.
+func (i *Inputs) getOwnPrices(scope int, market Market) PriceBook {
+	if position, exists := i.findGroupPrices(scope); exists {
+		return *i.GroupPrices[position].selectBook(market)
+	}
+	if books := *i.selectBooks(market); scope < len(books) {
+		return books[scope]
 	}
 	return nil
 }
@@ -140,9 +144,9 @@ func (b *PriceBook) editDay(day int64) *PriceDay {
 	return saved
 }
 
-// SetPrices applies update to the one of regionCount regions that has the index region. An error changes nothing.
-func (i *Inputs) SetPrices(update *PriceUpdate, region, regionCount int, now units.UnixMilli) error {
-	book := slices.Clone(i.GetMarketPrices(region, update.Market))
+// SetPrices applies update to scope, which is a group or one of regionCount regions. An error changes nothing.
+func (i *Inputs) SetPrices(update *PriceUpdate, scope, regionCount int, now units.UnixMilli) error {
+	book := slices.Clone(i.getOwnPrices(scope, update.Market))
 	var current *PriceDay
 	update.VisitPrices(func(interval int64, price float64) {
 		if day := interval / pricesPerDay; current == nil || current.Day != day {
@@ -159,8 +163,11 @@ func (i *Inputs) SetPrices(update *PriceUpdate, region, regionCount int, now uni
 		}
 		book = book[excess:]
 	}
+	if scopetree.IsGroup(scope) {
+		return i.setGroupPrices(scope, update.Market, book)
+	}
 	books, saved := make([]PriceBook, regionCount), i.selectBooks(update.Market)
 	copy(books, *saved)
-	books[region], *saved = book, books
+	books[scope], *saved = book, books
 	return nil
 }

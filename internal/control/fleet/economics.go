@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -139,11 +140,14 @@ func (t *transaction) selectSites(ids []string, path string) (sites []units.Site
 }
 
 func (t *transaction) setPrices(update *commercial.PriceUpdate) *Refusal {
-	region := slices.Index(t.Regions, update.Region)
-	if region < 0 {
-		return newRefusal(RefusedNotFound, "region %q does not exist", update.Region)
+	scope, refusal := t.FindScope(update.Region)
+	if scope == scopetree.Fleet {
+		refusal = newRefusal(RefusedNotFound, "region %q does not exist", update.Region)
 	}
-	return convertRefusal(t.Economics.SetPrices(update, region, len(t.Regions), t.command.Time))
+	if refusal != nil {
+		return refusal
+	}
+	return convertRefusal(t.Economics.SetPrices(update, scope, len(t.Regions), t.command.Time))
 }
 
 func (t *transaction) setPastLoad(update *commercial.PastLoadUpdate) *Refusal {

@@ -166,8 +166,21 @@ func (t *transaction) startGroupMove(site units.SiteIndex, path string) {
 func (s *Site) IsChangingGroup() bool { return s.NextGroup != s.Group }
 
 // canChangeGroup reports whether a site follows no timetable for its group that the leader cannot replace at once.
-// A silent site stays in its group until its lease has surely expired, or until it is renewed (G1).
+// A silent site stays in its group until its lease has surely expired, or until it is renewed (G1). A site
+// stays for as long as it has a part of an offline trade of either group, because that part would count in the other.
 func (t *transaction) canChangeGroup(site units.SiteIndex, isRenewed bool) bool {
+	if t.Offline.FindPart(site) != nil {
+		from, to := t.GetSiteScope(site), t.Ledger.Rows[site].Region
+		if next := t.Sites[site].NextGroup; next != 0 {
+			to = t.Groups[next-1].Scope
+		}
+		if slices.ContainsFunc(t.Schedules.Open, func(open Schedule) bool {
+			return open.OfflineDuration != 0 &&
+				scopetree.Contains(open.Scope, from) != scopetree.Contains(open.Scope, to)
+		}) {
+			return false
+		}
+	}
 	return isRenewed || t.Ledger.Rows[site].State != escrow.Leased
 }
 
@@ -184,6 +197,9 @@ func (t *transaction) finishGroupMoves(sites iter.Seq[units.SiteIndex], isRenewe
 	if len(moved) > 0 {
 		t.updateGroupIndex()
 		t.applyStops(slices.Values(moved))
+		if len(t.Economics.GroupPrices) > 0 {
+			t.invalidatePlans()
+		}
 		t.Schedules.Revision++ // A verdict that is in flight has counted these sites in their former groups (D4).
 	}
 }
@@ -195,11 +211,13 @@ func (t *transaction) finishGroupMove(site units.SiteIndex) {
 	t.issueEnvelope(site)
 }
 
-// applyDueGroupMoves moves the sites that the command has renewed or expired.
+// applyDueGroupMoves moves the sites that the command has renewed or expired, or whose offline parts it
+// has released.
 func (t *transaction) applyDueGroupMoves() {
 	if len(t.Groups) > 0 {
 		t.finishGroupMoves(t.command.Renewals.ListSites(), true)
 		t.finishGroupMoves(t.command.Expiries.ListSites(), false)
+		t.finishGroupMoves(slices.Values(t.command.OfflineReleases), false)
 	}
 }
 

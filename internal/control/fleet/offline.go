@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -144,4 +145,22 @@ func (t *transaction) applyOfflineParts() {
 		book.setPart(item.Site, next)
 		t.issueEnvelope(item.Site)
 	}
+}
+
+// checkOfflineScope refuses an offline duration beside an offline schedule inside or around the request's, unless one of
+// them is the fleet's. A site's timetable holds a part of one such scope and of the fleet.
+func (s *State) checkOfflineScope(request *ScheduleRequest) *Refusal {
+	scope, _ := s.FindScope(request.Region)
+	if amended := s.Schedules.Find(request.ID); amended != nil {
+		scope = amended.Scope
+	}
+	for index := range s.Schedules.Open {
+		other := &s.Schedules.Open[index]
+		if *request.OfflineDuration != 0 && other.OfflineDuration != 0 && other.Scope != scope &&
+			min(scope, other.Scope) != scopetree.Fleet && scopetree.Overlaps(scope, other.Scope) {
+			return newRefusal(RefusedConflict, "schedule %d of %q has an offline duration, so no schedule of a group "+
+				"inside it or of a scope around it can have one, except the fleet's", other.ID, other.Region)
+		}
+	}
+	return nil
 }

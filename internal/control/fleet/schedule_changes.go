@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -96,7 +97,10 @@ func (t *transaction) setSchedule(request *Request, result *Result) (Operation, 
 			end.FormatRFC3339(), now.FormatRFC3339(), now.Add(ScheduleHorizon).FormatRFC3339())
 	}
 	if update.OfflineDuration != nil {
-		if refusal := checkOfflineDuration(*update.OfflineDuration); refusal != nil {
+		if refusal := cmp.Or(
+			checkOfflineDuration(*update.OfflineDuration),
+			t.checkOfflineScope(update),
+		); refusal != nil {
 			return operation, refusal
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -61,6 +62,8 @@ func (s *scopeSums) getSpareFraction() float64 {
 // confirm, raise, and the fleet never delivers too much, whichever of their versions the sites hold.
 type Division struct {
 	profile Profile
+	// The division treats each of zones like a region.
+	zones scopetree.Partition
 	// scopes is indexed like Slot.Powers.
 	scopes []scopeSums
 	// bounds and errors hold the results of Slot.getBounds and hasError, from the end of the survey on.
@@ -73,7 +76,8 @@ type Division struct {
 // NewDivision starts the survey. profile must be one of regionCount regions.
 func NewDivision(profile Profile, regionCount int) *Division {
 	profile.Slots = slices.Clone(profile.Slots)
-	d := &Division{profile: profile, scopes: make([]scopeSums, regionCount+1)}
+	zones := scopetree.Partition{RegionCount: regionCount, Groups: profile.Groups}
+	d := &Division{profile: profile, zones: zones, scopes: make([]scopeSums, zones.Len()+1)}
 	for scope := range d.scopes {
 		d.scopes[scope] = scopeSums{shape: newShape(profile.Slots, scope), slots: make([]slotSums, len(profile.Slots))}
 	}
@@ -89,6 +93,7 @@ func (d *Division) getDueEnd(slot *Slot) time.Duration {
 
 // AddSite counts a site.
 func (d *Division) AddSite(site Site) {
+	site.Region = d.zones.FindZone(site.Region)
 	region, fleet := &d.scopes[site.Region], d.getFleet()
 	if !site.IsSilent {
 		region.siteCount, fleet.siteCount = region.siteCount+1, fleet.siteCount+1
@@ -212,6 +217,7 @@ func (d *Division) trimSales(spareWh float64) {
 // AssignPart returns the next part of a site in contact that has no Previous, and false if Current may stay.
 // With movesParts the site gets its proportion of the profile. Otherwise only a slot with an error changes.
 func (d *Division) AssignPart(site Site, movesParts bool) (part lease.OfflineTimetable, isChanged bool) {
+	site.Region = d.zones.FindZone(site.Region)
 	var buffer [lease.MaxOfflineChangeCount]units.Watts
 	powers := buffer[:len(d.profile.Slots)]
 	isChanged = d.selectPowers(site, movesParts, powers)

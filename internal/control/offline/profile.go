@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -25,7 +26,7 @@ const (
 // Slot is a time in which no offline power changes.
 type Slot struct {
 	Start, End time.Duration
-	// Powers is indexed by region, and its last element is the fleet's own power.
+	// Powers is indexed by zone, and its last element is the fleet's own power.
 	Powers []units.Watts
 	// CalledPower is the part of the fleet's power that standby calls ask for.
 	CalledPower units.Watts
@@ -35,6 +36,8 @@ type Slot struct {
 type Profile struct {
 	// Slots ascend without gaps. There are none if no offline trade is near.
 	Slots []Slot
+	// Groups holds the ascending groups that have a zone. No such trade lies inside one of another group or a region.
+	Groups []int
 	// Duration is the longest offline duration of the trades in Slots.
 	Duration time.Duration
 }
@@ -67,18 +70,22 @@ func NewProfile(claims position.Position) (profile Profile) {
 	end := getHorizon(profile.Duration)
 	claims = claims.Remove(func(claim position.Claim) bool { return !claim.Kind.HasPower() || claim.Start >= end })
 	var horizons []units.UnixMilli
+	zones := scopetree.Partition{RegionCount: claims.RegionCount}
 	for _, claim := range claims.Claims {
-		horizons = append(horizons, getHorizon(claim.OfflineDuration))
+		if horizons = append(horizons, getHorizon(claim.OfflineDuration)); claim.OfflineDuration > 0 {
+			zones = zones.Add(claim.Scope)
+		}
 	}
+	profile.Groups = zones.Groups
 	for _, interval := range claims.ListIntervals(horizons...) {
 		slot := Slot{
 			Start: interval.Start.GetOffset(), End: interval.End.GetOffset(),
-			Powers: make([]units.Watts, claims.RegionCount+1),
+			Powers: make([]units.Watts, zones.Len()+1),
 		}
 		for _, claim := range interval.Claims {
 			if interval.Start < getHorizon(claim.OfflineDuration) &&
 				position.FindDisplacer(interval.Claims, &claim) == nil {
-				slot.addClaim(&claim)
+				slot.addClaim(&claim, zones)
 			}
 		}
 		profile.appendSlot(slot)
@@ -91,12 +98,12 @@ func NewProfile(claims position.Position) (profile Profile) {
 	return profile
 }
 
-func (s *Slot) addClaim(claim *position.Claim) {
-	scope := claim.Scope
-	if scope == dispatch.FleetRegion {
-		scope = len(s.Powers) - 1
+func (s *Slot) addClaim(claim *position.Claim, zones scopetree.Partition) {
+	zone := len(s.Powers) - 1
+	if claim.Scope != dispatch.FleetRegion {
+		zone = zones.FindZone(claim.Scope)
 	}
-	s.Powers[scope] += claim.Power
+	s.Powers[zone] += claim.Power
 	if claim.Kind == position.KindCall {
 		s.CalledPower += claim.Power
 	}
@@ -117,7 +124,8 @@ func (s *Slot) hasPowersOf(other *Slot) bool {
 // IsContinuedBy reports whether later holds the same powers as p from its own start on.
 func (p *Profile) IsContinuedBy(later *Profile) bool {
 	remaining := p.Slots[max(len(p.Slots)-len(later.Slots), 0):]
-	return p.Duration == later.Duration && (len(later.Slots) > 0) == (len(p.Slots) > 0) &&
+	return p.Duration == later.Duration && slices.Equal(p.Groups, later.Groups) &&
+		(len(later.Slots) > 0) == (len(p.Slots) > 0) &&
 		slices.EqualFunc(remaining, later.Slots, func(x, y Slot) bool { return x.End == y.End && x.hasPowersOf(&y) })
 }
 

@@ -13,6 +13,7 @@ const levelCount = 8
 
 // Site is the input for one site.
 type Site struct {
+	// Region is the index of the site's innermost scope.
 	Region int
 	// Current is the site's newest part, and Previous another one that it may still hold.
 	Current, Previous lease.OfflineTimetable

@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -23,13 +24,19 @@ func SubtractOfflineParts(read func(func(*View)), claims position.Position) posi
 	if !hasParts {
 		return claims
 	}
-	sums := make([]powerSum, claims.RegionCount)
+	isReduced := func(claim position.Claim) bool { return claim.IsSale() && claim.OfflineDuration > 0 }
+	offlineSales := claims.Remove(func(claim position.Claim) bool { return !isReduced(claim) })
+	zones := scopetree.Partition{RegionCount: claims.RegionCount}.Add(offlineSales.ListScopes()...)
+	sums := make([]powerSum, zones.Len())
 	VisitSites(read, func(view *View, index units.SiteIndex) {
 		part, region := view.State.Offline.FindPart(index), view.State.Ledger.Rows[index].Region
-		if part != nil && region < len(sums) && !view.staysInContact(index) && view.getLatestOfflineEnd(index) != 0 {
+		if part != nil && zones.Has(region) && !view.staysInContact(index) && view.getLatestOfflineEnd(index) != 0 {
 			anchor := view.State.Sites[index].AnchorTime.GetOffset().Truncate(offlineEndStep)
 			setpoints := part.Current.LimitSetpoints(anchor)
-			sums[region].add(new(setpoints.MoveOrigin(claims.Time.GetOffset())), 1)
+			sums[zones.FindZone(view.State.GetSiteScope(index))].add(
+				new(setpoints.MoveOrigin(claims.Time.GetOffset())),
+				1,
+			)
 		}
 	})
 	var times []units.UnixMilli
@@ -41,7 +48,6 @@ func SubtractOfflineParts(read func(func(*View)), claims position.Position) posi
 	if len(times) == 0 {
 		return claims
 	}
-	isReduced := func(claim position.Claim) bool { return claim.IsSale() && claim.OfflineDuration > 0 }
 	var reduced []position.Claim
 	for _, interval := range claims.ListIntervals(times...) {
 		sales := position.Position{
@@ -52,7 +58,7 @@ func SubtractOfflineParts(read func(func(*View)), claims position.Position) posi
 		var silentPower units.Watts
 		for region := range sums {
 			power := sums[region].getPower((interval.Start - claims.Time).GetOffset())
-			silentPower += reduceSales(sales.Claims, region, power)
+			silentPower += reduceSales(sales.Claims, zones.GetScope(region), power)
 		}
 		reduceSales(sales.Claims, dispatch.FleetRegion, silentPower)
 		for _, sale := range sales.Claims {

@@ -78,7 +78,11 @@ func (v *View) delayOfflineEnd(index units.SiteIndex, timetable *lease.OfflineTi
 
 func (v *View) describeOfflineSite(index units.SiteIndex) offline.Site {
 	row, status, terms := &v.State.Ledger.Rows[index], &v.Records[index].Status, v.State.Economics.GetTerms(index)
-	site := offline.Site{Region: row.Region, IsSilent: !v.canTakeOfflinePart(index), Efficiency: terms.Efficiency}
+	site := offline.Site{
+		Region:     v.State.GetSiteScope(index),
+		IsSilent:   !v.canTakeOfflinePart(index),
+		Efficiency: terms.Efficiency,
+	}
 	timetables := v.listOfflineTimetables(index)
 	site.Current, site.Previous = timetables[0], timetables[1]
 	if site.IsSilent {

@@ -1,6 +1,8 @@
 package round
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -80,7 +82,8 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 
 // getValueProgress returns the least advanced stage among the values of a change. An overwritten one is not pending.
 func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite) Progress {
-	ledger, isPending := &v.State.Ledger, false
+	ledger := &v.State.Ledger
+	var isPending bool
 	switch result.Operation {
 	case fleet.OperationSetSettings:
 		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment ||
@@ -90,7 +93,13 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 		isPending = result.Refusal == nil && v.GetService(result.Sites[0]) == escrow.Draining
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running && !v.State.Rebalance.IsResumed
+	case fleet.OperationSetGroups:
+		isPending = slices.ContainsFunc(result.Sites, func(site units.SiteIndex) bool {
+			return v.State.Sites[site].IsChangingGroup() && !overwrite.CoversItem(uint32(site))
+		})
 	default:
+		isPending = result.Operation == fleet.OperationEditSite && len(result.Sites) > 0 &&
+			v.State.Sites[result.Sites[0]].IsChangingGroup()
 		for _, site := range result.Sites {
 			progress := v.GetSiteProgress(site, result.Version)
 			if progress == ProgressSaved {

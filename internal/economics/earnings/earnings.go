@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
@@ -50,7 +51,7 @@ type Earnings struct {
 
 // siteAttributes are the inputs of a site's earnings that are not in its terms.
 type siteAttributes struct {
-	region int
+	priceScope int
 	// lastMove is the newest of the site's former regions, or zero.
 	lastMove           fleet.FormerRegion
 	highestPower       units.Watts
@@ -76,7 +77,7 @@ func getAttributes(inputs *economics.Inputs, site *economics.Site) siteAttribute
 		lastMove = site.FormerRegions[count-1]
 	}
 	return siteAttributes{
-		site.Region, lastMove, max(site.RatedPower, site.FormerPower), site.HasSharedInverter,
+		site.GetPriceScope(), lastMove, max(site.RatedPower, site.FormerPower), site.HasSharedInverter,
 		getZone(inputs.StartZones, startZone), getZone(inputs.EndZones, zone),
 	}
 }
@@ -169,7 +170,7 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 				}
 				result := Earnings{
 					SiteID:         site.ID,
-					Region:         inputs.Regions[site.GetRegionAt(monthEnd-1)],
+					Region:         inputs.Regions[scopetree.GetRegion(site.GetPriceScopeAt(monthEnd-1))],
 					Tariff:         inputs.Saved.GetTerms(site.Index).Tariff,
 					TimeZone:       inputs.Saved.GetTerms(site.Index).TimeZone,
 					site:           site.Index,

@@ -49,9 +49,9 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 		}
 		if len(previous.Sites) > 0 && previous.Sites[0].site == site.Index &&
 			previous.Sites[0].attributes == getAttributes(inputs, &site) &&
-			hasSameRates(&previous.Sites[0], site.Region) &&
+			hasSameRates(&previous.Sites[0], site.GetPriceScope()) &&
 			!slices.ContainsFunc(site.FormerRegions, func(former fleet.FormerRegion) bool {
-				return !hasSameRates(&previous.Sites[0], former.Region)
+				return !hasSameRates(&previous.Sites[0], former.GetScope())
 			}) {
 			earlier := &previous.Sites[0]
 			// While the last interval of a gap runs, its share depends on the time.

@@ -12,6 +12,9 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// Energies holds an energy for each zone of a partition.
+type Energies = scopetree.Amounts[units.WattHours]
+
 // claim is a line's span in one segment: a period in which no trade starts, ends or changes its power.
 type claim struct {
 	*Line
@@ -19,13 +22,16 @@ type claim struct {
 }
 
 // AttributeEnergy returns the energy of each of trades in a period in which none starts, ends or changes its power.
-// regionEnergy is what each region metered in that period.
-func AttributeEnergy(trades []Trade, period Period, regionEnergy []units.WattHours) []Metering {
+// metered has a zone for the scope of each.
+func AttributeEnergy(trades []Trade, period Period, metered Energies) []Metering {
 	lines, meterings := make([]Line, len(trades)), make([]Metering, len(trades))
 	for index, trade := range trades {
-		lines[index] = Line{Trade: trade, Metering: Metering{RegionEnergy: make([]units.WattHours, len(regionEnergy))}}
+		lines[index] = Line{
+			Trade:    trade,
+			Metering: Metering{RegionEnergy: make([]units.WattHours, metered.RegionCount)},
+		}
 	}
-	attributeSegment(listPointers(lines), period, regionEnergy, noCallLimit)
+	attributeSegment(listPointers(lines), period, metered, noCallLimit)
 	for index := range lines {
 		meterings[index] = lines[index].Metering
 	}
@@ -43,33 +49,35 @@ func listPointers(lines []Line) []*Line {
 // noCallLimit is a callLimit that never applies.
 const noCallLimit units.WattHours = math.MaxInt64
 
-// attributeSegment divides the energy that each region metered in segment among the lines. Each watt-hour goes to at
+// attributeSegment divides the energy that each zone metered in segment among the lines. Each watt-hour goes to at
 // most one line, in the order of their ranks (D1). The calls take at most callLimit from other trades.
-func attributeSegment(lines []*Line, segment Period, regionEnergy []units.WattHours, callLimit units.WattHours) {
+func attributeSegment(lines []*Line, segment Period, metered Energies, callLimit units.WattHours) {
 	calls, scopes := selectClaims(lines, segment)
 	fleetClaims := scopes[dispatch.FleetRegion]
-	regional, remaining := separateRegions(calls, scopes, segment, regionEnergy)
-	called := takeCalledEnergy(calls, fleetClaims, segment, regional, remaining, callLimit)
+	own, remaining := separateScopes(calls, scopes, segment, metered)
+	called := takeCalledEnergy(calls, fleetClaims, segment, own, remaining, callLimit)
 	var trades []claim
 	var shortfalls []units.WattHours
-	addTrade := func(c claim, due, part units.WattHours) {
-		trades, shortfalls = append(trades, c), append(shortfalls, min(max(due-part, 0), max(due, 0)))
-	}
-	for region, energy := range regional {
-		due := listEnergies(scopes[region], segment)
-		for index, part := range divideAmongTrades(energy, scopes[region], due) {
-			scopes[region][index].RegionEnergy[region] += part
-			addTrade(scopes[region][index], due[index], part)
+	divideScope := func(claims []claim, energy, inner units.WattHours, take func(claim, units.WattHours)) {
+		due := listDueEnergies(claims, segment, inner)
+		for index, part := range divideAmongTrades(energy, claims, due) {
+			if take(claims[index], part); claims[index].isOrder() {
+				claims[index].Displaced += inner
+			}
+			trades = append(trades, claims[index])
+			shortfalls = append(shortfalls, min(max(due[index]-part, 0), max(due[index], 0)))
 		}
 	}
-	due := listFleetEnergies(fleetClaims, segment, regional)
-	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
-		fleetClaims[index].Displaced += sumEnergy(regional)
+	for zone, energy := range own.ByZone {
+		if scope := own.GetScope(zone); len(scopes[scope]) > 0 {
+			divideScope(scopes[scope], energy, own.Sum(scope)-energy, func(c claim, part units.WattHours) {
+				c.RegionEnergy[scopetree.GetRegion(scope)] += part
+			})
+		}
 	}
-	for index, part := range divideAmongTrades(sumEnergy(remaining), fleetClaims, due) {
-		fleetClaims[index].takeEnergy(part, remaining)
-		addTrade(fleetClaims[index], due[index], part)
-	}
+	divideScope(fleetClaims, sumEnergy(remaining.ByZone), sumEnergy(own.ByZone), func(c claim, part units.WattHours) {
+		c.takeEnergy(part, remaining)
+	})
 	// The trades would have had the energy that the calls took.
 	units.ReduceProportionally(shortfalls, called)
 	for index, trade := range trades {
@@ -90,60 +98,59 @@ func divideAmongTrades(total units.WattHours, trades []claim, due []units.WattHo
 
 func (c claim) isOrder() bool { return c.Kind == KindOrder }
 
-// listFleetEnergies returns what each of the fleet's trades must deliver beside the energy of the regions' trades.
-// A fleet order includes the regions' targets, so it is not expected to deliver that part (D4).
-func listFleetEnergies(fleetClaims []claim, segment Period, regional []units.WattHours) []units.WattHours {
-	due := listEnergies(fleetClaims, segment)
-	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
-		due[index] -= sumEnergy(regional)
+// listDueEnergies returns what each trade of one scope must deliver beside inner, the energy of the trades inside that
+// scope. An order includes their targets, so it is not expected to deliver that part (D4).
+func listDueEnergies(claims []claim, segment Period, inner units.WattHours) []units.WattHours {
+	due := listEnergies(claims, segment)
+	if index := slices.IndexFunc(claims, claim.isOrder); index >= 0 {
+		due[index] -= inner
 	}
 	return due
 }
 
-// separateRegions divides each region's energy into that for its own trades and that for the fleet's.
-func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regionEnergy []units.WattHours,
-) (regional, remaining []units.WattHours) {
+// separateScopes divides the metered energy into that for the trades of each zone's scope, and by region that for the
+// fleet's.
+func separateScopes(calls []claim, scopes map[int][]claim, segment Period, metered Energies) (own, remaining Energies) {
 	claims := slices.Concat(calls, slices.Concat(slices.Collect(maps.Values(scopes))...))
 	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
-	regional = position.ComputeOwnParts(convertClaims(claims), getDue, scopetree.ByRegion(regionEnergy)).ByZone
-	remaining = slices.Clone(regionEnergy)
-	// As in position.ComputeSaleShortfalls, a region carries at most the fleet's own claims. The rest is its own error.
+	own = position.ComputeOwnParts(convertClaims(claims), getDue, metered)
 	carried := slices.DeleteFunc(slices.Concat(calls, scopes[dispatch.FleetRegion]), claim.isOrder)
-	onTop := sumEnergy(listEnergies(carried, segment))
-	for region := range regional {
-		if len(scopes[region]) > 0 {
-			regional[region] = regionEnergy[region] - units.LimitAmount(regionEnergy[region]-regional[region], onTop)
-		}
+	position.LimitCarriedParts(
+		own,
+		metered,
+		slices.Collect(maps.Keys(scopes)),
+		sumEnergy(listEnergies(carried, segment)),
+	)
+	remaining = scopetree.ByRegion(metered.SumRegions())
+	for region, energy := range own.SumRegions() {
+		remaining.ByZone[region] -= energy
 	}
-	for region, energy := range regional {
-		remaining[region] -= energy
-	}
-	return regional, remaining
+	return own, remaining
 }
 
-// takeCalledEnergy moves the energy of calls out of remaining and, if that is too little, out of regional.
+// takeCalledEnergy moves the energy of calls out of remaining and, if that is too little, out of own.
 // It returns that energy. Without fleetClaims, the calls also get what the fleet delivered beyond them.
-func takeCalledEnergy(calls, fleetClaims []claim, segment Period, regional, remaining []units.WattHours,
+func takeCalledEnergy(calls, fleetClaims []claim, segment Period, own, remaining Energies,
 	limit units.WattHours,
 ) units.WattHours {
 	if len(calls) == 0 {
 		return 0
 	}
 	requested := listEnergies(calls, segment)
-	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested), limit)
+	due := min(max(sumEnergy(own.ByZone)+sumEnergy(remaining.ByZone), 0), sumEnergy(requested), limit)
 	// A fleet order below the regions' targets charges the difference, which hides that much of the calls in remaining.
-	charged := min(sumEnergy(listFleetEnergies(fleetClaims, segment, regional)), 0)
-	available := max(sumEnergy(remaining)-charged, 0)
+	charged := min(sumEnergy(listDueEnergies(fleetClaims, segment, sumEnergy(own.ByZone))), 0)
+	available := max(sumEnergy(remaining.ByZone)-charged, 0)
 	if len(fleetClaims) > 0 {
 		available = min(available, due)
 	}
-	takeFrom := func(pool []units.WattHours, energy units.WattHours) {
+	takeFrom := func(pool Energies, energy units.WattHours) {
 		for index, part := range divideEnergy(energy, requested) {
 			calls[index].takeEnergy(part, pool)
 		}
 	}
 	takeFrom(remaining, available)
-	takeFrom(regional, max(due-available, 0))
+	takeFrom(own, max(due-available, 0))
 	return max(due, available)
 }
 
@@ -204,14 +211,14 @@ func listEnergies(claims []claim, segment Period) []units.WattHours {
 	return energies
 }
 
-// takeEnergy moves energy from the regions of pool to the line.
-func (l *Line) takeEnergy(energy units.WattHours, pool []units.WattHours) {
-	if energy == 0 && sumEnergy(pool) != 0 {
+// takeEnergy moves energy from the zones of pool to the line.
+func (l *Line) takeEnergy(energy units.WattHours, pool Energies) {
+	if energy == 0 && sumEnergy(pool.ByZone) != 0 {
 		return
 	}
-	for region, part := range divideEnergy(energy, pool) {
-		l.RegionEnergy[region] += part
-		pool[region] -= part
+	for zone, part := range divideEnergy(energy, pool.ByZone) {
+		l.RegionEnergy[scopetree.GetRegion(pool.GetScope(zone))] += part
+		pool.ByZone[zone] -= part
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -76,7 +77,11 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 			newLine(KindOrder, 0, 60), newLine(KindSignal, 0, 40), energies{100, 7}, energies{60, 40}, energies{0, 0},
 		},
 	} {
-		lines := AttributeEnergy([]Trade{test.first.Trade, test.second.Trade}, oneHour, test.regionEnergy)
+		lines := AttributeEnergy(
+			[]Trade{test.first.Trade, test.second.Trade},
+			oneHour,
+			scopetree.ByRegion(test.regionEnergy),
+		)
 		metered := energies{sumEnergy(lines[0].RegionEnergy), sumEnergy(lines[1].RegionEnergy)}
 		require.Equal(t, test.expectedMetered, metered, name)
 		require.Equal(t, test.expectedDisplaced, energies{lines[0].Displaced, lines[1].Displaced}, name)
@@ -89,7 +94,7 @@ func TestCallLeavesARegionsSaleWhileAFleetOrderChargesElsewhere(t *testing.T) {
 		newLine(KindSchedule, 0, 1500).Trade,
 	}
 	var metered energies
-	for _, line := range AttributeEnergy(trades, oneHour, energies{1500, -650}) {
+	for _, line := range AttributeEnergy(trades, oneHour, scopetree.ByRegion(energies{1500, -650})) {
 		metered = append(metered, sumEnergy(line.RegionEnergy))
 	}
 	require.Equal(t, energies{700, -1350, 1500}, metered)
@@ -104,7 +109,7 @@ func TestRegionsSaleGetsNoEnergyOfTheFleetsSignalWhileOtherRegionsRunAgainstIt(t
 		}
 		var metered energies
 		factor := units.WattHours(sign)
-		for _, line := range AttributeEnergy(trades, oneHour, energies{factor * 3360, factor * -600}) {
+		for _, line := range AttributeEnergy(trades, oneHour, scopetree.ByRegion(energies{factor * 3360, factor * -600})) {
 			metered = append(metered, factor*sumEnergy(line.RegionEnergy))
 		}
 		require.Equal(t, energies{-600, 360, 3000}, metered, "sign %d", sign)
@@ -124,12 +129,12 @@ func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 			lines = append(lines, newLine(kind, random.IntN(3)-1, units.Watts(100*random.IntN(11)-500)))
 		}
 		metered := energies{units.WattHours(77 * (random.IntN(21) - 5)), units.WattHours(77 * (random.IntN(21) - 5))}
-		attributeSegment(listPointers(lines), oneHour, metered, noCallLimit)
+		attributeSegment(listPointers(lines), oneHour, scopetree.ByRegion(metered), noCallLimit)
 		attributed := make(energies, len(metered))
 		for _, line := range lines {
 			for region, energy := range line.RegionEnergy {
 				attributed[region] += energy
-				site := placement{region: region}
+				site := placement{scope: region}
 				require.True(t, energy == 0 || site.isInScope(line.Scope), "iteration %d", iteration)
 			}
 		}

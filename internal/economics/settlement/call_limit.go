@@ -51,10 +51,10 @@ func (m *intervalMeter) listCallLimitErrors(segment *segmentMeter) []EnergyRange
 		var lines []*Line
 		for _, lineIndex := range segment.lineIndexes {
 			line := m.lines[lineIndex]
-			line.Metering = Metering{RegionEnergy: make([]units.WattHours, len(segment.regionEnergy))}
+			line.Metering = Metering{RegionEnergy: make([]units.WattHours, segment.energy.RegionCount)}
 			lines = append(lines, &line)
 		}
-		attributeSegment(lines, segment.Period, segment.regionEnergy, limit)
+		attributeSegment(lines, segment.Period, segment.energy, limit)
 		return lines
 	}
 	limit := m.computeCallLimit(segment)

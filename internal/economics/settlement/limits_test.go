@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
@@ -61,7 +62,7 @@ func TestCallOutranksARegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T)
 	meterings := AttributeEnergy([]Trade{
 		newTrade(KindSchedule, 0, 200), newTrade(KindOrder, fleetScope, 300),
 		newTrade(KindCall, fleetScope, 60), newTrade(KindSignal, fleetScope, -60),
-	}, period, []units.WattHours{200, 0})
+	}, period, scopetree.ByRegion([]units.WattHours{200, 0}))
 	require.EqualValues(t, 140, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
 	require.EqualValues(t, 60, sumEnergy(meterings[2].RegionEnergy), "energy of the call")
 }

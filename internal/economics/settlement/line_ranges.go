@@ -24,15 +24,20 @@ func (m *intervalMeter) planRuns() {
 	}
 	for index := range m.segments {
 		segment := &m.segments[index]
-		_, scopes := selectClaims(selectLines(lines, segment.lineIndexes), segment.Period)
+		selectClaims(selectLines(lines, segment.lineIndexes), segment.Period)
 		segment.appliedLines = slices.DeleteFunc(slices.Clone(segment.lineIndexes), func(lineIndex int) bool {
 			applied := lines[lineIndex].Applied
 			return len(applied) == 0 || applied[len(applied)-1].End != segment.End
 		})
+		lineCounts := map[int]int{} // By the scope on which they depend.
+		for _, lineIndex := range segment.appliedLines {
+			lineCounts[segment.dependencies[lines[lineIndex].Scope]]++
+		}
 		for _, lineIndex := range segment.appliedLines {
 			line := &lines[lineIndex]
+			dependency := segment.dependencies[line.Scope]
 			isSole := len(segment.appliedLines) == 1 ||
-				line.Scope != dispatch.FleetRegion && !segment.couplesRegions && len(scopes[line.Scope]) == 1
+				dependency != dispatch.FleetRegion && lineCounts[dependency] == 1
 			switch runIndex, exists := newestRuns[lineIndex]; {
 			case !isSole:
 				segment.sharingLines = append(segment.sharingLines, lineIndex)
@@ -62,23 +67,15 @@ func selectLines(lines []Line, indexes []int) []*Line {
 	return selected
 }
 
-// sumScope returns the sum of the regions' energies in scope.
-func sumScope(regionEnergy []units.WattHours, scope int) units.WattHours {
-	if scope == dispatch.FleetRegion {
-		return sumEnergy(regionEnergy)
-	}
-	return regionEnergy[scope]
-}
-
 // setRanges sets the Range and the Uncertainty of each line, after its energy. A line that shares a segment gets the
-// whole error of the regions on which it depends, in both directions, and its part of the error of the calls' limit.
+// whole error of the sites on which it depends, in both directions, and its part of the error of the calls' limit.
 func (m *intervalMeter) setRanges() {
 	errors := make([]EnergyRange, len(m.lines))
 	for _, run := range m.runs {
 		line := &m.lines[run.lineIndex]
 		var energy units.WattHours
 		for index := run.firstSegment; index <= run.lastSegment; index++ {
-			energy += sumScope(m.segments[index].regionEnergy, line.Scope)
+			energy += m.segments[index].energy.Sum(line.Scope)
 		}
 		if line.Kind == KindCall { // A call takes no charge.
 			energy, run.EnergyRange = max(energy, 0), EnergyRange{max(run.Low, 0), max(run.High, 0)}
@@ -88,7 +85,7 @@ func (m *intervalMeter) setRanges() {
 	for index := range m.segments {
 		segment := &m.segments[index]
 		for _, lineIndex := range segment.sharingLines {
-			maxError := sumScope(segment.regionError, segment.getDependency(&m.lines[lineIndex]))
+			maxError := segment.maxError.Sum(segment.dependencies[m.lines[lineIndex].Scope])
 			errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
 		}
 		for position, limitError := range m.listCallLimitErrors(segment) {

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -52,31 +53,43 @@ type segmentMeter struct {
 	appliedLines, sharingLines []int
 	// firstTime and lastTime are the indexes of Start and End among the times at which the meters are read.
 	firstTime, lastTime int
-	regionEnergy        []units.WattHours
+	energy              Energies
 	// steps holds the fleet's energy between the times of a segment that has further ones. firstStep is the index of the
 	// first of those periods in the meterRequest.
 	steps     []boundedEnergy
 	firstStep int
-	// fleetRange contains the true sum of regionEnergy.
+	// fleetRange contains the true sum of energy.
 	fleetRange EnergyRange
-	// regionError bounds the error of regionEnergy.
-	regionError []units.WattHours
-	// couplesRegions is set if a line takes from the regions' trades what it lacks elsewhere. See separateRegions.
-	couplesRegions bool
+	// maxError bounds the error of energy.
+	maxError Energies
+	// dependencies holds, by the scope of each line, that of the sites on which its energy depends.
+	dependencies map[int]int
 }
 
-// getDependency returns the scope of the sites on which the energy of line depends.
-func (s *segmentMeter) getDependency(line *Line) int {
-	if s.couplesRegions {
-		return dispatch.FleetRegion
+// setDependencies follows the setting of lineIndexes. A line depends on the outermost scope with a line that contains
+// it, except on the fleet for its order, which takes nothing from the others. See separateScopes.
+func (s *segmentMeter) setDependencies(lines []Line) {
+	isCoupling := map[int]bool{}
+	for _, lineIndex := range s.lineIndexes {
+		line := &lines[lineIndex]
+		isCoupling[line.Scope] = isCoupling[line.Scope] || line.Scope != dispatch.FleetRegion || line.Kind != KindOrder
 	}
-	return line.Scope
+	s.dependencies = make(map[int]int, len(isCoupling))
+	for scope := range isCoupling {
+		s.dependencies[scope] = scope
+		for outer := scope; outer != dispatch.FleetRegion; {
+			if outer = scopetree.GetParent(outer); isCoupling[outer] {
+				s.dependencies[scope] = outer
+			}
+		}
+	}
 }
 
 // intervalMeter sums the readings of all sites for the lines of one interval.
 type intervalMeter struct {
 	inputs   *Inputs
 	sites    []placement
+	zones    scopetree.Partition
 	lines    []Line
 	segments []segmentMeter
 	runs     []soleRun
@@ -97,12 +110,13 @@ type countedData struct {
 func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	boundaries, periods := listSegments(lines)
 	m := &intervalMeter{inputs: inputs, lines: lines, counted: make([]countedData, len(lines))}
+	m.zones = inputs.listZones(lines)
 	m.sites = inputs.listPlacements(Period{periods[0].Start, periods[len(periods)-1].End})
 	for _, period := range periods {
 		m.segments = append(m.segments, segmentMeter{
-			Period:       period,
-			regionEnergy: make([]units.WattHours, len(inputs.Regions)),
-			regionError:  make([]units.WattHours, len(inputs.Regions)),
+			Period:   period,
+			energy:   scopetree.NewAmounts[units.WattHours](m.zones),
+			maxError: scopetree.NewAmounts[units.WattHours](m.zones),
 		})
 	}
 	for lineIndex := range lines {
@@ -120,9 +134,7 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 		if len(segment.lineIndexes) > 1 && slices.ContainsFunc(segment.lineIndexes, isCall) {
 			step = lease.ReportInterval // See computeCallLimit.
 		}
-		segment.couplesRegions = slices.ContainsFunc(segment.lineIndexes, func(lineIndex int) bool {
-			return lines[lineIndex].takesFromRegions()
-		})
+		segment.setDependencies(lines)
 		segment.firstTime = len(times)
 		for at := segment.Start; at < segment.End; at = at.Add(step) {
 			times = append(times, int64(at))
@@ -146,14 +158,14 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 
 func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 	site, values := &m.sites[placementIndex], meter.values
-	needsInspection := values[0].HasIsland
+	needsInspection, zone := values[0].HasIsland, m.zones.FindZone(site.scope)
 	for index := range m.segments {
 		segment, measured := &m.segments[index], &meter.measurements[index]
 		if !site.overlaps(segment.Period) {
 			continue
 		}
-		segment.regionEnergy[site.region] += measured.energy
-		segment.regionError[site.region] += measured.getMaxError(measured.energy)
+		segment.energy.ByZone[zone] += measured.energy
+		segment.maxError.ByZone[zone] += measured.getMaxError(measured.energy)
 		m.isExpired = m.isExpired || values[segment.firstTime].IsExpired || values[segment.lastTime].IsExpired
 		needsInspection = needsInspection || measured.mayHaveIsland || measured.quality == qualityEstimated
 		segment.fleetRange = segment.fleetRange.add(measured.EnergyRange)
@@ -180,7 +192,7 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 func (m *intervalMeter) addInexactData(site *placement, segment *segmentMeter, measured *measurement) {
 	for _, lineIndex := range segment.appliedLines {
 		line, counted := &m.lines[lineIndex], &m.counted[lineIndex]
-		if !site.isInScope(segment.getDependency(line)) {
+		if !site.isInScope(segment.dependencies[line.Scope]) {
 			continue
 		}
 		line.IsProvisional = line.IsProvisional || measured.isProvisional
@@ -200,13 +212,13 @@ func (m *intervalMeter) attributeEnergy() {
 	for index := range m.segments {
 		segment := &m.segments[index]
 		lines := selectLines(m.lines, segment.lineIndexes)
-		attributeSegment(lines, segment.Period, segment.regionEnergy, m.computeCallLimit(segment).estimate)
+		attributeSegment(lines, segment.Period, segment.energy, m.computeCallLimit(segment).estimate)
 	}
 	m.setRanges()
 	regionPower := make([]units.Watts, len(m.inputs.Regions))
 	for _, site := range m.sites {
 		if !site.IsInactive {
-			regionPower[site.region] += site.RatedPower
+			regionPower[site.getRegion()] += site.RatedPower
 		}
 	}
 	for index := range m.lines {

@@ -91,7 +91,11 @@ func (s *Service) forgetClosing(closing *monthClosing) {
 
 func hashPrices(inputs *Inputs, period Period) uint64 {
 	hash, data := fnv.New64a(), make([]byte, 8)
-	for _, book := range slices.Concat(inputs.Economics.Prices, inputs.Economics.RealTimePrices) {
+	books := slices.Concat(inputs.Economics.Prices, inputs.Economics.RealTimePrices)
+	for _, group := range inputs.Economics.GroupPrices {
+		books = append(books, group.Prices, group.RealTimePrices)
+	}
+	for _, book := range books {
 		for start := period.Start; start < period.End; start += intervalLength {
 			price, exists := book.GetPrice(start.Time(), commercial.PriceInterval)
 			if !exists {

@@ -3,15 +3,16 @@ package settlement
 import (
 	"math"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 )
 
-// placement is a site during the Period in which it belonged to one region.
+// placement is a site during the Period in which it had one region and group.
 type placement struct {
 	*Site
 	Period
-	siteIndex, region int
+	// scope is the innermost one.
+	siteIndex, scope int
 }
 
 // listPlacements returns the placements that overlap period, by site index. A site that moved in period has several.
@@ -19,14 +20,14 @@ func (i *Inputs) listPlacements(period Period) []placement {
 	placements := make([]placement, 0, len(i.Sites))
 	for index := range i.Sites {
 		site, start := &i.Sites[index], fleet.UnixMilli(math.MinInt64)
-		addPlacement := func(region int, end fleet.UnixMilli) {
-			if next := (placement{site, Period{start, end}, index, region}); next.overlaps(period) {
+		addPlacement := func(scope int, end fleet.UnixMilli) {
+			if next := (placement{site, Period{start, end}, index, scope}); next.overlaps(period) {
 				placements = append(placements, next)
 			}
 			start = max(start, end) // Calendar time can step back.
 		}
 		for _, former := range site.FormerRegions {
-			addPlacement(former.Region, former.Until)
+			addPlacement(former.GetScope(), former.Until)
 		}
 		addPlacement(site.Region, math.MaxInt64)
 	}
@@ -35,11 +36,11 @@ func (i *Inputs) listPlacements(period Period) []placement {
 
 func (p *placement) overlaps(period Period) bool { return !p.intersect(period).isEmpty() }
 
-func (p *placement) isInScope(scope int) bool {
-	return scope == dispatch.FleetRegion || scope == p.region
-}
+func (p *placement) isInScope(scope int) bool { return scopetree.Contains(scope, p.scope) }
 
-// clampTimes limits the ascending times to the placement, so that its meter counts no energy of another region.
+func (p *placement) getRegion() int { return scopetree.GetRegion(p.scope) }
+
+// clampTimes limits the ascending times to the placement, so that its meter counts no energy of another scope.
 func (p *placement) clampTimes(times []int64) []int64 {
 	if len(times) == 0 || int64(p.Start) <= times[0] && times[len(times)-1] <= int64(p.End) {
 		return times

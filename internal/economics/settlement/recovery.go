@@ -8,10 +8,11 @@ import (
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/storage/recordstore"
 )
 
-// FindUsedIdentifiers returns the highest trade IDs and the region count in the stored lines from the interval of
+// FindUsedIdentifiers returns the highest trade IDs and the counts of regions and groups in the stored lines from the interval of
 // start on.
 func FindUsedIdentifiers(
 	ctx context.Context, records recordstore.Reader, start fleet.UnixMilli,
@@ -23,7 +24,8 @@ func FindUsedIdentifiers(
 		var line Line
 		err = json.Unmarshal(item.Value, &line)
 		lastIDs[line.Kind] = max(lastIDs[line.Kind], line.ID)
-		used.RegionCount = max(used.RegionCount, len(line.RegionEnergy), line.Scope+1)
+		used.RegionCount = max(used.RegionCount, len(line.RegionEnergy), scopetree.GetRegion(line.Scope)+1)
+		used.GroupCount = max(used.GroupCount, int(scopetree.GetGroupNumber(line.Scope)))
 		return err == nil
 	})
 	used.LastOrderID, used.LastScheduleID = fleet.OrderID(lastIDs[KindOrder]), fleet.ScheduleID(lastIDs[KindSchedule])

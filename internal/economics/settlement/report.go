@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
@@ -97,9 +96,7 @@ func newRow(inputs *Inputs, first *Line) client.SettlementRow {
 		Status:       client.SettlementComplete,
 		MeteredRange: EnergyRange{}.export(),
 	}
-	if first.Scope != dispatch.FleetRegion {
-		row.Region = inputs.Regions[first.Scope]
-	}
+	row.Region = inputs.getPath(first.Scope)
 	return row
 }
 

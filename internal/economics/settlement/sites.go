@@ -1,12 +1,14 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -59,14 +61,17 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 		return nil, err
 	}
 	var rows []client.SiteSettlement
-	for index, part := range divideByRegion(sites, regionEnergy, energies, isInexact) {
+	for index, part := range divideByRegion(sites, lines[0].Scope, regionEnergy, energies, isInexact) {
 		site, battery := &sites[index], batteries[index]
 		if !site.isInScope(lines[0].Scope) {
 			continue
 		}
 		row := client.SiteSettlement{
-			SiteID: site.ID, Region: inputs.Regions[site.region], Battery: battery.energy, Metered: part,
+			SiteID: site.ID, Region: inputs.Regions[site.getRegion()], Battery: battery.energy, Metered: part,
 			Status: selectWorseStatus(battery.getStatus(), minStatus),
+		}
+		if scopetree.IsGroup(site.scope) {
+			row.Group = inputs.getPath(site.scope)
 		}
 		if part != battery.energy {
 			row.Status = selectWorseStatus(row.Status, tradeStatus)
@@ -97,9 +102,6 @@ func hasCoupledLine(lines, all []Line) bool {
 		return extent.Start < end && start < extent.End && !own.isSameTrade(&other.Trade)
 	})
 }
-
-// takesFromRegions reports whether the line takes what it lacks from the regions' trades. See separateRegions.
-func (l *Line) takesFromRegions() bool { return l.Scope == dispatch.FleetRegion && l.Kind != KindOrder }
 
 // newSiteRequest returns a request for the periods in which lines applied, for a site of group. Only the readings around
 // the ends of a long period are read, so it adds the spans of each line that may have an island or an estimate. A period ends
@@ -174,19 +176,23 @@ func (s *Service) meterSites(
 	return sums, err
 }
 
-// divideByRegion divides each region's total among its sites with divideEnergy. In a region with an inexact site, the
-// others keep their bases. bases, the result and isInexact, unless it is nil, are like sites.
-func divideByRegion(sites []placement, totals, bases []units.WattHours, isInexact []bool) []units.WattHours {
+// divideByRegion divides each region's total among its sites in scope with divideEnergy. In a region with an inexact
+// site, the others keep their bases. bases, the result and isInexact, unless it is nil, are like sites.
+func divideByRegion(sites []placement, scope int, totals, bases []units.WattHours, isInexact []bool) []units.WattHours {
 	hasInexact, members := make([]bool, len(totals)), make([][]int, len(totals))
 	for index, value := range isInexact {
-		hasInexact[sites[index].region] = hasInexact[sites[index].region] || value
+		region := sites[index].getRegion()
+		hasInexact[region] = hasInexact[region] || value
 	}
 	result, totals := slices.Clone(bases), slices.Clone(totals)
 	for index, site := range sites {
-		if hasInexact[site.region] && !isInexact[index] {
-			totals[site.region] -= bases[index]
-		} else {
-			members[site.region] = append(members[site.region], index)
+		switch region := site.getRegion(); {
+		case !site.isInScope(scope):
+			result[index] = 0
+		case hasInexact[region] && !isInexact[index]:
+			totals[region] -= bases[index]
+		default:
+			members[region] = append(members[region], index)
 		}
 	}
 	for region, indexes := range members {
@@ -248,23 +254,26 @@ func (l *Line) overlaps(other Line) bool {
 }
 
 // computeSiteParts returns the part of each site's energy in segment that belongs to trade. The lines take their
-// parts in a fixed order from what remains, so that the parts of a site add up to its energy.
+// parts from what remains in a fixed order, the innermost groups first,
+// so that the parts of a site add up to its energy.
 func computeSiteParts(
 	inputs *Inputs, sites []placement, trade *Trade, lines []Line, segment Period, energies []units.WattHours,
 ) (parts []units.WattHours) {
-	regionEnergy, remaining := make([]units.WattHours, len(inputs.Regions)), slices.Clone(energies)
+	metered, remaining := scopetree.NewAmounts[units.WattHours](inputs.listZones(lines)), slices.Clone(energies)
 	for index, site := range sites {
-		regionEnergy[site.region] += energies[index]
+		metered.ByZone[metered.FindZone(site.scope)] += energies[index]
 	}
 	lines = clearMetering(lines, len(inputs.Regions))
-	attributeSegment(listPointers(lines), segment, regionEnergy, noCallLimit)
+	attributeSegment(listPointers(lines), segment, metered, noCallLimit)
+	getGroup := func(line *Line) int { return max(line.Scope, scopetree.MaxRegionCount-1) }
+	slices.SortStableFunc(lines, func(x, y Line) int { return cmp.Compare(getGroup(&y), getGroup(&x)) })
 	for _, line := range lines {
-		if len(line.Applied) == 0 {
+		if len(line.Applied) == 0 || !scopetree.Overlaps(line.Scope, trade.Scope) {
 			continue
 		}
-		parts = divideByRegion(sites, line.RegionEnergy, remaining, nil)
+		parts = divideByRegion(sites, line.Scope, line.RegionEnergy, remaining, nil)
 		for index, site := range sites {
-			if line.RegionEnergy[site.region] == 0 {
+			if line.RegionEnergy[site.getRegion()] == 0 {
 				parts[index] = 0
 			}
 			remaining[index] -= parts[index]

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -57,9 +58,9 @@ func (s Span) getEnergy(period Period) units.WattHours {
 // Trade is an order, a schedule, a standby call, or the regulation signal of one scope.
 type Trade struct {
 	Kind Kind
-	// ID is the index of the region plus one for a signal.
+	// ID is Scope plus one for a signal.
 	ID uint64
-	// Scope is the index of a region, or dispatch.FleetRegion.
+	// Scope is a scope index.
 	Scope     int
 	Reference string           `json:",omitempty"`
 	Price     fleet.TradePrice `json:",omitzero"`
@@ -86,7 +87,8 @@ func (t *Trade) selectSpans(period Period) []Span {
 
 // Site is the copied state of one site.
 type Site struct {
-	ID         string
+	ID string
+	// Region is the index of the site's innermost scope.
 	Region     int
 	RatedPower units.Watts
 	// FormerPower is a higher RatedPower that the site has had, or 0.
@@ -118,6 +120,7 @@ type Inputs struct {
 	// Sites is indexed like the ledger.
 	Sites        []Site
 	Regions      []string
+	Groups       []fleet.Group
 	Economics    commercial.Inputs
 	ClosedMonths commercial.ClosedMonths
 	// IsUpgrading is set while a voter may be unable to read the continuations of a line or the pages of a month (R4).
@@ -130,10 +133,16 @@ func GetHorizon(now fleet.UnixMilli) fleet.UnixMilli { return now.Add(-telemetry
 // CopyInputs returns inputs that stay valid without a lock on state.
 func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	inputs := &Inputs{
-		Horizon: GetHorizon(now), Sites: make([]Site, len(state.Sites)), Regions: slices.Clone(state.Regions),
-		Economics: state.Economics, ClosedMonths: state.ClosedMonths, IsUpgrading: state.IsUpgrading(),
-		Trades:        make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
-		RepeatedUntil: state.Calendar.RepeatedUntil, NewestStepBack: state.Calendar.NewestStepBack,
+		Horizon:        GetHorizon(now),
+		Sites:          make([]Site, len(state.Sites)),
+		Regions:        slices.Clone(state.Regions),
+		Groups:         state.Groups,
+		Economics:      state.Economics,
+		ClosedMonths:   state.ClosedMonths,
+		IsUpgrading:    state.IsUpgrading(),
+		Trades:         make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
+		RepeatedUntil:  state.Calendar.RepeatedUntil,
+		NewestStepBack: state.Calendar.NewestStepBack,
 	}
 	for _, step := range state.Calendar.RecentSteps {
 		if at := inputs.NewestStepBack.At; step.Size < 0 && at != 0 {
@@ -143,7 +152,8 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	for index := range inputs.Sites {
 		row := &state.Ledger.Rows[index]
 		inputs.Sites[index] = Site{
-			ID: state.Sites[index].ID, Region: row.Region, RatedPower: state.Sites[index].RatedPower,
+			ID: state.Sites[index].ID, Region: state.GetSiteScope(units.SiteIndex(index)),
+			RatedPower:    state.Sites[index].RatedPower,
 			IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
 			FormerRegions: state.Sites[index].FormerRegions, FormerPower: state.Sites[index].FormerPower,
 		}
@@ -272,6 +282,19 @@ func convertSignals(history fleet.SignalHistory) (trades []Trade) {
 // FormatTradeName returns the name of an order, a schedule or a standby call.
 func FormatTradeName(kind Kind, id uint64) string { return fmt.Sprintf("%s-%d", kind, id) }
 
+func (i *Inputs) getPath(scope int) string {
+	return fleet.ScopeNames{Regions: i.Regions, Groups: i.Groups}.GetPath(scope)
+}
+
+// listZones returns the partition with a zone for the scope of each of lines.
+func (i *Inputs) listZones(lines []Line) scopetree.Partition {
+	scopes := make([]int, len(lines))
+	for index := range lines {
+		scopes[index] = lines[index].Scope
+	}
+	return scopetree.Partition{RegionCount: len(i.Regions)}.Add(scopes...)
+}
+
 // formatName returns the name by which users select trade.
 func (i *Inputs) formatName(trade *Trade) string {
 	switch {
@@ -280,7 +303,7 @@ func (i *Inputs) formatName(trade *Trade) string {
 	case trade.Scope == dispatch.FleetRegion:
 		return string(KindSignal)
 	default:
-		return fmt.Sprintf("%s-%s", KindSignal, i.Regions[trade.Scope])
+		return fmt.Sprintf("%s-%s", KindSignal, i.getPath(trade.Scope))
 	}
 }
 

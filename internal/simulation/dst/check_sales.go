@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
@@ -139,7 +140,7 @@ func settlePeriod(
 		metered[index] = units.WattHours(math.Round(region.MeasureEnergy(window)))
 	}
 	energies, settled := make([]units.WattHours, len(trades)), make([]units.WattHours, len(regions))
-	for index, metering := range settlement.AttributeEnergy(trades, period, metered) {
+	for index, metering := range settlement.AttributeEnergy(trades, period, scopetree.ByRegion(metered)) {
 		for region, energy := range metering.RegionEnergy {
 			energies[index], settled[region] = energies[index]+energy, settled[region]+energy
 		}

@@ -107,10 +107,15 @@ var centerMutants = []mutant{
 	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
 		{"storage/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
 	}},
-	{"P6 fleet trade also takes the energy of a regional trade",
+	{
+		"P6 fleet trade also takes the energy of a regional trade",
 		detector{"economics/settlement", "TestNoEnergyIsAttributedTwiceOrLost", "Not equal"},
 		[]replacement{
-			{"economics/settlement/attribution.go", "remaining[region] -= energy", "remaining[region] -= 0 * energy"},
+			{
+				"economics/settlement/attribution.go",
+				"remaining.ByZone[region] -= energy",
+				"remaining.ByZone[region] -= 0 * energy",
+			},
 		},
 	},
 	{"retention deletes a closed month",

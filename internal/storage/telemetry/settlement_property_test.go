@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
@@ -271,7 +272,7 @@ func (r *settlementRun) computeTruth(lines []settlement.Line, name string) (trut
 			units.WattHours(math.Round(regionEnergy[0])),
 			units.WattHours(math.Round(regionEnergy[1])),
 		}
-		metering := settlement.AttributeEnergy(r.trades, period, rounded)[own]
+		metering := settlement.AttributeEnergy(r.trades, period, scopetree.ByRegion(rounded))[own]
 		if len(metering.Applied) == 0 {
 			continue
 		}
