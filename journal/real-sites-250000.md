@@ -26,3 +26,8 @@ It failed. Three voters had four cores each, and twelve gateways one. P1 to P6 h
 - **Reads timed out from the first second on**, on their way to the leader.
 - A gateway with 18,000 sites used 0.47 cores, a follower 0.9 and a site machine 0.7, its software network included. So the site machines can be smaller.
 - A first attempt lost five minutes, because the site machines had 16,384 ephemeral ports and I started the load without reading their error.
+
+## The second run
+
+**Does the leader still slow with time, now that it sheds reads and serves no sites, and what delays an order after a failover?** Synthetic sites send no
+datagrams and lose no packets, so only real ones can confirm that. This run has 16 gateways, and profiles before and during the faults.
