@@ -152,6 +152,7 @@ func (t *transaction) advanceCalendar() {
 		}
 	}
 	t.Offline.shiftParts(step)
+	t.Limits.ShiftTimes(step)
 	if t.RecoveredAt != 0 {
 		t.RecoveredAt = t.RecoveredAt.Add(step)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/alarmlog"
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
@@ -48,6 +49,11 @@ type Change struct {
 	// Stop and Resume need State.AcceptsStops.
 	Stop   *StopRequest `json:",omitempty"`
 	Resume StopID       `json:",omitempty"`
+
+	// These need State.AcceptsLimits. RemoveLimit is a limit's name, and ReleaseAllowance a site's ID.
+	SetLimit         *allowance.Limit `json:",omitempty"`
+	RemoveLimit      string           `json:",omitempty"`
+	ReleaseAllowance string           `json:",omitempty"`
 
 	SetSchedule      *ScheduleRequest         `json:",omitempty"`
 	WithdrawSchedule ScheduleID               `json:",omitempty"`

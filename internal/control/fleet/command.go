@@ -82,6 +82,7 @@ type Command struct {
 	// theirs, and OfflineReleases those that surely hold none (F1). They need State.DeliversOffline.
 	OfflineParts                          SiteValues[lease.OfflineTimetable]
 	OfflineConfirmations, OfflineReleases []units.SiteIndex
+	Allowances                            AllowanceRound
 	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
 	Adoptions SiteValues[lease.Floors]
 	// HeldBases are the parts of the bases in Adoptions that count as active.
@@ -150,7 +151,7 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
 		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) +
-		len(c.OfflineParts) + len(c.OfflineConfirmations) + len(c.OfflineReleases)
+		len(c.OfflineParts) + len(c.OfflineConfirmations) + len(c.OfflineReleases) + c.Allowances.CountItems()
 	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 && c.EarlierRefill.Deadline == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0

@@ -23,6 +23,10 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 		})}}
 	case t.Stops.Find(change.Resume) != nil:
 		return []Change{{Stop: new(t.Stops.Find(change.Resume).StopRequest)}}
+	case change.SetLimit != nil && t.FindLimit(change.SetLimit.Name) != nil:
+		return []Change{{SetLimit: new(t.FindLimit(change.SetLimit.Name).Limit)}}
+	case t.FindLimit(change.RemoveLimit) != nil:
+		return []Change{{SetLimit: new(t.FindLimit(change.RemoveLimit).Limit)}}
 	case change.EditSite != nil:
 		return []Change{{EditSite: selectFields(change.EditSite, t.readRegistration(change.EditSite.Site))}}
 	case len(change.SetGroups) > 0:

@@ -19,6 +19,7 @@ func (s *State) StartEpoch(epoch uint64) {
 	s.raiseClusterVersion(&Command{ClusterVersion: SupportedVersion})
 	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
 	s.Ledger.StartEpoch(s.Version)
+	s.Limits.StartEpoch(s.Version)
 	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.
 	for index := range s.Sites {
 		s.Sites[index].Setpoint, s.Sites[index].Changes, s.Sites[index].Lapse = 0, nil, SavedLapse{}

@@ -141,6 +141,12 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationStop, t.startStop(change, result)
 	case change.Resume != 0:
 		return OperationResume, t.endStop(change.Resume, result)
+	case change.SetLimit != nil:
+		return OperationSetLimit, t.setLimit(change, result)
+	case change.RemoveLimit != "":
+		return OperationRemoveLimit, t.removeLimit(change.RemoveLimit, result)
+	case change.ReleaseAllowance != "":
+		return OperationReleaseAllowance, t.releaseAllowance(change.ReleaseAllowance)
 	case change.StartRaise != nil:
 		return OperationStartRaise, t.startRaise(change, result)
 	case change.EndRaise != 0:

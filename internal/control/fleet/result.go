@@ -89,6 +89,8 @@ type Result struct {
 	Raise RaiseID
 	// Stop is the stop that the change started, joined or ended.
 	Stop StopID `json:",omitempty"`
+	// Limit is the name of the limit that the change set or removed.
+	Limit string `json:",omitempty"`
 	// LoweredCount is the number of sites at which SetReserves lowered a floor.
 	LoweredCount int
 	// Schedule is the schedule that the change saved or withdrew. Warnings are those of its Admission.

@@ -91,6 +91,7 @@ func (s *State) rebuildIndexes() {
 		s.siteIndexes[s.Sites[index].ID] = index
 	}
 	s.rebuildGroupIndex()
+	s.rebuildLimitIndex(s.Calendar.Time)
 	saved := s.Results
 	s.Results = ResultLog{}
 	for _, result := range saved.Results {

@@ -4,6 +4,7 @@ package fleet
 
 import (
 	"zephra.example/zephra/internal/control/alarmlog"
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/credential"
@@ -178,6 +179,7 @@ type State struct {
 	ClosedMonths commercial.ClosedMonths
 	Raises       RaiseBook
 	Stops        StopBook
+	Limits       allowance.Book
 	Calendar     Calendar
 	// DrainingSites lists the rows whose Service is escrow.Draining.
 	DrainingSites []units.SiteIndex
@@ -217,10 +219,12 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 	timetable := lease.NewTimetable(site.Setpoint, site.Changes, site.AnchorTime.GetOffset())
 	floors := s.GetFloors(index)
 	floors.Raise = site.EnvelopeRaise
-	return lease.Envelope{
+	envelope := lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
 		Floors: floors, Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
 		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
 		IsIslandLossSaved: site.IsIslandLossSaved, Offline: s.getOfflineTimetable(index),
-	}, s.Ledger.Rows[index].State == escrow.Leased
+	}
+	s.addAllowance(index, &envelope)
+	return envelope, s.Ledger.Rows[index].State == escrow.Leased
 }

@@ -33,6 +33,8 @@ type idealSite struct {
 	roundTrip time.Duration
 	// localPower, if nonzero, is the power of an inverter under local control, which follows no setpoint.
 	localPower units.Watts
+	// ignoresAllowance is set for a controller of an earlier release.
+	ignoresAllowance bool
 }
 
 // testFleet is one replica that commits its own proposals, and its sites.
@@ -177,6 +179,10 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 				status.LeaseEnd = lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
 				status.Setpoint, status.Power = envelope.Setpoint, envelope.Setpoint
 				status.RestLevel = envelope.Floors.Total()
+				status.HasAllowance = envelope.Allowance != nil && !f.sites[site].ignoresAllowance
+				if status.KeepsAllowance = status.HasAllowance; status.HasAllowance {
+					status.Power = envelope.Allowance.Leased.Clamp(status.Power)
+				}
 				if envelope.GetStopKind() == lease.StopOutOfService {
 					status.Limit, status.Power = wire.LimitStopped, 0
 				} else if status.HasStop() {

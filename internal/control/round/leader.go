@@ -63,6 +63,7 @@ type leader struct {
 	callMeters      callMeters
 	leases          leaseState
 	offline         offlineState
+	limits          limitState
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -212,7 +213,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		}
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
 		for _, wakeAt := range []units.Instant{
-			l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge)), l.getOfflineWakeAt(),
+			l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge)), l.getOfflineWakeAt(), l.limits.wakeAt,
 		} {
 			if wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
 				plan.WakeAt = wakeAt

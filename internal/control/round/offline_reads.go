@@ -23,7 +23,7 @@ type OfflineSite struct {
 
 // FindOfflineSite returns false if a site is in contact, or holds no timetable that has yet to end.
 func (v *View) FindOfflineSite(index units.SiteIndex) (_ OfflineSite, exists bool) {
-	if v.State.Offline.FindPart(index) == nil || v.canTakeOfflinePart(index) {
+	if v.State.Offline.FindPart(index) == nil || v.canTakeEnvelope(index) {
 		return OfflineSite{}, false
 	}
 	now, end := time.Duration(v.Time.UnixNano()), v.getLatestOfflineEnd(index)

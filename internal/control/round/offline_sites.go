@@ -12,11 +12,11 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// offlineEndGuard covers the error of the saved time of an anchor, as the guard of L3 does.
-const offlineEndGuard = 5 * time.Second
+// offlineEndGuard follows the end of each timetable.
+const offlineEndGuard = lease.AnchorTimeGuard
 
-// canTakeOfflinePart reports whether a new envelope would reach a site.
-func (v *View) canTakeOfflinePart(index units.SiteIndex) bool {
+// canTakeEnvelope reports whether a new envelope would reach a site.
+func (v *View) canTakeEnvelope(index units.SiteIndex) bool {
 	record := &v.Records[index]
 	return v.State.Ledger.Rows[index].State == escrow.Leased && v.staysInContact(index) && !record.Disconnected &&
 		!record.IsOverdue && record.Status.Mode == wire.ModeLeased &&
@@ -80,7 +80,7 @@ func (v *View) describeOfflineSite(index units.SiteIndex) offline.Site {
 	row, status, terms := &v.State.Ledger.Rows[index], &v.Records[index].Status, v.State.Economics.GetTerms(index)
 	site := offline.Site{
 		Region:     v.State.GetSiteScope(index),
-		IsSilent:   !v.canTakeOfflinePart(index),
+		IsSilent:   !v.canTakeEnvelope(index),
 		Efficiency: terms.Efficiency,
 	}
 	timetables := v.listOfflineTimetables(index)
@@ -94,12 +94,9 @@ func (v *View) describeOfflineSite(index units.SiteIndex) offline.Site {
 		isHeldAtZero(status) {
 		return site
 	}
-	site.Power = lease.PowerRange{Min: -v.getRatedPower(index), Max: v.getDischargePower(index)}
-	if terms.Import.IsSet {
-		site.Power.Min = site.Power.Clamp(min(status.Load-terms.Import.Power, 0))
-	}
-	if terms.Export.IsSet {
-		site.Power.Max = site.Power.Clamp(max(status.Load+terms.Export.Power, 0))
+	site.Power = v.getMeteredRange(index)
+	if limited := v.State.Limits.FindRow(index); limited != nil {
+		site.Power = limited.Current.Fallback.GetRange().ClampRange(site.Power)
 	}
 	// A part takes no charge that an open raise will need, because no later floor may reach the site.
 	floor, charge := v.predictRestLevel(index), v.estimateCharge(index)

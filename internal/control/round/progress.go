@@ -60,6 +60,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Stop != 0 {
 		return v.getStopProgress(result)
 	}
+	if result.Limit != "" {
+		return v.getLimitProgress(result)
+	}
 	if result.Raise != 0 {
 		return v.getRaiseProgress(result)
 	}

@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -161,7 +162,8 @@ func (v *View) getMaxChargePower(site units.SiteIndex) units.Watts {
 		// A load that is at the limit now is unlikely to stay there, so it does not force the floor days ahead.
 		power = min(power, max(limit.Power-status.Load, limit.Power/10))
 	}
-	return power
+	// The same holds for the present step of a limit.
+	return min(power, max(v.getLimitedPower(site, 0)[allowance.Charge], power/10))
 }
 
 // preferRaiseCharging makes a site without a tariff or a plan charge evenly for its raises. Plans do so for the others.

@@ -125,7 +125,7 @@ func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
 	if limit := v.State.Economics.GetTerms(index).Import; limit.IsSet {
 		power = min(max(power, v.Records[index].Status.Load-limit.Power), 0)
 	}
-	return power
+	return v.RestrictToAllowance(index, lease.PowerRange{Min: power}).Min
 }
 
 // mustRecharge reports whether a site would recharge at full power under the total floor.

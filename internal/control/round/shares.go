@@ -190,13 +190,19 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 		Overlap:   delivery.SubtractLoss(accounting.GetOverlap(row.GetBase())),
 		Goal:      delivery.SubtractLoss(saved.Goal),
 	}
+	if row.IsLimited {
+		site.Granted = v.getAllocatedShare(index)
+		site.Confirmed, site.Limit = row.LimitReserve(site.Confirmed), row.LimitReserve(site.Limit)
+		site.Goal, site.Present = row.LimitReserve(site.Goal), row.LimitReserve(site.Present)
+		site.Buffer = row.LimitReserve(site.Present+site.Buffer) - site.Present
+	}
 	if row.Service == escrow.OutOfService && !record.IsReachable(v.Now) {
 		row.Counted = false // It will not confirm the share that it has kept.
 	}
 	if !row.Counted || row.IsBlocked {
 		site.State = allocator.Excluded
 	} else if !record.IsReachable(v.Now) {
-		site.State, site.Granted = allocator.Frozen, delivery.ComputeReserve(row.Granted)
+		site.State, site.Granted = allocator.Frozen, row.LimitReserve(delivery.ComputeReserve(row.Granted))
 		if v.State.Ledger.GetPossibleDeficit() > 0 { // A raise that may never arrive covers no deficit (E1).
 			site.Granted = site.Confirmed
 		}
@@ -257,8 +263,19 @@ func (v *View) computePresentShares(
 // convertToShare returns the stored energy for a result of the allocator.
 func (v *View) convertToShare(index units.SiteIndex, delivered units.WattHours) units.WattHours {
 	delivery, granted := v.State.GetDelivery(index), v.State.Ledger.Rows[index].Granted
-	if delivered == delivery.SubtractLoss(granted) {
+	if delivered == v.getAllocatedShare(index) {
 		return granted
 	}
 	return delivery.AddLoss(delivered)
+}
+
+// getAllocatedShare returns a site's granted share after losses. It hides the part that a limit keeps from the grid, so
+// that the allocator replaces that part without releasing it (G3), unless a drain or a floor needs its capacity.
+func (v *View) getAllocatedShare(index units.SiteIndex) units.WattHours {
+	row := &v.State.Ledger.Rows[index]
+	granted := v.State.GetDelivery(index).SubtractLoss(row.Granted)
+	if !row.IsLimited || row.Granted > row.GetShareLimit(v.State.Ledger.Policy.Accounting) {
+		return granted
+	}
+	return row.LimitReserve(granted)
 }

@@ -214,6 +214,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 		available.Max = max(available.Max, 0)
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
+	l.restrictLimitedSite(index, site)
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	// A ramp takes longer for a block than for a proportional part.
@@ -252,6 +253,7 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	site.Current = current
 	if position > 0 && input.projection != nil {
 		input.projection.extendRanges(&input.timetable, l.dispatch.getNow(), at, site)
+		l.restrictLimitedSite(index, site)
 	}
 	l.suspendCharging(index, l.dispatch.intervals[position].Start, site)
 	l.applyAllowance(index, position, site)

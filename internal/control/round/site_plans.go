@@ -166,7 +166,7 @@ func (v *View) estimateLowestPower(index units.SiteIndex) units.Watts {
 	if limit := v.State.Economics.GetTerms(index).Import; limit.IsSet {
 		lowest = max(lowest, status.Load-limit.Power)
 	}
-	return lowest
+	return v.RestrictToAllowance(index, lease.PowerRange{Min: lowest, Max: max(lowest, 0)}).Min
 }
 
 // GetLowestPower returns the lowest power that a responsive site offers to an order.

@@ -97,6 +97,7 @@ func (l *leader) queueStatuses(view *View) {
 	l.dispatch.growRegions(len(l.State.Regions))
 	l.dispatch.recordArrivals(view, changed)
 	l.dispatch.recordArrivals(view, routine)
+	l.limits.markSites(&l.State.Limits, changed...)
 	for _, backlog := range []*statusBacklog{&l.dispatch.backlog, &l.leases.backlog} {
 		backlog.changed.sites.addAll(changed)
 		backlog.routine.sites.addAll(routine)

@@ -1,0 +1,164 @@
+package fleet
+
+import (
+	"iter"
+	"slices"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// reserveReviewInterval is the period at which the deliverable reserve follows the steps of the limits.
+const reserveReviewInterval = allowance.MinStepDuration
+
+// AllowanceRound holds the leader's changes of allowances (G2). It needs State.AcceptsLimits.
+type AllowanceRound struct {
+	// Confirmations name the index of the allowance.Row.Version that each site keeps.
+	Confirmations SiteValues[int64]
+	// Losses lists the sites that keep no allowance, and so count at their rated power.
+	Losses []units.SiteIndex
+	// Grants are saved as far as the limits permit.
+	Grants SiteValues[allowance.Grant]
+}
+
+// CountItems returns the length of all lists.
+func (r *AllowanceRound) CountItems() int {
+	return len(r.Confirmations) + len(r.Losses) + len(r.Grants)
+}
+
+func codeAllowanceRound(coder *codec.Codec, round *AllowanceRound) {
+	codeSiteInts(coder, 1, &round.Confirmations)
+	codec.PackedList(coder, 2, &round.Losses, MaxSiteCount, codeSiteIndex)
+	codeSiteStructs(coder, 3, &round.Grants, func(coder *codec.Codec, grant *allowance.Grant) {
+		codec.Int(coder, 1, &grant.Leased[allowance.Discharge])
+		codec.Int(coder, 2, &grant.Leased[allowance.Charge])
+		codec.Int(coder, 3, &grant.Fallback[allowance.Discharge])
+		codec.Int(coder, 4, &grant.Fallback[allowance.Charge])
+		codec.Int(coder, 5, &grant.Until)
+	})
+}
+
+// addAllowance adds the allowance of a site, if it has one, to its envelope.
+func (s *State) addAllowance(index units.SiteIndex, envelope *lease.Envelope) {
+	row := s.Limits.FindRow(index)
+	if row == nil {
+		return
+	}
+	envelope.Allowance = row.GetEnvelopeAllowance(s.Sites[index].AnchorTime)
+	if envelope.GetStopKind() == lease.StopNone {
+		envelope.Power = lease.RestrictRange(envelope.Power, envelope.Allowance.Leased)
+		envelope.FallbackPower = lease.RestrictRange(envelope.FallbackPower, envelope.Allowance.Fallback)
+	}
+}
+
+// rebuildLimitIndex calls allowance.Book.Rebuild.
+func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
+	return s.Limits.Rebuild(len(s.Sites), func(site units.SiteIndex) allowance.Member {
+		row := &s.Ledger.Rows[site]
+		return allowance.Member{
+			ID:              s.Sites[site].ID,
+			Path:            s.GetPath(site),
+			RatedPower:      s.Sites[site].RatedPower,
+			IsRetired:       row.State == escrow.Retired,
+			MayHoldEnvelope: row.State != escrow.NeverLeased || row.AwaitsFloors,
+		}
+	}, s.Version, now)
+}
+
+func (t *transaction) issueAllowance(site units.SiteIndex) {
+	if t.Ledger.Rows[site].State != escrow.Retired {
+		t.issueEnvelope(site)
+	}
+}
+
+// applyAllowances follows the entry's leases and requests, and then applies its AllowanceRound.
+func (t *transaction) applyAllowances() {
+	book, round, now := &t.Limits, &t.command.Allowances, t.command.Time
+	if len(book.Limits)+len(book.Rows) == 0 {
+		return
+	}
+	for _, expiry := range t.command.Expiries {
+		if row := book.FindRow(expiry.Site); row != nil && t.Ledger.Rows[expiry.Site].State == escrow.Expired {
+			row.Expire()
+		}
+	}
+	for _, site := range round.Losses {
+		if row := book.FindRow(site); row != nil {
+			row.SetLost(now)
+		}
+	}
+	for _, item := range round.Confirmations {
+		if row := book.FindRow(item.Site); row != nil && row.Version.Index == uint64(item.Value) {
+			t.changesLimitedSites = t.changesLimitedSites || len(row.Departures) > 0
+			row.Confirm()
+		}
+	}
+	t.followLimitedSites()
+	if len(round.Grants) == 0 {
+		return
+	}
+	counter := book.NewCounter(now)
+	for _, item := range round.Grants {
+		position, exists := book.FindPosition(item.Site)
+		if exists && t.Ledger.Rows[item.Site].State != escrow.Retired &&
+			counter.Grant(position, item.Value, t.Version) {
+			t.issueEnvelope(item.Site)
+		}
+	}
+}
+
+// followLimitedSites updates the rows and the deliverable reserve after a change of the limits' sites, and the latter
+// also as time passes.
+func (t *transaction) followLimitedSites() {
+	book, now := &t.Limits, t.command.Time
+	hasOperation := func(operations ...Operation) bool {
+		return slices.ContainsFunc(t.effect.Results, func(result *Result) bool {
+			return result.Version == t.Version && result.Refusal == nil && slices.Contains(operations, result.Operation)
+		})
+	}
+	if t.changesLimitedSites || len(t.effect.Moved) > 0 ||
+		hasOperation(OperationAddSites, OperationEditSite, OperationRetireSite) {
+		for _, site := range t.rebuildLimitIndex(now) {
+			t.Ledger.SetMaxDeliverable(site, false, 0)
+			t.issueAllowance(site)
+		}
+		for position := range book.Rows {
+			if site := book.Rows[position].Site; t.Ledger.Rows[site].State == escrow.Retired { // It never expires.
+				book.Rows[position].LimitLease(t.Sites[site].AnchorTime.Add(lease.Duration))
+			}
+		}
+		book.Revision++
+	} else if now < book.ReviewAt &&
+		!hasOperation(OperationSetSettings) {
+		return
+	}
+	book.ReviewAt = now.Add(reserveReviewInterval)
+	t.updateDeliverableReserves(func(visit func(int) bool) {
+		for position := 0; position < len(book.Rows) && visit(position); position++ {
+		}
+	})
+}
+
+// updateDeliverableReserves gives each site of positions its part, by rated power, of the energy that its limits let
+// pass within the call duration (G3). The result holds for a call that starts by the next review.
+func (t *transaction) updateDeliverableReserves(positions iter.Seq[int]) {
+	book, duration := &t.Limits, t.Standby.GetCallDuration()
+	means := map[int]allowance.Powers{}
+	getMean := func(limit int) allowance.Powers {
+		mean, exists := means[limit]
+		if !exists {
+			first, last := t.command.Time, t.command.Time.Add(reserveReviewInterval)
+			mean = book.GetMeanPower(limit, first, first.Add(duration)).
+				Min(book.GetMeanPower(limit, last, last.Add(duration)))
+			means[limit] = mean
+		}
+		return mean
+	}
+	for position := range positions {
+		site, power := book.Rows[position].Site, book.GetProportionalPower(position, getMean)[allowance.Discharge]
+		t.Ledger.SetMaxDeliverable(site, power < t.Sites[site].RatedPower, power.For(duration))
+	}
+}
