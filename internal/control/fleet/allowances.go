@@ -110,6 +110,13 @@ func (t *transaction) applyAllowances() {
 	}
 }
 
+// followMovedSites follows the moves between groups that come after applyAllowances.
+func (t *transaction) followMovedSites() {
+	if len(t.effect.Moved) > 0 && len(t.Limits.Limits)+len(t.Limits.Rows) > 0 {
+		t.followLimitedSites()
+	}
+}
+
 // followLimitedSites updates the rows and the deliverable reserve after a change of the limits' sites, and the latter
 // also as time passes.
 func (t *transaction) followLimitedSites() {
