@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// overloadDelay is the wait of statuses or entries from which a node is overloaded. Renewals bear about 2 s (L6).
-	overloadDelay = 200 * time.Millisecond
+	// overloadDelay is the wait of statuses or entries from which a node is overloaded. It exceeds the
+	// plan of a large order. Renewals tolerate about 2 s (L6).
+	overloadDelay = 400 * time.Millisecond
 	// maxOverloadDuration bounds the time for which one long wait, as in a pause of the process, sheds requests.
 	maxOverloadDuration = 2 * time.Second
 	// leaderOverloadDuration outlasts the gaps between the batches of an overloaded leader.

@@ -179,11 +179,12 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 
 // countPassedLowerings returns the number of leading lowerings whose checks show no split. A later check has no more
 // evidence than an earlier one, so one pass over the fleet finds the first check that each site has yet to answer.
-func (c *contactChecks) countPassedLowerings(view *View) int {
+// The evidence must still be recent after margin.
+func (c *contactChecks) countPassedLowerings(view *View, margin time.Duration) int {
 	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
 	total, added := view.sumExpectedSites(), make([]siteTally, len(c.lowerings))
 	compareToAnswers := func(check contactCheck, record *contact.StatusRecord) int {
-		if c.hasAnswered(check, record, view.Now) {
+		if c.hasAnswered(check, record, view.Now.Add(margin)) {
 			return -1
 		}
 		return 1
@@ -223,9 +224,12 @@ type splitVerdict struct {
 	split, knownSplit string
 }
 
-func (c *contactChecks) findVerdict(view *View) splitVerdict {
+func (c *contactChecks) findVerdict(view *View, margin time.Duration) splitVerdict {
 	verdict := splitVerdict{
-		at: view.Now, count: len(c.lowerings), passedCount: c.countPassedLowerings(view), knownSplit: view.FindSplit(),
+		at:          view.Now,
+		count:       len(c.lowerings),
+		passedCount: c.countPassedLowerings(view, margin),
+		knownSplit:  view.FindSplit(),
 	}
 	if waiting := c.lowerings[verdict.passedCount:]; len(waiting) > 0 && view.Now >= waiting[0].check.deadline {
 		verdict.split, _ = view.findSplitBy(func(record *contact.StatusRecord) bool {

@@ -137,7 +137,7 @@ func TestVerdictOnManyLoweringsEqualsTheirSeparateChecks(t *testing.T) {
 		for expected < len(checks.lowerings) && separate.findSplit(checks.lowerings[expected].check, view) == "" {
 			expected++
 		}
-		require.Equal(t, expected, checks.countPassedLowerings(view))
+		require.Equal(t, expected, checks.countPassedLowerings(view, 0))
 		require.Equal(t, separate.minConfirmed, checks.minConfirmed)
 		passedCounts[expected] = true
 	}

@@ -16,11 +16,14 @@ const (
 	urgentPauseFactor = 2
 	// maxTaskPause bounds the pause after a task that a stall has prolonged.
 	maxTaskPause = 2 * time.Second
-	// maxVerdictPause bounds the pause after a verdict, which adds to the time of every lowering.
-	maxVerdictPause = 150 * time.Millisecond
+	// maxVerdictPause bounds the pause after a verdict that took less, because it adds to the time of every lowering.
+	maxVerdictPause = 200 * time.Millisecond
 	// maxTaskAge is the age of a task's view beyond which its evidence is checked again. With maxEvidenceAge, it leaves
 	// half a second of the 5 s of E5 for the commit.
 	maxTaskAge = 250 * time.Millisecond
+	// slowVerdictMargin extends maxTaskAge after a verdict that has exceeded it. The evidence must be that much younger,
+	// as the answers to a probe are.
+	slowVerdictMargin = time.Second
 )
 
 type taskKind int
@@ -40,6 +43,8 @@ type ReserveTask struct {
 	// lowerings is a copy of those that were pending at the start, and shareBuffer is memory that owner does not read.
 	lowerings   []pendingLowering
 	shareBuffer []allocator.Site
+	// verdictMargin is that of taskState at the start.
+	verdictMargin time.Duration
 
 	// worker is the copy of owner that Run changed. It is nil if the view was of another term.
 	worker    *leader
@@ -59,6 +64,8 @@ type taskState struct {
 	pausedUntil [taskKindCount]units.Instant
 	shareBuffer []allocator.Site
 	splitInputs splitInputChanges
+	// verdictMargin is slowVerdictMargin or 0.
+	verdictMargin time.Duration
 }
 
 // StartReserveTask returns the task that is due, or nil. The caller runs it and passes it to FinishReserveTask.
@@ -74,6 +81,7 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 	switch {
 	case len(l.checks.lowerings) > 0 && !isPaused(taskLowerings):
 		task.kind, task.lowerings = taskLowerings, slices.Clone(l.checks.lowerings)
+		task.verdictMargin = l.tasks.verdictMargin
 	case !l.isInFlight[fleet.KindAllocation] && (isAllocationDue || l.getActiveCallID() != l.allocation.call.id):
 		task.kind, task.shareBuffer = taskAllocation, l.tasks.shareBuffer
 	case r.State.Raises.IsUsed() && now >= l.raises.nextAt && !isPaused(taskRaises):
@@ -100,7 +108,7 @@ func (t *ReserveTask) Run(view *View) {
 		t.command = t.worker.planRaises(view)
 	default:
 		t.worker.checks.lowerings = t.lowerings
-		t.verdict = t.worker.checks.findVerdict(view)
+		t.verdict = t.worker.checks.findVerdict(view, t.verdictMargin)
 	}
 }
 
@@ -123,7 +131,8 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 	}
 	runTime := task.finishedAt.Sub(task.plannedAt) + task.copyTime
 	pause, isOld := min(pauseFactor*runTime, maxTaskPause), age > maxTaskAge
-	isLate := isOld || l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
+	canMakeSplit := l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
+	isLate := isOld || canMakeSplit
 	var check contactCheck
 	switch worker := task.worker; task.kind {
 	case taskAllocation:
@@ -135,15 +144,17 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		check, l.raises = l.raises.check, worker.raises
 		l.raises.check = l.adoptCheck(check, task, worker.raises.check, view.Now)
 	default:
-		switch {
-		case isOld && !l.canProbeOften():
+		l.tasks.verdictMargin = 0
+		if isOld && !l.canProbeOften() {
 			// The leader is behind, and a pass over so large a fleet would keep orders and renewals from the lock.
-			task.verdict = splitVerdict{at: view.Now, count: task.verdict.count}
-		case isLate:
-			task.verdict = l.checks.findVerdict(view)
-		default:
-			pause = min(pause, maxVerdictPause)
+			l.tasks.verdictMargin = slowVerdictMargin
+			if canMakeSplit || age-task.verdictMargin > maxTaskAge {
+				task.verdict = splitVerdict{at: view.Now, count: task.verdict.count}
+			}
+		} else if isLate {
+			task.verdict = l.checks.findVerdict(view, 0)
 		}
+		pause = min(pause, max(maxVerdictPause, runTime))
 		l.decideLowerings(view, task.verdict)
 		l.tasks.pausedUntil[task.kind] = view.Now.Add(max(pause, minDecisionInterval))
 		return nil

@@ -42,19 +42,6 @@ func TestScheduleOfAnUnprobedFleetWaitsForOneReport(t *testing.T) {
 	}
 }
 
-func TestLateVerdictOfAnUnprobedFleetDecidesNothing(t *testing.T) {
-	for age, expectedCount := range map[time.Duration]int{maxTaskAge: 1, maxTaskAge + 1: 0} {
-		l, view := newUnprobedFleet(70_000)
-		l.checks.lowerings = []pendingLowering{{check: l.checks.startCheck(view.Now.Add(-time.Second))}}
-		verdict := l.checks.findVerdict(view)
-		require.Equal(t, 1, verdict.passedCount)
-		l.tasks.finished = &ReserveTask{kind: taskLowerings, worker: l, plannedAt: view.Now, verdict: verdict}
-		view.Now = view.Now.Add(age)
-		l.adoptReserveTask(view)
-		require.Len(t, l.requests, expectedCount, "at an age of %v", age)
-	}
-}
-
 // BenchmarkWaitingSchedule times one poll of a schedule that waits for the sites' reports, under the lock.
 func BenchmarkWaitingSchedule(b *testing.B) {
 	l, view := newUnprobedFleet(benchmarkSiteCount)

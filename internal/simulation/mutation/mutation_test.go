@@ -37,6 +37,7 @@ var allMutants = slices.Concat(
 	ledgerMutants,
 	stopMutants,
 	offlineMutants,
+	overloadMutants,
 	positionMutants,
 	readingMutants,
 	replicationMutants,

@@ -1,0 +1,11 @@
+package mutation
+
+// overloadMutants break the rules of a leader that is behind.
+var overloadMutants = []mutant{
+	{"E5 a slow verdict keeps no margin in its evidence",
+		detector{"control/round", "TestSlowVerdictOfAnUnprobedFleetNeedsYoungerEvidence", "on old reports"},
+		[]replacement{{"control/round/evidence.go", "view.Now.Add(margin)", "view.Now.Add(0 * margin)"}}},
+	{"E5 a verdict outlasts its margin",
+		detector{"control/round", "TestSlowVerdictOfAnUnprobedFleetNeedsYoungerEvidence", "unexpectedly slow"},
+		[]replacement{{"control/round/reserve_task.go", "age-task.verdictMargin > maxTaskAge", "false"}}},
+}
