@@ -16,8 +16,15 @@ func GenerateSecret() (secret, sha256 string) {
 	return secret, auth.HashSecret(secret)
 }
 
+// TokenLimits restricts the changes of a token with role trader. A zero field restricts nothing.
+type TokenLimits struct {
+	Scope    string `json:"scope,omitempty" maxLength:"259" doc:"The region or group in which the token may trade and set prices."`
+	MaxPower Watts  `json:"max_power_w,omitempty" minimum:"0" maximum:"1000000000000" doc:"Bounds the sum of the token's trades at any time, in each direction."`
+}
+
 // TokenRequest describes an API token to create.
 type TokenRequest struct {
+	TokenLimits
 	Name       string   `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
 	Role       string   `json:"role" enum:"operator,read-only,trader,client"`
 	SHA256     string   `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
@@ -27,6 +34,7 @@ type TokenRequest struct {
 
 // Token describes an API token.
 type Token struct {
+	TokenLimits
 	Name      string    `json:"name"`
 	Role      string    `json:"role" enum:"operator,read-only,trader,client"`
 	IsRevoked bool      `json:"revoked"`

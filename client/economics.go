@@ -50,7 +50,7 @@ const NoLimit Watts = -1
 // of the commitment needs its export limit is listed in Change.RefusedSites, and the other sites are saved.
 type TermsUpdate struct {
 	SiteIDs     []string `json:"site_ids,omitempty"`
-	Region      string   `json:"region,omitempty" maxLength:"64" doc:"Every present site of this region, instead of site_ids."`
+	Region      string   `json:"region,omitempty" maxLength:"259" doc:"Every present site of this region or group, instead of site_ids."`
 	Tariff      *string  `json:"tariff,omitempty" maxLength:"64" doc:"Name of a saved tariff, or empty for none."`
 	TimeZone    *string  `json:"time_zone,omitempty" minLength:"1" maxLength:"64" doc:"IANA name. A site with a tariff needs one."`
 	ImportLimit *Watts   `json:"import_limit_w,omitempty" minimum:"-1" maximum:"1000000000000" doc:"-1 for none."`

@@ -135,6 +135,7 @@ type FleetStatus struct {
 	Stops                   []Stop            `json:"stops,omitempty" doc:"The stops that are in force."`
 	UndeliverableCommitment WattHours         `json:"undeliverable_commitment_wh,omitempty" doc:"Part of the active commitment that only stopped sites hold."`
 	Regions                 []Region          `json:"regions"`
+	GroupCount              int               `json:"group_count,omitempty"`
 	Orders                  []Order           `json:"orders" doc:"Active and scheduled orders."`
 	Claims                  []Claim           `json:"claims" doc:"The calls, schedules, orders and signals that apply now."`
 	Target                  *Watts            `json:"target_w,omitempty" doc:"The power that they add up to. Absent without any."`

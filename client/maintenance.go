@@ -35,6 +35,7 @@ type SiteEdit struct {
 	Region     string    `json:"region,omitempty" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
 	Capacity   WattHours `json:"capacity_wh,omitempty" minimum:"1000" maximum:"1000000000000"`
 	RatedPower Watts     `json:"rated_power_w,omitempty" minimum:"1" maximum:"1000000000000"`
+	Group      *string   `json:"group,omitempty" maxLength:"259" doc:"Empty for no group. A new region without it also ends the group."`
 }
 
 // ServiceRequest is the body of Client.SetSiteService.

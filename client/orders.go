@@ -10,7 +10,7 @@ import (
 // OrderRequest asks for a summed battery power. It replaces the active order of the same scope.
 type OrderRequest struct {
 	Power      Watts     `json:"power_w" minimum:"-1000000000000" maximum:"1000000000000" doc:"Positive is discharge."`
-	Region     string    `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
+	Region     string    `json:"region,omitempty" maxLength:"259" doc:"A region or a group, such as north/node-11. Empty for the whole fleet."`
 	Start      time.Time `json:"start,omitzero" doc:"Absent: at once."`
 	DurationMS int64     `json:"duration_ms,omitempty" minimum:"0" maximum:"31536000000" doc:"Zero: until replaced or cancelled."`
 	// Source and Sequence are set by Client.PlaceOrder if Source is empty.

@@ -11,7 +11,7 @@ const reserveRaisesPath = "/v1/reserve-raises"
 
 // RaiseTerms are the amount and the times of a temporary raise. Exactly one of Reserve and ReservePercent is set.
 type RaiseTerms struct {
-	Region         string    `json:"region,omitempty" maxLength:"64"`
+	Region         string    `json:"region,omitempty" maxLength:"259" doc:"A region or a group."`
 	Reserve        WattHours `json:"reserve_wh,omitempty" minimum:"0" maximum:"1000000000000"`
 	ReservePercent float64   `json:"reserve_percent,omitempty" minimum:"0" maximum:"100" doc:"Of each capacity."`
 	ReadyBy        time.Time `json:"ready_by" doc:"A time in the past means at once."`

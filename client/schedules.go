@@ -19,7 +19,7 @@ type ScheduleInterval struct {
 // that it omits.
 type ScheduleRequest struct {
 	Reference   string             `json:"reference,omitempty" maxLength:"128" doc:"Required for a new schedule."`
-	Region      string             `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
+	Region      string             `json:"region,omitempty" maxLength:"259" doc:"A region or a group, such as north/node-11. Empty for the whole fleet."`
 	PricePerMWh *float64           `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 	Intervals   []ScheduleInterval `json:"intervals" minItems:"1" maxItems:"2028" nullable:"false" doc:"By start."`
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,7 +103,9 @@ type SettlementReport struct {
 // SettlementQuery selects a report. The period is Month, or else From to To, or else that of Trade, or else 24 hours.
 type SettlementQuery struct {
 	// Trade is empty for all trades. BySite needs one.
-	Trade    string
+	Trade string
+	// Scope selects the trades in a region or a group.
+	Scope    string
 	Month    string
 	From, To time.Time
 	// By is ByTrade by default. IntervalMinutes applies to ByInterval, and is 15 by default.
@@ -133,7 +136,7 @@ type CloseMonthRequest struct {
 func (c *Client) GetSettlement(ctx context.Context, query SettlementQuery) (SettlementReport, error) {
 	return getResource[SettlementReport](ctx, c, "/v1/settlement", parameters{
 		"trade": query.Trade, "month": query.Month, "from": query.From, "to": query.To,
-		"by": string(query.By), "interval_minutes": query.IntervalMinutes,
+		"scope": query.Scope, "by": string(query.By), "interval_minutes": query.IntervalMinutes,
 	})
 }
 
@@ -154,6 +157,10 @@ func (r SettlementReport) ListRows() [][]string {
 		rows := [][]string{
 			{"site_id", "region", "battery_kwh", "metered_kwh", "status", "metered_low_kwh", "metered_high_kwh"},
 		}
+		hasGroups := slices.ContainsFunc(r.Sites, func(site SiteSettlement) bool { return site.Group != "" })
+		if hasGroups {
+			rows[0] = append(rows[0], "group")
+		}
 		for _, site := range r.Sites {
 			row := []string{
 				site.SiteID,
@@ -162,7 +169,10 @@ func (r SettlementReport) ListRows() [][]string {
 				formatKWh(site.Metered),
 				string(site.Status),
 			}
-			rows = append(rows, append(row, site.listCells()...))
+			if row = append(row, site.listCells()...); hasGroups {
+				row = append(row, site.Group)
+			}
+			rows = append(rows, row)
 		}
 		return rows
 	}

@@ -12,7 +12,7 @@ const DefaultSignalTimeout = 10 * time.Second
 // SignalValue is one value of a regulation signal. It is added to the order or schedule of its scope.
 type SignalValue struct {
 	Power     Watts  `json:"power_w" minimum:"-1000000000000" maximum:"1000000000000" doc:"Positive is discharge."`
-	Region    string `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
+	Region    string `json:"region,omitempty" maxLength:"259" doc:"A region or a group, such as north/node-11. Empty for the whole fleet."`
 	TimeoutMS int64  `json:"timeout_ms,omitempty" minimum:"0" maximum:"30000" doc:"Lifetime of the value. Zero: 10 s."`
 	// Source and Sequence are set by Client.SendSignal if Source is empty.
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender."`

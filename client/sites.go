@@ -11,6 +11,7 @@ import (
 type SiteSpec struct {
 	ID            string    `json:"id" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
 	Region        string    `json:"region" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Group         string    `json:"group,omitempty" maxLength:"259" doc:"A path such as north/node-11/feeder-17. A request may omit the region."`
 	Capacity      WattHours `json:"capacity_wh" minimum:"1000" maximum:"1000000000000"`
 	RatedPower    Watts     `json:"rated_power_w" minimum:"1" maximum:"1000000000000"`
 	MakerMinimum  WattHours `json:"maker_minimum_wh" minimum:"0"`
@@ -68,6 +69,8 @@ type Site struct {
 	DrainCause     DrainCause   `json:"drain_cause,omitempty" enum:"holds_share,no_contact,old_release,not_at_rest"`
 	RegularReserve WattHours    `json:"regular_reserve_wh" doc:"client_reserve_wh without temporary raises."`
 
+	NextGroup *string `json:"next_group,omitempty" doc:"Present while a move is pending. Empty for no group."`
+
 	Conditions []SiteCondition `json:"conditions,omitempty" doc:"Why the site needs attention, as of its reading."`
 }
 
@@ -108,7 +111,8 @@ type ChargeLevel struct {
 // SiteQuery selects a page of sites. Zero fields select everything.
 type SiteQuery struct {
 	// Search is a substring of the site ID.
-	Search    string
+	Search string
+	// Region is the path of a region or a group.
 	Region    string
 	Lease     LeaseState
 	Condition SiteCondition
@@ -166,8 +170,8 @@ func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, erro
 	})
 }
 
-// SelectSites returns the unretired sites of region, or of the fleet if region is empty. If isNew is true, it returns
-// only those that have never enrolled or connected, and have no valid enrollment token.
+// SelectSites returns the unretired sites of a region or a group, or of the fleet if region is empty. If isNew is true,
+// it returns only those that have never enrolled or connected, and have no valid enrollment token.
 func (c *Client) SelectSites(ctx context.Context, region string, isNew bool) (SiteSelection, error) {
 	return getResource[SiteSelection](ctx, c, "/v1/site-ids", parameters{"region": region, "new": isNew})
 }

@@ -11,7 +11,7 @@ const stopsPath = "/v1/stops"
 
 // StopRequest sets every battery of a scope to 0 W until an operator resumes it.
 type StopRequest struct {
-	Scope  string `json:"scope,omitempty" maxLength:"300" doc:"fleet, which is the default, a region, or site:ID. A stop that a recovery has adopted shows 'recovered sites'."`
+	Scope  string `json:"scope,omitempty" maxLength:"300" doc:"fleet, which is the default, a region, a group, or site:ID. A stop that a recovery has adopted shows 'recovered sites'."`
 	Reason string `json:"reason" minLength:"1" maxLength:"500"`
 }
 

@@ -97,13 +97,14 @@ func newTokensCommand() *cobra.Command {
 func writeTokens(output io.Writer, list client.TokenList) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("NAME", "ROLE", "REVOKED", "SITES", "EXPIRES")
+	table.addRow("NAME", "ROLE", "REVOKED", "SITES", "EXPIRES", "SCOPE", "MAX POWER")
 	for _, token := range list.Tokens {
 		var expiry any = "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt
 		}
-		table.addRow(token.Name, token.Role, token.IsRevoked, token.SiteIDs, expiry)
+		table.addRow(token.Name, token.Role, token.IsRevoked, token.SiteIDs, expiry,
+			formatOptional(token.Scope), omitZero(token.MaxPower))
 	}
 }
 
@@ -116,10 +117,16 @@ func newCreateTokenCommand() *cobra.Command {
 	role := command.Flags().String("role", string(config.RoleReadOnly), "operator, read-only, trader or client")
 	siteIDs := command.Flags().StringSlice("sites", nil, "the `IDs` of the sites that role client may read")
 	lifetime := command.Flags().Duration("valid-for", 0, "lifetime of the token; by default it never expires")
+	var limits client.TokenLimits
+	addPathFlags(command, &limits.Scope, "the region or `group` in which role trader may trade")
+	addFlag(command, &limits.MaxPower, parsePower, "max-power", "the most `power` that role trader may trade at a time")
 	path := command.Flags().String("output", "", "new profile `file`")
 	generate := func(ctx context.Context, _ *client.Client, _ []string) ([]byte, error) {
 		if command.Flags().Changed("valid-for") && *lifetime < time.Second {
 			return nil, fmt.Errorf("--valid-for is %v, expected at least 1s", *lifetime)
+		}
+		if command.Flags().Changed("max-power") && limits.MaxPower <= 0 {
+			return nil, fmt.Errorf("--max-power is %s, expected more than 0", formatValue(limits.MaxPower))
 		}
 		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, generateChangeSecret(ctx))
 	}
@@ -137,7 +144,7 @@ func newCreateTokenCommand() *cobra.Command {
 			}
 			return api.CreateToken(ctx, client.TokenRequest{
 				Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token), SiteIDs: *siteIDs,
-				LifetimeMS: lifetime.Milliseconds(),
+				LifetimeMS: lifetime.Milliseconds(), TokenLimits: limits,
 			})
 		},
 	)

@@ -51,6 +51,7 @@ func NewCommands() []*cobra.Command {
 			newRevokeCertificateCommand(),
 			newSitePlanCommand(),
 		),
+		newGroupsCommand(),
 		newOpenADRCommand(),
 		newTokensCommand(),
 		newAlarmsCommand(),

@@ -61,9 +61,9 @@ func newExportCommand() *cobra.Command {
 		"",
 		"`file` that lists the exported readings, which a later export leaves out",
 	)
-	flags.StringVar(&job.region, "region", "", "only the present sites of this `region`")
+	addPathFlags(command, &job.region, "only the present sites of this region or `group`")
 	flags.StringSliceVar(&job.siteIDs, "sites", nil, "only the sites with these `IDs`")
-	command.MarkFlagsMutuallyExclusive("region", "sites")
+	command.MarkFlagsMutuallyExclusive("scope", "region", "sites")
 	requireFlags(command, "output")
 	writeText := func(output io.Writer, done readingExport) {
 		fmt.Fprintf(output, "Wrote %d readings of %d sites to %s.\n", done.ReadingCount, done.SiteCount, done.Path)
@@ -141,7 +141,7 @@ func (e *readingExport) listSites(ctx context.Context, api *client.Client) (site
 		}
 	}
 	if len(siteIDs) == 0 && e.region != "" {
-		return nil, fmt.Errorf("--region %q has no site", e.region)
+		return nil, fmt.Errorf("the scope %q has no site", e.region)
 	}
 	return siteIDs, nil
 }

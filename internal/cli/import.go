@@ -4,13 +4,11 @@ import (
 	"context"
 	"io"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/importer/siteimport"
 )
 
 func newImportSitesCommand() *cobra.Command {
@@ -19,7 +17,7 @@ func newImportSitesCommand() *cobra.Command {
 		Long: "Add the sites of a CSV file, all or none. These columns are required:\n\n" +
 			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n" +
 			"  clinic-7,north,600,250,30,40\n\n" +
-			"Optional: tariff, time_zone, import_limit_kw, export_limit_kw, efficiency and wear_per_kwh.\n" +
+			"Optional: group, tariff, time_zone, import_limit_kw, export_limit_kw, efficiency and wear_per_kwh.\n" +
 			"A warning names each other column.",
 	}
 	isDryRun := command.Flags().Bool(
@@ -29,12 +27,7 @@ func newImportSitesCommand() *cobra.Command {
 	)
 	givenKey := addKeyFlag(command)
 	return bindClient(command, func(ctx context.Context, call invocation) error {
-		file, err := os.Open(call.arguments[0])
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		csv, err := io.ReadAll(io.LimitReader(file, siteimport.MaxFileSize+1)) // The node refuses the extra byte.
+		csv, err := readSiteFile(call.arguments[0])
 		if err != nil {
 			return err
 		}
@@ -57,9 +50,12 @@ func newImportSitesCommand() *cobra.Command {
 
 func writePreview(output io.Writer, preview client.ImportPreview) {
 	var total client.SiteSpec
-	regions := map[string]bool{}
+	regions, groupedCount := map[string]bool{}, 0
 	for _, site := range preview.Sites {
 		regions[site.Region] = true
+		if site.Group != "" {
+			groupedCount++
+		}
 		total.Capacity += site.Capacity
 		total.RatedPower += site.RatedPower
 		total.MakerMinimum += site.MakerMinimum
@@ -69,6 +65,9 @@ func writePreview(output io.Writer, preview client.ImportPreview) {
 	defer table.Flush()
 	table.addRow("Sites", len(preview.Sites))
 	table.addRow("Regions", slices.Sorted(maps.Keys(regions)))
+	if groupedCount > 0 {
+		table.addRow("Sites in groups", groupedCount)
+	}
 	table.addField("Batteries", "%v, %v", total.Capacity, total.RatedPower)
 	table.addRow("Maker minimums", total.MakerMinimum)
 	table.addRow("Client reserves", total.ClientReserve)

@@ -12,7 +12,7 @@ import (
 
 func newEditSiteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "edit SITE", Short: "Change a site's capacity, power or region", Args: cobra.ExactArgs(1),
+		Use: "edit SITE", Short: "Change a site's capacity, power, region or group", Args: cobra.ExactArgs(1),
 		Example: "  zephra sites edit clinic-7 --capacity 800kWh --power 300kW",
 	}
 	var edit client.SiteEdit
@@ -20,7 +20,8 @@ func newEditSiteCommand() *cobra.Command {
 	flags.StringVar(&edit.Region, "region", "", "new region, which is created if necessary")
 	addFlag(command, &edit.Capacity, parseEnergy, "capacity", "new capacity, an `energy` such as 800kWh")
 	addFlag(command, &edit.RatedPower, parsePower, "power", "new rated `power` such as 300kW")
-	command.MarkFlagsOneRequired("region", "capacity", "power")
+	addOptionalFlag(command, &edit.Group, parseGroup, "group", "new `group`, such as node-11/feeder-17, or - for none")
+	command.MarkFlagsOneRequired("region", "group", "capacity", "power")
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		if flags.Changed("capacity") && edit.Capacity == 0 || flags.Changed("power") && edit.RatedPower == 0 {
 			return client.Change{}, errors.New("--capacity and --power must be above 0")

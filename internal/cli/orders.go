@@ -21,25 +21,18 @@ func newPlaceOrderCommand() *cobra.Command {
 		Use:     "place",
 		Short:   "Order a summed battery power; replaces the active order of the same scope",
 		Args:    cobra.NoArgs,
-		Example: "  zephra orders place --power 5MW --for 10m\n  zephra orders place --power -800kW --region north",
+		Example: "  zephra orders place --power 5MW --for 10m\n  zephra orders place --power -800kW --scope north/node-11",
 	}
 	var order client.OrderRequest
 	addFlag(command, &order.Power, parsePower, "power", "`power` such as 5MW; negative charges")
 	start := addTimeFlag(command, "start", startFlagUsage)
-	command.Flags().StringVar(&order.Region, "region", "", "region; the whole fleet by default")
+	addRegionFlag(command, &order.Region)
 	var duration time.Duration
 	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration`; until replaced or cancelled by default")
 	addTradePriceFlag(command, &order.PricePerMWh)
 	addSoldEnergyFlag(command, &order.TakesSoldEnergy)
 	requireFlags(command, "power")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
-		// The API reads an empty region as the fleet.
-		if command.Flags().Changed("region") && order.Region == "" {
-			return client.Change{}, fmt.Errorf(
-				"--region %q is empty; omit it to order from the whole fleet",
-				order.Region,
-			)
-		}
 		order.DurationMS = duration.Milliseconds()
 		ctx = withInputs(ctx, order, start.text)
 		order.Start = start.value

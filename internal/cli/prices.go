@@ -18,7 +18,7 @@ import (
 func newPricesCommand() *cobra.Command {
 	return newGroup(
 		"prices",
-		"Save and show the wholesale prices of regions",
+		"Save and show the wholesale prices of regions and groups",
 		newSetPricesCommand(),
 		newShowPricesCommand(),
 	)
@@ -62,7 +62,7 @@ func ConvertPrices(source series.Series) client.Prices {
 
 func newSetPricesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set REGION FILE",
+		Use:     "set SCOPE FILE",
 		Short:   "Save prices from a market's CSV; they replace saved prices of the same intervals",
 		Args:    cobra.ExactArgs(2),
 		Example: "  zephra prices set north day-ahead.csv --zone HB_NORTH",
@@ -101,7 +101,7 @@ func newSetPricesCommand() *cobra.Command {
 
 func newShowPricesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "show REGION",
+		Use:   "show SCOPE",
 		Short: "Show saved prices, one row for each change",
 		Args:  cobra.ExactArgs(1),
 	}

@@ -25,7 +25,7 @@ func newReserveCommand() *cobra.Command {
 func newRaiseReserveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "raise [SITE...] AMOUNT", Args: cobra.MinimumNArgs(1),
-		Short:   "Raise the client reserves of sites, a region or the fleet for a limited time; none is lowered",
+		Short:   "Raise the client reserves of sites, a scope or the fleet for a limited time; none is lowered",
 		Example: "  zephra reserve raise --region north 80% --ready-by +18h --until +66h",
 	}
 	var request client.ReserveRaiseRequest

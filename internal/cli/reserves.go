@@ -20,7 +20,8 @@ func newSetReserveCommand() *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 		Example: "  zephra reserve set north-0 180kWh\n  zephra reserve set --region north 30%",
 	}
-	region := command.Flags().String("region", "", "every site of this region, instead of named sites")
+	region := new(string)
+	addPathFlags(command, region, "every site of this region or `group`, instead of named sites")
 	return bindChange(
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {

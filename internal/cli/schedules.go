@@ -22,14 +22,9 @@ func newSchedulesCommand() *cobra.Command {
 		newListSchedulesCommand(), newShowScheduleCommand())
 }
 
-// addRegionFlag refuses an empty region, which the API would read as the whole fleet.
-func addRegionFlag(command *cobra.Command, region *string) {
-	addFlag(command, region, func(text string) (string, error) {
-		if text == "" {
-			return "", errors.New("the region is empty; omit the flag for the whole fleet")
-		}
-		return text, nil
-	}, "region", "`region`; the whole fleet by default")
+// addRegionFlag adds the flags for the scope of a trade.
+func addRegionFlag(command *cobra.Command, path *string) {
+	addPathFlags(command, path, "region or `group`, such as north/node-11; the whole fleet by default")
 }
 
 // scheduleFlags holds the flags that submitting and amending share.

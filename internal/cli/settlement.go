@@ -30,6 +30,7 @@ func newShowSettlementCommand() *cobra.Command {
 	addFlag(command, &query.To, parseTime, "to", "end `time`; the trade's end, or now, by default")
 	flags.StringVar((*string)(&query.By), "by", "trade", "one row for each `trade`, interval or site")
 	flags.IntVar(&query.IntervalMinutes, "interval-minutes", 15, "length of an interval: 5, 10, 15, 30 or 60")
+	addPathFlags(command, &query.Scope, "only the trades in this region or `group`")
 	useCSV := flags.Bool("csv", false, "print CSV")
 	getReport := func(ctx context.Context, api *client.Client, arguments []string) (client.SettlementReport, error) {
 		if len(arguments) > 0 {

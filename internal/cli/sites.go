@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ func newListSitesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List and search sites", Args: cobra.NoArgs}
 	var query client.SiteQuery
 	command.Flags().StringVar(&query.Search, "search", "", "only sites whose ID contains this text")
-	command.Flags().StringVar(&query.Region, "region", "", "only sites of this region")
+	addPathFlags(command, &query.Region, "only sites of this region or `group`")
 	command.Flags().StringVar(
 		(*string)(&query.Lease),
 		"lease",
@@ -87,7 +88,8 @@ func writeSites(output io.Writer, page client.SitePage) {
 			percent, margin = fmt.Sprintf("%.1f%%", reading.Level.Percent), formatValue(reading.Level.Margin)
 		}
 		rows = append(rows, []string{
-			site.ID, site.Region, string(site.Lease), formatValue(site.ClientReserve), string(site.ReserveState),
+			site.ID, cmp.Or(site.Group, site.Region), string(site.Lease),
+			formatValue(site.ClientReserve), string(site.ReserveState),
 			formatValue(site.ConfirmedShare), formatValue(site.Floor), charge, power, timestamp, age,
 			percent, margin, formatConditions(site),
 		})
@@ -118,6 +120,9 @@ func writeSite(output io.Writer, site client.Site) {
 	table := newTable(output)
 	defer table.Flush()
 	table.addField("Site", "%v in region %v", site.ID, site.Region)
+	if site.Group != "" || site.NextGroup != nil {
+		table.addRow("Group", formatGroup(site))
+	}
 	table.addRow("Battery", describeBattery(site))
 	table.addRow("Certificate", site.Credential.State)
 	if expiresAt := site.Credential.TokenExpiresAt; !expiresAt.IsZero() {
@@ -174,6 +179,7 @@ func newAddSiteCommand() *cobra.Command {
 	var site client.SiteSpec
 	var makerMinimum, clientReserve quantity.Floor
 	command.Flags().StringVar(&site.Region, "region", "", "region, which is created if it is new")
+	command.Flags().StringVar(&site.Group, "group", "", "`group` inside the region, such as node-11/feeder-17")
 	addFlag(command, &site.Capacity, parseEnergy, "capacity", "battery capacity, an `energy` such as 600kWh")
 	addFlag(command, &site.RatedPower, parsePower, "power", "rated `power` such as 250kW")
 	addFlag(command, &makerMinimum, quantity.ParseFloor, "maker-minimum",

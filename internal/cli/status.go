@@ -17,21 +17,23 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show the fleet's reserve, power, regions and orders",
 		Args:  cobra.NoArgs,
 	}
-	return bindQuery(
-		command,
-		WriteFleetStatus,
-		func(ctx context.Context, api *client.Client, _ []string) (client.FleetStatus, error) {
-			return api.GetFleetStatus(ctx)
-		},
-	)
+	var scope string
+	addPathFlags(command, &scope, "show only this region or `group`, and the groups in it")
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		if scope != "" {
+			status, err := call.api.GetScopeStatus(ctx, scope)
+			return writeResult(call, writeScopeStatus, status, err)
+		}
+		status, err := call.api.GetFleetStatus(ctx)
+		return writeResult(call, WriteFleetStatus, status, err)
+	})
 }
 
 // WriteFleetStatus prints status as `zephra status` does.
 func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addField("Sites", "%v: %v reachable, %v leased, %v expired, %v with a pending reserve",
-		status.SiteCount, status.ReachableCount, status.LeasedCount, status.ExpiredCount, status.PendingCount)
+	table.addSiteCounts(status.Totals)
 	table.addField("Commitment", "%v, %v", status.Settings.Commitment, status.CommitmentState)
 	table.addField("Callable", "%v", status.Callable)
 	table.addField("Reserve", "%v enforced, %v leased", status.EnforcedReserve, status.LeasedReserve)
@@ -44,10 +46,7 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	}
 	table.addField("Contingency", "%v, %v: %v held, %v required",
 		status.Settings.Contingency, contingencyState, status.Contingency.Held, status.Contingency.Required)
-	table.addField("Charge", "%v of %v", formatTotalCharge(status.Totals), status.Capacity)
-	table.addField("Power", "%v of %v rated", formatSum(status.Power, status.Coverage.ReportingCount),
-		status.RatedPower)
-	table.addRow("Readings", formatReadings(status.Totals))
+	table.addReadings(status.Totals)
 	if status.Rebalance.Active {
 		table.addField(
 			"Rebalance",
@@ -76,21 +75,30 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 		table.addRow()
 		writeStops(table, client.StopList{Stops: status.Stops})
 	}
-	table.addRow()
-	table.addRow("REGION", "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")
-	for _, region := range status.Regions {
-		table.addRow(
-			region.Name,
-			region.EnforcedReserve,
-			region.LeasedReserve,
-			formatTotalCharge(region.Totals),
-			formatSum(region.Power, region.Coverage.ReportingCount),
-			formatReadings(region.Totals),
-		)
-	}
+	table.addScopes("REGION", status.Regions)
 	if len(status.Orders) > 0 {
 		table.addRow()
 		writeOrders(table, client.OrderList{Orders: status.Orders})
+	}
+}
+
+func (t table) addSiteCounts(totals client.Totals) {
+	t.addField("Sites", "%v: %v reachable, %v leased, %v expired, %v with a pending reserve",
+		totals.SiteCount, totals.ReachableCount, totals.LeasedCount, totals.ExpiredCount, totals.PendingCount)
+}
+
+func (t table) addReadings(totals client.Totals) {
+	t.addField("Charge", "%v of %v", formatTotalCharge(totals), totals.Capacity)
+	t.addField("Power", "%v of %v rated", formatSum(totals.Power, totals.Coverage.ReportingCount), totals.RatedPower)
+	t.addRow("Readings", formatReadings(totals))
+}
+
+func (t table) addScopes(heading string, scopes []client.Region) {
+	t.addRow()
+	t.addRow(heading, "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")
+	for _, scope := range scopes {
+		t.addRow(scope.Name, scope.EnforcedReserve, scope.LeasedReserve, formatTotalCharge(scope.Totals),
+			formatSum(scope.Power, scope.Coverage.ReportingCount), formatReadings(scope.Totals))
 	}
 }
 

@@ -21,12 +21,18 @@ func addScopeFlag(command *cobra.Command, scope *scopetree.Scope) {
 		}
 		return scopetree.Parse(text)
 	}
-	addFlag(command, scope, parseScope, "scope", "`scope`: fleet, which is the default, REGION or site:ID")
+	addFlag(
+		command,
+		scope,
+		parseScope,
+		"scope",
+		"`scope`: fleet, which is the default, REGION, REGION/GROUP or site:ID",
+	)
 }
 
 func newStopCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "stop", Short: "Set every battery of the fleet, a region or a site to 0 W until zephra resume",
+		Use: "stop", Short: "Set every battery of the fleet, a region, a group or a site to 0 W until zephra resume",
 		Args: cobra.NoArgs, Example: `  zephra stop --scope north --reason "utility instruction 4711"`,
 	}
 	var scope scopetree.Scope

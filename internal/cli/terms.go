@@ -60,7 +60,7 @@ func newSetTermsCommand() *cobra.Command {
 	var update client.TermsUpdate
 	parseText := func(text string) (string, error) { return text, nil }
 	parseNumber := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
-	command.Flags().StringVar(&update.Region, "region", "", "every present site of this region, instead of named sites")
+	addPathFlags(command, &update.Region, "every present site of this region or `group`, instead of named sites")
 	addOptionalFlag(command, &update.Tariff, parseText, "tariff", "`name` of a saved tariff; empty for none")
 	addOptionalFlag(command, &update.TimeZone, parseText, "time-zone", "IANA time `zone`; required with a tariff")
 	addOptionalFlag(command, &update.ImportLimit, parseLimit, "import-limit", "highest `power` from the grid, or none")

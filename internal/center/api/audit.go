@@ -16,6 +16,8 @@ import (
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 )
 
@@ -191,15 +193,19 @@ func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (c
 	return client.AuditPage{Records: records, NextPageToken: nextPageToken}, err
 }
 
-// newSiteMatcher selects the records that name a site, and the raises of its present region or of the fleet, which
+// newSiteMatcher selects the records that name a site, and the raises of its present scopes, which
 // change its reserve without naming it.
 func newSiteMatcher(state *fleet.State, siteID string) func(encoded []byte) bool {
 	filters := []recordFilter{newRecordFilter("", map[string]string{"site_id": siteID})}
 	site := slices.IndexFunc(state.Sites, func(site fleet.Site) bool { return strings.EqualFold(site.ID, siteID) })
 	if site >= 0 {
-		region := state.Regions[state.Ledger.Rows[site].Region]
+		scopes := []string{"scope=fleet"}
+		scope := state.GetSiteScope(units.SiteIndex(site))
+		for ; scope != scopetree.Fleet; scope = scopetree.GetParent(scope) {
+			scopes = append(scopes, "region="+state.GetScopePath(scope))
+		}
 		raises := map[string]string{"operation": string(fleet.OperationStartRaise)}
-		for _, scope := range []string{"region=" + region, "scope=fleet"} {
+		for _, scope := range scopes {
 			filters = append(filters, newRecordFilter(scope+" ", raises))
 		}
 	}

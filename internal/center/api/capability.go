@@ -71,7 +71,7 @@ func (l *capabilityLimiter) readRiskInputs(backend controllog.Backend, change *f
 
 // WindowQuery holds the query parameters that select a future window of a scope.
 type WindowQuery struct {
-	Region          string    `query:"region" maxLength:"64" doc:"Empty for the whole fleet."`
+	Region          string    `query:"region" maxLength:"259" doc:"A region or a group, such as north/node-11. Empty for the whole fleet."`
 	From            time.Time `query:"from" doc:"Default: the start of the next interval."`
 	To              time.Time `query:"to" doc:"Default: 24 hours after from."`
 	IntervalMinutes int       `query:"interval_minutes" default:"15" minimum:"5" maximum:"1440"`

@@ -65,6 +65,8 @@ func (s *Server) checkLargeSiteList(ctx context.Context, change *fleet.Change) e
 	switch {
 	case change.StartRaise != nil:
 		siteIDs = change.StartRaise.Sites
+	case change.SetGroups != nil:
+		siteIDs = presenter.ConvertAll(change.SetGroups, func(u fleet.GroupUpdate) string { return u.Site })
 	case change.Rebalance != nil:
 		siteIDs = presenter.ConvertAll(
 			change.Rebalance.ListWeights(),
@@ -200,7 +202,7 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 func parseSiteSpec(site client.SiteSpec) fleet.SiteDefinition {
 	return fleet.SiteDefinition{
 		ID: site.ID, Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower,
-		MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+		MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve, Group: site.Group,
 	}
 }
 

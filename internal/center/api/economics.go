@@ -218,9 +218,9 @@ func (s *Server) getSiteTerms(ctx context.Context, input *SitePath) (client.Site
 	})
 }
 
-// RegionPath is the path parameter that names a region.
+// RegionPath is the path parameter that names a region or a group.
 type RegionPath struct {
-	Region string `path:"region" maxLength:"64"`
+	Region string `path:"region" maxLength:"259" doc:"A region, or a group with each slash as %2F."`
 }
 
 // markets gives commercial.DayAhead for an absent market too.
@@ -275,11 +275,11 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 	prices := client.Prices{IntervalMinutes: int(commercial.PriceInterval.Minutes()), Market: input.Market}
 	book, err := readAppliedView(s.backend, func(view *round.View) (commercial.PriceBook, error) {
 		prices.Start = cmp.Or(input.From, view.Time).Truncate(commercial.PriceInterval).UTC()
-		region := slices.Index(view.State.Regions, input.Region)
-		if region < 0 {
-			return nil, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
+		scope, err := findScope(view, input.Region)
+		if err != nil {
+			return nil, err
 		}
-		return view.State.Economics.GetMarketPrices(region, markets[input.Market]), nil
+		return view.State.Economics.GetMarketPrices(scope, markets[input.Market]), nil
 	})
 	if err != nil {
 		return prices, err

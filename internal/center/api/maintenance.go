@@ -23,7 +23,7 @@ type siteChangeInput[Body any] struct {
 
 func (s *Server) registerMaintenance(api huma.API) {
 	const path = "/v1/sites/{site_id}"
-	registerOperation(api, http.MethodPatch, path, "edit-site", "Change capacity, power or region", s.editSite)
+	registerOperation(api, http.MethodPatch, path, "edit-site", "Change capacity, power, region or group", s.editSite)
 	registerOperation(api, http.MethodPut, path+"/service", "set-site-service",
 		"Take a site out of service, or return it", s.setService)
 }
@@ -31,10 +31,11 @@ func (s *Server) registerMaintenance(api huma.API) {
 func (s *Server) editSite(ctx context.Context, input *siteChangeInput[client.SiteEdit]) (client.Change, error) {
 	body := input.Body
 	if body == (client.SiteEdit{}) {
-		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the edit sets no region, capacity or power")
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the edit sets no region, group, capacity or power")
 	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, EditSite: &fleet.SiteEdit{
 		Site: input.SiteID, Region: body.Region, Capacity: body.Capacity, RatedPower: body.RatedPower,
+		Group: body.Group,
 	}})
 }
 

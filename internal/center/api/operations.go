@@ -185,6 +185,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerOpenADR(api)
 	s.registerCalls(api)
 	s.registerMaintenance(api)
+	s.registerGroups(api)
 	s.registerRaises(api)
 	s.registerStops(api)
 	s.registerTrading(api)

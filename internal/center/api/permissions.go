@@ -81,6 +81,11 @@ var restrictedRoles = map[string][]config.Role{
 
 	"get-offline-delivery": traderOnly,
 
+	"list-groups":      traderOnly,
+	"get-scope-status": traderOnly,
+	"set-groups":       noRestrictedRole,
+	"import-groups":    noRestrictedRole,
+
 	"update-settings":     noRestrictedRole,
 	"get-rebalance":       noRestrictedRole,
 	"start-rebalance":     noRestrictedRole,

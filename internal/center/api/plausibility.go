@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/importer/siteimport"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -27,11 +28,13 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	case change.HasExpectedValue():
 		return bindCheck(checkExpectedValueSupport, change)
 	case change.Tokens != nil && change.Tokens.Create != nil:
-		return bindCheck(checkTokenLifetime, change.Tokens.Create)
+		return bindCheck(checkNewToken, change.Tokens.Create)
 	case change.Stop != nil || change.Resume != 0:
 		return bindCheck(checkStopSupport, change)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
+	case change.SetGroups != nil:
+		return bindCheck(checkGroupUpdates, change.SetGroups)
 	case change.EditSite != nil:
 		return bindCheck(checkSiteEdit, change)
 	case change.Economics != nil:
@@ -88,20 +91,27 @@ func bindCheck[Request any](check func(*round.View, Request) ([]string, error), 
 
 // checkNewSites warns of one site at most, which is enough to show a wrong unit in a whole file.
 func checkNewSites(view *round.View, sites []fleet.SiteDefinition) (warnings []string, _ error) {
-	regions := map[string]bool{}
+	paths := map[string]bool{}
 	for _, site := range sites {
-		if err := checkRegionSpelling(view.State, site.Region); err != nil {
+		err := cmp.Or(checkRegionSpelling(view.State, site.Region), checkGroupSupport(view.State, site.Group != ""))
+		if err != nil {
 			return nil, err
 		}
 		if _, exists := view.State.FindSite(site.ID); !exists {
-			regions[site.Region] = true
+			path, _ := fleet.ResolveGroupPath(site.Group, site.Region, view.State.Regions)
+			paths[path] = true
 		}
 		if len(warnings) == 0 {
 			warnings = presenter.AppendText(nil, describeImplausiblePower(site.ID, site.Capacity, site.RatedPower))
 		}
 	}
 	return append(warnings, listRaiseWarnings(view.State, func(raise *fleet.Raise) bool {
-		return regions[raise.Region] || len(regions) > 0 && raise.Region == "" && coversFirstSites(raise)
+		for path := range paths {
+			if scopetree.ContainsPath(raise.Region, path) {
+				return raise.Region != "" || coversFirstSites(raise)
+			}
+		}
+		return false
 	})...), nil
 }
 
@@ -114,10 +124,7 @@ func coversFirstSites(raise *fleet.Raise) bool {
 func listRaiseWarnings(state *fleet.State, isJoined func(*fleet.Raise) bool) (warnings []string) {
 	for _, raise := range state.Raises.Open {
 		if !raise.HasEnded && isJoined(&raise) {
-			warnings = append(warnings, fmt.Sprintf(
-				"raise %d covers only the sites that it had at its start; start another raise for a later site",
-				raise.ID,
-			))
+			warnings = append(warnings, presenter.DescribeLateJoin(raise.ID))
 		}
 	}
 	return warnings
@@ -125,7 +132,14 @@ func listRaiseWarnings(state *fleet.State, isJoined func(*fleet.Raise) bool) (wa
 
 func checkSiteEdit(view *round.View, change *fleet.Change) ([]string, error) {
 	_, err := checkDuringUpgrade(view, change)
-	return listEditWarnings(view, change.EditSite), cmp.Or(checkRegionSpelling(view.State, change.EditSite.Region), err)
+	edit := change.EditSite
+	warnings := listEditWarnings(view, edit)
+	if edit.Group != nil && edit.Region == "" {
+		updates := []fleet.GroupUpdate{{Site: edit.Site, Group: *edit.Group}}
+		warnings = append(warnings, presenter.DescribeGroupUpdates(view.State, updates)...)
+	}
+	return warnings, cmp.Or(
+		checkRegionSpelling(view.State, edit.Region), checkGroupSupport(view.State, edit.Group != nil), err)
 }
 
 func checkRaiseDeadline(view *round.View, request *fleet.RaiseRequest) ([]string, error) {

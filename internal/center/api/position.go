@@ -57,7 +57,7 @@ func convertDisplacement(displacement position.Displacement) client.Displacement
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
 	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
-		change.Economics != nil || change.SetService != nil || change.EditSite != nil ||
+		change.Economics != nil || change.SetService != nil || change.EditSite != nil || change.SetGroups != nil ||
 		change.RetireSite != "" || change.RevokeCertificate != "" || change.CancelOrder != 0 || change.EndCall != 0
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules

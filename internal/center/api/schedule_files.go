@@ -61,9 +61,15 @@ func (s *Server) parseScheduleFile(
 	s.backend.ReadApplied(func(view *round.View) {
 		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
 		regions = slices.Clone(view.State.Regions)
+		for _, group := range view.State.Groups {
+			regions = append(regions, group.Path)
+		}
 	})
 	for _, scope := range file.Scopes {
 		switch region := matchRegion(regions, scope); {
+		case region == "" && strings.Contains(scope, "/") && matchRegion(regions, strings.Split(scope, "/")[0]) != "":
+			return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
+				"the rows name the group %.100q, which does not exist", scope)
 		case region == "":
 			parsed.Notes = append(
 				parsed.Notes,

@@ -42,7 +42,9 @@ func (s *Server) copySettlementInputs(ctx context.Context) (*settlement.Inputs, 
 type settlementInput struct {
 	Period
 	Month string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"In UTC, instead of from and to."`
-	Trade string `query:"trade" maxLength:"80" pattern:"^(order-|schedule-|call-|signal)" patternDescription:"a name such as order-12"`
+	Trade string `query:"trade" maxLength:"280" pattern:"^(order-|schedule-|call-|signal)" patternDescription:"a name such as order-12"`
+
+	Scope string `query:"scope" maxLength:"259" doc:"Only the trades in this region or group."`
 
 	By              client.SettlementGrouping `query:"by" default:"trade" enum:"trade,interval,site"`
 	IntervalMinutes int                       `query:"interval_minutes" default:"15" enum:"5,10,15,30,60"`
@@ -74,11 +76,16 @@ func (s *Server) getSettlement(ctx context.Context, input *settlementInput) (rep
 	if err != nil {
 		return report, err
 	}
+	s.backend.ReadApplied(func(view *round.View) { _, err = findScope(view, input.Scope) })
+	if err != nil {
+		return report, err
+	}
 	period, err := input.resolvePeriod(inputs)
 	if err != nil {
 		return report, err
 	}
 	report, err = s.settlement.BuildReport(ctx, inputs, settlement.Query{
+		Scope:  input.Scope,
 		Period: period, Trade: input.Trade, By: input.By, Step: time.Duration(input.IntervalMinutes) * time.Minute,
 	})
 	if err != nil {

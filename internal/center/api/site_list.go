@@ -26,7 +26,7 @@ const (
 
 type listSitesInput struct {
 	Search string            `query:"search" maxLength:"64" doc:"Substring of the site ID, in any case."`
-	Region string            `query:"region" maxLength:"64"`
+	Region string            `query:"region" maxLength:"259" doc:"A region or a group."`
 	Lease  client.LeaseState `query:"lease" enum:"none,live,silent,expired,retired" doc:"By default, all but retired."`
 
 	Condition string `query:"condition" enum:"any,below_floor,pending_floor,out_of_contact,fallback,device_fault,battery_mismatch,islanded,draining,out_of_service"`
@@ -94,11 +94,10 @@ func (i *listSitesInput) matchesLevel(view *round.View, site units.SiteIndex) bo
 	return isKnown && level.Percent <= i.MaxChargePercent && level.Margin <= i.MaxMargin
 }
 
-// matchesSite applies the filters. region is the result of findRegion, and Search must be in lower case.
-func (i *listSitesInput) matchesSite(view *round.View, site units.SiteIndex, region int) bool {
+// matchesSite applies the filters other than Region. Search must be in lower case.
+func (i *listSitesInput) matchesSite(view *round.View, site units.SiteIndex) bool {
 	row := &view.State.Ledger.Rows[site]
-	return (region < 0 || row.Region == region) &&
-		(i.Lease == "" && row.State != escrow.Retired || i.Lease == getLeaseState(view, site)) &&
+	return (i.Lease == "" && row.State != escrow.Retired || i.Lease == getLeaseState(view, site)) &&
 		(i.Search == "" || strings.Contains(strings.ToLower(view.State.Sites[site].ID), i.Search)) &&
 		(i.Condition == "" || presenter.ListSiteConditions(view, site, client.SiteCondition(i.Condition)) != nil) &&
 		i.matchesLevel(view, site)
@@ -132,14 +131,14 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 	first, permittedSites := parsePageToken(input.PageToken), s.listPermittedSites(ctx)
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
 		var page client.SitePage
-		region, err := findRegion(view, input.Region)
+		scope, err := findScope(view, input.Region)
 		if err != nil {
 			return page, err
 		}
 		matches := lowestPositions{count: (1+maxLaterPageCount)*input.Limit + 1}
-		for site := range units.SiteIndex(len(view.State.Sites)) {
+		for site := range view.State.ListScopeSites(scope) {
 			_, isListed := slices.BinarySearch(permittedSites, site)
-			if permittedSites != nil && !isListed || !input.matchesSite(view, site, region) {
+			if permittedSites != nil && !isListed || !input.matchesSite(view, site) {
 				continue
 			}
 			page.MatchCount++

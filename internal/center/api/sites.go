@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
@@ -35,23 +34,14 @@ func (s *Server) getSite(ctx context.Context, input *SitePath) (client.Site, err
 	})
 }
 
-// findRegion returns the index of the region called name, or -1 if name is empty.
-func findRegion(view *round.View, name string) (int, error) {
-	region := slices.Index(view.State.Regions, name)
-	if name != "" && region < 0 {
-		return region, newRefusal(client.CodeNotFound, "region %q does not exist", name)
-	}
-	return region, nil
-}
-
 type selectSitesInput struct {
-	Region string `query:"region" maxLength:"64"`
+	Region string `query:"region" maxLength:"259" doc:"A region or a group."`
 	IsNew  bool   `query:"new" doc:"Only sites that have never enrolled or connected, and have no valid enrollment token."`
 }
 
 func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (client.SiteSelection, error) {
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.SiteSelection, error) {
-		region, err := findRegion(view, input.Region)
+		scope, err := findScope(view, input.Region)
 		if err != nil {
 			return client.SiteSelection{}, err
 		}
@@ -60,10 +50,8 @@ func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (clie
 			SiteIDs:    make([]string, 0, siteCount),
 			Capacities: make([]client.WattHours, 0, siteCount),
 		}
-		for index := range units.SiteIndex(siteCount) {
-			row := &view.State.Ledger.Rows[index]
-			if (region < 0 || row.Region == region) && row.State != escrow.Retired &&
-				(!input.IsNew || isNewSite(view, index)) {
+		for index := range view.State.ListScopeSites(scope) {
+			if view.State.Ledger.Rows[index].State != escrow.Retired && (!input.IsNew || isNewSite(view, index)) {
 				selection.SiteIDs = append(selection.SiteIDs, view.State.Sites[index].ID)
 				selection.Capacities = append(selection.Capacities, view.GetCapacity(index))
 			}
@@ -103,11 +91,16 @@ func getReserveState(view *round.View, index units.SiteIndex) client.ChangeState
 
 func convertSite(view *round.View, index units.SiteIndex) client.Site {
 	site, row := &view.State.Sites[index], &view.State.Ledger.Rows[index]
+	var nextGroup *string
+	if site.IsChangingGroup() {
+		nextGroup = new(view.State.GetGroupPath(site.NextGroup))
+	}
 	return client.Site{
+		NextGroup:  nextGroup,
 		Credential: convertCredential(view.State.Credentials.Get(index)),
 		SiteSpec: client.SiteSpec{
 			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: view.GetCapacity(index),
-			RatedPower:   site.RatedPower,
+			RatedPower: site.RatedPower, Group: view.State.GetGroupPath(site.Group),
 			MakerMinimum: row.MakerMinimum, ClientReserve: row.ClientReserve,
 		},
 		RegisteredCapacity: row.Capacity,

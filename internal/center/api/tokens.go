@@ -42,6 +42,7 @@ func (s *Server) listLocalTokens() credential.Tokens {
 
 func convertToken(token credential.Token) client.Token {
 	converted := client.Token{Name: token.Name, Role: token.Role, SiteIDs: token.Sites, IsRevoked: token.IsRevoked}
+	converted.TokenLimits = client.TokenLimits{Scope: token.Scope, MaxPower: token.MaxPower}
 	if token.ExpiresAt != 0 {
 		converted.ExpiresAt = token.ExpiresAt.Time()
 	}
@@ -168,21 +169,26 @@ func (s *Server) createToken(ctx context.Context, input *changeInput[client.Toke
 			len(body.SiteIDs),
 		)
 	}
+	if body.TokenLimits != (client.TokenLimits{}) && config.Role(body.Role) != config.RoleTrader {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid,
+			"a scope or a maximum power needs role trader, actual role %s", body.Role)
+	}
 	token := &credential.Token{
+		Scope: body.Scope, MaxPower: body.MaxPower,
 		Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs,
 		Lifetime: time.Duration(body.LifetimeMS) * time.Millisecond,
 	}
 	return s.submitTokenUpdate(ctx, input.Key, credential.TokenUpdate{Create: token})
 }
 
-func checkTokenLifetime(view *round.View, token *credential.Token) ([]string, error) {
+func checkNewToken(view *round.View, token *credential.Token) ([]string, error) {
 	if token.Lifetime != 0 && !view.State.ExpiresTokens() {
 		return nil, newFinalRefusal(
 			client.CodeConflict,
 			"a token with a lifetime is refused until every voter is upgraded",
 		)
 	}
-	return nil, nil
+	return nil, checkGroupSupport(view.State, token.IsRestricted())
 }
 
 // submitTokenUpdate adds the configured tokens, which may differ between nodes, and so do not identify the change.

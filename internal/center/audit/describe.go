@@ -19,7 +19,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		for _, site := range change.AddSites {
 			addPart(
 				site.ID,
-				formatFields("region", site.Region, "capacity_wh", site.Capacity, "rated_power_w", site.RatedPower,
+				formatFields("region", site.Region, "group", site.Group,
+					"capacity_wh", site.Capacity, "rated_power_w", site.RatedPower,
 					"maker_minimum_wh", &site.MakerMinimum, "client_reserve_wh", &site.ClientReserve),
 			)
 		}
@@ -56,7 +57,12 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	case change.EditSite != nil:
 		edit := change.EditSite
 		addPart(edit.Site,
-			formatFields("region", edit.Region, "capacity_wh", edit.Capacity, "rated_power_w", edit.RatedPower))
+			formatFields("region", edit.Region, "capacity_wh", edit.Capacity, "rated_power_w", edit.RatedPower,
+				"group", edit.Group))
+	case len(change.SetGroups) > 0:
+		for _, update := range change.SetGroups {
+			addPart(update.Site, formatFields("group", &update.Group))
+		}
 	case change.SetService != nil:
 		addPart(change.SetService.Site, formatFields("in_service", &change.SetService.IsInService))
 	case change.StartRaise != nil:
@@ -132,7 +138,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", formatFields("alarm_id", change.AcknowledgeAlarm.ID, "note", change.AcknowledgeAlarm.Note))
 	case change.Tokens != nil && change.Tokens.Create != nil:
 		token := change.Tokens.Create
-		detail := formatFields("name", token.Name, "role", token.Role, "lifetime", token.Lifetime)
+		detail := formatFields("name", token.Name, "role", token.Role, "lifetime", token.Lifetime,
+			"scope", token.Scope, "max_power_w", token.MaxPower)
 		addPart("", detail)
 		for _, siteID := range token.Sites {
 			addPart(siteID, detail)

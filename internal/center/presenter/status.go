@@ -42,9 +42,9 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 		Rebalance:        ConvertRebalance(&state.Rebalance),
 		Refill:           ConvertRefill(state),
 		Stops:            ListStops(view).Stops, UndeliverableCommitment: ledger.GetBlockedCommitment(),
-		Regions: regions,
-		Orders:  ConvertOrders(view, state.Orders.Open...),
-		Claims:  listActiveClaims(view), Target: summary.sumTargets(),
+		Regions: regions, GroupCount: len(state.Groups),
+		Orders: ConvertOrders(view, state.Orders.Open...),
+		Claims: listActiveClaims(view), Target: summary.sumTargets(),
 	}
 }
 

@@ -18,7 +18,7 @@ interface FleetStatus extends Totals {
   contingency: { required_wh: number; held_wh: number; met: boolean; shortfall_wh: number }; share_capacity_wh: number;
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
-  regions: (Totals & { name: string })[]; orders: Order[]; claims?: Claim[]; target_w?: number;
+  group_count?: number; regions: (Totals & { name: string })[]; orders: Order[]; claims?: Claim[]; target_w?: number;
   stops?: Stop[]; undeliverable_commitment_wh?: number;
 }
 
@@ -62,7 +62,7 @@ interface Equipment {
 interface ChargeLevel { charge_percent: number; margin_wh: number }
 
 interface Site {
-  registered_capacity_wh: number;
+  registered_capacity_wh: number; group?: string; next_group?: string;
   id: string; region: string; capacity_wh: number; rated_power_w: number; lease: string; setpoint_w: number;
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
@@ -171,7 +171,8 @@ interface ScheduleInterval { start: string; end: string; power_w: number }
 interface Schedule {
   id: number; state: string; reference: string; region?: string; price_per_mwh?: number; actor: string;
   version: Change["version"]; start?: string; end?: string; discharge_wh: number; charge_wh: number;
-  risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[]; offline_duration_ms?: number;
+  risk?: { at: string; shortfall_w: number; withheld_for_call_id?: number };
+  intervals?: ScheduleInterval[]; offline_duration_ms?: number;
   displaced_wh?: number; displacements?: { kind: string; id: number }[];
   withdrawn?: { start: string; end: string; discharge_wh: number; charge_wh: number };
 }

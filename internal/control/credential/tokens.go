@@ -26,7 +26,13 @@ type Token struct {
 	// Lifetime is zero for a token that never expires. Otherwise the entry that creates the token sets ExpiresAt.
 	Lifetime  time.Duration   `json:",omitempty"`
 	ExpiresAt units.UnixMilli `json:",omitempty"`
+	// Scope is the path outside which a trader's token changes nothing. MaxPower, unless zero, bounds its trades.
+	Scope    string      `json:",omitempty"`
+	MaxPower units.Watts `json:",omitempty"`
 }
+
+// IsRestricted reports whether the token has a Scope or a MaxPower.
+func (t *Token) IsRestricted() bool { return t.Scope != "" || t.MaxPower != 0 }
 
 // IsValid reports whether the token is neither revoked nor expired at the calendar time now.
 func (t *Token) IsValid(now units.UnixMilli) bool {

@@ -42,6 +42,9 @@ func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *
 	operation := OperationRevokeToken
 	if update.Create != nil {
 		operation = OperationCreateToken
+		if _, refusal := t.FindScope(update.Create.Scope); refusal != nil {
+			return operation, refusal
+		}
 	}
 	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, t.command.Time, func(id string) bool {
 		_, exists := t.FindSite(id)

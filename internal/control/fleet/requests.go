@@ -109,6 +109,9 @@ func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, i
 // executeChange applies a request. Its evidence is valid whenever classifyChange reported a lowering.
 func (t *transaction) executeChange(request *Request, result *Result) (Operation, *Refusal) {
 	change, evidence := &request.Change, request.Evidence
+	if operation, refusal := t.checkTokenLimits(change); refusal != nil {
+		return operation, refusal
+	}
 	if operation, refusal := t.checkExpectedValues(change); refusal != nil {
 		return operation, refusal
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,8 +120,9 @@ func (t *transaction) rewindSignals() {
 func (t *transaction) applySignalValue(change *Change, result *Result) {
 	value, now := change.SetSignal, t.command.Time
 	scope, refusal := t.findTradeScope(value.Region)
-	result.Operation, result.Refusal = OperationStartSignal, refusal
-	if refusal != nil {
+	_, tokenRefusal := t.checkTokenLimits(change)
+	result.Operation, result.Refusal = OperationStartSignal, cmp.Or(tokenRefusal, refusal)
+	if result.Refusal != nil {
 		t.Audit.AddChange(change, result, nil)
 		return
 	}

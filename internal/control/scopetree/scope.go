@@ -55,7 +55,7 @@ func Parse(text string) (Scope, error) {
 	for _, name := range names {
 		if !isValidName(name) {
 			return Scope{}, fmt.Errorf(
-				"scope %.100q has the invalid name %.70q, expected fleet, REGION or site:ID",
+				"scope %.100q has the invalid name %.70q, expected fleet, REGION, REGION/GROUP or site:ID",
 				text,
 				name,
 			)
@@ -106,4 +106,10 @@ func (s Scope) ContainsPath(path string) bool {
 	rest, hasPrefix := strings.CutPrefix(path, s.Path)
 	return s.SiteID == "" && !s.IsAdopted && hasPrefix &&
 		(s.Path == "" || rest == "" || strings.HasPrefix(rest, separator))
+}
+
+// ContainsPath reports whether the path inner is outer or lies inside it. The empty path is the fleet.
+func ContainsPath(outer, inner string) bool {
+	rest, hasPrefix := strings.CutPrefix(inner, outer)
+	return outer == "" || hasPrefix && (rest == "" || strings.HasPrefix(rest, separator))
 }

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 )
 
 // Query selects a report.
@@ -15,7 +16,9 @@ type Query struct {
 	// Period is aligned. Trade is empty for all trades, which client.BySite does not permit.
 	Period Period
 	Trade  string
-	By     client.SettlementGrouping
+	// Scope is the path that contains the selected trades.
+	Scope string
+	By    client.SettlementGrouping
 	// Step is the length of a row of client.ByInterval, and a multiple of 5 minutes.
 	Step time.Duration
 }
@@ -31,8 +34,11 @@ func (s *Service) BuildReport(ctx context.Context, inputs *Inputs, query Query) 
 		return report, err
 	}
 	lines := all
-	if query.Trade != "" {
-		isOther := func(line Line) bool { return inputs.formatName(&line.Trade) != query.Trade }
+	if query.Trade != "" || query.Scope != "" {
+		isOther := func(line Line) bool {
+			return query.Trade != "" && inputs.formatName(&line.Trade) != query.Trade ||
+				!scopetree.ContainsPath(query.Scope, inputs.getPath(line.Scope))
+		}
 		lines = slices.DeleteFunc(slices.Clone(all), isOther)
 	}
 	report.Rows = groupLines(inputs, lines, query)

@@ -22,6 +22,7 @@ const (
 	fieldExportLimit
 	fieldEfficiency
 	fieldWear
+	fieldGroup
 	fieldCount
 )
 
@@ -56,6 +57,7 @@ var fields = [fieldCount]field{
 	fieldExportLimit:   {"export_limit_kw", []string{"exportlimit"}, powerFactors},
 	fieldEfficiency:    {"efficiency", []string{"efficiency"}, map[string]float64{"": 1, unitPercent: 0.01}},
 	fieldWear:          {"wear_per_kwh", []string{"wearperkwh", "wearcostperkwh"}, map[string]float64{"": 1}},
+	fieldGroup:         {"group", []string{"group", "grouppath"}, nil},
 }
 
 // column is the position of a field in one file, and the unit of its cells that have none.
@@ -86,7 +88,8 @@ func isHeader(row table.Row) bool {
 	return len(slices.DeleteFunc(slices.Clone(fields[:fieldTariff]), isAbsent)) >= fieldTariff/2
 }
 
-func (f *File) locateColumns() error {
+// locateColumns finds the fields for which isUsed is true. The first requiredCount fields must exist.
+func (f *File) locateColumns(isUsed func(index int) bool, requiredCount int) error {
 	header := f.table.Header
 	if header.Cells == nil {
 		var examples []string
@@ -97,7 +100,7 @@ func (f *File) locateColumns() error {
 	}
 	for index, field := range fields {
 		columns := field.findColumns(header)
-		if len(columns) == 0 && index >= fieldTariff {
+		if !isUsed(index) || len(columns) == 0 && index >= requiredCount {
 			columns = []column{{index: -1}}
 		}
 		if len(columns) == 0 {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -48,39 +49,51 @@ type File struct {
 
 // ParseFile parses and validates data. The error lists up to 20 invalid cells.
 func ParseFile(data []byte) (*File, error) {
+	f, err := readFile(data, isHeader)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.locateColumns(func(int) bool { return true }, fieldTariff); err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(f.table.Titles, f.isSiteRow); index >= 0 {
+		return nil, f.newTitleError(f.table.Titles[index])
+	}
+	f.numberFormat = f.detectNumberFormat()
+	return f, f.parseRows(f.parseRow)
+}
+
+func readFile(data []byte, isHeader func(table.Row) bool) (*File, error) {
 	if len(data) > MaxFileSize || max(bytes.Count(data, []byte("\n")), bytes.Count(data, []byte("\r"))) > maxLineCount {
 		return nil, fmt.Errorf("the file exceeds the limit of %d MiB or of %d lines", MaxFileSize>>20, maxLineCount)
 	}
 	content, err := table.Read(bytes.NewReader(data), isHeader)
-	if err != nil {
-		return nil, err
+	return &File{table: content, isValidTimeZone: map[string]bool{}}, err
+}
+
+func (f *File) newTitleError(title table.Row) error {
+	return fmt.Errorf("row %d holds a site, but is above the header in row %d; move the header to the top",
+		title.Line, f.table.Header.Line)
+}
+
+// parseRows sets Sites and Warnings.
+func (f *File) parseRows(parseRow func(table.Row) client.SiteSpec) error {
+	rows := f.table.Rows
+	if len(rows) == 0 || len(rows) > maxSiteCount {
+		return fmt.Errorf("the file has %d rows below its header, expected 1 to %d", len(rows), maxSiteCount)
 	}
-	f := &File{table: content, isValidTimeZone: map[string]bool{}}
-	if err := f.locateColumns(); err != nil {
-		return nil, err
-	}
-	if index := slices.IndexFunc(content.Titles, f.isSiteRow); index >= 0 {
-		return nil, fmt.Errorf("row %d holds a site, but is above the header in row %d; move the header to the top",
-			content.Titles[index].Line, content.Header.Line)
-	}
-	if len(content.Rows) == 0 || len(content.Rows) > maxSiteCount {
-		return nil, fmt.Errorf(
-			"the file has %d rows below its header, expected 1 to %d",
-			len(content.Rows),
-			maxSiteCount,
-		)
-	}
-	f.numberFormat, f.Warnings = f.detectNumberFormat(), f.listIgnoredColumns()
-	linesByID := make(map[string]int, len(content.Rows))
-	for _, row := range content.Rows {
-		site := f.parseRow(row)
+	f.Warnings = f.listIgnoredColumns()
+	linesByID := make(map[string]int, len(rows))
+	for _, row := range rows {
+		site := parseRow(row)
+		f.checkRowLength(row)
 		f.parseTerms(row, site.ID)
 		if line, exists := linesByID[site.ID]; exists && site.ID != "" {
 			f.addFailure(row, f.columns[fieldID], "site %.80q is also in row %d", site.ID, line)
 		}
 		f.Sites, linesByID[site.ID] = append(f.Sites, site), row.Line
 	}
-	return f, f.joinFailures()
+	return f.joinFailures()
 }
 
 // isSiteRow tells a site, even one with an invalid or a missing cell, from a title or a total.
@@ -91,7 +104,7 @@ func (f *File) isSiteRow(row table.Row) bool {
 }
 
 // CheckConflicts fails if state has one of the sites or lacks one of the tariffs, if a limit of the fleet is
-// exceeded, or if a region has two spellings.
+// exceeded, if a group is invalid, or if a region or a group has two spellings.
 func (f *File) CheckConflicts(state *fleet.State) error {
 	if count := len(state.Sites) + len(f.Sites); count > fleet.MaxSiteCount {
 		return fmt.Errorf("the fleet would have %d sites, and the limit is %d", count, fleet.MaxSiteCount)
@@ -100,7 +113,7 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	for _, region := range state.Regions {
 		regions[NormalizeRegion(region)] = region
 	}
-	regionCount := len(state.Regions)
+	regionCount, spellings := len(state.Regions), newGroupSpellings(state)
 	for index, site := range f.Sites {
 		row, key := f.table.Rows[index], NormalizeRegion(site.Region)
 		if _, exists := state.FindSite(site.ID); exists {
@@ -130,6 +143,12 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 			)
 		}
 	}
+	regionNames := append(slices.Collect(maps.Values(regions)), state.Regions...)
+	for index, site := range f.Sites {
+		if err := spellings.addGroup(site.Group, site.Region, regionNames); err != nil {
+			f.addFailure(f.table.Rows[index], f.columns[fieldGroup], "%v", err)
+		}
+	}
 	return f.joinFailures()
 }
 
@@ -157,6 +176,11 @@ func (f *File) parseRow(row table.Row) client.SiteSpec {
 	site.Capacity = units.WattHours(readQuantity(fieldCapacity, 1000))
 	site.RatedPower = units.Watts(readQuantity(fieldPower, 1))
 	site.MakerMinimum, site.ClientReserve = readFloor(fieldMakerMinimum), readFloor(fieldClientReserve)
+	site.Group = row.GetCell(f.columns[fieldGroup].index)
+	return site
+}
+
+func (f *File) checkRowLength(row table.Row) {
 	for index := len(f.table.Header.Cells); index < len(row.Cells); index++ {
 		if row.Cells[index] != "" {
 			f.addFailure(
@@ -167,7 +191,6 @@ func (f *File) parseRow(row table.Row) client.SiteSpec {
 			)
 		}
 	}
-	return site
 }
 
 func (f *File) readName(row table.Row, fieldIndex int) string {

@@ -103,6 +103,15 @@ export async function sendRequest(...request) {
 }
 
 /**
+ * Returns the totals of the fleet, a region or a group. If a group cannot be read, it returns those of the fleet.
+ * @param {FleetStatus} status @param {string} path @returns {Promise<FleetStatus | FleetStatus["regions"][0]>}
+ */
+export async function readScopeTotals(status, path) {
+  if (!path.includes("/")) return status.regions.find(({ name }) => name === path) ?? status;
+  return sendRequest("GET", buildPath("/v1/scope-status", { scope: path })).then(({ scope }) => scope, () => status);
+}
+
+/**
  * A periodic GET request. A failure sets error and keeps the last value.
  * @template T
  */

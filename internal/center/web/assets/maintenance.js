@@ -31,16 +31,18 @@ function describeDeviation(name, newValue, { installed, registered }, unit) {
 async function proposeEdit(fields, site, path, regions) {
   const capacity = fields.capacity_kwh ? await parseQuantity(fields.capacity_kwh, "kWh") : undefined;
   const power = fields.power_kw ? await parseQuantity(fields.power_kw, "kW") : undefined;
+  const group = fields.group === "-" ? "" : fields.group || undefined;
   /** @type {(name: string, oldValue: number, newValue: number | undefined, unit: "W" | "Wh") => Child} */
   const describeEdit = (name, oldValue, newValue, unit) => newValue !== undefined
     && `The ${name} changes from ${formatExactQuantity(oldValue, unit)} to ${formatExactQuantity(newValue, unit)}.`;
   proposeChange({
     title: `Edit ${site.id}`, method: "PATCH", path,
-    body: { region: fields.region || undefined, capacity_wh: capacity, rated_power_w: power },
+    body: { region: fields.region || undefined, group, capacity_wh: capacity, rated_power_w: power },
     details: [
       describeEdit("capacity", site.registered_capacity_wh, capacity, "Wh"),
       describeEdit("power", site.rated_power_w, power, "W"),
       fields.region && `The region changes from ${site.region} to ${fields.region}.`,
+      group !== undefined && `The group changes from ${site.group ?? "none"} to ${group || "none"}.`,
     ],
     warnings: [
       describeDeviation("capacity", capacity,
@@ -83,6 +85,7 @@ export function createMaintenanceCard(site, path, fleet) {
     createQuantityInput("Capacity (kWh)", { name: "capacity_kwh", placeholder: "Unchanged" }),
     createQuantityInput("Rated power (kW)", { name: "power_kw", placeholder: "Unchanged" }),
     createInput("Region", { name: "region", placeholder: "Unchanged", maxlength: 64 }),
+    createInput("Group (- for none)", { name: "group", placeholder: "Unchanged", maxlength: 259 }),
     createHtml("button", { class: "primary" }, "Edit site"),
     createNote("A new region, a lower capacity or a lower power needs the site out of service."));
   return {

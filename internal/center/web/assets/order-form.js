@@ -1,6 +1,6 @@
 // The form that places an order, and what its confirmation says.
 
-import { describeError, sendRequest } from "./api.js";
+import { describeError, readScopeTotals, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
 import { formatEnergy, formatPower, HOUR_MS } from "./format.js";
@@ -21,9 +21,9 @@ let sequence = 0;
  */
 
 /** Compares a request with the present sites of its scope. @param {OrderRequest} order @param {FleetStatus} status */
-export function listLimitWarnings(order, status) {
+export async function listLimitWarnings(order, status) {
   const { power_w: power, duration_ms: durationMs, region } = order;
-  const scope = status.regions.find(({ name }) => name === region) ?? status;
+  const scope = await readScopeTotals(status, region);
   if (scope.reachable_count === 0) return ["No site in this scope is in contact."];
   const neededWh = (Math.abs(power) * durationMs) / HOUR_MS;
   const availableWh = power < 0 ? scope.free_capacity_wh : scope.tradable_wh;
@@ -91,11 +91,12 @@ async function proposeOrder(fields, fleet) {
     take_sold_energy: fields.take_sold_energy ? true : undefined,
   };
   const displacements = await listDisplacementWarnings(body, fleet.value);
+  const limits = await listLimitWarnings(body, fleet.value);
   sequence += 1;
   proposeChange({
     title: describeOrder({ ...body, requested_w: body.power_w }),
     method: "POST", path: "/v1/orders", body, numbering: { source, sequence },
-    warnings: [...listLimitWarnings(body, fleet.value), ...listTimeWarnings(body, fleet.value), ...displacements],
+    warnings: [...limits, ...listTimeWarnings(body, fleet.value), ...displacements],
   });
 }
 

@@ -8,7 +8,7 @@ import { isPermitted } from "./permissions.js";
 import { getCurrentState } from "./readings.js";
 import { createStopReport } from "./stop-report.js";
 import {
-  createBadge, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createTable,
+  appendGroupOptions, createBadge, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createTable,
 } from "./widgets.js";
 
 const PATH = "/v1/stops";
@@ -48,8 +48,9 @@ export function createStopPanel({ fleet, signal }) {
 
   const scopes = createHtml("datalist", { id: "stop-scopes" },
     ...["fleet", ...fleet.value.regions.map(({ name }) => name)].map((value) => createHtml("option", { value })));
+  appendGroupOptions(scopes, fleet.value);
   const form = createForm("stop-form", proposeStop,
-    createInput("Scope: fleet, a region or site:ID",
+    createInput("Scope: fleet, a region, a group or site:ID",
       { name: "stop_scope", value: "fleet", list: "stop-scopes", required: true }), scopes,
     createInput("Reason", { name: "stop_reason", maxlength: 500, required: true }),
     createHtml("button", { class: "primary" }, "Stop batteries"));

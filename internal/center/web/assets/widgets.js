@@ -1,6 +1,6 @@
 // Stateless components that the pages share.
 
-import { describeCause } from "./api.js";
+import { describeCause, sendRequest } from "./api.js";
 import { createHtml, createSvg } from "./dom.js";
 import { formatName } from "./format.js";
 import { isPermitted } from "./permissions.js";
@@ -144,10 +144,27 @@ export function createStateSelect(label, name, states) {
   return createSelect(label, name, [["", "Any"], ...states.map((state) => [state, formatName(state)])]);
 }
 
+/**
+ * Appends an option for each group to list, once they are read. After a failure the list has no groups.
+ * @param {Element | null} list @param {FleetStatus} status @returns {Promise<void>}
+ */
+export async function appendGroupOptions(list, status) {
+  if (!status.group_count) return;
+  /** @type {{groups: {path: string}[]} | undefined} */
+  const response = await sendRequest("GET", "/v1/groups").catch(() => undefined);
+  const listed = new Set([...list?.querySelectorAll("option") ?? []].map(({ value }) => value));
+  for (const { path } of response?.groups ?? []) {
+    if (!listed.has(path)) list?.append(createHtml("option", { value: path }, path));
+  }
+}
+
 /** @param {FleetStatus} status @param {string | null} [selected] @returns {HTMLElement} */
 export function createRegionSelect(status, selected) {
-  return createSelect("Region", "region", [["", "Whole fleet"], ...status.regions.map(({ name }) => [name, name])],
-    selected);
+  const paths = [...status.regions.map(({ name }) => name), ...selected?.includes("/") ? [selected] : []];
+  const field = createSelect(status.group_count ? "Region or group" : "Region", "region",
+    [["", "Whole fleet"], ...paths.map((path) => [path, path])], selected);
+  appendGroupOptions(field.querySelector("select"), status);
+  return field;
 }
 
 /** @param {HTMLFormElement} form @returns {Record<string, string>} */

@@ -1,6 +1,6 @@
 // Temporary raises of client reserves: the form that starts one, and their progress.
 
-import { Resource } from "../api.js";
+import { readScopeTotals, Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatEnergy, formatExactQuantity, formatInteger } from "../format.js";
@@ -49,7 +49,7 @@ async function proposeRaise({ region, reserve, ready_by: readyBy, until }, statu
       `The regular reserves return from ${formatDateTime(body.until)}.`,
     ],
     warnings: [
-      describeExcess(body, status.regions.find(({ name }) => name === region) ?? status),
+      describeExcess(body, await readScopeTotals(status, region)),
       Date.parse(body.ready_by) <= Date.parse(status.time)
         && `"Ready by" has passed: it is ${formatDateTime(status.time)} UTC. The sites charge at once, at full power.`,
     ],

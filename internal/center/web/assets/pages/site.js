@@ -159,6 +159,8 @@ export function createSitePage({ clock, fleet, signal, query }) {
         value && value.service !== "in_service" && createBadge(getCurrentState(value.service, site)),
         createNote(value
           && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
+        value?.group && createNote(`Group ${value.group}`),
+        value?.next_group !== undefined && createNote(`Moving to ${value.next_group || "no group"}`),
         value && createWindowSelector(() => readings.refreshValue()));
       updateChildren(banners,
         createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),

@@ -34,7 +34,7 @@ function createChargeCell({ reading, floor_wh: floor, capacity_wh: usableCapacit
 export function createSitesPage(context) {
   /** @type {Pager<SitePage>} */
   const pager = new Pager("/v1/sites", context, createSearchField("Part of a site ID"),
-    isPermitted("get-fleet-status") && createRegionSelect(context.fleet.value),
+    isPermitted("get-fleet-status") && createRegionSelect(context.fleet.value, context.query.get("region")),
     createStateSelect("Lease", "lease", LEASE_STATES),
     createSelect("Condition", "condition",
       [["", "All sites"], ["any", "Needs attention"], ...CONDITIONS.map((name) => [name, formatName(name)])]),
@@ -52,7 +52,7 @@ export function createSitesPage(context) {
         createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(),
           createTable(pager.page.selectRows((page) => page.sites), "No site matches", [
           ["Site", (site) => createSiteLink(site.id)],
-          ["Region", (site) => site.region],
+          ["Region", (site) => site.group ?? site.region],
           ["Lease", (site) => createBadge(getCurrentState(site.lease, pager.page))],
           ["Charge", createChargeCell],
           ["Level", ({ reading }) => reading?.level && `${reading.level.charge_percent.toFixed(1)}%`, "number"],

@@ -34,7 +34,8 @@ async function proposeSignal({ signal_mw: power, direction, region, take_sold_en
   const body = { power_w: await parsePower(power, direction), region, take_sold_energy: takesSold ? true : undefined };
   proposeChange({
     title: `Add ${formatExactQuantity(body.power_w, "W")} to the target of ${region || "the whole fleet"} for 10 s`,
-    method: "POST", path: "/v1/signals", body, warnings: listLimitWarnings({ ...body, duration_ms: 0 }, status),
+    method: "POST", path: "/v1/signals", body,
+    warnings: await listLimitWarnings({ ...body, duration_ms: 0 }, status),
   });
 }
 

@@ -1,0 +1,144 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/control/credential"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// RefusedForbidden is the code of a change that exceeds the scope or the power of its actor's token.
+const RefusedForbidden RefusalCode = "forbidden"
+
+// tradeChange is the part of a change that a restricted token bounds.
+type tradeChange struct {
+	operation Operation
+	path      string
+	// claims holds the power that the change adds. They share one Kind and ID.
+	claims []position.Claim
+}
+
+// checkTokenLimits refuses a change outside the scope of its actor's token, or above its power. It is part of the
+// state machine, so that concurrent requests cannot exceed the power together.
+func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
+	index := t.Tokens.FindName(change.Actor)
+	if index < 0 || !t.Tokens[index].IsRestricted() {
+		return "", nil
+	}
+	token, trade := &t.Tokens[index], t.describeTradeChange(change)
+	scope, refusal := t.FindScope(trade.path)
+	if trade.operation == "" || refusal != nil {
+		return "", nil // The change is no trade, or its own check refuses it.
+	}
+	if permitted, refusal := t.FindScope(token.Scope); refusal != nil || !scopetree.Contains(permitted, scope) {
+		return trade.operation, newRefusal(
+			RefusedForbidden,
+			"token %q is restricted to the scope %q, and the change is for %s",
+			token.Name,
+			token.Scope,
+			scopetree.Scope{Path: trade.path},
+		)
+	}
+	if token.MaxPower == 0 || len(trade.claims) == 0 {
+		return "", nil
+	}
+	replaced := trade.claims[0]
+	others := slices.DeleteFunc(t.listActorClaims(token.Name), func(claim position.Claim) bool {
+		return claim.Kind == replaced.Kind && claim.ID == replaced.ID && claim.Scope == scope
+	})
+	return trade.operation, checkTotalPower(token, append(others, trade.claims...), t.command.Time)
+}
+
+// describeTradeChange returns no operation unless change creates, changes or ends a trade, or sets prices.
+func (t *transaction) describeTradeChange(change *Change) tradeChange {
+	now := t.command.Time
+	switch {
+	case change.PlaceOrder != nil:
+		order := Order{OrderRequest: *change.PlaceOrder}
+		order.Start = cmp.Or(order.Start, now)
+		return tradeChange{OperationPlaceOrder, order.Region, []position.Claim{order.getRequestedClaim()}}
+	case change.CancelOrder != 0:
+		if order := t.Orders.Find(change.CancelOrder); order != nil {
+			return tradeChange{operation: OperationCancelOrder, path: order.Region}
+		}
+	case change.SetSignal != nil:
+		value := change.SetSignal
+		claim := position.Claim{Kind: position.KindSignal, Start: now, End: now.Add(value.Timeout), Power: value.Power}
+		return tradeChange{OperationStartSignal, value.Region, []position.Claim{claim}}
+	case change.SetSchedule != nil:
+		request := change.SetSchedule
+		claims := (&Schedule{ID: request.ID}).ListClaims(request.Intervals)
+		if request.ID == 0 {
+			return tradeChange{OperationSubmitSchedule, request.Region, claims}
+		}
+		if schedule := t.Schedules.Find(request.ID); schedule != nil {
+			return tradeChange{OperationAmendSchedule, schedule.Region, claims}
+		}
+	case change.WithdrawSchedule != 0:
+		if schedule := t.Schedules.Find(change.WithdrawSchedule); schedule != nil {
+			return tradeChange{operation: OperationWithdrawSchedule, path: schedule.Region}
+		}
+	case change.Economics != nil && change.Economics.SetPrices != nil:
+		return tradeChange{operation: OperationSetPrices, path: change.Economics.SetPrices.Region}
+	}
+	return tradeChange{}
+}
+
+// getRequestedClaim ignores the order that will replace o, which may be cancelled. It has no ID, because the orders of
+// one scope never run together.
+func (o *Order) getRequestedClaim() position.Claim {
+	return position.Claim{
+		Kind: position.KindOrder, Scope: o.Scope, Power: o.Power,
+		Start: o.Start, End: cmp.Or(o.GetEnd(), position.NoEnd),
+	}
+}
+
+// listActorClaims returns the claims of the open trades that actor changed last.
+func (t *transaction) listActorClaims(actor string) (claims []position.Claim) {
+	for index := range t.Orders.Open {
+		if order := &t.Orders.Open[index]; order.Actor == actor {
+			claims = append(claims, order.getRequestedClaim())
+		}
+	}
+	for index := range t.Schedules.Open {
+		if schedule := &t.Schedules.Open[index]; schedule.Actor == actor {
+			claims = append(claims, schedule.ListClaims(schedule.ListRemaining(t.command.Time))...)
+		}
+	}
+	for index := range t.Signals {
+		if t.Signals[index].Actor == actor {
+			claims = t.Signals[index : index+1].appendClaims(claims)
+		}
+	}
+	return claims
+}
+
+// checkTotalPower refuses claims if from now on those of one direction ever add up to more than token.MaxPower.
+func checkTotalPower(token *credential.Token, claims []position.Claim, now UnixMilli) *Refusal {
+	type step struct {
+		at       UnixMilli
+		change   units.Watts
+		isCharge bool
+	}
+	var steps []step
+	for _, claim := range claims {
+		if start, power := max(claim.Start, now), claim.Power.Abs(); start < claim.End {
+			steps = append(steps, step{start, power, claim.Power < 0}, step{claim.End, -power, claim.Power < 0})
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b step) int {
+		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.change, b.change))
+	})
+	totals := map[bool]units.Watts{}
+	for _, step := range steps {
+		if totals[step.isCharge] += step.change; totals[step.isCharge] > token.MaxPower {
+			return newRefusal(RefusedForbidden,
+				"token %q may trade %g kW in each direction, and its trades would reach %g kW at %s",
+				token.Name, token.MaxPower.KW(), totals[step.isCharge].KW(), step.at.FormatRFC3339())
+		}
+	}
+	return nil
+}
