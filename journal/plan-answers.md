@@ -47,6 +47,7 @@ The counts are the failures of `order_estimate_optimistic` and `order_estimate_p
 | --- | ---: | ---: | ---: |
 | 0 to 1,999, which were read for the fixes | 984 | 42 | 24, before the last two fixes |
 | 10,000 to 11,499, which were not | 679 | 44 (16 optimistic) | 26 (13 optimistic) |
+| 20,000 to 20,499, which were not, and with the other changes up to c74d0444 | 221; then 233 | 18 | 11 |
 
 | Cause | Example seeds | Fix |
 | --- | --- | --- |
@@ -62,16 +63,38 @@ estimate was seconds (seed 266). Without the search on resting orders beside a r
 
 Most of the remaining failures are of two kinds. If the sales have lost their margin, or need a recharge, the estimate ends at once, although the bands leave
 some sites free (seeds 829 and 10512). And the plan divides an order perfectly, whereas dispatch follows costs and the allocator takes any unsold charge (929 and 1397).
+A future purchase order also counts on discharges that the sites' plans later drop. Leaving those out made two such estimates right and one pessimistic, so it stays.
 
 An estimate beside a schedule of 2,028 intervals on 100 sites took 167 million units of work, and held up the answers to later orders. With a limit it takes 82 million.
 
 ## What a refusal said would fit was refused
 
 All six seeds of `offer_refused` among 0 to 1,399 resubmit a small schedule beside one that needs nearly all the time to charge. I took them to lose a second or two of the fleet's
-charging, which is several percent of the small one. The percentage must now also fit 5 s later, which costs one more flow.
+charging, which is several percent of the small one. The percentage must now also fit 5 s later, which costs one more flow. Five of the six seeds now pass, and 548 does not.
 
 ## Fleets with pools and cohorts
 
 `claimcheck` had at most 9 sites, so it reached neither pooled dispatch nor sums of sites. With `-sites 260`, 2 of the seeds 0 to 39 fail, and with `-sites 700`, 1 of the seeds
 100 to 123. One is an optimistic estimate, and two are `order_yields_to_delivered_sale`. Those counts are too small to show a rate that differs from the small fleets'.
 A band stops a small site soon after an order starts, with and without pools, so `TestPooledOrderLastsForItsEstimateAndLeavesTheSoldEnergy` looks for the pool in the first seconds.
+
+`order_yields_to_delivered_sale` is the next most frequent kind after the estimates. In seeds 842 and 1183 the order rests for a sale that it displaces later. D4 requires that,
+because the order can be cancelled, so neither the product nor the check changed. The short sales among 0 to 1,399 were read, and have at least five different causes. None was fixed here.
+
+## A day's offers
+
+The block of a day beside a schedule of 96 intervals took 22 probes, 10 of them with a network. These are seconds of `BenchmarkDayAhead/offers/4000` on a loaded machine. Each row but the
+first two alternated three times with a6bdb883, whose time moved with the load.
+
+| Change, in this order | Time | a6bdb883 |
+| --- | ---: | ---: |
+| None | 2.4 | 0.96 |
+| One network above the edge, whose missing energy locates it, and one to confirm | 1.27 | |
+| The same extrapolation starts the search without a network | 1.00 to 1.06 | 0.71 to 0.77 |
+| A search reads an edge's other node before its arc | 0.90 to 0.99 | 0.75 to 0.79 |
+| One probe without a network in place of that search | 0.83 to 0.89 | 0.66 to 0.69 |
+| The searches of a large network grow by more than a factor of 2 | 0.72 to 0.78 | 0.65 to 0.68 |
+
+Offering only what fits without a network would be faster, but 1 to 2% less here, and it would miss what the network gains beside regional sales. The extrapolation helps less if power limits the block, or if no
+network is needed. In 120 random searches on 220 sites it saved 13% of the work, and each result was within 0.6% of the bisection's:
+`go test ./internal/control/capability -run Extrapolated -v -block-cases 60`.

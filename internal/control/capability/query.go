@@ -113,9 +113,7 @@ func (f *Fleet) refineBlock(window Window, side direction, offers [][2]Offer) {
 		return
 	}
 	estimate := float64(block.Power) / float64(bound)
-	power := scalePower(bound, searchFraction(estimate, func(fraction float64) bool {
-		return f.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
-	}))
+	power := scalePower(bound, f.searchBlock(window, bound, estimate))
 	block.Cost *= float64(power.Abs()) / float64(max(block.Power.Abs(), 1))
 	block.Power = power
 }

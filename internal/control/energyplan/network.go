@@ -10,6 +10,9 @@ const (
 	minResidual = 1e-7
 	// minSearchSize is the number of nodes that the first search for a claim labels, if it can reach that many.
 	minSearchSize = 64
+	// Each further search labels more nodes, by one factor for each nodesPerGrowthFactor of the network. Doubling alone
+	// repeats many searches in a large one.
+	nodesPerGrowthFactor = 2048
 )
 
 // arc takes flow from nodes[0], and brings gain*flow to nodes[1]. A negative flow has the same gain.
@@ -27,6 +30,8 @@ type network struct {
 	nodeCount int32
 	// edges[offsets[node]:offsets[node+1]] are the edges of a node.
 	edges, offsets []int32
+	// neighbors is indexed like edges. A search skips most edges for their other node, and so never reads their arcs.
+	neighbors []int32
 	// distances, cursors and queue are the working memory of Dinic's algorithm.
 	distances, cursors, queue []int32
 	// isClosed marks, for an excess and for a deficit, the nodes from which no path leads to gridNode. No later path
@@ -54,6 +59,7 @@ func (n *network) addArc(tail, head int32, flow, gain float64, bounds Range) int
 func (n *network) indexEdges() {
 	count := n.nodeCount + 1
 	n.offsets, n.edges = make([]int32, count+1), make([]int32, 2*len(n.arcs))
+	n.neighbors = make([]int32, len(n.edges))
 	n.distances, n.cursors = make([]int32, count), make([]int32, count)
 	n.isClosed = [2][]bool{make([]bool, count), make([]bool, count)}
 	for index := range n.arcs {
@@ -66,7 +72,7 @@ func (n *network) indexEdges() {
 	}
 	for edge := range int32(len(n.edges)) {
 		node := n.arcs[edge>>1].nodes[edge&1]
-		n.edges[n.cursors[node]] = edge
+		n.edges[n.cursors[node]], n.neighbors[n.cursors[node]] = edge, n.arcs[edge>>1].nodes[1-edge&1]
 		n.cursors[node]++
 	}
 }
@@ -104,7 +110,8 @@ func (n *network) moveFlow(index int32, target, tolerance float64) {
 	if target > moved.flow {
 		isDeficit = 1
 	}
-	for size := minSearchSize; math.Abs(target-moved.flow) > tolerance; size = min(2*size, len(n.distances)) {
+	growth := max(2, len(n.distances)/nodesPerGrowthFactor)
+	for size := minSearchSize; math.Abs(target-moved.flow) > tolerance; size = min(growth*size, len(n.distances)) {
 		moved.bounds = Range{moved.flow, moved.flow}
 		if n.stepBudget <= 0 || !n.labelNodes(source, isDeficit, size) {
 			break
@@ -129,14 +136,17 @@ func (n *network) labelNodes(source, isDeficit int32, minSize int) (reachesGrid 
 	n.queue, n.distances[source], n.cursors[source] = append(n.queue[:0], source), 0, n.offsets[source]
 	for index := 0; index < len(n.queue) && (!reachesGrid || index < minSize); index++ {
 		node := n.queue[index]
-		edges := n.edges[n.offsets[node]:n.offsets[node+1]]
-		n.stepBudget -= len(edges)
-		for _, edge := range edges {
-			switch neighbor, residual := n.followEdge(edge, isDeficit); {
+		first, end := n.offsets[node], n.offsets[node+1]
+		n.stepBudget -= int(end - first)
+		for offset, neighbor := range n.neighbors[first:end] {
+			if n.distances[neighbor] != unvisited || isClosed[neighbor] {
+				continue
+			}
+			switch _, residual := n.followEdge(n.edges[int(first)+offset], isDeficit); {
 			case residual <= minResidual:
 			case neighbor == gridNode:
 				reachesGrid = true
-			case n.distances[neighbor] == unvisited && !isClosed[neighbor]:
+			default:
 				n.distances[neighbor], n.cursors[neighbor] = n.distances[node]+1, n.offsets[neighbor]
 				n.queue = append(n.queue, neighbor)
 			}
@@ -151,9 +161,12 @@ func (n *network) labelNodes(source, isDeficit int32, minSize int) (reachesGrid 
 // pushBlockingFlow moves an excess or a deficit of up to limit from node to gridNode, and returns the amount moved.
 func (n *network) pushBlockingFlow(node, isDeficit int32, limit float64) (sum float64) {
 	for ; n.cursors[node] < n.offsets[node+1]; n.cursors[node]++ {
-		edge := n.edges[n.cursors[node]]
-		neighbor, residual := n.followEdge(edge, isDeficit)
-		if residual <= minResidual || neighbor != gridNode && n.distances[neighbor] != n.distances[node]+1 {
+		edge, neighbor := n.edges[n.cursors[node]], n.neighbors[n.cursors[node]]
+		if neighbor != gridNode && n.distances[neighbor] != n.distances[node]+1 {
+			continue
+		}
+		_, residual := n.followEdge(edge, isDeficit)
+		if residual <= minResidual {
 			continue
 		}
 		ownScale, otherScale := n.getScales(edge)
