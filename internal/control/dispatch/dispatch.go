@@ -70,8 +70,8 @@ type scope struct {
 	reach lease.PowerRange
 	// nettedPower is the power that children cannot reach, and that an opposite OnTop cancels there.
 	nettedPower units.Watts
-	// hasOffers is set if any member has an Offer, and hasPooling if any has Pooling.
-	hasOffers, hasPooling bool
+	// hasOffers is set if any member has an Offer, hasPooling if any is in the pool, and hasBands if any has a band.
+	hasOffers, hasPooling, hasBands bool
 	// idleHeadroom sums the IdleHeadroom of the members. needsIdleSites is set once the members lack power without it.
 	idleHeadroom   [2]units.Watts
 	needsIdleSites bool
@@ -123,6 +123,7 @@ func solveScopes(
 		s.shortfall -= setpoints[index]
 		s.hasOffers = s.hasOffers || site.Offer != nil
 		s.hasPooling = s.hasPooling || site.Pooling.IsEnabled
+		s.hasBands = s.hasBands || site.Pooling.Band > 0
 		s.idleHeadroom[Discharge] += site.IdleHeadroom[Discharge]
 		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
 		s.hasSite, s.hasWorkingSite = true, s.hasWorkingSite || !site.IsRegionFailed

@@ -67,17 +67,13 @@ func LimitBlockSize(ratedPower, power units.Watts) units.Watts {
 // See journal/pooled-dispatch.md.
 func selectPooled(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
 	idleHeadroom := s.idleHeadroom[GetDirection(s.shortfall)]
-	hasBands := slices.ContainsFunc(
-		s.members,
-		func(index units.SiteIndex) bool { return s.sites[index].Pooling.Band > 0 },
-	)
-	if !s.hasPooling && !hasBands && idleHeadroom == 0 {
+	if !s.hasPooling && !s.hasBands && idleHeadroom == 0 {
 		selectProportionally(s, headrooms, headroomSum, amount)
 		return
 	}
 	p := pool{power: amount, blocks: slices.Clone(headrooms)}
 	selectProportionally(s, headrooms, headroomSum+idleHeadroom, amount)
-	if hasBands {
+	if s.hasBands {
 		s.applyBands(p.blocks, headrooms)
 	}
 	p.collectParts(s, headrooms)

@@ -38,11 +38,12 @@ type dispatchState struct {
 	doubted siteSet
 	// endingRecharges holds the sites whose recharge ends with a floor that is proposed, and not yet applied.
 	endingRecharges siteSet
-	// lapseCheckedCount is the number of sites whose saved lapse this leader has examined.
-	lapseCheckedCount int
-	timers            siteTimers
-	sweep             sweepState
-	policy            sitePolicy
+	// passSites and updates are the buffers of the passes over sites.
+	passSites []units.SiteIndex
+	updates   []inputUpdate
+	timers    siteTimers
+	sweep     sweepState
+	policy    sitePolicy
 	selection
 	ramps map[units.SiteIndex]ramp
 	// unsold is indexed like intervals.
@@ -85,7 +86,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
 	}
-	hasEndedTurn := state.rotateSites(view)
+	hasEndedTurn := l.rotateSites(view)
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || hasEndedTurn || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false
 	isSmallChange := hasNewRequest && state.isSmallChange(previous)
@@ -95,8 +96,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		l.moveSlice(view, maxSliceCount)
 	}
 	l.correctTimetables(view, isSmallChange)
-	l.saveTimetables(view, hasNewRequest, command)
-	l.saveLapses(view, hasNewRequest, command)
+	unsaved := state.listMembers(state.unsaved)
+	l.saveTimetables(view, unsaved, hasNewRequest, command)
+	l.saveLapses(view, unsaved, hasNewRequest, command)
 	clear(state.unsaved)
 	if hasNewRequest && !isSmallChange {
 		state.fanOut.recordRound(view.Now, len(command.Setpoints))
@@ -125,50 +127,6 @@ func findInterval(intervals []fleet.TargetInterval, at time.Duration) (position 
 		position++
 	}
 	return position
-}
-
-// saveTimetables adds the plans and timetables that differ from the saved ones to command.
-func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.Command) {
-	state := &l.dispatch
-	if hasNewRequest {
-		command.Setpoints = make(fleet.SiteValues[units.Watts], 0, min(state.visitCount, len(state.inputs)))
-		if len(state.intervals) > 1 {
-			command.SetpointChanges = make(fleet.SiteValues[[]lease.PowerChange], 0, cap(command.Setpoints))
-		}
-	}
-	for _, zone := range state.zones {
-		zone.step = 0
-	}
-	for index := range state.unsaved.listBelow(len(state.inputs)) {
-		input, saved := &state.inputs[index], &l.State.Sites[index]
-		if !input.isResponsive {
-			l.saveDoubt(view, index, command)
-			l.restatePlan(index, command)
-			if state.restated.contains(index) && view.isEnvelopeInFlight(index) {
-				continue // Restating each late status would make the site alternate between two old setpoints.
-			}
-			if timetable, isSaved := l.restateTimetable(view, index, command.Time); !isSaved {
-				addTimetable(index, timetable, command)
-				state.restated.add(index)
-			}
-			continue
-		}
-		state.restated.remove(index)
-		state.doubted.remove(index)
-		timetable := state.getSetpoints(input)
-		if isSuspendedForTarget := l.savePlan(index, command); isSuspendedForTarget {
-			timetable = l.limitLaterSteps(index, &timetable)
-		}
-		timetable.LimitChanges(view.getMaxChangeCount())
-		if input.hasLapsed || !state.isSaved(&timetable, saved) {
-			input.zone.step += timetable.Initial - saved.GetSetpoint(command.Time)
-			addTimetable(index, timetable, command)
-		}
-		input.hasLapsed = false
-	}
-	if hasNewRequest && len(command.Setpoints) == 0 {
-		l.repeatTimetables(command)
-	}
 }
 
 // isSaved reports whether site needs no envelope for timetable. Past changes are removed from a saved timetable, so

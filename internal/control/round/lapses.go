@@ -56,9 +56,10 @@ func (l *leader) isProlonged(site units.SiteIndex) bool {
 	return l.State.Sites[site].Lapse.Kind == fleet.LapseUnlessProlonged
 }
 
-// saveLapses adds the lapses of the command's setpoints to it (D2). Only a request makes a large step: a site
+// saveLapses adds the lapses of sites, which include those of the command's setpoints, to it (D2). Only a request makes
+// a large step: a site
 // already has each change that was known in advance, and a correction should outlast a stall.
-func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Command) {
+func (l *leader) saveLapses(view *View, sites []units.SiteIndex, hasNewRequest bool, command *fleet.Command) {
 	state := &l.dispatch
 	if !l.State.SavesLapses() {
 		return
@@ -69,29 +70,29 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 			isLargeStep[index], kinds[index] = true, zone.history.addStep(view.Now)
 		}
 	}
-	for ; state.lapseCheckedCount < len(state.inputs); state.lapseCheckedCount++ {
-		if index := units.SiteIndex(state.lapseCheckedCount); l.isProlonged(index) {
-			state.unsaved.add(index)
+	parts := mapParts(l, sites, func(sites []units.SiteIndex) (lapses fleet.SiteValues[fleet.LapseKind]) {
+		first, _ := searchSite(command.Setpoints, sites[0])
+		setpoints := command.Setpoints[first:]
+		if slices.Contains(kinds, fleet.LapseUnlessConfirmed) {
+			lapses = slices.Grow(lapses, min(len(setpoints), len(sites)))
 		}
-	}
-	setpoints := command.Setpoints
-	if slices.Contains(kinds, fleet.LapseUnlessConfirmed) {
-		command.Lapses = make(fleet.SiteValues[fleet.LapseKind], 0, len(setpoints))
-	}
-	for index := range state.unsaved.listBelow(len(state.inputs)) {
-		for len(setpoints) > 0 && setpoints[0].Site < index {
-			setpoints = setpoints[1:]
-		}
-		input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
-		hasStep := isLargeStep[input.zone.index] && hasSetpoint
-		switch {
-		// The setpoints of an unresponsive site are its own statement, which already includes any lapse (D3).
-		case !input.isResponsive, l.isProlonged(index), hasStep && kinds[input.zone.index] == fleet.LapseNever:
-			if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
-				command.Lapses.Add(index, fleet.LapseNever)
+		for _, index := range sites {
+			for len(setpoints) > 0 && setpoints[0].Site < index {
+				setpoints = setpoints[1:]
 			}
-		case hasStep:
-			command.Lapses.Add(index, fleet.LapseUnlessConfirmed)
+			input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
+			hasStep := isLargeStep[input.zone.index] && hasSetpoint
+			switch {
+			// The setpoints of an unresponsive site are its own statement, which already includes any lapse (D3).
+			case !input.isResponsive, l.isProlonged(index), hasStep && kinds[input.zone.index] == fleet.LapseNever:
+				if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
+					lapses.Add(index, fleet.LapseNever)
+				}
+			case hasStep:
+				lapses.Add(index, fleet.LapseUnlessConfirmed)
+			}
 		}
-	}
+		return lapses
+	})
+	command.Lapses = slices.Concat(parts...)
 }

@@ -211,14 +211,16 @@ func TestUpgradedSitesKeepTheProportionalDivisionOfAHeldOrder(t *testing.T) {
 }
 
 func TestRanksPreferLargeSitesAndPutTheSmallestLast(t *testing.T) {
-	state := dispatchState{inputs: make([]siteInput, 1024), zones: []*zoneState{{}}}
+	l := &leader{Engine: &Engine{}}
+	state := &l.dispatch
+	state.inputs, state.zones = make([]siteInput, 1024), []*zoneState{{}}
 	for index := range state.inputs {
 		state.inputs[index].ratedPower = []units.Watts{4000, 2000, 100, 100}[index%4]
 		state.zones[0].add(&state.inputs[index], 1)
 	}
-	state.rotateSites(&View{Now: 1})
+	l.rotateSites(&View{Now: 1})
 	state.rotation.turns[0][dispatch.Discharge].count = 3
-	state.rankSites()
+	l.rankSites()
 	getRank := func(index int) uint8 { return state.rotation.pooling[index].Ranks[dispatch.Discharge] }
 	require.Less(t, getRank(4), getRank(1), "a large site precedes a medium one")
 	require.Less(t, getRank(1), getRank(0), "a site with fewer turns precedes a larger one")
@@ -276,4 +278,15 @@ func TestHeldOrderPassesBlocksToTheSitesWhoseEnergyWouldOutlastIt(t *testing.T) 
 		}
 	}
 	require.Greater(t, startedCount, 100, "sites that have started")
+}
+
+func TestSmallStepMovesFewSitesThatReportTheirRamp(t *testing.T) {
+	f := newScaledFleet(t, pooledScale)
+	for index := range f.sites {
+		f.sites[index].status.RampPercent = 50
+	}
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, pooledSiteCount, f.countSetpoints(newFleetOrder(pooledRatedPower/10)))
+	require.Less(t, f.countSetpoints(newFleetOrder(pooledRatedPower*105/1000)), pooledSiteCount/4)
+	require.Equal(t, pooledRatedPower*105/1000, f.sumSetpoints(0))
 }

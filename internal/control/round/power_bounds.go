@@ -124,10 +124,6 @@ func (v *View) mayRechargeUnseen(index units.SiteIndex, now fleet.UnixMilli) boo
 // It must precede the restatement, which replaces them in the log.
 func (l *leader) saveDoubt(view *View, index units.SiteIndex, command *fleet.Command) {
 	site, version := &l.State.Sites[index], view.Records[index].Status.Version
-	if l.dispatch.doubted.contains(index) || !l.State.SavesDoubts() {
-		return
-	}
-	l.dispatch.doubted.add(index)
 	doubt := fleet.Doubt{Version: site.Version, Until: site.AnchorTime.Add(lease.Duration)}
 	isChanged := version.Epoch != site.Version.Epoch || version.Index < site.ChangeIndex
 	if doubt.Until <= command.Time {

@@ -13,10 +13,15 @@ const prefetchDistance = 4
 // listPrefetched returns the members of sites in ascending order. Statuses come from scattered sites, so it prefetches
 // what the planners read of each.
 func (l *leader) listPrefetched(view *View, sites siteSet) iter.Seq[units.SiteIndex] {
+	return l.prefetchSites(view, sites.listBelow(len(view.Records)))
+}
+
+// prefetchSites is listPrefetched for a sequence.
+func (l *leader) prefetchSites(view *View, sites iter.Seq[units.SiteIndex]) iter.Seq[units.SiteIndex] {
 	return func(yield func(units.SiteIndex) bool) {
 		var waiting [prefetchDistance]units.SiteIndex
 		count := 0
-		for site := range sites.listBelow(len(view.Records)) {
+		for site := range sites {
 			slot := &waiting[count%prefetchDistance]
 			if count == 0 || site != waiting[(count-1)%prefetchDistance]+1 { // The CPU detects a sequence by itself.
 				l.prefetchSite(view, site)

@@ -57,7 +57,8 @@ func hashSite(index int) uint32 {
 }
 
 // rotateSites ranks the sites when that is due. It reports whether a turn has ended, which needs a new split.
-func (s *dispatchState) rotateSites(view *View) (hasEndedTurn bool) {
+func (l *leader) rotateSites(view *View) (hasEndedTurn bool) {
+	s := &l.dispatch
 	state, now := &s.rotation, view.Now
 	isDue, newCount := now >= state.nextAt, len(s.inputs)-len(state.turns)
 	state.turns = append(state.turns, make([][2]turns, newCount)...)
@@ -71,7 +72,7 @@ func (s *dispatchState) rotateSites(view *View) (hasEndedTurn bool) {
 		state.nextAt = now.Add(rotationInterval)
 	}
 	if (isDue || newCount > 0) && len(s.inputs) >= minPooledSiteCount {
-		s.rankSites()
+		l.rankSites()
 	}
 	return hasEndedTurn
 }
@@ -147,14 +148,20 @@ func (t *turns) addWork(power, ratedPower units.Watts, scope *scopeTurns) (hasEn
 }
 
 // listSizeKeys returns the sort key of each site without its count of turns. Large sites come first.
-func (s *dispatchState) listSizeKeys() []int32 {
+func (l *leader) listSizeKeys() []int32 {
+	s := &l.dispatch
 	const maxClass = 1<<sizeClassBits - 1
 	var powerByClass [maxClass + 1]units.Watts
 	keys := make([]int32, len(s.inputs))
-	for index := range s.inputs {
-		power := s.inputs[index].ratedPower
-		keys[index] = min(int32(sizeClassesPerDoubling*math.Log2(float64(power+1))), maxClass)
-		powerByClass[keys[index]] += power
+	powers := make([]units.Watts, len(s.inputs))
+	l.runParts(len(s.inputs), func(first, end int) {
+		for index := first; index < end; index++ {
+			powers[index] = s.inputs[index].ratedPower
+			keys[index] = min(int32(sizeClassesPerDoubling*math.Log2(float64(powers[index]+1))), maxClass)
+		}
+	})
+	for index, class := range keys {
+		powerByClass[class] += powers[index]
 	}
 	var tailEnd int32
 	for rest := s.sumRatedPower(dispatch.FleetRegion) / tailDivisor; powerByClass[tailEnd] < rest; tailEnd++ {
@@ -170,8 +177,8 @@ func (s *dispatchState) listSizeKeys() []int32 {
 }
 
 // rankSites divides the sites into rankCount groups of equal number, by ascending sort key.
-func (s *dispatchState) rankSites() {
-	state, sizeKeys, positions := &s.rotation, s.listSizeKeys(), make([]int32, 3*tailKey+1)
+func (l *leader) rankSites() {
+	state, sizeKeys, positions := &l.dispatch.rotation, l.listSizeKeys(), make([]int32, 3*tailKey+1)
 	for direction := range 2 {
 		getKey := func(index int) int32 {
 			siteTurns := &state.turns[index][direction]

@@ -105,12 +105,14 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 	state := &l.dispatch
 	state.visitCount += len(state.members) + len(state.zones)
 	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.zones))[:len(state.members)]
-	for member, index := range state.members {
-		site := &state.sites[member]
-		l.describeSiteAt(index, position, at, site)
-		state.rotation.describePooling(index, &site.Pooling)
-		site.IsRegionFailed = state.inputs[index].zone.workingCount == 0
-	}
+	l.runParts(len(state.members), func(first, end int) {
+		for member := first; member < end; member++ {
+			index, site := state.members[member], &state.sites[member]
+			l.describeSiteAt(index, position, at, site)
+			state.rotation.describePooling(index, &site.Pooling)
+			site.IsRegionFailed = state.inputs[index].zone.workingCount == 0
+		}
+	})
 }
 
 // appendOtherSites appends one fixed element for each zone's sites that are no members.

@@ -71,14 +71,7 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 	state, siteCount := &l.dispatch, len(view.Records)
 	state.growRegions(len(l.State.Regions))
 	l.updateZones(previous)
-	state.inputs = slices.Grow(state.inputs, siteCount-len(state.inputs))
-	for index := len(state.inputs); index < siteCount; index++ {
-		site := units.SiteIndex(index)
-		region, zone := l.State.Ledger.Rows[index].Region, state.findZone(l.State.GetSiteScope(site))
-		state.inputs = append(state.inputs, siteInput{Site: dispatch.Site{Region: zone.scope}, zone: zone})
-		state.regions[region].sites, zone.sites = append(state.regions[region].sites, site), append(zone.sites, site)
-		state.changed.add(site)
-	}
+	l.addInputs(siteCount)
 	hasEffect := func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect }
 	policy := sitePolicy{
 		hasPlans: l.startSitePlans(), hasCall: l.State.Calls.GetActive() != nil,
@@ -96,9 +89,7 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 	state.sweep.advance(view.Now, siteCount, l.getScanLimits().SiteCount, sweepsAll, &state.changed)
 	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
-	for index := range l.listPrefetched(view, state.changed) {
-		l.updateInput(view, index)
-	}
+	l.updateChangedInputs(view)
 	clear(state.changed)
 	command.SetPowers(state.getPowers())
 	if l.State.CorrectsCallEnergy() && policy.hasCall {
@@ -106,49 +97,6 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 			return zone.silentCharging
 		})
 	}
-}
-
-func (l *leader) updateInput(view *View, index units.SiteIndex) {
-	state, row := &l.dispatch, &l.State.Ledger.Rows[index]
-	input := &state.inputs[index]
-	previous := *input
-	input.zone.add(input, -1)
-	*input = siteInput{
-		Site: dispatch.Site{
-			Region: previous.Region,
-		},
-		zone:       previous.zone,
-		timetable:  previous.timetable,
-		fixedFrom:  lease.Never,
-		ratedPower: l.State.Sites[index].RatedPower,
-		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
-			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
-	}
-	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService && !row.IsBlocked &&
-		(!input.isResponsive || !isHeldAtZero(&view.Records[index].Status))
-	if input.isResponsive {
-		l.describeSite(view, index, input)
-		timetable := l.restrictSetpoints(index, !previous.isResponsive)
-		if fixed := l.fixPower(view, index, previous.fixedFrom); input.fixedFrom <= state.getNow() {
-			timetable = fixed
-		} else if input.fixedFrom != lease.Never {
-			timetable.ReplaceFrom(input.fixedFrom, &fixed)
-		}
-		state.setTimetable(index, timetable)
-	} else {
-		delete(state.ramps, index)
-		l.countStatement(view, index, input)
-	}
-	if !previous.isResponsive {
-		state.recordOutdatedSteps(&previous.timetable, &input.timetable)
-	} else if previous.fixedFrom != input.fixedFrom && previous.fixedFrom != lease.Never && !previous.isRamping {
-		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
-	}
-	state.sweep.timeDependent.setMember(index,
-		!input.isResponsive || input.forcedPower != 0 || isContactEnding(&view.Records[index], view.Now))
-	input.zone.add(input, 1)
-	state.unsaved.add(index)
-	state.idle.update(index, input)
 }
 
 // setTimetable replaces the timetable at which a site is counted.
@@ -166,8 +114,11 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 	s.idle.update(index, input)
 }
 
-// countStatement counts a site that takes no envelope at its statement (D3).
-func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteInput) {
+// countStatement returns the timetable at which a site that takes no envelope is counted, which is its statement (D3),
+// and the time of its next change, or 0.
+func (l *leader) countStatement(
+	view *View, index units.SiteIndex, input *siteInput,
+) (counted lease.Timetable, changesAt units.Instant) {
 	state := &l.dispatch
 	now, stated := state.getNow(), view.getStatedTimetableWithin(index, -intervalGuard, countedHorizon)
 	stated = l.discountLostReceipt(view, index, stated, -intervalGuard)
@@ -179,9 +130,9 @@ func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteIn
 	}
 	input.power = stated.GetPower(intervalGuard)
 	if next := stated.GetNextChange(intervalGuard); next != lease.Never {
-		state.timers.start(index, view.Now.Add(next-intervalGuard))
+		changesAt = max(view.Now.Add(next-intervalGuard), 1)
 	}
-	counted := lease.Timetable{Initial: stated.Initial}
+	counted = lease.Timetable{Initial: stated.Initial}
 	for _, change := range stated.Changes {
 		at := state.alignStatedTime(now - intervalGuard + change.Offset)
 		if at <= now {
@@ -189,9 +140,10 @@ func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteIn
 		}
 		counted.SetPowerFrom(at, change.Power)
 	}
-	if !counted.IsSimilar(&input.timetable, statedTimeStep) {
-		state.setTimetable(index, counted)
+	if counted.IsSimilar(&input.timetable, statedTimeStep) {
+		return input.timetable, changesAt
 	}
+	return counted, changesAt
 }
 
 // alignStatedTime returns the time at which a change is counted that a site has stated for the offset at.
@@ -207,8 +159,9 @@ func (s *dispatchState) alignStatedTime(at time.Duration) time.Duration {
 }
 
 // describeSite fills the input of a responsive site.
-func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInput) {
-	state, record, site := &l.dispatch, &view.Records[index], &input.Site
+func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUpdate) {
+	state, record, input := &l.dispatch, &view.Records[index], &l.dispatch.inputs[index]
+	site := &input.Site
 	available := view.predictAvailable(index)
 	if state.endingRecharges.contains(index) {
 		available.Max = max(available.Max, 0)
@@ -217,15 +170,16 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInpu
 	l.restrictLimitedSite(index, site)
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
-	// A ramp takes longer for a block than for a proportional part.
-	site.Pooling.IsEnabled = record.Status.IsRampless && len(view.Records) >= minPooledSiteCount
+	if len(view.Records) >= minPooledSiteCount { // A ramp takes longer for a block than for a proportional part.
+		site.Pooling.IsEnabled = record.Status.IsRampless
+		if !site.Pooling.IsEnabled {
+			site.Pooling.Band = dispatch.ComputeBand(input.ratedPower, record.Status.RampPercent)
+		}
+	}
 	input.hasLapsed = view.hasLapsed(index)
 	input.togglesDemandLimit = record.Status.TogglesDemandLimit && l.State.TogglesDemandLimits()
-	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
-	sweep.minRoundTrip, sweep.sweepRoundTrip = min(sweep.minRoundTrip, roundTrip), min(sweep.sweepRoundTrip, roundTrip)
-	input.isSlow = roundTrip > 2*sweep.minRoundTrip+slowRoundTripMargin
 	if state.policy.hasPlans {
-		l.applySitePlan(view, index, state.intervals[0].Start, site)
+		update.wakeAt, update.hasEndedStep = l.applySitePlan(view, index, state.intervals[0].Start, site)
 	}
 	if row := &l.State.Ledger.Rows[index]; row.Service == escrow.OutOfService || row.IsBlocked {
 		idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}

@@ -102,53 +102,57 @@ func (l *leader) startSitePlans() bool {
 }
 
 // getStep returns the present step of a site. Without a current plan the site keeps its demand limit and rests.
-func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli) Step {
+// hasEndedStep is set if it has removed an earlier step.
+func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli) (_ Step, hasEndedStep bool) {
 	state := &l.sitePlans
 	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
-		return Step{}
+		return Step{}, false
 	}
 	isPending := state.bySite == nil || int(index) < len(state.bySite) && state.bySite[index].IsPending
 	if !isPending && int(index) < len(state.bySite) {
 		sitePlan := &state.bySite[index]
 		if sitePlan.Steps == nil {
-			return Step{}
+			return Step{}, false
 		}
 		for len(sitePlan.Steps) > 0 && sitePlan.Steps[0].End <= now {
-			sitePlan.Steps, state.needsSplit = sitePlan.Steps[1:], true
+			sitePlan.Steps, hasEndedStep = sitePlan.Steps[1:], true
 		}
 		if len(sitePlan.Steps) > 0 {
-			return sitePlan.Steps[0]
+			return sitePlan.Steps[0], hasEndedStep
 		}
 	}
 	plan := l.State.GetPlan(index)
 	if !isPending || view.Now >= state.savedUntil {
 		plan.Setpoint = 0
 	}
-	return Step{Plan: plan}
+	return Step{Plan: plan}, hasEndedStep
 }
 
 // commandHorizon is the time for which a battery must be able to hold a power to offer it: one command, with losses.
 const commandHorizon = 5 * time.Second
 
-// applySitePlan adds the plan of a responsive site to its description.
-func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
+// applySitePlan adds the plan of a responsive site to its description. endsAt is the end of its step if that is near.
+func (l *leader) applySitePlan(
+	view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site,
+) (endsAt units.Instant, hasEndedStep bool) {
 	step, status := &l.sitePlans.steps[index], &view.Records[index].Status
-	*step = l.getStep(view, index, now)
+	*step, hasEndedStep = l.getStep(view, index, now)
 	if remaining := (step.End - now).GetOffset(); remaining > 0 && remaining <= 2*sweepPeriod {
-		l.dispatch.timers.start(index, view.Now.Add(remaining))
+		endsAt = view.Now.Add(remaining)
 	}
 	if *step == (Step{}) {
-		return
+		return endsAt, hasEndedStep
 	}
 	site.Preferred, site.Offer = step.Plan.Setpoint, &step.Offer
 	if !step.Plan.Demand.IsSet || isHeldAtZero(status) {
-		return
+		return endsAt, hasEndedStep
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
 	site.Available.Min = site.Available.Clamp(status.Load - step.Plan.Demand.Power)
 	if status.Load-step.Plan.Demand.Power >= site.Available.Min {
 		step.Offer.PeakHeadroom = max(site.Available.Min-view.estimateLowestPower(index), 0)
 	}
+	return endsAt, hasEndedStep
 }
 
 func isHeldAtZero(status *wire.Status) bool {
@@ -194,11 +198,8 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) (isSusp
 	if plan.Demand.IsSet && !isAlwaysOverridden && input.togglesDemandLimit {
 		plan.OverrideToggles = l.listOverrideToggles(index)
 	}
-	if saved := l.State.GetPlan(index); plan != saved {
+	if plan != l.State.GetPlan(index) {
 		command.Plans.Add(index, plan)
-		if _, isPending := l.findStatedPlan(index); !isPending {
-			l.sitePlans.replaced[index] = replacedPlan{saved, l.State.Version}
-		}
 	}
 	return isExceededForTarget && plan.Demand.IsSet && !step.Offer.ExceedsDemandLimit
 }
@@ -280,4 +281,13 @@ func (l *leader) getReserveCost(index int, weight float64) float64 {
 		return 0
 	}
 	return allocator.ClassifyCost(l.sitePlans.bySite[index].ReserveCostPerKWhDay / weight)
+}
+
+// recordReplacedPlans keeps the saved plans that command replaces at responsive sites.
+func (l *leader) recordReplacedPlans(command *fleet.Command) {
+	for _, plan := range command.Plans {
+		if _, isPending := l.findStatedPlan(plan.Site); !isPending && l.dispatch.isResponsive(plan.Site) {
+			l.sitePlans.replaced[plan.Site] = replacedPlan{l.State.GetPlan(plan.Site), l.State.Version}
+		}
+	}
 }

@@ -30,11 +30,16 @@ func (r *recentRounds) add(round appliedRound) {
 	*r = append(*r, round)
 }
 
-// findSiteValue returns the value of site in values, which ascend by site.
-func findSiteValue[T any](values fleet.SiteValues[T], site units.SiteIndex) (value T, exists bool) {
-	position, exists := slices.BinarySearchFunc(values, site, func(item fleet.SiteValue[T], site units.SiteIndex) int {
+// searchSite returns the position of site in values, which ascend by site, or else that of the next site.
+func searchSite[T any](values fleet.SiteValues[T], site units.SiteIndex) (position int, exists bool) {
+	return slices.BinarySearchFunc(values, site, func(item fleet.SiteValue[T], site units.SiteIndex) int {
 		return cmp.Compare(item.Site, site)
 	})
+}
+
+// findSiteValue returns the value of site in values, which ascend by site.
+func findSiteValue[T any](values fleet.SiteValues[T], site units.SiteIndex) (value T, exists bool) {
+	position, exists := searchSite(values, site)
 	if exists {
 		value = values[position].Value
 	}
