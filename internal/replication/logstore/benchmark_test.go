@@ -51,3 +51,27 @@ func BenchmarkLongLog(b *testing.B) {
 		require.NoError(b, store.Close())
 	}
 }
+
+// BenchmarkReadEntries reads a log for a follower that catches up. Each table has a large entry, as that of an order.
+func BenchmarkReadEntries(b *testing.B) {
+	const entryCount = 2000
+	store, _, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer store.Close()
+	data := make([]byte, 1400<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for index := uint64(1); index <= entryCount; index++ {
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(index), Data: data[:4<<10]}
+		if index%50 == 0 {
+			entry.Data = data
+		}
+		require.NoError(b, store.Save(replica.Write{HardState: &raftpb.HardState{}, Entries: []*raftpb.Entry{entry}}))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for index := uint64(1); index <= entryCount; index++ {
+			_, err := store.ReadEntry(1, index)
+			require.NoError(b, err)
+		}
+	}
+}

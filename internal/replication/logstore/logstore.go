@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,9 @@ const (
 	maxLevelZeroTableCount = 128
 )
 
+// filterBitsPerKey gives the Bloom filter of a table about 1% of false positives.
+const filterBitsPerKey = 10
+
 // ErrCorrupt marks an error that is caused by the contents of a Pebble store.
 var ErrCorrupt = errors.New("store is corrupt")
 
@@ -64,6 +68,8 @@ func OpenAfterState(
 		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       compactionTableCount, L0StopWritesThreshold: maxLevelZeroTableCount,
+		// Each table also has the keys before and after the entries, so without a filter ReadEntry loads a block of each.
+		Levels: [7]pebble.LevelOptions{{FilterPolicy: bloom.FilterPolicy(filterBitsPerKey)}},
 		// The default listener panics. The read that found the corruption also returns it as an error.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Error("log file is corrupt", "path", info.Path, "error", info.Details)
