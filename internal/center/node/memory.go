@@ -4,33 +4,34 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/platform/hugepages"
 )
 
-// From largeFleetSiteCount sites on, the heap may grow by these percentages between collections, and not by Go's 100%.
-// A gateway needs more, because each handshake leaves 60 kB of garbage. In a smaller fleet the memory saved would not
-// repay the CPU. See journal/center-memory.md.
+// From largeFleetSiteCount sites on, the heap may grow between collections by what the node allocates in
+// collectionInterval, within these percentages, and not by Go's 100%. So a steady node saves memory, and one in a failover
+// or a mass reconnect saves CPU time. In a smaller fleet the memory would not repay the CPU. See journal/center-memory.md.
 const (
 	largeFleetSiteCount = 50_000
-	voterGCPercent      = 20
-	gatewayGCPercent    = 40
+	collectionInterval  = 3 * time.Second
+	minGCPercent        = 20
+	maxGCPercent        = 40
 )
 
 // heapCheckInterval is the period of limitHeapGrowth.
 const heapCheckInterval = time.Second
 
-// limitHeapGrowth applies its percentage once the fleet is large, unless the operator has set GOGC.
+// limitHeapGrowth manages the heap once the fleet is large, unless the operator has set GOGC. It returns when ctx ends.
 func (n *node) limitHeapGrowth(ctx context.Context) {
-	percent := voterGCPercent
-	if n.Node.IsGateway() {
-		percent = gatewayGCPercent
-	}
 	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
 		if n.countSites() >= largeFleetSiteCount {
-			debug.SetGCPercent(percent)
+			var workers sync.WaitGroup
+			workers.Go(func() { adaptGCPercent(ctx) })
 			n.useHugePages(ctx)
+			workers.Wait()
 			return
 		}
 		select {
@@ -39,6 +40,33 @@ func (n *node) limitHeapGrowth(ctx context.Context) {
 		case <-ticks:
 		}
 	}
+}
+
+func adaptGCPercent(ctx context.Context) {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	presentPercent, percent := 0, maxGCPercent
+	for ticks := time.Tick(heapCheckInterval); ; {
+		if percent != presentPercent {
+			debug.SetGCPercent(percent)
+			presentPercent = percent
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		allocatedBefore := samples[0].Value.Uint64()
+		metrics.Read(samples)
+		percent = selectGCPercent(samples[0].Value.Uint64()-allocatedBefore, samples[1].Value.Uint64())
+	}
+}
+
+// selectGCPercent takes the bytes that were allocated in heapCheckInterval. Each change stops all goroutines briefly, so
+// the result is a multiple of 10.
+func selectGCPercent(allocatedBytes, liveBytes uint64) int {
+	percent := 100 * allocatedBytes * uint64(collectionInterval/heapCheckInterval) / max(liveBytes, 1)
+	return int(min(max(percent/10*10, minGCPercent), maxGCPercent))
 }
 
 // countSites returns the size of the fleet.
