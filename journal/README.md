@@ -100,6 +100,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [status-streams](status-streams.md): Timeouts at the site's node, and only changes to the leader.
 - [read-replica](read-replica.md): A second state, so that no read delays an order.
 - [leader-lock](leader-lock.md): Bounded holds of the leader's lock, and routine statuses at a fixed rate.
+- [leader-passes](leader-passes.md): Cheaper views, verdicts and rebalance entries, and the floor of a lowering.
 - [leader-overload](leader-overload.md): Why a starved leader did not recover, and what a rebalance costs.
 - [million-sites](million-sites.md): The periodic work that grows with the fleet: renewals, readings and settlement.
 - [frozen-leader](frozen-leader.md): A shorter timeout while heartbeats are regular.

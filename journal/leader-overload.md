@@ -40,7 +40,7 @@ My first guess was that its share changes were the overload. They were not: in t
   Each slice of lowerings needs its own contact check, about 6 s at 250,000 sites. In three alternating runs, the final rebalance and convergence took 20 to 31 s without slices, and had not ended after 45 s with them.
   The longest apply and publication did not shrink: an entry with all 250,000 shares took at most about 150 ms for both.
 - **An entry of 100,000 weights is still one step.** `BenchmarkRebalanceEntry` gives 42 ms to encode it, 169 ms to decode it, and 187 ms to apply it under the lock, mostly for JSON. An order can wait for all three.
-  Smaller entries would need a change that spans several of them, with one result and one audit record. That is not built.
+  [Packed weights](leader-passes.md) have since cut that to 40%. Smaller entries would need a change that spans several of them, with one result and one audit record. That is not built.
 
 ## The three failures at 250,000 sites
 
@@ -77,7 +77,7 @@ These are single runs, five at a time on separate cores of a 32-core machine who
 | 60,000; all on 3 | 94,280; 285; 7 | 196,603; 191; 4 |
 | 250,000; all on 8 | No result in 170 s | 299,310; 137; 3 |
 
-In the last four rows, the gateways ran their sites up to 2 to 7 s late. No shedding cures that: a status that is 6 s old renews no lease (L6).
+In the last four rows, the gateways ran their sites up to 2 to 7 s late. No shedding cures that: a status that is 6 s old renews no lease (L6). With the fourth change, 18 further runs [had no false split](leader-passes.md#together), and in six of them the gateways ran over 3 s late.
 
 **Wrong guesses.** Applying entries together did not suffice: 79,305 renewals were still late at 40,000 sites with the voters on one core. Shedding in the leader's handlers left 70,581,
 because each attempt had by then paid for its forwarding and its read index, and the whole queue passed at once when the overload ended. A prompt refusal was not tried: the Go client repeats up to 1,500 attempts a second for each kind of request.

@@ -157,17 +157,30 @@ func hasExpiredLease(view *round.View, site units.SiteIndex) bool {
 	return row.State == escrow.Expired && row.IsContactExpected()
 }
 
+// listSiteRules returns the indexes of the rules with affectsSite for one kind of site.
+func listSiteRules(isForSilentSites bool) (indexes []int) {
+	for index := range alarmRules {
+		if rule := &alarmRules[index]; rule.affectsSite != nil && rule.isForSilentSites == isForSilentSites {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // findConditions evaluates each of alarmRules. A condition that does not hold has no message.
 func findConditions(view *round.View, members []replica.MemberProgress) []alarmlog.AlarmCondition {
 	conditions := make([]alarmlog.AlarmCondition, len(alarmRules))
+	silentRules, reachableRules := listSiteRules(true), listSiteRules(false)
 	for site := range units.SiteIndex(len(view.Records)) {
 		if view.State.Ledger.Rows[site].State == escrow.Retired {
 			continue
 		}
-		isSilent := !view.Records[site].IsReachable(view.Now)
-		for index := range alarmRules {
-			rule := &alarmRules[index]
-			if rule.affectsSite != nil && rule.isForSilentSites == isSilent && rule.affectsSite(view, site) {
+		rules := silentRules
+		if view.Records[site].IsReachable(view.Now) {
+			rules = reachableRules
+		}
+		for _, index := range rules {
+			if alarmRules[index].affectsSite(view, site) {
 				addSiteToScope(&conditions[index].Scope, view, site)
 			}
 		}

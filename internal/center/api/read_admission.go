@@ -105,7 +105,12 @@ type admittedRead struct {
 
 func (r admittedRead) BodyWriter() io.Writer { return r }
 
+// Write hides the error of a client that has left after the request's timeout, because huma panics on it.
 func (r admittedRead) Write(data []byte) (int, error) {
 	r.release()
-	return r.humaContext.BodyWriter().Write(data)
+	count, err := r.humaContext.BodyWriter().Write(data)
+	if r.Context().Err() != nil {
+		return len(data), nil
+	}
+	return count, err
 }

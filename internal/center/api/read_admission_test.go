@@ -76,3 +76,65 @@ func TestReadsThatShareTheFleetStatusWaitTogether(t *testing.T) {
 	}
 	require.False(t, admission.getSlots(readQueue{"get-fleet-status", "alice"}, 0).TryAcquire(1))
 }
+
+// closedWriter is a client that has left.
+type closedWriter struct{ http.ResponseWriter }
+
+func (closedWriter) Write([]byte) (int, error) { return 0, http.ErrHandlerTimeout }
+
+func TestReadOfAClientThatLeftAfterTheTimeoutDoesNotPanic(t *testing.T) {
+	mux := http.NewServeMux()
+	api := humago.New(mux, huma.DefaultConfig("test", "1"))
+	api.UseMiddleware(new(Server).admitRead)
+	synctest.Test(t, func(t *testing.T) {
+		registerOperation(
+			api,
+			http.MethodGet,
+			"/slow",
+			"slow",
+			"",
+			func(ctx context.Context, _ *struct{}) (int, error) {
+				<-ctx.Done()
+				return 1, nil
+			},
+		)
+		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/slow", nil)
+		require.NotPanics(t, func() { mux.ServeHTTP(closedWriter{httptest.NewRecorder()}, request) })
+	})
+}
+
+func TestOnlySmallPagesOfReadingsHaveManySlots(t *testing.T) {
+	for query, expected := range map[string]int64{
+		"": smallPageSlotCount, "?limit=1000": smallPageSlotCount, "?limit=1001": getTokenSlotCount(),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var startedCount atomic.Int64
+			mux, finished := http.NewServeMux(), make(chan struct{})
+			api := humago.New(mux, huma.DefaultConfig("test", "1"))
+			api.UseMiddleware(new(Server).admitRead)
+			registerOperation(
+				api,
+				http.MethodGet,
+				"/page",
+				"list-readings",
+				"",
+				func(context.Context, *struct{}) (int, error) {
+					startedCount.Add(1)
+					<-finished
+					return 1, nil
+				},
+			)
+			ctx := context.WithValue(t.Context(), actorKey{}, "alice")
+			for range 2 * expected {
+				request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/page"+query, nil)
+				go mux.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			synctest.Wait()
+			require.Equal(t, expected, startedCount.Load(), query)
+			close(finished)
+			synctest.Wait()
+		})
+	}
+}

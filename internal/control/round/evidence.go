@@ -27,6 +27,8 @@ const (
 	minDecisionInterval = 10 * time.Millisecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
+	// Before minReportWait, periodic reports have answered for at most 70% of the sites, so a verdict skips the check.
+	minReportWait = reportCycle - 600*time.Millisecond
 	// reportTimeout is the time after which periodic reports have failed to decide a check. They need reportCycle, a round
 	// trip and a verdict, and a probe before that would double the statuses of a fleet with continual lowerings.
 	reportTimeout = reportCycle + 1500*time.Millisecond
@@ -181,6 +183,9 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 // evidence than an earlier one, so one pass over the fleet finds the first check that each site has yet to answer.
 // The evidence must still be recent after margin.
 func (c *contactChecks) countPassedLowerings(view *View, margin time.Duration) int {
+	if len(c.lowerings) == 0 {
+		return 0
+	}
 	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
 	total, added := view.sumExpectedSites(), make([]siteTally, len(c.lowerings))
 	compareToAnswers := func(check contactCheck, record *contact.StatusRecord) int {
@@ -194,9 +199,8 @@ func (c *contactChecks) countPassedLowerings(view *View, margin time.Duration) i
 		checks[index] = c.lowerings[index].check
 	}
 	for site := range units.SiteIndex(len(view.Records)) {
-		record := &view.Records[site]
-		first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
-		if first < len(added) {
+		if record := &view.Records[site]; compareToAnswers(checks[len(checks)-1], record) > 0 {
+			first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
 			if added[first].regionCounts == nil {
 				added[first] = newSiteTally(view)
 			}
@@ -224,13 +228,16 @@ type splitVerdict struct {
 	split, knownSplit string
 }
 
-func (c *contactChecks) findVerdict(view *View, margin time.Duration) splitVerdict {
-	verdict := splitVerdict{
-		at:          view.Now,
-		count:       len(c.lowerings),
-		passedCount: c.countPassedLowerings(view, margin),
-		knownSplit:  view.FindSplit(),
+func (l *leader) findVerdict(view *View, margin time.Duration) splitVerdict {
+	c, candidates := &l.checks, l.checks
+	if count := slices.IndexFunc(c.lowerings, func(lowering pendingLowering) bool {
+		return lowering.check.probedAt == 0 && view.Now.Sub(lowering.check.startedAt) < minReportWait
+	}); count >= 0 && !l.canProbeOften() {
+		candidates.lowerings = c.lowerings[:count]
 	}
+	verdict := splitVerdict{at: view.Now, count: len(c.lowerings), knownSplit: view.FindSplit()}
+	verdict.passedCount = candidates.countPassedLowerings(view, margin)
+	c.requireConfirmed(candidates.minConfirmed)
 	if waiting := c.lowerings[verdict.passedCount:]; len(waiting) > 0 && view.Now >= waiting[0].check.deadline {
 		verdict.split, _ = view.findSplitBy(func(record *contact.StatusRecord) bool {
 			return !c.hasFailed(waiting[0].check, record, view)

@@ -108,7 +108,7 @@ func (t *ReserveTask) Run(view *View) {
 		t.command = t.worker.planRaises(view)
 	default:
 		t.worker.checks.lowerings = t.lowerings
-		t.verdict = t.worker.checks.findVerdict(view, t.verdictMargin)
+		t.verdict = t.worker.findVerdict(view, t.verdictMargin)
 	}
 }
 
@@ -152,7 +152,7 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 				task.verdict = splitVerdict{at: view.Now, count: task.verdict.count}
 			}
 		} else if isLate {
-			task.verdict = l.checks.findVerdict(view, 0)
+			task.verdict = l.findVerdict(view, 0)
 		}
 		pause = min(pause, max(maxVerdictPause, runTime))
 		l.decideLowerings(view, task.verdict)

@@ -1,10 +1,13 @@
 package round
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 func TestSlowVerdictOfAnUnprobedFleetNeedsYoungerEvidence(t *testing.T) {
@@ -21,15 +24,29 @@ func TestSlowVerdictOfAnUnprobedFleetNeedsYoungerEvidence(t *testing.T) {
 		{"a verdict beyond its margin", slowVerdictMargin, 0, slowAge + 1, false},
 	} {
 		l, view := newUnprobedFleet(70_000)
-		l.checks.lowerings = []pendingLowering{{check: l.checks.startCheck(view.Now.Add(-time.Second))}}
+		l.checks.lowerings = []pendingLowering{{check: l.checks.startCheck(view.Now.Add(-minReportWait))}}
 		view.Now = view.Now.Add(test.contactAge)
 		l.tasks.finished = &ReserveTask{
 			kind: taskLowerings, worker: l, plannedAt: view.Now,
-			verdictMargin: test.margin, verdict: l.checks.findVerdict(view, test.margin),
+			verdictMargin: test.margin, verdict: l.findVerdict(view, test.margin),
 		}
 		view.Now = view.Now.Add(test.age)
 		l.adoptReserveTask(view)
 		require.Equal(t, test.isDecided, len(l.requests) == 1, test.name)
 		require.Equal(t, test.age > maxTaskAge, l.tasks.verdictMargin == slowVerdictMargin, test.name)
+	}
+}
+
+// BenchmarkVerdict times one verdict on the lowerings of the mixed load, 22 a second, from periodic reports alone.
+func BenchmarkVerdict(b *testing.B) {
+	l, view := newUnprobedFleet(benchmarkSiteCount)
+	for index := range view.Records {
+		view.Records[index].ContactAt = view.Now.Add(-lease.ReportInterval - rand.N(lease.ReportInterval))
+	}
+	for age := reportCycle; age > 0; age -= time.Second / 22 {
+		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{check: l.checks.startCheck(view.Now.Add(-age))})
+	}
+	for b.Loop() {
+		require.Equal(b, 5, l.findVerdict(view, 0).passedCount)
 	}
 }
