@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"sync"
 )
 
 // compareRows orders rows by (time, boot ID, sequence).
@@ -68,12 +69,18 @@ func appendColumn(data []byte, first int64, deltas []int64) []byte {
 // countBits returns the length of value in zigzag encoding.
 func countBits(value int64) int { return bits.Len64(uint64(value<<1 ^ value>>63)) }
 
+// chunkValuePool holds the storage of parseChunk, which settlement calls several times for each site and interval.
+var chunkValuePool = sync.Pool{New: func() any { return new([]int64) }}
+
 // parseChunk appends the rows in data, the output of appendChunk, to rows.
 func parseChunk(rows []row, data []byte) ([]row, error) {
-	values, err := parseVarints(data)
+	storage := chunkValuePool.Get().(*[]int64)
+	defer chunkValuePool.Put(storage)
+	values, err := parseVarintsInto(*storage, data)
 	if err != nil {
 		return nil, err
 	}
+	*storage = values
 	if len(values) == 0 || values[0] < 1 || values[0] > maxChunkRowCount {
 		return nil, fmt.Errorf("%w: chunk has no row count from 1 to %d", errMalformed, maxChunkRowCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -25,12 +26,15 @@ func appendVarints(data []byte, values ...int64) []byte {
 }
 
 // parseVarints is the inverse of appendVarints.
-func parseVarints(data []byte) ([]int64, error) {
+func parseVarints(data []byte) ([]int64, error) { return parseVarintsInto(nil, data) }
+
+// parseVarintsInto is parseVarints with a result in storage, if it fits.
+func parseVarintsInto(storage []int64, data []byte) ([]int64, error) {
 	valueCount := 0
 	for _, octet := range data {
 		valueCount += int(^octet >> 7)
 	}
-	values := make([]int64, 0, valueCount)
+	values := slices.Grow(storage[:0], valueCount)
 	for offset := 0; offset < len(data); {
 		value, size := binary.Varint(data[offset:])
 		if size <= 0 {
