@@ -21,7 +21,9 @@ const (
 func newBenchmarkFleet() *testFleet { return newLargeFleet(benchmarkSiteCount) }
 
 // newLargeFleet returns siteCount leased sites in ten interleaved regions.
-func newLargeFleet(siteCount int) *testFleet {
+func newLargeFleet(siteCount int) *testFleet { return newFleetInRegions(siteCount, 10) }
+
+func newFleetInRegions(siteCount, regionCount int) *testFleet {
 	const batchSize = 10_000
 	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 	f.electLeader()
@@ -29,7 +31,7 @@ func newLargeFleet(siteCount int) *testFleet {
 		definitions := make([]fleet.SiteDefinition, batchSize)
 		for index := range definitions {
 			definitions[index] = fleet.SiteDefinition{
-				ID: fmt.Sprint(first + index), Region: fmt.Sprint("region-", index%10),
+				ID: fmt.Sprint(first + index), Region: fmt.Sprint("region-", index%regionCount),
 				Capacity: testCapacity, RatedPower: testRatedPower,
 			}
 		}
