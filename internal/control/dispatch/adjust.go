@@ -31,9 +31,9 @@ func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, 
 		case !options.IsExact && s.shortfall.Abs() <= s.getTolerance().getDeadband():
 			return
 		case !options.UsesFirstTierOnly:
-			s.removeShortfall(selectLargest)
+			s.removeShortfall(selectQuickest)
 		case s.target.OnTop == 0:
-			s.useTier((*Site).getSpare, make([]units.Watts, len(s.members)), selectLargest)
+			s.useTier((*Site).getQuickRange, make([]units.Watts, len(s.members)), selectLargest)
 		}
 		isComplete = isComplete && s.shortfall == 0
 	})

@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -80,4 +82,39 @@ func (s *scope) applyBands(headrooms, parts []units.Watts) {
 	for index, site := range sites {
 		parts[site.position] = site.power + sign*moves[index]
 	}
+}
+
+// getQuickStep returns the change of power that the site makes within maxBandRampTime.
+func (s *Site) getQuickStep() units.Watts {
+	if s.Pooling.Band == 0 {
+		return math.MaxInt64
+	}
+	return 2 * units.Watts(s.Pooling.Band)
+}
+
+// getQuickRange returns the part of getSpare that is within getQuickStep of Current.
+func (s *Site) getQuickRange() lease.PowerRange {
+	if s.Pooling.Band == 0 {
+		return s.getSpare()
+	}
+	current, step := s.getCurrent(), s.getQuickStep()
+	return lease.PowerRange{Min: current - step, Max: current + step}.ClampRange(s.getSpare())
+}
+
+// selectQuickest is selectLargest, but gives no site more than its getQuickStep. If those steps do not suffice, all
+// sites ramp together, because a few would take longer.
+func selectQuickest(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
+	if s.hasBands {
+		steps, stepSum := slices.Clone(headrooms), units.Watts(0)
+		for position, index := range s.members {
+			steps[position] = min(steps[position], s.sites[index].getQuickStep())
+			stepSum += steps[position]
+		}
+		if stepSum < amount {
+			selectProportionally(s, headrooms, headroomSum, amount)
+			return
+		}
+		copy(headrooms, steps)
+	}
+	selectLargest(s, headrooms, headroomSum, amount)
 }

@@ -62,3 +62,39 @@ func TestHeldTargetMovesNoSiteWithinItsBand(t *testing.T) {
 	require.Positive(t, applySplit(t, sites, ratedPower/5+ratedPower/100))
 	require.Zero(t, applySplit(t, sites, ratedPower/5+ratedPower/100))
 }
+
+func TestCorrectionTakesNoLongerThanABandOrAProportionalStep(t *testing.T) {
+	const rampPercent = 10
+	sites, ratedPower := newRampedFleet(rampPercent)
+	setpoints := make([]units.Watts, len(sites))
+	for _, test := range []struct {
+		fraction   float64
+		options    Options
+		isComplete bool
+	}{
+		{0.002, Options{}, true}, {0.1, Options{}, true},
+		{0.002, Options{UsesFirstTierOnly: true}, true}, {0.1, Options{UsesFirstTierOnly: true}, false},
+	} {
+		targets := []Target{{Region: FleetRegion, Power: units.Watts(test.fraction * float64(ratedPower))}}
+		require.Equal(t, test.isComplete, AdjustWithOptions(sites, targets, setpoints, test.options))
+		limit := max(test.fraction*100/rampPercent, maxBandRampTime.Seconds())
+		for index, setpoint := range setpoints {
+			seconds := float64(setpoint-1) / float64(sites[index].Available.Max) * 100 / rampPercent
+			require.LessOrEqual(t, seconds, limit, "ramp time for %v of the rated power", test.fraction)
+		}
+	}
+}
+
+func TestLargeCorrectionGoesToTheSitesWithoutARamp(t *testing.T) {
+	sites, ratedPower := newRampedFleet(10)
+	for index := 0; index < len(sites); index += 2 {
+		sites[index].Pooling = Pooling{}
+	}
+	setpoints, sum := make([]units.Watts, len(sites)), units.Watts(0)
+	Adjust(sites, []Target{{Region: FleetRegion, Power: ratedPower / 4}}, setpoints)
+	for index, setpoint := range setpoints {
+		require.LessOrEqual(t, setpoint, sites[index].getQuickStep(), "site %d", index)
+		sum += setpoint
+	}
+	require.Equal(t, ratedPower/4, sum)
+}
