@@ -33,7 +33,7 @@ func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, 
 		case !options.UsesFirstTierOnly:
 			s.removeShortfall(selectQuickest)
 		case s.target.OnTop == 0:
-			s.useTier((*Site).getQuickRange, make([]units.Watts, len(s.members)), selectLargest)
+			s.useTier((*Site).getQuickRange, make([]units.Watts, len(s.members)), selectQuickest)
 		}
 		isComplete = isComplete && s.shortfall == 0
 	})

@@ -75,7 +75,7 @@ func (s *scope) applyBands(headrooms, parts []units.Watts) {
 	for index, site := range sites {
 		moves[index] = max(sign*(site.high-site.power), sign*(site.low-site.power))
 		if !site.mustMove {
-			classes[index] = uint8(math.MaxUint8 - (math.MaxUint8-1)*moves[index]/max(site.high-site.low, 1))
+			classes[index] = classifyRoom(moves[index], site.high-site.low)
 		}
 	}
 	s.selectByClass(moves, classes, missing.Abs(), selectLargest)
@@ -101,20 +101,34 @@ func (s *Site) getQuickRange() lease.PowerRange {
 	return lease.PowerRange{Min: current - step, Max: current + step}.ClampRange(s.getSpare())
 }
 
-// selectQuickest is selectLargest, but gives no site more than its getQuickStep. If those steps do not suffice, all
-// sites ramp together, because a few would take longer.
+// selectQuickest is selectLargest, but gives no site more than its getQuickStep. The sites that are furthest from the
+// end of their range go first, so that successive corrections do not add up at a few. If those steps do not suffice,
+// all sites ramp together.
 func selectQuickest(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
-	if s.hasBands {
-		steps, stepSum := slices.Clone(headrooms), units.Watts(0)
-		for position, index := range s.members {
-			steps[position] = min(steps[position], s.sites[index].getQuickStep())
-			stepSum += steps[position]
-		}
-		if stepSum < amount {
-			selectProportionally(s, headrooms, headroomSum, amount)
-			return
-		}
-		copy(headrooms, steps)
+	if !s.hasBands {
+		selectLargest(s, headrooms, headroomSum, amount)
+		return
 	}
-	selectLargest(s, headrooms, headroomSum, amount)
+	steps, classes := slices.Clone(headrooms), make([]uint8, len(headrooms))
+	sign, stepSum := s.shortfall/s.shortfall.Abs(), units.Watts(0)
+	for position, index := range s.members {
+		site := &s.sites[index]
+		steps[position] = min(steps[position], site.getQuickStep())
+		stepSum += steps[position]
+		if site.Pooling.Band > 0 {
+			room := getHeadroom(site.Available, s.setpoints[index], sign)
+			classes[position] = classifyRoom(room, site.Available.Max-site.Available.Min)
+		}
+	}
+	if stepSum < amount {
+		selectProportionally(s, headrooms, headroomSum, amount)
+		return
+	}
+	s.selectByClass(steps, classes, amount, selectLargest)
+	copy(headrooms, steps)
+}
+
+// classifyRoom returns 1 if room is all of width, and 255 if it is none.
+func classifyRoom(room, width units.Watts) uint8 {
+	return uint8(math.MaxUint8 - (math.MaxUint8-1)*min(room, width)/max(width, 1))
 }

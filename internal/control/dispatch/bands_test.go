@@ -98,3 +98,17 @@ func TestLargeCorrectionGoesToTheSitesWithoutARamp(t *testing.T) {
 	}
 	require.Equal(t, ratedPower/4, sum)
 }
+
+func TestSuccessiveCorrectionsSpreadOverTheSites(t *testing.T) {
+	sites, ratedPower := newRampedFleet(10)
+	setpoints := make([]units.Watts, len(sites))
+	for step := range units.Watts(50) {
+		Adjust(sites, []Target{{Region: FleetRegion, Power: (step + 1) * ratedPower / 1000}}, setpoints)
+		for index := range sites {
+			sites[index].Current = setpoints[index]
+		}
+	}
+	for _, site := range sites {
+		require.Less(t, site.Current, site.Available.Max/10, "setpoint at a mean of 5%")
+	}
+}
