@@ -3,6 +3,8 @@
 package round
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
@@ -16,6 +18,8 @@ type Engine struct {
 	Agreement contact.Agreement
 	// ScanLimits, unless zero, replaces defaultScanLimits.
 	ScanLimits ScanLimits
+	// MinProbeInterval, if it is at least a report interval, gives a small fleet the contact checks of a large one.
+	MinProbeInterval time.Duration
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant

@@ -84,7 +84,7 @@ func (l *leader) startUrgentCheck(now units.Instant) contactCheck {
 }
 
 func (l *leader) getProbeInterval() time.Duration {
-	return l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite)
+	return l.scaleBySiteCount(max(minProbeInterval, l.MinProbeInterval), probeIntervalPerSite)
 }
 
 func (l *leader) canProbeOften() bool { return l.getProbeInterval() < lease.ReportInterval }

@@ -65,7 +65,7 @@ func (l *leader) copyFor(state *fleet.State) *leader {
 		return nil
 	}
 	copied := &leader{
-		Engine: &Engine{State: state, outages: l.outages}, term: l.term,
+		Engine: &Engine{State: state, outages: l.outages, MinProbeInterval: l.MinProbeInterval}, term: l.term,
 		checks: l.checks, allocation: l.allocation, raises: l.raises, waitingRaises: l.waitingRaises,
 		sales: salesState{reservation: l.sales.reservation}, sitePlans: sitePlanState{bySite: l.sitePlans.bySite},
 		callMeters: callMeters{doubt: l.callMeters.doubt},

@@ -52,6 +52,8 @@ type node struct {
 	reads   []pendingRead
 	// taskResultTimer ends the running reserve task, so entries and statuses arrive while it runs.
 	taskResultTimer timer
+	// extraTaskTime adds to maxReserveTaskTime.
+	extraTaskTime time.Duration
 
 	balancer *placement.Balancer
 }
@@ -162,7 +164,9 @@ func (n *node) planRounds() {
 	}
 	if finish := n.control.RunReserveTask(n.control.ReadView); finish != nil {
 		n.taskResultTimer.run = finish
-		n.taskResultTimer.requestCallAfter(time.Duration(n.sim.random.Int64N(int64(maxReserveTaskTime))))
+		n.taskResultTimer.requestCallAfter(
+			time.Duration(n.sim.random.Int64N(int64(maxReserveTaskTime + n.extraTaskTime))),
+		)
 	}
 }
 

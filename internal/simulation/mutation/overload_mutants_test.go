@@ -8,4 +8,16 @@ var overloadMutants = []mutant{
 	{"E5 a verdict outlasts its margin",
 		detector{"control/round", "TestSlowVerdictOfAnUnprobedFleetNeedsYoungerEvidence", "unexpectedly slow"},
 		[]replacement{{"control/round/reserve_task.go", "age-task.verdictMargin > maxTaskAge", "false"}}},
+	{"E5 a check without a probe passes by its age",
+		detector{"simulation/dst", "TestUnprobedFleetLowersReservesOnlyOutsideASplit", "the fleet was split"},
+		[]replacement{
+			{"control/round/evidence.go", "candidates.countPassedLowerings(view, margin)", "len(candidates.lowerings)"},
+		}},
+	{
+		"L1 only the last entry of a hold sends its envelopes",
+		detector{"center/controlplane", "TestEntriesShareAHoldUpToADispatchRoundOrAHash", "the envelope of site"},
+		[]replacement{
+			{"center/controlplane/apply.go", "Version.Index == entries[position].Index", "Version.Index == 0"},
+		},
+	},
 }
