@@ -41,6 +41,22 @@ func TestMissedOrderNamesTheCauseThatBinds(t *testing.T) {
 	})
 }
 
+// The south recharges without a setpoint, and the north offsets that for the fleet's sale.
+func TestOffsetOfARechargeIsNoPartOfARegionsOrder(t *testing.T) {
+	f := startDeliveryFixture(t)
+	f.submitSchedule("", time.Second, 20_000)
+	order := f.placeOrder("north", 50_000)
+	f.cluster.AdvanceTime(2 * time.Second)
+	f.deliverPowers(170_000, 0)
+	f.cluster.UpdateView(func(view *round.View) {
+		status := &view.Records[1].Status
+		status.Power, status.Available.Min, status.Available.Max = -100_000, -100_000, -100_000
+	})
+	delivery := f.getDelivery(order)
+	require.EqualValues(t, 50_000, delivery.Delivered)
+	require.False(t, delivery.IsMissed)
+}
+
 func TestEndedOrderIsMissedOnlyIfItsMeanIsShort(t *testing.T) {
 	for meanPower, isMissed := range map[units.Watts]bool{0: true, 499_000: false} {
 		f := startAlarmFixture(t)

@@ -103,7 +103,13 @@ func computeSummary(view *round.View) *fleetSummary {
 	return summary
 }
 
-func (s *scopeSummary) getCountedPower() units.Watts { return s.dispatchedPower + s.unconfirmedPower }
+// getCountedPower includes a net recharge that floors force. Against a discharge target that has no setpoint.
+func (s *scopeSummary) getCountedPower() units.Watts {
+	if s.available.Max < 0 {
+		return min(s.dispatchedPower, s.available.Max) + s.unconfirmedPower
+	}
+	return s.dispatchedPower + s.unconfirmedPower
+}
 
 // finishScope follows the last addSite of a region or a group.
 func (f *fleetSummary) finishScope(view *round.View, sum *scopeSummary) {

@@ -104,7 +104,7 @@ func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], keeps
 		child := n.children[index]
 		given := claimSum[T]{due: child.delivered - kept}
 		if n.scope != scopetree.Fleet { // LimitCarriedParts does this for the fleet's children.
-			given.due = units.LimitAmount(given.due, claims.due-n.order)
+			given.due = units.LimitAmount(given.due, n.getMaxCarried(claims))
 		}
 		given.sold = units.LimitAmount(given.due, claims.sold)
 		child.divide(own, given, false)
@@ -113,6 +113,26 @@ func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], keeps
 	if n.scope != scopetree.Fleet {
 		own.ByZone[own.FindZone(n.scope)] = rest
 	}
+}
+
+// getMaxCarried returns the most that a child delivers for claims, which are those on top of the children. It is the
+// counterpart of dispatch.Target.ComputeMaxOnTop for a delivery.
+func (n *claimNode[T]) getMaxCarried(claims claimSum[T]) T {
+	unclaimed, hasFirmChild := n.delivered, false
+	for _, child := range n.children {
+		unclaimed, hasFirmChild = unclaimed-child.delivered, hasFirmChild || child.total.sold != 0
+	}
+	target := dispatch.Target{
+		Power: units.Watts(claims.sold), OnTop: units.Watts(claims.due - n.order), AddsToRegions: !n.hasOrder,
+	}
+	return T(target.ComputeMaxOnTop(units.Watts(unclaimed), hasFirmChild))
+}
+
+// ComputeRechargeOffset returns what the fleet's children may deliver beyond its claims, for the net charge of the sites
+// without a claim. Its parameters are those of ComputeOwnParts.
+func ComputeRechargeOffset[T ~int64](active []Claim, getDue func(index int) T, delivered scopetree.Amounts[T]) T {
+	root := buildClaimTree(listDue(active, getDue), delivered)[scopetree.Fleet]
+	return root.getMaxCarried(root.own) - (root.own.due - root.order)
 }
 
 // listChildParts returns what each child keeps of its delivery beside claims, which are those on top of it.

@@ -113,13 +113,14 @@ func listDueEnergies(claims []claim, segment Period, inner units.WattHours) []un
 func separateScopes(calls []claim, scopes map[int][]claim, segment Period, metered Energies) (own, remaining Energies) {
 	claims := slices.Concat(calls, slices.Concat(slices.Collect(maps.Values(scopes))...))
 	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
-	own = position.ComputeOwnParts(convertClaims(claims), getDue, metered)
+	active := convertClaims(claims)
+	own = position.ComputeOwnParts(active, getDue, metered)
 	carried := slices.DeleteFunc(slices.Concat(calls, scopes[dispatch.FleetRegion]), claim.isOrder)
 	position.LimitCarriedParts(
 		own,
 		metered,
 		slices.Collect(maps.Keys(scopes)),
-		sumEnergy(listEnergies(carried, segment)),
+		sumEnergy(listEnergies(carried, segment))+position.ComputeRechargeOffset(active, getDue, metered),
 	)
 	remaining = scopetree.ByRegion(metered.SumRegions())
 	for region, energy := range own.SumRegions() {
