@@ -18,7 +18,7 @@ Each name follows `TestKnownIssue`.
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
-| The other seeds that `claimcheck` fails | [one-plan](one-plan.md) |
+| The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
 
 ## Tests that depend on their seeds
 

@@ -33,6 +33,9 @@ room, because it was cheaper than a small site's demand peak, and the last inter
 The rest of seed 2000003 is a site whose export limit kept it from making room in the six minutes after the plan first asked for that.
 `TestPurchaseIsDeliveredAfterTheLossOfItsMargin` scripts the cause on three sites, and is 6.6% short without the fix. It replaces the test of the two seeds.
 
+Of the 1,000 sales at the edge that were intended, 663 ran, from seed 3,000,000 on, at about 20 s of a core each. All were within 1%: the median error was 0.004%, the p99 0.034% and the
+highest 0.152%. That build was ceec0816 with an early version of 1973f6a3. `go test ./internal/simulation/dst -run SchedulesAtTheEdge -v -timeout 0 -seed 3000000 -edge-seeds 1000` runs all of them.
+
 ## Orders and further sites moved a sale beyond the network
 
 A network without a limit would have 5 million pairs for the longest request, in each probe of its refusal. So admission keeps
