@@ -80,7 +80,7 @@ func TestBacklogOfSeveralSendersIsStoredWhole(t *testing.T) {
 	leader, senders := connectSenders(t, 5)
 	for sequence := uint64(1); sequence <= 2; sequence++ {
 		backlog := reportSites(senders, siteCount, sequence)
-		require.Greater(t, len(backlog), 16)
+		require.Greater(t, len(backlog), siteCount/4096, "each sender has several chunks")
 		require.Greater(t, len(backlog[0].Batch.Part.Chunk), minParallelByteCount)
 		leader.HandleBatches(backlog...)
 		require.Len(t, leader.Contacts.Records, siteCount)

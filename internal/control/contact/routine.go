@@ -17,6 +17,11 @@ const (
 	maxRoutineContactAge = Timeout - lease.ReportInterval - time.Second
 )
 
+// IsRoutineChange reports whether a change of a power is noise at the site of status.
+func IsRoutineChange(status *wire.Status, change units.Watts) bool {
+	return change.Abs()*routinePowerDivisor <= status.Available.Max-status.Available.Min
+}
+
 // isRoutineAfter reports whether r only continues previous: the site is in steady contact, and nothing but its charge,
 // its lease and noise has changed.
 func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
@@ -25,9 +30,7 @@ func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
 			record.ReceivedAt.Sub(record.ContactAt) < maxRoutineContactAge && !record.Status.Statement.IsInDoubt
 	}
 	status, before := &r.Status, &previous.Status
-	isNear := func(a, b units.Watts) bool {
-		return (a-b).Abs()*routinePowerDivisor <= status.Available.Max-status.Available.Min
-	}
+	isNear := func(a, b units.Watts) bool { return IsRoutineChange(status, a-b) }
 	hasSameLink := r.Node == previous.Node && status.Anchor.BootID == before.Anchor.BootID &&
 		(r.GetRoundTrip()-previous.GetRoundTrip()).Abs() <= maxRoutineRoundTripChange
 	isAtMostRenewed := status.Mode == wire.ModeLeased && before.Mode == wire.ModeLeased &&

@@ -118,19 +118,19 @@ func (l *leader) markChanged(sites ...units.SiteIndex) {
 
 // markAppliedSites passes the sites that an entry has changed to the planners. Dispatch knows its own setpoints.
 func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
-	// A call must start at all sites that release a share in one round, or the first would get all of its power.
-	unexamined := effect.Updated
-	if command.Kind == fleet.KindLease {
-		unexamined = l.leases.sweep.listUnexamined(effect.Updated)
+	unexamined, dispatched := effect.Updated, effect.Updated
+	if sweep := &l.leases.sweep; command.Kind == fleet.KindLease {
+		unexamined, dispatched = sweep.renewed.listOthers(effect.Updated), sweep.resting.listOthers(effect.Updated)
 	}
+	// A call must start at all sites that release a share in one round, or the first would get all of its power.
 	isLarge := len(unexamined) > maxScanFactor*l.getScanLimits().SiteCount && command.Call.ID == 0
 	switch {
 	case command.Kind == fleet.KindDispatch:
 	case isLarge:
-		l.dispatch.backlog.changed.sites.addAll(effect.Updated)
+		l.dispatch.backlog.changed.sites.addAll(dispatched)
 		l.leases.backlog.changed.sites.addAll(unexamined)
 	case command.Kind == fleet.KindLease:
-		l.dispatch.backlog.changed.sites.addAll(effect.Updated)
+		l.dispatch.backlog.changed.sites.addAll(dispatched)
 		l.leases.changed.addAll(unexamined)
 	default:
 		l.markChanged(effect.Updated...)

@@ -3,8 +3,10 @@ package round
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -27,6 +29,8 @@ type renewalSweep struct {
 	due siteSet
 	// renewed holds the sites of the newest lease round that need no further round before their next status or turn.
 	renewed siteSet
+	// resting holds those of them whose newest status dispatch need not examine.
+	resting siteSet
 }
 
 // advance adds the sites whose turn has come to due and to changed, and returns their number. A first call takes the
@@ -74,12 +78,23 @@ func (s *renewalSweep) isInTime(site units.SiteIndex, appliedAt units.Instant) b
 	return s.due.contains(site) || dueAt.Sub(appliedAt) <= lease.RenewalInterval
 }
 
-// listUnexamined returns the sites of an applied lease round that the next one must examine.
-func (s *renewalSweep) listUnexamined(updated []units.SiteIndex) (sites []units.SiteIndex) {
-	for _, site := range updated {
-		if !s.renewed.contains(site) {
-			sites = append(sites, site)
-		}
+// recordRenewal notes a renewal of the present lease round. isRoutine is false if that ends a silence or a statement.
+func (l *leader) recordRenewal(view *View, site units.SiteIndex, isRoutine bool) {
+	sweep := &l.leases.sweep
+	if isRoutine && sweep.due.contains(site) {
+		sweep.renewed.add(site)
+		sweep.resting.setMember(site, l.dispatch.isRestingAsCounted(site, &view.Records[site].Status))
 	}
-	return sites
+	sweep.due.remove(site)
+}
+
+// isRestingAsCounted reports whether a site is idle, and status shows the powers of its input. Its charge then stays too.
+func (s *dispatchState) isRestingAsCounted(site units.SiteIndex, status *wire.Status) bool {
+	if !s.isResponsive(site) || s.idle[site][0] == busyHeadroom {
+		return false
+	}
+	input := &s.inputs[site]
+	return contact.IsRoutineChange(status, status.Power) && contact.IsRoutineChange(status, input.power) &&
+		contact.IsRoutineChange(status, status.Available.Min-input.Available.Min) &&
+		contact.IsRoutineChange(status, status.Available.Max-input.Available.Max)
 }

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // newSweptFleet returns a fleet with the limits of a large one, whose renewals have joined the sweep. Each later
@@ -78,4 +79,31 @@ func TestRenewalSweepSpreadsAShortStallAndEndsALongOne(t *testing.T) {
 	}
 	require.InDelta(t, len(f.sites)/renewalSliceCount, countDueSites(time.Second), 1)
 	require.Equal(t, len(f.sites), countDueSites(3*renewalCycle))
+}
+
+// Each report differs from its predecessor only by noise, so no routine status is examined before its renewal.
+func TestRenewalShowsDispatchTheDriftOfARestingSite(t *testing.T) {
+	f := newSweptFleet(t, lease.RenewalInterval, func(*fleet.Command) {})
+	f.setRampless(true)
+	f.advanceTime(renewalCycle)
+	const noise, driftingSite, steadySite = testRatedPower / 100, 1, 2
+	for _, site := range []units.SiteIndex{driftingSite, steadySite} {
+		require.True(t, f.leader.dispatch.isRestingAsCounted(site, &f.Contacts.Records[site].Status))
+	}
+	f.ScanLimits.RoutineInterval = time.Hour
+	f.sendStatus(steadySite, func(status *wire.Status) { status.Power = noise })
+	for range 3 {
+		f.sendStatus(driftingSite, func(status *wire.Status) { status.Power += noise })
+	}
+	for _, site := range []units.SiteIndex{driftingSite, steadySite} {
+		f.sendStatus(site, func(status *wire.Status) { status.Anchor.Sequence++ })
+		f.leader.leases.sweep.due.add(site)
+		f.leader.leases.changed.add(site)
+	}
+	command := f.leader.planLeases(f.GetView(f.getTime()))
+	f.index++
+	f.Apply(f.index, f.term, command, f.now)
+	f.leader.planDispatch(f.GetView(f.getTime()))
+	require.Equal(t, 3*noise, f.leader.dispatch.inputs[driftingSite].power)
+	require.Zero(t, f.leader.dispatch.inputs[steadySite].power)
 }

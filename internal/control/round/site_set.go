@@ -41,6 +41,16 @@ func (s *siteSet) addAll(sites []units.SiteIndex) {
 	}
 }
 
+// listOthers returns the elements of sites that are not members.
+func (s *siteSet) listOthers(sites []units.SiteIndex) (others []units.SiteIndex) {
+	for _, site := range sites {
+		if !s.contains(site) {
+			others = append(others, site)
+		}
+	}
+	return others
+}
+
 // addRange adds the sites from first up to, but not including, end.
 func (s *siteSet) addRange(first, end int) {
 	for site := first; site < end; site++ {

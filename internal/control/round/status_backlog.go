@@ -47,8 +47,10 @@ type siteQueue struct {
 
 // moveSites moves up to limit sites to changed, and returns their number. It removes those that changed already has.
 func (q *siteQueue) moveSites(limit int, changed *siteSet) (count int) {
-	for position := range min(len(q.sites), len(*changed)) {
-		q.sites[position] &^= (*changed)[position]
+	for position, word := range (*changed)[:min(len(q.sites), len(*changed))] {
+		if word != 0 {
+			q.sites[position] &^= word
+		}
 	}
 	for _, first := range []int{q.nextSite, 0} {
 		for site := range q.sites.listBetween(first, math.MaxInt) {

@@ -34,7 +34,7 @@ func BenchmarkSteadyReports(b *testing.B) {
 	for _, siteCount := range []int{benchmarkSiteCount, 4 * benchmarkSiteCount} {
 		b.Run(fmt.Sprint(siteCount), func(b *testing.B) {
 			f, sites := newLargeFleet(siteCount), rand.New(rand.NewPCG(1, 2)).Perm(siteCount)
-			f.advanceTime(time.Second) // The first leases of a million sites take that much longer.
+			f.setRampless(true) // Its wait also completes the first leases.
 			f.submitChange(
 				fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Watts(siteCount) * testRatedPower / 4}},
 			)
