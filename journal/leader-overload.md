@@ -81,3 +81,10 @@ In the last four rows, the gateways ran their sites up to 2 to 7 s late. No shed
 
 **Wrong guesses.** Applying entries together did not suffice: 79,305 renewals were still late at 40,000 sites with the voters on one core. Shedding in the leader's handlers left 70,581,
 because each attempt had by then paid for its forwarding and its read index, and the whole queue passed at once when the overload ended. A prompt refusal was not tried: the Go client repeats up to 1,500 attempts a second for each kind of request.
+
+## Two false alarms with 250,000 real sites
+
+| Alarm | Cause | Change |
+| --- | --- | --- |
+| A thawed leader logged a split of 241,469 sites, 1.8 s after it knew that it was a follower. | Its read had waited for a view across the change. A follower's records are old, and have no watermarks. | A read of the fleet fails with `no_quorum` unless its view is of the term in which it began. |
+| A true split ended for 2 s while its region returned. | The reconnects made the gateways late, and that excused sites that had been silent for 50 s. | A delay excuses only a silence that began at most 8 s before it. |

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 // readView is a linearizable read: it waits until this node has applied every earlier commit, and converts a view.
@@ -37,7 +39,9 @@ func readFleetView[Body any](
 	ctx context.Context, backend controllog.Backend, convert func(*round.View) (Body, error),
 ) (body Body, err error) {
 	readError := backend.ReadFleet(ctx, func(view *round.View) { body, err = convert(view) })
-	if readError != nil {
+	if errors.Is(readError, replica.ErrNotLeader) {
+		return body, convertBackendError(readError)
+	} else if readError != nil {
 		return body, newRefusal(client.CodeOverloaded, "%v", readError)
 	}
 	return body, err

@@ -33,6 +33,7 @@ type Backend interface {
 	// Orders wait for read, so it must not pass over the fleet.
 	ReadApplied(read func(*round.View))
 	// ReadFleet is ReadApplied for a pass over the fleet. No order waits for read, and an overloaded node sheds it.
+	// It returns replica.ErrNotLeader unless this node has led since the call.
 	ReadFleet(ctx context.Context, read func(*round.View)) error
 	// IsOverloaded reports whether the control logic is behind, so that reads must yield to it. It does not block.
 	IsOverloaded() bool

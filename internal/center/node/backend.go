@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -55,5 +56,13 @@ func (b *apiBackend) ReadFleet(ctx context.Context, read func(*round.View)) erro
 	if err := b.barrier.waitForSiteStatuses(ctx); err != nil {
 		return err
 	}
-	return b.reads.Read(ctx, read)
+	// A read can wait for its view across an election. Without the leader's records, every site would look silent.
+	term, termErr := b.barrier.passedTerm.Load(), consensus.ErrNotLeader
+	err := b.reads.Read(ctx, func(view *round.View) {
+		if term != 0 && view.GetLeaderTerm() == term {
+			termErr = nil
+			read(view)
+		}
+	})
+	return cmp.Or(err, termErr)
 }

@@ -35,8 +35,8 @@ type link struct {
 	// silence is the input time since the node's newest batch. watermark is on the local clock.
 	silence   time.Duration
 	watermark units.Instant
-	// lateAt is the newest time at which the node was heard, but late. See Exchange.recordLateness.
-	lateAt units.Instant
+	// late is the newest time in which the node was heard, but late. See Exchange.recordLateness.
+	late lateSpan
 	nodeProgress
 }
 

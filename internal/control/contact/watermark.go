@@ -62,8 +62,8 @@ type Watermarks struct {
 type nodeWatermark struct {
 	node units.NodeID
 	at   units.Instant
-	// lateAt is the newest time at which the node or the table's own node was late, or 0.
-	lateAt units.Instant
+	// late joins the spans of the node and of the table's own node.
+	late lateSpan
 }
 
 // GetTime returns the time, at most now, at which the silence of record's site is measured.
@@ -91,17 +91,15 @@ func (e *Exchange) SetWatermark(watermark units.Instant) { e.watermark = waterma
 func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 	watermarks.nodes = make([]nodeWatermark, 0, len(e.links)+1)
 	watermarks.inputDelay = e.inputDelay
-	ownLateAt := e.getLateAt(now)
+	ownSpan := e.getOwnLateSpan(now)
 	if e.watermark != 0 {
-		lateAt := max(ownLateAt, e.sitesLateAt)
-		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark, lateAt})
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark, ownSpan.join(e.sitesSpan)})
 	}
 	for _, link := range e.links {
 		if link.incarnation == 0 || link.isLost() && !e.isLostToOverload(link, now) || !e.needsRecords(link) {
 			continue
 		}
-		lateAt := max(ownLateAt, link.lateAt)
-		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark, lateAt})
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark, ownSpan.join(link.late)})
 		watermarks.isIncomplete = watermarks.isIncomplete ||
 			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge+e.inputDelay
 	}

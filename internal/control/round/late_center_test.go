@@ -70,3 +70,13 @@ func TestLateCenterProbesRarely(t *testing.T) {
 	require.GreaterOrEqual(t, countProbes(contact.FlushInterval), uint64(8))
 	require.LessOrEqual(t, countProbes(time.Second), uint64(2))
 }
+
+func TestSplitOutlastsALaterDelayOfTheCenter(t *testing.T) {
+	f := newTestFleet(t)
+	f.setCut(testRegionSize, true)
+	f.advanceWithFlushes(2*contact.Timeout, contact.FlushInterval)
+	for range 5 {
+		require.NotEmpty(t, f.GetView(f.getTime()).FindSplit())
+		f.advanceWithFlushes(2*time.Second, time.Second)
+	}
+}

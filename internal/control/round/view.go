@@ -47,6 +47,14 @@ func (r *Engine) GetView(at contact.Time) *View {
 	}
 }
 
+// GetLeaderTerm returns the term in which this node leads, or 0. Only a leader has current records.
+func (v *View) GetLeaderTerm() uint64 {
+	if v.leader == nil {
+		return 0
+	}
+	return v.leader.term
+}
+
 // AwaitsSites reports whether this node leads, and still gives sites time to return from an outage of the center (D1).
 func (v *View) AwaitsSites() bool { return v.leader != nil && v.leader.outages.awaitsSites(v.Now) }
 

@@ -24,9 +24,13 @@ var contactMutants = []mutant{
 	{"E5 a starved node's silence counts as its sites'",
 		detector{"control/contact", "TestSilenceThatContinuesAnOverloadIsExcusedForATimeout", "may be starved"},
 		[]replacement{{"control/contact/watermark.go", " && !e.isLostToOverload(link, now)", ""}}},
-	{"E5 a late probe fails a contact check",
+	{
+		"E5 a late probe fails a contact check",
 		detector{"control/round", "TestUnansweredProbeIsASplitOnlyIfTheLeaderWasPrompt", "without evidence"},
-		[]replacement{{"control/contact/lateness.go", "watermark.lateAt >= start", "false"}}},
+		[]replacement{
+			{"control/contact/lateness.go", "return w.findLateSpan(record).endsAfter(start)", "return false"},
+		},
+	},
 	{"D3 the leader's backlog ends a gateway's stream",
 		detector{"control/contact", "TestGatewayServesAgainDespiteTheLeadersBacklog", "step 111"},
 		[]replacement{{"control/contact/exchange.go", "if link.isLost() &&", "if link.lag >= nodeTimeout &&"}}},

@@ -20,4 +20,10 @@ var overloadMutants = []mutant{
 			{"center/controlplane/apply.go", "Version.Index == entries[position].Index", "Version.Index == 0"},
 		},
 	},
+	{"E5 a later delay of the center ends a split",
+		detector{"control/round", "TestSplitOutlastsALaterDelayOfTheCenter", "NOT be empty"},
+		[]replacement{{"control/contact/lateness.go", "|| precedesDelay", "|| precedesDelay && false"}}},
+	{"R3 a deposed leader reports the fleet from its old records",
+		detector{"center/node", "TestFleetReadThatOutlastsItsTermIsRefused", "Not equal"},
+		[]replacement{{"center/node/backend.go", "view.GetLeaderTerm() == term", "true"}}},
 }
