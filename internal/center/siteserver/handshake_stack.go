@@ -3,6 +3,9 @@ package siteserver
 import (
 	"net"
 	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -10,6 +13,16 @@ import (
 type waitingConnection struct {
 	net.Conn
 	acceptedAt units.Instant
+	// descriptor is that of Conn, which only the taker of a waiting connection closes. It is -1 if it is unknown.
+	descriptor int32
+}
+
+func describeAccepted(connection net.Conn, now units.Instant) waitingConnection {
+	accepted := waitingConnection{connection, now, -1}
+	if raw, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { accepted.descriptor = int32(descriptor) }) // It stays -1 otherwise.
+	}
+	return accepted
 }
 
 // handshakeStack holds the accepted connections whose handshake has yet to start. The newest goes first: it has the
@@ -48,6 +61,34 @@ func (s *handshakeStack) takeExpired(now units.Instant) (expired []waitingConnec
 		s.connections[0], s.connections = waitingConnection{}, s.connections[1:]
 	}
 	return expired
+}
+
+// takeAbandoned removes the connections that their sites have closed.
+func (s *handshakeStack) takeAbandoned() (abandoned []waitingConnection) {
+	s.isNonempty.L.Lock()
+	defer s.isNonempty.L.Unlock()
+	events, remaining := pollClosures(s.connections...), s.connections[:0]
+	for index, connection := range s.connections {
+		if events[index].Revents != 0 {
+			abandoned = append(abandoned, connection)
+		} else {
+			remaining = append(remaining, connection)
+		}
+	}
+	clear(s.connections[len(remaining):])
+	s.connections = remaining
+	return abandoned
+}
+
+// pollClosures returns an element for each of connections, whose Revents is not zero if the peer has closed it, even
+// if its data is unread.
+func pollClosures(connections ...waitingConnection) []unix.PollFd {
+	events := make([]unix.PollFd, len(connections))
+	for index, connection := range connections {
+		events[index] = unix.PollFd{Fd: connection.descriptor, Events: unix.POLLRDHUP}
+	}
+	_, _ = unix.Poll(events, 0) // After a failure the handshake finds out.
+	return events
 }
 
 // takeNewest waits for a connection. exists is false once the stack is closed and empty.

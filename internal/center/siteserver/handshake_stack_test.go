@@ -1,11 +1,14 @@
 package siteserver
 
 import (
+	"io"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/identity/auth/authtest"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -55,4 +58,25 @@ func TestNodeWithASurplusAdmitsSlowly(t *testing.T) {
 	l.hasLargeSurplus.Store(true)
 	l.grantAccepts(acceptsPerPoll)
 	require.Len(t, l.acceptTokens, surplusAcceptsPerPoll)
+}
+
+func TestClosedConnectionsLeaveTheStackFromAnyPosition(t *testing.T) {
+	stack, listener := newHandshakeStack(), authtest.OpenListener(t)
+	var sites []net.Conn
+	var accepted []waitingConnection
+	for range 3 {
+		sites = append(sites, authtest.DialListener(t, listener))
+		connection, err := listener.Accept()
+		require.NoError(t, err)
+		defer connection.Close()
+		accepted = append(accepted, describeAccepted(connection, 0))
+		require.NoError(t, stack.push(accepted[len(accepted)-1]))
+	}
+	_, err := sites[0].Write([]byte("ClientHello"))
+	require.NoError(t, err)
+	require.NoError(t, sites[1].Close())
+	_, err = accepted[1].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, accepted[1:2], stack.takeAbandoned())
+	require.Equal(t, []waitingConnection{accepted[0], accepted[2]}, stack.connections)
 }

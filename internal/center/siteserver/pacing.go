@@ -7,8 +7,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
 )
@@ -21,7 +19,10 @@ const (
 	// surplusAcceptsPerPoll is not zero, because a site may know no other node.
 	surplusAcceptsPerPoll = 2
 	// maxQueueWait leaves a site time to finish the handshake before its own timeout of 10 s.
-	maxQueueWait     = 8 * time.Second
+	maxQueueWait = 8 * time.Second
+	// A site whose link returns closes its first connection, to dial its previous node. At purgeInterval, such
+	// connections stop counting toward the limits that would refuse the node's own sites.
+	purgeInterval    = 100 * time.Millisecond
 	acceptRetryDelay = 50 * time.Millisecond
 	// maxAdmissionLag is the duration of a pass from which the node admits no site. A handshake takes several passes,
 	// and the connected sites all leave when a Receipt takes three times as long.
@@ -45,7 +46,7 @@ type pacedListener struct {
 func (l pacedListener) queueConnections() {
 	waiting := l.server.waiting
 	defer waiting.close()
-	for {
+	for purgedAt := clock.Now(); ; {
 		connection, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -58,9 +59,15 @@ func (l pacedListener) queueConnections() {
 		for _, expired := range waiting.takeExpired(clock.Now()) {
 			l.server.dropConnection(expired.Conn, errOverloaded)
 		}
+		if clock.Now().Sub(purgedAt) >= purgeInterval {
+			for _, abandoned := range waiting.takeAbandoned() {
+				l.server.dropConnection(abandoned.Conn, syscall.ECONNRESET)
+			}
+			purgedAt = clock.Now()
+		}
 		err = l.server.countConnection()
 		if err == nil {
-			err = waiting.push(waitingConnection{connection, clock.Now()})
+			err = waiting.push(describeAccepted(connection, clock.Now()))
 		}
 		if err != nil {
 			l.server.dropConnection(connection, err)
@@ -78,7 +85,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 		switch newest, exists := l.server.waiting.takeNewest(); {
 		case !exists:
 			return nil, net.ErrClosed
-		case isAbandoned(newest.Conn):
+		case pollClosures(newest)[0].Revents != 0:
 			l.server.dropConnection(newest.Conn, syscall.ECONNRESET)
 		case clock.Now().Sub(newest.acceptedAt) > maxQueueWait:
 			l.server.dropConnection(newest.Conn, errOverloaded)
@@ -86,19 +93,6 @@ func (l pacedListener) Accept() (net.Conn, error) {
 			return newest.Conn, nil
 		}
 	}
-}
-
-// isAbandoned reports whether the peer has closed connection, even if its data is unread.
-func isAbandoned(connection net.Conn) bool {
-	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	raw, err := connection.(syscall.Conn).SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			events[0].Fd = int32(descriptor)
-			_, _ = unix.Poll(events, 0) // After a failure the handshake finds out.
-		})
-	}
-	return events[0].Revents != 0
 }
 
 // configureListener sets the segment size that accepted connections inherit and advertise.

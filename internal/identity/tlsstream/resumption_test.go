@@ -3,6 +3,7 @@ package tlsstream
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -25,8 +26,7 @@ func exchangeData(t *testing.T, server *Server, config *tls.Config) (tls.Connect
 	defer socket.Close()
 	handshake := server.NewHandshake(socket)
 	if err := handshake.Handshake(); err != nil {
-		_ = authtest.ReceiveValue(t, results) // The client may drop its ticket.
-		return tls.ConnectionState{}, err
+		return tls.ConnectionState{}, errors.Join(err, authtest.ReceiveValue(t, results))
 	}
 	require.NoError(t, <-results)
 	state := handshake.ConnectionState()
@@ -72,6 +72,20 @@ func TestSiteResumesWithItsIdentityAtEachServerWithTheKey(t *testing.T) {
 	requireResumption(t, false, other, tickets.NewClientConfig())
 }
 
+func TestTicketOutlastsAConnectionThatTheNodeCloses(t *testing.T) {
+	issuer, listener := authtest.NewIssuer(t), authtest.OpenListener(t)
+	server, tickets := NewServer(issuer.IssueNode(1).NewMutualServerConfig()), issuer.IssueSite("a").NewTicketStore()
+	requireResumption(t, false, server, tickets.NewClientConfig())
+	client := tls.Client(authtest.DialListener(t, listener), tickets.NewClientConfig())
+	socket, err := listener.Accept()
+	require.NoError(t, err)
+	require.NoError(t, socket.Close())
+	err = client.Handshake()
+	require.Error(t, err)
+	tickets.HandleFailure(err)
+	requireResumption(t, true, server, tickets.NewClientConfig())
+}
+
 func TestEnrollmentAndRenewalNeverResume(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
 	server, tickets := NewServer(issuer.IssueNode(1).NewMutualServerConfig()), issuer.IssueSite("a").NewTicketStore()
@@ -92,12 +106,15 @@ func TestTicketOutlastsNeitherAWeekNorItsCertificate(t *testing.T) {
 	now = expiry.Add(-time.Minute)
 	_, err := exchangeData(t, server, tickets.NewClientConfig())
 	require.ErrorContains(t, err, "ticket has expired")
+	require.ErrorContains(t, err, "remote error", "the client's own error")
+	tickets.HandleFailure(err)
 	requireResumption(t, false, server, tickets.NewClientConfig())
 	requireResumption(t, true, server, tickets.NewClientConfig())
 	now = expiry.Add(time.Minute)
 	for _, expected := range []string{"ticket has expired", "certificate has expired"} {
 		_, err = exchangeData(t, server, tickets.NewClientConfig())
 		require.ErrorContains(t, err, expected)
+		tickets.HandleFailure(err)
 	}
 }
 

@@ -121,6 +121,9 @@ func (c *connection) openStream() error {
 	})
 	c.stream = tls.Client(socket, c.tickets.NewClientConfig())
 	if err := c.process.handshakes.runHandshake(c.ctx, c.stream, socket); err != nil {
+		if c.ctx.Err() == nil {
+			c.tickets.HandleFailure(err)
+		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	c.callSite(func(now controller.Time) { c.dialer.HandleHandshake(now, c.link) })

@@ -46,7 +46,9 @@ func (r *runner) fetchTicket(ctx context.Context, address string) {
 	defer plain.Close()
 	defer context.AfterFunc(ctx, func() { _ = plain.Close() })()
 	stream := tls.Client(plain, r.tickets.NewClientConfig())
-	if stream.HandshakeContext(ctx) == nil && stream.CloseWrite() == nil {
+	if err := stream.HandshakeContext(ctx); err != nil {
+		r.tickets.HandleFailure(err)
+	} else if stream.CloseWrite() == nil {
 		_, _ = stream.Read(make([]byte, 1)) // The ticket precedes the node's close.
 	}
 }
