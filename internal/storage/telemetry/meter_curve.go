@@ -42,6 +42,7 @@ type meterCurve struct {
 	passes        []meterPass
 	rows          []row
 	totals        totalList
+	times         []int64
 	states        []pointState
 	neighborhoods []neighborhood
 }

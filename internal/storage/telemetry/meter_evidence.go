@@ -27,6 +27,8 @@ type meterEvidence struct {
 	isHeadFinal, isTailFinal bool
 	// copied is the storage of copyWithoutOffsets.
 	copied meterPass
+	// lastEstimate is that of the end of the newest exact period, at which the next one often starts.
+	lastEstimate netEstimate
 }
 
 // pointState describes a point and the pair that it forms with its predecessor.

@@ -81,16 +81,27 @@ func addPowerError(energyWh float64) units.WattHours {
 	return units.WattHours(math.Ceil(energyWh + energyWh/lagErrorDivisor))
 }
 
-func (s *store) readRanges(query RangeQuery) (ranges []EnergyRange, err error) {
-	times := slices.Clone(query.Times)
-	for _, period := range query.Periods {
-		times = append(times, period.FromUnixMilli, period.ToUnixMilli)
+// appendTimes appends Times and the ends of Periods to the empty slice times, in ascending order.
+func (q *RangeQuery) appendTimes(times []int64) []int64 {
+	times = append(times, q.Times...)
+	for index, period := range q.Periods {
+		// Settlement's periods mostly join successive times, which are then sorted already.
+		if index+1 >= len(q.Times) || period != (TimeRange{q.Times[index], q.Times[index+1]}) {
+			times = append(times, period.FromUnixMilli, period.ToUnixMilli)
+		}
 	}
-	if slices.Sort(times); len(times) == 0 {
+	slices.Sort(times)
+	return times
+}
+
+func (s *store) readRanges(query RangeQuery) (ranges []EnergyRange, err error) {
+	if len(query.Times) == 0 && len(query.Periods) == 0 {
 		return nil, nil
 	}
 	loader := evidenceLoader{meterQuery: s.newMeterQuery(query.Site), repeated: query.Repeated}
 	defer meterCurvePool.Put(loader.curve)
+	times := query.appendTimes(loader.curve.times[:0])
+	loader.curve.times = times
 	err = s.readSite(query.Site, TimeRange{times[0], times[len(times)-1]}, func(buffered []siteChanges) error {
 		loader.buffered, loader.loaded = buffered, nil
 		evidence, err := loader.loadEvidence(times)
@@ -199,7 +210,12 @@ func (b *periodBounds) addPass(first, last int, period TimeRange) {
 	start, end := locate(from), locate(to)
 	b.addObserved(start, end, units.UnixMilli(to-from).GetOffset())
 	if b.IsExact && !b.IsIrregular {
-		b.Estimate = b.estimateNet(end.later, to) - b.estimateNet(start.later, from)
+		if previous := b.lastEstimate; !previous.isSet || previous.index != start.later || previous.at != from {
+			b.lastEstimate.net = b.estimateNet(start.later, from)
+		}
+		startNet := b.lastEstimate.net
+		b.lastEstimate = netEstimate{isSet: true, index: end.later, at: to, net: b.estimateNet(end.later, to)}
+		b.Estimate = b.lastEstimate.net - startNet
 	}
 }
 
@@ -359,6 +375,14 @@ func (e *meterEvidence) inferResolution(first, last int) units.WattHours {
 		}
 	}
 	return resolution
+}
+
+// netEstimate holds the arguments and the result of a call of estimateNet.
+type netEstimate struct {
+	isSet bool
+	index int
+	at    int64
+	net   units.WattHours
 }
 
 // estimateNet returns the net energy from the first point to a time just before the point at index.

@@ -36,6 +36,10 @@ func parseVarintsInto(storage []int64, data []byte) ([]int64, error) {
 	}
 	values := slices.Grow(storage[:0], valueCount)
 	for offset := 0; offset < len(data); {
+		if octet := int64(data[offset]); octet < 0x80 { // Most residuals of a chunk take one byte.
+			values, offset = append(values, octet>>1^-(octet&1)), offset+1
+			continue
+		}
 		value, size := binary.Varint(data[offset:])
 		if size <= 0 {
 			return nil, fmt.Errorf("%w: invalid varint at offset %d", errMalformed, offset)
