@@ -17,13 +17,14 @@ The times of single steps are for 250,000 sites on a busy Xeon, from one run of 
 | A verdict that had waited 250 ms for the lock was repeated under it. | Above 66,000 sites it is discarded, and the next one needs evidence that lasts a second longer. | | |
 | A waiting schedule listed all unanswered sites under the lock, every 25 ms. | The poll stops at the first such site. `BenchmarkWaitingSchedule` | 5.7 ms | 14 ns |
 | A schedule waited for an echo, which takes two reports. | Above 66,000 sites, a report that was sent after the request suffices. These are the timeouts. | 4.25 s | 2.6 s |
+| In a cut of 75,000 sites, the standby tracker visited each of them after every lease round, for a fifth of the lock's time. | From 10,000 such sites on, it samples the leased reserve once in 3 µs for each, so a report's minimum can miss a dip of 225 ms in that cut. Deficits are still seen after every entry. `BenchmarkObserveLargeCut`, three alternating runs | 2.4 to 2.7 ms | 0.5 ms |
 | A rebalance held 100,000 weights as JSON objects. | From 1,000 weights on they are one packed string. `BenchmarkRebalanceEntry`, three alternating runs: encode | 34 to 37 ms | 14 to 16 ms |
 | | Decode | 151 to 164 ms | 42 to 46 ms |
 | | Apply | 157 to 169 ms | 82 to 92 ms |
 
 ## Together
 
-`benchmarks/run-starved` with **synthetic** sites, three alternating runs on an idle 32-core EPYC machine. "After" is 1c466407 with only these changes, and with shedding from 400 ms instead of 200.
+`benchmarks/run-starved` with **synthetic** sites, three alternating runs on an idle 32-core EPYC machine. "Before" is 1c466407. "After" adds only these changes, without the tracker's, and with shedding from 400 ms instead of 200.
 The rebalance sends its weights in requests of 100,000. No run had a false split.
 
 | | Before | After |

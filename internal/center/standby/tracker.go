@@ -17,6 +17,10 @@ import (
 const (
 	// maxObservationGap is the longest time between two observations that counts as observed.
 	maxObservationGap = 3 * time.Second
+	// From minPacedSiteCount doubtful sites on, as in a large cut, the leased reserve is summed at most once in
+	// sumIntervalPerSite for each. A sum after every entry would hold the leader's lock for a fifth of the time.
+	minPacedSiteCount  = 10_000
+	sumIntervalPerSite = 3 * time.Microsecond
 	// maxSpanCount bounds the unsaved spans. The oldest is dropped, and its time is reported as unobserved.
 	maxSpanCount = 1440
 )
@@ -59,7 +63,9 @@ type Tracker struct {
 	doubtful []units.SiteIndex
 	isListed []bool
 	sweep    round.Sweep
-	spending spendingMeter
+	// nextSumAt is the time until which sumLeasedShares repeats its previous result.
+	nextSumAt units.Instant
+	spending  spendingMeter
 	// waitStart is the time of the term's first observation. hasHeardAll is set once sumUnheardReserve has found none.
 	waitStart   units.Instant
 	isWaiting   bool
@@ -88,6 +94,9 @@ func isDoubtful(view *round.View, site units.SiteIndex) bool {
 
 // sumLeasedShares returns the sum of View.GetLeasedShare without a pass over the fleet.
 func (t *Tracker) sumLeasedShares(view *round.View) units.WattHours {
+	if view.Now < t.nextSumAt {
+		return min(t.previous.MinLeased, view.State.Ledger.Confirmed)
+	}
 	t.VisitSites(view, t.sweep.ListDueSites(view))
 	sum, remaining := view.State.Ledger.Confirmed, t.doubtful[:0]
 	for _, site := range t.doubtful {
@@ -98,6 +107,9 @@ func (t *Tracker) sumLeasedShares(view *round.View) units.WattHours {
 		}
 	}
 	t.doubtful = remaining
+	if len(remaining) >= minPacedSiteCount {
+		t.nextSumAt = view.Now.Add(time.Duration(len(remaining)) * sumIntervalPerSite)
+	}
 	return sum
 }
 
