@@ -8,7 +8,7 @@ import (
 
 // Cohort describes synthetic sites that all events treat alike. Their history has only sums.
 type Cohort struct {
-	// Region is empty unless an order of the run names the sites' region.
+	// Region is the path of the innermost scope of the sites that an event names.
 	Region     string      `json:"region,omitempty"`
 	SiteCount  int         `json:"site_count"`
 	RatedPower units.Watts `json:"rated_w"`

@@ -9,7 +9,9 @@ import (
 
 // Member describes one site as the operator first added it.
 type Member struct {
-	Region        string          `json:"region"`
+	Region string `json:"region"`
+	// Group is the path of the site's group, with its region.
+	Group         string          `json:"group,omitempty"`
 	Capacity      units.WattHours `json:"capacity_wh"`
 	RatedPower    units.Watts     `json:"rated_w"`
 	MakerMinimum  units.WattHours `json:"maker"`

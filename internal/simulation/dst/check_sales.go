@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/economics/settlement"
@@ -101,8 +100,12 @@ func (o *saleObserver) settleSales(
 	slices.Sort(times)
 	times = slices.Compact(times)
 	var regions []*tracking.Scope
-	for _, region := range inputs.Regions {
-		regions = append(regions, r.buildScope(region))
+	zones := scopetree.Partition{RegionCount: len(inputs.Regions)}
+	for _, trade := range inputs.Trades {
+		zones = zones.Add(trade.Scope)
+	}
+	for zone := range zones.Len() {
+		regions = append(regions, r.buildScope(leader.control.State.GetScopePath(zones.GetScope(zone))))
 	}
 	settledWh, slackWh = map[uint64]float64{}, map[uint64]float64{}
 	for index := 1; index < len(times); index++ {
@@ -116,7 +119,7 @@ func (o *saleObserver) settleSales(
 				return span.Start <= period.Start && period.Start < span.End
 			})
 		})
-		for tradeIndex, energy := range settlePeriod(trades, period, regions, window) {
+		for tradeIndex, energy := range settlePeriod(trades, period, zones, regions, window) {
 			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
 				settledWh[trade.ID] += float64(energy)
 				region := leader.control.State.Schedules.Find(fleet.ScheduleID(trade.ID)).Region
@@ -132,29 +135,42 @@ func (o *saleObserver) settleSales(
 }
 
 // settlePeriod returns the energy of each of trades, which all run throughout period. window is period in true time.
+// regions has the scope of each of zones.
 func settlePeriod(
-	trades []settlement.Trade, period settlement.Period, regions []*tracking.Scope, window tracking.Interval,
+	trades []settlement.Trade, period settlement.Period,
+	zones scopetree.Partition, regions []*tracking.Scope, window tracking.Interval,
 ) []units.WattHours {
 	metered := make([]units.WattHours, len(regions))
 	for index, region := range regions {
-		metered[index] = units.WattHours(math.Round(region.MeasureEnergy(window)))
+		energy := units.WattHours(math.Round(region.MeasureEnergy(window)))
+		if metered[index] += energy; index >= zones.RegionCount {
+			metered[zones.FindZone(scopetree.GetParent(zones.GetScope(index)))] -= energy
+		}
 	}
+	amounts := scopetree.Amounts[units.WattHours]{Partition: zones, ByZone: metered}
 	energies, settled := make([]units.WattHours, len(trades)), make([]units.WattHours, len(regions))
-	for index, metering := range settlement.AttributeEnergy(trades, period, scopetree.ByRegion(metered)) {
+	for index, metering := range settlement.AttributeEnergy(trades, period, amounts) {
 		for region, energy := range metering.RegionEnergy {
 			energies[index], settled[region] = energies[index]+energy, settled[region]+energy
 		}
 	}
-	for region := range regions {
-		isTraded := slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
-			return trade.Kind != settlement.KindCall && (trade.Scope == region || trade.Scope == dispatch.FleetRegion)
-		})
+	tradedEnergies := make([]units.WattHours, zones.RegionCount)
+	isTraded := make([]bool, zones.RegionCount)
+	for zone, energy := range metered {
+		if scope := zones.GetScope(zone); slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
+			return trade.Kind != settlement.KindCall && scopetree.Contains(trade.Scope, scope)
+		}) {
+			tradedEnergies[scopetree.GetRegion(scope)] += energy
+			isTraded[scopetree.GetRegion(scope)] = true
+		}
+	}
+	for region, metered := range tradedEnergies {
 		hasCall := slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
 			return trade.Kind == settlement.KindCall
 		})
-		if isTraded && !hasCall && settled[region] != metered[region] {
+		if isTraded[region] && !hasCall && settled[region] != metered {
 			reportViolation("settlement", "from %v, %d Wh of %s are settled, expected the metered %d Wh",
-				time.Duration(window.Start), settled[region], regions[region].Region, metered[region])
+				time.Duration(window.Start), settled[region], regions[region].Region, metered)
 		}
 	}
 	return energies

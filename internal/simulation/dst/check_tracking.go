@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -91,11 +92,14 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 		GetCommitment:  r.commitment.getValue,
 	}
 	for _, site := range r.sites {
-		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})
+		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.getPath(), GetState: site.states.getValue})
 	}
 	claims, regions := r.listClaims(), map[string]bool{"": true}
 	for _, claim := range claims {
 		regions[claim.Region] = true
+		if strings.Contains(claim.Region, "/") {
+			s.counts["tracked group"]++
+		}
 		s.writeTrace("claim %+v", claim)
 	}
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
@@ -118,7 +122,7 @@ func (r *trackingRecorder) buildScope(region string) *tracking.Scope {
 	scope := &tracking.Scope{Region: region}
 	changes := map[units.Instant]units.Watts{}
 	for _, site := range r.sites {
-		if region != "" && region != site.definition.Region {
+		if !tracking.ContainsPath(region, site.getPath()) {
 			continue
 		}
 		scope.RatedPower += site.definition.RatedPower
@@ -140,6 +144,6 @@ func (r *trackingRecorder) traceSites(violation tracking.Interval) {
 	middle := (violation.Start + violation.End) / 2
 	for _, site := range r.sites {
 		r.sim.writeTrace("%s of %s had %+v at %v",
-			site.definition.ID, site.definition.Region, site.states.getValue(middle), time.Duration(middle))
+			site.definition.ID, site.getPath(), site.states.getValue(middle), time.Duration(middle))
 	}
 }

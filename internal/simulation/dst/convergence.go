@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -245,19 +246,15 @@ func (r reserveSums) compareSurplus(policy escrow.Policy) error {
 // comparePower requires that the batteries deliver each active order, unless none that it steers can do more.
 func (s *simulation) comparePower(state *fleet.State) error {
 	targets := state.GetTradingTargets(state.Schedules.AdvancedTo)
-	hasOrder := map[int]bool{}
-	for _, target := range targets {
-		hasOrder[target.Region] = true
-	}
 	for _, target := range targets {
 		var delivered, rated, dischargeHeadroom, chargeHeadroom units.Watts
 		for index, h := range s.registered {
-			region, battery := state.Ledger.Rows[index].Region, h.battery.ComputeState()
-			if h.isRetired || target.Region != dispatch.FleetRegion && target.Region != region {
+			scope, battery := state.GetSiteScope(units.SiteIndex(index)), h.battery.ComputeState()
+			if h.isRetired || !scopetree.Contains(target.Region, scope) {
 				continue
 			}
 			delivered, rated = delivered+battery.Power, rated+h.definition.RatedPower
-			if !h.isAvailable() || target.Region != region && hasOrder[region] {
+			if !h.isAvailable() || dispatch.FindSteeringTarget(targets, scope).Region != target.Region {
 				continue
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.

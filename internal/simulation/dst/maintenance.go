@@ -26,7 +26,7 @@ func (s *simulation) startMaintenance() {
 func (s *simulation) startRaise() {
 	until := s.drawFutureTime(max(s.faultsEnd.Sub(s.now), time.Second))
 	s.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
-		Region:  drawElement(s.random, "", s.drawSite().definition.Region),
+		Region:  drawElement(s.random, "", s.drawPath(&s.drawSite().definition)),
 		Reserve: fleet.Amount{Percent: s.drawFloat(10, 80)},
 		ReadyBy: until.Add(-time.Second - s.drawDuration(s.profile.MaxChargeTime)), Until: until,
 	}})

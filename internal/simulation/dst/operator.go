@@ -78,9 +78,7 @@ func (s *simulation) handleResult(result *fleet.Result) {
 func (s *simulation) placeOrder() {
 	power := s.drawEnergy(s.sumCapacity(), -0.8, 1.6).Over(s.profile.MaxChargeTime)
 	order := &fleet.OrderRequest{Power: power / drawElement[units.Watts](s.random, 1, 10)}
-	if s.drawBool(0.3) {
-		order.Region, order.Power = s.drawSite().definition.Region, order.Power/units.Watts(s.regionCount)
-	}
+	order.Region, order.Power = s.drawScope(order.Power)
 	if s.drawBool(0.3) {
 		order.Duration = time.Second + s.drawDuration(s.profile.MaxChargeTime/2)
 	}

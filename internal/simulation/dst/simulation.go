@@ -33,6 +33,8 @@ type Profile struct {
 	IsMarket bool
 	// HasOfflineTrades gives most schedules and calls an offline duration.
 	HasOfflineTrades bool
+	// HasGroups puts most sites into nested groups, and most trades into a region or a group.
+	HasGroups bool
 
 	scanLimits round.ScanLimits
 }
@@ -71,6 +73,14 @@ var (
 	Market = Profile{
 		Name: "market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 14,
 		IsMarket: true,
+	}
+	Groups = Profile{
+		Name: "groups", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 5 * time.Minute, MaxSiteCount: 12,
+		AddedSiteCount: 6, HasGroups: true,
+	}
+	GroupMarket = Profile{
+		Name: "group-market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute,
+		MaxSiteCount: 24, IsMarket: true, HasGroups: true,
 	}
 	Offline = Profile{
 		Name:             "offline",
@@ -148,12 +158,20 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		if profile.HasOfflineTrades {
 			candidates = slices.Concat(candidates, offlineActions)
 		}
+		enabled := []func(*simulation){(*simulation).placeOrder}
+		movesSites := profile.HasGroups && seed%moveSeedInterval == moveSeedInterval-1
+		if profile.HasGroups {
+			candidates = slices.Concat(candidates, groupActions)
+		}
+		if movesSites {
+			enabled = append(enabled, slices.Repeat([]func(*simulation){(*simulation).moveSites}, 8)...)
+		}
 		var recorder *trackingRecorder
-		if !profile.SkipsTracking {
+		if !profile.SkipsTracking && !movesSites {
 			recorder = s.startTracking()
 		}
 		s.createFleet()
-		s.scheduleBurst(s.drawActions(candidates, (*simulation).placeOrder))
+		s.scheduleBurst(s.drawActions(candidates, enabled...))
 		s.runUntil(s.faultsEnd)
 		s.waitForConvergence()
 		if s.drawBool(0.25) {

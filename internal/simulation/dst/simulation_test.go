@@ -20,6 +20,7 @@ import (
 const (
 	defaultSeedCount = 300
 	marketSeedCount  = 16
+	groupSeedCount   = 24
 )
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
@@ -64,7 +65,7 @@ var (
 	profileName = flag.String(
 		"profile",
 		Minute.Name,
-		"profile of TestSeeds: minute, hour, day, market, large or offline",
+		"profile of TestSeeds: minute, hour, day, market, large, offline, groups or group-market",
 	)
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
@@ -129,6 +130,7 @@ func formatReplayCommand(profile Profile, seed uint64) string {
 func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
 	profiles[Large.Name], profiles[Offline.Name] = Large, Offline
+	profiles[Groups.Name], profiles[GroupMarket.Name] = Groups, GroupMarket
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -148,6 +150,14 @@ func TestMarketSeeds(t *testing.T) {
 	for _, name := range []string{"sale at the edge", "sale settled", "sale displaced or short"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
+}
+
+func TestGroupSeeds(t *testing.T) {
+	counts := runSeeds(t, Groups, 0, groupSeedCount)
+	for _, name := range []string{"saved set_groups", "tracked group"} {
+		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
+	}
+	require.Positive(t, runSeeds(t, GroupMarket, 0, marketSeedCount/2)["sale settled"])
 }
 
 var runsLongProfiles = flag.Bool("long-profiles", false, "run TestLongProfiles")

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
@@ -20,7 +21,7 @@ const selfDischargeDivisor = 200
 func (s *simulation) stopScope() {
 	definition := &s.drawSite().definition
 	scope := drawElement(s.random,
-		scopetree.Scope{}, scopetree.Scope{Path: definition.Region}, scopetree.Scope{SiteID: definition.ID})
+		scopetree.Scope{}, scopetree.Scope{Path: s.drawPath(definition)}, scopetree.Scope{SiteID: definition.ID})
 	s.submitChange(fleet.Change{Stop: &fleet.StopRequest{Scope: scope, Reason: drawElement(s.random, "a", "b")}})
 	stop := s.requests[len(s.requests)-1]
 	var resumeScope func()
@@ -41,7 +42,7 @@ func (s *simulation) stopScope() {
 func (h *siteHost) isInStoppedScope(state *fleet.State) bool {
 	return slices.ContainsFunc(state.Stops.Open, func(stop fleet.Stop) bool {
 		return stop.Scope.SiteID == h.definition.ID ||
-			stop.Scope.SiteID == "" && (stop.Scope.Path == "" || stop.Scope.Path == h.definition.Region)
+			stop.Scope.SiteID == "" && tracking.ContainsPath(stop.Scope.Path, state.GetPath(h.index))
 	})
 }
 

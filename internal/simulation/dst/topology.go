@@ -53,6 +53,9 @@ func (s *simulation) drawEnergy(total units.WattHours, lowFraction, highFraction
 
 func (s *simulation) createFleet() {
 	s.regionCount = 1 + s.random.IntN(4)
+	if s.profile.HasGroups { // Each group needs a few sites.
+		s.regionCount = min(s.regionCount, 2)
+	}
 	extraLimit := s.profile.MaxSiteCount - minSiteCount + 1
 	s.addSites(s.profile.AddedSiteCount + minSiteCount + s.random.IntN(drawElement(s.random, extraLimit/2, extraLimit)))
 	s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
@@ -108,6 +111,7 @@ func (s *simulation) drawSiteHost() *siteHost {
 		ClientReserve: s.drawEnergy(capacity, 0, 0.4),
 		RatedPower:    capacity.Over(time.Duration(float64(s.profile.MaxChargeTime) * s.drawFloat(0.4, 1))),
 	}
+	h.definition.Group = s.drawGroup(h.definition.Region)
 	return h
 }
 

@@ -8,13 +8,10 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// drawTradeScope returns the fleet or a region, and a power that is near its limits.
+// drawTradeScope returns a scope, and a power that is near its limits.
 func (s *simulation) drawTradeScope() (region string, power units.Watts) {
 	power = s.sumCapacity().Over(s.profile.MaxChargeTime) / drawElement[units.Watts](s.random, 1, 5, 20)
-	if s.drawBool(0.3) {
-		return s.drawSite().definition.Region, power / units.Watts(s.regionCount)
-	}
-	return "", power
+	return s.drawScope(power)
 }
 
 func (s *simulation) drawScheduleID() fleet.ScheduleID {

@@ -36,6 +36,7 @@ var allMutants = slices.Concat(
 	contactMutants,
 	ledgerMutants,
 	stopMutants,
+	groupMutants,
 	offlineMutants,
 	overloadMutants,
 	positionMutants,

@@ -79,6 +79,7 @@ func recordMembers(recorder history.Recorder, plan *scenario.Setup) {
 	for _, site := range plan.Sites {
 		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
 			Region:        site.Region,
+			Group:         site.Group,
 			Capacity:      site.Capacity,
 			RatedPower:    site.RatedPower,
 			MakerMinimum:  site.MakerMinimum,

@@ -86,8 +86,10 @@ func (p *Setup) assignCohorts() {
 	indexByKey := map[cohortKey]int{}
 	for index, key := range keys {
 		site := &p.Sites[index]
-		if orderedRegions[site.Region] {
-			key.region = site.Region
+		for _, path := range [...]string{site.Region, site.Group} {
+			if path != "" && orderedRegions[path] {
+				key.region = path
+			}
 		}
 		if _, exists := indexByKey[key]; !exists {
 			indexByKey[key], p.Cohorts = len(p.Cohorts), append(p.Cohorts, history.Cohort{Region: key.region})

@@ -92,6 +92,11 @@ func (p *Setup) groupSites() [][]int {
 	return slices.Collect(slices.Chunk(p.FilterSites(func(int) bool { return true }), p.Fleet.SitesPerProcess))
 }
 
+// IsInScope reports whether the fleet, region or group at path has the site.
+func (s *Site) IsInScope(path string) bool { return path == "" || path == s.Region || path == s.Group }
+
+func formatGroup(region string, number int) string { return fmt.Sprint(region, "/g", number) }
+
 func generateSites(scenario *Scenario) []Site {
 	fleet, random := &scenario.Fleet, scenario.NewRandom("fleet")
 	capacities := drawCapacities(fleet.CapacityKWh, fleet.CountSites(), random)
@@ -108,6 +113,9 @@ func generateSites(scenario *Scenario) []Site {
 				ProcessIndex:  len(sites) / fleet.SitesPerProcess,
 				ClockOffset:   fleet.ClockOffset.Draw(random),
 				ClockDriftPPM: fleet.ClockDriftPPM.Draw(random),
+			}
+			if fleet.GroupsPerRegion > 0 {
+				site.Group = formatGroup(region, number%fleet.GroupsPerRegion)
 			}
 			site.RatedPower = units.Watts(math.Ceil(float64(site.Capacity) / fleet.DurationHours.Draw(random)))
 			site.MakerMinimum = site.ScaleCapacity(fleet.MakerMinimumPercent.Draw(random))
@@ -175,7 +183,7 @@ func (p *Setup) FilterSites(include func(index int) bool) []int {
 // the result includes every site that shares a process with a selected one.
 func (p *Setup) selectSites(selector *SiteSelector, wholeProcesses bool, random *rand.Rand) []int {
 	selected := p.FilterSites(
-		func(index int) bool { return selector.Region == "" || p.Sites[index].Region == selector.Region },
+		func(index int) bool { return p.Sites[index].IsInScope(selector.Region) },
 	)
 	switch {
 	case selector.Largest != nil:

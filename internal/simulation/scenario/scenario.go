@@ -58,6 +58,8 @@ type Settings struct {
 // Fleet holds the distributions from which sites are drawn.
 type Fleet struct {
 	Regions map[string]int `yaml:"regions"`
+	// GroupsPerRegion, unless zero, puts site k of each region into the group REGION/gN, with N = k mod GroupsPerRegion.
+	GroupsPerRegion int `yaml:"groups_per_region"`
 	// IsSynthetic runs the sites inside the gateways, for about a sixth of a real site's CPU time. It is off because
 	// such sites use no socket, TLS or disk, and only their sums are checked. Set it to load the voters with more
 	// sites than the machines can run as processes. See journal/synthetic-sites.md.

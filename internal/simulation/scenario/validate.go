@@ -8,8 +8,10 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -123,6 +125,7 @@ func (s *Settings) validate() error {
 func (f *Fleet) validate() error {
 	problems := []error{
 		checkBounds("the site count of fleet.regions", f.CountSites(), 1, maxSiteCount),
+		checkBounds("fleet.groups_per_region", f.GroupsPerRegion, 0, scopetree.MaxGroupCount/max(len(f.Regions), 1)),
 		checkBounds("fleet.sites_per_process", f.SitesPerProcess, 1, siteconfig.MaxSiteCount),
 		checkBounds("fleet.capacity_kwh.mean", f.CapacityKWh.Mean, 1, maxMagnitude),
 		checkBounds("fleet.capacity_kwh.sigma", f.CapacityKWh.Sigma, 0, 5),
@@ -183,7 +186,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkOptional("percent", event.Percent, 0, 100),
 		checkOptional("load_percent", event.LoadPercent, 0, 100),
 		event.checkTrade(),
-		s.checkRegion("region", event.Region),
+		s.checkScope("region", event.Region),
 		s.checkSelector(event.Sites),
 		s.checkReplica(cmp.Or(event.Replica, All)),
 	)
@@ -235,10 +238,24 @@ func (s *Scenario) checkSelector(selector *SiteSelector) error {
 		return errors.New("sites requires region, percent, both of them, or largest alone")
 	}
 	return cmp.Or(
-		s.checkRegion("sites.region", selector.Region),
+		s.checkScope("sites.region", selector.Region),
 		checkOptional("sites.percent", selector.Percent, 0, 100),
 		checkOptional("sites.largest", selector.Largest, 1, s.Fleet.CountSites()),
 	)
+}
+
+// checkScope also accepts a group.
+func (s *Scenario) checkScope(field, path string) error {
+	region, name, isGroup := strings.Cut(path, "/g")
+	if !isGroup {
+		return s.checkRegion(field, path)
+	}
+	count := min(s.Fleet.GroupsPerRegion, s.Fleet.Regions[region])
+	if number, _ := strconv.Atoi(name); number < 0 || number >= count || formatGroup(region, number) != path {
+		return fmt.Errorf("%s is %q, which is none of the %d groups that fleet.groups_per_region gives region %q",
+			field, path, count, region)
+	}
+	return nil
 }
 
 func (s *Scenario) checkRegion(field, region string) error {

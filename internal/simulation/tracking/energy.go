@@ -115,7 +115,7 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 	// Trades beside a call may stop once the rest would serve them for less than MaxOffTarget.
 	var tradedWh float64
 	if sign > 0 && len(f.listOpenCalls(t)) > 0 {
-		sums := f.getRequested(t).sumByKind(scope.index)
+		sums := f.getRequested(t).sumByKind(scope)
 		tradedWh = float64(sums[Order].High+sums[Signal].High+sums[Sale].High) * MaxOffTarget.Hours()
 	}
 	for index, next := range blocks {
@@ -218,7 +218,7 @@ func (f *Fleet) measureFreeTime(region string, window Interval) (free time.Durat
 	t, end := window.Start, window.End
 	for index := range f.claims {
 		claim := &f.claims[index]
-		if claim.isOpen(t) && claim.End.End > t && (claim.Region == "" || claim.Region == region) {
+		if claim.isOpen(t) && claim.End.End > t && ContainsPath(claim.Region, region) {
 			claimed = append(claimed, Interval{claim.Start.Start, claim.End.End})
 			if claim.Kind == Signal {
 				return 0
@@ -233,7 +233,7 @@ func (f *Fleet) measureFreeTime(region string, window Interval) (free time.Durat
 }
 
 // sumSupplies returns the supply for each block of those of sites that are in scope and in contact. freeTimes holds the
-// results of measureFreeTime by region, and that of the fleet for a region without claims.
+// results of measureFreeTime by the path of each scope.
 func sumSupplies(
 	sites []Site, scope *Scope, t units.Instant, sign direction, blocks []block, freeTimes map[string]time.Duration,
 ) []supply {
@@ -254,10 +254,7 @@ func sumSupplies(
 		} else if state.MustCharge { // A site that takes no setpoint has an empty range, and still recharges.
 			rechargePower = max(rechargePower, -state.Power)
 		}
-		freeTime, hasClaims := freeTimes[site.Region]
-		if !hasClaims {
-			freeTime = freeTimes[""]
-		}
+		freeTime := findByPath(freeTimes, site.Region)
 		fullWh := state.DeliverableWh + state.FreeCapacityWh
 		rechargedWh := min(energyWh+rechargeFraction*float64(rechargePower)*freeTime.Hours(), fullWh)
 		// A site that is nearly empty, or nearly full, has its whole power again after a recharge.
@@ -283,7 +280,7 @@ func sumSupplies(
 // findTightestBalance combines computeBalance for every scope that shares sites with scope.
 func (f *Fleet) findTightestBalance(scope *Scope, t units.Instant, sign direction, kind ClaimKind) (result balance) {
 	for _, other := range f.Scopes {
-		if scope.includes(other.Region) || other.includes(scope.Region) {
+		if scope.overlaps(other.Region) {
 			next := f.computeBalance(other, t, sign, kind)
 			result = balance{result.isClaimed || next.isClaimed, max(result.lackingWh, next.lackingWh)}
 		}
@@ -296,8 +293,11 @@ func (f *Fleet) findTightestBalance(scope *Scope, t units.Instant, sign directio
 // which a controller has to end it, that power adds no more than the sale has lacked.
 func (f *Fleet) boundRecharge(scope *Scope, t units.Instant, sign direction, present balance) units.Watts {
 	p := f.getRequested(t)
-	hasFirmClaim := func(d *scopeDemands) bool { return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle }
-	if scope.FindTarget(t).Kind != Active || hasFirmClaim(&p[fleetIndex]) || hasFirmClaim(&p[scope.index]) {
+	hasFirmClaim := func(s *Scope) bool {
+		d := &p[s.index]
+		return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle
+	}
+	if scope.FindTarget(t).Kind != Active || hasFirmClaim(scope) || slices.ContainsFunc(scope.ancestors, hasFirmClaim) {
 		return 0
 	}
 	earlier := f.findTightestBalance(scope, max(t.Add(-MaxOffTarget), 0), sign, Sale)
@@ -308,12 +308,9 @@ func (f *Fleet) boundRecharge(scope *Scope, t units.Instant, sign direction, pre
 // would have to give sold energy. It is in Low for a discharge, and in High for a charge. The regions' own checks judge
 // that they lack it.
 func (f *Fleet) sumUncoveredSales(scope *Scope, t units.Instant) (missing PowerRange) {
-	for _, region := range f.Scopes {
+	for _, region := range scope.listActiveInner(t) {
 		target := region.FindTarget(t)
-		if region == scope || !scope.includes(region.Region) || target.Kind != Active {
-			continue
-		}
-		shortfall := f.getRequested(t).sumByKind(region.index)[Sale].clamp(target.Power - region.getPower(t))
+		shortfall := f.getRequested(t).sumByKind(region)[Sale].clamp(target.Power - region.getPower(t))
 		if shortfall != 0 && slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
 			return other != region && f.computeBalance(other, t, direction(cmp.Compare(shortfall, 0)), Sale).isClaimed
 		}) {
@@ -327,7 +324,7 @@ func (f *Fleet) sumUncoveredSales(scope *Scope, t units.Instant) (missing PowerR
 // (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither offsets recharge, nor gives
 // its energy for what a region lacks.
 func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
-	sums := f.getRequested(t).sumByKind(scope.index)
+	sums := f.getRequested(t).sumByKind(scope)
 	unsold := sums[Order].add(sums[Signal])
 	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition).
 		add(f.sumUncoveredSales(scope, t))
@@ -344,17 +341,20 @@ func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange,
 	return target
 }
 
-// isNeededByFleet reports whether s, of a region, is off target toward a call or a sale of the fleet that outranks the
-// region's claims (D1), and that the other sites cannot meet.
+// isNeededByFleet reports whether s is off target toward a call or a sale of a scope around it, which outranks the
+// claims of scope (D1), and which the other sites cannot meet.
 func (f *Fleet) isNeededByFleet(scope *Scope, s *span) bool {
-	t, fleet, p := s.Start, f.Scopes[fleetIndex], f.getRequested(s.Start)
-	hasSale := !p[fleetIndex][Sale].mayBeIdle && p[fleetIndex][Order].mayBeIdle
-	if scope == fleet || p[fleetIndex][Call].mayBeIdle && (!hasSale || p.sumByKind(scope.index)[Sale] != PowerRange{}) {
-		return false
-	}
-	target, l := fleet.FindTarget(t).Power, f.computeLimits(fleet, t, f.findTargetAge(fleet, t, t))
-	missing := newPoint(target - l.reachable.clamp(target)).include(0)
-	return missing.getDistance(-s.getShortfall()) <= fleet.getTolerance(target)
+	t, p := s.Start, f.getRequested(s.Start)
+	return slices.ContainsFunc(scope.ancestors, func(outer *Scope) bool {
+		own := &p[outer.index]
+		hasSale := !own[Sale].mayBeIdle && own[Order].mayBeIdle
+		if own[Call].mayBeIdle && (!hasSale || p.sumByKind(scope)[Sale] != PowerRange{}) {
+			return false
+		}
+		target, l := outer.FindTarget(t).Power, f.computeLimits(outer, t, f.findTargetAge(outer, t, t))
+		missing := newPoint(target - l.reachable.clamp(target)).include(0)
+		return missing.getDistance(-s.getShortfall()) <= outer.getTolerance(target)
+	})
 }
 
 // computeCallOverrun returns the time for which call may have to run on, by what it has missed up to t.
@@ -426,7 +426,7 @@ func (f *Fleet) listOpenCalls(t units.Instant) (calls []*Claim) {
 func (f *Fleet) getDischargeBesideCall(t units.Instant) units.Watts {
 	p := f.getRequested(t)
 	p[fleetIndex][Call] = p[fleetIndex][Call].add(newDemand(0))
-	target, _ := p.resolveTarget(fleetIndex)
+	target, _ := p.resolveTarget(f.Scopes[fleetIndex])
 	return target.getHull().Low
 }
 
@@ -454,8 +454,10 @@ func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Insta
 		runningPower := max(f.getRequested(start)[fleetIndex][Call].getHull().High, ownPower, 1)
 		target := max(fleet.FindTarget(start).Power, ownPower, f.getDischargeBesideCall(start))
 		var regionalDischarge units.Watts
-		for _, region := range f.Scopes[fleetIndex+1:] {
+		for _, region := range fleet.listActiveInner(start) {
 			regionalDischarge += max(region.FindTarget(start).Power, 0)
+		}
+		for _, region := range f.Scopes[fleetIndex+1:] {
 			window.End = min(window.End, region.findNextChange(start))
 		}
 		target = max(target, regionalDischarge)

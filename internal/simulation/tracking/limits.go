@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -113,13 +114,13 @@ type targetAge struct {
 }
 
 // findTargetAge returns the age at t of the targets that concern the sites of scope, without the requests sent later
-// than knownUntil. A change in one region can move the setpoints of all while the fleet has a target.
+// than knownUntil. A change in one scope can move the setpoints of all that share a target with it.
 func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetAge {
 	age := targetAge{knownUntil: knownUntil}
-	hasFleetTarget := f.Scopes[fleetIndex].FindTarget(t).Kind == Active
+	outermost := cmp.Or(scope.FindOutermostActive(t), scope)
 	for index := range f.claims {
 		claim := &f.claims[index]
-		if claim.Request.Start > t || !hasFleetTarget && claim.Region != "" && !scope.includes(claim.Region) {
+		if claim.Request.Start > t || !outermost.overlaps(claim.Region) {
 			continue
 		}
 		for _, request := range [...]Interval{claim.Request, claim.Cancellation} {
@@ -137,7 +138,7 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetA
 		}
 	}
 	for _, other := range f.Scopes {
-		if !hasFleetTarget && other.Region != "" && !scope.includes(other.Region) {
+		if !outermost.overlaps(other.Region) {
 			continue
 		}
 		for _, target := range other.Targets {
@@ -149,20 +150,16 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetA
 	return age
 }
 
-// computeLimits sums the limits of the scope's sites. In the fleet, a region with a target is held at that target.
+// computeLimits sums the limits of the scope's sites. A scope inside it with a target is held at that target.
 func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (total limits) {
 	heldRegions := map[string]bool{}
 	// withoutAddition holds the regions at their own power, and addition is what the fleet's claims put on top of them.
 	var withoutAddition limits
 	var addition PowerRange
-	for _, region := range f.Scopes {
-		if region == scope || !scope.includes(region.Region) {
-			continue
-		}
-		possible := f.listPossibleTargets(region, t, age.knownUntil)
-		if len(possible.powers) == 0 {
-			continue
-		}
+	demands := f.collectDemands(func(s *source) demand { return s.getPossible(t, age.knownUntil) })
+	mayHaveTarget := func(inner *Scope) bool { return len(demands.listPossibleTargets(inner).powers) > 0 }
+	for _, region := range scope.listInner(mayHaveTarget) {
+		possible := demands.listPossibleTargets(region)
 		// If the region's target is in doubt, the center may hold it at any of them.
 		target := region.FindTarget(t)
 		addition = addition.cover(target.addition)
@@ -201,10 +198,10 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 // computeRegionalLimits returns the limits of a region whose sites may know any target in possible. If its target has
 // ended, they may rest or still follow one of those.
 func (f *Fleet) computeRegionalLimits(region *Scope, query limitsQuery, possible PowerRange) limits {
-	sums := f.sumSiteLimits(region, query, nil)
 	if region.FindTarget(query.time).Kind != Ending {
-		return sums.active
+		return f.computeLimits(region, query.time, query.age)
 	}
+	sums := f.sumSiteLimits(region, query, nil)
 	followed := possible.clamp(region.getPower(query.time))
 	for index, bound := range sums.ending.listBounds() {
 		*bound = bound.include(sums.active.listBounds()[index].clamp(followed))

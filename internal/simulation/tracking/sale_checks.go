@@ -57,15 +57,16 @@ func (f *Fleet) BoundSettlementError(
 	})
 	// Settlement divides energies, so a region can keep what it carried for an error of the fleet at any time in
 	// window.
-	var meanFleetError units.Watts
-	if region != "" {
-		meanFleetError = f.Scopes[fleetIndex].measureMeanError(window)
+	var meanErrors PowerRange
+	ancestors := findByPath(f.scopesByPath, region).ancestors
+	for _, outer := range ancestors {
+		meanErrors = meanErrors.add(newPoint(0).include(outer.measureMeanError(window)))
 	}
 	for _, scope := range f.Scopes {
 		energyWh += 0.5
-		isOwn := region == "" || scope.Region == region
+		isOwn := ContainsPath(region, scope.Region)
 		hasTarget := scope.FindTarget(window.Start).Kind == Active || scope.findNextChange(window.Start) < window.End
-		if !isOwn && (scope.Region != "" || !hasTarget && !hasCall) {
+		if !isOwn && (!scope.includes(region) || !hasTarget && !hasCall) {
 			continue
 		}
 		energyWh += float64(scope.getPower((window.Start+window.End)/2).Abs()) * drift.Hours()
@@ -85,18 +86,24 @@ func (f *Fleet) BoundSettlementError(
 			if scope.index == fleetIndex {
 				overrunPower = f.sumCallOverruns(t)
 			}
-			fleetError := f.Scopes[fleetIndex].getPower(t) - f.Scopes[fleetIndex].FindTarget(t).Power
+			var outerErrors PowerRange
+			for _, outer := range scope.ancestors {
+				if outer.index == fleetIndex || outer.FindTarget(t).Kind == Active {
+					outerErrors = outerErrors.add(newPoint(0).include(outer.getPower(t) - outer.FindTarget(t).Power))
+				}
+			}
+			own := findByPath(f.scopesByPath, region)
+			ownError := own.getPower(t) - own.FindTarget(t).Power
 			for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
 				shortfall := target.getRange().clamp(power) - power
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error
 				// of the fleet in that direction.
-				carriable := newPoint(0).include(fleetError).include(meanFleetError)
+				carriable := outerErrors.cover(meanErrors)
 				carried := carriable.clamp(power + shortfall - target.Power)
 				unassigned := carried.Abs() +
 					max(bearable.getDistance(shortfall), bearable.getDistance(shortfall+overrunPower))
-				if region == "" &&
-					scope.Region != "" { // What other regions make up for this one is metered as the fleet's.
-					unassigned = max(unassigned, newPoint(0).include(shortfall).clamp(shortfall+fleetError).Abs())
+				if isOwn && scope != own { // What other sites make up for this scope is metered as the sale's.
+					unassigned = max(unassigned, newPoint(0).include(shortfall).clamp(shortfall+ownError).Abs())
 				}
 				energyWh += float64(unassigned) * part.getDuration().Hours()
 			}
@@ -111,18 +118,15 @@ func (f *Fleet) BoundSettlementError(
 // calls and sales in their direction, and otherwise bear only the region's own shortfall.
 func (f *Fleet) getBearableShortfall(scope *Scope, t units.Instant) PowerRange {
 	p := f.getRequested(t)
-	if scope.index != fleetIndex {
-		sums := p.sumByKind(scope.index)
+	if scope.index != fleetIndex && len(scope.children) == 0 {
+		sums := p.sumByKind(scope)
 		return sums[Order].add(sums[Signal])
 	}
-	fleet := &p[fleetIndex]
+	fleet := &p[scope.index]
 	bearable, addedPower := fleet[Signal].getHull().include(0), fleet[Order].getHull().Low
 	soldPower := fleet[Sale].add(fleet[Call]).getHull().Low
-	for _, region := range f.Scopes[fleetIndex+1:] {
+	for _, region := range scope.listActiveInner(t) {
 		target := region.FindTarget(t)
-		if target.Kind != Active {
-			continue
-		}
 		addedPower -= target.Power
 		regional := f.getBearableShortfall(region, t)
 		yielded := regional.High

@@ -114,20 +114,20 @@ func (f *Fleet) addSaleSample(
 		return false
 	}
 	hasOverrun := slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool { return t >= call.End.Start })
-	for index := fleetIndex + 1; scope.index == fleetIndex && index < len(spans); index++ {
+	for _, inner := range scope.listActiveInner(t) {
 		// A region that is off its target carries none of the fleet's power, which the regions share only once.
-		regional := findSpan(spans[index], t)
+		regional := findSpan(spans[inner.index], t)
 		if regional == nil || regional.period.target.Kind != Active {
 			continue
 		}
 		if lacking := regional.period.target.Power - regional.power; regional.getShortfall() != 0 {
 			shortfall -= newPoint(0).include(shortfall).clamp(lacking)
 		} else if hasOverrun && !isCharging { // The call displaces the region's sold charge.
-			displaced := PowerRange{p.sumByKind(index)[Sale].Low, 0}.clamp(max(lacking, regional.period.target.Power))
+			displaced := PowerRange{p.sumByKind(inner)[Sale].Low, 0}.clamp(max(lacking, regional.period.target.Power))
 			shortfall -= newPoint(0).include(shortfall).clamp(displaced)
 		}
 	}
-	sums := p.sumByKind(scope.index)
+	sums := p.sumByKind(scope)
 	shortfall -= sums[Order].add(sums[Signal]).clamp(shortfall)
 	for _, call := range f.listOpenCalls(t) {
 		if t >= call.End.Start && !isCharging { // The excess is that of a call that runs on.
@@ -172,7 +172,7 @@ func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Insta
 	var carried, carriedInScope units.Watts
 	excess := -fleet.getShortfall()
 	direction := excess
-	for _, region := range f.Scopes[fleetIndex+1:] {
+	for _, region := range f.Scopes[fleetIndex].listActiveInner(t) {
 		s := findSpan(spans[region.index], t)
 		if s == nil || s.period.target.Kind != Active {
 			continue

@@ -16,7 +16,7 @@ type limitsQuery struct {
 // summedLimits holds the limits of some sites under an active target, and under one that is ending.
 type summedLimits struct{ active, ending limits }
 
-// siteLimits caches the summed limits of the sites of one region's scope, or at fleetIndex of all other sites.
+// siteLimits caches the summed limits of the sites of one scope that are in no scope inside it.
 type siteLimits = parallel.Sums[Site, limitsQuery, summedLimits]
 
 // listSiteLimits returns one element for each scope.
@@ -26,8 +26,7 @@ func (f *Fleet) listSiteLimits() []siteLimits {
 	}
 	f.siteLimits = slices.Repeat([]siteLimits{{AddItem: f.addSiteLimits, AddSum: (*summedLimits).add}}, len(f.Scopes))
 	for _, site := range f.Sites {
-		index := slices.IndexFunc(f.Scopes, func(scope *Scope) bool { return scope.Region == site.Region })
-		index = max(index, fleetIndex)
+		index := findByPath(f.scopesByPath, site.Region).index
 		f.siteLimits[index].Items = append(f.siteLimits[index].Items, site)
 	}
 	return f.siteLimits
@@ -49,9 +48,10 @@ func (s *summedLimits) add(other *summedLimits) {
 
 // sumSiteLimits sums the limits of the scope's sites outside excludedRegions.
 func (f *Fleet) sumSiteLimits(scope *Scope, query limitsQuery, excludedRegions map[string]bool) (total summedLimits) {
-	for index, part := range f.Scopes {
-		if scope.includes(part.Region) && !excludedRegions[part.Region] {
-			total.add(new(f.listSiteLimits()[index].GetSum(query)))
+	total.add(new(f.listSiteLimits()[scope.index].GetSum(query)))
+	for _, child := range scope.children {
+		if !excludedRegions[child.Region] {
+			total.add(new(f.sumSiteLimits(child, query, excludedRegions)))
 		}
 	}
 	return total

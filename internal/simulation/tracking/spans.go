@@ -87,7 +87,7 @@ func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 		}
 	}
 	for _, other := range f.Scopes {
-		if (other.Region == "") == (scope.Region == "") {
+		if other == scope || !scope.overlaps(other.Region) {
 			continue
 		}
 		if other.FindTarget(t).Kind == Active {

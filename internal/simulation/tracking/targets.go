@@ -38,44 +38,78 @@ func (f *Fleet) collectDemands(getDemand func(*source) demand) position {
 	return p
 }
 
-// resolveTarget applies D4 and D5, and is the only code that does. It returns the target of the scope at scopeIndex,
-// and what the fleet's own claims may add to that in a region.
+// getAddition returns the scope's claims that come on top of the targets inside it, without and beside a call.
+func (d *scopeDemands) getAddition() (added, kept demand) {
+	order := d[Order]
+	// Beside a call the signal stays or goes with the order, by the direction of their sum.
+	signal := order.getActive().add(d[Signal]).getDischarge(idle).selectByActivity(d[Signal], idle)
+	return order.selectByActivity(d[Signal], d[Sale].add(d[Signal])),
+		order.selectByActivity(signal, d.getBesideCall(d[Sale], idle))
+}
+
+// sumInner returns what the scopes inside scope ask for, without and beside a call.
+func (p position) sumInner(scope *Scope) (traded, discharge demand) {
+	traded, discharge = idle, idle
+	for _, child := range scope.children {
+		childTraded, childDischarge := p.sumWithInner(child)
+		traded, discharge = traded.add(childTraded), discharge.add(childDischarge)
+	}
+	return traded, discharge
+}
+
+// sumWithInner is sumInner together with the trades of scope itself.
+func (p position) sumWithInner(scope *Scope) (traded, discharge demand) {
+	own := &p[scope.index]
+	if len(scope.children) == 0 {
+		return own.getTraded(), own.getBesideCall(own.getBase(), idle)
+	}
+	order := own[Order]
+	traded, discharge = p.sumInner(scope)
+	return order.selectByActivity(order.getActive().add(own[Signal]), own[Sale].add(own[Signal]).add(traded)),
+		order.selectByActivity(own.getBesideCall(order.getActive(), discharge),
+			own.getBesideCall(own[Sale], idle).add(discharge))
+}
+
+// resolveTarget applies D4, D5 and G1, and is the only code that does. It returns the target of scope, and what the
+// claims of the scopes around it may add to that.
 //
-// The fleet's schedules, signal and calls come on top of the regions' targets, whereas its order includes them. A call
+// A scope's schedules, signal and calls come on top of the targets inside it, whereas its order includes them. A call
 // outranks trades, so during one only the scopes that discharge keep their targets.
-func (p position) resolveTarget(scopeIndex int) (target demand, addition PowerRange) {
-	fleet := &p[fleetIndex]
-	call, order := fleet[Call], fleet[Order]
-	unordered := fleet[Sale].add(fleet[Signal])
-	ordered := order.getActive().add(fleet[Signal])
-	if scopeIndex != fleetIndex {
-		traded, added := p[scopeIndex].getTraded(), order.selectByActivity(fleet[Signal], unordered)
-		// Beside a call the signal stays or goes with the order, by the direction of their sum.
-		kept := order.selectByActivity(
-			ordered.getDischarge(idle).selectByActivity(fleet[Signal], idle), fleet.getBesideCall(fleet[Sale], idle))
-		addition = call.selectByActivity(kept.add(call), added).getHull().include(0)
-		return call.selectByActivity(p[scopeIndex].getBesideCall(p[scopeIndex].getBase(), idle), traded), addition
+func (p position) resolveTarget(scope *Scope) (target demand, addition PowerRange) {
+	own, call := &p[scope.index], p[fleetIndex][Call]
+	for _, outer := range scope.ancestors {
+		added, kept := p[outer.index].getAddition()
+		addition = addition.add(call.selectByActivity(kept.add(p[outer.index][Call]), added).getHull().include(0))
 	}
-	regions, regionalDischarge := idle, idle
-	for index := fleetIndex + 1; index < len(p); index++ {
-		regions = regions.add(p[index].getTraded())
-		regionalDischarge = regionalDischarge.add(p[index].getBesideCall(p[index].getBase(), idle))
+	if scope.index != fleetIndex && len(scope.children) == 0 {
+		traded, discharge := p.sumWithInner(scope)
+		return call.selectByActivity(discharge, traded), addition
 	}
-	traded := order.selectByActivity(ordered, unordered.selectByActivity(unordered.getActive().add(regions), idle))
-	discharge := order.selectByActivity(fleet.getBesideCall(order.getActive(), regionalDischarge),
-		fleet.getBesideCall(fleet[Sale], idle).add(regionalDischarge))
-	return call.selectByActivity(call.getActive().add(discharge), traded), PowerRange{}
+	inner, innerDischarge := p.sumInner(scope)
+	addInner := func(d, inner demand) demand { return d.selectByActivity(d.getActive().add(inner), idle) }
+	order := own[Order]
+	traded := order.selectByActivity(order.getActive().add(own[Signal]), addInner(own[Sale].add(own[Signal]), inner))
+	discharge := order.selectByActivity(own.getBesideCall(order.getActive(), idle),
+		addInner(own.getBesideCall(own[Sale], idle), innerDischarge))
+	if scope.index == fleetIndex {
+		_, discharge = p.sumWithInner(scope)
+		discharge = call.getActive().add(discharge)
+	}
+	return call.selectByActivity(discharge, traded), addition
 }
 
 // sumByKind returns, for each kind, the summed charging and the summed discharging claims within a scope.
 // A schedule that an order displaces is left out.
-func (p position) sumByKind(scopeIndex int) (sums [Call + 1]PowerRange) {
-	for index := range p {
-		for kind, d := range p[index] {
-			isDisplaced := ClaimKind(kind) == Sale && !p[index][Order].mayBeIdle
-			if (scopeIndex == fleetIndex || scopeIndex == index) && !isDisplaced {
-				sums[kind] = sums[kind].add(d.getHull().include(0))
-			}
+func (p position) sumByKind(scope *Scope) (sums [Call + 1]PowerRange) {
+	own := &p[scope.index]
+	for kind, d := range own {
+		if isDisplaced := ClaimKind(kind) == Sale && !own[Order].mayBeIdle; !isDisplaced {
+			sums[kind] = d.getHull().include(0)
+		}
+	}
+	for _, child := range scope.children {
+		for kind, sum := range p.sumByKind(child) {
+			sums[kind] = sums[kind].add(sum)
 		}
 	}
 	return sums
@@ -85,11 +119,11 @@ func (f *Fleet) getRequested(t units.Instant) position {
 	return f.collectDemands(func(s *source) demand { return s.getRequested(t) })
 }
 
-// hasFleetOrder reports whether an order of the fleet applies, and no call displaces it. Only such an order asks other
-// sites for what a region lacks (D4).
-func (p position) hasFleetOrder() bool {
-	fleet := &p[fleetIndex]
-	return !fleet[Order].mayBeIdle && (fleet[Call].mayBeIdle || !fleet.getBesideCall(fleet[Order], idle).mayBeIdle)
+// hasOrder reports whether an order of scope applies, and no call displaces it. Only such an order asks other sites for
+// what a scope inside it lacks (D4).
+func (p position) hasOrder(scope *Scope) bool {
+	own := &p[scope.index]
+	return !own[Order].mayBeIdle && (p[fleetIndex][Call].mayBeIdle || !own.getBesideCall(own[Order], idle).mayBeIdle)
 }
 
 // boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.
@@ -97,12 +131,8 @@ func (p position) hasFleetOrder() bool {
 // readsLimits is set and its limits or higher claims keep it from its target. With readsLimits, an unexplained error is
 // left out, so that it also counts toward the fleet's MaxOffTarget.
 func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits bool) (sum PowerRange) {
-	for _, region := range f.Scopes {
-		target := region.FindTarget(t)
-		if region == scope || !scope.includes(region.Region) || target.Kind != Active {
-			continue
-		}
-		power := region.getPower(t)
+	for _, region := range scope.listActiveInner(t) {
+		target, power := region.FindTarget(t), region.getPower(t)
 		lacking := newPoint(units.LimitAmount(power-target.Power, -target.Power)).include(0)
 		bound := newPoint(power - target.getRange().clamp(power))
 		if readsLimits && lacking != (PowerRange{}) {
@@ -122,10 +152,9 @@ func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits b
 // within their own tolerances.
 func (f *Fleet) sumToleratedRegionalErrors(scope *Scope, t units.Instant) PowerRange {
 	var sum units.Watts
-	for _, region := range f.Scopes {
+	for _, region := range scope.listActiveInner(t) {
 		target, power := region.FindTarget(t), region.getPower(t)
-		if region != scope && scope.includes(region.Region) && target.Kind == Active &&
-			target.getRange().getDistance(power) <= region.getTolerance(target.Power) {
+		if target.getRange().getDistance(power) <= region.getTolerance(target.Power) {
 			sum += power - target.getRange().clamp(power)
 		}
 	}
@@ -145,16 +174,14 @@ func (f *Fleet) isRegionalPowerExplained(region *Scope, t units.Instant) bool {
 
 // restoreSilentShortfalls moves due toward requested by the part of the regions' shortfalls at t that limits.sumErrors
 // covers. explainPower adds those errors, and would otherwise count them twice.
-func (f *Fleet) restoreSilentShortfalls(requested, due PowerRange, t units.Instant) PowerRange {
+func (f *Fleet) restoreSilentShortfalls(scope *Scope, requested, due PowerRange, t units.Instant) PowerRange {
 	if due == requested {
 		return due
 	}
 	var sum units.Watts
-	for _, region := range f.Scopes[fleetIndex+1:] {
-		if target := region.FindTarget(t); target.Kind == Active {
-			l := f.computeLimits(region, t, f.findTargetAge(region, t, t))
-			sum -= l.sumErrors().include(0).clamp(units.LimitAmount(region.getPower(t)-target.Power, -target.Power))
-		}
+	for _, region := range scope.listActiveInner(t) {
+		l, target := f.computeLimits(region, t, f.findTargetAge(region, t, t)), region.FindTarget(t)
+		sum -= l.sumErrors().include(0).clamp(units.LimitAmount(region.getPower(t)-target.Power, -target.Power))
 	}
 	return requested.cover(due).clampRange(due.add(newPoint(sum)))
 }
@@ -162,7 +189,7 @@ func (f *Fleet) restoreSilentShortfalls(requested, due PowerRange, t units.Insta
 // computeDuePower returns the powers that are right for scope at t. readsLimits is that of boundRegionalErrors.
 func (f *Fleet) computeDuePower(scope *Scope, target Target, t units.Instant, readsLimits bool) PowerRange {
 	errorBound := f.boundRegionalErrors(scope, t, readsLimits)
-	if errorBound == (PowerRange{}) || target.Kind != Active || f.getRequested(t).hasFleetOrder() {
+	if errorBound == (PowerRange{}) || target.Kind != Active || f.getRequested(t).hasOrder(scope) {
 		return target.getRange()
 	}
 	return target.getRange().add(errorBound)
@@ -171,18 +198,21 @@ func (f *Fleet) computeDuePower(scope *Scope, target Target, t units.Instant, re
 // listPossibleTargets returns the powers that may be right for scope at t, if the sites surely know only the requests
 // that were answered by knownUntil.
 func (f *Fleet) listPossibleTargets(scope *Scope, t, knownUntil units.Instant) demand {
-	p := f.collectDemands(func(s *source) demand { return s.getPossible(t, knownUntil) })
-	target, addition := p.resolveTarget(scope.index)
+	return f.collectDemands(func(s *source) demand { return s.getPossible(t, knownUntil) }).listPossibleTargets(scope)
+}
+
+func (p position) listPossibleTargets(scope *Scope) demand {
+	target, addition := p.resolveTarget(scope)
 	return target.selectByActivity(target.getActive().add(demand{powers: []PowerRange{addition}}), idle)
 }
 
 // SetClaims derives the timeline of every scope from the requests alone. Scopes must hold the fleet, and then each
-// region that has a claim. It sorts claims, and keeps them.
+// scope that has a claim. It sorts claims, and keeps them.
 func (f *Fleet) SetClaims(claims []Claim) {
 	f.claims = claims
 	sources := groupClaims(claims)
-	for index, scope := range f.Scopes {
-		scope.index = index
+	f.linkScopes()
+	for _, scope := range f.Scopes {
 		isElsewhere := func(s *source) bool { return s.claims[0].Region != scope.Region }
 		scope.sources = slices.DeleteFunc(slices.Clone(sources), isElsewhere)
 	}
@@ -202,7 +232,7 @@ func (f *Fleet) SetClaims(claims []Claim) {
 		}
 		p := f.getRequested(t)
 		for _, scope := range f.Scopes {
-			power, addition := p.resolveTarget(scope.index)
+			power, addition := p.resolveTarget(scope)
 			next := Target{Start: t, isKnownInAdvance: !isSudden[t]}
 			if !power.mayBeIdle {
 				next.Kind, next.Power, next.addition = Active, power.powers[0].Low, addition

@@ -29,7 +29,7 @@ const (
 type Fleet struct {
 	// End is the end of the evaluated time.
 	End units.Instant
-	// Scopes has the fleet at fleetIndex, and then each region that ever has a target.
+	// Scopes has the fleet at fleetIndex, and then each region and group that ever has a target.
 	Scopes []*Scope
 	Sites  []Site
 	// Events are the times at which the run applied or undid an action that is no claim. Settling is judged up to the
@@ -55,17 +55,18 @@ type Fleet struct {
 	// PrepareSpareEnergy, if not nil, is told the times at which GetSpareEnergy will probably be called.
 	PrepareSpareEnergy func([]units.Instant)
 
-	claims     []Claim
-	siteLimits []siteLimits
+	claims       []Claim
+	scopesByPath map[string]*Scope
+	siteLimits   []siteLimits
 	// shareMoves caches getShareMoves.
 	shareMoves map[units.Instant]*shareMoves
 	// callEnergies caches the energy of each call at every callCheckpointInterval from its start.
 	callEnergies map[*Claim][]float64
 }
 
-// Scope is the fleet or one region.
+// Scope is the fleet, a region or a group.
 type Scope struct {
-	// Region is empty for the fleet.
+	// Region is the path, which is empty for the fleet.
 	Region     string
 	RatedPower units.Watts
 	// Power is the summed true power of the scope's batteries, by time. It is zero before the first step.
@@ -75,10 +76,9 @@ type Scope struct {
 
 	index   int
 	sources []*source
+	// ancestors has the innermost first.
+	ancestors, children []*Scope
 }
-
-// includes reports whether the scope has the sites of region. The empty region is the whole fleet.
-func (s *Scope) includes(region string) bool { return s.Region == "" || s.Region == region }
 
 // Step is the power from Time until the next step.
 type Step struct {

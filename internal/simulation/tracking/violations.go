@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -62,7 +63,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	if s.isInfeasible && !s.isImporting {
 		return
 	}
-	s.excuse = f.explainPower(scope, s, f.restoreSilentShortfalls(s.period.target.getRange(), target, t), l)
+	s.excuse = f.explainPower(scope, s, f.restoreSilentShortfalls(scope, s.period.target.getRange(), target, t), l)
 	if s.excuse == "" && f.isExplainedByOtherOutcome(scope, s, l) {
 		s.excuse = UnknownOutcome
 	}
@@ -87,12 +88,12 @@ func (f *Fleet) isExplainedByOtherOutcome(scope *Scope, s *span, l limits) bool 
 	p := f.collectDemands(func(source *source) demand { return source.getPossible(s.Start, s.Start) })
 	p[fleetIndex][Call].mayBeIdle = len(p[fleetIndex][Call].powers) == 0
 	var errorBound PowerRange
-	if !p.hasFleetOrder() {
+	if !p.hasOrder(scope) {
 		errorBound = f.boundRegionalErrors(scope, s.Start, true).include(0)
 	}
 	return slices.ContainsFunc(possible.powers, func(other PowerRange) bool {
 		return other != s.period.target.getRange() &&
-			f.explainPower(scope, s, f.restoreSilentShortfalls(other, other.add(errorBound), s.Start), l) != ""
+			f.explainPower(scope, s, f.restoreSilentShortfalls(scope, other, other.add(errorBound), s.Start), l) != ""
 	})
 }
 
@@ -170,9 +171,10 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 	knownUntil := l.silentSince.Add(-f.ResponseTime)
 	query := limitsQuery{s.Start, f.findTargetAge(scope, s.Start, s.Start)}
 	// Sites that may know of no target are free to follow a plan, or to charge for a share. After the end of a region's
-	// target they must stop, unless they may know of one of the fleet.
-	mustStop := s.period.target.Kind == Ending && (scope.index == fleetIndex ||
-		len(f.listPossibleTargets(f.Scopes[fleetIndex], s.Start, knownUntil).powers) == 0)
+	// target they must stop, unless they may know of one of a scope around it.
+	mustStop := s.period.target.Kind == Ending && !slices.ContainsFunc(scope.ancestors, func(outer *Scope) bool {
+		return len(f.listPossibleTargets(outer, s.Start, knownUntil).powers) > 0
+	})
 	if known := f.listPossibleTargets(scope, s.Start, knownUntil); !l.hasContact && (!known.mayBeIdle || mustStop) {
 		target = target.cover(known.getHull())
 		// An error that the center had yet to correct lasts through the silence.
@@ -318,6 +320,9 @@ func (r *Result) addViolation(scope *Scope, group spanGroup, description string)
 	name := "the fleet"
 	if scope.Region != "" {
 		name = "region " + scope.Region
+	}
+	if strings.Contains(scope.Region, "/") {
+		name = "group " + scope.Region
 	}
 	getError := func(s span) units.Watts { return s.period.target.getRange().getDistance(s.power) }
 	byError := slices.Clone(group)

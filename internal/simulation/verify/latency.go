@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -98,7 +99,8 @@ func listNextVersions(orders []request) []history.Version {
 	for position, index := range saved {
 		region := orders[index].Order.Region
 		for _, later := range saved[position+1:] {
-			if next := orders[later].Order.Region; region == "" || next == "" || next == region {
+			next := orders[later].Order.Region
+			if tracking.ContainsPath(region, next) || tracking.ContainsPath(next, region) {
 				versions[index] = orders[later].Version
 				break
 			}
@@ -122,7 +124,9 @@ func getReportWindow(event *history.Fault) interval {
 	return interval{event.Start, event.End.Add(recoveryTime)}.extendBack(schedulingSlack)
 }
 
-func (s *site) isInScope(region string) bool { return region == "" || region == s.Region }
+func (s *site) isInScope(path string) bool { return tracking.ContainsPath(path, s.getPath()) }
+
+func (s *site) getPath() string { return cmp.Or(s.Group, s.Region) }
 
 // appendApplySample appends the time until s applied a saved change, unless a fault of s delayed it.
 // It reports a change that s never applied although it had recoveryTime to do so.

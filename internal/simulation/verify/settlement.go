@@ -160,25 +160,23 @@ func (s *site) mayLackReadings() bool {
 	return slices.ContainsFunc(s.faults, stopsSites) || s.battery.hasInjectedEvent(interval{0, endOfTime})
 }
 
-// measureTradedEnergy returns the batteries' net energy while their region or the fleet had a trade. toleranceWh is the
+// measureTradedEnergy returns the batteries' net energy while a scope around them had a trade. toleranceWh is the
 // energy that may lie on either side of the start or the end of such a time, plus the rounding of the registers.
 func (a *analysis) measureTradedEnergy(fleet *tracking.Fleet) (energyWh, toleranceWh float64) {
 	margin, endMargin := a.getTradeTimeError(fleet), interpolationError+a.boundCalendarError()
 	hasTrade := func(scope *tracking.Scope, t units.Instant) bool {
-		return scope.FindTarget(t).Kind == tracking.Active || fleet.Scopes[0].FindTarget(t).Kind == tracking.Active
+		return scope.FindOutermostActive(t) != nil
 	}
 	wasTraded := make([]bool, len(fleet.Scopes))
 	for t := a.run.Start; t < a.settlement.MeteredUntil; t = t.Add(settlementStep) {
 		window := interval{t, min(t.Add(settlementStep), a.settlement.MeteredUntil)}
 		isNearEnd, hasCall := window.end.Add(endMargin) > a.settlement.MeteredUntil, a.mayHaveCall(window)
-		// The fleet comes last, and stands for the sites outside the regions that have a scope.
-		var regionalWh float64
+		// Each scope stands for its sites outside the scopes inside it.
 		for index, scope := range slices.Backward(fleet.Scopes) {
 			netWh := scope.MeasureEnergy(window.export())
-			if index == 0 {
-				netWh -= regionalWh
+			for _, child := range scope.ListChildren() {
+				netWh -= child.MeasureEnergy(window.export())
 			}
-			regionalWh += netWh
 			isTraded := hasTrade(scope, t)
 			if isTraded {
 				energyWh += netWh

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 const (
@@ -93,7 +94,7 @@ func (a *syntheticAnalysis) checkCohortStops() {
 		}
 		end, due := min(a.newStop(r).resumption.start, a.run.SettledAt), interval{r.SentAt, r.SentAt.Add(stopTimeout)}
 		for _, c := range a.cohorts {
-			if r.Stop.Region != "" && r.Stop.Region != c.Region {
+			if !tracking.ContainsPath(r.Stop.Region, c.Region) {
 				continue
 			}
 			stopTimes := a.listStopTimes(c, interval{r.SentAt, end})

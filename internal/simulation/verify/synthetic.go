@@ -221,7 +221,7 @@ func (a *syntheticAnalysis) buildCohortFleet() *tracking.Fleet {
 	for _, scope := range fleet.Scopes {
 		var changes []step
 		for _, c := range a.cohorts {
-			if scope.Region != "" && scope.Region != c.Region {
+			if !tracking.ContainsPath(scope.Region, c.Region) {
 				continue
 			}
 			scope.RatedPower += c.RatedPower

@@ -122,7 +122,7 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 	}
 	fleet.Sites = slices.Concat(parallel.MapParts(a.sites, func(part []*site) (sites []tracking.Site) {
 		for _, s := range part {
-			sites = append(sites, tracking.Site{Region: s.Region, GetState: a.newCapability(s).getState})
+			sites = append(sites, tracking.Site{Region: s.getPath(), GetState: a.newCapability(s).getState})
 		}
 		return sites
 	})...)
