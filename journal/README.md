@@ -54,6 +54,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 
 ## Dispatch and trading
 
+- [groups](groups.md): Scopes inside regions, and when a site changes its group.
 - [offline-delivery](offline-delivery.md): Parts of trades that sites deliver without a lease, as escrow.
 - [site-statements](site-statements.md): Timetables, and what a silent site is taken to do.
   **Partly superseded** by step-lapses.

@@ -113,7 +113,7 @@ later sale. That trace and its scripts found one error of the check and three of
 Each change of the product moved the seed, and three of those runs failed for the second error at other times. I first built a check that accepted
 that yield, because a region with a target cannot offset another region's recharge. It accepted one of those failures, and needed a model of peak power for the
 next, so it was dropped. Requiring the refill also during the sale made the site's setpoint change more often, and the sale got 101.6%. Such a change
-still leaves the fleet about 300 kW above the sale for a second, about once a minute in that script. I did not trace why.
+left the fleet about 300 kW above the sale for a second, about once a minute in that script. Dispatch had expected the refill to end where a setpoint had only sped it up, which is fixed.
 
 **A fifth error needed a wider rule.** If the sites outside every regional target recharged during a fleet sale, and the only spare energy was in a region with an
 order, the sale lacked that recharge: 59% of its energy in a script with three sites. Dispatch never gave a region more than its target and the sale's power. Regions

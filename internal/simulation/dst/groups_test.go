@@ -58,7 +58,14 @@ func TestMovedSiteFollowsItsNewGroupBesideRapidFleetOrders(t *testing.T) {
 				r.submitChange(fleet.Change{PlaceOrder: order})
 				s.runFor(200 * time.Millisecond)
 			}
-			require.InEpsilon(t, float64(power), float64(r.sites[0].battery.ComputeState().Power), 0.01, "seed %d", seed)
+			require.InEpsilon(
+				t,
+				float64(power),
+				float64(r.sites[0].battery.ComputeState().Power),
+				0.01,
+				"seed %d",
+				seed,
+			)
 		})
 		require.NoError(t, err)
 	}
