@@ -49,7 +49,8 @@ type supervisor struct {
 	readyNodes atomic.Value
 	// isSlow is the newest placement.Health.IsSlow of this node.
 	isSlow atomic.Bool
-	// unreadySince is when this node last became a leader that should resign, or zero if it is none.
+	// unreadySince is the time from which this node has been unfit to lead, or zero. It includes the time as a follower,
+	// so a restarted voter that wins an election hands over at once.
 	unreadySince units.Instant
 }
 
@@ -105,14 +106,16 @@ func (s *supervisor) constrainMemberships(control consensus.Membership) {
 // resignIfUnready hands over the control log if another voter would lead it better. The leader answers all reads, so it
 // needs the telemetry log. It plans nothing without calendar time, which needs the status batches of a majority.
 func (s *supervisor) resignIfUnready(ctx context.Context) {
-	isUnready := s.log.getStatus().IsLeader &&
-		(!s.readings.IsCaughtUp() && s.log.group.HasReadySuccessor() || !s.exchange.plane.HasCalendarTime())
+	isLeader, isUnready := s.log.getStatus().IsLeader, !s.readings.IsCaughtUp()
+	if isLeader {
+		isUnready = (isUnready && s.log.group.HasReadySuccessor()) || !s.exchange.plane.HasCalendarTime()
+	}
 	switch now := clock.Now(); {
 	case !isUnready:
 		s.unreadySince = 0
 	case s.unreadySince == 0:
 		s.unreadySince = now
-	case now.Sub(s.unreadySince) >= unreadyLeaderTimeout:
+	case isLeader && now.Sub(s.unreadySince) >= unreadyLeaderTimeout:
 		s.unreadySince = 0
 		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 		defer cancel()

@@ -17,6 +17,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/peer/peertest"
+	"zephra.example/zephra/internal/replication/replica"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
 
@@ -50,14 +51,42 @@ func startGroups(t *testing.T) (groups []*consensus.Group) {
 	return groups
 }
 
-// The leader gets no status batch, as from peers of an incompatible release.
-func TestLeaderWithoutCalendarTimeResigns(t *testing.T) {
-	t.Parallel()
-	groups, index := startGroups(t), 0
+func waitForLeader(t *testing.T, groups []*consensus.Group) (index int) {
+	t.Helper()
 	require.Eventually(t, func() bool {
 		index = slices.IndexFunc(groups, func(group *consensus.Group) bool { return group.Status().IsLeader })
 		return index >= 0
 	}, time.Minute, time.Millisecond)
+	return index
+}
+
+func TestVoterThatHasLongLackedTelemetryResignsAtOnce(t *testing.T) {
+	t.Parallel()
+	groups := startGroups(t)
+	leaderIndex := waitForLeader(t, groups)
+	index := (leaderIndex + 1) % len(groups)
+	group := groups[index]
+	group.SetConstraints(replica.Constraints{Ready: []units.NodeID{1, 2, 3}})
+	s := &supervisor{
+		log: &controlLog{logReader: group, group: group}, readings: &telemetry.Service{},
+		logger: slog.New(slog.DiscardHandler),
+	}
+	s.resignIfUnready(t.Context())
+	time.Sleep(unreadyLeaderTimeout)
+	s.resignIfUnready(t.Context())
+	require.NoError(t, groups[leaderIndex].TransferLeadership(t.Context(), units.NodeID(index+1)))
+	require.Eventually(t, func() bool { return group.Status().IsLeader && group.HasReadySuccessor() },
+		time.Minute, time.Millisecond)
+	term := group.Status().Term
+	s.resignIfUnready(t.Context())
+	require.Eventually(t, func() bool { return group.Status().Term > term }, 20*time.Second, time.Millisecond)
+}
+
+// The leader gets no status batch, as from peers of an incompatible release.
+func TestLeaderWithoutCalendarTimeResigns(t *testing.T) {
+	t.Parallel()
+	groups := startGroups(t)
+	index := waitForLeader(t, groups)
 	leader, logger := groups[index], slog.New(slog.DiscardHandler)
 	plane := controlplane.New(1, contact.NewExchange(1, 1), &controlHost{wallClock: clock.New(0, 0)}, logger)
 	plane.SetVoters([]units.NodeID{1, 2, 3})
