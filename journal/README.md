@@ -100,6 +100,8 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [gateway-feed](gateway-feed.md): A gateway that holds only its own sites.
 - [status-streams](status-streams.md): Timeouts at the site's node, and only changes to the leader.
 - [read-replica](read-replica.md): A second state, so that no read delays an order.
+- [order-critical-path](order-critical-path.md): Parallel passes, and the first order of a new leader.
+- [ramp-bands](ramp-bands.md): Moving few batteries that have a ramp limit.
 - [leader-lock](leader-lock.md): Bounded holds of the leader's lock, and routine statuses at a fixed rate.
 - [leader-passes](leader-passes.md): Cheaper views, verdicts and rebalance entries, and the floor of a lowering.
 - [leader-overload](leader-overload.md): Why a starved leader did not recover, and what a rebalance costs.

@@ -136,8 +136,7 @@ So its list of seeds is the fragile part. The threshold still means that most te
 
 ## What remains
 
-- **A battery with a ramp limit gains nothing.** A block would take it up to 1/f times as long as a part f of its rating. A fleet of such
-  inverters moves every site, as before. A reported rate would permit blocks for small steps.
+- A battery with a ramp limit takes no block, which would take it up to 1/f times as long as a part f of its rating. It has a [band](ramp-bands.md) instead.
 - **CPU at 4,000 sites misses a quarter of NATS's.** Large steps still move 72% of those sites, and their traffic did not fall. The probable cause is more
   copies: a node derives the tolerance for them from only the sites in the entry.
 - A split with plans, sales or a call still reads every site of its scope, and one without reads all that run.

@@ -36,6 +36,6 @@ The first order was planned 490 to 640 ms after a freeze's election, instead of 
 The reply also includes the order's estimate.
 
 After a crash the transfer still follows the election. The first plan took 340 to 420 ms in both builds, because it describes each site once.
-That pass remains serial: an order needs every site's range, and the pass updates the regions' sums, the timers and the ramps.
+That pass has since been [divided among the processors](order-critical-path.md).
 
 Snapshots were left as they are. Cloning and encoding one take under a second of one core every few minutes, on no order's path.

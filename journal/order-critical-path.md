@@ -1,0 +1,52 @@
+# An order's critical path at 250,000 sites
+
+**Problem.** With synthetic sites, the worst order took up to 2.8 s through a leader's crash beside a cut. A trace of each hold of the leader's lock showed where.
+Both traced runs shared their cores with other work. Times are in ms from the crash.
+
+| Stage | Crash and cut | Floor |
+| --- | ---: | ---: |
+| Election | 150 | 60, for three round trips |
+| The new leader receives all statuses | 280 to 600 | 25, for 125 MB written twice at 10 GB/s |
+| Its first round: the search for envelopes that passed the cut | 110 | 0 |
+| The same round: describing every site | 160 to 220 | 25 |
+| The same round: ranks, the split and the corrections | 80 | 15 |
+| The same round: comparing timetables, and restating 75,000 silent sites | 160 | 15 |
+| The same hold: a slice of renewals, before the order was proposed | 60 | 0 |
+| Commit and apply | 110 | 30 |
+
+## Changes
+
+Each row compares the commit with its parent, on four cores of a busy machine.
+
+| Change | Benchmark | Before, ms | After, ms |
+| --- | --- | --- | --- |
+| The budget for decoding counts records, and not bytes | `BenchmarkFirstStatuses` | 391, 405, 344 | 224, 267, 305 |
+| Parts | `BenchmarkCriticalPath/first_order` | 244 | 143 |
+| Parts | `BenchmarkCriticalPath/first_order_in_a_cut` | 401 | 203 |
+| Parts | `BenchmarkCriticalPath/reversal`, its planning | 79 | 54 |
+
+- **Decoding.** A stream's first records have no earlier ones to differ from, and are five times the usual size. The budget of 1 MiB then held two chunks of one sender, so nothing ran in parallel.
+- **Parts.** A pass has parts of 2,048 sites, whatever the number of processors, and a part writes only its own sites and its own result. The sums, sets, timers and ramps are updated afterwards, in the
+  order of the sites. So the entries are the same on any machine, and the simulation's seeds keep their draws. Its seeds with a backlog have parts of two sites.
+- **Renewals wait for an order,** for at most 150 ms, above 50,000 sites. A slice took 35 to 60 ms in the hold that had planned the order, or else in the one that its application waited for. It has no benchmark of its own.
+- **A cut searches the recent rounds only for sites with an unacknowledged envelope.** It has none either.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| Followers keep the dispatch inputs | They would need all statuses, which [adds a fifth to the center's CPU](succession.md). |
+| A copy of the leader's state for each part, merged afterwards | A later change that writes another field would be lost without an error. |
+| Parts in package `dispatch` | Its passes take about 25 ms of a reversal of 150,000 sites, and each needs the sum of the previous one. |
+
+## Real sites
+
+- **A restarted voter won an election without the telemetry log,** and orders waited 2.8 s, until it had resigned. Its timeout of 2 s now includes the time as a follower. I did not find out
+  why it planned nothing meanwhile. Delaying its campaign would not help if its log is the longest.
+- **Lost packets do not explain a p99 of 1.3 s.** One run of synthetic sites with datagrams and 2% loss had a p50 of 190 ms, and 652 ms for the worst of 87 orders. Each order above 350 ms met a lag
+  of its sites, or a second order. An unsettled order runs on until its successor is met, so at one random order a second, a p99 of 500 ms needs a p50 of about 210 ms.
+
+## Held orders and many regions
+
+One run of `synthetic-held-250000.yaml` settled in 367 ms, and then stayed on its target for 3 minutes. `BenchmarkRegionalOrders` plans orders for all of 100 regions in 79 ms, and for one of them in 2 ms.
+A block is at most 1/4,000 of its region, so in regions of 2,500 sites every site moves.
