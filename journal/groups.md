@@ -13,7 +13,7 @@ failure domain: 7 offline homes split the whole fleet.
 | A scope's index | A table of parents must be passed to every pure function, and copied for every reader. | The integer holds its ancestors, so containment needs no state. Regions and the fleet keep their old values, so stored claims need no migration. |
 | Cost of idle groups | Sums for each group in each round. | A **zone** exists only for a region and for a group with an open trade. A site belongs to the innermost zone around it. |
 | When a site moves | At once would count a silent site's old timetable in its new group. An acknowledgement adds a state to every site. | With its next renewal, which proves contact and carries the new timetable, or at its expiry. |
-| Removing groups | Past trades and readings name a group by its number. | Never. The answer names each new group, and a file may not respell one. |
+| Removing groups | Past trades and readings name a group by its number. | Never. The answer names each new group, and no request may respell one. |
 | The API's field | A second field `scope` beside `region` would need a rule for both in every request and response. | `region` takes a path. The command line has both flags. |
 | Calls by scope | The commitment, its shares and its refill belong to the fleet. | Calls stay with the fleet. An order or a schedule serves a feeder. |
 | A token's power | A bound for each trade is evaded by sending two. A check in the API races with concurrent requests. | The state machine bounds the sum at each time. |

@@ -71,7 +71,11 @@ func TestInvalidGroupsSaveNothing(t *testing.T) {
 		"settlement show --scope north/node-1":                  "does not exist",
 		"groups set north/node-9 a d":                           `expected the site's region "south"`,
 		"groups set node-9 a z":                                 `site "z" does not exist`,
-		"groups set a/b/c/d a":                                  "5 levels",
+		"groups set Node-11 a":                                  `differs from group "north/node-11"`,
+		"groups set North/node-11 a":                            `another spelling of region "north"`,
+		"sites edit a --group node-11.":                         `differs from group "north/node-11"`,
+		"sites add e --region north --group NODE-12 --capacity 9kWh --power 5kW --maker-minimum 0% --client-reserve 0%": "differs",
+		"groups set a/b/c/d a": "5 levels",
 	} {
 		assertError(t, line, expected)
 	}

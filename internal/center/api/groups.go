@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -100,7 +101,27 @@ func checkGroupSupport(state *fleet.State, usesGroups bool) error {
 	return nil
 }
 
-// checkGroupUpdates warns of the first few new groups, because a typing error creates one and none is ever removed.
+// checkGroupUpdates refuses a misspelled group and names the new ones, because no group is ever removed.
 func checkGroupUpdates(view *round.View, updates []fleet.GroupUpdate) (warnings []string, _ error) {
-	return presenter.DescribeGroupUpdates(view.State, updates), checkGroupSupport(view.State, true)
+	state := view.State
+	sites := make([]fleet.SiteDefinition, 0, len(updates))
+	for _, update := range updates {
+		if site, exists := state.FindSite(update.Site); exists {
+			region := state.Regions[state.Ledger.Rows[site].Region]
+			sites = append(sites, fleet.SiteDefinition{ID: update.Site, Region: region, Group: update.Group})
+		}
+	}
+	err := cmp.Or(checkGroupSupport(state, true), checkGroupSpellings(state, sites))
+	return presenter.DescribeGroupUpdates(state, updates), err
+}
+
+// checkGroupSpellings refuses a site whose group is invalid, or is another spelling of a group or a region.
+func checkGroupSpellings(state *fleet.State, sites []fleet.SiteDefinition) error {
+	spellings := siteimport.NewGroupSpellings(state)
+	for _, site := range sites {
+		if err := spellings.AddGroup(site.Group, site.Region, state.Regions); err != nil {
+			return newFinalRefusal(client.CodeInvalid, "site %q: %v", site.ID, err)
+		}
+	}
+	return nil
 }

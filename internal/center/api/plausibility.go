@@ -91,6 +91,9 @@ func bindCheck[Request any](check func(*round.View, Request) ([]string, error), 
 
 // checkNewSites warns of one site at most, which is enough to show a wrong unit in a whole file.
 func checkNewSites(view *round.View, sites []fleet.SiteDefinition) (warnings []string, _ error) {
+	if err := checkGroupSpellings(view.State, sites); err != nil {
+		return nil, err
+	}
 	paths := map[string]bool{}
 	for _, site := range sites {
 		err := cmp.Or(checkRegionSpelling(view.State, site.Region), checkGroupSupport(view.State, site.Group != ""))
@@ -135,8 +138,11 @@ func checkSiteEdit(view *round.View, change *fleet.Change) ([]string, error) {
 	edit := change.EditSite
 	warnings := listEditWarnings(view, edit)
 	if edit.Group != nil && edit.Region == "" {
-		updates := []fleet.GroupUpdate{{Site: edit.Site, Group: *edit.Group}}
-		warnings = append(warnings, presenter.DescribeGroupUpdates(view.State, updates)...)
+		groupWarnings, groupErr := checkGroupUpdates(view, []fleet.GroupUpdate{{Site: edit.Site, Group: *edit.Group}})
+		warnings, err = append(warnings, groupWarnings...), cmp.Or(err, groupErr)
+	} else if edit.Group != nil {
+		site := fleet.SiteDefinition{ID: edit.Site, Region: edit.Region, Group: *edit.Group}
+		err = cmp.Or(err, checkGroupSpellings(view.State, []fleet.SiteDefinition{site}))
 	}
 	return warnings, cmp.Or(
 		checkRegionSpelling(view.State, edit.Region), checkGroupSupport(view.State, edit.Group != nil), err)

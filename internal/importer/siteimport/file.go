@@ -113,7 +113,7 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	for _, region := range state.Regions {
 		regions[NormalizeRegion(region)] = region
 	}
-	regionCount, spellings := len(state.Regions), newGroupSpellings(state)
+	regionCount, spellings := len(state.Regions), NewGroupSpellings(state)
 	for index, site := range f.Sites {
 		row, key := f.table.Rows[index], NormalizeRegion(site.Region)
 		if _, exists := state.FindSite(site.ID); exists {
@@ -145,7 +145,7 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	}
 	regionNames := append(slices.Collect(maps.Values(regions)), state.Regions...)
 	for index, site := range f.Sites {
-		if err := spellings.addGroup(site.Group, site.Region, regionNames); err != nil {
+		if err := spellings.AddGroup(site.Group, site.Region, regionNames); err != nil {
 			f.addFailure(f.table.Rows[index], f.columns[fieldGroup], "%v", err)
 		}
 	}

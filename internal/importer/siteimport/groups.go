@@ -3,6 +3,7 @@ package siteimport
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"zephra.example/zephra/client"
@@ -39,35 +40,36 @@ func ParseGroupFile(data []byte) (*File, error) {
 
 // ListGroupUpdates returns one update for each row. It also fails if state lacks a site, or if a path is invalid.
 func (f *File) ListGroupUpdates(state *fleet.State) ([]fleet.GroupUpdate, error) {
-	updates, spellings := make([]fleet.GroupUpdate, len(f.Sites)), newGroupSpellings(state)
+	updates, spellings := make([]fleet.GroupUpdate, len(f.Sites)), NewGroupSpellings(state)
 	for index, site := range f.Sites {
 		updates[index] = fleet.GroupUpdate{Site: site.ID, Group: site.Group}
 		row := f.table.Rows[index]
 		if saved, exists := state.FindSite(site.ID); !exists || state.Ledger.Rows[saved].State == escrow.Retired {
 			f.addFailure(row, f.columns[fieldID], "site %q does not exist or was retired", site.ID)
-		} else if err := spellings.addGroup(site.Group, state.Regions[state.Ledger.Rows[saved].Region], state.Regions); err != nil {
+		} else if err := spellings.AddGroup(site.Group, state.Regions[state.Ledger.Rows[saved].Region], state.Regions); err != nil {
 			f.addFailure(row, f.columns[fieldGroup], "%v", err)
 		}
 	}
 	return updates, f.joinFailures()
 }
 
-// groupSpellings finds the groups whose paths have the same result of NormalizeRegion.
-type groupSpellings struct {
+// GroupSpellings finds the groups whose paths have the same result of NormalizeRegion.
+type GroupSpellings struct {
 	state *fleet.State
 	paths map[string]string
 }
 
-func newGroupSpellings(state *fleet.State) groupSpellings {
-	spellings := groupSpellings{state, map[string]string{}}
+// NewGroupSpellings knows the groups of state, which must not change while it is used.
+func NewGroupSpellings(state *fleet.State) GroupSpellings {
+	spellings := GroupSpellings{state, map[string]string{}}
 	for _, group := range state.Groups {
 		spellings.paths[NormalizeRegion(group.Path)] = group.Path
 	}
 	return spellings
 }
 
-// addGroup fails for an invalid path, and for a new group that is another spelling of a known one.
-func (s groupSpellings) addGroup(group, region string, regions []string) error {
+// AddGroup fails for an invalid path, and for a new group that is another spelling of a known one or of a region.
+func (s GroupSpellings) AddGroup(group, region string, regions []string) error {
 	path, refusal := fleet.ResolveGroupPath(group, region, regions)
 	if refusal != nil {
 		return errors.New(refusal.Reason)
@@ -77,6 +79,10 @@ func (s groupSpellings) addGroup(group, region string, regions []string) error {
 			break
 		}
 		key := NormalizeRegion(path)
+		isMisspelled := func(other string) bool { return key == NormalizeRegion(region+"/"+other) }
+		if index := slices.IndexFunc(regions, isMisspelled); index >= 0 && path != region+"/"+regions[index] {
+			return fmt.Errorf("group %q starts with another spelling of region %q", group, regions[index])
+		}
 		if similar, exists := s.paths[key]; exists && similar != path {
 			return fmt.Errorf("group %q differs from group %q only in case or trailing punctuation", path, similar)
 		}
