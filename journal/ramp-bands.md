@@ -34,4 +34,4 @@ Settling matters more than traffic, so the band is the narrower one. Above half 
 
 The second row was my wrong guess. The killed sites' commands end at many different times, and each of those small corrections chose the same largest sites.
 
-A fleet of under 256 sites has no bands, so its corrections still go to the largest sites.
+Fleets of every size have bands, because their corrections need them too.

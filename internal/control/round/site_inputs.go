@@ -170,11 +170,10 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 	l.restrictLimitedSite(index, site)
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
-	if len(view.Records) >= minPooledSiteCount { // A ramp takes longer for a block than for a proportional part.
-		site.Pooling.IsEnabled = record.Status.IsRampless
-		if !site.Pooling.IsEnabled {
-			site.Pooling.Band = dispatch.ComputeBand(input.ratedPower, record.Status.RampPercent)
-		}
+	if record.Status.IsRampless {
+		site.Pooling.IsEnabled = len(view.Records) >= minPooledSiteCount
+	} else { // A ramp takes longer for a block than for a proportional part.
+		site.Pooling.Band = dispatch.ComputeBand(input.ratedPower, record.Status.RampPercent)
 	}
 	input.hasLapsed = view.hasLapsed(index)
 	input.togglesDemandLimit = record.Status.TogglesDemandLimit && l.State.TogglesDemandLimits()
