@@ -31,3 +31,20 @@ It failed. Three voters had four cores each, and twelve gateways one. P1 to P6 h
 
 **Does the leader still slow with time, now that it sheds reads and serves no sites, and what delays an order after a failover?** Synthetic sites send no
 datagrams and lose no packets, so only real ones can confirm that. This run has 16 gateways, and profiles before and during the faults.
+
+It passed, at f8b3b783, with no failed read. The leader did not slow: the median reply to an order stayed between 44 and 81 ms. 58 site processes stalled, for up to 3.2 s.
+
+| Settling without a fault: p50; p99 | Worst order: freeze; crash; three failures | Last lease | CPU; memory a site |
+| --- | --- | --- | --- |
+| 255 ms; 1.3 s | 2.0; 3.4; 19.3 s | 21.7 s | 34 µs; 49 KiB |
+
+The cut fell into a step, which cost a lease. The logs and profiles showed three defects that no check and no synthetic run had found.
+
+- The thawed leader raised a false alarm of a split, from a view that it had read as a follower (535fd4ff).
+- A voter without the telemetry log won an election, and resigned only after 2.3 s (73077abd).
+- Abandoned connections filled the gateways' descriptors in the reconnect, and each refusal cost the site its ticket (ecf8880d).
+
+## Three runs on 16 cores
+
+Both earlier runs gave the center more cores than the target allows: 24 and 28, of which it used 10.6 and 8.5. **Does it keep its promises and targets on 16?** Each voter gets three cores,
+and each of seven other cores runs three gateways, because of the limit on open files.

@@ -3,7 +3,7 @@
 name: multi-machine-250k-mixed
 seed: 12
 duration: 460s
-gateways: 16
+gateways: 21
 commitment_mwh: 37500
 fleet:
   regions: {north: 75000, south: 55000, east: 50000, west: 50000, island: 20000}
