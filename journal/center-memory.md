@@ -32,6 +32,35 @@ connection, and without session tickets it never reads them after the handshake.
 The clearing was later removed, because it relied on behavior that `crypto/tls` does not promise. That returns about 3 KiB
 for each connection, or 6 KiB for each site. The figures above were not measured again.
 
+## At 250,000 sites
+
+The targets are 32 KiB a site, and 48 with tariffs. They sum each node's peak, so every voter that has led counts as a leader.
+A follower had 3.7 KiB of live heap for each site, a leader 6.1, and a gateway 7.4 for each of its own sites. Tariffs add 6.4 KiB of history on
+the followers, and took 4.9 more on the leader.
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| An outlook stores each run of equal values once | In `BenchmarkBlock`, which has a month of noisy load, a plan takes 1.5 kB, of which the outlook took 3.2 before. Sending takes 15 to 16 µs and not 28 to 30, and receiving 5 and not 12 | A day-ahead request for 250,000 sites takes 0.25 to 0.6 s longer: acceptance 0.84 to 0.91 s and not 0.55 to 0.60 |
+| A connection drops its closed `net.Conn`, its secret, idle buffers, decoded messages and three `rate.Limiter`s | 1.4 kB of 7.4, by the sizes in the heap profile. A gateway of 10,000 real sites had 137 MB of anonymous memory and not 152, in one run each | None measured |
+| A fixed headroom of 20% on voters | With the outlooks, the voters of 100,000 synthetic sites with tariffs peaked at 3.8 GB and not 4.6, in one run each | In a failover a leader collected twice a second, on 1.4 cores and 1.9 more that were idle. Replaced |
+| Headroom for 3 s of allocations, from 20 to 40% | A steady node has the gain above, and a busy one the earlier cost | The peak of a fault remains |
+| A Bloom filter on the logs' tables | `BenchmarkReadEntries`: 0.14 s and 0.19 GB of garbage, and 3.5 to 3.8 s and 10.3 GB before | 10 bits an entry |
+| Parsed chunks reuse their values | 33 kB less garbage for each site and settled interval, and no change in time | |
+
+The filter was found in the allocation profile of that failover. Every write also saves the keys before and after the entries, so each table spans all
+indexes, and a read for a lagging follower loaded the first block of every newer table: 5 GB in 5 s.
+
+The voters of 250,000 synthetic sites then peaked at 18 KiB a site before the first fault, and at 25 through three changes of the leader. With tariffs and
+no fault they peaked at 34 KiB, against 46. Those sites have no load history, so their outlooks are about 0.7 kB smaller than real ones. Each figure is one run.
+Sixteen gateways with real sites add 15 KiB in a steady state, and 19 at the peak of a mass reconnect, before the adaptive headroom.
+
+| Left | Size |
+| --- | --- |
+| A status of 544 bytes is in the leader's table, its read view and its decoder, and in a gateway's session, outbox and encoder | 3.5 KiB a site, and 0.6 on each follower |
+| A gateway keeps the outbox entry of each site that has left it | About half as many again as its own sites |
+| The earnings of two months | 1.2 to 1.8 KiB on the leader |
+| Each process maps 33 MB of its program | 2.4 KiB with 19 nodes |
+
 ## Still open
 
 Through a mass reconnect and two leader kills the sum peaked at 69 KiB, and at 72 while all telemetry was read back.

@@ -86,8 +86,8 @@ splits spread it. So that seed lacks the test's premise, that every site starts 
 | `550ba55c`: a killed site behind a proxy keeps its offline part | Sound | A proxy's close proves no stop. Without the proxy, or without the part, the same history still fails. |
 | `79bfb5c7`: a deferred floor's margin follows the registered efficiency | Sound | The center knows no other. With 60 kWh the site must still serve the order. |
 | `ca69b321`: a silent site's recharge counts in the energy balance | Sound | Only the missing energy of a site that recharges counts, and 8 Wh in place of 10 still fail. |
-| `ceec0816`: 34 ms in 10 s for the drift of a site's clock, not 20 ms in 3 s | Sound | The test now allows 38% of the drift, and allowed 74%. |
-| `1763dc19`: only a call of 21.7 s must be independent of a controller that froze before it, and one of 60 s must catch up | Too loose | In between nothing was tested. Calls of 22, 31 and 36 s got 31, 51 and 58% of their energy, and 102 to 103% before. |
+| `ceec0816`: 34 ms in 10 s for the drift of a site's clock, not 20 ms in 3 s | Sound | The test now allows 38% of the drift, and allowed 74%. The change that it tests was later reverted. |
+| `1763dc19`: only a call of 21.7 s must be independent of a controller that froze before it, and one of 60 s must catch up | Too loose | In between nothing was tested. Calls of 22, 31 and 36 s got 31, 51 and 58% of their energy, and 102 to 103% before. The limit is now 43 s, and a test covers 10 to 43 s. |
 
 ## Limits that remain
 

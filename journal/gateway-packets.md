@@ -79,3 +79,14 @@ due after 400 ms, so a site gets 3.6 Grants a second. A longer interval would ha
 - A Report in place of the Status of a step would save about 0.4 packets, but add half as many readings again.
 - A Confirmation cannot wait for a Receipt, because the lapse comes sooner than the next Report.
 - A third of a simulated site's CPU is the scheduler's wake-ups. Nothing was changed there.
+
+## After pooled dispatch
+
+Two gateways with 10,000 real sites each took 19 to 21 µs for each site and second under the mixed load, on loopback. The floor model has 12.5.
+System calls are 27 to 39% of that, the codec 14%, and prefetching 6%. No other part exceeds 4%, so nothing further was built.
+
+| Idea | Most that the profile allows |
+| --- | --- |
+| Prefetch the connections of a whole batch before routing its packets | 4% |
+| Sweep sessions and held sites less often than each second | 4% |
+| No allocation for a reading | 2% |

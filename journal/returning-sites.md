@@ -80,3 +80,18 @@ An expired ticket must not lead to a full handshake without ML-KEM. Refusing tha
 handshake, kept the ticket, and would have been refused for good by a node whose clock is ahead. The node now fails when it selects its certificate.
 
 TLS takes one round trip, after one of TCP and before one for Hello. A session over UDP alone was not built.
+
+## Abandoned connections
+
+With resumption, the last of 75,000 real sites still had its lease only after 21.7 s. The gateways' logs showed that they had reached their limit of 18,000
+connections with about 11,000 sessions, and by their profile half of the handshakes were full ones. Two causes fit that:
+
+- A returning site closes its first connection, to dial its previous node. The node found that out only when the connection reached the top of its
+  stack, or after 8 s, and until then it counted toward the limit. The node now polls the whole stack for closed connections every 100 ms.
+- `crypto/tls` deletes a ticket after any failed handshake, also if the node only closed the connection. With one ticket for all nodes, each refusal
+  thus cost a full handshake. A site now drops its ticket only after an error of TLS itself.
+
+Each has a unit test. A smaller run did not reproduce the delay: 4,800 of 16,000 real sites returned to four gateways within 2.5 s before, and 2.4 s after.
+An earlier pair took 5.2 and 8.5 s, but the sites of its second run stalled for 3.2 s on shared cores.
+
+A return costs a gateway about 0.9 ms, so 75,000 need about 65 core-seconds beside its other work.

@@ -42,3 +42,10 @@ and its packets then queued for seconds. A node now receives none while it uses 
 Controllers of b11ac84 do not move. They spread at random, over voters too. An overloaded gateway sheds no site, because
 all gateways of a full cluster would then push their sites at the leader. A notice leaves a wildcard socket from the host's
 primary address, so a site that dialled another of its addresses misses it, and waits for its own timeout.
+
+## The leader's sites
+
+Twelve gateways with an open-file limit of 20,000 had no room for 250,000 sites. The voters divided the rest equally, and those sites took 10% of the leader's CPU time.
+Followers now fill first. Without a gateway the division stays equal, because every election would otherwise move a third of the fleet.
+
+Drawing the few sites of a move visited every session in each tick, which was 3% of a gateway's core in a mass reconnect. It now visits 1,024, from a random index on.
