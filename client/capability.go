@@ -41,7 +41,7 @@ type FirmPower struct {
 	Power         Watts   `json:"power_w"`
 	PeakSafePower Watts   `json:"peak_safe_power_w" doc:"The part that raises no client's demand peak."`
 	Cost          float64 `json:"cost" doc:"Lost savings at power_w, by the plans' marginal costs and demand charges."`
-	Limit         string  `json:"limit" enum:"power,meter,energy,sold"`
+	Limit         string  `json:"limit" enum:"power,meter,energy,sold,limit"`
 	Binding       *Claim  `json:"binding,omitempty" doc:"The claim behind the limit energy or sold."`
 }
 

@@ -29,7 +29,7 @@ const (
 var capabilityLimitNames = []string{
 	capability.LimitPower: "power", capability.LimitMeter: "meter",
 	capability.LimitEnergy: "energy", capability.LimitRaise: "energy",
-	capability.LimitSoldPower: "sold", capability.LimitSoldEnergy: "sold",
+	capability.LimitSoldPower: "sold", capability.LimitSoldEnergy: "sold", capability.LimitScope: "limit",
 }
 
 // capabilityLimiter gives queries and order estimates one core each, which leaves the others to dispatch.

@@ -101,8 +101,25 @@ func (b *Book) FindRow(site units.SiteIndex) *Row {
 // share the slice.
 func (b *Book) ListLimits(position int) []int { return b.index.rows[position].limits }
 
+// ListCountingLimits is ListLimits with the limits that the site at position has left, and that still count it.
+func (b *Book) ListCountingLimits(position int) []int {
+	if len(b.Rows[position].Departures) == 0 {
+		return b.ListLimits(position)
+	}
+	limits := slices.Clone(b.ListLimits(position))
+	for limit := range b.index.limits {
+		if slices.Contains(b.index.limits[limit].departed, position) {
+			limits = append(limits, limit)
+		}
+	}
+	return limits
+}
+
 // ListPositions returns the rows of the sites in the scope of the limit at index.
 func (b *Book) ListPositions(index int) []int { return b.index.limits[index].positions }
+
+// GetRatedPower returns that of the sites in the scope of the limit at index.
+func (b *Book) GetRatedPower(index int) units.Watts { return b.index.limits[index].ratedPower }
 
 // ListGroups returns the sets of sites that can be divided independently.
 func (b *Book) ListGroups() []Group { return b.index.groups }

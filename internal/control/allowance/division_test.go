@@ -17,6 +17,7 @@ import (
 
 const (
 	testRatedPower                 = 100 * units.Kilowatt
+	testClockError                 = 5 * time.Second
 	testStart      units.UnixMilli = 1_800_000_000_000
 )
 
@@ -133,7 +134,11 @@ func (f *fixture) runRounds(count int) (grantCount int) {
 func (f *fixture) sumHeld(path string) (sum Powers) {
 	for _, site := range f.sites {
 		if strings.HasPrefix(site.heldPath, path) {
-			sum = sum.Add(site.held.getCounted(f.now).Min(Powers{testRatedPower, testRatedPower}))
+			held := site.held.Fallback
+			if f.now < site.held.Until.Add(testClockError) {
+				held = site.held.Leased
+			}
+			sum = sum.Add(held.Min(Powers{testRatedPower, testRatedPower}))
 		}
 	}
 	return sum
@@ -184,6 +189,17 @@ func TestSilentSiteCountsAtItsWholeAllowanceUntilItsLeaseExpires(t *testing.T) {
 	require.Equal(t, Powers{20_000, 20_000}, f.sites[1].held.Leased)
 }
 
+func TestOutdatedPlanCannotBreakAStricterLimit(t *testing.T) {
+	f := newFixture("north", "north")
+	f.setLimit(createConstantLimit("north", 50_000, 50_000))
+	f.runRounds(3)
+	f.setLimit(createConstantLimit("north", 150_000, 150_000))
+	commitRound := f.planRound()
+	f.setLimit(createConstantLimit("north", 60_000, 60_000))
+	commitRound()
+	require.Zero(t, f.getExcess("north"))
+}
+
 func TestRechargePrecedesATrade(t *testing.T) {
 	f := newFixture("north", "north")
 	f.setLimit(createConstantLimit("north", 100_000, 0))
@@ -199,7 +215,7 @@ func createRandomLimit(random *rand.Rand, path string, now units.UnixMilli) Limi
 	limit := createConstantLimit(path, drawPower(), drawPower())
 	start := now.Add(time.Duration(random.IntN(60)) * time.Second)
 	for range random.IntN(6) {
-		end := start.Add(MinStepDuration)
+		end := start.Add(MinStepDuration >> (3 * random.IntN(3)))
 		limit.Steps = append(limit.Steps, Step{Start: start, End: end, Power: Powers{drawPower(), drawPower()}})
 		start = end.Add(time.Duration(random.IntN(2)) * MinStepDuration)
 	}
@@ -243,9 +259,10 @@ func TestEnforcedLimitHoldsUnderRandomFaults(t *testing.T) {
 					continue
 				}
 				checkCount++
-				if held := f.sumHeld(limit.Name); hasExcess || !held.IsWithin(limit.getGuarded(f.now)) {
+				bound := limit.GetLowest(f.now.Add(-testClockError), f.now.Add(testClockError))
+				if held := f.sumHeld(limit.Name); hasExcess || !held.IsWithin(bound) {
 					t.Fatalf("seed %d, step %d: the sites of %s hold %v under a limit of %v, with an excess of %v",
-						seed, step, limit.Name, held, limit.getGuarded(f.now), f.getExcess(limit.Name))
+						seed, step, limit.Name, held, bound, f.getExcess(limit.Name))
 				}
 			}
 		}

@@ -17,8 +17,9 @@ const (
 	Unlimited units.Watts = 1 << 50
 	// Never is later than any calendar time.
 	Never units.UnixMilli = 1 << 60
-	// MinStepDuration is the shortest step of a limit.
+	// MinStepDuration is the shortest step that the sites can use well, and MaxStepCount covers two weeks of them.
 	MinStepDuration = 5 * time.Minute
+	MaxStepCount    = 4032
 
 	// CalendarGuard covers the error of calendar time (R6). The stricter step applies within it of each boundary.
 	CalendarGuard = 5 * time.Second
@@ -29,6 +30,9 @@ const (
 	Discharge = iota
 	Charge
 )
+
+// DirectionNames is indexed like Powers.
+var DirectionNames = [2]string{Discharge: "discharge", Charge: "charge"}
 
 // Powers holds a magnitude for each direction.
 type Powers [2]units.Watts
@@ -80,6 +84,25 @@ type Limit struct {
 	Base, Default Powers
 	// Steps ascend, and do not overlap. They are never modified in place.
 	Steps []Step `json:",omitempty"`
+}
+
+// HasSteps reports whether a step differs from Base in a direction.
+func (l *Limit) HasSteps(direction int) bool {
+	return slices.ContainsFunc(l.Steps, func(step Step) bool { return step.Power[direction] != l.Base[direction] })
+}
+
+// ListLimitedDirections reports whether the limit ever bounds each direction.
+func (l *Limit) ListLimitedDirections() (isLimited [2]bool) {
+	for direction, power := range l.Base {
+		isLimited[direction] = power != Unlimited || l.HasSteps(direction)
+	}
+	return isLimited
+}
+
+// IsEqualFrom reports whether both limits have the same effect from the given time on.
+func (l *Limit) IsEqualFrom(other *Limit, at units.UnixMilli) bool {
+	return l.Scope == other.Scope && l.Default == other.Default &&
+		slices.Equal(slices.Collect(l.ListSteps(at, Never)), slices.Collect(other.ListSteps(at, Never)))
 }
 
 // findStep returns the index of the first step that ends after at.

@@ -68,6 +68,8 @@ type Site struct {
 	Efficiency     float64
 	Import, Export lease.MeterLimit
 	Load           units.Watts
+	// Ceiling is nil for a site without a limit.
+	Ceiling *Ceiling
 	// Outlook is nil for a site without a plan.
 	Outlook *Outlook
 	// OnlyRecharges is set for a site below its floor that is draining or out of service. It has no part in any claim,

@@ -28,6 +28,8 @@ const (
 	// LimitSoldPower and LimitSoldEnergy are what calls, schedules and orders need at the same time, and at any time.
 	LimitSoldPower
 	LimitSoldEnergy
+	// LimitScope is a limit on the summed power of a scope (G2).
+	LimitScope
 	limitCount
 )
 
@@ -188,8 +190,13 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 		steps = solved.plan.TraceBattery(cohortIndex, false, steps)
 		for index, slots := range periods {
 			for side := range sums[index] {
-				sums[index][side].addCohort(site, direction(side), solved.slots[slots.first:slots.end],
-					steps[slots.first:])
+				sums[index][side].addCohort(
+					site,
+					direction(side),
+					solved.slots[slots.first:slots.end],
+					steps[slots.first:],
+					func(current *slot) float64 { return f.getCeiling(current, cohortIndex)[side] },
+				)
 			}
 		}
 	}
@@ -215,7 +222,13 @@ func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
 }
 
 // addCohort adds the most constant power that site can add throughout slots. steps starts with the first of them.
-func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps []energyplan.Step) {
+func (o *offerSum) addCohort(
+	site *cohort,
+	side direction,
+	slots []slot,
+	steps []energyplan.Step,
+	getCeiling func(*slot) float64,
+) {
 	power, binding, sign := math.Inf(1), LimitPower, side.getSign()
 	applyLimit := func(limit Limit, bound float64) {
 		if sign*bound < power-1 {
@@ -238,6 +251,7 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 		// A sale in the other direction extends the limits of the equipment.
 		opposedPower, opposedDrain := sign*min(sign*step.Power, 0), sign*min(sign*soldDrain, 0)
 		applyLimit(LimitPower, float64(rating)-opposedPower)
+		applyLimit(LimitScope, sign*getCeiling(current)-opposedPower)
 		applyLimit(LimitMeter, meter-opposedPower)
 		applyLimit(LimitEnergy, battery.ComputePower(start-opposedDrain-end, hours))
 		applyLimit(LimitRaise, battery.ComputePower(start-opposedDrain-raised, hours))

@@ -42,6 +42,11 @@ type Supply struct {
 	// limits holds the limits of the cohorts by variant and outlook slot, once they have been needed. nearLimits holds
 	// those of the near slots.
 	limits, nearLimits [variantCount][OutlookSlotCount][]limits
+	// ceilingParts is nil unless a site has a limit. ceilingPowers holds the rated power of each part.
+	ceilingParts  []ceilingPart
+	ceilingPowers []float64
+	// ceilings caches the results of getCeiling by the start and end of a slot.
+	ceilings map[[2]fleet.UnixMilli][]directionValues
 }
 
 // cohort is the sum of sites that reach their limits together. Its Outlook is that of one of them.
@@ -60,8 +65,8 @@ type cohortKey struct {
 	onlyRecharges     bool
 	isRefilling       bool
 	isCoarse          bool
-	// classes are those of the energy, the capacity, the two meter limits and the first raise.
-	classes [5]int8
+	// classes are those of the energy, the capacity, the two meter limits, the first raise and the ceiling.
+	classes [7]int8
 }
 
 // Reserve is the state of the commitment.
@@ -91,6 +96,9 @@ func (f *Fleet) includeScopes(scopes ...int) {
 // NewZonedSupply is NewSupply for claims on the groups of zones. It saves dividing the sites a second time.
 func NewZonedSupply(sites []Site, reserve Reserve, zones scopetree.Partition) *Supply {
 	supply := &Supply{Sites: sites, reserve: reserve, zones: zones, cohortIndexes: groupSites(sites, zones)}
+	if slices.ContainsFunc(sites, func(site Site) bool { return site.Ceiling != nil }) {
+		supply.sumCeilingParts()
+	}
 	for index, cohortIndex := range supply.cohortIndexes {
 		site := &sites[index]
 		if int(cohortIndex) == len(supply.cohorts) {
@@ -193,6 +201,9 @@ func (s *Site) computeKey() cohortKey {
 	for _, raise := range slices.Backward(s.Raises) {
 		key.raiseHash, ratios[4] = key.raiseHash*1_000_003+int(raise.ID), float64(raise.Target)/capacity
 	}
+	if ratios[5], ratios[6] = -1, -1; s.Ceiling != nil {
+		ratios[5], ratios[6] = s.Ceiling.meanFractions[discharge], s.Ceiling.meanFractions[charge]
+	}
 	for index, ratio := range ratios {
 		key.classes[index] = math.MinInt8
 		if ratio >= 0 {
@@ -276,6 +287,7 @@ func (s *Supply) Share() *Supply {
 		cohorts:       s.cohorts,
 		batteries:     s.batteries,
 		cohortIndexes: s.cohortIndexes,
+		ceilingParts:  s.ceilingParts, ceilingPowers: s.ceilingPowers,
 	}
 }
 

@@ -81,10 +81,15 @@ func readCapability(
 	if reading.supply == nil {
 		sites := make([]capability.Site, 0, siteCount)
 		var silentReserve units.WattHours
+		var ceilings ceilingBuilder
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			_, isUnanswered := slices.BinarySearch(unanswered, index)
+			previousCount := len(sites)
 			if !isUnanswered {
 				sites = view.appendSupply(sites, index, yield)
+			}
+			if len(view.State.Limits.Rows) > 0 {
+				ceilings.addSite(view, index, isUnanswered, sites[previousCount:])
 			}
 			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
 				view.staysInContact(index) {
@@ -92,9 +97,10 @@ func readCapability(
 				site := view.describeShare(index, yieldNothing, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
 			} else if row.Counted && !row.IsBlocked {
-				silentReserve += row.Delivery.ComputeReserve(row.Granted)
+				silentReserve += row.LimitReserve(row.Delivery.ComputeReserve(row.Granted))
 			}
 		})
+		ceilings.finishCeilings()
 		reading.needsSilentShares = silentReserve > 0 && reserve.Pending > 0
 		if countsSilentShares {
 			reserve.Pending -= silentReserve
@@ -144,6 +150,9 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		Load:          status.Load,
 		Outlook:       v.GetOutlook(index),
 		IsRefilling:   status.Flags&wire.FlagRefilling != 0,
+	}
+	if row.IsLimited { // Only a share that can pass the limit is raised (G3).
+		site.ShareHeadroom = min(site.ShareHeadroom, max(delivery.AddLoss(row.MaxDeliverable)-row.Granted, 0))
 	}
 	maxShare := max(site.Capacity-site.Floor, 0) + max(row.Granted, accounting.GetOverlap(site.Floor))
 	site.UnshareableCapacity = max(maxShare-delivery.AddLoss(delivery.ComputeReserve(maxShare)), 0)

@@ -1,10 +1,13 @@
 package round
 
 import (
+	"iter"
+
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // HoldingCause says why the center cannot lower the allowance at which a site counts.
@@ -87,4 +90,62 @@ func (v *View) getLimitProgress(result *fleet.Result) Progress {
 	default:
 		return v.GetLimitStatus(book.NewCounter(v.getCalendarTime()), index).Progress
 	}
+}
+
+// HeldSite is a site whose allowance the center cannot move.
+type HeldSite struct {
+	Site  units.SiteIndex
+	Cause HoldingCause
+	// Counted is the most that the site may use now, and Fallback after its lease.
+	Counted, Fallback allowance.Powers
+}
+
+// ListHeldSites returns the held sites that the limit at index counts. It omits a retired one that counts at no power.
+func (v *View) ListHeldSites(counter *allowance.Counter, index int) iter.Seq[HeldSite] {
+	return func(visit func(HeldSite) bool) {
+		for _, position := range v.State.Limits.ListCountedPositions(index) {
+			row := &v.State.Limits.Rows[position]
+			held := HeldSite{Site: row.Site, Cause: v.GetHoldingCause(row)}
+			if held.Cause == "" {
+				continue
+			}
+			held.Counted, held.Fallback = counter.GetCounted(position)
+			if (held.Cause != HoldingRetired || held.Counted != allowance.Powers{}) && !visit(held) {
+				return
+			}
+		}
+	}
+}
+
+// MeasureLimitedPower returns the summed power of the sites in contact under the limit at index.
+func (v *View) MeasureLimitedPower(index int) (power units.Watts) {
+	for _, position := range v.State.Limits.ListPositions(index) {
+		if record := &v.Records[v.State.Limits.Rows[position].Site]; record.IsReachable(v.Now) {
+			power += record.Status.Power
+		}
+	}
+	return power
+}
+
+// MeasureLimitExcess returns the amount by which MeasureLimitedPower exceeds the limit at index, unless that counts as
+// rest for the limit's sites.
+func (v *View) MeasureLimitExcess(index int) allowance.Powers {
+	book := &v.State.Limits
+	excess := allowance.ConvertRange(lease.PowerRange{}.Extend(v.MeasureLimitedPower(index))).
+		Subtract(book.Limits[index].GetPower(v.getCalendarTime()))
+	if lease.IsAtRest(max(excess[allowance.Discharge], excess[allowance.Charge]), book.GetRatedPower(index)) {
+		return allowance.Powers{}
+	}
+	return excess
+}
+
+// IsRechargeLimited reports whether a site in contact is below its floor, and its allowance bounds its recharge.
+func (v *View) IsRechargeLimited(index units.SiteIndex) bool {
+	row, status, rated := v.State.Limits.FindRow(index), &v.Records[index].Status, v.State.Sites[index].RatedPower
+	if row == nil || status.RestLevel-status.Charge <= v.State.Ledger.Rows[index].Capacity/restMarginDivisor {
+		return false
+	}
+	allowed := row.Current.GetUsable(v.getCalendarTime())[allowance.Charge]
+	return allowed < -v.getMeteredRange(index).Min &&
+		(allowed <= -status.Power || lease.IsAtRest(allowed+status.Power, rated))
 }

@@ -1,0 +1,111 @@
+package capability
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// SharedLimit is a limit on a scope (G2). The plan divides it among its sites by rated power. Dispatch can also move the
+// part of an empty site to the others, so the plan errs low.
+type SharedLimit struct {
+	allowance.Limit
+	// Held is the sum of the allowances that the center cannot move.
+	Held allowance.Powers
+	// RatedPower is that of the sites that share the rest.
+	RatedPower units.Watts
+}
+
+// Ceiling lists the limits that contain a site. Sites with the same limits share it.
+type Ceiling struct {
+	Limits []*SharedLimit
+	// meanFractions is the mean of getFractions over the next day. It selects the cohorts of the sites.
+	meanFractions directionValues
+}
+
+// ceilingPart is the sites of one cohort under one ceiling.
+type ceilingPart struct {
+	ceiling *Ceiling
+	cohort  int32
+}
+
+// directionValues is indexed by direction.
+type directionValues [2]float64
+
+// getFractions returns the part of their rated power that the sites under c can hold from start up to end. known caches
+// that of each limit.
+func (c *Ceiling) getFractions(start, end fleet.UnixMilli, known map[*SharedLimit]directionValues) directionValues {
+	lowest := directionValues{1, 1}
+	for _, limit := range c.Limits {
+		fractions, exists := known[limit]
+		if !exists {
+			for side, power := range limit.GetLowest(start, max(end, start+1)).Subtract(limit.Held) {
+				fractions[side] = float64(power) / float64(max(limit.RatedPower, 1))
+			}
+			known[limit] = fractions
+		}
+		lowest = directionValues{min(lowest[0], fractions[0]), min(lowest[1], fractions[1])}
+	}
+	return lowest
+}
+
+// PrepareCeilings must follow the last change of the ceilings' limits, and precede their use in a Supply.
+func PrepareCeilings(ceilings []*Ceiling, now fleet.UnixMilli) {
+	const sampleCount, sampleStep = 8, 3 * time.Hour
+	for sample := range time.Duration(sampleCount) {
+		at, known := now.Add(sample*sampleStep), map[*SharedLimit]directionValues{}
+		for _, ceiling := range ceilings {
+			for side, fraction := range ceiling.getFractions(at, at, known) {
+				ceiling.meanFractions[side] += fraction / sampleCount
+			}
+		}
+	}
+}
+
+// sumCeilingParts sets s.ceilingParts. The sites without a limit are under the empty ceiling.
+func (s *Supply) sumCeilingParts() {
+	indexes, unlimited := map[ceilingPart]int{}, &Ceiling{}
+	for index := range s.Sites {
+		part := ceilingPart{ceiling: s.Sites[index].Ceiling, cohort: s.cohortIndexes[index]}
+		if part.ceiling == nil {
+			part.ceiling = unlimited
+		}
+		if _, exists := indexes[part]; !exists {
+			indexes[part] = len(s.ceilingParts)
+			s.ceilingParts, s.ceilingPowers = append(s.ceilingParts, part), append(s.ceilingPowers, 0)
+		}
+		s.ceilingPowers[indexes[part]] -= float64(s.Sites[index].Power.Min)
+	}
+}
+
+// getCeiling returns the magnitudes of power that the limits on its sites leave a cohort in a slot.
+func (s *Supply) getCeiling(current *slot, cohortIndex int) directionValues {
+	if s.ceilingParts == nil {
+		return directionValues{math.Inf(1), math.Inf(1)}
+	}
+	period := [2]fleet.UnixMilli{current.start, current.end}
+	sums, exists := s.ceilings[period]
+	if !exists {
+		sums = make([]directionValues, len(s.cohorts))
+		known := map[*SharedLimit]directionValues{}
+		for index, part := range s.ceilingParts {
+			for side, fraction := range part.ceiling.getFractions(current.start, current.end, known) {
+				sums[part.cohort][side] += fraction * s.ceilingPowers[index]
+			}
+		}
+		if s.ceilings == nil {
+			s.ceilings = map[[2]fleet.UnixMilli][]directionValues{}
+		}
+		s.ceilings[period] = sums
+	}
+	return sums[cohortIndex]
+}
+
+// applyCeiling lets ceiling override the meter limits, as an allowance does at a site.
+func (l *limits) applyCeiling(ceiling directionValues) {
+	l.minPower = clamp(l.minPower, -ceiling[charge], ceiling[discharge])
+	l.maxPower = clamp(l.maxPower, -ceiling[charge], ceiling[discharge])
+}

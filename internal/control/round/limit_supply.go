@@ -1,0 +1,70 @@
+package round
+
+import (
+	"maps"
+	"slices"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ceilingBuilder derives the limits of a supply. It copies them, because the pages of a reading may see different books.
+type ceilingBuilder struct {
+	limits   map[string]*capability.SharedLimit
+	ceilings map[string]*capability.Ceiling
+	now      units.UnixMilli
+}
+
+// addSite counts a site in its limits. supplied holds its element of the supply, if it has one.
+func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered bool, supplied []capability.Site) {
+	book := &view.State.Limits
+	position, exists := book.FindPosition(index)
+	if !exists {
+		return
+	}
+	if b.limits == nil {
+		b.limits, b.ceilings = map[string]*capability.SharedLimit{}, map[string]*capability.Ceiling{}
+	}
+	row := &book.Rows[position]
+	b.now = view.getCalendarTime()
+	if isUnanswered || view.getLimitedSiteState(row) != allowance.Movable {
+		held, _ := book.NewCounter(b.now).GetCounted(position)
+		for _, limit := range book.ListCountingLimits(position) {
+			shared := b.getLimit(&book.Limits[limit].Limit)
+			shared.Held = shared.Held.Add(held)
+		}
+		for element := range supplied {
+			supplied[element].Power = view.RestrictToAllowance(index, supplied[element].Power)
+		}
+		return
+	}
+	limits := book.ListLimits(position)
+	if len(supplied) == 0 || len(limits) == 0 {
+		return
+	}
+	innermost := book.Limits[limits[0]].Name // It determines the others.
+	if b.ceilings[innermost] == nil {
+		ceiling := &capability.Ceiling{}
+		for _, limit := range limits {
+			ceiling.Limits = append(ceiling.Limits, b.getLimit(&book.Limits[limit].Limit))
+		}
+		b.ceilings[innermost] = ceiling
+	}
+	supplied[0].Ceiling = b.ceilings[innermost]
+	for _, limit := range supplied[0].Ceiling.Limits {
+		limit.RatedPower -= supplied[0].Power.Min
+	}
+}
+
+// finishCeilings follows the last call of addSite.
+func (b *ceilingBuilder) finishCeilings() {
+	capability.PrepareCeilings(slices.Collect(maps.Values(b.ceilings)), b.now)
+}
+
+func (b *ceilingBuilder) getLimit(limit *allowance.Limit) *capability.SharedLimit {
+	if b.limits[limit.Name] == nil {
+		b.limits[limit.Name] = &capability.SharedLimit{Limit: *limit}
+	}
+	return b.limits[limit.Name]
+}
