@@ -68,6 +68,7 @@ type Change struct {
 	RaiseID      uint64         `json:"raise_id,omitempty" doc:"Set when the change started or ended a raise."`
 	StopID       uint64         `json:"stop_id,omitempty" doc:"Set when the change started or ended a stop."`
 	Stop         *StopReport    `json:"stop,omitempty" doc:"Set while the stop that the change started is in force, unless the leader is busy."`
+	Limit        *LimitReport   `json:"limit,omitempty" doc:"Set while the limit that the change set exists, unless the leader is busy."`
 	LoweredCount int            `json:"lowered_count,omitempty" doc:"Sites at which the change lowered a floor."`
 	Estimate     *OrderEstimate `json:"estimate,omitempty" doc:"In the response to an order, unless the leader is busy."`
 	RefusedSites []SiteRefusal  `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`

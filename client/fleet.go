@@ -28,7 +28,7 @@ type Totals struct {
 	EnforcedReserve  WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
 	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
-	Undeliverable    WattHours `json:"undeliverable_reserve_wh,omitempty" doc:"Part of the enforced reserve that stops keep from the grid."`
+	Undeliverable    WattHours `json:"undeliverable_reserve_wh,omitempty" doc:"Part of the enforced reserve that stops and limits keep from the grid."`
 	Charge           WattHours `json:"charge_wh" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors, less what a call is owed."`
 	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum of valid measurements; see coverage."`
@@ -133,7 +133,7 @@ type FleetStatus struct {
 	Rebalance               RebalanceStatus   `json:"rebalance"`
 	Refill                  *Refill           `json:"refill,omitempty" doc:"What standby calls have spent of the commitment."`
 	Stops                   []Stop            `json:"stops,omitempty" doc:"The stops that are in force."`
-	UndeliverableCommitment WattHours         `json:"undeliverable_commitment_wh,omitempty" doc:"Part of the active commitment that only stopped sites hold."`
+	UndeliverableCommitment WattHours         `json:"undeliverable_commitment_wh,omitempty" doc:"Part of the active commitment that rests on that reserve."`
 	Regions                 []Region          `json:"regions"`
 	GroupCount              int               `json:"group_count,omitempty"`
 	Orders                  []Order           `json:"orders" doc:"Active and scheduled orders."`

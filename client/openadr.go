@@ -8,20 +8,25 @@ import (
 
 // Values of OpenADRMapping.Action.
 const (
-	OpenADRStandbyCall   = "standby_call"
-	OpenADRDayAheadPrice = "day_ahead_price"
-	OpenADRRealTimePrice = "real_time_price"
-	OpenADREnergyReport  = "energy_report"
-	OpenADRIgnore        = "ignore"
+	OpenADRStandbyCall    = "standby_call"
+	OpenADRDayAheadPrice  = "day_ahead_price"
+	OpenADRRealTimePrice  = "real_time_price"
+	OpenADRDischargeLimit = "discharge_limit"
+	OpenADRChargeLimit    = "charge_limit"
+	OpenADREnergyReport   = "energy_report"
+	OpenADRIgnore         = "ignore"
 )
 
 // OpenADRMapping gives an OpenADR payload type a meaning.
 type OpenADRMapping struct {
 	PayloadType string  `json:"payload_type" minLength:"1" maxLength:"128"`
-	Action      string  `json:"action" enum:"standby_call,day_ahead_price,real_time_price,energy_report,ignore"`
-	Scale       float64 `json:"scale" required:"false" doc:"A value of 1 in W of discharge, price per MWh, or Wh."`
+	Action      string  `json:"action" enum:"standby_call,day_ahead_price,real_time_price,discharge_limit,charge_limit,energy_report,ignore"`
+	Scale       float64 `json:"scale" required:"false" doc:"A value of 1 in W of discharge or of a limit, price per MWh, or Wh."`
 
 	OfflineDurationMS int64 `json:"offline_duration_ms,omitempty" doc:"That of the calls of a standby_call mapping."`
+
+	Scope   string `json:"scope,omitempty" maxLength:"300" doc:"That of a limit: fleet, a region, a group or site:ID."`
+	Default *Watts `json:"default_w,omitempty" minimum:"0" maximum:"1000000000000" doc:"The default of a limit. Without it, no limit applies between the events."`
 }
 
 // OpenADRSettings configure the connection to a utility's OpenADR 3.1 server.

@@ -171,6 +171,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 ## Operators and access
 
 - [operator-stop](operator-stop.md): Stopping a scope without lowering a reserve.
+- [power-limits](power-limits.md): Dividing a limit into allowances that hold without contact.
 - [operator-request-outcomes](operator-request-outcomes.md): Saved, refused or unknown, across retries.
 - [operator-reads](operator-reads.md): Site lists and totals without indexes.
   **Partly superseded** by read-replica.

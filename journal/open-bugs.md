@@ -19,6 +19,7 @@ Each name follows `TestKnownIssue`.
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
+| A call catches up on energy that offline parts have delivered in an outage | [power-limits](power-limits.md#open) |
 
 ## Tests that depend on their seeds
 

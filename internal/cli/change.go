@@ -140,7 +140,7 @@ func waitUntilEnforced(
 		case <-time.After(delay):
 		}
 		if newest, err := api.GetChange(ctx, change.Key); err == nil {
-			change.State, change.Stop = newest.State, newest.Stop
+			change.State, change.Stop, change.Limit = newest.State, newest.Stop, newest.Limit
 			change.Warnings = slices.Compact(slices.Sorted(slices.Values(append(newest.Warnings, savedWarnings...))))
 		}
 	}
@@ -194,5 +194,9 @@ func writeChange(output io.Writer, change client.Change) {
 	if change.Stop != nil {
 		table.addRow()
 		writeStopReport(table, *change.Stop)
+	}
+	if change.Limit != nil {
+		table.addRow()
+		writeLimitReport(table, *change.Limit)
 	}
 }

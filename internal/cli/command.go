@@ -34,6 +34,7 @@ func NewCommands() []*cobra.Command {
 		newStopCommand(),
 		newResumeCommand(),
 		newStopsCommand(),
+		newLimitsCommand(),
 		newConsoleCommand(),
 		newGroup(
 			"sites",

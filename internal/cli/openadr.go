@@ -51,6 +51,12 @@ func writeOpenADR(output io.Writer, status client.OpenADRStatus) {
 	table.addRow("Program", status.Settings.ProgramID)
 	for _, mapping := range status.Settings.Mappings {
 		text := fmt.Sprintf("%s: %s, scale %g", mapping.PayloadType, mapping.Action, mapping.Scale)
+		if mapping.Scope != "" {
+			text += ", scope " + mapping.Scope
+		}
+		if mapping.Default != nil {
+			text += ", default " + formatValue(*mapping.Default)
+		}
 		if mapping.OfflineDurationMS > 0 {
 			text += fmt.Sprint(", offline duration ", convertMilliseconds(mapping.OfflineDurationMS))
 		}

@@ -59,8 +59,12 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
 	}
 	if status.Undeliverable > 0 {
-		table.addField("UNDELIVERABLE", "stops keep %v of the reserve from the grid, and the commitment needs %v of it",
-			status.Undeliverable, status.UndeliverableCommitment)
+		table.addField(
+			"UNDELIVERABLE",
+			"stops and limits keep %v of the reserve from the grid, and the commitment needs %v of it",
+			status.Undeliverable,
+			status.UndeliverableCommitment,
+		)
 	}
 	if status.Refill != nil {
 		table.addRow("Refill", formatRefill(status.Refill))

@@ -28,13 +28,15 @@ func findStops(view *round.View) (subjects []subjectMessage) {
 }
 
 func describeUndeliverableReserve(view *round.View) string {
-	return describeShortfall("stops keep %.3f kWh of the enforced reserve from the grid",
+	return describeShortfall("stops and limits keep %.3f kWh of the enforced reserve from the grid",
 		view.State.Ledger.Blocked.Enforced)
 }
 
 func describeUndeliverableCommitment(view *round.View) string {
-	return describeShortfall("%.3f kWh of the commitment rest on stopped sites, and no standby call can get them",
-		view.State.Ledger.GetBlockedCommitment())
+	return describeShortfall(
+		"%.3f kWh of the commitment rest on stopped or limited sites, and no standby call can get them",
+		view.State.Ledger.GetBlockedCommitment(),
+	)
 }
 
 // collectStoppedSites returns the scope of the sites under an operator's stop that satisfy isAffected.

@@ -178,7 +178,8 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			return client.Change{}, failure
 		}
 		if !needsPass &&
-			(result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0 || result.Stop != 0) {
+			(result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0 || result.Stop != 0 ||
+				result.Limit != "") {
 			return client.Change{}, errNeedsPass
 		}
 		warnings := listWarnings(view, result)
@@ -186,9 +187,7 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			warnings = presenter.AppendText(warnings, describeUnreachedSites(view, result))
 		}
 		change, err := convertResult(result, view.GetProgress(result), warnings)
-		if result.Operation == fleet.OperationStop {
-			change.Stop = presenter.ReportStop(view, result.Stop)
-		}
+		setReport(view, result, &change)
 		return change, err
 	}
 	change, err := readAppliedView(s.backend, convert)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -16,6 +17,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/scopetree"
 )
 
 const (
@@ -50,9 +52,71 @@ func findOpenADRError(request *client.OpenADRRequest) string {
 		if mapping.OfflineDurationMS != 0 && mapping.Action != client.OpenADRStandbyCall {
 			return fmt.Sprintf("mappings[%d] has an offline duration, which only the action standby_call takes", index)
 		}
+		if reason := findLimitMappingError(mapping, request.Mappings); reason != "" {
+			return fmt.Sprintf("mappings[%d] %s", index, reason)
+		}
 		isMapped[mapping.PayloadType] = true
 	}
 	return ""
+}
+
+// findLimitMappingError returns "" if the scope and the default of mapping, which is one of all, fit its action.
+func findLimitMappingError(mapping client.OpenADRMapping, all []client.OpenADRMapping) string {
+	isLimit := mapping.Action == client.OpenADRDischargeLimit || mapping.Action == client.OpenADRChargeLimit
+	_, err := scopetree.Parse(mapping.Scope)
+	switch {
+	case !isLimit && (mapping.Scope != "" || mapping.Default != nil):
+		return "has a scope or a default, which only the actions discharge_limit and charge_limit take"
+	case isLimit && (mapping.Scope == "" || err != nil):
+		return "needs a scope: fleet, a region, a group or site:ID"
+	case slices.ContainsFunc(all, func(other client.OpenADRMapping) bool {
+		return other.Action == mapping.Action && (other.Scope != mapping.Scope || !reflect.DeepEqual(other.Default, mapping.Default))
+	}):
+		return "needs the same scope and default as the other mappings of its action"
+	default:
+		return ""
+	}
+}
+
+func parseMapping(mapping client.OpenADRMapping) openadrstate.Mapping {
+	return openadrstate.Mapping{
+		PayloadType: mapping.PayloadType, Action: mapping.Action, Scale: mapping.Scale,
+		OfflineDurationMS: mapping.OfflineDurationMS, Scope: mapping.Scope, HasDefault: mapping.Default != nil,
+		Default: *cmp.Or(mapping.Default, new(client.Watts)),
+	}
+}
+
+func convertMapping(mapping openadrstate.Mapping) client.OpenADRMapping {
+	converted := client.OpenADRMapping{
+		PayloadType: mapping.PayloadType, Action: mapping.Action, Scale: mapping.Scale,
+		OfflineDurationMS: mapping.OfflineDurationMS, Scope: mapping.Scope,
+	}
+	if mapping.HasDefault {
+		converted.Default = &mapping.Default
+	}
+	return converted
+}
+
+// checkMappingScopes refuses a limit's scope now, and not only when the first event arrives.
+func checkMappingScopes(view *round.View, settings *openadrstate.Settings) ([]string, error) {
+	for index, mapping := range settings.Mappings {
+		if mapping.Scope == "" {
+			continue
+		}
+		if _, err := checkLimitChange(view, &fleet.Change{}); err != nil {
+			return nil, err
+		}
+		scope, _ := scopetree.Parse(mapping.Scope) // findLimitMappingError has checked it.
+		if len(slices.Collect(view.State.ListSitesIn(scope))) == 0 {
+			return nil, newRefusal(
+				client.CodeNotFound,
+				"mappings[%d]: the scope %s does not exist, or has no site",
+				index,
+				scope,
+			)
+		}
+	}
+	return nil, nil
 }
 
 func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenADRRequest]) (client.Change, error) {
@@ -81,9 +145,7 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
 		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
-		Mappings: presenter.ConvertAll(body.Mappings, func(mapping client.OpenADRMapping) openadrstate.Mapping {
-			return openadrstate.Mapping(mapping)
-		}),
+		Mappings:    presenter.ConvertAll(body.Mappings, parseMapping),
 	}})
 }
 
@@ -110,9 +172,7 @@ func convertOpenADR(settings openadrstate.Settings, progress openadrstate.Progre
 	status.Settings = &client.OpenADRSettings{
 		URL: settings.URL, ProgramID: settings.ProgramID, ClientName: settings.ClientName, ClientID: settings.ClientID,
 		CACertificate: settings.CACertificate, Targets: settings.Targets, PollSeconds: settings.PollSeconds,
-		Mappings: presenter.ConvertAll(settings.Mappings, func(mapping openadrstate.Mapping) client.OpenADRMapping {
-			return client.OpenADRMapping(mapping)
-		}),
+		Mappings: presenter.ConvertAll(settings.Mappings, convertMapping),
 	}
 	events := slices.DeleteFunc(slices.Clone(progress.Events), func(event openadrstate.Event) bool {
 		return event.IsDeleted && event.IsApplied && !event.AwaitsReport

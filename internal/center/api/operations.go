@@ -188,6 +188,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerGroups(api)
 	s.registerRaises(api)
 	s.registerStops(api)
+	s.registerLimits(api)
 	s.registerTrading(api)
 	s.registerImport(api)
 	s.registerEnrollment(api)

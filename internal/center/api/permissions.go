@@ -78,6 +78,7 @@ var restrictedRoles = map[string][]config.Role{
 	"list-standby-calls":  traderOnly,
 	"get-standby-call":    traderOnly,
 	"list-stops":          traderOnly,
+	"list-limits":         traderOnly,
 
 	"get-offline-delivery": traderOnly,
 
@@ -95,6 +96,11 @@ var restrictedRoles = map[string][]config.Role{
 	"stop":                noRestrictedRole,
 	"get-stop":            noRestrictedRole,
 	"resume":              noRestrictedRole,
+	"get-limit":           noRestrictedRole,
+	"set-limit":           noRestrictedRole,
+	"remove-limit":        noRestrictedRole,
+	"parse-limit-file":    noRestrictedRole,
+	"release-allowance":   noRestrictedRole,
 
 	"select-sites":             noRestrictedRole,
 	"list-meter-data":          noRestrictedRole,

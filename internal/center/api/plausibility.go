@@ -31,6 +31,10 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkNewToken, change.Tokens.Create)
 	case change.Stop != nil || change.Resume != 0:
 		return bindCheck(checkStopSupport, change)
+	case change.SetLimit != nil || change.RemoveLimit != "" || change.ReleaseAllowance != "":
+		return bindCheck(checkLimitChange, change)
+	case change.SetOpenADR != nil:
+		return bindCheck(checkMappingScopes, change.SetOpenADR)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.SetGroups != nil:

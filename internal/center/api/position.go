@@ -58,7 +58,8 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
 		change.Economics != nil || change.SetService != nil || change.EditSite != nil || change.SetGroups != nil ||
-		change.RetireSite != "" || change.RevokeCertificate != "" || change.CancelOrder != 0 || change.EndCall != 0
+		change.RetireSite != "" || change.RevokeCertificate != "" || change.CancelOrder != 0 || change.EndCall != 0 ||
+		change.SetLimit != nil || change.RemoveLimit != ""
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules
 		mayAffectSchedules = len(book.Open) > 0 &&

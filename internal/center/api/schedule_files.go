@@ -120,19 +120,29 @@ func describePassedTime(intervals []client.ScheduleInterval, now time.Time) stri
 		now.UTC().Format(time.RFC3339), describeEnergyFrom(intervals, now))
 }
 
-func readScheduleFile(body client.ScheduleFile) (file series.Schedule, err error) {
-	if len(body.CSV) > maxScheduleFileSize {
-		return file, fmt.Errorf("the file has %d bytes, and the limit is %d", len(body.CSV), maxScheduleFileSize)
-	}
-	options := series.Options{
-		ValueColumn: body.Column, Unit: body.Unit, DateOrder: series.DateOrder(body.DateOrder),
-		DecimalSeparator: body.DecimalSeparator, TimeColumn: body.TimeColumn, IsEnding: body.IntervalEnding,
-	}
-	if body.TimeZone != "" {
-		options.Location, err = time.LoadLocation(body.TimeZone)
-	}
+func readScheduleFile(body client.ScheduleFile) (series.Schedule, error) {
+	options, err := parseFileOptions(body.CSV, client.FileOptions{
+		TimeZone: body.TimeZone, TimeColumn: body.TimeColumn, IntervalEnding: body.IntervalEnding, Unit: body.Unit,
+		DateOrder: body.DateOrder, DecimalSeparator: body.DecimalSeparator,
+	})
 	if err != nil {
-		return file, err
+		return series.Schedule{}, err
 	}
+	options.ValueColumn = body.Column
 	return series.ReadSchedule(bytes.NewReader(body.CSV), options)
+}
+
+// parseFileOptions also checks the size of content.
+func parseFileOptions(content []byte, given client.FileOptions) (options series.Options, err error) {
+	if len(content) > maxScheduleFileSize {
+		return options, fmt.Errorf("the file has %d bytes, and the limit is %d", len(content), maxScheduleFileSize)
+	}
+	options = series.Options{
+		Unit: given.Unit, DateOrder: series.DateOrder(given.DateOrder),
+		DecimalSeparator: given.DecimalSeparator, TimeColumn: given.TimeColumn, IsEnding: given.IntervalEnding,
+	}
+	if given.TimeZone != "" {
+		options.Location, err = time.LoadLocation(given.TimeZone)
+	}
+	return options, err
 }

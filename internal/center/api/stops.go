@@ -58,27 +58,39 @@ func (s *Server) startStop(ctx context.Context, input *changeInput[client.StopRe
 	request := &fleet.StopRequest{Scope: scope, Reason: input.Body.Reason}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, Stop: request})
 	if err == nil {
-		s.addStopReport(ctx, &change)
+		s.addReport(ctx, &change, &fleet.Result{Operation: fleet.OperationStop, Stop: fleet.StopID(change.StopID)})
 	}
 	return change, err
 }
 
-// addStopReport waits until the sites in contact are at rest. A failed read leaves the change saved.
-func (s *Server) addStopReport(ctx context.Context, change *client.Change) {
-	result := &fleet.Result{Operation: fleet.OperationStop, Stop: fleet.StopID(change.StopID)}
+// setReport adds the report of the stop or the limit that result has saved, if there is one, to change.
+func setReport(view *round.View, result *fleet.Result, change *client.Change) {
+	switch {
+	case result.Operation == fleet.OperationStop:
+		change.Stop = presenter.ReportStop(view, result.Stop)
+	case result.Operation == fleet.OperationSetLimit:
+		if change.Limit = presenter.ReportLimit(view, result.Limit); change.Limit != nil {
+			change.Limit.Steps = nil // The sender has them.
+		}
+	}
+}
+
+// addReport waits until the sites in contact keep a stop or a limit. A failed read leaves the change saved.
+func (s *Server) addReport(ctx context.Context, change *client.Change, result *fleet.Result) {
 	for deadline, isDone := time.Now().Add(stopAnswerTimeout), false; !isDone; {
 		time.Sleep(stopPollInterval)
 		_, err := readCommittedFleetView(ctx, s.backend, func(view *round.View) (none struct{}, _ error) {
 			progress := view.GetProgress(result)
 			if isDone = progress != round.ProgressSaved || time.Now().After(deadline); isDone {
-				change.State, change.Stop = client.ChangeState(progress), presenter.ReportStop(view, result.Stop)
+				change.State = client.ChangeState(progress)
+				setReport(view, result, change)
 			}
 			return none, nil
 		})
 		if err != nil {
 			change.Warnings = append(
 				change.Warnings,
-				"the sites that the stop has not reached are unknown: "+err.Error(),
+				"the sites that the change has not reached are unknown: "+err.Error(),
 			)
 			return
 		}

@@ -1,10 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
+	"zephra.example/zephra/internal/control/allowance"
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
@@ -81,6 +84,12 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 			formatFields("stop_id", result.Stop, "scope", change.Stop.Scope.String(), "reason", change.Stop.Reason))
 	case change.Resume != 0:
 		addPart("", formatFields("stop_id", change.Resume))
+	case change.SetLimit != nil:
+		addPart(change.SetLimit.Scope.SiteID, describeLimit(change.SetLimit))
+	case change.RemoveLimit != "":
+		addPart("", formatFields("name", change.RemoveLimit))
+	case change.ReleaseAllowance != "":
+		addPart(change.ReleaseAllowance, "")
 	case change.EndRaise != 0:
 		addPart("", formatFields("raise_id", change.EndRaise))
 	case change.SetSchedule != nil:
@@ -222,6 +231,27 @@ func formatFields(pairs ...any) string {
 		}
 	}
 	return strings.Join(fields, " ")
+}
+
+// describeLimit gives the range of the steps in each direction.
+func describeLimit(limit *allowance.Limit) string {
+	pairs := []any{"name", limit.Name, "scope", limit.Scope.String(), "step_count", len(limit.Steps)}
+	if len(limit.Steps) > 0 {
+		pairs = append(pairs, "start", limit.Steps[0].Start, "end", limit.Steps[len(limit.Steps)-1].End)
+	}
+	for direction, name := range allowance.DirectionNames {
+		if limit.HasSteps(direction) {
+			compare := func(a, b allowance.Step) int { return cmp.Compare(a.Power[direction], b.Power[direction]) }
+			pairs = append(pairs, "min_"+name+"_w", new(slices.MinFunc(limit.Steps, compare).Power[direction]),
+				"max_"+name+"_w", new(slices.MaxFunc(limit.Steps, compare).Power[direction]))
+		} else if limit.Base[direction] != allowance.Unlimited {
+			pairs = append(pairs, name+"_w", &limit.Base[direction])
+		}
+		if limit.Default[direction] != allowance.Unlimited {
+			pairs = append(pairs, "default_"+name+"_w", &limit.Default[direction])
+		}
+	}
+	return formatFields(pairs...)
 }
 
 func formatValue(value any) string {

@@ -1,5 +1,5 @@
 // Package openadr is an OpenADR 3.1 polling client that runs on the leader. It saves the utility's events in the
-// control log, and derives standby calls, prices and reports from the saved events only.
+// control log, and derives standby calls, limits, prices and reports from the saved events only.
 package openadr
 
 import (
@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
@@ -55,6 +56,8 @@ type snapshot struct {
 	regions   []string
 	calls     fleet.CallLog
 	economics commercial.Inputs
+	// limits holds the client's limit in each direction, or nil.
+	limits [2]*allowance.SavedLimit
 	// These flags are the results of fleet.State's version predicates.
 	allowsOverlappingCalls, allowsCallReplacement, allowsPriceOverrides bool
 	savesEventDetails, savesEventHistory                                bool
@@ -83,6 +86,11 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			allowsCallReplacement:  view.State.AllowsCallReplacement(),
 			savesEventDetails:      view.State.SavesOpenADRDetails(),
 			savesEventHistory:      view.State.SavesOpenADRHistory(),
+		}
+		for direction := range state.limits {
+			if limit := view.State.FindLimit(formatLimitName(direction)); limit != nil {
+				state.limits[direction] = new(*limit)
+			}
 		}
 		if view.State.Version.Epoch > lease.FirstEpoch {
 			state.recoveryEpoch = view.State.Version.Epoch

@@ -239,8 +239,8 @@ func (e *parsedEvent) addPayload(current payload, mapping openadrstate.Mapping, 
 	if len(current.Values) == 0 && whole.start < whole.end {
 		return fmt.Errorf("%s has no value", current.Type)
 	}
-	maxValue := maxPricePerMWh
-	if mapping.Action == client.OpenADRStandbyCall {
+	maxValue, isLimit := maxPricePerMWh, slices.Contains(limitActions[:], mapping.Action)
+	if isLimit || mapping.Action == client.OpenADRStandbyCall {
 		maxValue = maxCallWatts
 	}
 	part, valueCount := whole, fleet.UnixMilli(len(current.Values))
@@ -250,6 +250,9 @@ func (e *parsedEvent) addPayload(current payload, mapping openadrstate.Mapping, 
 		part.value = number * mapping.Scale
 		if !isNumber || math.Abs(part.value) > maxValue {
 			return fmt.Errorf("%s values[%d] is not a number within ±%g after scaling", current.Type, index, maxValue)
+		}
+		if isLimit && part.value < 0 {
+			return fmt.Errorf("%s values[%d] is negative after scaling, expected a limit", current.Type, index)
 		}
 		part.end = min(whole.start+(whole.end-whole.start)*fleet.UnixMilli(index+1)/valueCount, e.end)
 		e.addSegment(mapping.Action, part)

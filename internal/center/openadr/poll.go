@@ -23,7 +23,7 @@ const (
 
 var errSuperseded = errors.New("the leader or the settings changed during the poll")
 
-// PollServer saves the server's events, their prices and their problems, and sends the due reports, once in each poll
+// PollServer saves the server's events, their limits, prices and their problems, and sends the due reports, once in each poll
 // interval. A failure of the server is saved for the alarm, and is not returned.
 func (c *Client) PollServer(ctx context.Context) error {
 	state := c.readSnapshot()
@@ -51,11 +51,13 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return err
 	}
 	events := state.parseEvents()
-	err = c.savePrices(ctx, state, events)
-	if _, isRefused := errors.AsType[refusalError](err); err != nil && !isRefused {
-		return err
+	for _, save := range []func(context.Context, *snapshot, []*savedEvent) error{c.saveLimits, c.savePrices} {
+		err = save(ctx, state, events)
+		if _, isRefused := errors.AsType[refusalError](err); err != nil && !isRefused {
+			return err
+		}
+		failure = cmp.Or(failure, err)
 	}
-	failure = cmp.Or(failure, err)
 	progress = openadrstate.Progress{
 		HasPolled: true, ProgramUnits: state.Progress.ProgramUnits, ListedEpoch: state.Progress.ListedEpoch,
 	}

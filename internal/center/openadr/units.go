@@ -22,9 +22,11 @@ var (
 	priceScaleByUnit = map[string]float64{"WH": 1e6, "KWH": 1e3, "MWH": 1}
 	// scalesByAction holds the actions that take their values from an event.
 	scalesByAction = map[string]map[string]float64{
-		client.OpenADRStandbyCall:   wattsByUnit,
-		client.OpenADRDayAheadPrice: priceScaleByUnit,
-		client.OpenADRRealTimePrice: priceScaleByUnit,
+		client.OpenADRStandbyCall:    wattsByUnit,
+		client.OpenADRDischargeLimit: wattsByUnit,
+		client.OpenADRChargeLimit:    wattsByUnit,
+		client.OpenADRDayAheadPrice:  priceScaleByUnit,
+		client.OpenADRRealTimePrice:  priceScaleByUnit,
 	}
 )
 

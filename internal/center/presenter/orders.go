@@ -149,7 +149,7 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 	}
 	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
 		addReason(
-			"ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW",
+			"ratings, floors, charge and any limits keep the reachable sites in the range %.3f to %.3f MW",
 			s.available.Min.MW(),
 			s.available.Max.MW(),
 		)

@@ -32,6 +32,20 @@ interface StopReport extends Stop {
   trades: (Claim & { effect: string })[];
 }
 
+interface LimitPowers { discharge_w?: number; charge_w?: number }
+
+interface LimitStep extends LimitPowers { start: string; end: string }
+
+interface Limit {
+  name: string; scope: string; state: string; present: LimitPowers; excess: LimitPowers; deadline?: string;
+  power_w: number; site_count: number; held_count: number; undeliverable_reserve_wh: number;
+}
+
+interface LimitReport extends Limit {
+  time: string; steps?: LimitStep[];
+  held_sites: { site_id: string; cause: string; counted: LimitPowers; fallback: LimitPowers }[];
+}
+
 interface FleetSample {
   time: string; active_commitment_wh: number; enforced_reserve_wh: number; leased_reserve_wh: number;
   ordered_w?: number; delivered_w: number; unconfirmed_w: number; coverage: Coverage;

@@ -30,14 +30,25 @@ type Mapping struct {
 	Scale               float64
 	// OfflineDurationMS is that of the mapping's standby calls. It needs cluster version 6.
 	OfflineDurationMS int64 `json:",omitempty"`
+	// Scope and Default are those of the mapping's limit. They need cluster version 6.
+	Scope      string      `json:",omitempty"`
+	HasDefault bool        `json:",omitempty"`
+	Default    units.Watts `json:",omitempty"`
 }
 
 // String returns the mapping as audit records show it.
 func (m Mapping) String() string {
-	if m.OfflineDurationMS == 0 {
-		return fmt.Sprintf("{%s %s %v}", m.PayloadType, m.Action, m.Scale)
+	text := fmt.Sprintf("{%s %s %v", m.PayloadType, m.Action, m.Scale)
+	if m.OfflineDurationMS != 0 {
+		text += fmt.Sprint(" offline_duration=", m.GetOfflineDuration())
 	}
-	return fmt.Sprintf("{%s %s %v offline_duration=%v}", m.PayloadType, m.Action, m.Scale, m.GetOfflineDuration())
+	if m.Scope != "" {
+		text += " scope=" + m.Scope
+	}
+	if m.HasDefault {
+		text += fmt.Sprintf(" default_w=%d", m.Default)
+	}
+	return text + "}"
 }
 
 // GetOfflineDuration returns OfflineDurationMS as a duration.

@@ -107,20 +107,25 @@ func readSchedule(input io.Reader, options Options) (Schedule, error) {
 
 // sortSales refuses an overlap, and adds a note about gaps.
 func (f *File) sortSales(sales []Sale) error {
+	gapLength, err := sortIntervals(sales)
+	if gapLength > 0 {
+		f.addNote("gaps of %s in total have no power, and are not sold", gapLength)
+	}
+	return err
+}
+
+// sortIntervals refuses an overlap, and returns the summed length of the gaps.
+func sortIntervals(sales []Sale) (gapLength time.Duration, _ error) {
 	if len(sales) == 0 {
-		return errors.New("no row has a value")
+		return 0, errors.New("no row has a value")
 	}
 	slices.SortStableFunc(sales, func(a, b Sale) int { return a.Start.Compare(b.Start) })
-	var gapLength time.Duration
 	for index, sale := range sales[1:] {
 		if sale.Start.Before(sales[index].End) {
-			return fmt.Errorf("lines %d and %d overlap at %s; give each time one row, with the total power",
+			return 0, fmt.Errorf("lines %d and %d overlap at %s; give each time one row, with the total power",
 				sales[index].line, sale.line, sale.Start.Format(time.RFC3339))
 		}
 		gapLength += sale.Start.Sub(sales[index].End)
 	}
-	if gapLength > 0 {
-		f.addNote("gaps of %s in total have no power, and are not sold", gapLength)
-	}
-	return nil
+	return gapLength, nil
 }

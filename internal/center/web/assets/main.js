@@ -13,6 +13,7 @@ import { createEarningsPage } from "./pages/earnings.js";
 import { createRaisesPage } from "./pages/raises.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
+import { createLimitsPage } from "./pages/limits.js";
 import { createOpenAdrPage } from "./pages/openadr.js";
 import { createSettlementPage } from "./pages/settlement.js";
 import { createSitePage } from "./pages/site.js";
@@ -36,6 +37,7 @@ const ROUTES = new Map([
   ["/openadr", createOpenAdrPage],
   ["/calls", createCallsPage],
   ["/raises", createRaisesPage],
+  ["/limits", createLimitsPage],
   ["/standby", createStandbyPage],
 ]);
 

@@ -1,41 +1,21 @@
 // The forms that submit and amend a schedule, and the table of schedules.
 
-import { describeCause, describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { formatClaimName } from "./claims.js";
 import { createHtml } from "./dom.js";
-import { formatDateTime, formatEnergy, formatName, formatPower, HOUR_MS } from "./format.js";
+import { createFileFields, formatNotes, parseFile } from "./files.js";
+import { formatDateTime, formatEnergy, formatPower, HOUR_MS } from "./format.js";
 import { createOfflineInput, createOfflineNote, describeOfflineRisk, parseOfflineDuration } from "./offline.js";
 import { isPermitted } from "./permissions.js";
 import { createPriceInput, createQuantityForm, FieldError } from "./quantities.js";
 import { getCurrentState } from "./readings.js";
 import {
-  createBadge, createButton, createCard, createInput, createNote, createRegionSelect, createSelect, createTable,
+  createBadge, createButton, createCard, createInput, createNote, createRegionSelect, createTable,
 } from "./widgets.js";
 
-/** @param {File} file @returns {Promise<string>} */
-async function encodeFile(file) {
-  return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
-}
-
-/** The labels of the fields that say how to read a file, by their names in the API. @type {Record<string, string>} */
-const FILE_FIELD_LABELS = {
-  time_zone: "Time zone of the file", date_order: "Dates", column: "Power column", unit: "Unit",
-  decimal_separator: "Decimal separator", time_column: "Time column", interval_ending: "Times are ends",
-};
+const COLUMN_LABELS = { column: "Power column" };
 
 /** @typedef {{intervals: ScheduleInterval[], region?: string, notes: string[]}} ParsedSchedule */
-
-/** @param {Record<string, string>} fields @param {File} file @returns {Promise<ParsedSchedule>} */
-async function parseFile(fields, file) {
-  const options = Object.keys(FILE_FIELD_LABELS).map((name) => [name, fields[name] || undefined]);
-  const body = { csv_base64: await encodeFile(file), ...Object.fromEntries(options) };
-  body.interval_ending &&= true;
-  return /** @type {Promise<ParsedSchedule>} */ (sendRequest("POST", "/v1/schedule-files", { body })).catch((error) => {
-    throw new FieldError(describeCause(describeError(error)).replace(/the field (\w+)/g,
-      (text, name) => (Object.hasOwn(FILE_FIELD_LABELS, name) ? `"${FILE_FIELD_LABELS[name]}"` : text)));
-  });
-}
 
 /**
  * @param {(fields: Record<string, string>, file: ParsedSchedule, offlineMs?: number) => void} onSubmit
@@ -45,26 +25,13 @@ async function parseFile(fields, file) {
  */
 function createFileForm(onSubmit, buttonLabel, ...tradeFields) {
   const input = createHtml("input", { name: "file", type: "file", accept: ".csv,.tsv,.txt", required: true });
-  /** @type {(name: string, ...options: string[][]) => HTMLElement} */
-  const createOptionSelect = (name, ...options) =>
-    createSelect(FILE_FIELD_LABELS[name], name, [["", "Detect"], ...options]);
   return createQuantityForm("schedule-form",
     async (fields) => input.files?.[0]
-      && onSubmit(fields, await parseFile(fields, input.files[0]), await parseOfflineDuration(fields)),
+      && onSubmit(fields, await parseFile("/v1/schedule-files", fields, input.files[0], COLUMN_LABELS),
+        await parseOfflineDuration(fields)),
     createHtml("label", {}, "CSV file", input), ...tradeFields, createPriceInput(), createOfflineInput(),
-    createInput(FILE_FIELD_LABELS.time_zone, { name: "time_zone", placeholder: "America/Chicago" }),
-    createOptionSelect("date_order", ["mdy", "Month first (mdy)"], ["dmy", "Day first (dmy)"]),
-    createInput(FILE_FIELD_LABELS.column, { name: "column", maxlength: 128, placeholder: "Detect" }),
-    createInput(FILE_FIELD_LABELS.time_column, { name: "time_column", maxlength: 128, placeholder: "Detect" }),
-    createOptionSelect("interval_ending", ["true", "Yes"]),
-    createOptionSelect("unit", ...["MW", "kW", "MWh", "kWh"].map((unit) => [unit, unit])),
-    createOptionSelect("decimal_separator", ["point", "Point"], ["comma", "Comma"]),
+    ...createFileFields(COLUMN_LABELS, ["MW", "kW", "MWh", "kWh"]),
     createHtml("button", { class: "primary" }, buttonLabel));
-}
-
-/** @param {string[]} notes @returns {string[]} */
-function formatNotes(notes) {
-  return notes.map((note) => `${formatName(note)}.`);
 }
 
 /** @param {string | undefined} fileRegion @param {string | undefined} region @returns {void} */

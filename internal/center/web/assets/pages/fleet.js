@@ -56,7 +56,7 @@ function createMetrics(fleet) {
       settings.commitment_wh !== status.active_commitment_wh
         && `Active commitment ${formatEnergy(status.active_commitment_wh)}`,
       status.undeliverable_reserve_wh !== undefined
-        && `${formatEnergy(status.undeliverable_reserve_wh)} undeliverable at stopped sites`,
+        && `${formatEnergy(status.undeliverable_reserve_wh)} undeliverable at stopped or limited sites`,
       status.deficit_wh > 0 ? `Deficit ${formatEnergy(status.deficit_wh)}` : "Includes sites in fallback"),
     fleet.getElapsedMs() > LEASE_DURATION_MS
       ? createMetric("Leased reserve", "unknown", "Unknown", "Every known lease has run out", createStatusAge(fleet))

@@ -24,7 +24,10 @@ import {
  * @property {OpenAdrMapping[]} mappings
  */
 
-/** @typedef {{payload_type: string, action: string, scale: number, offline_duration_ms?: number}} OpenAdrMapping */
+/**
+ * @typedef {{payload_type: string, action: string, scale: number, offline_duration_ms?: number, scope?: string,
+ *   default_w?: number}} OpenAdrMapping
+ */
 /** @typedef {{id: string, received_at: string, reported: boolean, problem?: string}} OpenAdrEvent */
 
 const PATH = "/v1/openadr";
@@ -33,6 +36,8 @@ const ACTIONS = [
   ["standby_call", "Standby call", "W of discharge"],
   ["day_ahead_price", "Day-ahead price", "per MWh"],
   ["real_time_price", "Real-time price", "per MWh"],
+  ["discharge_limit", "Discharge limit", "W"],
+  ["charge_limit", "Charge limit", "W"],
   ["energy_report", "Energy report", "Wh delivered"],
 ];
 
@@ -59,8 +64,9 @@ function fillForm(form, { url, program_id, client_name, client_id, targets = [],
   /** @type {Record<string, string>} */
   const values = {
     offline_minutes: offlineMs ? String(offlineMs / MINUTE_MS) : "",
-    ...Object.fromEntries(mappings.filter(isEditable).flatMap(({ action, payload_type: type, scale }) =>
-      [[action, type], [`${action}_scale`, String(scale)]])),
+    ...Object.fromEntries(mappings.filter(isEditable).flatMap(({ action, payload_type: type, scale, scope, default_w }) => [
+      [action, type], [`${action}_scale`, String(scale)], [`${action}_scope`, scope], [`${action}_default`, default_w?.toString()],
+    ])),
     url, program_id, client_name, client_id, targets: targets.join(", "), ignore: ignored.join(", "),
   };
   for (const input of form.querySelectorAll("input")) input.defaultValue = values[input.name] ?? "";
@@ -74,6 +80,8 @@ function proposeSettings(fields, saved) {
     .map(/** @returns {OpenAdrMapping} */ ([action]) => ({
       action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]),
       offline_duration_ms: action === "standby_call" ? offlineMs : undefined,
+      scope: fields[`${action}_scope`],
+      default_w: fields[`${action}_default`] ? Number(fields[`${action}_default`]) : undefined,
     }))
     .concat(saved?.mappings.filter((mapping, index, all) => !isEditable(mapping, index, all)) ?? [])
     .concat(splitList(fields.ignore).map((type) => ({ action: "ignore", payload_type: type, scale: 0 })));
@@ -117,6 +125,10 @@ export function createOpenAdrPage({ signal }) {
     ...ACTIONS.flatMap(([action, label, unit]) => [
       createInput(`${label}: payload type`, { name: action }),
       createInput(`${label}: scale (${unit})`, { name: `${action}_scale`, type: "number", step: "any" }),
+      ...action.endsWith("_limit") ? [
+        createInput(`${label}: scope`, { name: `${action}_scope` }),
+        createInput(`${label}: default (W)`, { name: `${action}_default`, type: "number", min: 0, placeholder: "No limit" }),
+      ] : [],
     ]),
     createInput("Standby call: offline duration (min)",
       { name: "offline_minutes", type: "number", min: 0, max: 240, step: "any" }),
@@ -141,6 +153,8 @@ export function createOpenAdrPage({ signal }) {
             ["Payload type", (mapping) => mapping.payload_type],
             ["Action", (mapping) => mapping.action],
             ["Scale", ({ scale }) => (scale ? String(scale) : undefined), "number"],
+            ["Scope", (mapping) => mapping.scope],
+            ["Default (W)", (mapping) => mapping.default_w?.toString(), "number"],
             ["Offline duration", ({ offline_duration_ms: duration }) => (duration ? formatExactDuration(duration) : undefined)],
           ])),
         settings && createCard("Events", undefined, createTable(events ?? [], "No events", [
