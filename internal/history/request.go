@@ -38,6 +38,8 @@ type Request struct {
 	Service           *ServiceChange   `json:"service,omitempty"`
 	Stop              *Stop            `json:"stop,omitempty"`
 	ResumedStop       uint64           `json:"resumed_stop,omitempty"`
+	Limit             *Limit           `json:"limit,omitempty"`
+	RemovedLimit      string           `json:"removed_limit,omitempty"`
 	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance         bool             `json:"rebalance,omitempty"`
 	Decommission      *Decommission    `json:"decommission,omitempty"`

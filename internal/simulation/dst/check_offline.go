@@ -24,6 +24,9 @@ type offlineTruth struct {
 type savedPart struct {
 	index     uint64
 	setpoints lease.Timetable
+	// isUnreached is set once the part is released, if no envelope has had any of its power within its duration.
+	isUnreached bool
+	duration    time.Duration
 }
 
 // recordTrades notes the open trades of state that have an offline duration.
@@ -65,7 +68,7 @@ func (s *simulation) sumParts(at time.Duration) (sum lease.PowerRange) {
 		h, powers := s.registered[index], lease.PowerRange{}
 		isHeld := !h.controller.isStopped && s.now < h.offlineDeadline
 		for position, part := range slices.Backward(parts) {
-			if position == len(parts)-1 || isHeld {
+			if position == len(parts)-1 || isHeld && !part.isUnreached {
 				powers = powers.Extend(part.setpoints.GetPower(at))
 			}
 			if part.index <= h.applied.Version[1] {
@@ -98,11 +101,19 @@ func (s *simulation) checkOfflineParts(state *fleet.State, command *fleet.Comman
 		before[position] = s.sumParts(at)
 	}
 	for _, site := range command.OfflineReleases {
+		for position, part := range truth.parts[site] {
+			end := state.Sites[site].AnchorTime.GetOffset() + part.duration
+			truth.parts[site][position].isUnreached = part.isUnreached ||
+				part.setpoints.GetRangeWithin(0, end).Extend(0) == lease.PowerRange{}
+		}
 		truth.parts[site] = append(truth.parts[site], savedPart{index: state.Version.Index})
 	}
 	for _, item := range command.OfflineParts {
 		s.recordEvent("offline part", "site %d: %+v", item.Site, item.Value)
-		truth.parts[item.Site] = append(truth.parts[item.Site], savedPart{state.Version.Index, item.Value.Setpoints})
+		truth.parts[item.Site] = append(
+			truth.parts[item.Site],
+			savedPart{index: state.Version.Index, setpoints: item.Value.Setpoints, duration: item.Value.Duration},
+		)
 	}
 	for position, at := range offsets {
 		if allowed, after := truth.sumTrades(

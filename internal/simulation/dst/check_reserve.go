@@ -117,6 +117,7 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 		}
 	}
 	s.checkStopTransition(state)
+	s.checkLimitTransition(state)
 	calledEnergy, evidence := s.checkCall(state, evidence)
 	for index := range before.Rows {
 		if before.Rows[index] != after.Rows[index] {

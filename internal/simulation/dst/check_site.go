@@ -94,6 +94,7 @@ func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
 	h.checkStop(next)
 	h.checkOperatorStop(next)
+	h.sim.checkLimits(h, next)
 	h.sim.checkReserve()
 	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
 		reportViolation(
@@ -134,6 +135,7 @@ func (c *siteProcess) checkRecord(record history.Record) {
 		c.checkFloor()
 		c.checkFallback()
 		c.checkOperatorStop(c.battery.ComputeState())
+		c.sim.checkLimits(nil, simulated.State{})
 		if state := c.battery.ComputeState(); state.IsIslanded && !state.IsFailed {
 			c.offlineDeadline = 0
 		}

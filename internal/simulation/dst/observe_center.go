@@ -51,8 +51,7 @@ func (o *centerObserver) takeSample() {
 	s := o.sim
 	leader, followerCount := s.findLeader(), 0
 	if leader != nil {
-		o.calendarOffset = time.Duration(leader.control.Contacts.GetFleetTime(leader.ReadClocks()).UnixNano()) -
-			time.Duration(s.now)
+		o.calendarOffset = leader.readCalendarOffset()
 	}
 	for index, v := range s.voters {
 		if o.newestVoter == nil || o.newestVoter.control.State.Version.Before(v.node.control.State.Version) {

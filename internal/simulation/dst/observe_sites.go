@@ -92,7 +92,11 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	}
 	// What one command can still discharge does not count (E1).
 	outstandingWh := float64(o.definition.RatedPower.For(commandTimeout)) / minEfficiency
-	return o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh), o.center.getCallDuration())
+	reserveWh = o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh), o.center.getCallDuration())
+	if row := &o.sim.reserve.published.Rows[o.index]; row.IsLimited { // The rest cannot reach the grid (G3).
+		return min(reserveWh, float64(row.MaxDeliverable))
+	}
+	return reserveWh
 }
 
 // computeUnreturnableEnergy returns the part of deliverableWh beyond the largest share that fits beside the site's saved
@@ -259,6 +263,9 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	// In contact, an order outranks a demand limit (D1).
 	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet && state.SilentSince != 0 {
 		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
+	}
+	if allowed, isLimited := o.getAllowedRange(); isLimited {
+		state.Range = state.Range.LimitTo(allowed)
 	}
 	o.excludeDeferredCharge(state, limits, battery.ChargeWh)
 }

@@ -35,6 +35,8 @@ type Profile struct {
 	HasOfflineTrades bool
 	// HasGroups puts most sites into nested groups, and most trades into a region or a group.
 	HasGroups bool
+	// HasLimits adds limits on the power of scopes, and gives some seeds offline trades or groups.
+	HasLimits bool
 
 	scanLimits round.ScanLimits
 }
@@ -90,6 +92,10 @@ var (
 		MaxSiteCount:     12,
 		HasOfflineTrades: true,
 	}
+	Limits = Profile{
+		Name: "limits", FaultPeriod: 3 * time.Minute, BurstCount: 20, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 12,
+		HasLimits: true,
+	}
 )
 
 // Summary describes a run. It depends only on the profile, the seed and the code.
@@ -125,6 +131,7 @@ type simulation struct {
 	reserve reserveTruth
 	calls   callTruth
 	offline offlineTruth
+	limits  limitTruth
 }
 
 // violation is the panic value that ends a run at its first failed check.
@@ -146,6 +153,9 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 	if seed%backlogSeedInterval == 1 {
 		profile.scanLimits = round.ScanLimits{SiteCount: 2, RoutineInterval: time.Second}
 	}
+	if profile.HasLimits {
+		profile.HasOfflineTrades, profile.HasGroups = seed%3 == 1, seed%moveSeedInterval != 0
+	}
 	if profile.IsMarket {
 		return runScript(profile, seed, trace, (*simulation).runMarket)
 	}
@@ -166,6 +176,9 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		if movesSites {
 			enabled = append(enabled, slices.Repeat([]func(*simulation){(*simulation).moveSites}, 8)...)
 		}
+		if profile.HasLimits {
+			candidates, enabled = slices.Concat(candidates, limitActions), append(enabled, (*simulation).setLimit)
+		}
 		var recorder *trackingRecorder
 		if !profile.SkipsTracking && !movesSites {
 			recorder = s.startTracking()
@@ -173,6 +186,9 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		s.createFleet()
 		s.scheduleBurst(s.drawActions(candidates, enabled...))
 		s.runUntil(s.faultsEnd)
+		if profile.HasLimits {
+			s.endLimits()
+		}
 		s.waitForConvergence()
 		if s.drawBool(0.25) {
 			s.checkPersistentFault()

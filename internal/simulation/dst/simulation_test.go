@@ -65,7 +65,7 @@ var (
 	profileName = flag.String(
 		"profile",
 		Minute.Name,
-		"profile of TestSeeds: minute, hour, day, market, large, offline, groups or group-market",
+		"profile of TestSeeds: minute, hour, day, market, large, offline, limits, groups or group-market",
 	)
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
@@ -129,7 +129,7 @@ func formatReplayCommand(profile Profile, seed uint64) string {
 
 func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
-	profiles[Large.Name], profiles[Offline.Name] = Large, Offline
+	profiles[Large.Name], profiles[Offline.Name], profiles[Limits.Name] = Large, Offline, Limits
 	profiles[Groups.Name], profiles[GroupMarket.Name] = Groups, GroupMarket
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)

@@ -39,6 +39,11 @@ var orderSource = rand.Text()
 
 // recordRequest completes request with the result of its call.
 func (o *Operator) recordRequest(request history.Request, version client.Version, err error) {
+	o.recordReply(request, clock.Now(), version, err)
+}
+
+// recordReply is recordRequest for a call that has returned at repliedAt.
+func (o *Operator) recordReply(request history.Request, repliedAt units.Instant, version client.Version, err error) {
 	switch {
 	case request.Read == nil:
 		request.Outcome = history.Outcome(client.GetOutcome(err))
@@ -52,7 +57,7 @@ func (o *Operator) recordRequest(request history.Request, version client.Version
 	} else {
 		request.Reason = err.Error()
 	}
-	o.Recorder.Append(history.Record{Time: clock.Now(), Request: &request})
+	o.Recorder.Append(history.Record{Time: repliedAt, Request: &request})
 }
 
 // PlaceOrder sends an order.

@@ -37,6 +37,7 @@ var allMutants = slices.Concat(
 	ledgerMutants,
 	stopMutants,
 	groupMutants,
+	limitMutants,
 	offlineMutants,
 	overloadMutants,
 	positionMutants,

@@ -163,6 +163,8 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 			s.running.Go(func() { s.recordStop(ctx, s.plan.Sites[index].ID) })
 		}
 		sendInitial = func() { s.setService(ctx, event, clock.Now(), true) }
+	case scenario.Limit:
+		sendInitial = s.setLimits(ctx, event)
 	case scenario.Stop:
 		sendInitial = s.startStops(ctx, event)
 	case scenario.RetireSites, scenario.RevokeSites:

@@ -33,6 +33,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 		"replica-disks",
 		"maintenance",
 		"stop",
+		"limits",
 		"lossy-link",
 		"overlapping-faults",
 		"second-restart",

@@ -32,6 +32,7 @@ const (
 	RaiseReserve     Action = "raise_reserve"
 	DrainSites       Action = "drain_sites"
 	Stop             Action = "stop"
+	Limit            Action = "limit"
 	RetireSites      Action = "retire_sites"
 	RevokeSites      Action = "revoke_sites"
 	Rebalance        Action = "rebalance"
@@ -41,7 +42,7 @@ const (
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
 		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RaiseReserve, DrainSites,
-		Stop, RetireSites, RevokeSites, Rebalance,
+		Stop, Limit, RetireSites, RevokeSites, Rebalance,
 	}, a)
 }
 
@@ -137,6 +138,10 @@ type Event struct {
 	OfflineDuration time.Duration `yaml:"offline_duration"`
 	// ReadyIn is the time from a temporary raise until its sites must hold the reserve.
 	ReadyIn *time.Duration `yaml:"ready_in"`
+	// A limit has Percent of its scope's rated power, and LaterPercent from Start. EachGroup gives each group its own.
+	DefaultPercent *float64 `yaml:"default_percent"`
+	LaterPercent   *float64 `yaml:"later_percent"`
+	EachGroup      bool     `yaml:"each_group"`
 	// Position is where a cut lies on the link, from 0 at the center to 1 at the site.
 	Position *float64 `yaml:"position"`
 }

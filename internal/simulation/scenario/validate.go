@@ -56,11 +56,15 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	RaiseReserve:     {required: []string{"sites", "percent", "ready_in"}},
 	DrainSites:       {required: []string{"sites"}},
 	Stop:             {optional: []string{"region", "sites"}},
-	FailBatteries:    {required: []string{"sites"}},
-	Blackout:         {required: []string{"sites", "load_percent"}},
-	RetireSites:      {required: []string{"sites"}},
-	RevokeSites:      {required: []string{"sites"}},
-	Rebalance:        {},
+	Limit: {
+		required: []string{"percent"},
+		optional: []string{"region", "sites", "each_group", "default_percent", "start", "later_percent"},
+	},
+	FailBatteries: {required: []string{"sites"}},
+	Blackout:      {required: []string{"sites", "load_percent"}},
+	RetireSites:   {required: []string{"sites"}},
+	RevokeSites:   {required: []string{"sites"}},
+	Rebalance:     {},
 }
 
 // Validate returns an error that names every invalid field.
@@ -184,6 +188,8 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkOptional("power_mw", event.PowerMW, -maxMagnitude, maxMagnitude),
 		checkOptional("commitment_mwh", event.CommitmentMWh, 0, maxMagnitude),
 		checkOptional("percent", event.Percent, 0, 100),
+		checkOptional("default_percent", event.DefaultPercent, 0, *cmp.Or(event.Percent, new(100.0))),
+		checkOptional("later_percent", event.LaterPercent, 0, 100),
 		checkOptional("load_percent", event.LoadPercent, 0, 100),
 		event.checkTrade(),
 		s.checkScope("region", event.Region),
@@ -194,13 +200,31 @@ func (s *Scenario) validateEvent(event *Event) error {
 
 func (e *Event) checkParameterNames() error {
 	present := map[string]bool{
-		"sites": e.Sites != nil, "replica": e.Replica != "", "direction": e.Direction != "", "disk": e.Disk != "",
-		"delay": e.Delay != nil, "offset": e.Offset != nil, "power_mw": e.PowerMW != nil, "region": e.Region != "",
-		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
-		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
-		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
-		"refill": e.Refill != 0, "ready_in": e.ReadyIn != nil, "position": e.Position != nil, "fit": e.Fit,
+		"sites":            e.Sites != nil,
+		"replica":          e.Replica != "",
+		"direction":        e.Direction != "",
+		"disk":             e.Disk != "",
+		"delay":            e.Delay != nil,
+		"offset":           e.Offset != nil,
+		"power_mw":         e.PowerMW != nil,
+		"region":           e.Region != "",
+		"commitment_mwh":   e.CommitmentMWh != nil,
+		"percent":          e.Percent != nil,
+		"cause":            e.Cause != "",
+		"start":            e.Start != nil,
+		"load_percent":     e.LoadPercent != nil,
+		"interval":         e.Interval != nil,
+		"powers_mw":        len(e.PowersMW) > 0,
+		"file":             e.File != "",
+		"amplitude_mw":     e.AmplitudeMW != nil,
+		"refill":           e.Refill != 0,
+		"ready_in":         e.ReadyIn != nil,
+		"position":         e.Position != nil,
+		"fit":              e.Fit,
 		"offline_duration": e.OfflineDuration != 0,
+		"each_group":       e.EachGroup,
+		"default_percent":  e.DefaultPercent != nil,
+		"later_percent":    e.LaterPercent != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {
@@ -221,7 +245,11 @@ func (e *Event) checkParameterNames() error {
 	if e.Action == SlowReplica && present["delay"] == present["percent"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters delay and percent", e.Action)
 	}
-	if e.Action == Stop && present["sites"] && present["region"] {
+	if e.Action == Limit &&
+		(present["start"] != present["later_percent"] || present["sites"] && present["each_group"]) {
+		return fmt.Errorf("action %s takes start only with later_percent, and each_group only without sites", e.Action)
+	}
+	if (e.Action == Stop || e.Action == Limit) && present["sites"] && present["region"] {
 		return fmt.Errorf("action %s takes at most one of the parameters sites and region", e.Action)
 	}
 	if e.Action == StepClock && present["sites"] == present["replica"] {

@@ -37,3 +37,6 @@ func (p PowerRange) LimitExport(load, limit units.Watts) PowerRange {
 func (p PowerRange) LimitImport(load, limit units.Watts) PowerRange {
 	return PowerRange{p.clamp(load - limit), p.High}
 }
+
+// LimitTo returns what an allowance leaves of p.
+func (p PowerRange) LimitTo(allowed PowerRange) PowerRange { return allowed.clampRange(p) }

@@ -192,6 +192,11 @@ func (s *site) appendUnexplainedRaises(
 			explainLoss(drain.start, s.getHighestShare(window.extendBack(recoveryTime)))
 		}
 	}
+	for _, l := range s.limits {
+		if recent := window.extendBack(recoveryTime); recent.overlaps(interval{l.SentAt, l.replacement.end}) {
+			explainLoss(l.SentAt, s.getHighestShare(recent)-s.getDeliverableShare(recent))
+		}
+	}
 	if s.mayBeRetired && s.decommissionedAt > window.start.Add(-recoveryTime) {
 		explainLoss(s.decommissionedAt, float64(s.findState(window.start).Share))
 	}
@@ -253,7 +258,7 @@ func (a *analysis) checkSurplus() {
 		if s.mayBeDecommissioned() || s.mayBeDrained(interval{end, end}) {
 			return 0
 		}
-		return s.getHeldShare(end)
+		return min(s.getHeldShare(end), s.getDeliverableShare(interval{end, end}))
 	})
 	leastTotal := a.computeLeastTotal(float64(commitment), held)
 	surplus := held.sumOutside(noRegion) - leastTotal

@@ -23,6 +23,7 @@ type analysis struct {
 	regions   []string
 	requests  []request // by ScheduledAt
 	calls     []call
+	limits    []*limit
 	// events are the scenario's events by start time, without churn.
 	events     []*history.Fault
 	commitment register
@@ -99,6 +100,9 @@ func (a *analysis) findSite(id string) (*site, error) {
 func (a *analysis) indexRequests(requests []request) error {
 	slices.SortStableFunc(requests, func(x, y request) int { return cmp.Compare(x.ScheduledAt, y.ScheduledAt) })
 	a.requests = requests
+	if err := a.indexLimits(); err != nil {
+		return err
+	}
 	for _, r := range requests {
 		switch {
 		case r.repliedAt < r.SentAt:

@@ -125,7 +125,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 			&current,
 		)
 	}
-	result.Range = battery.ComputeRange()
+	result.Range = c.applyAllowance(&current, t, battery.ComputeRange())
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
 	if current.HasImportLimit && result.SilentSince != 0 {
 		result.ShavedLoadRise = c.boundShavedLoadRise(
@@ -192,7 +192,8 @@ func (f *freeCharge) addSite(s *site, t units.Instant) {
 	if s.possibleOutages.overlaps(now) && !s.leases.overlaps(now) {
 		f.hasAbsentSite = true
 	} else if current, part := s.findState(t), s.battery.findSegment(t); !part.isOffGrid() && !s.mayBeDrained(now) {
-		f.energyWh += max(0, part.getCharge(t)-current.getShareOffset(current.getBase())-s.getRestBand())
+		freeWh := part.getCharge(t) - current.getShareOffset(current.getBase()) - s.getRestBand()
+		f.energyWh += min(max(0, freeWh), s.getDeliverableShare(now))
 	}
 }
 

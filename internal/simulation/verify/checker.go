@@ -141,6 +141,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkRequests()
 	a.checkMaintenance()
 	a.checkStops()
+	a.checkLimits()
 	a.checkStaleness()
 	a.checkOfflineDelivery()
 	fleet := a.buildFleet()

@@ -89,6 +89,7 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 		}
 		s.states = append(s.states, next)
 		s.addOfflineTimetable(record.Apply)
+		s.addAllowance(record.Apply)
 	case record.Fallback != nil:
 		s.states = append(s.states, state{start: t, mode: modeFallback})
 	case record.Reading != nil:

@@ -21,6 +21,7 @@ const (
 	Allocation  Promise = "allocation"
 	Convergence Promise = "convergence"
 	Event       Promise = "event"
+	Limit       Promise = "limit"
 	Maintenance Promise = "maintenance"
 	Sale        Promise = "sale"
 	Settlement  Promise = "settlement"
@@ -58,6 +59,8 @@ type Report struct {
 	Reconnect             Reconnect     `json:"reconnect"`
 	Readings              ReadingCounts `json:"readings"`
 	EnergyErrorWh         float64       `json:"energy_error_wh"`
+	// LimitUse is the time from an order beyond the fleet's power until an undisturbed scope uses 95% of its limit.
+	LimitUse *Latency `json:"limit_use_ms,omitempty"`
 	// StopLatencies holds, for each event, the time from its stop until each undisturbed site has it and rests.
 	StopLatencies []Latency `json:"stop_latencies_ms,omitempty"`
 	// RebalanceMS is the time from the last saved rebalance request until the run's last share change at any site.

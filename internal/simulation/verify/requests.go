@@ -108,6 +108,10 @@ func (r request) String() string {
 		return "the change of service of site " + r.Service.Site
 	case r.Stop != nil:
 		return "the stop"
+	case r.Limit != nil:
+		return "the limit " + r.Limit.Name
+	case r.RemovedLimit != "":
+		return "the removal of the limit " + r.RemovedLimit
 	case r.ResumedStop != 0:
 		return fmt.Sprintf("the end of stop %d", r.ResumedStop)
 	case r.Decommission != nil:
@@ -214,7 +218,7 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	_, commitment := u.commitment.getRange(window, nil)
 	exceedsCapacity := false
 	switch {
-	case r.Stop != nil || r.ResumedStop != 0:
+	case r.Stop != nil || r.ResumedStop != 0 || r.Limit != nil || r.RemovedLimit != "":
 		return u.disruptions.overlaps(window)
 	case r.Schedule != nil && !u.isSurelyDeliverable(r):
 		return true

@@ -96,6 +96,7 @@ type site struct {
 	siteFaults
 	decommission
 	maintenance
+	siteLimits
 	clientReserve register
 
 	// recording is nil after endSources has reduced it to readings, loads and registerErrorWh.

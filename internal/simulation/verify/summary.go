@@ -23,6 +23,9 @@ delivery       {{template "latency" .Delivery}}
 changed sites  {{template "latency" .ChangedApply}}{{end}}
 reserve change {{template "latency" .ReserveChange}}
 read           {{template "latency" .Read}}
+{{- with .LimitUse}}
+limit used     {{template "latency" .}}
+{{- end}}
 {{- range .StopLatencies}}
 stop           {{template "latency" .}}
 {{- end}}

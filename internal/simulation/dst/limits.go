@@ -1,0 +1,63 @@
+package dst
+
+import (
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// limitActions change limits often enough to meet every other action.
+var limitActions = []action{
+	{6, (*simulation).setLimit},
+	{1, (*simulation).removeLimit},
+	{2, (*simulation).cutRegionBeyondLeases},
+}
+
+func (s *simulation) drawLimitName() string { return fmt.Sprint("limit-", s.random.IntN(4)) }
+
+// setLimit limits the fleet, a region, a group or a site. Its steps are short, so that a run passes their boundaries.
+func (s *simulation) setLimit() {
+	definition := &s.drawSite().definition
+	limit := &allowance.Limit{Name: s.drawLimitName(), Scope: drawElement(s.random,
+		scopetree.Scope{}, scopetree.Scope{Path: definition.Region}, scopetree.Scope{SiteID: definition.ID},
+		scopetree.Scope{Path: s.drawPath(definition)})}
+	var rated units.Watts
+	for _, h := range s.sites {
+		if limit.Scope.SiteID == h.definition.ID || limit.Scope.ContainsPath(h.getPath()) {
+			rated += h.definition.RatedPower
+		}
+	}
+	rated = max(rated, definition.RatedPower)
+	drawPowers := func() (powers allowance.Powers) {
+		for direction := range powers {
+			powers[direction] = drawElement(s.random, 0, rated/10, rated/4, rated/2, 2*rated, allowance.Unlimited)
+		}
+		return powers
+	}
+	limit.Base = drawPowers()
+	limit.Default = limit.Base.Min(drawPowers())
+	for start := s.drawFutureTime(20 * time.Second); s.drawBool(0.6); start = limit.Steps[len(limit.Steps)-1].End {
+		end := start.Add(10*time.Second + s.drawDuration(time.Minute))
+		limit.Steps = append(limit.Steps, allowance.Step{Start: start, End: end, Power: drawPowers()})
+	}
+	s.submitChange(fleet.Change{SetLimit: limit})
+}
+
+func (s *simulation) removeLimit() { s.submitChange(fleet.Change{RemoveLimit: s.drawLimitName()}) }
+
+// endLimits waits until the limits are enforced and fully granted, and then removes them.
+func (s *simulation) endLimits() {
+	s.waitUntil(2*recoveryTimeout, func(state *fleet.State) error {
+		if err := s.compareRequests(state); err != nil {
+			return err
+		}
+		return s.compareAllowances(state)
+	})
+	for _, limit := range s.findLeader().control.State.Limits.Limits {
+		s.submitChange(fleet.Change{RemoveLimit: limit.Name})
+	}
+}
