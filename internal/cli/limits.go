@@ -78,7 +78,7 @@ func newSetLimitCommand() *cobra.Command {
 					return client.Change{}, err
 				}
 			}
-			if err := previewIfDryRun(command, writeLimitSteps, request.Steps); err != nil {
+			if err := previewIfDryRun(command, writeLimitRequest, request); err != nil {
 				return client.Change{}, err
 			}
 			return api.SetLimit(ctx, arguments[0], request)
@@ -159,15 +159,26 @@ func writeLimitReport(output io.Writer, report client.LimitReport) {
 }
 
 func writeLimitWithSteps(output io.Writer, report client.LimitReport) {
-	if writeLimitReport(output, report); len(report.Steps) > 0 {
-		_, _ = io.WriteString(output, "\n")
-		writeLimitSteps(output, report.Steps)
-	}
+	writeLimitReport(output, report)
+	writeLimitSteps(output, report.Steps)
 }
 
+func writeLimitRequest(output io.Writer, request client.LimitRequest) {
+	table := newTable(output)
+	table.addRow("SCOPE", "CONSTANT DISCHARGE / CHARGE", "DEFAULT")
+	table.addRow(request.Scope, formatLimitPowers(request.LimitPowers), formatLimitPowers(request.Default))
+	table.Flush()
+	writeLimitSteps(output, request.Steps)
+}
+
+// writeLimitSteps writes nothing without steps.
 func writeLimitSteps(output io.Writer, steps []client.LimitStep) {
+	if len(steps) == 0 {
+		return
+	}
 	table := newTable(output)
 	defer table.Flush()
+	table.addRow()
 	table.addRow("START", "END", "DISCHARGE / CHARGE")
 	for _, step := range steps {
 		table.addRow(step.Start, step.End, formatLimitPowers(step.LimitPowers))

@@ -65,13 +65,14 @@ func (s *Server) startStop(ctx context.Context, input *changeInput[client.StopRe
 
 // setReport adds the report of the stop or the limit that result has saved, if there is one, to change.
 func setReport(view *round.View, result *fleet.Result, change *client.Change) {
-	switch {
-	case result.Operation == fleet.OperationStop:
+	switch result.Operation {
+	case fleet.OperationStop:
 		change.Stop = presenter.ReportStop(view, result.Stop)
-	case result.Operation == fleet.OperationSetLimit:
+	case fleet.OperationSetLimit:
 		if change.Limit = presenter.ReportLimit(view, result.Limit); change.Limit != nil {
 			change.Limit.Steps = nil // The sender has them.
 		}
+	default:
 	}
 }
 

@@ -64,6 +64,7 @@ func ReadLimits(input io.Reader, options LimitOptions) (limits Limits, _ error) 
 	limits.Notes = columns.notes
 	for direction, column := range valueColumns {
 		if column < 0 {
+			limits.Notes = append(limits.Notes, "the file has no "+limitDirections[direction].name+" limit")
 			continue
 		}
 		var file File
