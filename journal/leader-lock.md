@@ -90,7 +90,7 @@ examining it 90 ns. With a report each 2 s and a renewal each 5 s, the floor is 
 
 A million sites needed over 150% of the lock, and now need about 75%, which is six times the floor. Deferring routine statuses alone halved the planning,
 from 635 to 332 ns in one run each on another machine. Storing each status and renewing each lease still grow with the fleet. A renewal visits its site three times for the lease
-and once for dispatch, and a slice of renewals is not bounded. A cluster of a million sites [does not start on 32 cores](synthetic-sites.md#a-million-sites).
+and once for dispatch, and a slice of renewals is not bounded. [A later change](million-sites.md#renewals) addresses both.
 
 ## Options that were not built
 
