@@ -179,13 +179,11 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.RatedPower += site.RatedPower
 	s.GrantedReserve += row.Delivery.ComputeReserve(row.Granted)
 	s.EnforcedReserve += row.GetReserve()
+	s.Undeliverable += row.GetUndeliverable()
 	if row.Counted {
 		s.ConfirmedReserve += row.GetReserve()
-		s.releasableReserve += view.GetCallableReserve(index)
+		s.releasableReserve += row.LimitReserve(view.GetCallableReserve(index))
 		s.LeasedReserve += view.GetLeasedShare(index)
-	}
-	if row.IsBlocked {
-		s.Undeliverable += row.GetReserve()
 	}
 	if hasLease {
 		s.LeasedCount++
