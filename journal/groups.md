@@ -24,3 +24,21 @@ failure domain: 7 offline homes split the whole fleet.
 Package `tracking` resolves targets over the tree with its own path arithmetic, and still imports nothing from dispatch. It needs fixed
 scopes, so seeds in which sites move compare power with the targets only after the faults. The profiles `groups` and `group-market`
 are separate, so every seed of the other profiles draws the same numbers as before.
+
+## What the seeds found
+
+Of 332 `group-market` and 260 `groups` seeds, nine failed at first.
+
+| Cause | Where | Fix |
+| --- | --- | --- |
+| Groups that carried their region's sale did not give way to an opposite sale of the fleet. | Dispatch | A scope inherits a range, and returns its children first. |
+| A region's reach included what its groups may carry for the fleet. So the fleet's sale replaced that region's shortfall, and a call was short. | Dispatch | `reach` and `fullReach` |
+| The check asked a group to make up for its region's order, as far as the fleet had a sale. | `tracking` | Only the claims of the judged scope and inside it move an inner scope. |
+| The check asked a region without an order to make up for its group. | `tracking` | Such a region passes the shortfall on. |
+
+## Open
+
+- `groups` seed 212: the only region meets its charge order exactly, beside a fleet order. The check expects the fleet to gain an avoidable
+  recharge inside that region, which its order would offset. No group is involved in that.
+- `group-market` seed 103: for 6 s after a call, a region with a sale of under 1 kW delivers 1.6 MW while the fleet is on target. No group has a
+  target then. It is not traced.

@@ -21,6 +21,7 @@ Each name follows `TestKnownIssue`.
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
 | A call catches up on energy that offline parts have delivered in an outage | [power-limits](power-limits.md#open) |
+| Two seeds with groups miss a target | [groups](groups.md#open) |
 
 ## Tests that depend on their seeds
 
@@ -37,6 +38,7 @@ These directed simulations pass for their own seeds, and [any change of the lead
 ## Seen once, and not reproduced
 
 - A call of 35 s ran 6.9 s on through a leader kill, where 6.35 s are documented. Later runs took at most 5.55 s.
+- After a restore, a moved site's group did not show its order's power for a minute, in 1 of 17 runs of `TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore`.
 - Renewals came 11 s apart at 16,000 sites.
 - A sale lacked 2.8% with a late alarm after its shares had moved.
 - `long-cut.yaml` failed its checks of tracking and staleness.

@@ -86,7 +86,10 @@ type scope struct {
 	hasFirmChild bool
 	// inherited is the most that the scope may deliver for the OnTop of its ancestors, and carried what it is delivering
 	// for them while its parent moves power into it.
-	inherited, carried units.Watts
+	inherited lease.PowerRange
+	carried   units.Watts
+	// fullReach is reach with what the children may carry for the ancestors.
+	fullReach lease.PowerRange
 	// excused is the power that the inner targets cannot reach, and that no site replaces.
 	excused units.Watts
 }
@@ -133,8 +136,9 @@ func solveScopes(
 		s.highest += site.Available.Max
 	}
 	for _, s := range slices.Backward(scopes) {
+		s.fullReach = s.reach
 		if s.target.OnTop = s.target.ComputeMaxOnTop(s.highest, s.hasFirmChild); s.parent != nil {
-			s.inherited = s.parent.getMaxOnTop()
+			s.inherited = s.parent.boundOnTop()
 		}
 	}
 	for _, s := range scopes {

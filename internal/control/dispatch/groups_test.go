@@ -49,12 +49,26 @@ func TestNestedTargetsFollowTheRulesOfTheFleetAndItsRegions(t *testing.T) {
 			},
 			[]units.Watts{60, 100, 100, 100},
 		},
+		"a node stops carrying its region's sale for an opposite one of the fleet": {
+			[]Target{
+				{Region: node, Power: 10}, {Region: 0, Power: -280, OnTop: -290, AddsToRegions: true},
+				{Region: -1, Power: 70, OnTop: 350, AddsToRegions: true},
+			},
+			[]units.Watts{5, 5, -40, 100},
+		},
+		"a region that lacks its order passes all of the fleet's sale to its node": {
+			[]Target{
+				{Region: node, Power: 10}, {Region: 0, Power: 150},
+				{Region: -1, Power: 400, OnTop: 250, AddsToRegions: true},
+			},
+			[]units.Watts{80, 80, 100, 100},
+		},
 		"an order takes nothing of what a feeder may carry for the fleet": {
 			[]Target{
 				{Region: feeder, Power: 10}, {Region: node, Power: 150},
 				{Region: -1, Power: 200, OnTop: 50, AddsToRegions: true},
 			},
-			[]units.Watts{10, 100, 45, 45},
+			[]units.Watts{10, 100, 25, 25},
 		},
 	} {
 		var sites []Site

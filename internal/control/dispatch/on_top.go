@@ -23,12 +23,18 @@ func (t *Target) IsFirm() bool { return t.Power != t.Optional }
 // getOnTop returns the power that the children may deliver together beyond their targets.
 func (s *scope) getOnTop() units.Watts { return s.target.OnTop + s.carried }
 
-// getMaxOnTop bounds getOnTop for any part that the scope may carry for its ancestors.
-func (s *scope) getMaxOnTop() units.Watts {
-	if s.target.OnTop != 0 && (s.target.OnTop > 0) != (s.inherited > 0) {
-		return s.target.OnTop
+// boundOnTop covers zero and getOnTop, for any part that the scope may carry for its ancestors.
+func (s *scope) boundOnTop() lease.PowerRange {
+	own := s.target.OnTop
+	return lease.PowerRange{}.Extend(own + s.inherited.Min).Extend(own + s.inherited.Max)
+}
+
+// getMaxOnTop returns the end of boundOnTop in the direction of power.
+func (s *scope) getMaxOnTop(power units.Watts) units.Watts {
+	if power < 0 {
+		return s.boundOnTop().Min
 	}
-	return s.target.OnTop + s.inherited
+	return s.boundOnTop().Max
 }
 
 // canUseOffers reports whether a site that the scope may move has an Offer.
@@ -38,7 +44,8 @@ func (s *scope) canUseOffers() bool {
 
 // addChild counts a solved scope toward its parent.
 func (s *scope) addChild(child *scope) {
-	if s.getMaxOnTop() != 0 {
+	bound := s.boundOnTop()
+	if bound != (lease.PowerRange{}) {
 		s.children = append(s.children, child)
 	}
 	s.shortfall -= child.target.Power - child.shortfall
@@ -46,9 +53,13 @@ func (s *scope) addChild(child *scope) {
 		excused := child.excused + s.getUnreachablePower(child)
 		s.shortfall, s.excused = s.shortfall-excused, s.excused+excused
 	}
-	permitted := lease.PowerRange{Min: child.target.Power, Max: child.target.Power}
-	reach := child.reach.ClampRange(permitted.Extend(child.target.Power + s.getMaxOnTop()))
-	s.reach = lease.PowerRange{Min: s.reach.Min + reach.Min, Max: s.reach.Max + reach.Max}
+	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
+		power := child.target.Power
+		reach := child.fullReach.ClampRange(lease.PowerRange{Min: power + onTop.Min, Max: power + onTop.Max})
+		sum.Min, sum.Max = sum.Min+reach.Min, sum.Max+reach.Max
+	}
+	addReach(&s.reach, lease.PowerRange{}.Extend(s.target.OnTop))
+	addReach(&s.fullReach, bound)
 	s.hasSite, s.hasWorkingSite = s.hasSite || child.hasSite, s.hasWorkingSite || child.hasWorkingSite
 	s.width += child.width
 }
@@ -89,7 +100,7 @@ func (s *scope) getUnusedPart(onTop units.Watts) units.Watts {
 
 // keepOnTop reports whether all that child delivers beyond its target counts as a part of an ancestor's OnTop.
 func (s *scope) keepOnTop(child *scope) bool {
-	onTop := s.getMaxOnTop()
+	onTop := s.getMaxOnTop(-child.shortfall)
 	carried := child.getCarriedPart(onTop)
 	return child.shortfall != 0 && units.LimitAmount(-child.shortfall, onTop) == -child.shortfall &&
 		units.LimitAmount(carried, s.getUnusedPart(onTop)) == carried
@@ -101,17 +112,22 @@ func (s *scope) keepOnTop(child *scope) bool {
 // few sites instead would leave them running against the rest, and the slices that undo that would cost a part of the
 // target.
 func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
-	for _, child := range s.children {
-		amount := units.LimitAmount(s.shortfall, units.LimitAmount(child.shortfall, -s.getMaxOnTop()))
-		if amount != 0 {
-			s.moveShortfall(child, amount, func() { child.removeShortfall(selectHeadrooms) })
-		}
-	}
+	s.returnChildren(selectHeadrooms)
 	if s.target.Region != FleetRegion && s.shortfall.Abs() > s.target.Power.Abs() {
 		s.useTier(func(site *Site) lease.PowerRange {
 			preferred := site.getSustained().Clamp(site.Preferred)
 			return lease.PowerRange{Min: preferred, Max: preferred}
 		}, make([]units.Watts, len(s.members)), selectProportionally)
+	}
+}
+
+// returnChildren removes as much of the shortfall as returns the children to their targets.
+func (s *scope) returnChildren(selectHeadrooms selectFunc) {
+	for _, child := range s.children {
+		amount := units.LimitAmount(s.shortfall, units.LimitAmount(child.shortfall, -s.getMaxOnTop(-child.shortfall)))
+		if amount != 0 {
+			s.moveShortfall(child, amount, func() { child.removeShortfall(selectHeadrooms) })
+		}
 	}
 }
 
@@ -129,6 +145,7 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 			continue
 		}
 		s.moveShortfall(child, amount, func() {
+			child.returnChildren(selectHeadrooms) // They may be carrying an opposite claim of child.
 			child.useTier(getRange, make([]units.Watts, len(child.members)), selectHeadrooms)
 			child.useChildren(getRange, selectHeadrooms)
 		})
@@ -138,7 +155,7 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 // moveShortfall lets solve remove amount of the scope's shortfall in child.
 func (s *scope) moveShortfall(child *scope, amount units.Watts, solve func()) {
 	remainder := child.shortfall - amount
-	child.carried = units.LimitAmount(amount+units.LimitAmount(-child.shortfall, s.getOnTop()), s.getOnTop())
+	child.carried = units.LimitAmount(amount+child.getCarriedPart(s.getOnTop()), s.getOnTop())
 	child.shortfall = amount
 	solve()
 	s.shortfall -= amount - child.shortfall

@@ -151,7 +151,16 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetA
 }
 
 // computeLimits sums the limits of the scope's sites. A scope inside it with a target is held at that target.
-func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (total limits) {
+func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) limits {
+	total, _ := f.computeLimitsFor(scope, scope, t, age)
+	return total
+}
+
+// computeLimitsFor returns the limits of scope toward the target of judged, which includes it. The inner scopes depart
+// from their targets for the claims of judged and inside it, and never to make up for its order (G1). Each bound of
+// excused is what the inner scopes then lack, unless an order of scope asks its other sites for that.
+func (f *Fleet) computeLimitsFor(judged, scope *Scope, t units.Instant, age targetAge) (total, excused limits) {
+	outer := judged.FindTarget(t).addition
 	heldRegions := map[string]bool{}
 	// withoutAddition holds the regions at their own power, and addition is what the fleet's claims put on top of them.
 	var withoutAddition limits
@@ -162,15 +171,23 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		possible := demands.listPossibleTargets(region)
 		// If the region's target is in doubt, the center may hold it at any of them.
 		target := region.FindTarget(t)
+		if target.Kind == Active {
+			target.addition = target.addition.add(PowerRange{-outer.Low, -outer.High})
+		}
 		addition = addition.cover(target.addition)
 		if possible.mayBeIdle || len(possible.powers) > 1 {
 			target = Target{Power: region.getPower(t)}
 		}
-		regional := f.computeRegionalLimits(region, limitsQuery{t, age}, possible.getHull())
+		regional, inner := f.computeRegionalLimits(judged, region, limitsQuery{t, age}, possible.getHull())
 		for index, bound := range regional.listBounds() {
 			sum := withoutAddition.listBounds()[index]
-			*sum = sum.add(newPoint(bound.clamp(target.Power)))
-			*bound = bound.clampRange(target.getRange())
+			due, lacking := target, excused.listBounds()[index]
+			if target.Kind == Active {
+				due.Power += inner.listBounds()[index].Low
+				*lacking = lacking.add(newPoint(bound.clamp(due.Power) - target.Power))
+			}
+			*sum = sum.add(newPoint(bound.clamp(due.Power)))
+			*bound = bound.clampRange(due.getRange())
 		}
 		total.add(regional)
 		heldRegions[region.Region] = true
@@ -185,28 +202,35 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		call := f.getRequested(t)[fleetIndex][Call]
 		for index, bound := range total.listBounds() {
 			carried := withoutAddition.listBounds()[index].add(addition)
-			if !call.mayBeIdle {
+			if !call.mayBeIdle && judged.index == fleetIndex {
 				carried.High = max(carried.High, call.getHull().High-others.listBounds()[index].High)
 			}
 			*bound = carried.clampRange(*bound)
 		}
 	}
 	total.add(others)
-	return total
+	if len(heldRegions) > 0 && demands.hasOrder(scope) {
+		excused = limits{}
+	}
+	return total, excused
 }
 
 // computeRegionalLimits returns the limits of a region whose sites may know any target in possible. If its target has
 // ended, they may rest or still follow one of those.
-func (f *Fleet) computeRegionalLimits(region *Scope, query limitsQuery, possible PowerRange) limits {
+func (f *Fleet) computeRegionalLimits(
+	judged, region *Scope,
+	query limitsQuery,
+	possible PowerRange,
+) (total, excused limits) {
 	if region.FindTarget(query.time).Kind != Ending {
-		return f.computeLimits(region, query.time, query.age)
+		return f.computeLimitsFor(judged, region, query.time, query.age)
 	}
 	sums := f.sumSiteLimits(region, query, nil)
 	followed := possible.clamp(region.getPower(query.time))
 	for index, bound := range sums.ending.listBounds() {
 		*bound = bound.include(sums.active.listBounds()[index].clamp(followed))
 	}
-	return sums.ending
+	return sums.ending, limits{}
 }
 
 // leaseDuration is the longest time for which a silent site follows its timetable.

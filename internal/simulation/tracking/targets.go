@@ -133,7 +133,16 @@ func (p position) hasOrder(scope *Scope) bool {
 func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits bool) (sum PowerRange) {
 	for _, region := range scope.listActiveInner(t) {
 		target, power := region.FindTarget(t), region.getPower(t)
+		if len(region.children) > 0 && !f.getRequested(t).hasOrder(region) { // It passes on the errors inside it.
+			inner := f.boundRegionalErrors(region, t, readsLimits)
+			sum, target.Power = sum.add(inner), target.Power+inner.clamp(power-target.Power)
+		}
 		lacking := newPoint(units.LimitAmount(power-target.Power, -target.Power)).include(0)
+		var carried units.Watts // What its groups carry for the scopes around it fills no part of its own target.
+		for _, inner := range region.listActiveInner(t) {
+			carried += inner.getPower(t) - inner.FindTarget(t).Power
+		}
+		lacking = lacking.include(units.LimitAmount(power-target.addition.clamp(carried)-target.Power, -target.Power))
 		bound := newPoint(power - target.getRange().clamp(power))
 		if readsLimits && lacking != (PowerRange{}) {
 			if !f.isRegionalPowerExplained(region, t) {
