@@ -31,7 +31,9 @@ func moveWithinScopes(
 	allowsSingleStep bool,
 ) (isComplete bool) {
 	isComplete = true
-	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, (*Site).getCurrent, func(s *scope) {
+	// A site beyond its demand limit also moves by slices, or the scope would lack that power at once.
+	getStart := func(site *Site) units.Watts { return site.getPhysical().Clamp(site.Current) }
+	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, getStart, func(s *scope) {
 		raises, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
 		var raiseSum, cutSum units.Watts
 		for position, index := range s.members {
