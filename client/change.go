@@ -64,6 +64,7 @@ type Change struct {
 	Version      Version        `json:"version" doc:"Log entry that saved the change."`
 	OrderID      uint64         `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
 	CallID       uint64         `json:"call_id,omitempty" doc:"Set when the change placed or ended a standby call."`
+	AwardID      uint64         `json:"award_id,omitempty" doc:"Set when the change saved or withdrew an award."`
 	ScheduleID   uint64         `json:"schedule_id,omitempty" doc:"Set when the change saved or withdrew a schedule."`
 	RaiseID      uint64         `json:"raise_id,omitempty" doc:"Set when the change started or ended a raise."`
 	StopID       uint64         `json:"stop_id,omitempty" doc:"Set when the change started or ended a stop."`

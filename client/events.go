@@ -36,6 +36,7 @@ type SavedChange struct {
 	Key        string    `json:"idempotency_key,omitempty" doc:"A trader sees only its own."`
 	OrderID    uint64    `json:"order_id,omitempty"`
 	ScheduleID uint64    `json:"schedule_id,omitempty"`
+	AwardID    uint64    `json:"award_id,omitempty"`
 	CallID     uint64    `json:"call_id,omitempty"`
 	RaiseID    uint64    `json:"raise_id,omitempty"`
 	SiteCount  int       `json:"site_count,omitempty" doc:"Sites that the change added, or whose floors it saved."`

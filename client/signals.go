@@ -19,11 +19,14 @@ type SignalValue struct {
 	Sequence uint64 `json:"sequence,omitempty" doc:"A value never replaces one of its source with a higher sequence."`
 
 	TakesSoldEnergy bool `json:"take_sold_energy,omitempty" doc:"Also spend the energy that open schedules need."`
+
+	Award string `json:"award,omitempty" maxLength:"64" doc:"The name of the award to whose base the value adds. It sets the scope."`
 }
 
 // Signal is the newest value of a scope's regulation signal.
 type Signal struct {
 	Region    string    `json:"region,omitempty"`
+	Award     string    `json:"award,omitempty"`
 	Power     Watts     `json:"power_w"`
 	Actor     string    `json:"actor"`
 	StartedAt time.Time `json:"started_at" doc:"Time of the first value of this run."`

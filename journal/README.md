@@ -77,6 +77,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [one-plan](one-plan.md): Replacing the greedy solver with one maximum flow.
 - [plan-answers](plan-answers.md): Bounded refusals, purchases without a margin, the end of the network, and estimates of orders.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
+- [capacity-awards](capacity-awards.md): Holding power and energy for a signal, and scoring it.
 
 ## Replication and recovery
 

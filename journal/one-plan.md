@@ -16,7 +16,7 @@ So the pool is not a plain lower bound. It has one rule, which follows from D1: 
 Only if the charge suffices at once does the flow choose the batteries. The allocator follows that choice through `Holding.Sold`.
 
 Targets form a forest, so groups inside regions need only a longer list. A limit on a scope would be the bounds of one more arc.
-A capacity award would narrow `Limits`, or be a further rank. Neither is built.
+A [capacity award](capacity-awards.md) narrows `Limits`.
 
 ## The gate
 

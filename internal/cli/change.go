@@ -170,6 +170,9 @@ func writeChange(output io.Writer, change client.Change) {
 	if change.ScheduleID != 0 {
 		table.addRow("Schedule", change.ScheduleID)
 	}
+	if change.AwardID != 0 {
+		table.addRow("Award", change.AwardID)
+	}
 	if change.RaiseID != 0 {
 		table.addRow("Raise", change.RaiseID)
 	}

@@ -77,6 +77,7 @@ func NewCommands() []*cobra.Command {
 		newCapabilityCommand(),
 		newPositionCommand(),
 		newSchedulesCommand(),
+		newAwardsCommand(),
 		newOfflineCommand(),
 		newSignalsCommand(),
 		newSettlementCommand(),

@@ -66,7 +66,11 @@ func TestEachPrintedSetOfFlagsLoadsItsFile(t *testing.T) {
 			require.ErrorContains(t, err, "the file loads with\n", content)
 			_, list, _ := strings.Cut(err.Error(), "the file loads with\n")
 			for flags := range strings.SplitSeq(list, "\n  or ") {
-				_, err := runCommand(t, line+" "+strings.ReplaceAll(flags, "ZONE", "America/Chicago"))
+				output, err := runCommand(t, line+" "+strings.ReplaceAll(flags, "ZONE", "America/Chicago"))
+				if strings.HasPrefix(line, "schedules") { // A schedule that loads need not fit.
+					require.Regexp(t, `^START +END +POWER\n20.*\n20`, output, "%s with %s: %v", content, flags, err)
+					continue
+				}
 				require.NoError(t, err, "%s with %s", content, flags)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,13 +34,22 @@ func writePosition(output io.Writer, position client.Position) {
 	table.addRow()
 	table.addRow("CLAIM", "SCOPE", "START", "END", "POWER", "ENERGY")
 	for _, claim := range position.Claims {
+		power := omitZero(claim.Power)
+		if claim.Kind == "award" {
+			power = formatHeldPower(claim.Up, claim.Down)
+		}
 		table.addRow(nameClaim(&claim), cmp.Or(claim.Region, "(fleet)"), omitZero(claim.Start), omitZero(claim.End),
-			omitZero(claim.Power), omitZero(claim.Energy))
+			power, omitZero(claim.Energy))
 	}
 	table.addRow()
-	table.addRow("START", "CALLED", "SCHEDULED", "ORDERED", "DISPLACED", "UP", "LIMIT", "DOWN", "LIMIT")
+	header := []any{"START", "CALLED", "SCHEDULED", "ORDERED", "DISPLACED", "UP", "LIMIT", "DOWN", "LIMIT", "AWARDED"}
+	columnCount := len(header)
+	if !slices.ContainsFunc(position.Claims, func(claim client.Claim) bool { return claim.Kind == "award" }) {
+		columnCount--
+	}
+	table.addRow(header[:columnCount]...)
 	for _, interval := range position.Intervals {
-		table.addRow(
+		table.addRow([]any{
 			interval.Start,
 			omitZero(interval.Called),
 			omitZero(interval.Scheduled),
@@ -49,8 +59,16 @@ func writePosition(output io.Writer, position client.Position) {
 			nameLimit(interval.Up),
 			interval.Down.Power,
 			nameLimit(interval.Down),
-		)
+			formatHeldPower(interval.AwardedUp, interval.AwardedDown),
+		}[:columnCount]...)
 	}
+}
+
+func formatHeldPower(up, down client.Watts) string {
+	if up+down == 0 {
+		return "-"
+	}
+	return formatValue(up) + " up, " + formatValue(down) + " down"
 }
 
 func omitZero[T time.Time | client.Watts | client.WattHours](value T) any {

@@ -111,7 +111,8 @@ func newSubmitScheduleCommand() *cobra.Command {
 			return client.Change{}, fmt.Errorf("%s names the region %q; set --region %[2]s, or remove that column",
 				arguments[0], flags.fileRegion)
 		}
-		if err := previewIfDryRun(command, writeScheduleIntervals, request); err != nil {
+		checkFit := func() (client.FitCheck, error) { return api.CheckSchedule(ctx, 0, request) }
+		if err := checkIfDryRun(command, writeScheduleIntervals, request, checkFit); err != nil {
 			return client.Change{}, err
 		}
 		return api.SubmitSchedule(ctx, request)
@@ -132,7 +133,8 @@ func newAmendScheduleCommand() *cobra.Command {
 		if err := flags.checkAmendedRegion(ctx, api, scheduleID); err != nil {
 			return client.Change{}, err
 		}
-		if err := previewIfDryRun(command, writeScheduleIntervals, request); err != nil {
+		checkFit := func() (client.FitCheck, error) { return api.CheckSchedule(ctx, scheduleID, request) }
+		if err := checkIfDryRun(command, writeScheduleIntervals, request, checkFit); err != nil {
 			return client.Change{}, err
 		}
 		return api.AmendSchedule(ctx, scheduleID, request)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -26,6 +27,12 @@ func newSendSignalCommand() *cobra.Command {
 	addFlag(command, &value.Power, parsePower, "power", "`power` such as 5MW; negative charges")
 	addFlag(command, &timeout, quantity.ParseDuration, "for", "`duration` until it returns to zero; 10s by default")
 	addRegionFlag(command, &value.Region)
+	addFlag(command, &value.Award, func(name string) (string, error) {
+		if name == "" {
+			return "", errors.New("the name is empty; omit the flag for a signal without an award")
+		}
+		return name, nil
+	}, "award", "`name` of the award to whose base the value adds")
 	addSoldEnergyFlag(command, &value.TakesSoldEnergy)
 	requireFlags(command, "power")
 	sendSignal := func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
@@ -46,8 +53,9 @@ func newListSignalsCommand() *cobra.Command {
 func writeSignals(output io.Writer, list client.SignalList) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("SCOPE", "POWER", "ACTOR", "STARTED", "EXPIRES")
+	table.addRow("SCOPE", "POWER", "ACTOR", "STARTED", "EXPIRES", "AWARD")
 	for _, signal := range list.Signals {
-		table.addRow(cmp.Or(signal.Region, "(fleet)"), signal.Power, signal.Actor, signal.StartedAt, signal.ExpiresAt)
+		table.addRow(cmp.Or(signal.Region, "(fleet)"), signal.Power, signal.Actor, signal.StartedAt, signal.ExpiresAt,
+			cmp.Or(signal.Award, "-"))
 	}
 }

@@ -77,9 +77,9 @@ func writeEvent(output io.Writer, event client.Event) error {
 
 func describeSavedChange(change *client.SavedChange) string {
 	text := "by " + change.Actor
-	for index, id := range []uint64{change.OrderID, change.ScheduleID, change.CallID, change.RaiseID} {
+	for index, id := range []uint64{change.OrderID, change.ScheduleID, change.CallID, change.RaiseID, change.AwardID} {
 		if id != 0 {
-			text += fmt.Sprintf(", %s %d", []string{"order", "schedule", "call", "raise"}[index], id)
+			text += fmt.Sprintf(", %s %d", []string{"order", "schedule", "call", "raise", "award"}[index], id)
 		}
 	}
 	if change.SiteCount == 1 {

@@ -36,16 +36,17 @@ type Record struct {
 	CohortChange *CohortChange `json:"cohort_change,omitempty"`
 
 	// Written by the scenario runner.
-	Member     *Member     `json:"member,omitempty"`
-	Stored     *Stored     `json:"stored,omitempty"`
-	StoredRun  *StoredRun  `json:"stored_run,omitempty"`
-	Request    *Request    `json:"request,omitempty"`
-	Fault      *Fault      `json:"fault,omitempty"`
-	Failure    *Failure    `json:"failure,omitempty"`
-	Run        *Run        `json:"run,omitempty"`
-	Usage      *Usage      `json:"usage,omitempty"`
-	Alarms     *Alarms     `json:"alarms,omitempty"`
-	Settlement *Settlement `json:"settlement,omitempty"`
+	Member      *Member      `json:"member,omitempty"`
+	Stored      *Stored      `json:"stored,omitempty"`
+	StoredRun   *StoredRun   `json:"stored_run,omitempty"`
+	Request     *Request     `json:"request,omitempty"`
+	Fault       *Fault       `json:"fault,omitempty"`
+	Failure     *Failure     `json:"failure,omitempty"`
+	Run         *Run         `json:"run,omitempty"`
+	Usage       *Usage       `json:"usage,omitempty"`
+	Alarms      *Alarms      `json:"alarms,omitempty"`
+	Settlement  *Settlement  `json:"settlement,omitempty"`
+	AwardReport *AwardReport `json:"award_report,omitempty"`
 
 	// Written only in a run on several machines.
 	Probe *Probe `json:"probe,omitempty"`

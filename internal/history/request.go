@@ -33,6 +33,8 @@ type Request struct {
 	Signal            *Order           `json:"signal,omitempty"` // Its Duration is the value's timeout.
 	Schedule          *Schedule        `json:"schedule,omitempty"`
 	WithdrawnSchedule uint64           `json:"withdrawn_schedule,omitempty"`
+	Award             *Award           `json:"award,omitempty"`
+	SignalAward       string           `json:"signal_award,omitempty"` // The name of the award of Signal.
 	Reserve           *ReserveChange   `json:"reserve,omitempty"`
 	Raise             *Raise           `json:"raise,omitempty"`
 	Service           *ServiceChange   `json:"service,omitempty"`

@@ -59,6 +59,7 @@ var alarmRules = []alarmRule{
 		affectsSite:   presenter.IsBelowFloor,
 		siteCondition: "charge is below the enforced floor",
 	},
+	{name: "award_at_risk", severity: "critical", findSubjects: findAwardsAtRisk},
 	{name: "schedule_at_risk", severity: "critical", findSubjects: findSchedulesAtRisk},
 	{name: "schedule_displaced", severity: "warning", findSubjects: findDisplacedSchedules},
 	{name: "split", severity: "warning", findCondition: findSplit},

@@ -56,6 +56,15 @@ func findSchedulesAtRisk(view *round.View) (subjects []subjectMessage) {
 	return subjects
 }
 
+func findAwardsAtRisk(view *round.View) (subjects []subjectMessage) {
+	for _, award := range view.State.Awards.Open {
+		if award.Risk.At != 0 {
+			subjects = append(subjects, subjectMessage{award.ID, presenter.DescribeAwardRisk(&award, award.Risk)})
+		}
+	}
+	return subjects
+}
+
 func findDisplacedSchedules(view *round.View) (subjects []subjectMessage) {
 	messages := presenter.DescribeDisplacements(view, func(found position.Displacement) bool {
 		subjects = append(subjects, subjectMessage{id: found.Schedule})

@@ -60,7 +60,8 @@ func markAudited(ctx context.Context) {
 func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte) ([]byte, *client.Error) {
 	audited := &auditedRequest{request: request, actor: actor, body: body}
 	audited.isAudited = strings.HasSuffix(request.URL.Path, "/site-imports/dry-run") ||
-		request.URL.Path == scheduleFilePath || request.URL.Path == limitFilePath
+		slices.Contains([]string{scheduleFilePath, scheduleCheckPath, awardFilePath, awardCheckPath, limitFilePath},
+			request.URL.Path)
 	response, failure := s.routeToLeader(
 		request.WithContext(context.WithValue(request.Context(), auditedKey{}, audited)),
 		body,

@@ -76,9 +76,11 @@ func convertSavedChange(
 		Version: client.Version(result.Version), Time: presenter.ConvertUnixMilli(int64(result.Time)),
 		Operation: string(result.Operation), Actor: result.Actor, Key: result.Key,
 		OrderID: uint64(result.Order), ScheduleID: uint64(result.Schedule), CallID: uint64(result.Call),
+		AwardID: uint64(result.Award),
 	}
 	if config.Role(token.Role) == config.RoleTrader {
-		isOwn, isTrade := result.Actor == token.Name, result.Order != 0 || result.Schedule != 0 || result.Call != 0
+		isOwn := result.Actor == token.Name
+		isTrade := result.Order != 0 || result.Schedule != 0 || result.Call != 0 || result.Award != 0
 		if !isOwn {
 			change.Key = ""
 		}

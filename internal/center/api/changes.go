@@ -46,10 +46,7 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ clien
 	if err := s.checkLargeSiteList(ctx, &change); err != nil {
 		return client.Change{}, err
 	}
-	var warnings []string
-	if check := selectPlausibilityCheck(&change); check != nil { // An order does not wait for the view.
-		s.backend.ReadApplied(func(view *round.View) { warnings, err = check(view) })
-	}
+	warnings, err := s.checkPlausibility(&change)
 	if err != nil {
 		return client.Change{}, err
 	}
@@ -145,7 +142,8 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
 		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites,
 		RaiseID: uint64(result.Raise), StopID: uint64(result.Stop), LoweredCount: result.LoweredCount,
-		ScheduleID: uint64(result.Schedule), Warnings: slices.Concat(result.Warnings, warnings),
+		ScheduleID: uint64(result.Schedule), AwardID: uint64(result.Award),
+		Warnings: slices.Concat(result.Warnings, warnings),
 	}, nil
 }
 
@@ -179,7 +177,7 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 		}
 		if !needsPass &&
 			(result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0 || result.Stop != 0 ||
-				result.Limit != "") {
+				result.Limit != "" || result.Award != 0) {
 			return client.Change{}, errNeedsPass
 		}
 		warnings := listWarnings(view, result)

@@ -189,6 +189,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerRaises(api)
 	s.registerStops(api)
 	s.registerLimits(api)
+	s.registerAwards(api)
 	s.registerTrading(api)
 	s.registerImport(api)
 	s.registerEnrollment(api)

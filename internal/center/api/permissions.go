@@ -87,6 +87,16 @@ var restrictedRoles = map[string][]config.Role{
 	"set-groups":       noRestrictedRole,
 	"import-groups":    noRestrictedRole,
 
+	"list-awards":      traderOnly,
+	"submit-award":     traderOnly,
+	"get-award":        traderOnly,
+	"export-award":     traderOnly,
+	"amend-award":      traderOnly,
+	"withdraw-award":   traderOnly,
+	"parse-award-file": traderOnly,
+	"check-award":      traderOnly,
+	"check-schedule":   traderOnly,
+
 	"update-settings":     noRestrictedRole,
 	"get-rebalance":       noRestrictedRole,
 	"start-rebalance":     noRestrictedRole,

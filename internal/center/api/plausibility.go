@@ -22,6 +22,13 @@ const minPlausibleDischarge = 6 * time.Minute
 // plausibilityCheck compares a change with the state before it, and warns of what its sender may not intend.
 type plausibilityCheck func(*round.View) (warnings []string, _ error)
 
+func (s *Server) checkPlausibility(change *fleet.Change) (warnings []string, err error) {
+	if check := selectPlausibilityCheck(change); check != nil { // An order does not wait for the view.
+		s.backend.ReadApplied(func(view *round.View) { warnings, err = check(view) })
+	}
+	return warnings, err
+}
+
 // selectPlausibilityCheck returns nil for a kind of change that has no check.
 func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	switch {
@@ -43,6 +50,8 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 		return bindCheck(checkSiteEdit, change)
 	case change.Economics != nil:
 		return bindCheck(checkEconomics, change)
+	case change.SetAward != nil || change.WithdrawAward != "" || change.SetSignal != nil && change.SetSignal.Award != "":
+		return bindCheck(checkAwardSupport, change)
 	case change.SetSignal != nil:
 		return bindCheck(checkSignalPower, change.SetSignal)
 	case change.StartRaise != nil:

@@ -38,7 +38,7 @@ func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result cl
 			result.Intervals = append(result.Intervals, client.PositionInterval{
 				CapabilityPeriod: query.convertOffers(intervals[index]),
 				Called:           sum.Called, Scheduled: sum.Scheduled, Ordered: sum.Ordered, Displaced: sum.Displaced,
-				RaiseIDs: sum.RaiseIDs,
+				RaiseIDs: sum.RaiseIDs, AwardedUp: sum.AwardedUp, AwardedDown: sum.AwardedDown,
 			})
 		}
 	})
@@ -53,18 +53,22 @@ func convertDisplacement(displacement position.Displacement) client.Displacement
 }
 
 // listSaleWarnings names the schedules that a saved change displaces, the trades that it offsets, and the schedules
-// that are at risk after it (D4). A higher floor also names the standby calls that it outranks.
+// and awards that are at risk after it (D4). A higher floor also names the standby calls that it outranks.
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
 	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
 		change.Economics != nil || change.SetService != nil || change.EditSite != nil || change.SetGroups != nil ||
 		change.RetireSite != "" || change.RevokeCertificate != "" || change.CancelOrder != 0 || change.EndCall != 0 ||
-		change.SetLimit != nil || change.RemoveLimit != ""
+		change.SetLimit != nil || change.RemoveLimit != "" || change.SetAward != nil
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules
-		mayAffectSchedules = len(book.Open) > 0 &&
+		mayAffectSchedules = len(book.Open)+len(view.State.Awards.Open) > 0 &&
 			(mayAffectSchedules || change.SetReserves != nil && !view.KeepsSoldEnergy(result.Sites))
-		if change.SetSignal != nil { // Its later values are unknown, so nothing can be computed ahead.
+		if value := change.SetSignal; value != nil && value.Award != "" {
+			if award := view.State.Awards.FindByName(value.Award); award != nil && award.Risk.At != 0 {
+				warnings = []string{presenter.DescribeAwardRisk(award, award.Risk)}
+			}
+		} else if value != nil { // Its later values are unknown, so nothing can be computed ahead.
 			warnings = presenter.DescribeRisks(view.State, book.Risks)
 		}
 		if change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil {
@@ -98,9 +102,14 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 		return append(warnings, uncheckedSalesWarning)
 	}
 	inputs.Position = round.SubtractOfflineParts(s.backend.ReadApplied, inputs.Position)
-	risks := inputs.ListRisks()
+	risks, awardRisks := inputs.ListRisks(), inputs.ListAwardRisks()
 	s.backend.ReadApplied(func(view *round.View) {
 		warnings = slices.Concat(warnings, presenter.DescribeRisks(view.State, risks))
+		for _, award := range view.State.Awards.Open {
+			if risk, exists := awardRisks[award.ID]; exists {
+				warnings = append(warnings, presenter.DescribeAwardRisk(&award, risk))
+			}
+		}
 	})
 	return warnings
 }

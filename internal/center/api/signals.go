@@ -16,6 +16,12 @@ import (
 func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.SignalValue]) (client.Change, error) {
 	body := input.Body
 	err := s.checkSoldEnergyOption(body.TakesSoldEnergy)
+	if body.Award != "" && body.TakesSoldEnergy {
+		err = newFinalRefusal(
+			client.CodeInvalid,
+			"take_sold_energy does not apply to an award, which has its own energy",
+		)
+	}
 	if err != nil {
 		return client.Change{}, err
 	}
@@ -26,9 +32,9 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetSignal: &fleet.SignalValue{
 		Region: body.Region, Power: body.Power, Source: body.Source, Sequence: body.Sequence,
 		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
-		TakesSoldEnergy: body.TakesSoldEnergy,
+		TakesSoldEnergy: body.TakesSoldEnergy, Award: body.Award,
 	}})
-	if err == nil && !body.TakesSoldEnergy {
+	if err == nil && !body.TakesSoldEnergy && body.Award == "" {
 		change.Warnings = presenter.AppendText(change.Warnings, s.describeCurtailment(ctx, body.Region, body.Power))
 	}
 	return change, err
@@ -41,7 +47,7 @@ func (s *Server) describeCurtailment(ctx context.Context, region string, power c
 	var hasPromisedEnergy bool
 	s.backend.ReadApplied(func(view *round.View) {
 		scope, _ = view.State.FindScope(region)
-		if len(view.State.Schedules.Open) > 0 || view.State.Calls.HasScheduled() {
+		if view.State.HasSoldEnergy() {
 			excessWarnings, _ := checkSignalPower(view, &fleet.SignalValue{Region: region, Power: power})
 			hasPromisedEnergy = len(excessWarnings) == 0
 		}
@@ -80,8 +86,14 @@ func (s *Server) listSignals(context.Context, *struct{}) (client.SignalList, err
 		for _, signal := range view.State.Signals {
 			if !signal.IsExpired {
 				list.Signals = append(list.Signals, client.Signal{
-					Region: signal.Region, Power: signal.Power, Actor: signal.Actor,
-					StartedAt: signal.StartedAt.Time(), SavedAt: signal.SavedAt.Time(),
+					Region: view.State.GetScopePath(
+						signal.Scope,
+					),
+					Award:     signal.Award,
+					Power:     signal.Power,
+					Actor:     signal.Actor,
+					StartedAt: signal.StartedAt.Time(),
+					SavedAt:   signal.SavedAt.Time(),
 					ExpiresAt: signal.GetExpiry().Time(),
 				})
 			}

@@ -96,9 +96,14 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", describeSchedule(change.SetSchedule, result))
 	case change.WithdrawSchedule != 0:
 		addPart("", formatFields("schedule_id", change.WithdrawSchedule))
+	case change.SetAward != nil:
+		addPart("", describeAward(change.SetAward, result))
+	case change.WithdrawAward != "":
+		addPart("", formatFields("award_id", result.Award, "name", change.WithdrawAward))
 	case change.SetSignal != nil:
 		value := change.SetSignal
-		addPart("", formatFields("region", value.Region, "power_w", &value.Power, "timeout", value.Timeout))
+		addPart("", formatFields("region", value.Region, "award", value.Award,
+			"power_w", &value.Power, "timeout", value.Timeout))
 	case change.PlaceCall != nil:
 		call := change.PlaceCall
 		addPart("", formatFields(
@@ -182,6 +187,26 @@ func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) stri
 		previous = interval
 	}
 	return strings.TrimSpace(string(text))
+}
+
+func describeAward(request *fleet.AwardRequest, result *fleet.Result) string {
+	parts := []string{
+		formatFields(
+			"award_id",
+			result.Award,
+			"name",
+			request.Name,
+			"scope",
+			request.Region,
+			"duration",
+			request.Duration,
+		),
+	}
+	for _, interval := range request.Intervals {
+		parts = append(parts, formatFields("start", interval.Start, "end", interval.End,
+			"up_w", &interval.Up, "down_w", &interval.Down, "price_per_mwh", interval.Price))
+	}
+	return strings.Join(parts, " ")
 }
 
 func describeEconomics(update *commercial.Update, addPart func(siteID, detail string)) {

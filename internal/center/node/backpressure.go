@@ -34,7 +34,7 @@ var errAuditBacklog = backlogError{errors.New("the audit log has yet to save ear
 func isUrgent(change *fleet.Change) bool {
 	return change.PlaceCall != nil || change.EndCall != 0 || change.StartRaise != nil || change.CancelOrder != 0 ||
 		change.WithdrawSchedule != 0 || change.RevokeCertificate != "" || change.Tokens != nil ||
-		change.UpdateOpenADR != nil || change.SetLimit != nil
+		change.UpdateOpenADR != nil || change.SetLimit != nil || change.WithdrawAward != ""
 }
 
 // checkBacklogs returns an error if settlement or the audit log is too far behind for change, whose encoded size is

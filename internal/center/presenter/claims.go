@@ -18,6 +18,7 @@ import (
 func ConvertClaim(claim position.Claim, names fleet.ScopeNames) client.Claim {
 	converted := client.Claim{Kind: claim.Kind.String(), ID: claim.ID, Power: claim.Power, Energy: claim.Energy}
 	converted.Region = names.GetPath(claim.Scope)
+	converted.Up, converted.Down = claim.Capacity.Up, claim.Capacity.Down
 	if claim.Start != 0 {
 		converted.Start = claim.Start.Time()
 	}

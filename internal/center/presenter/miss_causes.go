@@ -2,10 +2,12 @@ package presenter
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -19,11 +21,16 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 	remaining, tolerance := target-scope.unconfirmedPower, scope.getTolerance(target)
 	attainable := f.limitToRegionTargets(order.Scope, scope.available).Clamp(remaining)
 	withheld := attainable - scope.dispatchedPower
+	holdsCapacity := func(claim position.Claim) bool {
+		return claim.Kind == position.KindAward && claim.Concerns(order.Scope)
+	}
 	switch {
 	case scope.countByLimit[wire.LimitOperatorStop] > 0 && scope.available.Clamp(remaining) != remaining:
 		return "an operator's stop holds sites of its scope at 0 W"
 	case withheld > tolerance && f.chargesForReserve:
 		return "the standby commitment needs the remaining charge, and takes precedence"
+	case units.LimitAmount(withheld, target).Abs() > tolerance && slices.ContainsFunc(f.claims, holdsCapacity):
+		return "a capacity award holds the remaining power or energy, and takes precedence"
 	case units.LimitAmount(withheld, target).Abs() > tolerance && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy:
 		return SoldEnergyReason
 	case (attainable - scope.available.Clamp(remaining)).Abs() > tolerance:

@@ -73,6 +73,9 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 			target -= claim.Power
 		}
 	}
+	awardPower := position.SumAwardPower(f.claims, order.Scope)
+	scope.subtractPower(awardPower)
+	target -= awardPower
 	subtractSignal := func(power units.Watts) units.Watts {
 		return power - position.ComputeSignalPower(f.claims, order.Scope, power+scope.unconfirmedPower)
 	}

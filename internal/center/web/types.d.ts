@@ -191,12 +191,29 @@ interface Schedule {
   withdrawn?: { start: string; end: string; discharge_wh: number; charge_wh: number };
 }
 
+interface AwardInterval { start: string; end: string; up_w?: number; down_w?: number; price_per_mwh?: number }
+
+interface AwardRow extends AwardInterval {
+  status: string; observed_ms: number; unobserved_ms: number; available_up_w: number; available_down_w: number;
+  precision?: number; mileage_w: number; payment?: number;
+}
+
+interface AwardBase { start: string; end: string; power_w: number; restoration_w: number }
+
+interface Award {
+  id: number; name: string; state: string; scope?: string; duration_ms: number; total: AwardRow;
+  risk?: { at: string; missing_up_w: number; missing_down_w: number; call_id?: number };
+  rows?: AwardRow[]; bases?: AwardBase[];
+}
+
 interface Signal {
+  award?: string;
   region?: string; power_w: number; actor: string; started_at: string; saved_at: string; expires_at: string;
 }
 
 interface Claim {
   kind: string; id?: number; region?: string; start?: string; end?: string; power_w?: number; energy_wh?: number;
+  up_w?: number; down_w?: number;
 }
 
 interface FirmPower { power_w: number; peak_safe_power_w: number; cost: number; limit: string; binding?: Claim }
@@ -212,6 +229,7 @@ interface Position {
   time: string; coverage: Coverage; claims: Claim[];
   intervals: (CapabilityPeriod & {
     called_w: number; scheduled_w: number; ordered_w: number; displaced_w: number; raise_ids?: number[];
+    awarded_up_w?: number; awarded_down_w?: number;
   })[];
 }
 

@@ -25,10 +25,16 @@ type Sale struct {
 	// Scope is a scope index.
 	Scope     int
 	Intervals []fleet.ScheduleInterval
+
+	// award is set if the request is for that award. Each power of Intervals then stands for the larger of its sides.
+	award *fleet.Award
 }
 
 // addTo returns claims after the sale.
 func (s Sale) addTo(claims position.Position) position.Position {
+	if s.award != nil {
+		return s.addAwardTo(claims)
+	}
 	schedule := fleet.Schedule{ID: cmp.Or(s.ID, requestedID), Scope: s.Scope}
 	isReplaced := func(claim position.Claim) bool { return claim.IsSale() && claim.ID == uint64(s.ID) }
 	return claims.Remove(isReplaced).Add(schedule.ListClaims(s.Intervals)...)
@@ -139,7 +145,19 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 	newSlots := f.buildSlots(after, boundaries)
 	var oldSlots []slot
 	var baseline *solution
-	f.solveSlots(newSlots, variant, func(added shortfall) bool {
+	getOldSlots := func() []slot {
+		if oldSlots == nil {
+			oldSlots = f.buildSlots(before, boundaries)
+		}
+		return oldSlots
+	}
+	getBaseline := func() *solution {
+		if baseline == nil {
+			baseline = f.solveSlots(getOldSlots(), variant, nil)
+		}
+		return baseline
+	}
+	solved := f.solveSlots(newSlots, variant, func(added shortfall) bool {
 		hasNewSale := slices.ContainsFunc(newSlots[added.slot].claims, func(claim position.Claim) bool {
 			return claim.ID == requestedID && claim.Scope == added.target.Region
 		})
@@ -150,20 +168,17 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 				(old.missing > 0) == (added.missing > 0) && isNoFurther &&
 				float64(added.missing.Abs()-old.missing.Abs()) <= getTolerance(added.target.Power)
 		}
-		if oldSlots == nil {
-			oldSlots = f.buildSlots(before, boundaries)
-		}
 		// A baseline without a network would excuse a shortfall that the network removes.
 		hadTarget := variant.coverage != energyplan.CoverNone &&
-			dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
-		if hadTarget && baseline == nil {
-			baseline = f.solveSlots(oldSlots, variant, nil)
-		}
-		if !hadTarget || !slices.ContainsFunc(baseline.shortfalls, isAsLarge) {
+			dispatch.FindTarget(getOldSlots()[added.slot].targets, added.target.Region) != nil
+		if !hadTarget || !slices.ContainsFunc(getBaseline().shortfalls, isAsLarge) {
 			found = &added
 		}
 		return found != nil
 	})
+	if found == nil {
+		return solved.findNewAwardShortfall(getBaseline)
+	}
 	return found
 }
 
@@ -187,7 +202,10 @@ func (f *Fleet) explainFailure(request Sale, failure *shortfall, failureWork int
 	}
 	reason := fmt.Sprintf("interval %d, from %s to %s, ",
 		index+1, failing.Start.FormatRFC3339(), failing.End.FormatRFC3339())
+	noun := "schedule"
 	switch {
+	case request.award != nil:
+		noun, reason = "award", reason+request.describeAwardFit(fit)
 	case failing.Power == 0:
 		reason += "holds the scope at rest, which does not fit"
 	case failing.Power.Abs() < 10*units.Kilowatt || (failing.Power-fit.Power).Abs() < units.Kilowatt:
@@ -200,11 +218,15 @@ func (f *Fleet) explainFailure(request Sale, failure *shortfall, failureWork int
 		if claim.Kind == position.KindCall && claim.Start <= failure.at && failure.at < claim.End {
 			reason += fmt.Sprintf(" beside standby call %d", claim.ID)
 		}
+		if claim.Kind == position.KindCapacity && claim.Start <= failure.at && failure.at < claim.End &&
+			claim.Concerns(request.Scope) && (request.award == nil || claim.ID != uint64(request.award.ID)) {
+			reason += fmt.Sprintf(" beside award %d", claim.ID)
+		}
 	}
 	if failure.at >= failing.End {
 		reason += ", because the rest is needed at " + failure.at.FormatRFC3339()
 	}
-	reason += fmt.Sprintf("; the whole schedule would fit at %.1f%% of its power", fit.Percent)
+	reason += fmt.Sprintf("; the whole %s would fit at %.1f%% of its power", noun, fit.Percent)
 	if search.isLowerBound {
 		reason += "; the search reached its work limit, so more may fit"
 	}

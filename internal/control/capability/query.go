@@ -134,7 +134,8 @@ func findBinding(
 		case claim.End <= start || !claim.Concerns(scope):
 			return false
 		case limit == LimitSoldPower || limit == LimitSoldEnergy:
-			return claim.Kind == position.KindCall || claim.Kind.HasPower() && side.getSign()*float64(claim.Power) > 0
+			return claim.Kind == position.KindCall || claim.Kind == position.KindCapacity ||
+				claim.Kind.HasPower() && side.getSign()*float64(claim.Power) > 0
 		case limit == LimitEnergy:
 			return side == discharge && claim.Kind == position.KindCommitment && claim.Energy > 0
 		default:
@@ -244,7 +245,9 @@ func (o *offerSum) addCohort(
 		rating, meter, start := site.Power.Max, step.MaxPower, steps[0].Before.High
 		required := max(step.Required.Low, step.Floor+step.KeptEnergy)
 		end, raised := min(step.ShareChange, step.Floor), step.Floor
+		held := step.GetHeldPower().High
 		if side == charge {
+			held = step.GetHeldPower().Low
 			rating, meter, start = site.Power.Min, step.MinPower, steps[0].Before.Low
 			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.Required.High
 		}
@@ -252,7 +255,7 @@ func (o *offerSum) addCohort(
 		opposedPower, opposedDrain := sign*min(sign*step.Power, 0), sign*min(sign*soldDrain, 0)
 		applyLimit(LimitPower, float64(rating)-opposedPower)
 		applyLimit(LimitScope, sign*getCeiling(current)-opposedPower)
-		applyLimit(LimitMeter, meter-opposedPower)
+		applyLimit(LimitMeter, meter+held-opposedPower)
 		applyLimit(LimitEnergy, battery.ComputePower(start-opposedDrain-end, hours))
 		applyLimit(LimitRaise, battery.ComputePower(start-opposedDrain-raised, hours))
 		applyLimit(LimitSoldPower, meter-step.Power)

@@ -103,7 +103,7 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 					times = append(times, claim.Start+(claim.End-claim.Start)*part/callSlotCount)
 				}
 			}
-			if claim.Kind.HasPower() {
+			if claim.Kind.HasPower() || claim.Kind == position.KindCapacity {
 				end = max(end, claim.End)
 			}
 		}

@@ -75,6 +75,8 @@ type Reserve struct {
 	Pending units.WattHours
 	// Released is what the active calls have taken from the shares. That energy is above the sites' floors.
 	Released units.WattHours
+	// MissingContingency is what the sites are to charge for, beyond their free charge, to restore the contingency.
+	MissingContingency units.WattHours
 }
 
 // NewSupply takes ownership of sites.

@@ -47,7 +47,7 @@ func isSameTrade(x, y position.Claim) bool {
 
 // sumMissedEnergy returns what the schedules, calls and raises lack for want of energy. No band keeps power for them.
 func (s *solution) sumMissedEnergy() float64 {
-	energy := s.plan.MissingReserve
+	energy := s.sumMissedAwards() + s.plan.MissingReserve
 	for _, found := range s.shortfalls {
 		if found.missing -= found.unreachable; len(s.listSales(&found)) > 0 {
 			energy += float64(found.missing.Abs()) * s.slots[found.slot].hours

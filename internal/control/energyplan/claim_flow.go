@@ -164,7 +164,8 @@ func (f *claimFlow) addBattery(batteryIndex int, steps []Step) {
 	var laterArcs []int32 // These are the storage arcs from the slot of the choice on.
 	for slotIndex := range f.slots {
 		step, hours, energy := &steps[slotIndex], f.plan.Slots[slotIndex].Hours, f.energies[slotIndex+1]
-		storage, nextNode := Range{min(step.Floor+step.KeptEnergy, step.after.High), battery.Capacity}, int32(gridNode)
+		storage := Range{min(step.Floor+step.KeptEnergy, step.after.High), step.getCeiling(battery, step.after.Low)}
+		nextNode := int32(gridNode)
 		if next := slotIndex + 1; next < len(f.slots) {
 			if f.plan.slots[next].lacksReserve &&
 				steps[next].ShareChange < steps[next].ReserveHeadroom-minReserveEnergy {

@@ -96,6 +96,9 @@ func (d *divider) divideSlot(slotIndex int, precedesDischarge bool) {
 		d.reaches[index] = d.advanceReach(slotIndex, index, before, &d.limits[index])
 	}
 	d.pool.endSlot(d.given, d.previous, d.reaches)
+	for index := range d.Batteries {
+		d.recordDeficit(slotIndex, index)
+	}
 	if slot.EndingCallFraction > 0 {
 		d.improveEarlierSlots(slotIndex)
 		d.pool.endCalls(slot.EndingCallFraction, d.given, d.reaches)
@@ -132,7 +135,7 @@ func (d *divider) computeBid(index int, hours float64) bid {
 	if math.Abs(emptying*hours) < minBidEnergy {
 		emptying = 0
 	}
-	filling := battery.ComputePower(reach.Low-battery.Capacity, hours)
+	filling := battery.ComputePower(reach.Low-limits.getCeiling(battery, reach.Low), hours)
 	minPower := Clamp(limits.MinPower, filling, Clamp(emptying, 0, math.MaxFloat64))
 	if limits.KeptEnergy > 0 && emptying > 0 {
 		emptying = battery.ComputePower(max(reach.High-limits.Floor-limits.KeptEnergy, 0), hours)

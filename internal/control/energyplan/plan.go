@@ -52,6 +52,8 @@ type slotResult struct {
 	lacksReserve bool
 	// dueReserveFraction is the part of the placed reserve that Slot.IsDisplacementDue needs.
 	dueReserveFraction float64
+	// deficits is nil, or indexed like Problem.Batteries.
+	deficits []Deficit
 }
 
 type targetResult struct {
@@ -254,5 +256,6 @@ func (p *Plan) advanceReach(slotIndex, batteryIndex int, before Range, limits *L
 		after = Range{before.Low - drain, min(before.High-drain, battery.Capacity)}
 	}
 	after.Low = Clamp(after.Low, limits.Floor+limits.KeptEnergy, after.High)
+	after.High = min(after.High, limits.getCeiling(battery, after.Low))
 	return after
 }

@@ -60,6 +60,8 @@ type Limits struct {
 	Floor, ForcedFloor float64
 	// KeptEnergy lies above Floor. No target may spend it.
 	KeptEnergy float64
+	// Held is nil, or what Subtract has removed.
+	Held *Hold
 	// The unplaced reserve takes up to ReserveHeadroom of the energy above ReserveFloor.
 	ReserveFloor, ReserveHeadroom float64
 	// IsRamp is set if ForcedFloor rises through the slot, so that a forced recharge lies at its end.

@@ -106,16 +106,24 @@ func (r *reservePool) placePresentCharge(limits []Limits, reaches []Range) {
 // placeCharge places the missing reserve in the energies that getEnergy returns. The batteries that have gained some of
 // that evenly through a slot give what they have gained first.
 func (r *reservePool) placeCharge(limits []Limits, getEnergy func(index int) (energy, gain float64)) {
-	r.placed += r.moveShares(r.getMissing(), func(index int) portion {
-		battery, change := &r.batteries[index], r.getChange(index).getNet()
-		energy, gain := getEnergy(index)
-		free := (energy - limits[index].ReserveFloor - change) * battery.Efficiency
-		limit := min(free, (limits[index].ReserveHeadroom-change)*battery.Efficiency)
-		if gain > 0 {
-			return portion{stock: free, weight: gain * battery.Efficiency, limit: limit}
+	for _, leavesHolds := range [...]bool{true, false} { // The allocator takes held charge last.
+		if leavesHolds && !slices.ContainsFunc(limits, func(own Limits) bool { return own.Held != nil }) {
+			continue
 		}
-		return portion{stock: limit, weight: limit, limit: limit}
-	}, func(change *shareChange, energy float64) { change.placed += energy })
+		r.placed += r.moveShares(r.getMissing(), func(index int) portion {
+			battery, change, held := &r.batteries[index], r.getChange(index).getNet(), limits[index].Held
+			energy, gain := getEnergy(index)
+			if leavesHolds && held != nil {
+				energy = min(energy, battery.Capacity-held.Capacity) - held.Energy
+			}
+			free := (energy - limits[index].ReserveFloor - change) * battery.Efficiency
+			limit := min(free, (limits[index].ReserveHeadroom-change)*battery.Efficiency)
+			if gain > 0 {
+				return portion{stock: free, weight: gain * battery.Efficiency, limit: limit}
+			}
+			return portion{stock: limit, weight: limit, limit: limit}
+		}, func(change *shareChange, energy float64) { change.placed += energy })
+	}
 }
 
 // moveShares divides up to amount among the portions of the batteries, and returns the sum. Both are after losses.

@@ -85,6 +85,10 @@ func (p *Plan) setRequired(batteryIndex int, isPrepared bool, bindsReserve []boo
 		if due := step.placed * p.slots[index].dueReserveFraction; due > 0 {
 			floor = max(floor, step.Floor-step.placed+due)
 		}
+		if step.Held != nil && step.Held.Energy > 0 {
+			floor = max(floor, step.Floor+step.Held.Energy)
+		}
+		required.High = min(required.High, step.getCeiling(battery, step.after.Low))
 		required.Low = max(required.Low, min(floor, step.after.High))
 		required.High = max(required.High, step.Floor)
 		prepared.Low = Clamp(min(prepared.Low, step.after.High), required.Low, max(required.Low, required.High))

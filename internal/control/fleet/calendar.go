@@ -161,6 +161,7 @@ func (t *transaction) advanceCalendar() {
 	t.Orders.shiftActive(steppedAt, step, t.RecordsClockSteps())
 	if step < 0 {
 		t.Schedules.markDelivered(steppedAt)
+		t.Awards.markDelivered(steppedAt)
 	}
 	if t.RecordsClockSteps() {
 		t.splitSignals(steppedAt, step)

@@ -60,6 +60,10 @@ type Change struct {
 	SetSignal        *SignalValue             `json:",omitempty"`
 	CloseMonth       *commercial.MonthClosure `json:",omitempty"`
 
+	// SetAward, and WithdrawAward with the name of an award, need State.AcceptsAwards.
+	SetAward      *AwardRequest `json:",omitempty"`
+	WithdrawAward string        `json:",omitempty"`
+
 	Tokens            *credential.TokenUpdate      `json:",omitempty"`
 	EnrollmentTokens  *credential.EnrollmentTokens `json:",omitempty"`
 	EnrollSite        *credential.Enrollment       `json:",omitempty"`
@@ -77,8 +81,11 @@ type Change struct {
 // IsDispatch reports whether the change changes a target.
 func (c *Change) IsDispatch() bool {
 	return c.PlaceOrder != nil || c.CancelOrder != 0 || c.PlaceCall != nil || c.EndCall != 0 ||
-		c.SetSchedule != nil || c.WithdrawSchedule != 0 || c.SetSignal != nil
+		c.SetSchedule != nil || c.WithdrawSchedule != 0 || c.SetSignal != nil || c.SetAward != nil || c.WithdrawAward != ""
 }
+
+// NeedsAdmission reports whether the change is saved only with the leader's verdict on it.
+func (c *Change) NeedsAdmission() bool { return c.SetSchedule != nil || c.SetAward != nil }
 
 // SiteDefinition describes a new site. One change adds all of its sites or none.
 type SiteDefinition struct {

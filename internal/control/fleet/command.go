@@ -143,6 +143,8 @@ type Command struct {
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
 	SetsRisks bool
 	Risks     []ScheduleRisk
+	// Awards need State.AcceptsAwards.
+	Awards []AwardUpdate
 	// AuditedSequence is the newest change of State.Audit that the audit log is known to hold.
 	AuditedSequence uint64
 }
@@ -150,7 +152,7 @@ type Command struct {
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
-		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) +
+		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) + len(c.Awards) +
 		len(c.OfflineParts) + len(c.OfflineConfirmations) + len(c.OfflineReleases) + c.Allowances.CountItems()
 	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 && c.EarlierRefill.Deadline == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&

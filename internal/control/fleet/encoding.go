@@ -116,6 +116,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 90, &c.AdoptedOperatorStops, MaxSiteCount, codeSiteIndex)
 	codec.Struct(coder, 100, &c.Allowances, codeAllowanceRound)
 	codec.List(coder, 110, &c.GroupPower, scopetree.MaxGroupCount, codeGroupPower)
+	codec.List(coder, 125, &c.Awards, 2*maxOpenAwardCount, codeAwardUpdate)
 }
 
 func codeGroupPower(coder *codec.Codec, power *GroupPower) {

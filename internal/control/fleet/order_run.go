@@ -134,7 +134,7 @@ func (t *transaction) recordOrderPower() {
 	if t.RecordsSettledOrderPower() {
 		computeOwnPowers = position.ComputeSettledPowers
 	}
-	claims, powers := t.ListActiveClaims(t.Schedules.AdvancedTo), t.command.getPowers()
+	claims, powers := t.ListActiveClaims(t.GetAdvancedTime()), t.command.getPowers()
 	own := computeOwnPowers(claims, powers)
 	for index := range t.Orders.Open {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
@@ -142,6 +142,7 @@ func (t *transaction) recordOrderPower() {
 			if order.Scope != dispatch.FleetRegion && own.Has(order.Scope) && t.RecordsRegionalOrderPower() {
 				power = own.Sum(order.Scope)
 			}
+			power -= position.SumAwardPower(claims, order.Scope)
 			if t.ExcludesSignalsFromOrderRuns() {
 				power -= position.ComputeSignalPower(claims, order.Scope, power)
 			}

@@ -39,19 +39,20 @@ func (s *State) GetPosition(now UnixMilli) position.Position {
 		schedule := &s.Schedules.Open[index]
 		claims = append(claims, schedule.ListClaims(schedule.ListRemaining(now))...)
 	}
-	claims = append(claims, s.Orders.listOpenClaims()...)
+	claims = append(s.Awards.appendClaims(claims, now), s.Orders.listOpenClaims()...)
 	return position.New(now, len(s.Regions), s.Signals.appendClaims(claims))
 }
 
-// HasPowerClaims reports whether a call, a schedule, an order or a signal is open.
+// HasPowerClaims reports whether a call, an award, a schedule, an order or a signal is open.
 func (s *State) HasPowerClaims() bool {
-	return len(s.Schedules.Open)+len(s.Orders.Open)+len(s.Signals.appendClaims(nil))+len(s.Calls.ListOpen()) > 0
+	tradeCount := len(s.Schedules.Open) + len(s.Awards.Open) + len(s.Orders.Open)
+	return tradeCount+len(s.Signals.appendClaims(nil))+len(s.Calls.ListOpen()) > 0
 }
 
-// HasSoldEnergy reports whether the sites must prepare for a claim: a schedule, an announced call, or an order that
+// HasSoldEnergy reports whether the sites must prepare for a claim: a schedule, an award, an announced call, or an order that
 // was placed before its start.
 func (s *State) HasSoldEnergy() bool {
-	return len(s.Schedules.Open) > 0 ||
+	return len(s.Schedules.Open)+len(s.Awards.Open) > 0 ||
 		slices.ContainsFunc(s.Orders.Open, func(order Order) bool { return order.Start > order.SavedAt }) ||
 		s.Calls.HasScheduled()
 }
@@ -77,7 +78,7 @@ func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
 			claims = append(claims, order.GetClaim())
 		}
 	}
-	return s.Signals.appendClaims(claims)
+	return s.Signals.appendClaims(s.appendAwardClaims(claims, at))
 }
 
 // ListDisplacements returns what orders and calls have displaced of a schedule, and will, as far as they are kept.
@@ -161,7 +162,7 @@ func (o *Order) GetClaim() position.Claim {
 
 func (s Signals) appendClaims(claims []position.Claim) []position.Claim {
 	for _, signal := range s {
-		if !signal.IsExpired {
+		if !signal.IsExpired && signal.AwardID == 0 {
 			claims = append(claims, position.Claim{
 				Kind: position.KindSignal, Scope: signal.Scope,
 				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power,

@@ -3,6 +3,9 @@ package fleet
 // readPreviousTrade returns the order, schedule or standby call that change ends or replaces.
 // A call is a change with both PlaceCall and, for its ID, EndCall.
 func (t *transaction) readPreviousTrade(change *Change) []Change {
+	if change.SetAward != nil || change.WithdrawAward != "" {
+		return t.readPreviousAward(change)
+	}
 	scheduleID := change.WithdrawSchedule
 	if change.SetSchedule != nil {
 		scheduleID = change.SetSchedule.ID

@@ -206,6 +206,7 @@ type UsedIdentifiers struct {
 	SiteCount, RegionCount, GroupCount int
 	LastOrderID                        OrderID
 	LastScheduleID                     ScheduleID
+	LastAwardID                        AwardID
 	LastCallID                         CallID
 }
 
@@ -214,6 +215,7 @@ type UsedIdentifiers struct {
 func (s *State) ReserveIdentifiers(used UsedIdentifiers) {
 	s.Orders.LastID = max(s.Orders.LastID, used.LastOrderID)
 	s.Schedules.LastID = max(s.Schedules.LastID, used.LastScheduleID)
+	s.Awards.LastID = max(s.Awards.LastID, used.LastAwardID)
 	s.LastLostCallID = max(s.LastLostCallID, used.LastCallID)
 	for len(s.Groups) < used.GroupCount { // No request can name these, because their paths have a space.
 		number := scopetree.GroupNumber(len(s.Groups) + 1)

@@ -124,6 +124,10 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return t.setSchedule(request, result)
 	case change.WithdrawSchedule != 0:
 		return OperationWithdrawSchedule, t.withdrawSchedule(change, result)
+	case change.SetAward != nil:
+		return t.setAward(request, result)
+	case change.WithdrawAward != "":
+		return OperationWithdrawAward, t.withdrawAward(change, result)
 	case change.PlaceCall != nil:
 		return OperationPlaceCall, t.placeCall(change, result)
 	case change.EndCall != 0:

@@ -91,6 +91,8 @@ type Result struct {
 	Stop StopID `json:",omitempty"`
 	// Limit is the name of the limit that the change set or removed.
 	Limit string `json:",omitempty"`
+	// Award is the award that the change saved or withdrew.
+	Award AwardID `json:",omitempty"`
 	// LoweredCount is the number of sites at which SetReserves lowered a floor.
 	LoweredCount int
 	// Schedule is the schedule that the change saved or withdrew. Warnings are those of its Admission.

@@ -55,6 +55,9 @@ type Admission struct {
 	Revision uint64
 	Refusal  *Refusal `json:",omitempty"`
 	Warnings []string `json:",omitempty"`
+	// Bases are those of an award before StatedUntil.
+	Bases       []AwardBase `json:",omitempty"`
+	StatedUntil UnixMilli   `json:",omitempty"`
 }
 
 // ScheduleFit says what the fleet could deliver in place of a refused schedule.
@@ -68,7 +71,7 @@ type ScheduleFit struct {
 
 // lacksAdmission reports whether request needs a new verdict, so that two requests never get the same energy.
 func (t *transaction) lacksAdmission(request *Request) bool {
-	return request.Change.SetSchedule != nil &&
+	return request.Change.NeedsAdmission() &&
 		(request.Admission == nil || request.Admission.Revision != t.Schedules.Revision)
 }
 
@@ -182,11 +185,14 @@ func (t *transaction) withdrawSchedule(change *Change, result *Result) *Refusal 
 	return nil
 }
 
-// withdrawAllTrades ends every schedule and signal at now.
+// withdrawAllTrades ends every schedule, award and signal at now.
 func (s *State) withdrawAllTrades(now UnixMilli) {
 	t := transaction{State: s, command: &Command{Time: now}}
 	for _, schedule := range slices.Clone(s.Schedules.Open) {
 		t.withdrawSchedule(&Change{Actor: schedule.Actor, WithdrawSchedule: schedule.ID}, &Result{})
+	}
+	for _, award := range slices.Clone(s.Awards.Open) {
+		t.withdrawAward(&Change{Actor: award.Actor, WithdrawAward: award.Name}, &Result{})
 	}
 	s.Signals = nil
 }

@@ -51,6 +51,9 @@ func (s *State) GetTradedZones() scopetree.Partition {
 	for index := range s.Schedules.Open {
 		scopes = append(scopes, s.Schedules.Open[index].Scope)
 	}
+	for index := range s.Awards.Open {
+		scopes = append(scopes, s.Awards.Open[index].Scope)
+	}
 	for index := range s.Signals {
 		if !s.Signals[index].IsExpired {
 			scopes = append(scopes, s.Signals[index].Scope)

@@ -26,6 +26,8 @@ type SignalSpan struct {
 	WattMilliseconds int64
 	// StepCount is that of the Calendar by which the span is dated.
 	StepCount int
+	// AwardID is that of the signal.
+	AwardID AwardID
 }
 
 // GetMeanPower returns the mean of the signal from Start to End.
@@ -34,7 +36,7 @@ func (s SignalSpan) GetMeanPower() units.Watts {
 }
 
 // SignalHistory holds the newest spans of replaced signal values.
-// Those of one Scope and StepCount ascend and do not overlap.
+// Those of one Scope, AwardID and StepCount ascend and do not overlap.
 type SignalHistory []SignalSpan
 
 // addValue records the time from start until now for which the value of signal has applied. No span continues past
@@ -42,7 +44,7 @@ type SignalHistory []SignalSpan
 func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundaries []UnixMilli, stepCount int) {
 	spans, end := *h, min(signal.GetExpiry(), now)
 	last := len(spans) - 1
-	for last >= 0 && spans[last].Scope != signal.Scope {
+	for last >= 0 && (spans[last].Scope != signal.Scope || spans[last].AwardID != signal.AwardID) {
 		last--
 	}
 	if last >= 0 && spans[last].StepCount == stepCount {
@@ -61,7 +63,10 @@ func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundarie
 			spanEnd = min(spanEnd, boundaries[next])
 		}
 		if last < 0 || spans[last].Start < spanStart {
-			spans, last = append(spans, SignalSpan{Scope: signal.Scope, Start: start, StepCount: stepCount}), len(spans)
+			last = len(spans)
+			spans = append(spans, SignalSpan{
+				Scope: signal.Scope, Start: start, StepCount: stepCount, AwardID: signal.AwardID,
+			})
 		}
 		spans[last].End = spanEnd
 		spans[last].WattMilliseconds += int64(signal.Power) * int64(spanEnd-start)
@@ -163,6 +168,11 @@ func (s *State) listTradeBoundaries(period RunPeriod) (times []UnixMilli) {
 				}
 				addRuns(RunPeriod{interval.Start, interval.End})
 			}
+		}
+	}
+	for index := range s.Awards.Open {
+		for _, base := range s.Awards.Open[index].ListBases(period.Start-1, period.End) {
+			addRuns(RunPeriod{base.Start, base.End})
 		}
 	}
 	slices.Sort(times)

@@ -25,6 +25,8 @@ type SignalValue struct {
 	Sequence uint64 `json:",omitempty"`
 	// TakesSoldEnergy lets the value spend the energy of open schedules (D4).
 	TakesSoldEnergy bool `json:",omitempty"`
+	// Award is empty, or the name of the award to whose base the value adds (C1). It needs State.AcceptsAwards.
+	Award string `json:",omitempty"`
 }
 
 // Signal is the newest value of one scope.
@@ -32,6 +34,8 @@ type Signal struct {
 	SignalValue
 	// Scope is the index of Region, or dispatch.FleetRegion.
 	Scope int
+	// AwardID is that of Award, or 0.
+	AwardID AwardID
 	// Key and Actor are those of the value's change.
 	Key, Actor string
 	// StartedAt is the time of the first value since the signal last expired or changed its actor.
@@ -87,7 +91,7 @@ func (s *Signal) rememberSource(nextSource string) {
 // GetExpiry returns the time at which the signal returns to zero.
 func (s *Signal) GetExpiry() UnixMilli { return s.SavedAt.Add(s.Timeout) }
 
-// Signals holds one element for each scope that has ever had a signal. That of a group is removed after its expiry.
+// Signals holds one element for each scope that has ever had a signal, and one for each recent award that has. That of a group is removed after its expiry.
 type Signals []Signal
 
 // mergeNextChange returns the earlier of next and the first expiry.
@@ -119,7 +123,7 @@ func (t *transaction) rewindSignals() {
 // applySignalValue saves a value in place of the previous one.
 func (t *transaction) applySignalValue(change *Change, result *Result) {
 	value, now := change.SetSignal, t.command.Time
-	scope, refusal := t.findTradeScope(value.Region)
+	scope, awardID, refusal := t.findSignalSource(value)
 	_, tokenRefusal := t.checkTokenLimits(change)
 	result.Operation, result.Refusal = OperationStartSignal, cmp.Or(tokenRefusal, refusal)
 	if result.Refusal != nil {
@@ -130,10 +134,13 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		return scopetree.IsGroup(signal.Scope) && signal.IsExpired &&
 			signal.GetExpiry().Add(maxValueDelay) < min(now, t.SignalsRecordedUntil)
 	})
-	index := slices.IndexFunc(t.Signals, func(signal Signal) bool { return signal.Scope == scope })
+	t.removeEndedAwardSignals()
+	index := slices.IndexFunc(t.Signals, func(signal Signal) bool {
+		return signal.Scope == scope && signal.AwardID == awardID
+	})
 	if index < 0 {
 		index = len(t.Signals)
-		t.Signals = append(t.Signals, Signal{Scope: scope, IsExpired: true})
+		t.Signals = append(t.Signals, Signal{Scope: scope, AwardID: awardID, IsExpired: true})
 	}
 	signal := &t.Signals[index]
 	if signal.isOutdated(value, now) ||

@@ -161,6 +161,7 @@ type State struct {
 	Schedules   ScheduleBook
 	Signals     Signals
 	Offline     OfflineBook
+	Awards      AwardBook
 
 	// SignalHistory holds the values of all signals up to SignalsRecordedUntil, which is zero before cluster version 3.
 	SignalHistory        SignalHistory

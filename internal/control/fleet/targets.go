@@ -29,12 +29,20 @@ func (s *State) ProjectTargets(command *Command) []TargetInterval {
 	return intervals
 }
 
-// ProjectRequests is ProjectTargets without the withheld sales. It also reports whether a request would be saved, and
+// ClaimFilter selects the power that dispatch serves of the saved claims.
+type ClaimFilter interface {
+	// Apply returns what is served of active, which lists the claims of the given time. It may change active.
+	Apply(active []position.Claim, at UnixMilli) []position.Claim
+	// MergeNextChange returns the earlier of next and its own first change after the given time. Zero means none.
+	MergeNextChange(next, after UnixMilli) UnixMilli
+}
+
+// ProjectRequests is ProjectTargets with a filter, which may be nil. It also reports whether a request would be saved, and
 // not refused or repeated.
 func (s *State) ProjectRequests(
-	command *Command, withheld position.Withholdings,
+	command *Command, filter ClaimFilter,
 ) (intervals []TargetInterval, hasNewRequest bool) {
-	if len(command.Requests)+len(withheld) == 0 && s.hasConstantTargets(command.Time) {
+	if len(command.Requests) == 0 && filter == nil && s.hasConstantTargets(command.Time) {
 		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}, false
 	}
 	projection := transaction{State: s.cloneTargetSources(), command: command}
@@ -44,7 +52,7 @@ func (s *State) ProjectRequests(
 			projection.applyRequest(request)
 		}
 	}
-	for interval := range projection.iterateTargets(command.Time, withheld) {
+	for interval := range projection.iterateTargets(command.Time, filter) {
 		if interval.Start > command.Time.Add(TargetHorizon) || len(intervals) == MaxIntervalCount {
 			break
 		}
@@ -60,19 +68,22 @@ func (s *State) ProjectRequests(
 // hasConstantTargets reports whether no target changes up to TargetHorizon after now. That holds for most of the
 // leader's scans, which then need no copy of the state.
 func (s *State) hasConstantTargets(now UnixMilli) bool {
-	next, hasSteppedBack := s.GetNextTargetChange(now), now < s.Schedules.AdvancedTo
+	next, hasSteppedBack := s.GetNextTargetChange(now), now < s.GetAdvancedTime()
 	return !hasSteppedBack && (next == 0 || next > now.Add(TargetHorizon))
 }
 
 // iterateTargets returns every interval from start, to which s has advanced. It advances s further.
-func (s *State) iterateTargets(start UnixMilli, withheld position.Withholdings) iter.Seq[TargetInterval] {
+func (s *State) iterateTargets(start UnixMilli, filter ClaimFilter) iter.Seq[TargetInterval] {
 	return func(yield func(TargetInterval) bool) {
 		for start != 0 {
-			served := withheld.RemoveFrom(s.ListActiveClaims(start), start)
+			served, next := s.ListActiveClaims(start), s.GetNextTargetChange(start)
+			if filter != nil {
+				served, next = filter.Apply(served, start), filter.MergeNextChange(next, start)
+			}
 			if !yield(TargetInterval{Start: start, Targets: position.ComputeTargets(served)}) {
 				return
 			}
-			start = withheld.MergeNextChange(s.GetNextTargetChange(start), start)
+			start = next
 			s.advanceTargets(&Command{Time: start})
 		}
 	}
@@ -101,6 +112,7 @@ func (s *State) cloneTargetSources() *State {
 	return &State{
 		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Groups: s.Groups, groups: s.groups, Orders: book,
 		Calls:     s.Calls.cloneOpen(),
+		Awards:    s.Awards.cloneOpen(),
 		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals), LastLostCallID: s.LastLostCallID,
 	}
 }
@@ -110,6 +122,7 @@ func (s *State) advanceTargets(command *Command) {
 	s.advanceOrders(command)
 	s.Calls.advance(command.Time)
 	s.Schedules.advance(command.Time)
+	s.Awards.advance(command.Time)
 	s.Signals.advance(command.Time)
 }
 
@@ -121,6 +134,14 @@ func (s *State) GetTradingTargets(at UnixMilli) []dispatch.Target {
 
 // GetNextTargetChange returns the first change of a target after the given time, to which the state has advanced, or 0.
 func (s *State) GetNextTargetChange(UnixMilli) UnixMilli {
-	next := s.Schedules.mergeNextChange(s.Orders.GetNextTransition())
+	next := s.Awards.mergeNextChange(s.Schedules.mergeNextChange(s.Orders.GetNextTransition()))
 	return s.Calls.mergeNextChange(s.Signals.mergeNextChange(next))
+}
+
+// GetAdvancedTime returns the time to which the open schedules and awards have advanced.
+func (s *State) GetAdvancedTime() UnixMilli {
+	if len(s.Awards.Open) > 0 {
+		return s.Awards.AdvancedTo
+	}
+	return s.Schedules.AdvancedTo
 }

@@ -52,6 +52,12 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 	return trade.operation, checkTotalPower(token, append(others, trade.claims...), t.command.Time)
 }
 
+// CheckTokenLimits returns the refusal of checkTokenLimits for a change that would be saved now.
+func (s *State) CheckTokenLimits(change *Change, now UnixMilli) *Refusal {
+	_, refusal := (&transaction{State: s, command: &Command{Time: now}}).checkTokenLimits(change)
+	return refusal
+}
+
 // describeTradeChange returns no operation unless change creates, changes or ends a trade, or sets prices.
 func (t *transaction) describeTradeChange(change *Change) tradeChange {
 	now := t.command.Time
@@ -64,6 +70,8 @@ func (t *transaction) describeTradeChange(change *Change) tradeChange {
 		if order := t.Orders.Find(change.CancelOrder); order != nil {
 			return tradeChange{operation: OperationCancelOrder, path: order.Region}
 		}
+	case change.SetAward != nil || change.WithdrawAward != "" || change.SetSignal != nil && change.SetSignal.Award != "":
+		return t.describeAwardChange(change)
 	case change.SetSignal != nil:
 		value := change.SetSignal
 		claim := position.Claim{Kind: position.KindSignal, Start: now, End: now.Add(value.Timeout), Power: value.Power}
@@ -108,6 +116,7 @@ func (t *transaction) listActorClaims(actor string) (claims []position.Claim) {
 			claims = append(claims, schedule.ListClaims(schedule.ListRemaining(t.command.Time))...)
 		}
 	}
+	claims = t.appendActorAwardClaims(claims, actor)
 	for index := range t.Signals {
 		if t.Signals[index].Actor == actor {
 			claims = t.Signals[index : index+1].appendClaims(claims)

@@ -65,6 +65,9 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 	*schedules = deleteOldest(*schedules, t.Schedules.countSurplus(), func(schedule Schedule) bool {
 		return schedule.GetEnd() <= storedUntil
 	})
+	t.Awards.Closed = deleteOldest(t.Awards.Closed, t.Awards.countSurplus(), func(award Award) bool {
+		return award.GetEnd() <= storedUntil
+	})
 	t.SignalHistory = deleteOldest(
 		t.SignalHistory,
 		len(t.SignalHistory)-maxSignalSpanCount,
@@ -120,6 +123,8 @@ func (s *State) CheckHistorySpace(change *Change, pendingCount int) error {
 		return checkCount("orders", len(s.Orders.Closed), maxClosedOrderCount)
 	case change.PlaceCall != nil:
 		return checkCount("standby calls", len(s.Calls), maxCallCount)
+	case change.SetAward != nil && !change.SetAward.IsAmendment:
+		return checkCount("awards", len(s.Awards.Closed), maxClosedAwardCount)
 	case change.SetSignal != nil:
 		return checkCount("spans of signals", len(s.SignalHistory), maxSignalSpanCount)
 	case change.SetSchedule != nil && change.SetSchedule.ID == 0:

@@ -22,14 +22,20 @@ const (
 	KindRaise Kind = iota
 	KindCommitment
 	KindCall
+	// KindAward is the power of a capacity award: its base, plus its signal if that is known.
+	KindAward
 	KindSchedule
 	KindOrder
 	KindSignal
 	KindContingency
+	// KindCapacity is what an award holds for its signal. It sets no target, and has the rank of KindAward.
+	KindCapacity
 )
 
 func (k Kind) String() string {
-	return [...]string{"reserve_raise", "commitment", "standby_call", "schedule", "order", "signal", "contingency"}[k]
+	return [...]string{
+		"reserve_raise", "commitment", "standby_call", "award_power", "schedule", "order", "signal", "contingency", "award",
+	}[k]
 }
 
 // HasPower reports whether claims of this kind set a target. The others hold energy in the batteries.
@@ -38,7 +44,7 @@ func (k Kind) HasPower() bool { return KindCall <= k && k <= KindSignal }
 // Claim is a constant power, or an energy, that a scope owes from Start to End. A schedule has one for each interval.
 type Claim struct {
 	Kind Kind
-	// ID is that of the raise, call, schedule or order.
+	// ID is that of the raise, call, award, schedule or order.
 	ID uint64
 	// Scope is a scope index. See package scopetree.
 	Scope      int
@@ -59,6 +65,7 @@ type Claim struct {
 	OfflineDuration time.Duration
 	// OverridesAt, unless zero, is the time from which a refill or a raised commitment charges against every trade.
 	OverridesAt units.UnixMilli
+	Capacity    Capacity
 }
 
 // IsFirm reports whether the claim may spend the energy that schedules have sold (D4).
@@ -107,7 +114,7 @@ func (p Position) Has(kinds ...Kind) bool {
 // ListScopes returns the scope of each claim on power.
 func (p Position) ListScopes() (scopes []int) {
 	for index := range p.Claims {
-		if p.Claims[index].Kind.HasPower() {
+		if kind := p.Claims[index].Kind; kind.HasPower() || kind == KindCapacity {
 			scopes = append(scopes, p.Claims[index].Scope)
 		}
 	}

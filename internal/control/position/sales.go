@@ -95,8 +95,10 @@ func (p Position) GetPlanned() Position {
 	})
 }
 
-// HasPromisedEnergy reports whether a schedule or an announced call has energy that no order may take (D1).
-func (p Position) HasPromisedEnergy() bool { return p.Has(KindSchedule) || p.findNextCallEnd() != 0 }
+// HasPromisedEnergy reports whether a schedule, an award or an announced call has energy that no order may take (D1).
+func (p Position) HasPromisedEnergy() bool {
+	return p.Has(KindSchedule, KindCapacity) || p.findNextCallEnd() != 0
+}
 
 // findNextCallEnd returns the end of the next announced call and of each that starts before the refill of one of those
 // is due, or 0. An active call suspends the other claims itself, and a later one follows a refill, so neither depends
@@ -118,8 +120,11 @@ func (p Position) findNextCallEnd() (end units.UnixMilli) {
 func (p Position) GetFirm(neededAt units.UnixMilli) Position {
 	end, hasDirection := max(p.Time, p.findNextCallEnd(), neededAt), map[bool]bool{true: neededAt > p.Time}
 	for _, claim := range p.Claims {
-		if isSchedule(claim) {
+		if isSchedule(claim) || claim.Kind == KindCapacity {
 			end = max(end, claim.End)
+		}
+		if claim.Kind == KindCapacity { // An order in either direction takes its energy or its capacity.
+			hasDirection[true], hasDirection[false] = true, true
 		}
 		if claim.Kind.HasPower() && claim.IsFirm() {
 			hasDirection[claim.Power > 0] = true
@@ -151,7 +156,9 @@ func (c *Claim) IsSale() bool { return c.Kind == KindSchedule && c.ID != 0 }
 // IsPlaceholder reports whether the claim stands for an order or a signal in the result of GetFirm.
 func (c *Claim) IsPlaceholder() bool { return c.Kind == KindSchedule && c.ID == 0 }
 
-// HasSoldCharge reports whether a schedule has yet to charge.
+// HasSoldCharge reports whether a schedule has yet to charge, or an award may.
 func (p Position) HasSoldCharge() bool {
-	return slices.ContainsFunc(p.Claims, func(claim Claim) bool { return claim.IsSale() && claim.Power < 0 })
+	return slices.ContainsFunc(p.Claims, func(claim Claim) bool {
+		return claim.IsSale() && claim.Power < 0 || claim.Capacity.Down > 0
+	})
 }

@@ -10,7 +10,9 @@ import (
 // Summary holds the mean powers of a scope's claims over a time. Ordered includes the signals.
 type Summary struct {
 	Called, Scheduled, Ordered, Displaced units.Watts
-	RaiseIDs                              []uint64
+	// AwardedUp and AwardedDown are what the awards hold.
+	AwardedUp, AwardedDown units.Watts
+	RaiseIDs               []uint64
 }
 
 // Concerns reports whether the claim's scope shares a site with scope.
@@ -38,11 +40,17 @@ func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
 			KindCall: &sum.Called, KindSchedule: &sum.Scheduled, KindOrder: &sum.Ordered, KindSignal: &sum.Ordered,
 		}
 		for _, claim := range listServed(interval.Claims) {
-			addPower(means[claim.Kind], &claim)
+			if claim.Kind != KindAward { // A base is the power of the sites' own plans.
+				addPower(means[claim.Kind], &claim)
+			}
 		}
 		for _, claim := range interval.Claims {
 			if isSchedule(claim) && FindDisplacer(interval.Claims, &claim) != nil {
 				addPower(&sum.Displaced, &claim)
+			}
+			if claim.Kind == KindCapacity {
+				addPower(&sum.AwardedUp, &Claim{Scope: claim.Scope, Power: claim.Capacity.Up})
+				addPower(&sum.AwardedDown, &Claim{Scope: claim.Scope, Power: claim.Capacity.Down})
 			}
 			if claim.Kind == KindRaise && claim.Concerns(scope) && !slices.Contains(sum.RaiseIDs, claim.ID) {
 				sum.RaiseIDs = append(sum.RaiseIDs, claim.ID)

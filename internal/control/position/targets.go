@@ -28,12 +28,15 @@ func FindDisplacer(active []Claim, claim *Claim) *Claim {
 			continue
 		}
 		base, signal := sumTrades(active, claim.Scope)
-		if call.IsExclusive || base+signal < 0 && (base < 0 || claim.Kind == KindSignal || call.DisplacesWholeScope) {
+		if call.IsExclusive || base+signal < 0 && (base < 0 || claim.Kind.addsToBase() || call.DisplacesWholeScope) {
 			return call
 		}
 	}
 	return nil
 }
+
+// addsToBase reports whether claims of this kind add to the order of their scope, and otherwise to its schedules.
+func (k Kind) addsToBase() bool { return k == KindSignal || k == KindAward }
 
 func findClaim(active []Claim, kind Kind, scope int) *Claim {
 	for index := range active {
@@ -53,7 +56,7 @@ func sumTrades(active []Claim, scope int) (base, signal units.Watts) {
 	for _, claim := range active {
 		if claim.Scope == scope && claim.Kind == baseKind {
 			base += claim.Power
-		} else if claim.Scope == scope && claim.Kind == KindSignal {
+		} else if claim.Scope == scope && claim.Kind.addsToBase() {
 			signal += claim.Power
 		}
 	}

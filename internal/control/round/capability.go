@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -77,6 +78,9 @@ func readCapability(
 		}
 		reserve.Pending = view.State.Ledger.Policy.Commitment
 		reserve.Released = sumReleasedEnergy(view.State)
+		if l := view.leader; l != nil && slices.Contains(l.allocation.charging.effects, allocator.ReducesDeficit) {
+			reserve.MissingContingency = view.State.Ledger.GetRequirementShortfall()
+		}
 	})
 	if reading.supply == nil {
 		sites := make([]capability.Site, 0, siteCount)

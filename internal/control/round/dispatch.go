@@ -69,6 +69,7 @@ type dispatchState struct {
 // unresponsive sites have stated and that responsive ones can no longer deliver.
 func (l *leader) planDispatch(view *View) *fleet.Command {
 	state, command := &l.dispatch, newCommand(fleet.KindDispatch, view)
+	filter := l.newClaimFilter()
 	if view.Now >= state.fanOut.ordersDueAt {
 		command.Requests, l.orders = l.orders, nil
 	}
@@ -79,10 +80,11 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if previous == nil {
 		previous = []fleet.TargetInterval{{Targets: l.State.GetTargets(command.Time)}}
 	}
-	intervals, hasNewRequest := l.State.ProjectRequests(command, l.getWithholdings())
+	intervals, hasNewRequest := filter.projectRequests(l.State, command)
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit := l.prepareReservation(command.Time)
 	l.updateInputs(view, previous, command)
+	l.sampleAwards(view, filter)
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
 	}

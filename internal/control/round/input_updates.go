@@ -110,6 +110,10 @@ func (l *leader) applyInputUpdate(view *View, index units.SiteIndex, update *inp
 		state.outdatedSteps = append(state.outdatedSteps, previous.fixedFrom)
 	}
 	state.sweep.timeDependent.setMember(index, update.isTimeDependent)
+	input.reach = input.getReach()
+	if input.isResponsive && previous.isResponsive && len(l.awards.meters) > 0 {
+		input.sample = state.backdatePower(view.Now, previous, &view.Records[index])
+	}
 	input.zone.add(input, 1)
 	state.unsaved.add(index)
 	state.idle.update(index, input)

@@ -64,6 +64,7 @@ type leader struct {
 	leases          leaseState
 	offline         offlineState
 	limits          limitState
+	awards          awardState
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -86,7 +87,7 @@ func (l *leader) scaleBySiteCount(minimum, perSite time.Duration) time.Duration 
 
 func (l *leader) submit(change fleet.Change) {
 	switch {
-	case change.SetSchedule != nil && l.State.FindResult(&change) == nil:
+	case change.NeedsAdmission() && l.State.FindResult(&change) == nil:
 		l.sales.unadmitted = append(l.sales.unadmitted, change)
 	case change.IsDispatch():
 		l.orders = append(l.orders, fleet.Request{Change: change})
@@ -224,6 +225,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.nextScanAt), l.nextScanAt)
 	}
 	propose(l.planRisks(view))
+	propose(l.planAwards(view))
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)
 		l.requests[index].Equipment = l.missingReserves.describeEquipment(view, &l.requests[index].Change)

@@ -66,6 +66,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Raise != 0 {
 		return v.getRaiseProgress(result)
 	}
+	if result.Award != 0 {
+		return v.getAwardProgress(result)
+	}
 	if result.Schedule != 0 {
 		return v.awaitOfflineParts(result, v.getScheduleProgress(result))
 	}

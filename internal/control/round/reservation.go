@@ -134,7 +134,7 @@ func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 		input := &state.inputs[index]
 		if allowance, exists := tables.find(units.SiteIndex(index), 0); exists && input.isResponsive {
 			setpoint := input.timetable.GetPower(now.GetOffset())
-			excess += (setpoint - input.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
+			excess += (setpoint - input.reach.Clamp(allowance.Power.Clamp(setpoint))).Abs()
 			ratedPower += input.ratedPower
 		}
 	}

@@ -138,6 +138,7 @@ func (l *leader) sampleSales() {
 	powers, active := l.dispatch.getPowers(), l.State.ListActiveClaims(now)
 	for index, shortfall := range position.ComputeSaleShortfalls(active, powers) {
 		sale := &active[index]
+		shortfall = l.attributeShortfall(sale, shortfall)
 		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor ||
 			shortfall.Abs() <= l.dispatch.sumRatedPower(sale.Scope)/ratedToleranceDivisor {
 			continue

@@ -26,7 +26,9 @@ const (
 	maxExpiryDelay = 2 * lease.Duration
 )
 
-var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
+var powerKinds = []position.Kind{
+	position.KindCall, position.KindCapacity, position.KindSchedule, position.KindOrder, position.KindSignal,
+}
 
 // salesState is the leader's admission of schedules, and its reservation of the energy that they have sold (D4).
 type salesState struct {
@@ -94,6 +96,10 @@ func (t *SalesTask) Run(read func(func(*View))) {
 			inputs.Position = SubtractOfflineParts(read, inputs.Position)
 			t.reservation.Risks = inputs.ListRisks()
 		}
+		return
+	}
+	if request := t.request.Change.SetAward; request != nil {
+		t.request.Admission = new(admitAward(read, request, t.unanswered))
 		return
 	}
 	admission, needsEarlyCharge := admitSchedule(read, t.request.Change.SetSchedule, t.unanswered)

@@ -224,7 +224,7 @@ func (v *View) getRampTime() time.Duration {
 		maxTime = min(max((fullPowerAt-claims.Time).GetOffset()-overrideRampTime, lease.ReportInterval), maxTime)
 	}
 	for _, claim := range claims.Claims {
-		if claim.Kind == position.KindSignal { // Its next value is unknown.
+		if claim.Kind == position.KindSignal || claim.Kind == position.KindAward { // Its next value is unknown.
 			return maxTime
 		}
 		if claim.Kind.HasPower() && claim.Start < claims.Time.Add(overrideRampTime) {

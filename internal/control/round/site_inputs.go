@@ -42,6 +42,9 @@ type siteInput struct {
 	fixedFrom time.Duration
 	// power is the measured or stated power at present.
 	power, ratedPower units.Watts
+	// reach is the power that the site can deliver for a target, which outranks its demand limit.
+	reach  lease.PowerRange
+	sample statusSample
 	// unprovenPower is the stated discharge of a site that has been silent since before a short call.
 	unprovenPower units.Watts
 	// isRamping is set if the site has a ramp.

@@ -70,9 +70,7 @@ func TestNewLeaderContinuesAWithholding(t *testing.T) {
 	m, callStart := announceCallAfterSale(550 * units.Kilowatt)
 	m.runUntil(callStart.Add(-2*time.Minute), func() {})
 	m.StartLeading(1, 2, m.now)
-	intervals, _ := m.State.ProjectRequests(
-		newCommand(fleet.KindDispatch, m.GetView(m.getTime())),
-		m.leader.getWithholdings(),
-	)
+	command := newCommand(fleet.KindDispatch, m.GetView(m.getTime()))
+	intervals, _ := m.leader.newClaimFilter().projectRequests(m.State, command)
 	require.Empty(t, intervals[0].Targets, "targets before the first reservation")
 }

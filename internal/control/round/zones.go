@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -20,6 +21,7 @@ type zoneState struct {
 	timetable    powerSum
 	// width sums the widths of the Available ranges, and silentCharging the magnitudes of silent sites' charging.
 	power, ratedPower, width, silentCharging, unprovenPower units.Watts
+	reach                                                   lease.PowerRange
 	// step is the sum of the changes of present setpoints that the newest round saves.
 	step units.Watts
 	// rotatedPower is the power under a target at the newest rotation.
@@ -29,11 +31,13 @@ type zoneState struct {
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
+	delayed delayedPower
 }
 
 // add adds input to the sums if sign is 1, and removes it if sign is -1. It leaves out the timetable.
 func (z *zoneState) add(input *siteInput, sign units.Watts) {
 	z.power += sign * input.power
+	z.reach = lease.PowerRange{Min: z.reach.Min + sign*input.reach.Min, Max: z.reach.Max + sign*input.reach.Max}
 	z.ratedPower += sign * input.ratedPower
 	z.unprovenPower += sign * input.unprovenPower
 	z.width += sign * (input.Available.Max - input.Available.Min)

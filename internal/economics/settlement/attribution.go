@@ -88,6 +88,20 @@ func attributeSegment(lines []*Line, segment Period, metered Energies, callLimit
 // divideAmongTrades divides total among the trades of one scope, which ask for due. A shortfall comes out of a signal
 // before it comes out of a schedule, because a signal yields to sold energy (D1).
 func divideAmongTrades(total units.WattHours, trades []claim, due []units.WattHours) []units.WattHours {
+	// An award outranks the other trades, so they bear a shortfall as far as their energy goes (C1).
+	if award := slices.IndexFunc(trades, claim.isAward); award >= 0 && len(trades) > 1 {
+		others, otherDue := slices.Delete(
+			slices.Clone(trades),
+			award,
+			award+1,
+		), slices.Delete(
+			slices.Clone(due),
+			award,
+			award+1,
+		)
+		rest := sumEnergy(otherDue) - units.LimitAmount(sumEnergy(due)-total, sumEnergy(otherDue))
+		return slices.Insert(divideAmongTrades(rest, others, otherDue), award, total-rest)
+	}
 	signal := slices.IndexFunc(trades, func(c claim) bool { return c.Kind == KindSignal })
 	if signal >= 0 && !slices.ContainsFunc(trades, claim.isOrder) {
 		due = slices.Clone(due)
@@ -95,6 +109,8 @@ func divideAmongTrades(total units.WattHours, trades []claim, due []units.WattHo
 	}
 	return divideEnergy(total, due)
 }
+
+func (c claim) isAward() bool { return c.Kind == KindAward }
 
 func (c claim) isOrder() bool { return c.Kind == KindOrder }
 
@@ -158,7 +174,7 @@ func takeCalledEnergy(calls, fleetClaims []claim, segment Period, own, remaining
 // claimKinds gives each Kind its rank in the position.
 var claimKinds = map[Kind]position.Kind{
 	KindCall: position.KindCall, KindSchedule: position.KindSchedule,
-	KindOrder: position.KindOrder, KindSignal: position.KindSignal,
+	KindOrder: position.KindOrder, KindSignal: position.KindSignal, KindAward: position.KindAward,
 }
 
 func convertClaims(claims []claim) []position.Claim {

@@ -30,7 +30,7 @@ var ErrTooLarge = fmt.Errorf("the period has more than %d pairs of a trade and a
 var ErrNeedsUpgrade = errors.New("it can be stored once every voter is upgraded")
 
 // storedKinds gives each Kind its number in a record's key. Only append to it.
-var storedKinds = []Kind{KindOrder, KindSchedule, KindCall, KindSignal}
+var storedKinds = []Kind{KindOrder, KindSchedule, KindCall, KindSignal, KindAward}
 
 // Line is the result of one trade in one interval. Its spans are limited to the interval, so it can be metered again
 // after the control state has dropped the trade.

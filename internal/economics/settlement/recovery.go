@@ -29,7 +29,7 @@ func FindUsedIdentifiers(
 		return err == nil
 	})
 	used.LastOrderID, used.LastScheduleID = fleet.OrderID(lastIDs[KindOrder]), fleet.ScheduleID(lastIDs[KindSchedule])
-	used.LastCallID = fleet.CallID(lastIDs[KindCall])
+	used.LastCallID, used.LastAwardID = fleet.CallID(lastIDs[KindCall]), fleet.AwardID(lastIDs[KindAward])
 	return used, errors.Join(scanErr, err)
 }
 

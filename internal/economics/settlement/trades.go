@@ -28,6 +28,7 @@ const (
 	KindSchedule Kind = "schedule"
 	KindCall     Kind = "call"
 	KindSignal   Kind = "signal"
+	KindAward    Kind = "award"
 )
 
 // Period is the time from Start up to End.
@@ -55,7 +56,7 @@ func (s Span) getEnergy(period Period) units.WattHours {
 	return getEnergyUntil(period.End) - getEnergyUntil(period.Start)
 }
 
-// Trade is an order, a schedule, a standby call, or the regulation signal of one scope.
+// Trade is an order, a schedule, a standby call, the regulation signal of one scope, or the energy of an award.
 type Trade struct {
 	Kind Kind
 	// ID is Scope plus one for a signal.
@@ -171,7 +172,10 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	addTrades(inputs, convertOrder, state.Orders.Closed, state.Orders.Open)
 	addTrades(inputs, convertSchedule, state.Schedules.Closed, state.Schedules.Open)
 	addTrades(inputs, convertCall, state.Calls)
-	inputs.Trades = append(inputs.Trades, convertSignals(state.CopySignalHistory(now))...)
+	history := state.CopySignalHistory(now)
+	inputs.Trades = append(inputs.Trades, convertSignals(history)...)
+	convertAwardOf := func(award *fleet.Award) []Trade { return convertAward(award, history, now) }
+	addTrades(inputs, convertAwardOf, state.Awards.Closed, state.Awards.Open)
 	inputs.Trades = slices.DeleteFunc(inputs.Trades, func(trade Trade) bool { return len(trade.Spans) == 0 })
 	return inputs
 }
@@ -265,6 +269,9 @@ func convertCall(call *fleet.Call) (trades []Trade) {
 
 func convertSignals(history fleet.SignalHistory) (trades []Trade) {
 	for _, saved := range history {
+		if saved.AwardID != 0 {
+			continue
+		}
 		index := slices.IndexFunc(trades, func(trade Trade) bool {
 			return trade.Scope == saved.Scope && trade.Pass == saved.StepCount
 		})

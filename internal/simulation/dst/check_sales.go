@@ -20,10 +20,12 @@ type saleObserver struct {
 	sim          *simulation
 	firstFaultAt units.Instant
 	isNamed      map[fleet.ScheduleID]bool
+	isAwardNamed map[fleet.AwardID]bool
 }
 
 func (s *simulation) startSaleObserver() *saleObserver {
 	o := &saleObserver{sim: s, firstFaultAt: tracking.Never, isNamed: map[fleet.ScheduleID]bool{}}
+	o.isAwardNamed = map[fleet.AwardID]bool{}
 	o.takeSample()
 	return o
 }
@@ -32,6 +34,11 @@ func (o *saleObserver) takeSample() {
 	if leader := o.sim.findLeader(); leader != nil && len(leader.control.State.Schedules.Open) > 0 {
 		for _, id := range leader.control.GetPresentView().ListSalesAtRisk() {
 			o.isNamed[id] = true
+		}
+	}
+	if leader := o.sim.findLeader(); leader != nil {
+		for _, award := range leader.control.State.Awards.Open {
+			o.isAwardNamed[award.ID] = o.isAwardNamed[award.ID] || award.Risk.At != 0
 		}
 	}
 	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)

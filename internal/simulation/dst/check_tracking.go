@@ -95,6 +95,11 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.getPath(), GetState: site.states.getValue})
 	}
 	claims, regions := r.listClaims(), map[string]bool{"": true}
+	fleet.Awards = r.listAwards(r.listSavedRequests())
+	for _, award := range fleet.Awards {
+		claims, regions[award.Region] = append(claims, award.ListClaims()...), true
+		s.writeTrace("award %d has the curtailments %v", award.ID, award.Curtailments)
+	}
 	for _, claim := range claims {
 		regions[claim.Region] = true
 		if strings.Contains(claim.Region, "/") {

@@ -46,6 +46,10 @@ func (s *simulation) runMarket() {
 	s.runUntil(s.now.Add(marketOpeningTime))
 	sales := s.startSaleObserver()
 	enabled := s.drawActions(marketActions, (*simulation).sellAtTheEdge)
+	if s.profile.HasAwards {
+		s.sellCapacity()
+		enabled = s.drawActions(awardActions, enabled...)
+	}
 	if s.drawBool(0.5) {
 		for range 1 + len(enabled)/4 {
 			enabled = append(enabled, func(s *simulation) {
@@ -57,13 +61,14 @@ func (s *simulation) runMarket() {
 	s.scheduleBurst(enabled)
 	s.runUntil(s.faultsEnd)
 	s.waitUntil(s.profile.FaultPeriod*3, func(state *fleet.State) error {
-		if count := len(state.Schedules.Open); count > 0 {
-			return fmt.Errorf("%d schedules are open", count)
+		if count := len(state.Schedules.Open) + len(state.Awards.Open); count > 0 {
+			return fmt.Errorf("%d schedules and awards are open", count)
 		}
 		return nil
 	})
 	s.waitForConvergence()
 	fleet, result := recorder.checkTracking()
+	sales.checkAwards(fleet, result)
 	sales.checkSales(result.Sales)
 	sales.checkSettlement(recorder, fleet, result.Sales)
 }

@@ -23,13 +23,18 @@ type claimList struct {
 	lastProposedAt  units.Instant
 }
 
-func (r *trackingRecorder) listClaims() []tracking.Claim {
+// listSavedRequests returns them in the order of their answers.
+func (r *trackingRecorder) listSavedRequests() []*request {
 	saved := slices.DeleteFunc(slices.Clone(r.sim.requests), func(r *request) bool {
 		return r.result == nil || r.result.Refusal != nil
 	})
 	slices.SortStableFunc(saved, func(x, y *request) int { return cmp.Compare(x.answerIndex, y.answerIndex) })
+	return saved
+}
+
+func (r *trackingRecorder) listClaims() []tracking.Claim {
 	list := claimList{calendar: &r.calendar, signalSequences: map[string]uint64{}}
-	for _, next := range saved {
+	for _, next := range r.listSavedRequests() {
 		list.addRequest(next)
 	}
 	return list.claims
@@ -41,6 +46,7 @@ func (l *claimList) addRequest(r *request) {
 		order := change.PlaceOrder
 		claim := tracking.Claim{Region: order.Region, Kind: tracking.Order, Power: order.Power}
 		l.addClaim(r, claim, uint64(result.Order), order.Start, order.Duration)
+	case change.SetSignal != nil && change.SetSignal.Award != "": // See listAwards.
 	case change.SetSignal != nil && change.SetSignal.Sequence >= l.signalSequences[change.SetSignal.Region]:
 		signal := change.SetSignal
 		l.signalSequences[signal.Region] = signal.Sequence

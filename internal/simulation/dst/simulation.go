@@ -37,6 +37,8 @@ type Profile struct {
 	HasGroups bool
 	// HasLimits adds limits on the power of scopes, and gives some seeds offline trades or groups.
 	HasLimits bool
+	// HasAwards adds capacity awards to the actions of IsMarket.
+	HasAwards bool
 
 	scanLimits round.ScanLimits
 }
@@ -84,6 +86,11 @@ var (
 		Name: "group-market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute,
 		MaxSiteCount: 24, IsMarket: true, HasGroups: true,
 	}
+	// Awards lasts long enough for a base that restores an award's energy.
+	Awards = Profile{
+		Name: "awards", FaultPeriod: 8 * time.Minute, BurstCount: 12, MaxChargeTime: 30 * time.Minute, MaxSiteCount: 14,
+		IsMarket: true, HasAwards: true,
+	}
 	Offline = Profile{
 		Name:             "offline",
 		FaultPeriod:      3 * time.Minute,
@@ -122,6 +129,8 @@ type simulation struct {
 	machines, voters, gateways []*voter
 	checkpointEntryCount       uint64
 	regionCount                int
+	// responseDelay is that of the inverters of new sites.
+	responseDelay time.Duration
 	// sites is in order of creation. registered is indexed by units.SiteIndex.
 	sites, registered []*siteHost
 	requests          []*request
@@ -156,6 +165,7 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 	if profile.HasLimits {
 		profile.HasOfflineTrades, profile.HasGroups = seed%3 == 1, seed%moveSeedInterval != 0
 	}
+	profile.HasGroups = profile.HasGroups || profile.HasAwards && seed%3 == 2
 	if profile.IsMarket {
 		return runScript(profile, seed, trace, (*simulation).runMarket)
 	}

@@ -21,6 +21,7 @@ const (
 	defaultSeedCount = 300
 	marketSeedCount  = 16
 	groupSeedCount   = 24
+	awardSeedCount   = 5
 )
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
@@ -65,7 +66,7 @@ var (
 	profileName = flag.String(
 		"profile",
 		Minute.Name,
-		"profile of TestSeeds: minute, hour, day, market, large, offline, limits, groups or group-market",
+		"profile of TestSeeds: minute, hour, day, market, awards, large, offline, limits, groups or group-market",
 	)
 	firstSeed       = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
@@ -131,6 +132,7 @@ func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
 	profiles[Large.Name], profiles[Offline.Name], profiles[Limits.Name] = Large, Offline, Limits
 	profiles[Groups.Name], profiles[GroupMarket.Name] = Groups, GroupMarket
+	profiles[Awards.Name] = Awards
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -158,6 +160,13 @@ func TestGroupSeeds(t *testing.T) {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
 	require.Positive(t, runSeeds(t, GroupMarket, 0, marketSeedCount/2)["sale settled"])
+}
+
+func TestAwardSeeds(t *testing.T) {
+	counts := runSeeds(t, Awards, 0, awardSeedCount)
+	for _, name := range []string{"award at the edge", "award checked", "award curtailed a trade"} {
+		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
+	}
 }
 
 var runsLongProfiles = flag.Bool("long-profiles", false, "run TestLongProfiles")

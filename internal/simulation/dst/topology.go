@@ -117,6 +117,7 @@ func (s *simulation) drawSiteHost() *siteHost {
 
 func (s *simulation) startSite(h *siteHost, battery siteconfig.Battery) {
 	battery.Capacity, battery.RatedPower = h.definition.Capacity, h.definition.RatedPower
+	battery.ResponseDelayMillis = max(battery.ResponseDelayMillis, s.responseDelay.Milliseconds())
 	var err error
 	h.battery, err = simulated.New(simulated.Config{
 		SiteID:        h.definition.ID,

@@ -43,12 +43,12 @@ func (o *Operator) WithdrawSchedule(ctx context.Context, scheduledAt units.Insta
 	o.recordRequest(request, change.Version, err)
 }
 
-// SendSignal sends one value of a regulation signal.
-func (o *Operator) SendSignal(ctx context.Context, scheduledAt units.Instant, value history.Order) {
-	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Signal: &value}
+// SendSignal sends one value of a regulation signal. award is empty, or the name of its award.
+func (o *Operator) SendSignal(ctx context.Context, scheduledAt units.Instant, value history.Order, award string) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Signal: &value, SignalAward: award}
 	change, err := o.Client.SendSignal(ctx, client.SignalValue{
 		Power: value.Power, Region: value.Region, TimeoutMS: max(value.Duration.Milliseconds(), 1),
-		Source: orderSource, Sequence: uint64(scheduledAt),
+		Source: orderSource, Sequence: uint64(scheduledAt), Award: award,
 	})
 	o.recordRequest(request, change.Version, err)
 }

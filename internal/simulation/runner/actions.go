@@ -130,6 +130,8 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		s.operator.PlaceOrder(ctx, event.scheduledAt, order)
 	case scenario.Schedule:
 		sendInitial = s.submitSchedule(ctx, event)
+	case scenario.CapacityAward:
+		s.submitAward(ctx, event)
 	case scenario.Signal:
 		s.running.Go(func() { s.sendSignal(ctx, event) })
 	case scenario.StandbyCall:

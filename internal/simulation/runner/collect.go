@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -45,7 +46,13 @@ func Collect(ctx context.Context, operator *load.Operator, target *deployment.De
 	recordFailure(operator.Recorder, "convergence", reader.recordSites(ctx, waitContext, sites))
 	operator.ReadFleet(ctx, clock.Now(), true)
 	run.SettledAt = clock.Now()
-	if hasSchedules(plan) || stopsSites(plan) {
+	if slices.ContainsFunc(
+		plan.Events,
+		func(event scenario.Event) bool { return event.Action == scenario.CapacityAward },
+	) {
+		recordFailure(operator.Recorder, "award", operator.RecordAwards(ctx))
+	}
+	if hasSales(plan) || stopsSites(plan) {
 		recordFailure(operator.Recorder, "settlement", recordSettlement(ctx, operator, run))
 	}
 }

@@ -20,11 +20,11 @@ const (
 	alarmReadTimeout = 2 * time.Second
 )
 
-func hasSchedules(plan *scenario.Setup) bool {
-	return slices.ContainsFunc(
-		plan.Events,
-		func(event scenario.Event) bool { return event.Action == scenario.Schedule },
-	)
+// hasSales reports whether the plan sells energy or capacity.
+func hasSales(plan *scenario.Setup) bool {
+	return slices.ContainsFunc(plan.Events, func(event scenario.Event) bool {
+		return event.Action == scenario.Schedule || event.Action == scenario.CapacityAward
+	})
 }
 
 // stopsSites reports whether the plan makes gaps in the readings, across which settlement estimates.
@@ -35,14 +35,14 @@ func stopsSites(plan *scenario.Setup) bool {
 }
 
 func needsAlarms(plan *scenario.Setup) bool {
-	return hasSchedules(plan) ||
+	return hasSales(plan) ||
 		slices.ContainsFunc(
 			plan.Events,
 			func(event scenario.Event) bool { return event.Action == scenario.SlowReplica },
 		)
 }
 
-// recordAlarms records the alarms on schedules and on slow nodes, until ctx ends.
+// recordAlarms records the alarms on schedules, awards and slow nodes, until ctx ends.
 func recordAlarms(ctx context.Context, operator *load.Operator) {
 	var previous *history.Alarms
 	for readAt := clock.Now(); load.SleepUntil(ctx, readAt); readAt = max(readAt.Add(alarmReadInterval), clock.Now()) {
@@ -51,7 +51,8 @@ func recordAlarms(ctx context.Context, operator *load.Operator) {
 		cancel()
 		alarms := &history.Alarms{}
 		for _, alarm := range list.Alarms {
-			if strings.HasPrefix(alarm.Name, "schedule_") || strings.HasSuffix(alarm.Name, "_slow") {
+			if strings.HasPrefix(alarm.Name, "schedule_") || strings.HasPrefix(alarm.Name, "award_") ||
+				strings.HasSuffix(alarm.Name, "_slow") {
 				alarms.Active = append(alarms.Active, history.Alarm{Name: alarm.Name, Message: alarm.Message})
 			}
 		}

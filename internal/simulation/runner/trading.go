@@ -49,6 +49,14 @@ func (s *scheduler) submitSchedule(ctx context.Context, event *firing) (withdraw
 	}
 }
 
+// submitAward sends the event's award, which holds capacity from now for event.For.
+func (s *scheduler) submitAward(ctx context.Context, event *firing) {
+	s.operator.SubmitAward(ctx, event.scheduledAt, history.Award{
+		Name: event.Award, Region: event.Region, Start: event.scheduledAt, End: event.scheduledAt.Add(event.For),
+		Up: scenario.ConvertMW(*event.UpMW), Down: scenario.ConvertMW(*event.DownMW), Duration: *event.Duration,
+	})
+}
+
 // sendSignal sends each of the event's values on time, whether or not the previous one was answered. No value outlasts
 // the event.
 func (s *scheduler) sendSignal(ctx context.Context, event *firing) {
@@ -65,6 +73,6 @@ func (s *scheduler) sendSignal(ctx context.Context, event *firing) {
 			Region: event.Region, Power: scenario.ConvertMW(fraction * *event.AmplitudeMW),
 			Duration: min(client.DefaultSignalTimeout, end.Sub(sendAt)),
 		}
-		s.running.Go(func() { s.operator.SendSignal(ctx, sendAt, value) })
+		s.running.Go(func() { s.operator.SendSignal(ctx, sendAt, value, event.Award) })
 	}
 }

@@ -73,3 +73,8 @@ func TestRacingTradersSellTheStatedCapabilityOnce(t *testing.T) {
 		require.Contains(t, fmt.Sprint(alarms), "schedule_at_risk")
 	})
 }
+
+func TestAwardIsHeldThroughALossOfSitesAndAFailover(t *testing.T) {
+	t.Parallel()
+	runSmallScenarios(t, "award")
+}

@@ -26,6 +26,7 @@ const (
 	Order            Action = "order"
 	Schedule         Action = "schedule"
 	Signal           Action = "signal"
+	CapacityAward    Action = "capacity_award"
 	StandbyCall      Action = "standby_call"
 	SetCommitment    Action = "set_commitment"
 	SetClientReserve Action = "set_client_reserve"
@@ -42,7 +43,7 @@ const (
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
 		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RaiseReserve, DrainSites,
-		Stop, Limit, RetireSites, RevokeSites, Rebalance,
+		CapacityAward, Stop, Limit, RetireSites, RevokeSites, Rebalance,
 	}, a)
 }
 
@@ -130,6 +131,11 @@ type Event struct {
 	Fit         bool     `yaml:"fit"`
 	File        string   `yaml:"file"`
 	AmplitudeMW *float64 `yaml:"amplitude_mw"`
+	// Award is the name of a capacity award, also in its signal. Duration is the time for which its energy must last.
+	Award    string         `yaml:"award"`
+	UpMW     *float64       `yaml:"up_mw"`
+	DownMW   *float64       `yaml:"down_mw"`
+	Duration *time.Duration `yaml:"duration"`
 	// SignalValues holds the rows of File, once ReadFile has read it.
 	SignalValues []float64 `yaml:"-"`
 	// Refill is the time after a standby call within which the commitment must return.

@@ -40,11 +40,33 @@ func (e *Event) checkTrade() error {
 	)
 }
 
+// checkAward returns the first problem of an award, or of a signal's reference to one.
+func (s *Scenario) checkAward(event *Event) error {
+	count := 0
+	for _, other := range s.Events {
+		if other.Action == CapacityAward && other.Award == event.Award {
+			count++
+		}
+	}
+	switch {
+	case event.Award != "" && count != 1:
+		return fmt.Errorf("%d capacity_award events have the award %q, expected 1", count, event.Award)
+	case event.Action != CapacityAward:
+		return nil
+	}
+	return cmp.Or(
+		checkOptional("up_mw", event.UpMW, 0, maxMagnitude),
+		checkOptional("down_mw", event.DownMW, 0, maxMagnitude),
+		checkOptional("duration", event.Duration, time.Second, maxDuration),
+		checkBounds("for", event.For, time.Second, s.Duration-event.At),
+	)
+}
+
 // readSignals reads the file of each signal event. A relative path starts at directory.
 func (s *Scenario) readSignals(directory string) (err error) {
 	for index := range s.Events {
 		if event := &s.Events[index]; event.Action == Signal {
-			event.SignalValues, err = readSignalFile(cmp.Or(s.SignalPath, ResolvePath(directory, event.File)))
+			event.SignalValues, err = ReadSignalFile(cmp.Or(s.SignalPath, ResolvePath(directory, event.File)))
 		}
 		if err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
@@ -61,8 +83,8 @@ func ResolvePath(directory, path string) string {
 	return filepath.Join(directory, path)
 }
 
-// readSignalFile returns the column "signal" of a CSV file. Its values are fractions of the amplitude.
-func readSignalFile(path string) (values []float64, err error) {
+// ReadSignalFile returns the column "signal" of a CSV file. Its values are fractions of the amplitude.
+func ReadSignalFile(path string) (values []float64, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

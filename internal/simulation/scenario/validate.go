@@ -49,7 +49,8 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 		required: []string{"start", "interval", "powers_mw"},
 		optional: []string{"region", "fit", "offline_duration"},
 	},
-	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region"}},
+	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region", "award"}},
+	CapacityAward:    {required: []string{"award", "up_mw", "down_mw", "duration"}, optional: []string{"region"}},
 	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill", "offline_duration"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
@@ -192,6 +193,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkOptional("later_percent", event.LaterPercent, 0, 100),
 		checkOptional("load_percent", event.LoadPercent, 0, 100),
 		event.checkTrade(),
+		s.checkAward(event),
 		s.checkScope("region", event.Region),
 		s.checkSelector(event.Sites),
 		s.checkReplica(cmp.Or(event.Replica, All)),
@@ -225,6 +227,10 @@ func (e *Event) checkParameterNames() error {
 		"each_group":       e.EachGroup,
 		"default_percent":  e.DefaultPercent != nil,
 		"later_percent":    e.LaterPercent != nil,
+		"award":            e.Award != "",
+		"up_mw":            e.UpMW != nil,
+		"down_mw":          e.DownMW != nil,
+		"duration":         e.Duration != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

@@ -84,7 +84,7 @@ func (f *Fleet) findCallOverrun(call *Claim, t units.Instant) (silentSince units
 func (f *Fleet) boundTradedDischarge(t, knownUntil units.Instant) (power units.Watts) {
 	for _, demands := range f.collectDemands(func(s *source) demand { return s.getPossible(t, knownUntil) }) {
 		power += max(demands[Order].getHull().High, demands[Sale].getHull().High, 0) +
-			max(demands[Signal].getHull().High, 0)
+			max(demands.getAdded().getHull().High, 0)
 	}
 	return power
 }

@@ -16,6 +16,8 @@ const (
 	Order ClaimKind = iota
 	Signal
 	Sale
+	// Award is a base or a signal value of a CapacityAward.
+	Award
 	Call
 )
 

@@ -53,7 +53,7 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 			end = end.Add(f.computeCallOverrun(claim, t))
 		}
 		switch start := max(claim.Start.Start, t); {
-		case claim.Kind < lowestKind || !claim.isOpen(t) || end <= t || !scope.includes(claim.Region):
+		case claim.Kind < lowestKind || claim.Kind == Award && !claim.isBase() || !claim.isOpen(t) || end <= t || !scope.includes(claim.Region):
 		case power > 0:
 			changes = append(changes, Step{start, power}, Step{end, -power})
 		case sign > 0:
@@ -61,7 +61,7 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 		}
 	}
 	slices.SortFunc(changes, func(x, y Step) int { return cmp.Compare(x.Time, y.Time) })
-	var blocks []block
+	blocks := f.listHeldBlocks(scope, t, sign)
 	var power units.Watts
 	for index := 1; index < len(changes); index++ {
 		power += changes[index-1].Power
@@ -116,7 +116,7 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 	var tradedWh float64
 	if sign > 0 && len(f.listOpenCalls(t)) > 0 {
 		sums := f.getRequested(t).sumByKind(scope)
-		tradedWh = float64(sums[Order].High+sums[Signal].High+sums[Sale].High) * MaxOffTarget.Hours()
+		tradedWh = float64(sums[Order].High+sums[Signal].High+sums[Sale].High+sums[Award].High) * MaxOffTarget.Hours()
 	}
 	for index, next := range blocks {
 		var sum supply
@@ -326,12 +326,12 @@ func (f *Fleet) sumUncoveredSales(scope *Scope, t units.Instant) (missing PowerR
 func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
 	sums := f.getRequested(t).sumByKind(scope)
 	unsold := sums[Order].add(sums[Signal])
-	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition).
-		add(f.sumUncoveredSales(scope, t))
+	firmPower := sums[Call].High + sums[Sale].Low + sums[Sale].High + sums[Award].Low + sums[Award].High
+	firm := newPoint(firmPower).add(scope.FindTarget(t).addition).add(f.sumUncoveredSales(scope, t))
 	lowest, highest := firm.Low+unsold.Low+recharge, firm.High+unsold.High
 	if energy := f.findTightestBalance(scope, t, 1, Sale); energy.isClaimed {
 		if f.findTightestBalance(scope, t, 1, Call).isClaimed {
-			lowest -= sums[Sale].High
+			lowest -= sums[Sale].High + sums[Award].High
 		}
 		target = target.include(min(lowest, target.Low+recharge) - f.boundRecharge(scope, t, 1, energy))
 	}

@@ -18,6 +18,7 @@ type Result struct {
 	CheckedCount int
 
 	spans      []span
+	scopeSpans [][]span
 	offTarget  []spanGroup
 	excursions []Interval
 	settlings  []settling

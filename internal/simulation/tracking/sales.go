@@ -63,7 +63,7 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 		if claim.isCancelledBy(claim.Start.End.Add(f.ResponseTime)) {
 			outcome.UncertainWh += float64(claim.Power.Abs()) * max(end.Sub(claim.Start.Start), 0).Hours()
 		}
-		scope := f.Scopes[slices.IndexFunc(f.Scopes, func(s *Scope) bool { return s.Region == claim.Region })]
+		scope := f.findScope(claim.Region)
 		for t := claim.Start.Start; t < end; t = t.Add(limitsInterval) {
 			if f.addSaleSample(outcome, scope, spans, claim.Power, Interval{t, min(end, t.Add(limitsInterval))}) {
 				disruptions = append(disruptions, t)

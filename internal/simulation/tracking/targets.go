@@ -14,13 +14,16 @@ func (d *scopeDemands) getBase() demand {
 	return d[Order].selectByActivity(d[Order].getActive(), d[Sale])
 }
 
+// getAdded returns the scope's signal plus the power of its awards.
+func (d *scopeDemands) getAdded() demand { return d[Signal].add(d[Award]) }
+
 // getTraded returns the scope's base plus its signal.
-func (d *scopeDemands) getTraded() demand { return d.getBase().add(d[Signal]) }
+func (d *scopeDemands) getTraded() demand { return d.getBase().add(d.getAdded()) }
 
 // getBesideCall returns what a call leaves of base and the scope's signal: their sum if that discharges, or else base if
 // that does, or else replacement.
 func (d *scopeDemands) getBesideCall(base, replacement demand) demand {
-	return base.add(d[Signal]).getDischarge(base.getDischarge(replacement))
+	return base.add(d.getAdded()).getDischarge(base.getDischarge(replacement))
 }
 
 // position holds the demands of each element of Fleet.Scopes at one time.
@@ -29,7 +32,7 @@ type position []scopeDemands
 func (f *Fleet) collectDemands(getDemand func(*source) demand) position {
 	p := make(position, len(f.Scopes))
 	for index, scope := range f.Scopes {
-		p[index] = scopeDemands{idle, idle, idle, idle}
+		p[index] = scopeDemands{idle, idle, idle, idle, idle}
 		for _, s := range scope.sources {
 			kind := s.claims[0].Kind
 			p[index][kind] = p[index][kind].add(getDemand(s))
@@ -42,8 +45,8 @@ func (f *Fleet) collectDemands(getDemand func(*source) demand) position {
 func (d *scopeDemands) getAddition() (added, kept demand) {
 	order := d[Order]
 	// Beside a call the signal stays or goes with the order, by the direction of their sum.
-	signal := order.getActive().add(d[Signal]).getDischarge(idle).selectByActivity(d[Signal], idle)
-	return order.selectByActivity(d[Signal], d[Sale].add(d[Signal])),
+	signal := order.getActive().add(d.getAdded()).getDischarge(idle).selectByActivity(d.getAdded(), idle)
+	return order.selectByActivity(d.getAdded(), d[Sale].add(d.getAdded())),
 		order.selectByActivity(signal, d.getBesideCall(d[Sale], idle))
 }
 
@@ -65,7 +68,7 @@ func (p position) sumWithInner(scope *Scope) (traded, discharge demand) {
 	}
 	order := own[Order]
 	traded, discharge = p.sumInner(scope)
-	return order.selectByActivity(order.getActive().add(own[Signal]), own[Sale].add(own[Signal]).add(traded)),
+	return order.selectByActivity(order.getActive().add(own.getAdded()), own[Sale].add(own.getAdded()).add(traded)),
 		order.selectByActivity(own.getBesideCall(order.getActive(), discharge),
 			own.getBesideCall(own[Sale], idle).add(discharge))
 }
@@ -88,7 +91,10 @@ func (p position) resolveTarget(scope *Scope) (target demand, addition PowerRang
 	inner, innerDischarge := p.sumInner(scope)
 	addInner := func(d, inner demand) demand { return d.selectByActivity(d.getActive().add(inner), idle) }
 	order := own[Order]
-	traded := order.selectByActivity(order.getActive().add(own[Signal]), addInner(own[Sale].add(own[Signal]), inner))
+	traded := order.selectByActivity(
+		order.getActive().add(own.getAdded()),
+		addInner(own[Sale].add(own.getAdded()), inner),
+	)
 	discharge := order.selectByActivity(own.getBesideCall(order.getActive(), idle),
 		addInner(own.getBesideCall(own[Sale], idle), innerDischarge))
 	if scope.index == fleetIndex {

@@ -32,6 +32,8 @@ type Fleet struct {
 	// Scopes has the fleet at fleetIndex, and then each region and group that ever has a target.
 	Scopes []*Scope
 	Sites  []Site
+	// Awards holds the capacity awards. SetClaims must get their claims too.
+	Awards []*CapacityAward
 	// Events are the times at which the run applied or undid an action that is no claim. Settling is judged up to the
 	// next one.
 	Events []units.Instant
@@ -205,13 +207,12 @@ func (s *Scope) findNextChange(t units.Instant) units.Instant {
 // Evaluate judges every scope.
 func (f *Fleet) Evaluate() *Result {
 	result := &Result{}
-	var scopeSpans [][]span
 	for _, scope := range f.Scopes {
 		periods := f.listPeriods(scope)
 		spans := f.measureSpans(scope, periods)
 		offTarget := groupSpans(spans, func(s *span) bool { return s.isOff })
 		result.CheckedCount += len(periods)
-		scopeSpans = append(scopeSpans, spans)
+		result.scopeSpans = append(result.scopeSpans, spans)
 		result.spans = append(result.spans, spans...)
 		result.offTarget = append(result.offTarget, offTarget...)
 		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
@@ -221,6 +222,6 @@ func (f *Fleet) Evaluate() *Result {
 		}
 	}
 	f.checkCallEnds(result)
-	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(scopeSpans)
+	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(result.scopeSpans)
 	return result
 }

@@ -124,7 +124,7 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if s.power < target.Low && (f.GetSpareEnergy(t) < 0 || s.power < 0 && f.GetSpareEnergy(t.Add(-MaxOffTarget)) < 0) {
 		return Commitment
 	}
-	if reduced := f.boundFirmPower(scope, t, target, l.recharge); reduced != target {
+	if reduced := f.includeCurtailments(scope, t, f.boundFirmPower(scope, t, target, l.recharge)); reduced != target {
 		if s.isBetween(scope, reduced, l.permitted, PowerRange{}) || f.explainBySilence(scope, s, reduced, l) != "" {
 			return HigherClaim
 		}

@@ -46,8 +46,9 @@ type Checker struct {
 
 // tradeRecords holds what the center has shown of the trades. It is zero for a history that lacks those records.
 type tradeRecords struct {
-	alarms     []*history.Alarms
-	settlement *history.Settlement
+	alarms       []*history.Alarms
+	settlement   *history.Settlement
+	awardReports []*history.AwardReport
 }
 
 // request is an operator request with the time of its reply.
@@ -83,6 +84,8 @@ func (c *Checker) Append(record history.Record) {
 		c.alarms = append(c.alarms, record.Alarms)
 	case record.Settlement != nil:
 		c.settlement = record.Settlement
+	case record.AwardReport != nil:
+		c.awardReports = append(c.awardReports, record.AwardReport)
 	case record.Failure != nil:
 		c.failures = append(c.failures, record)
 	case record.Run != nil:

@@ -35,7 +35,7 @@ func (a *analysis) checkReplacement(window interval) {
 	if isShort(expected, granted.sumOutside(noRegion)) || a.run.HasPlans {
 		return
 	}
-	claimedWh := a.addLosses(a.sumOrderedEnergy(window.end)) + a.sumSoldEnergy(window)
+	claimedWh := a.addLosses(a.sumOrderedEnergy(window.end)+a.sumAwardedEnergy(window)) + a.sumSoldEnergy(window)
 	required := a.addLosses(float64(commitment + a.run.Settings.Contingency))
 	for _, excluded := range a.listExclusions() {
 		if isShort(min(required, limits.sumOutside(excluded)-claimedWh), granted.sumOutside(excluded)) {

@@ -19,6 +19,7 @@ const (
 	NoDoubleCount   Promise = "P6"
 
 	Allocation  Promise = "allocation"
+	Award       Promise = "award"
 	Convergence Promise = "convergence"
 	Event       Promise = "event"
 	Limit       Promise = "limit"
@@ -71,6 +72,7 @@ type Report struct {
 	Clocks              ClockSummary      `json:"clocks"`
 	Calls               []CallReport      `json:"standby_calls,omitempty"`
 	Sales               []SaleReport      `json:"sales,omitempty"`
+	Awards              []AwardReport     `json:"awards,omitempty"`
 	Settlement          *SettlementReport `json:"settlement,omitempty"`
 	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`

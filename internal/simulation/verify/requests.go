@@ -94,6 +94,8 @@ func (r request) String() string {
 		return fmt.Sprintf("the signal value of %.3f MW", r.Signal.Power.MW())
 	case r.Schedule != nil:
 		return fmt.Sprintf("the schedule of %d intervals", len(r.Schedule.Powers))
+	case r.Award != nil:
+		return "award " + r.Award.Name
 	case r.WithdrawnSchedule != 0:
 		return fmt.Sprintf("the withdrawal of schedule %d", r.WithdrawnSchedule)
 	case r.Call != nil:
@@ -220,6 +222,8 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	switch {
 	case r.Stop != nil || r.ResumedStop != 0 || r.Limit != nil || r.RemovedLimit != "":
 		return u.disruptions.overlaps(window)
+	case r.Award != nil && !u.isAwardSurelyDeliverable(r), r.SignalAward != "" && u.isAwardValueRefusable(r):
+		return true
 	case r.Schedule != nil && !u.isSurelyDeliverable(r):
 		return true
 	case r.Schedule != nil && u.mayHaveCall(r.getInterval()):

@@ -28,7 +28,7 @@ func (a *analysis) checkSales(fleet *tracking.Fleet, sales []tracking.SaleOutcom
 	for _, sale := range sales {
 		sold := a.requests[sale.ID].Schedule
 		sale.ID = sold.ID
-		isNamed := a.isNamedByAlarm(sold.ID)
+		isNamed := a.isNamedByAlarm(fmt.Sprint("schedule ", sold.ID))
 		a.report.Sales = append(a.report.Sales, SaleReport{
 			Region: sale.Region, AcceptedS: a.getSeconds(sale.Start), SoldMWh: convertToMWh(sale.SoldWh),
 			DisplacedMWh: convertToMWh(sale.DisplacedWh), MissingMWh: convertToMWh(sale.MissingWh),
@@ -55,11 +55,11 @@ func (a *analysis) hasDisruption(window interval) bool {
 	})
 }
 
-func (a *analysis) isNamedByAlarm(scheduleID uint64) bool {
-	name := fmt.Sprintf("schedule %d (", scheduleID)
-	namesSchedule := func(alarm history.Alarm) bool { return strings.Contains(alarm.Message, name) }
+// isNamedByAlarm takes a trade such as "schedule 3".
+func (a *analysis) isNamedByAlarm(trade string) bool {
+	namesTrade := func(alarm history.Alarm) bool { return strings.Contains(alarm.Message, trade+" (") }
 	return slices.ContainsFunc(a.alarms, func(alarms *history.Alarms) bool {
-		return slices.ContainsFunc(alarms.Active, namesSchedule)
+		return slices.ContainsFunc(alarms.Active, namesTrade)
 	})
 }
 
@@ -95,7 +95,8 @@ func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 // beside any.
 func (a *analysis) isSurelyDeliverable(r request) bool {
 	mayCompete := func(other request) bool {
-		isOpen := other.Schedule != nil || other.Commitment != nil || other.Raise != nil || other.Order != nil &&
+		isOpen := other.Schedule != nil || other.Award != nil ||
+			other.Commitment != nil || other.Raise != nil || other.Order != nil &&
 			other.getExpiry(other.Order).end > r.SentAt
 		return isOpen && other.Outcome != history.Refused && other.SentAt < r.repliedAt
 	}

@@ -30,14 +30,15 @@ type SettlementReport struct {
 }
 
 func (r request) isTrade() bool {
-	return r.Order != nil || r.Signal != nil || r.Schedule != nil || r.WithdrawnSchedule != 0 || r.Call != nil
+	return r.Order != nil || r.Signal != nil || r.Schedule != nil || r.WithdrawnSchedule != 0 || r.Call != nil ||
+		r.Award != nil
 }
 
 // findUncheckedReason returns the reason why the requests and the batteries do not determine the settlement, or "".
 func (a *analysis) findUncheckedReason() string {
 	isInDoubt := func(r request) bool {
 		return r.isTrade() &&
-			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil)
+			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil && r.Award == nil)
 	}
 	hasLeft := func(s *site) bool { return s.getDepartureTime() < a.run.SettledAt }
 	switch {

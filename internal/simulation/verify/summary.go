@@ -35,6 +35,9 @@ Tracking:  {{printf "off target for %.1f s, at most %.2f s at a time" .OffTarget
            {{printf "; infeasible for %.1f s; %d excused intervals" .InfeasibleS (len .Excused)}}
 Error:     {{printf "%.4f of the target's energy; overshoot of at most %.3f MW" .ErrorEnergyFraction .WorstOvershootMW}}
 {{end -}}
+{{range .Awards -}}
+Award:     {{printf "%s has a precision of %.4f, and its report says %.4f" .Name .Precision .ReportedPrecision}}
+{{end -}}
 {{range .ListFaultWindows -}}
 Event:     {{printf "%s at %.0f s: " .Action .StartS}}
            {{- with .Tracking}}{{printf "worst of %d orders %.0f ms; off target for at most %.2f s" .Settling.Count .Settling.Max .LongestOffTargetS}}{{end}}

@@ -15,7 +15,7 @@ import (
 const processingTime = 100 * time.Millisecond
 
 // claimActions change a target. They are no events, because they end no settling in another scope.
-var claimActions = []history.Action{"order", "schedule", "signal", "standby_call"}
+var claimActions = []history.Action{"order", "schedule", "signal", "standby_call", "capacity_award"}
 
 // TrackingFigures compare the batteries' true power with the targets of all scopes.
 type TrackingFigures struct {
@@ -56,6 +56,7 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 		a.addViolation(Tracking, violation.Start, "%s", violation.Detail)
 	}
 	a.checkSales(fleet, result.Sales)
+	a.checkAwards(fleet, result)
 	a.report.Tracking = TrackingReport{
 		summarizeTracking(result, interval{0, endOfTime}), []ExcusedInterval{}, a.summarizeFaultFreeSettling(result),
 	}
@@ -136,6 +137,10 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		}
 	}
 	claims, regions := a.listClaims(), map[string]bool{"": true}
+	fleet.Awards = a.listAwards()
+	for _, award := range fleet.Awards {
+		claims, regions[award.Region] = append(claims, award.ListClaims()...), true
+	}
 	for _, claim := range claims {
 		regions[claim.Region] = true
 	}
@@ -153,7 +158,7 @@ func (a *analysis) listClaims() (claims []tracking.Claim) {
 		switch {
 		case r.Order != nil:
 			claims = append(claims, a.convertClaim(r, *r.Order, tracking.Order, 0))
-		case r.Signal != nil:
+		case r.Signal != nil && r.SignalAward == "":
 			claims = append(claims, a.convertClaim(r, *r.Signal, tracking.Signal, 0))
 		case r.Outcome == history.Refused:
 		case r.Schedule != nil:

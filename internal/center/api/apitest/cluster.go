@@ -285,6 +285,9 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 				round.AdmitSchedule(func(read func(*round.View)) { read(view) }, change.SetSchedule),
 			)
 		}
+		if change.SetAward != nil {
+			request.Admission = new(round.AdmitAward(func(read func(*round.View)) { read(view) }, change.SetAward))
+		}
 		if change.IsDispatch() {
 			return
 		}

@@ -12,7 +12,7 @@ const FIELD_LABELS = {
 };
 
 /** @param {File} file @returns {Promise<string>} */
-async function encodeFile(file) {
+export async function encodeFile(file) {
   return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
 }
 

@@ -8,6 +8,7 @@ import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatDateTime, formatDuration } from "./format.js";
 import { createAlarmsPage } from "./pages/alarms.js";
 import { createAuditPage } from "./pages/audit.js";
+import { createAwardsPage } from "./pages/awards.js";
 import { createCallsPage } from "./pages/calls.js";
 import { createEarningsPage } from "./pages/earnings.js";
 import { createRaisesPage } from "./pages/raises.js";
@@ -30,6 +31,7 @@ const ROUTES = new Map([
   ["/sites/detail", createSitePage],
   ["/dispatch", createDispatchPage],
   ["/trading", createTradingPage],
+  ["/awards", createAwardsPage],
   ["/settlement", createSettlementPage],
   ["/earnings", createEarningsPage],
   ["/alarms", createAlarmsPage],

@@ -1,7 +1,7 @@
 // The card that lists what a scope owes in each interval, and which claim limits a further sale.
 
 import { Answer, createLimitCell, createWindowFields, readWindow } from "./capability.js";
-import { createClaimTable } from "./claims.js";
+import { createClaimTable, formatHeldPower } from "./claims.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatPower } from "./format.js";
 import { formatSiteCoverage } from "./readings.js";
@@ -11,6 +11,9 @@ import { createCard, createForm, createGroup, createNote, createTable } from "./
 function createAnswer({ time, coverage, claims, intervals }) {
   /** @type {(power: number) => Child} */
   const formatClaimed = (power) => (power === 0 ? undefined : formatPower(power));
+  /** @type {[string, (interval: Position["intervals"][number]) => Child, "number"][]} */
+  const awardColumns = claims.some(({ kind }) => kind === "award")
+    ? [["Awarded", (interval) => formatHeldPower(interval.awarded_up_w, interval.awarded_down_w), "number"]] : [];
   return [
     createNote(`Computed at ${formatDateTime(time)} from ${formatSiteCoverage(coverage)}. `,
       "Powers are means of the interval. Up and Down can still be sold, each row alone."),
@@ -25,6 +28,7 @@ function createAnswer({ time, coverage, claims, intervals }) {
       ["Limit", ({ up }) => createLimitCell(up)],
       ["Down", ({ down }) => formatPower(down.power_w), "number"],
       ["Limit", ({ down }) => createLimitCell(down)],
+      ...awardColumns,
     ]),
     createClaimTable(claims, "No claim in this window"),
   ];

@@ -85,7 +85,7 @@ function proposeAmendment(schedule, price, { intervals, region: fileRegion, note
   });
 }
 
-/** @param {Schedule} schedule @returns {boolean} */
+/** @param {Schedule | Award} trade @returns {boolean} */
 export function isOpen({ state }) {
   return state === "accepted" || state === "active";
 }

@@ -13,7 +13,7 @@ const SEVERITY_BY_STATE = {
   silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
   unobserved: "warning", met_while_observed: "warning", uncertain: "warning", partly_superseded: "warning",
   pending_floor: "warning", out_of_contact: "warning", fallback: "warning", islanded: "warning",
-  battery_mismatch: "warning",
+  battery_mismatch: "warning", partly_observed: "warning",
   draining: "warning", late: "warning", complete: "good", incomplete: "warning", not_met: "critical",
   below_floor: "critical", device_fault: "critical",
   expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical",

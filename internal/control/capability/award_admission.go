@@ -1,0 +1,71 @@
+package capability
+
+import (
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// AdmitAward decides whether the fleet can hold the rest of award with its margin, and at no cost to an earlier claim.
+// An accepted verdict has the bases that start too soon to be stated later. It does not set the verdict's Revision.
+func (f *Fleet) AdmitAward(award *fleet.Award) fleet.Admission {
+	request := Sale{Scope: award.Scope, award: award}
+	for _, interval := range award.ListRemaining(f.Position.Time) {
+		request.Intervals = append(request.Intervals,
+			fleet.ScheduleInterval{Start: interval.Start, End: interval.End, Power: max(interval.Up, interval.Down)})
+	}
+	admission := f.AdmitSchedule(request)
+	if admission.Refusal == nil {
+		claims := request.addTo(f.Position).GetPlanned()
+		bases := f.solveSafely(claims).listBases()
+		admission.Bases, admission.StatedUntil = bases.ByAward[award.ID], GetBaseEnd(f.Position.Time)
+	}
+	return admission
+}
+
+// scaleAward returns the interval of s.award that starts with interval, scaled so that its larger side has that power.
+func (s Sale) scaleAward(interval fleet.ScheduleInterval) fleet.AwardInterval {
+	scaled := s.award.ListRemaining(interval.Start)[0]
+	fraction := float64(interval.Power) / float64(max(scaled.Up, scaled.Down, 1))
+	scaled.Up, scaled.Down = scalePower(scaled.Up, fraction), scalePower(scaled.Down, fraction)
+	return scaled
+}
+
+// addAwardTo is addTo for an award. A base that is stated stays, as far as the award still holds that time.
+func (s Sale) addAwardTo(claims position.Position) position.Position {
+	var intervals []fleet.AwardInterval
+	for _, interval := range s.Intervals {
+		intervals = append(intervals, s.scaleAward(interval))
+	}
+	return claims.Remove(func(claim position.Claim) bool {
+		isHeld := func(interval fleet.AwardInterval) bool {
+			return interval.Start < claim.End && claim.Start < interval.End
+		}
+		return claim.ID == uint64(s.award.ID) && (claim.Kind == position.KindCapacity ||
+			claim.Kind == position.KindAward && !slices.ContainsFunc(intervals, isHeld))
+	}).Add(s.award.ListCapacityClaims(intervals)...)
+}
+
+// describeAwardFit says what an interval of an award asks for, and what would fit in its place.
+func (s Sale) describeAwardFit(fit *fleet.ScheduleFit) string {
+	fitting := fit.Interval
+	fitting.Power = fit.Power
+	format := func(interval fleet.AwardInterval) string {
+		if fit.Interval.Power < 10*units.Kilowatt {
+			return fmt.Sprintf("%d W up and %d W down", interval.Up, interval.Down)
+		}
+		return fmt.Sprintf(
+			"%.3f MW up and %.3f MW down",
+			(interval.Up / units.Kilowatt * units.Kilowatt).MW(),
+			(interval.Down / units.Kilowatt * units.Kilowatt).MW(),
+		)
+	}
+	return fmt.Sprintf(
+		"asks for %s, and %s would fit",
+		format(s.scaleAward(fit.Interval)),
+		format(s.scaleAward(fitting)),
+	)
+}

@@ -1,0 +1,218 @@
+package capability
+
+import (
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// awardTolerance is the fraction of an award that counts as rounding error.
+	awardTolerance = 0.001
+	// awardRiskTolerance is the fraction that it may lack without a risk. The energy that its signal has moved is only
+	// known to the last saved record.
+	awardRiskTolerance = 0.02
+)
+
+// awardShortfall is the capacity that an award lacks in a slot, for want of power or of energy.
+type awardShortfall struct {
+	award   *awardParts
+	slot    int
+	missing sides
+}
+
+// listAwardShortfalls returns those above a fraction of the award, by award and slot.
+func (s *solution) listAwardShortfalls(tolerance float64) (shortfalls []awardShortfall) {
+	for index := range s.holds.awards {
+		award := &s.holds.awards[index]
+		for slotIndex, power := range award.powers {
+			if power == (sides{}) {
+				continue
+			}
+			missing := s.computeMissingCapacity(award, slotIndex)
+			for side := range missing {
+				if missing[side] = min(missing[side], power[side]); missing[side] <= 1+tolerance*power[side] {
+					missing[side] = 0
+				}
+			}
+			if missing != (sides{}) {
+				shortfalls = append(shortfalls, awardShortfall{award, slotIndex, missing})
+			}
+		}
+	}
+	return shortfalls
+}
+
+func (s *solution) computeMissingCapacity(award *awardParts, slotIndex int) sides {
+	current, missing, energy := &s.slots[slotIndex], award.unheld[slotIndex], award.getEnergy(slotIndex)
+	var deficit sides
+	for index, cohortIndex := range award.cohorts {
+		for side, lacking := range s.getLackingFractions(slotIndex, cohortIndex) {
+			deficit[side] += lacking * award.fractions[index][side] * energy[side]
+		}
+	}
+	for side := range missing {
+		missing[side] = max(missing[side], deficit[side]/award.hours[side])
+	}
+	if current.hasCall {
+		missing[charge] = math.Inf(1) // No scope charges during a call (D5).
+		headroom := -float64(dispatch.FindTarget(current.targets, dispatch.FleetRegion).Power)
+		for cohortIndex := range s.supply.cohorts {
+			headroom += s.plan.GetLimits(slotIndex, cohortIndex).MaxPower
+		}
+		if current.hasOnlyCalls() {
+			missing[discharge] = max(missing[discharge], award.powers[slotIndex][discharge]-headroom)
+		}
+	}
+	return missing
+}
+
+// getLackingFractions returns the fraction of its held energy that a cohort lacks in a slot.
+func (s *solution) getLackingFractions(slotIndex, cohortIndex int) (fractions sides) {
+	held, kept := s.holds.bySlot[slotIndex][cohortIndex].energy, &s.holds.kept[slotIndex][cohortIndex]
+	deficit := s.plan.GetDeficit(slotIndex, cohortIndex)
+	// The cohort may also keep energy for a later slot, which lacks it first.
+	for side, rest := range (sides{kept.Energy - deficit.Energy, kept.Capacity - deficit.Capacity}) {
+		if held[side] > 0 {
+			fractions[side] = clamp(1-rest/held[side], 0, 1)
+		}
+	}
+	return fractions
+}
+
+// sumMissedAwards returns the energy that the awards lack in their worst slots. It leaves out the time of calls.
+func (s *solution) sumMissedAwards() (energy float64) {
+	byAward := map[*awardParts]float64{}
+	for _, found := range s.listAwardShortfalls(awardRiskTolerance) {
+		if !s.slots[found.slot].hasCall {
+			missed := found.missing[discharge]*found.award.hours[discharge] + found.missing[charge]*found.award.hours[charge]
+			byAward[found.award] = max(byAward[found.award], missed)
+		}
+	}
+	for index := range s.holds.awards {
+		energy += byAward[&s.holds.awards[index]]
+	}
+	return energy
+}
+
+// AwardRisks holds the first shortfall of each award that has one.
+type AwardRisks map[fleet.AwardID]fleet.AwardRisk
+
+func (s *solution) listAwardRisks() AwardRisks {
+	risks := AwardRisks{}
+	for _, found := range slices.Backward(s.listAwardShortfalls(awardRiskTolerance)) {
+		current := &s.slots[found.slot]
+		risk := fleet.AwardRisk{At: current.start}
+		risk.Up, risk.Down = found.missing.convert(s.targetFactor)
+		for _, claim := range current.claims {
+			if claim.Kind == position.KindCall {
+				risk.Call = fleet.CallID(claim.ID)
+			}
+		}
+		risks[fleet.AwardID(found.award.claim.ID)] = risk
+	}
+	return risks
+}
+
+// ListAwardRisks returns the awards that the sites cannot hold even without the margin.
+func (f *Fleet) ListAwardRisks() AwardRisks {
+	if !f.Position.Has(position.KindCapacity) {
+		return nil
+	}
+	expected, _ := f.withhold(f.listWithholdings(nil)).solveServed(exact)
+	return expected.listAwardRisks()
+}
+
+// findNewAwardShortfall returns the first shortfall of an award that is larger than in the result of getBaseline, which
+// has the same slots, or nil.
+func (s *solution) findNewAwardShortfall(getBaseline func() *solution) (first *shortfall) {
+	shortfalls := s.listAwardShortfalls(awardTolerance)
+	if len(shortfalls) == 0 {
+		return nil
+	}
+	type key struct {
+		id   uint64
+		slot int
+	}
+	tolerated := map[key]sides{}
+	for _, old := range getBaseline().listAwardShortfalls(0) {
+		tolerated[key{old.award.claim.ID, old.slot}] = old.missing
+	}
+	for _, found := range shortfalls {
+		old, at := tolerated[key{found.award.claim.ID, found.slot}], s.slots[found.slot].start
+		for side, missing := range found.missing {
+			increase := missing - old[side]
+			if increase > 1+awardTolerance*found.award.powers[found.slot][side] && (first == nil || at < first.at) {
+				first = &shortfall{slot: found.slot, at: at, missing: units.Watts(increase / s.targetFactor)}
+			}
+		}
+	}
+	return first
+}
+
+// Curtailment is the power that the trades within Scope cannot get from Start to End, because an award holds its energy.
+type Curtailment struct {
+	Scope      int
+	Start, End fleet.UnixMilli
+	Power      units.Watts
+	// IncludesSales is false if only orders and signals yield.
+	IncludesSales bool
+}
+
+// listCurtailments returns, for the near slots, what the targets beside a hold lack for want of energy. With
+// includesSales that is the part of the schedules, and otherwise that of the orders.
+func (s *solution) listCurtailments(includesSales bool) (curtailments []Curtailment) {
+	nearCount := s.countNearSlots()
+	for _, found := range s.shortfalls {
+		if found.slot >= nearCount || s.holds.bySlot == nil {
+			break
+		}
+		current, power := &s.slots[found.slot], found.missing
+		if !includesSales {
+			power = units.LimitAmount(power, found.target.Optional)
+		}
+		lacksEnergy := float64((found.missing - found.unreachable).Abs()) > getTolerance(found.target.Power)
+		if power != 0 && lacksEnergy && s.holdsEnergy(&found, includesSales) {
+			curtailments = append(curtailments,
+				Curtailment{found.target.Region, current.start, current.end, power, includesSales})
+		}
+	}
+	return curtailments
+}
+
+// holdsEnergy reports whether an award keeps energy that a shortfall could use. Unless includesLater, that award must
+// hold capacity in the shortfall's slot.
+func (s *solution) holdsEnergy(found *shortfall, includesLater bool) bool {
+	return slices.ContainsFunc(s.holds.awards, func(award awardParts) bool {
+		if !award.claim.Concerns(found.target.Region) {
+			return false
+		}
+		if award.powers[found.slot] != (sides{}) {
+			return true
+		}
+		// Once an award has ended, the energy that it leaves is free.
+		return includesLater && slices.ContainsFunc(award.powers[found.slot:], func(later sides) bool {
+			return later != sides{}
+		}) && slices.ContainsFunc(award.cohorts, func(cohortIndex int) bool {
+			held := &s.holds.kept[found.slot][cohortIndex]
+			return found.missing > 0 && held.Energy > 0 || found.missing < 0 && held.Capacity > 0
+		})
+	})
+}
+
+// listOverriddenOrders curtails all orders and signals beside the awards, for a time in which the sites recharge against
+// them. A band alone would make the awards answer for that power.
+func (f *Fleet) listOverriddenOrders() (curtailments []Curtailment) {
+	for _, claim := range f.Position.Claims {
+		if claim.Kind == position.KindCapacity && claim.Start < f.Position.Time.Add(allowanceHorizon) {
+			for _, power := range [...]units.Watts{math.MaxInt64, -math.MaxInt64} {
+				curtailments = append(curtailments, Curtailment{claim.Scope, claim.Start, claim.End, power, false})
+			}
+		}
+	}
+	return curtailments
+}

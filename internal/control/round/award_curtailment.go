@@ -1,0 +1,243 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// reachHoldTime is the time for which a fall of a scope's reach lasts, so that a curtailment is a steady power.
+	reachHoldTime = 5 * time.Second
+	// reachStepDivisor is the ratio of a scope's awards to the step in which its reach is counted.
+	reachStepDivisor = 200
+)
+
+// heldReach is the lowest reach that a scope has had since the time at.
+type heldReach struct {
+	lease.PowerRange
+	at units.Instant
+}
+
+// claimFilter removes from the claims of one time what the energy plan withholds, and what the awards need (C1).
+type claimFilter struct {
+	*leader
+	withheld     position.Withholdings
+	curtailments []capability.Curtailment
+	// saved and served are the claims of the first time, before and after the filter.
+	saved, served []position.Claim
+}
+
+// newClaimFilter returns nil if dispatch serves every claim.
+func (l *leader) newClaimFilter() *claimFilter {
+	filter := &claimFilter{leader: l, withheld: l.getWithholdings()}
+	hasNewAward := slices.ContainsFunc(
+		l.orders,
+		func(request fleet.Request) bool { return request.Change.SetAward != nil },
+	)
+	if len(filter.withheld)+len(l.State.Awards.Open) == 0 && !hasNewAward {
+		return nil
+	}
+	if reservation := l.sales.reservation; reservation != nil && reservation.Revision == l.State.Schedules.Revision {
+		filter.curtailments = reservation.Curtailments
+	}
+	return filter
+}
+
+// projectRequests is fleet.State.ProjectRequests for the claims that dispatch serves. f may be nil.
+func (f *claimFilter) projectRequests(state *fleet.State, command *fleet.Command) ([]fleet.TargetInterval, bool) {
+	if f == nil {
+		return state.ProjectRequests(command, nil)
+	}
+	return state.ProjectRequests(command, f)
+}
+
+// Apply implements fleet.ClaimFilter.
+func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []position.Claim {
+	saved := slices.Clone(active)
+	active = f.withheld.RemoveFrom(active, at)
+	for _, curtailment := range f.curtailments {
+		if curtailment.Start <= at && at < curtailment.End {
+			position.Curtail(active, curtailment.Scope, curtailment.Power, curtailment.IncludesSales)
+		}
+	}
+	for _, scope := range listAwardScopes(active) {
+		position.Curtail(active, scope, f.computeExcessPower(saved, active, scope), true)
+	}
+	if f.saved == nil {
+		f.saved, f.served = append([]position.Claim{}, saved...), active
+	}
+	return active
+}
+
+// MergeNextChange implements fleet.ClaimFilter.
+func (f *claimFilter) MergeNextChange(next, after fleet.UnixMilli) fleet.UnixMilli {
+	for _, curtailment := range f.curtailments {
+		next = position.Withholdings{{Start: curtailment.Start, End: curtailment.End}}.MergeNextChange(next, after)
+	}
+	return f.withheld.MergeNextChange(next, after)
+}
+
+// listAwardScopes returns the scopes of the awards among active. An inner scope precedes those around it.
+func listAwardScopes(active []position.Claim) (scopes []int) {
+	for _, claim := range active {
+		if claim.Kind == position.KindAward {
+			scopes = append(scopes, claim.Scope)
+		}
+	}
+	slices.Sort(scopes)
+	slices.Reverse(scopes)
+	return slices.Compact(scopes)
+}
+
+// computeExcessPower returns the part of the target of scope that leaves its awards too little power. Until this leader
+// knows the reach of scope, that is what the previous leader has saved.
+func (f *claimFilter) computeExcessPower(saved, active []position.Claim, scope int) units.Watts {
+	reach, isKnown := f.awards.reaches[scope]
+	if !isKnown {
+		index := slices.IndexFunc(f.State.Awards.Open, func(award fleet.Award) bool { return award.Scope == scope })
+		if index < 0 {
+			return 0
+		}
+		curtailed := f.State.Awards.Open[index].GetCurtailedPower()
+		return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
+	}
+	held, unreachable := position.SumAwards(active, scope), f.computeUnreachableOrder(active, scope)
+	reference := f.computeReference(active, scope) - unreachable
+	return unreachable + max(reference+held.Up-reach.Max, 0) + min(reference-held.Down-reach.Min, 0)
+}
+
+// computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
+// which alone deliver it (D4). That shortfall would absorb the signal.
+func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
+	if own == nil || own.AddsToRegions || len(children) == 0 {
+		return 0
+	}
+	power, reach := own.Power-own.OnTop, l.awards.reaches[scope].PowerRange
+	for _, child := range children {
+		inner, isKnown := l.awards.reaches[child.Region]
+		if !isKnown {
+			return 0
+		}
+		power, reach = power-inner.Clamp(
+			child.Power,
+		), lease.PowerRange{
+			Min: reach.Min - inner.Min,
+			Max: reach.Max - inner.Max,
+		}
+	}
+	return max(power-max(reach.Max, reach.Min), 0) + min(power-min(reach.Min, reach.Max), 0)
+}
+
+// computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
+// cannot reach of their own targets, which no other site delivers (D4).
+func (l *leader) computeReference(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	own := dispatch.FindTarget(targets, scope)
+	if own == nil {
+		return 0
+	}
+	reference := own.Power - position.SumAwards(active, scope).Signal
+	for _, child := range dispatch.ListChildren(targets, scope) {
+		if reach, isKnown := l.awards.reaches[child.Region]; isKnown && own.AddsToRegions {
+			reference -= child.Power - reach.Clamp(child.Power)
+		}
+	}
+	return reference
+}
+
+// sumCurtailedPower returns the target of scope under saved, less that under served.
+func sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
+	sumTargets := func(claims []position.Claim) (power units.Watts) {
+		targets := position.ComputeTargets(claims)
+		if own := dispatch.FindTarget(targets, scope); own != nil {
+			return own.Power
+		}
+		for _, child := range dispatch.ListChildren(targets, scope) { // A call has displaced the award.
+			power += child.Power
+		}
+		return power
+	}
+	return sumTargets(saved) - sumTargets(served)
+}
+
+// updateReaches follows the reach of each scope with a target. It reports whether one has changed.
+func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
+	state := &l.awards
+	if len(l.State.Awards.Open) == 0 {
+		state.reaches = nil
+		return false
+	}
+	step := units.Watts(1)
+	for _, award := range l.State.Awards.Open {
+		if remaining := award.ListRemaining(l.dispatch.intervals[0].Start); len(remaining) > 0 {
+			step = max(step, max(remaining[0].Up, remaining[0].Down)/reachStepDivisor)
+		}
+	}
+	reaches := map[int]heldReach{}
+	for _, interval := range l.dispatch.intervals {
+		for _, target := range interval.Targets {
+			if _, isDone := reaches[target.Region]; isDone {
+				continue
+			}
+			present := l.dispatch.sumReach(target.Region)
+			held, isKnown := state.reaches[target.Region]
+			next := held
+			if present.Max < held.Max-step || present.Min > held.Min+step {
+				next.PowerRange, next.at = held.ClampRange(present), now
+			}
+			hasRisen := present.Max > held.Max+step || present.Min < held.Min-step
+			if !isKnown || hasRisen && now.Sub(next.at) >= reachHoldTime {
+				next = heldReach{present, now}
+			}
+			reaches[target.Region], hasChanged = next, hasChanged || next.PowerRange != held.PowerRange
+		}
+	}
+	state.reaches = reaches
+	return hasChanged
+}
+
+// attributeShortfall returns what claim lacks if it is a sale, given the shortfall that settlement would give it. In the
+// scope of an award that is only its curtailed power, because the award answers for any further error.
+func (l *leader) attributeShortfall(claim *position.Claim, shortfall units.Watts) units.Watts {
+	served := l.awards.served
+	index := slices.IndexFunc(served, func(other position.Claim) bool {
+		return other.Kind == claim.Kind && other.ID == claim.ID
+	})
+	if index < 0 || !claim.IsSale() || !slices.Contains(listAwardScopes(served), claim.Scope) {
+		return shortfall
+	}
+	return claim.Power - served[index].Power
+}
+
+// getReach returns the value of reach. A silent site counts at its statement.
+func (i *siteInput) getReach() lease.PowerRange {
+	switch {
+	case !i.isResponsive:
+		return lease.PowerRange{Min: i.power, Max: i.power}
+	case i.Offer != nil:
+		return lease.PowerRange{Min: i.Available.Min - i.Offer.PeakHeadroom, Max: i.Available.Max}
+	}
+	return i.Available
+}
+
+// sumReach returns the power that the sites of scope can deliver together.
+func (s *dispatchState) sumReach(scope int) lease.PowerRange {
+	return lease.PowerRange{
+		Min: s.sumZones(scope, func(zone *zoneState) units.Watts { return zone.reach.Min }),
+		Max: s.sumZones(scope, func(zone *zoneState) units.Watts { return zone.reach.Max }),
+	}
+}
+
+// sumPower returns the measured or stated power of scope.
+func (s *dispatchState) sumPower(scope int) units.Watts {
+	return s.sumZones(scope, func(zone *zoneState) units.Watts { return zone.power })
+}

@@ -1,0 +1,270 @@
+package tracking
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// awardTolerance is the part of an award's power that its scope may lack.
+	awardTolerance = 0.02
+	// maxAwardDelay is the time in which the center must end a curtailment, or name an award that lacks power.
+	maxAwardDelay = 10 * time.Second
+	// precisionTolerance is the least difference between a reported and a true precision that is a violation.
+	precisionTolerance = 0.005
+)
+
+// CapacityAward is a saved award, with what the center has stated about it (C1).
+type CapacityAward struct {
+	ID uint64
+	// Region is empty for the fleet.
+	Region   string
+	Up, Down units.Watts
+	// Duration is the time for which its energy lasts.
+	Duration time.Duration
+	// Request, Start, End and Cancellation are like those of a Claim.
+	Request, Start, End, Cancellation Interval
+	// Values needs the powers and times of its signal's values, and Bases those of the stated bases.
+	Values, Bases []Claim
+	// Curtailments holds the stated power that lower trades in its scope do not get.
+	Curtailments []Step
+}
+
+// ListClaims returns the values and the bases as claims.
+func (a *CapacityAward) ListClaims() (claims []Claim) {
+	for index, claim := range slices.Concat(a.Values, a.Bases) {
+		claim.Region, claim.Kind, claim.ID, claim.Cancellation = a.Region, Award, a.getSignalID(), a.Cancellation
+		if index >= len(a.Values) {
+			claim.ID, claim.Request = claim.ID+1, a.Request
+			claim.Start = Interval{max(claim.Start.Start, a.Start.Start), max(claim.Start.End, a.Start.End)}
+		}
+		claim.End = Interval{min(claim.End.Start, a.End.Start), min(claim.End.End, a.End.End)}
+		claims = append(claims, claim)
+	}
+	return claims
+}
+
+func (a *CapacityAward) getSignalID() uint64 { return 2 * a.ID }
+
+// isBase reports whether a claim of the kind Award is a base.
+func (c *Claim) isBase() bool { return c.ID%2 == 1 }
+
+// getHeldTime returns the time in which the award surely holds capacity.
+func (a *CapacityAward) getHeldTime() Interval {
+	return Interval{a.Start.End, min(a.End.Start, cmp.Or(a.Cancellation.Start, Never))}
+}
+
+// getHeldPower returns the magnitude of the award in one direction.
+func (a *CapacityAward) getHeldPower(sign direction) units.Watts {
+	if sign > 0 {
+		return a.Up
+	}
+	return a.Down
+}
+
+// getCurtailedPower returns the stated curtailment at t, and the time of the next one.
+func (a *CapacityAward) getCurtailedPower(t units.Instant) (power units.Watts, until units.Instant) {
+	next := sort.Search(len(a.Curtailments), func(index int) bool { return a.Curtailments[index].Time > t })
+	if until = Never; next < len(a.Curtailments) {
+		until = a.Curtailments[next].Time
+	}
+	if next > 0 && t < min(a.End.End, cmp.Or(a.Cancellation.End, Never)) {
+		power = a.Curtailments[next-1].Power
+	}
+	return power, until
+}
+
+// listHeldBlocks returns the energy in one direction that the awards open at t keep within scope.
+func (f *Fleet) listHeldBlocks(scope *Scope, t units.Instant, sign direction) (blocks []block) {
+	for _, award := range f.Awards {
+		if power := award.getHeldPower(sign); power > 0 && scope.includes(award.Region) &&
+			award.Request.Start <= t && t < min(award.End.End, cmp.Or(award.Cancellation.End, Never)) {
+			blocks = append(blocks, block{power, award.Duration})
+		}
+	}
+	return blocks
+}
+
+// includeCurtailments extends target by the stated curtailments that concern scope around t. AwardOutcome judges them.
+func (f *Fleet) includeCurtailments(scope *Scope, t units.Instant, target PowerRange) PowerRange {
+	for _, award := range f.Awards {
+		if scope.includes(award.Region) || f.findScope(award.Region).includes(scope.Region) {
+			present, _ := award.getCurtailedPower(t)
+			earlier, _ := award.getCurtailedPower(t.Add(-f.ResponseTime))
+			target = target.add(newPoint(0).include(-present).include(-earlier))
+		}
+	}
+	return target
+}
+
+func (f *Fleet) findScope(region string) *Scope {
+	return f.Scopes[slices.IndexFunc(f.Scopes, func(scope *Scope) bool { return scope.Region == region })]
+}
+
+// AwardOutcome compares the true power of an award's scope with its target, less the stated curtailment.
+type AwardOutcome struct {
+	*CapacityAward
+	// Held is the time that was judged.
+	Held Interval
+	// SignalWh and ErrorWh integrate magnitudes while a value is in force.
+	// HiddenWh is the part of ErrorWh that the center could not see.
+	SignalWh, ErrorWh, HiddenWh float64
+	// Mileage sums the magnitudes of the target's steps.
+	Mileage units.Watts
+	// Miss is the first time of over MaxOffTarget in which the scope was off its power, although the award had energy
+	// left and no call was near. It may be zero.
+	Miss Interval
+	// EvidentLack is the longest time in which the center could see that the sites lacked the power.
+	EvidentLack Interval
+	// UnneededCurtailment is the longest time for which trades were curtailed beside enough power and energy.
+	UnneededCurtailment time.Duration
+	// IsAlone is false if a call or another award applied at the same time.
+	IsAlone bool
+}
+
+// GetPrecision returns 1 less the mean absolute error over the mean absolute signal.
+func (o *AwardOutcome) GetPrecision() float64 { return max(1-o.ErrorWh/max(o.SignalWh, 1), 0) }
+
+// CheckDelivery returns an error unless the award was held against all lower claims, and only as far as it needed.
+// hasDisruption is true if a fault, a raise, a drain or a stop may have taken what it relied on.
+func (o *AwardOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
+	for _, value := range o.Values {
+		if !value.IsRefused && !value.IsUnknown && (value.Power > o.Up || value.Power < -o.Down) {
+			return fmt.Errorf("award %d holds %d W to %d W, and accepted %d W", o.ID, -o.Down, o.Up, value.Power)
+		}
+	}
+	switch {
+	case o.Miss != Interval{} && !hasDisruption:
+		return fmt.Errorf("award %d missed its signal from %v for %v without a higher claim or a loss of sites",
+			o.ID, time.Duration(o.Miss.Start), o.Miss.getDuration())
+	case o.EvidentLack.getDuration() > maxAwardDelay && !isNamedByAlarm:
+		return fmt.Errorf("no alarm named award %d, although it lacked power from %v for %v",
+			o.ID, time.Duration(o.EvidentLack.Start), o.EvidentLack.getDuration())
+	case o.UnneededCurtailment > maxAwardDelay:
+		return fmt.Errorf(
+			"award %d curtailed trades for %v beside enough power and energy",
+			o.ID,
+			o.UnneededCurtailment,
+		)
+	}
+	return nil
+}
+
+// CheckPrecision returns an error unless reported is the true precision. The center sees each step up to responseTime
+// late, and nothing of the time unobserved.
+func (o *AwardOutcome) CheckPrecision(reported float64, unobserved, responseTime time.Duration) error {
+	uncertainWh := float64(o.Mileage)*responseTime.Hours() + float64(o.Up+o.Down)*unobserved.Hours() + o.HiddenWh
+	tolerance := precisionTolerance + uncertainWh/max(o.SignalWh, 1)
+	if o.IsAlone && math.Abs(reported-o.GetPrecision()) > tolerance {
+		return fmt.Errorf("award %d has the reported precision %.4f, expected %.4f within %.4f",
+			o.ID, reported, o.GetPrecision(), tolerance)
+	}
+	return nil
+}
+
+// MeasureAward returns the outcome of award within window. result is that of Evaluate.
+func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interval) AwardOutcome {
+	scope, held := f.findScope(award.Region), award.getHeldTime()
+	held = Interval{max(held.Start, window.Start), min(held.End, window.End, f.End)}
+	outcome := AwardOutcome{CapacityAward: award, Held: held}
+	hasCall := slices.ContainsFunc(f.claims, func(call Claim) bool {
+		return call.Kind == Call && call.Request.Start < held.End
+	})
+	outcome.IsAlone = !hasCall && !slices.ContainsFunc(f.Awards, func(other *CapacityAward) bool {
+		return other != award && other.getHeldTime().getOverlap(held) > 0
+	})
+	var movedWh float64
+	var previousTarget units.Watts
+	missedSince, lackingSince, mayMiss := held.Start, held.Start, hasCall
+	for t := held.Start; t < held.End; {
+		curtailed, until := award.getCurtailedPower(t)
+		target, signal := scope.FindTarget(t), scope.getAwardValue(award, t)
+		value := signal.getHull().Low
+		outcome.Mileage += (target.Power - curtailed - previousTarget).Abs()
+		previousTarget = target.Power - curtailed
+		tolerance := max(
+			scope.getTolerance(target.Power),
+			units.Watts(awardTolerance*float64(max(award.Up, award.Down))),
+		)
+		step := Interval{t, min(held.End, until, scope.findNextChange(t), t.Add(limitsInterval))}
+		// The stated curtailment may include what the regions inside the scope lack.
+		due := f.computeDuePower(scope, target, t, false).cover(target.getRange()).add(newPoint(-curtailed))
+		s := findSpan(result.scopeSpans[scope.index], t)
+		for part, power := range scope.IteratePower(step) {
+			errorWh := float64(due.getDistance(power)) * part.getDuration().Hours()
+			if signal.mayBeIdle {
+				errorWh = 0
+			}
+			if outcome.ErrorWh += errorWh; s != nil && !s.isEvident() {
+				outcome.HiddenWh += errorWh
+			}
+			if due.getDistance(power) <= tolerance {
+				missedSince, lackingSince = part.End, part.End
+			}
+		}
+		if s == nil || !s.isEvident() || f.LacksQuorum(t) ||
+			!s.isInfeasible && !slices.Contains([]Reason{SiteFloor, Commitment, HigherClaim}, s.excuse) {
+			lackingSince = step.End
+		}
+		hours := step.getDuration().Hours()
+		outcome.SignalWh, movedWh = outcome.SignalWh+float64(value.Abs())*hours, movedWh+float64(value)*hours
+		heldWh := float64(award.getHeldPower(direction(cmp.Compare(movedWh, 0)))) * award.Duration.Hours()
+		mayMiss = mayMiss || math.Abs(movedWh) > SellableFraction*heldWh
+		isFirstMiss := outcome.Miss.Start == 0 || outcome.Miss.Start == missedSince
+		if !mayMiss && isFirstMiss && step.End.Sub(missedSince) > MaxOffTarget {
+			outcome.Miss = Interval{missedSince, step.End}
+		}
+		if t = step.End; t.Sub(lackingSince) > outcome.EvidentLack.getDuration() {
+			outcome.EvidentLack = Interval{lackingSince, t}
+		}
+	}
+	outcome.UnneededCurtailment = f.measureUnneededCurtailment(scope, award, held)
+	return outcome
+}
+
+// getAwardValue returns the signal of award at t.
+func (s *Scope) getAwardValue(award *CapacityAward, t units.Instant) demand {
+	for _, source := range s.sources {
+		if first := source.claims[0]; first.Kind == Award && first.ID == award.getSignalID() {
+			return source.getRequested(t)
+		}
+	}
+	return idle
+}
+
+func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, held Interval) (longest time.Duration) {
+	neededAt := held.Start
+	for t := held.Start; t < held.End; t = t.Add(time.Second) {
+		power, _ := award.getCurtailedPower(t)
+		isNeededBy := func(other *CapacityAward) bool {
+			own := f.findScope(other.Region)
+			return (own.includes(scope.Region) || scope.includes(own.Region)) &&
+				f.needsCurtailment(own, t, direction(cmp.Compare(power, 0)))
+		}
+		if power == 0 || slices.ContainsFunc(f.Awards, isNeededBy) {
+			neededAt = t
+		}
+		longest = max(longest, t.Sub(neededAt))
+	}
+	return longest
+}
+
+// needsCurtailment reports whether scope lacks power or energy in one direction for its trades and its awards together.
+func (f *Fleet) needsCurtailment(scope *Scope, t units.Instant, sign direction) bool {
+	needed := units.Watts(sign) * scope.FindTarget(t).Power
+	for _, award := range f.Awards {
+		if award.Region == scope.Region && award.getHeldTime().getOverlap(Interval{t, t + 1}) > 0 {
+			needed += award.getHeldPower(sign) - units.Watts(sign)*scope.getAwardValue(award, t).getHull().Low
+		}
+	}
+	reach := f.computeLimits(scope, t, f.findTargetAge(scope, t, t)).correctable
+	available := max(units.Watts(sign)*reach.Low, units.Watts(sign)*reach.High)
+	return float64(needed) > SellableFraction*float64(available) || f.LacksQuorum(t) || f.GetSpareEnergy(t) < 0 ||
+		f.findTightestBalance(scope, t, 1, Sale).isClaimed || f.findTightestBalance(scope, t, -1, Sale).isClaimed
+}
