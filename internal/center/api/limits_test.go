@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,4 +80,16 @@ func TestLimitRaisesItsAlarms(t *testing.T) {
 	request.Default = newDischarge(20_000)
 	requireValue(f.operator.SetLimit(t.Context(), "feeder", request))(t)
 	require.Equal(t, client.StateSuperseded, requireValue(f.operator.GetChange(t.Context(), change.Key))(t).State)
+}
+
+func TestLimitNamesTheSaleThatItEndangers(t *testing.T) {
+	f := startDeliveryFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.submitSchedule("north", time.Hour, 60_000)
+	setLimit := func(power client.Watts) []string {
+		request := client.LimitRequest{Scope: "north", LimitPowers: newDischarge(power)}
+		return requireValue(f.operator.SetLimit(t.Context(), "feeder", request))(t).Warnings
+	}
+	require.Empty(t, setLimit(100_000))
+	require.Contains(t, fmt.Sprint(setLimit(30_000)), "schedule 1")
 }

@@ -251,7 +251,11 @@ func (a *analysis) computeCallSupply(c call) (freeWh, releasableWh float64) {
 		if s.isImpaired(run) {
 			continue
 		}
-		current, capacityWh := *s.findState(run.start), float64(s.RatedPower.For(c.Call.Duration))
+		current, capacityWh := *s.findState(run.start), s.getSureFraction(
+			run,
+		)*float64(
+			s.RatedPower.For(c.Call.Duration),
+		)
 		current.ClientReserve = s.getHighestClientReserve(run)
 		getUsable := func(floorWh float64) float64 {
 			energyWh := s.getCharge(run.start) - floorWh - (guardFraction+deadbandFraction)*float64(s.Capacity)

@@ -108,6 +108,26 @@ func (s *site) getDeliverableShare(window interval) float64 {
 	return shareWh
 }
 
+// getSureFraction returns the part of its rated power that its limits surely leave the site throughout window. A silent
+// site may hold all of a limit, up to its own rated power (G2).
+func (s *site) getSureFraction(window interval) float64 {
+	fraction := 1.0
+	for _, l := range s.limits {
+		if !window.overlaps(interval{l.SentAt, l.replacement.end}) {
+			continue
+		}
+		var held units.Watts
+		for _, other := range l.sites {
+			if other.isDisturbed(window, nil) {
+				held += other.RatedPower
+			}
+		}
+		power := min(l.getBound(window.start), l.getBound(window.end.Add(limitStepMargin)))
+		fraction = min(fraction, float64(max(power-held, 0))/float64(max(l.ratedPower-held, 1)))
+	}
+	return fraction
+}
+
 // getBound returns the limit at t, in each direction.
 func (l *limit) getBound(t units.Instant) units.Watts {
 	if l.Limit.ChangesAt != 0 && t >= l.Limit.ChangesAt {
