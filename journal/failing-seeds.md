@@ -117,8 +117,8 @@ left the fleet about 300 kW above the sale for a second, about once a minute in 
 
 **A fifth error needed a wider rule.** If the sites outside every regional target recharged during a fleet sale, and the only spare energy was in a region with an
 order, the sale lacked that recharge: 59% of its energy in a script with three sites. Dispatch never gave a region more than its target and the sale's power. Regions
-that have only orders and signals now also offset that net recharge (`TestRegionWithAnOrderOffsetsARechargeElsewhereForAFleetSale`). The plan and the checks already
-assumed that, and did not change. Suspending the order instead would have cost it power that the region has. Beside a region's own sale the limit stays, and the plan has it too.
+that have only orders and signals now also offset that net recharge (`TestRegionWithAnOrderOffsetsARechargeElsewhereForAFleetSale`). The checks already assumed
+that. The plan did so only for an order that yields, so that order's estimate was 0 W while it got its whole power; it now has `Target.CarriesRecharge`. Suspending the order instead would have cost it power that the region has. Beside a region's own sale the limit stays, and the plan has it too.
 My first version left the same limit in settlement and in an order's delivery, and no simulated check noticed. On real processes an order of 50 kW then showed 548 kW, with
 a false `order_missed`. Both now use the rule of dispatch.
 

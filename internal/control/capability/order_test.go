@@ -74,6 +74,12 @@ func TestOrderEstimateBesideOtherClaims(t *testing.T) {
 			},
 			1, false,
 		},
+		{ // The first site gives 20 kW to the order, 10 kW to the sale and 100 kW to the recharge of the second.
+			"its region offsets a recharge elsewhere for a sale",
+			[]Site{editSite(500, func(site *Site) { site.Power.Max = 200_000 }), editSite(0, inRegion1)},
+			[]position.Claim{newClaim(order, estimatedID, 0, 0, 1, 20), newClaim(sale, 1, all, 0, 0.5, 10)},
+			1, false,
+		},
 		{ // The call needs 90 of 180 kWh.
 			"an active call keeps no margin", []Site{editSite(300, func(site *Site) { site.Power.Max = 200_000 })},
 			[]position.Claim{newClaim(order, estimatedID, all, 0, 1, 88), newClaim(call, 1, all, 0, 1, 90)},

@@ -11,10 +11,15 @@ import (
 // inner targets of orders and signals alone also offset the net recharge that floors force on the other sites (D1).
 // highest is the summed Available.Max of those sites.
 func (t *Target) ComputeMaxOnTop(highest units.Watts, hasFirmChild bool) units.Watts {
-	if !t.AddsToRegions || t.OnTop <= 0 || t.Power <= t.Optional || hasFirmChild {
+	if !t.CarriesRecharge(hasFirmChild) {
 		return t.OnTop
 	}
 	return t.OnTop + max(-highest, 0)
+}
+
+// CarriesRecharge reports whether the result of ComputeMaxOnTop includes a recharge.
+func (t *Target) CarriesRecharge(hasFirmChild bool) bool {
+	return t.AddsToRegions && t.OnTop > 0 && t.Power > t.Optional && !hasFirmChild
 }
 
 // IsFirm reports whether a part of the power may spend sold energy.

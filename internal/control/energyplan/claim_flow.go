@@ -150,7 +150,7 @@ func (f *claimFlow) addTargets(slotIndex int) {
 		}
 		if carried[index] -= outcome.power; target.Parent != NoTarget && outcome.hasBatteries {
 			carried[target.Parent] += carried[index]
-			bounds = Range{}.extend(slot.Targets[target.Parent].CarriedPower * slot.Hours)
+			bounds = Range{}.extend(result.targets[target.Parent].maxCarriedPower * slot.Hours)
 			f.addArc(node, arcs.targetNodes[target.Parent], carried[index]*slot.Hours, 1, bounds)
 		}
 	}

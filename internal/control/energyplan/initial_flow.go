@@ -167,7 +167,10 @@ func (d *divider) divideTarget(slotIndex, targetIndex int, precedesDischarge boo
 			outcome.base += offered.power
 		}
 	}
-	reachable := Range{own.Low + min(target.CarriedPower, 0), own.High + max(target.CarriedPower, 0)}
+	if outcome.maxCarriedPower = target.CarriedPower; target.CarriesRecharge {
+		outcome.maxCarriedPower += max(-own.High, 0)
+	}
+	reachable := Range{own.Low + min(outcome.maxCarriedPower, 0), own.High + max(outcome.maxCarriedPower, 0)}
 	amount := Clamp(
 		d.computeDuePower(slotIndex, targetIndex, math.MaxInt),
 		reachable.Low,

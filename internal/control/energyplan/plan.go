@@ -61,6 +61,8 @@ type targetResult struct {
 	power, base  float64
 	hasBatteries bool
 	peak         rechargePeak
+	// maxCarriedPower is Target.CarriedPower with the recharge of Target.CarriesRecharge.
+	maxCarriedPower float64
 }
 
 // rechargePeak is the power that a target lacks from startFraction of its slot on, while its batteries must recharge.

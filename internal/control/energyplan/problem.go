@@ -104,6 +104,8 @@ type Target struct {
 	Claims []Claim
 	// CarriedPower is the most that the batteries of the children may deliver for this target.
 	CarriedPower float64
+	// CarriesRecharge is set if they may also offset the net recharge that floors force on this target's own batteries.
+	CarriesRecharge bool
 	// CoversChildren is set if this target also delivers what its children lack, and OffsetsChildren if it delivers
 	// what their forced recharges take beyond their own power.
 	CoversChildren, OffsetsChildren bool
