@@ -18,6 +18,9 @@ func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 type Options struct {
 	// IsExact removes an error within the deadband too.
 	IsExact bool
+	// ReturnsOnTop first brings each inner scope back to its target. Otherwise one that is beyond it keeps that power as
+	// its part of an outer OnTop, also if the cause is a site that has joined or left it.
+	ReturnsOnTop bool
 	// UsesFirstTierOnly is for a part of the fleet. It leaves the later tiers, which are due only once all sites have
 	// used up the first, and any error of a target with OnTop.
 	UsesFirstTierOnly bool
@@ -26,7 +29,7 @@ type Options struct {
 // AdjustWithOptions is Adjust with options. It reports whether no scope has an error left that was to be removed.
 func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, options Options) (isComplete bool) {
 	isComplete = true
-	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) {
+	solveScopes(sites, targets, setpoints, !options.ReturnsOnTop, (*Site).getCurrent, func(s *scope) {
 		switch {
 		case !options.IsExact && s.shortfall.Abs() <= s.getTolerance().getDeadband():
 			return

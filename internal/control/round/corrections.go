@@ -22,8 +22,8 @@ const (
 )
 
 // correctTimetables removes the error of the summed timetables at the start of each interval, and at each change of
-// that sum within a lease, so that an outage of the center misses none. isExact removes errors within the deadband too.
-func (l *leader) correctTimetables(view *View, isExact bool) {
+// that sum within a lease, so that an outage of the center misses none. options.IsExact applies to the first only.
+func (l *leader) correctTimetables(view *View, options dispatch.Options) {
 	state := &l.dispatch
 	horizon := state.getNow() + lease.Duration
 	state.removeOutdatedSteps()
@@ -34,11 +34,11 @@ func (l *leader) correctTimetables(view *View, isExact bool) {
 		}
 		at, end := interval.Start.GetOffset(), getIntervalEnd(state.intervals, position)
 		for at < end {
-			isComplete := l.correctPower(view, position, at, isExact)
+			isComplete := l.correctPower(view, position, at, options)
 			if !isComplete && state.isDistantStep(position, at, anticipationHorizon) {
 				break // Each further offset would visit every site.
 			}
-			at, isExact = state.findNextChange(at), false
+			at, options.IsExact = state.findNextChange(at), false
 			if at > horizon || state.visitCount > maxVisitCount {
 				break
 			}
@@ -92,7 +92,7 @@ func (s *dispatchState) findNextChange(at time.Duration) time.Duration {
 
 // correctPower removes the error at the offset at of the interval at position. Only a correction that considers
 // every site may use power that a site cannot spare or sustain. It reports whether no error is left.
-func (l *leader) correctPower(view *View, position int, at time.Duration, isExact bool) (isComplete bool) {
+func (l *leader) correctPower(view *View, position int, at time.Duration, options dispatch.Options) (isComplete bool) {
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
 	candidateCount := 0
 	countCandidates := func(zone *zoneState) int {
@@ -104,7 +104,7 @@ func (l *leader) correctPower(view *View, position int, at time.Duration, isExac
 	}
 	for {
 		isAll := l.selectSites(view, position, at, countCandidates)
-		options := dispatch.Options{IsExact: isExact, UsesFirstTierOnly: !isAll}
+		options.UsesFirstTierOnly = !isAll
 		isComplete = dispatch.AdjustWithOptions(state.sites, targets, state.setpoints, options)
 		if isComplete || isAll {
 			break

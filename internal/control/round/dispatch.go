@@ -82,7 +82,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	}
 	intervals, hasNewRequest := filter.projectRequests(l.State, command)
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
-	needsSplit := l.prepareReservation(command.Time)
+	needsSplit, hasMovedSite := l.prepareReservation(command.Time), len(state.moved) > 0
 	l.updateInputs(view, previous, command)
 	l.sampleAwards(view, filter)
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
@@ -97,7 +97,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	} else if maxSliceCount > 0 {
 		l.moveSlice(view, maxSliceCount)
 	}
-	l.correctTimetables(view, isSmallChange)
+	l.correctTimetables(view, dispatch.Options{IsExact: isSmallChange, ReturnsOnTop: hasMovedSite})
 	unsaved := state.listMembers(state.unsaved)
 	l.saveTimetables(view, unsaved, hasNewRequest, command)
 	l.saveLapses(view, unsaved, hasNewRequest, command)

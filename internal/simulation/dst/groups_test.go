@@ -70,3 +70,22 @@ func TestMovedSiteFollowsItsNewGroupBesideRapidFleetOrders(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// The move changes no sum around the group, and the region's sale may come from the group's sites.
+func TestGroupReturnsToItsOrderAfterAChargingSiteLeavesIt(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		r := startSaleRun(s, 3, func(h *siteHost, _ *siteconfig.Battery) {
+			if h.definition.Region = "north"; h.definition.ID != "site-2" {
+				h.definition.Group = "north/a"
+			}
+		})
+		start := r.getTime().Add(10 * time.Second)
+		r.submitSale(t, "sale", "north", fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: 200_000})
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "north/a", Power: -100_000}})
+		r.readMeters(start.Add(5 * time.Second))
+		r.submitChange(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-1"}}})
+		r.readMeters(start.Add(12 * time.Second))
+		require.InEpsilon(t, -100_000, float64(r.sites[0].battery.ComputeState().Power), 0.01)
+	})
+	require.NoError(t, err)
+}
