@@ -42,3 +42,14 @@ Of 332 `group-market` and 260 `groups` seeds, nine failed at first.
   recharge inside that region, which its order would offset. No group is involved in that.
 - `group-market` seed 103: for 6 s after a call, a region with a sale of under 1 kW delivers 1.6 MW while the fleet is on target. No group has a
   target then. It is not traced.
+
+## What an independent check found
+
+It ran three voters and 10 to 16 simulated batteries as processes, and compared the answers with the batteries' true power.
+
+| Finding | Fix |
+| --- | --- |
+| A stop of a group was `enforced` with no site that may run, while a site with a pending move into it ran. An offline part can keep a move pending for hours. | The stops of both groups apply at once. |
+| A move out of a stopped group restarted the site without a word. | The answer warns of it. |
+| A token for 100 kW set a day-ahead price, and the plans of two sites then discharged over 440 kW. | A token with a maximum power may set only real-time prices. |
+| After a move, a group ran at 350 kW under an order of 300 kW until the next split. The correction kept the error as its part of an outer sale. | The correction after a move first returns each inner scope to its target. Starting a split in slices instead still left the error after 8 s, because it moves such power last. |

@@ -37,21 +37,30 @@ func TestGroupsAreRefusedUntilEveryVoterIsUpgraded(t *testing.T) {
 }
 
 // startRestrictedTrader returns a trader that may trade 100 kW in north/a. That group has the group north/a/f.
-func startRestrictedTrader(t *testing.T) (operator, trader *client.Client) {
+func startRestrictedTrader(t *testing.T) (operator, trader *client.Client, _ client.Config) {
 	cluster, operator := startFleet(t, 5)
 	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
 	requireValue(operator.ImportGroups(t.Context(), []byte("site_id,group\nsite-0,a/f\nsite-2,a\nsite-4,ab")))(t)
 	for site := range 5 {
 		cluster.ReportSite(units.SiteIndex(site), 400_000, 0)
 	}
-	profile := cluster.Profile
-	request := client.TokenRequest{Name: "desk", Role: "trader"}
-	request.TokenLimits = client.TokenLimits{Scope: "north/a", MaxPower: 100_000}
+	limits := client.TokenLimits{Scope: "north/a", MaxPower: 100_000}
+	return operator, createTrader(t, operator, cluster.Profile, limits), cluster.Profile
+}
+
+func createTrader(
+	t *testing.T, operator *client.Client, profile client.Config, limits client.TokenLimits,
+) *client.Client {
+	request := client.TokenRequest{
+		Name:        fmt.Sprint("desk-", int64(limits.MaxPower)),
+		Role:        "trader",
+		TokenLimits: limits,
+	}
 	profile.Token, request.SHA256 = client.GenerateSecret()
 	requireValue(operator.CreateToken(t.Context(), request))(t)
-	trader = requireValue(client.New(profile))(t)
+	trader := requireValue(client.New(profile))(t)
 	t.Cleanup(trader.Close)
-	return operator, trader
+	return trader
 }
 
 func newGroupSale(scope string, power client.Watts, start time.Duration) client.ScheduleRequest {
@@ -72,7 +81,7 @@ func requireForbidden(t *testing.T) func(client.Change, error) {
 }
 
 func TestRestrictedTokenChangesNothingOutsideItsScope(t *testing.T) {
-	operator, trader := startRestrictedTrader(t)
+	operator, trader, profile := startRestrictedTrader(t)
 	ctx, prices := t.Context(), client.Prices{
 		Start:           apitest.StartTime,
 		IntervalMinutes: 60,
@@ -91,6 +100,13 @@ func TestRestrictedTokenChangesNothingOutsideItsScope(t *testing.T) {
 		requireForbidden(t)(trader.CancelOrder(ctx, order.OrderID))
 	}
 	requireForbidden(t)(trader.SetPrices(ctx, "north", prices))
+	requireForbidden(t)(trader.SetPrices(ctx, "north/a", prices)) // The sites' plans would ignore its maximum power.
+	realTime := prices
+	realTime.Market = "real_time"
+	requireForbidden(t)(trader.SetPrices(ctx, "north", realTime))
+	requireValue(trader.SetPrices(ctx, "north/a", realTime))(t)
+	trader = createTrader(t, operator, profile, client.TokenLimits{Scope: "north/a"})
+	requireForbidden(t)(trader.SetPrices(ctx, "north", prices))
 	requireValue(trader.SetPrices(ctx, "north/a", prices))(t)
 	for scope, expected := range map[string]*float64{"north/a/f": new(50.0), "north/ab": nil, "north": nil} {
 		require.Equal(
@@ -103,7 +119,7 @@ func TestRestrictedTokenChangesNothingOutsideItsScope(t *testing.T) {
 }
 
 func TestRestrictedTokenBoundsTheSumOfItsTrades(t *testing.T) {
-	operator, trader := startRestrictedTrader(t)
+	operator, trader, _ := startRestrictedTrader(t)
 	ctx := t.Context()
 	requireValue(operator.SubmitSchedule(ctx, newGroupSale("north/a", 90_000, time.Hour)))(t)
 	saleID := requireValue(trader.SubmitSchedule(ctx, newGroupSale("north/a", 70_000, time.Hour)))(t).ScheduleID
@@ -121,5 +137,21 @@ func TestRestrictedTokenBoundsTheSumOfItsTrades(t *testing.T) {
 	requireForbidden(t)(trader.SendSignal(ctx, client.SignalValue{Region: "north/a", Power: -100_001}))
 	for _, power := range []client.Watts{20_000, 20_000, -100_000} {
 		requireValue(trader.SendSignal(ctx, client.SignalValue{Region: "north/a", Power: power}))(t)
+	}
+}
+
+func TestMoveWarnsOfTheStopsThatASiteLeavesOrJoins(t *testing.T) {
+	operator, _, _ := startRestrictedTrader(t)
+	requireValue(operator.Stop(t.Context(), client.StopRequest{Scope: "north/a", Reason: "fault"}))(t)
+	for _, test := range []struct {
+		move     client.GroupAssignment
+		expected []string
+	}{
+		{client.GroupAssignment{SiteID: "site-0", Group: "a"}, nil},
+		{client.GroupAssignment{SiteID: "site-2", Group: "ab"}, []string{"stop 1 (north/a) ends for the sites that leave it"}},
+		{client.GroupAssignment{SiteID: "site-4", Group: "a/f"}, []string{"stop 1 (north/a) sets the sites that join it to 0 W"}},
+	} {
+		change := requireValue(operator.SetGroups(t.Context(), []client.GroupAssignment{test.move}))(t)
+		require.Equal(t, test.expected, change.Warnings)
 	}
 }

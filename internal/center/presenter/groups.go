@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // maxNamedGroupCount is the number of new groups that a warning names.
@@ -64,15 +65,18 @@ func GetScopeStatus(view *round.View, scope int) client.ScopeStatus {
 	return status
 }
 
-// DescribeGroupUpdates names the groups that updates would create, and the open raises whose group a site would join.
+// DescribeGroupUpdates names the groups that updates would create, the open raises whose group a site would join, and
+// the stops that a site would join or leave.
 func DescribeGroupUpdates(state *fleet.State, updates []fleet.GroupUpdate) (warnings []string) {
 	isNew, isJoined := map[string]bool{}, map[fleet.RaiseID]bool{}
+	nextPaths := map[units.SiteIndex]string{}
 	for _, update := range updates {
 		site, exists := state.FindSite(update.Site)
 		if !exists {
 			continue
 		}
 		path, _ := fleet.ResolveGroupPath(update.Group, state.Regions[state.Ledger.Rows[site].Region], state.Regions)
+		nextPaths[site] = path
 		if _, refusal := state.FindScope(path); refusal != nil {
 			isNew[path] = true
 		}
@@ -94,6 +98,34 @@ func DescribeGroupUpdates(state *fleet.State, updates []fleet.GroupUpdate) (warn
 	}
 	for _, id := range slices.Sorted(maps.Keys(isJoined)) {
 		warnings = append(warnings, DescribeLateJoin(id))
+	}
+	return append(warnings, describeChangedStops(state, nextPaths)...)
+}
+
+// describeChangedStops names the stops of groups that sites leave or join by moving to nextPaths.
+func describeChangedStops(state *fleet.State, nextPaths map[units.SiteIndex]string) (warnings []string) {
+	for _, stop := range state.Stops.Open {
+		if !strings.Contains(stop.Scope.Path, "/") {
+			continue
+		}
+		stopped := slices.Collect(state.ListSitesIn(stop.Scope))
+		var hasLeavingSite, hasJoiningSite bool
+		for site, path := range nextPaths {
+			_, isStopped := slices.BinarySearch(stopped, site)
+			willBeStopped := stop.Scope.ContainsPath(path)
+			hasLeavingSite = hasLeavingSite || isStopped && !willBeStopped
+			hasJoiningSite = hasJoiningSite || !isStopped && willBeStopped
+		}
+		if hasLeavingSite {
+			warnings = append(
+				warnings,
+				fmt.Sprintf("stop %d (%s) ends for the sites that leave it", stop.ID, stop.Scope),
+			)
+		}
+		if hasJoiningSite {
+			warnings = append(warnings,
+				fmt.Sprintf("stop %d (%s) sets the sites that join it to 0 W", stop.ID, stop.Scope))
+		}
 	}
 	return warnings
 }

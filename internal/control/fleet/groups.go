@@ -33,6 +33,8 @@ type groupIndex struct {
 	numbers map[string]scopetree.GroupNumber
 	// sites is indexed like State.Groups. Each element ascends, and includes the groups inside it and the retired sites.
 	sites [][]units.SiteIndex
+	// moving lists the sites with a pending move, in ascending order.
+	moving []units.SiteIndex
 	// isOutdated is set from a move until updateGroupIndex.
 	isOutdated bool
 }
@@ -118,13 +120,16 @@ func (s *State) updateGroupIndex() {
 	if !s.groups.isOutdated {
 		return
 	}
-	s.groups.isOutdated = false
+	s.groups.isOutdated, s.groups.moving = false, nil
 	for index, sites := range s.groups.sites {
 		s.groups.sites[index] = sites[:0]
 	}
 	for site := range units.SiteIndex(len(s.Sites)) {
 		if s.Sites[site].Group != 0 {
 			s.indexSite(site)
+		}
+		if s.Sites[site].IsChangingGroup() {
+			s.groups.moving = append(s.groups.moving, site)
 		}
 	}
 }
@@ -152,9 +157,35 @@ func (t *transaction) setGroups(updates []GroupUpdate, result *Result) *Refusal 
 	for position, site := range sites {
 		t.startGroupMove(site, paths[position])
 	}
-	t.finishGroupMoves(slices.Values(sites), false)
+	t.applyStartedGroupMoves(sites)
 	result.Sites = sites
 	return nil
+}
+
+// applyStartedGroupMoves follows startGroupMove for registered sites. The stops of a site's next group apply at once.
+func (t *transaction) applyStartedGroupMoves(sites []units.SiteIndex) {
+	t.groups.isOutdated = len(t.Groups) > 0
+	t.finishGroupMoves(slices.Values(sites), false)
+	t.updateGroupIndex()
+	t.applyStops(slices.Values(sites))
+}
+
+// getNextScope returns the result of GetSiteScope after the site's pending move, if it has one.
+func (s *State) getNextScope(site units.SiteIndex) int {
+	if len(s.Groups) > 0 && s.Sites[site].NextGroup != 0 {
+		return s.Groups[s.Sites[site].NextGroup-1].Scope
+	}
+	return s.Ledger.Rows[site].Region
+}
+
+// listArrivingSites returns the sites outside scope that have a pending move into it, in ascending order.
+func (s *State) listArrivingSites(scope int) (sites []units.SiteIndex) {
+	for _, site := range s.groups.moving {
+		if scopetree.Contains(scope, s.getNextScope(site)) && !scopetree.Contains(scope, s.GetSiteScope(site)) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
 }
 
 // startGroupMove sets the NextGroup of a site to a checked path of its region.
@@ -170,10 +201,7 @@ func (s *Site) IsChangingGroup() bool { return s.NextGroup != s.Group }
 // stays for as long as it has a part of an offline trade of either group, because that part would count in the other.
 func (t *transaction) canChangeGroup(site units.SiteIndex, isRenewed bool) bool {
 	if t.Offline.FindPart(site) != nil {
-		from, to := t.GetSiteScope(site), t.Ledger.Rows[site].Region
-		if next := t.Sites[site].NextGroup; next != 0 {
-			to = t.Groups[next-1].Scope
-		}
+		from, to := t.GetSiteScope(site), t.getNextScope(site)
 		if slices.ContainsFunc(t.Schedules.Open, func(open Schedule) bool {
 			return open.OfflineDuration != 0 &&
 				scopetree.Contains(open.Scope, from) != scopetree.Contains(open.Scope, to)

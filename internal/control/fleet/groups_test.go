@@ -37,7 +37,8 @@ func (s tradingState) applyLeaseRound(second UnixMilli, command *Command) {
 }
 
 func (s *State) listSiteIDs(path string) (ids string) {
-	for site := range s.ListSitesIn(scopetree.Scope{Path: path}) {
+	scope, _ := s.FindScope(path)
+	for site := range s.ListScopeSites(scope) {
 		ids += s.Sites[site].ID
 	}
 	return ids
@@ -73,6 +74,29 @@ func TestLeasedSiteChangesItsGroupOnlyAtARenewalOrItsExpiry(t *testing.T) {
 		assert.Equal(t, "a", s.listSiteIDs("north/other"), name)
 		assert.True(t, s.Ledger.Rows[0].IsBlocked, "the new group's stop applies after the %s", name)
 		assert.Equal(t, []FormerRegion{{Until: 9000, GroupScope: former}}, s.Sites[0].FormerRegions, name)
+	}
+}
+
+func TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt(t *testing.T) {
+	scope := scopetree.Scope{Path: "north/other"}
+	move := Change{SetGroups: []GroupUpdate{{"a", "other/feeder"}}}
+	edit := Change{EditSite: &SiteEdit{Site: "a", Group: new("other")}}
+	stop := Change{Stop: &StopRequest{Scope: scope}}
+	for _, changes := range [][]Change{{move, stop}, {stop, move}, {stop, edit}} {
+		for _, release := range []Change{{Resume: 1}, {SetGroups: []GroupUpdate{{"a", "node/feeder-1"}}}} {
+			s := newGroupedState(t)
+			for _, change := range slices.Concat([]Change{{SetGroups: []GroupUpdate{{"c", "other"}}}}, changes) {
+				require.Nil(t, s.applyChange(3, change).Refusal)
+			}
+			require.Equal(t, "north/node/feeder-1", s.GetPath(0))
+			assert.True(t, s.Ledger.Rows[0].IsBlocked)
+			assert.True(t, s.Overlaps(scope, "north/node"), "the stop takes a site from the trades of its old group")
+			for _, state := range []*State{s.State, s.Clone()} {
+				assert.Equal(t, []units.SiteIndex{0, 2}, slices.Collect(state.ListSitesIn(scope)))
+			}
+			require.Nil(t, s.applyChange(4, release).Refusal)
+			assert.False(t, s.Ledger.Rows[0].IsBlocked)
+		}
 	}
 }
 

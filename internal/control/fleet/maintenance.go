@@ -125,9 +125,8 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	t.Sites[index].RatedPower = power
 	t.issueEnvelope(index)
 	result.Sites = []units.SiteIndex{index}
-	t.finishGroupMoves(slices.Values(result.Sites), false)
 	t.updateRaiseTargets(result.Sites)
-	t.applyStops(slices.Values(result.Sites))
+	t.applyStartedGroupMoves(result.Sites)
 	return nil
 }
 

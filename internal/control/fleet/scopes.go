@@ -113,7 +113,8 @@ func (t *transaction) checkScope(scope scopetree.Scope) *Refusal {
 	return newRefusal(RefusedNotFound, "no region is named %q", scope.Path)
 }
 
-// ListSitesIn returns the sites of scope in ascending order, including the retired ones.
+// ListSitesIn returns the sites that a stop of scope covers, in ascending order. They include the retired ones, and
+// those with a pending move into scope, which may already be connected there.
 func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
 	if scope.IsAdopted {
 		return slices.Values(s.Stops.AdoptedSites)
@@ -125,13 +126,22 @@ func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
 			}
 			return
 		}
-		if index, refusal := s.FindScope(scope.Path); refusal == nil {
-			s.ListScopeSites(index)(yield)
+		index, refusal := s.FindScope(scope.Path)
+		if refusal != nil {
+			return
 		}
+		sites := s.ListScopeSites(index)
+		if arriving := s.listArrivingSites(index); len(arriving) > 0 {
+			all := slices.AppendSeq(arriving, sites)
+			slices.Sort(all)
+			sites = slices.Values(all)
+		}
+		sites(yield)
 	}
 }
 
-// ListScopeSites is ListSitesIn for a scope index. For a group it visits no other site.
+// ListScopeSites returns the present sites of scope in ascending order, including the retired ones. For a group it
+// visits no other site.
 func (s *State) ListScopeSites(scope int) iter.Seq[units.SiteIndex] {
 	if scopetree.IsGroup(scope) {
 		return slices.Values(s.groups.sites[scopetree.GetGroupNumber(scope)-1])
@@ -155,5 +165,11 @@ func (s *State) Overlaps(scope scopetree.Scope, path string) bool {
 	if site, isSite := s.FindSite(scope.SiteID); isSite {
 		return scopetree.Scope{Path: path}.ContainsPath(s.GetPath(site))
 	}
-	return scope.ContainsPath(path) || scopetree.Scope{Path: path}.ContainsPath(scope.Path)
+	if scope.ContainsPath(path) || scopetree.ContainsPath(path, scope.Path) {
+		return true
+	}
+	index, refusal := s.FindScope(scope.Path)
+	return refusal == nil && slices.ContainsFunc(s.listArrivingSites(index), func(site units.SiteIndex) bool {
+		return scopetree.ContainsPath(path, s.GetPath(site))
+	})
 }

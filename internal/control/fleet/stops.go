@@ -117,8 +117,10 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	}
 	for site := range sites {
 		isBlocked := stoppedScopes[scopetree.Fleet] || isSiteStopped[t.Sites[site].ID]
-		for scope := t.GetSiteScope(site); scope != scopetree.Fleet && !isBlocked; scope = scopetree.GetParent(scope) {
-			isBlocked = stoppedScopes[scope]
+		for _, scope := range [...]int{t.GetSiteScope(site), t.getNextScope(site)} {
+			for ; scope != scopetree.Fleet && !isBlocked; scope = scopetree.GetParent(scope) {
+				isBlocked = stoppedScopes[scope]
+			}
 		}
 		t.Ledger.SetBlocked(site, isBlocked || t.Stops.isAdopted(site))
 		if t.Ledger.Rows[site].State != escrow.Retired {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
@@ -41,6 +42,12 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 			token.Scope,
 			scopetree.Scope{Path: trade.path},
 		)
+	}
+	if token.MaxPower != 0 && trade.operation == OperationSetPrices &&
+		change.Economics.SetPrices.Market == commercial.DayAhead {
+		return trade.operation, newRefusal(RefusedForbidden,
+			"token %q has a maximum power, so it may not set day-ahead prices, which the sites follow at any power",
+			token.Name)
 	}
 	if token.MaxPower == 0 || len(trade.claims) == 0 {
 		return "", nil

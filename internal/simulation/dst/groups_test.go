@@ -80,7 +80,12 @@ func TestGroupReturnsToItsOrderAfterAChargingSiteLeavesIt(t *testing.T) {
 			}
 		})
 		start := r.getTime().Add(10 * time.Second)
-		r.submitSale(t, "sale", "north", fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: 200_000})
+		r.submitSale(
+			t,
+			"sale",
+			"north",
+			fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: 200_000},
+		)
 		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "north/a", Power: -100_000}})
 		r.readMeters(start.Add(5 * time.Second))
 		r.submitChange(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-1"}}})
