@@ -38,6 +38,8 @@ Of 332 `group-market` and 260 `groups` seeds, nine failed at first.
 
 ## Open
 
+At 8478a816, 3 of the first 428 `group-market` seeds fail, and 3 of about 400 `groups` seeds.
+
 - `groups` seed 212: the only region meets its charge order exactly, beside a fleet order. The check expects the fleet to gain an avoidable
   recharge inside that region, which its order would offset. No group is involved in that.
 - `group-market` seed 103: for 6 s after a call, a region with a sale of under 1 kW delivers 1.6 MW while the fleet is on target. No group has a
@@ -53,3 +55,7 @@ It ran three voters and 10 to 16 simulated batteries as processes, and compared 
 | A move out of a stopped group restarted the site without a word. | The answer warns of it. |
 | A token for 100 kW set a day-ahead price, and the plans of two sites then discharged over 440 kW. | A token with a maximum power may set only real-time prices. |
 | After a move, a group ran at 350 kW under an order of 300 kW until the next split. The correction kept the error as its part of an outer sale. | The correction after a move first returns each inner scope to its target. Starting a split in slices instead still left the error after 8 s, because it moves such power last. |
+- `group-market` seed 376: a group's sold charge lacks 13% beside sales of three scopes around it. In seed 310, a region's sale lacks 9% without an
+  alarm, beside an opposite sale of its group. Neither is traced.
+- `groups` seed 418: a region's order yields for 9 s before a fleet sale, and the check finds the energy sufficient. It is not traced.
+- `groups` seed 338 breaks E7: beside a deficit, a call that has spent 1,489 Wh lowers the active commitment by 1,548 Wh. The ledger knows no groups.
