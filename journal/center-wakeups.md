@@ -2,8 +2,8 @@
 
 ## Problem
 
-At 4,000 sites and two orders a second, the center took 0.79 cores on an idle machine, and 0.52 on a saturated one. The difference
-is the cost of waking threads. An execution trace of 10 s showed 1,780 to 1,940 starts of a processor a second in each node.
+At 4,000 sites and two orders a second, the center took 0.79 cores on an idle machine, and 0.52 on a saturated one. I took the difference
+for the cost of waking threads. An execution trace of 10 s showed 1,780 to 1,940 starts of a processor a second in each node.
 
 | Goroutine on a follower | Wake-ups a second | Cause |
 | --- | --- | --- |
@@ -16,3 +16,28 @@ is the cost of waking threads. An execution trace of 10 s showed 1,780 to 1,940 
 
 - Between two heartbeats, a batch goes only to a node for which it has news. The protocol tolerates lost batches, so the filter is outside it.
 - On a follower, the planner and those polls pause for 100 ms, or until the status changes.
+
+## Result
+
+A follower starts a processor 1,410 times a second, and the leader as often as before. `benchmarks/run-variant OUT duration=40s periodic` ran
+in pairs on 8 cores each, beside other work, at `8540a44f`:
+
+| Build | Center cores | Settling p99, ms |
+| --- | --- | --- |
+| With both changes | 0.57, 0.59, 0.54 | 165, 147, 212 |
+| Without them | 0.59, 0.58, 0.59 | 172, 248, 164 |
+| a6bdb883 | 0.62, 0.59, 0.63 | 195, 248, 177 |
+| NATS | 1.58, 1.56, 1.52 | |
+
+The gain of 3% is within the noise, so the guess is not confirmed. No core was idle in these runs, and the comparison on an idle machine was not made.
+The target of a quarter of NATS is missed, at 0.36. The sites' packets take 40% of the profile and the scheduler 12%, so it needs fewer packets for each step.
+
+## The busiest site
+
+`benchmarks/site-traffic` with `benchmarks/regulation.yaml` and PJM's RegD, in MB for 30 days. Each run had 4 cores of a loaded machine, which may have
+caused the retries behind a6bdb883's second figure. No change was made for this.
+
+| Build | Mean site | Busiest site |
+| --- | --- | --- |
+| With pooled dispatch | 323, 324, 322 | 871, 954, 959 |
+| a6bdb883 | 629, 742, 652 | 959, 1,308, 1,035 |
