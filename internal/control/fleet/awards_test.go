@@ -85,3 +85,27 @@ func TestTokenLimitsBoundAwards(t *testing.T) {
 	require.Nil(t, applyAsDesk(newAwardValue("a", -40), ""), "value within the token's own award")
 	require.NotNil(t, applyAsDesk(newAward("b", interval), "north"), "award beyond the token's power")
 }
+
+func TestProjectionOmitsRequestsThatATokenForbids(t *testing.T) {
+	s := tradingState{NewState(), t}
+	s.Regions = []string{"north", "south"}
+	s.Tokens = append(s.Tokens, credential.Token{Name: "desk", Scope: "north", MaxPower: 60})
+	s.applyChange(1, newAward("fleet", AwardInterval{Start: 1_000, End: 30_000, Up: 10}))
+	projectAsDesk := func(change Change) ([]TargetInterval, bool) {
+		change.Key, change.Actor = "projected", "desk"
+		return s.ProjectRequests(&Command{Time: 2_000, Requests: []Request{{Change: change}}}, nil)
+	}
+	expected, _ := s.ProjectRequests(&Command{Time: 2_000}, nil)
+	for name, change := range map[string]Change{
+		"order outside the scope":      {PlaceOrder: &OrderRequest{Power: 1}},
+		"order beyond the power":       {PlaceOrder: &OrderRequest{Region: "north", Power: 61}},
+		"value outside the scope":      newAwardValue("fleet", 1),
+		"withdrawal outside the scope": {WithdrawAward: "fleet"},
+	} {
+		intervals, hasNewRequest := projectAsDesk(change)
+		require.False(t, hasNewRequest, name)
+		require.Equal(t, expected, intervals, name)
+	}
+	_, hasNewRequest := projectAsDesk(Change{PlaceOrder: &OrderRequest{Region: "north", Power: 60}})
+	require.True(t, hasNewRequest, "permitted order")
+}

@@ -102,7 +102,8 @@ func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
 	return position.ComputeTargets(s.ListActiveClaims(at))
 }
 
-// cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
+// cloneTargetSources returns a state with a private copy of everything that a dispatch request changes. It shares
+// whatever can refuse such a request, because the sites get the setpoints of a projection even if the request is refused.
 func (s *State) cloneTargetSources() *State {
 	book := OrderBook{
 		Open:   slices.Clone(s.Orders.Open),
@@ -113,6 +114,7 @@ func (s *State) cloneTargetSources() *State {
 		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Groups: s.Groups, groups: s.groups, Orders: book,
 		Calls:     s.Calls.cloneOpen(),
 		Awards:    s.Awards.cloneOpen(),
+		Tokens:    s.Tokens,
 		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals), LastLostCallID: s.LastLostCallID,
 	}
 }
