@@ -33,6 +33,9 @@ because two were too large, and no clocks or nested limits. The rules that the f
 - One grant that joins all unconfirmed ones seemed enough. A high grant that ends soon and a low one that ends late then join to a high one
   that ends late, and an enforced limit showed an excess again. The property test found it. A row now keeps one grant for each end.
 - The due moves between groups were reordered after the allowances within an entry, and the limits missed them.
+- A retired site seemed to need no row in a later limit. On real processes one delivered its offline part of 102 kW, uncounted, under a new limit of 20 kW.
+  It now counts at its rated power until it is released. A grant that ends with the timetable would not do, because the site then shaves peaks without an allowance.
+- A recovery counted retired sites at their rated power too, and they can never confirm. No lost entry can have raised their allowances.
 
 ## Costs
 

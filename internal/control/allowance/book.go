@@ -49,6 +49,7 @@ type rowIndex struct {
 	limits     []int
 	group      int
 	ratedPower units.Watts
+	isRetired  bool
 }
 
 type limitIndex struct {
@@ -69,8 +70,10 @@ type Group struct {
 type Member struct {
 	ID, Path   string
 	RatedPower units.Watts
-	// A retired site gets no new row. One that has never had an envelope starts without power.
+	// A site that has never had an envelope starts without power.
 	IsRetired, MayHoldEnvelope bool
+	// SetpointEnd is the latest end of a retired site's lease and offline timetables. It gets no new row from then on.
+	SetpointEnd units.UnixMilli
 }
 
 // FindLimit returns the index in Limits of the limit with the given name.
@@ -152,7 +155,7 @@ func (b *Book) Rebuild(
 			b.addRow(previous[0], member, limits, finder)
 		case hasRow:
 			changed = append(changed, site)
-		case len(limits) > 0 && !member.IsRetired:
+		case len(limits) > 0 && (!member.IsRetired || now < member.SetpointEnd):
 			row := Row{Site: site, Path: member.Path, Version: version}
 			if member.MayHoldEnvelope {
 				row.Current = UnlimitedGrant
@@ -171,7 +174,9 @@ func (b *Book) Rebuild(
 func (b *Book) addRow(row Row, member Member, limits []int, finder *limitFinder) {
 	position := len(b.Rows)
 	b.Rows = append(b.Rows, row)
-	b.index.rows = append(b.index.rows, rowIndex{limits: limits, ratedPower: member.RatedPower})
+	b.index.rows = append(b.index.rows, rowIndex{
+		limits: limits, ratedPower: member.RatedPower, isRetired: member.IsRetired,
+	})
 	b.index.positions = append(b.index.positions, make([]int32, int(row.Site)-len(b.index.positions))...)
 	b.index.positions = append(b.index.positions, int32(position+1))
 	for _, limit := range limits {
@@ -262,11 +267,12 @@ func (b *Book) ShiftTimes(step time.Duration) {
 }
 
 // StartEpoch counts every site as unlimited, because a lost entry may have raised or removed its allowance.
-// version is the first of the new recovery epoch.
+// No entry changes that of a retired site. version is the first of the new recovery epoch.
 func (b *Book) StartEpoch(version lease.Version) {
 	for position := range b.Rows {
-		row := &b.Rows[position]
-		row.Current, row.Previous, row.Version = row.Current.EndLease(), []Grant{UnlimitedGrant}, version
+		if row := &b.Rows[position]; !b.index.rows[position].isRetired {
+			row.Current, row.Previous, row.Version = row.Current.EndLease(), []Grant{UnlimitedGrant}, version
+		}
 	}
 }
 

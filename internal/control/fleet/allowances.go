@@ -58,13 +58,18 @@ func (s *State) addAllowance(index units.SiteIndex, envelope *lease.Envelope) {
 func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
 	return s.Limits.Rebuild(len(s.Sites), func(site units.SiteIndex) allowance.Member {
 		row := &s.Ledger.Rows[site]
-		return allowance.Member{
+		member := allowance.Member{
 			ID:              s.Sites[site].ID,
 			Path:            s.GetPath(site),
 			RatedPower:      s.Sites[site].RatedPower,
 			IsRetired:       row.State == escrow.Retired,
 			MayHoldEnvelope: row.State != escrow.NeverLeased || row.AwaitsFloors,
 		}
+		if member.IsRetired {
+			end := max(s.Sites[site].AnchorTime.Add(lease.Duration), s.BoundOfflineEnd(site))
+			member.SetpointEnd = end.Add(lease.AnchorTimeGuard)
+		}
+		return member
 	}, s.Version, now)
 }
 

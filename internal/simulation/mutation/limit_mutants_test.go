@@ -93,6 +93,11 @@ var limitMutants = []mutant{
 		},
 	},
 	{
+		"G1 limit omits a retired site that follows an offline timetable",
+		detector{"control/round", "TestLimitCountsARetiredSiteThatMayFollowAnOfflineTimetable", "Not equal"},
+		[]replacement{{"control/allowance/book.go", " || now < member.SetpointEnd", ""}},
+	},
+	{
 		"G2 restore trusts the saved allowances",
 		detector{"control/round", "TestRestoredLimitCountsEachSiteAtItsRatingUntilItConfirms", "Not equal"},
 		[]replacement{{"control/fleet/recovery.go", "s.Limits.StartEpoch(s.Version)", ""}},
