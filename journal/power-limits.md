@@ -47,10 +47,13 @@ on a loaded Xeon, and runs each second and at each significant status. It is not
 - Both checkers narrow a site's possible power to its applied allowance. That alone would accept a center that grants too little. So the
   simulation also requires 95% of each limit to be granted after the faults, and `verify` requires 95% to be used 2 s after an order.
 - Both count only the reserve that can pass a limit as spare energy, as for a stop.
+- `verify` counts toward a call's sure supply only what a site's limits leave it beside their silent sites. It had blamed an earlier sale for a call
+  that a later, pending limit left short.
 - The check of offline parts no longer counts a released part that began after the duration of every envelope that had it.
 
 ## Open
 
 - Two of the first 350 seeds of `limits`, before that profile had nested groups, delivered 10% and 14% too much of a call, to catch up on energy that offline parts had delivered in an outage of the center.
   In the first, the correction is withdrawn when its site is retired. In the second, the new leader makes none. The limits had ended by then.
+- Seed 90 of `limits` misses a region's target for 13 s, beside a group's order, a call and a recharge. It has no limit at that time.
 - Admission could let the sites of a limit take turns, with one more level in its network.
