@@ -50,3 +50,24 @@ Each row compares the commit with its parent, on four cores of a busy machine.
 
 One run of `synthetic-held-250000.yaml` settled in 367 ms, and then stayed on its target for 3 minutes. `BenchmarkRegionalOrders` plans orders for all of 100 regions in 79 ms, and for one of them in 2 ms.
 A block is at most 1/4,000 of its region, so in regions of 2,500 sites every site moves.
+
+## Whole runs
+
+These are **synthetic** sites. c6d8fe91 precedes the parts, and 9ae7a9e0 has them, and other changes too. The two alternated on 32 virtual EPYC cores, with two clusters at a time on 16 each.
+One ran `synthetic-faults-250000.yaml`, shortened to 55 s and 46 orders, so the windows of its faults overlap. The host delayed the first two pairs by 180 to 750 core-seconds, and the third by 5 at most.
+A figure in parentheses is from an invalid run, whose sites stalled.
+
+| ms, by run | Target | c6d8fe91 | 9ae7a9e0 |
+| --- | --- | --- | --- |
+| Faults: settling p50 | | 795, 476, 307 | 309, (340), 244 |
+| Worst order through the freeze | 2,000 | 3,860, 3,260, 3,285 | 1,479, (10,553), 3,301 |
+| Through the crash | 2,000 | 2,532, 2,018, 3,175 | 1,479, (5,012), 2,480 |
+| Through the cut and the second crash | 2,000 | 5,187, 1,318, 2,859 | 2,641, (1,508), 1,601 |
+| The first round after the first crash | | 317, 494, 498 | 147, (288), 176 |
+| `synthetic-steps-250000.yaml` for 65 s: p50; worst of 56 | p99 of 500 | 448; 1,590 and 345; 1,332 | 392; 1,526 and 311; 1,226 |
+| 100 regions, three simultaneous orders each: p50; p99 | p99 of 500 | 706; 1,029 | (1,471; 6,554) |
+
+**Each target is missed in at least one valid run, and that of 100 regions has no valid run at 9ae7a9e0.** The sites lagged by 170 to 300 ms at the p99 under large steps, and that adds to each order.
+
+**Open.** In the quietest run, the first round after the freeze began 0.6 s after the election and took 1.0 s, against 0.14 s in the benchmark. I did not trace it. The new leader allocates
+about 200 MB just then, so garbage collection and page faults are the first suspects.
