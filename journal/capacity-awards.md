@@ -44,5 +44,14 @@ read the wrong calendar, and its gain was not measured alone.
 ## Not solved
 
 - Dispatch does not start a known step early for a slow inverter. A trader's step therefore costs the award its size for 1 s.
-- With such inverters and a cut of 30%, the fleet can be over 1% off its target for more than 3 s. That happened in one of two runs with an award, and in
+- With such inverters and a cut of 30%, the fleet can be over 1% off its target for more than 3 s. That happened in one of three runs with an award, and in
   one run with only an order of 18 MW, for 9 s.
+- About 60 seeds of the profile `awards` ran, and these fail:
+
+| Seed | Symptom | Known cause |
+| --- | --- | --- |
+| 8 | An accepted sale is curtailed for 8 s, and lacks 2% of its energy. | Not traced |
+| 41 | The fleet is off its target for 3.4 s after two regional orders start. | Not traced |
+| 53 | A small sale lacks 11% without an alarm. | Not traced |
+| 54 | A fleet award's signal is not followed for 9 s. | Probably a fleet order, which includes a regional award's signal. It is curtailed only down to zero. |
+| 63 | A curtailment lasts 12 s beside enough power and energy. | Not traced |

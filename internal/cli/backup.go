@@ -146,7 +146,7 @@ func bindRestore(
 			table.addField("Reopened month", "%v: the telemetry lacks its record, so close it again", month)
 		}
 		table.addRow("Stop every earlier node, and then start these with `zephra center --config FILE`.")
-		table.addRow("Open orders, schedules and signals are cancelled.")
+		table.addRow("Open orders, schedules, awards and signals are cancelled.")
 		table.addRow("No share or raised reserve is lowered until you run `zephra commitment set`.")
 		defer warnOfAdmittedSites(command.ErrOrStderr(), restored)
 		return table.Flush()
