@@ -126,8 +126,8 @@ func (c *Client) WithdrawAward(ctx context.Context, name string) (Change, error)
 	return c.submitChange(ctx, http.MethodDelete, getAwardPath(name), nil)
 }
 
-// GetAward returns the open award with the given name, or else the newest that had it. Unless intervalMinutes is zero,
-// the rows also end at each multiple of it, which must be one of 5.
+// GetAward returns the open award with the given name, or else the newest that had it. NAME@ID selects an earlier one.
+// Unless intervalMinutes is zero, the rows also end at each multiple of it, which must be one of 5.
 func (c *Client) GetAward(ctx context.Context, name string, intervalMinutes int) (Award, error) {
 	return getResource[Award](ctx, c, getAwardPath(name), parameters{"interval_minutes": intervalMinutes})
 }

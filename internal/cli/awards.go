@@ -115,6 +115,17 @@ func (f *awardFlags) readIntervals(
 	return parsed.Intervals, nil
 }
 
+// keepFutureStart moves interval to the start of the award with the given name, if that award has yet to start.
+func keepFutureStart(ctx context.Context, api *client.Client, name string, interval *client.AwardInterval) error {
+	list, err := api.ListAwards(ctx, 0)
+	for _, award := range list.Awards {
+		if award.Name == name && award.State == client.ScheduleAccepted {
+			interval.Start, interval.End = award.Total.Start, award.Total.Start.Add(interval.End.Sub(interval.Start))
+		}
+	}
+	return err
+}
+
 func newSetAwardCommand(isAmendment bool) *cobra.Command {
 	command, saveAward := &cobra.Command{
 		Use:   "submit NAME [FILE]",
@@ -127,6 +138,7 @@ func newSetAwardCommand(isAmendment bool) *cobra.Command {
 	if isAmendment {
 		command.Use, command.Short, command.Example = "amend NAME [FILE]", "Replace the rest of an award", ""
 		saveAward = (*client.Client).AmendAward
+		command.Flags().Lookup("start").Usage += ", or the award's start if that is later"
 	} else {
 		requireFlags(command, "duration")
 	}
@@ -141,6 +153,11 @@ func newSetAwardCommand(isAmendment bool) *cobra.Command {
 			var err error
 			if request.Intervals, err = flags.readIntervals(ctx, api, path); err != nil {
 				return client.Change{}, err
+			}
+			if isAmendment && path == "" && flags.start == "" {
+				if err := keepFutureStart(ctx, api, request.Name, &request.Intervals[0]); err != nil {
+					return client.Change{}, err
+				}
 			}
 			checkFit := func() (client.FitCheck, error) { return api.CheckAward(ctx, request, isAmendment) }
 			if err := checkIfDryRun(command, writeAwardIntervals, request, checkFit); err != nil {
@@ -175,7 +192,7 @@ func newListAwardsCommand() *cobra.Command {
 
 func newShowAwardCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "show NAME", Short: "Show an award's available capacity, precision, mileage and payment",
+		Use: "show NAME[@ID]", Short: "Show an award's available capacity, precision, mileage and payment",
 		Args: cobra.ExactArgs(1), Example: "  zephra awards show reg-0715 --interval 1h --csv",
 	}
 	useCSV := command.Flags().Bool("csv", false, "print the report as CSV")

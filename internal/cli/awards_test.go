@@ -86,3 +86,25 @@ func TestAwardIsRefusedUntilEveryVoterIsUpgraded(t *testing.T) {
 	startCluster(t).UpdateView(func(view *round.View) { view.State.ClusterVersion = 5 })
 	assertError(t, "awards submit a --up 1kW"+awardFlagText, "until every voter is upgraded")
 }
+
+func TestAmendmentKeepsAFutureStartAndRequiresAPrice(t *testing.T) {
+	startAwardCluster(t)
+	assertOutput(t, "awards submit reg --up 100kW --price 33"+awardFlagText, `Award +1`)
+	const amend = "awards amend reg --up 50kW --for 1h --wait 0s"
+	assertError(t, amend+" --dry-run", "the amendment has none")
+	assertError(t, amend, "the amendment has none")
+	assertOutput(t, amend+" --price 30", `Award +1`)
+	assertOutput(t, "awards show reg --csv", `\nreg,2027-07-14T18:00:00Z,2027-07-14T19:00:00Z,future,0.050000,.*,30,`)
+}
+
+func TestEndedAwardIsShownAfterItsNameIsReused(t *testing.T) {
+	startAwardCluster(t)
+	assertOutput(t, "awards submit reg --up 100kW"+awardFlagText, `Award +1`)
+	assertOutput(t, "awards withdraw reg --wait 0s", `Award +1`)
+	assertOutput(t, "awards submit reg --up 50kW"+awardFlagText, `Award +2`)
+	assertOutput(t, "awards show reg", `2 +reg +\(fleet\) +accepted`)
+	assertOutput(t, "awards show reg@1", `1 +reg +\(fleet\) +withdrawn`)
+	for _, reference := range []string{"other@1", "reg@3", "reg@x"} {
+		assertError(t, "awards show "+reference, "does not exist")
+	}
+}

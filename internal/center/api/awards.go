@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -144,13 +146,26 @@ func parseAwardRequest(body client.AwardRequest, isAmendment bool) (*fleet.Award
 }
 
 type getAwardInput struct {
-	AwardPath
-	IntervalMinutes int `query:"interval_minutes" minimum:"0" maximum:"1440" multipleOf:"5" doc:"Rows also end at its multiples."`
+	Name            string `path:"name" minLength:"1" maxLength:"85" doc:"NAME, or NAME@ID for an award whose name was reused."`
+	IntervalMinutes int    `query:"interval_minutes" minimum:"0" maximum:"1440" multipleOf:"5" doc:"Rows also end at its multiples."`
+}
+
+// findAward returns the award that reference names as NAME or NAME@ID, or nil.
+func findAward(book *fleet.AwardBook, reference string) *fleet.Award {
+	name, idText, hasID := strings.Cut(reference, "@")
+	if !hasID {
+		return book.FindByName(name)
+	}
+	id, err := strconv.ParseUint(idText, 10, 64)
+	if award := book.Find(fleet.AwardID(id)); err == nil && award != nil && award.Name == name {
+		return award
+	}
+	return nil
 }
 
 func (s *Server) getAward(_ context.Context, input *getAwardInput) (client.Award, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.Award, error) {
-		award := view.State.Awards.FindByName(input.Name)
+		award := findAward(&view.State.Awards, input.Name)
 		if award == nil {
 			return client.Award{},
 				newRefusal(client.CodeNotFound, "award %q does not exist or is no longer kept", input.Name)

@@ -79,11 +79,19 @@ func (t *transaction) createAward(update *AwardRequest) (*Award, *Refusal) {
 
 func (t *transaction) findAmendedAward(update *AwardRequest) (*Award, *Refusal) {
 	award, refusal := t.findOpenAward(update.Name)
-	if refusal == nil && update.Region != "" && update.Region != award.Region {
+	hasPrice := func(interval AwardInterval) bool { return interval.Price.IsSet }
+	switch {
+	case refusal != nil:
+		return nil, refusal
+	case update.Region != "" && update.Region != award.Region:
 		return nil, newRefusal(RefusedConflict, "award %q has the scope %s, which cannot change",
 			award.Name, cmp.Or(award.Region, "fleet"))
+	case slices.ContainsFunc(award.ListRemaining(t.command.Time), hasPrice) &&
+		!slices.ContainsFunc(update.Intervals, hasPrice):
+		return nil, newRefusal(RefusedInvalid,
+			"award %q has a price, and the amendment has none; give the price again, or 0", award.Name)
 	}
-	return award, refusal
+	return award, nil
 }
 
 func (t *transaction) findOpenAward(name string) (*Award, *Refusal) {

@@ -22,8 +22,11 @@ function sendQuery(path, body) {
   });
 }
 
-/** @param {Record<string, string>} fields @param {File | undefined} file @returns {Promise<AwardInterval[]>} */
-async function readIntervals({ up, down, start, minutes, price, time_zone: timeZone }, file) {
+/**
+ * @param {Record<string, string>} fields @param {File | undefined} file @param {number} defaultStartMs
+ * @returns {Promise<AwardInterval[]>}
+ */
+async function readIntervals({ up, down, start, minutes, price, time_zone: timeZone }, file, defaultStartMs) {
   const defaultPrice = price ? Number(price) : undefined;
   if (file && (up || down || start || minutes)) {
     throw new FieldError("A file replaces the powers and the times. Give one or the other.");
@@ -35,7 +38,7 @@ async function readIntervals({ up, down, start, minutes, price, time_zone: timeZ
     return parsed.intervals.map((interval) => ({ price_per_mwh: defaultPrice, ...interval }));
   }
   if (!minutes || !(up || down)) throw new FieldError("Give the minutes and at least one power, or a file.");
-  const startMs = start ? Date.parse(`${start}Z`) : Date.now();
+  const startMs = start ? Date.parse(`${start}Z`) : defaultStartMs;
   return [{
     start: new Date(startMs).toISOString(), end: new Date(startMs + Number(minutes) * MINUTE_MS).toISOString(),
     up_w: up ? await parseQuantity(up, "MW") : 0, down_w: down ? await parseQuantity(down, "MW") : 0,
@@ -49,7 +52,8 @@ async function readIntervals({ up, down, start, minutes, price, time_zone: timeZ
  * @returns {Promise<void>}
  */
 async function proposeAward(fields, file, amended) {
-  const intervals = await readIntervals(fields, file);
+  const intervals = await readIntervals(fields, file,
+    amended?.state === "accepted" ? Date.parse(amended.total.start) : Date.now());
   const name = amended?.name ?? fields.name;
   const scope = amended ? amended.scope : fields.region || undefined;
   const durationMs = fields.duration ? Math.round(Number(fields.duration) * MINUTE_MS) : amended?.duration_ms ?? 0;
@@ -117,12 +121,18 @@ function createStateCell(award, source) {
       formatDateTime(risk.at), risk.call_id ? `, beside standby call ${risk.call_id}` : ""));
 }
 
+/** The link of an ended award has its ID, because a later award may reuse its name. @param {Award} award @returns {Child} */
+function createAwardLink(award) {
+  const reference = isOpen(award) ? award.name : `${award.name}@${award.id}`;
+  return createHtml("a", { href: `#/awards?name=${encodeURIComponent(reference)}` }, `#${award.id} ${award.name}`);
+}
+
 /** @param {Rows<Award>} awards @param {import("./readings.js").Source} source @returns {HTMLElement} */
 export function createAwardTable(awards, source) {
   /** @type {(award: Award, time: string) => Child} */
   const formatHeldTime = ({ total }, time) => (total.up_w || total.down_w ? formatDateTime(time) : undefined);
   return createTable(awards, "No awards", [
-    ["Award", ({ id, name }) => createHtml("a", { href: `#/awards?name=${encodeURIComponent(name)}` }, `#${id} ${name}`)],
+    ["Award", createAwardLink],
     ["State", (award) => createStateCell(award, source), "wrap"],
     ["Scope", (award) => award.scope ?? "Whole fleet"],
     ["Start", (award) => formatHeldTime(award, award.total.start)],
