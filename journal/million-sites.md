@@ -18,8 +18,12 @@ The old and the new code gave the same 450,000 ranges for 1,500 random histories
 Estimating each boundary once, and decoding short varints inline, then gained 15% side by side.
 
 An interval with an order in each second still costs 0.6 ms a site, on a quarter of the leader's cores. That is 150 core-seconds at 250,000 sites, and two cores without a pause at a
-million. An interval that takes over 4 minutes is started again, and so never settles. About 40% of the rest is loading the same readings for the ranges and for the values.
+million. About 40% of the rest is loading the same readings for the ranges and for the values.
 The next steps are one load for both, and metering on the followers, as for [plans](planning-on-followers.md).
+
+One timeout of 4 minutes used to cover a whole pass, so a slower interval was discarded and started again forever. It had three jobs, which are now separate. After 4 minutes a pass starts
+no further interval, each wait for a log has its own timeout, and a metering ends with its leader's term. A doubling timeout would also finish, but discards up to twice the work.
+`TestIntervalIsStoredAfterAMeteringOfHours` fails with the old timeout. No real fleet has run such an interval.
 
 ## Why a million did not start
 

@@ -17,7 +17,7 @@ Each name follows `TestKnownIssue`.
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
-| An interval whose metering takes over 4 minutes is started again and never settles; 750,000 synthetic sites do not start on 32 shared cores | [million-sites](million-sites.md) |
+| 750,000 synthetic sites do not start on 32 shared cores | [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
 | A call catches up on energy that offline parts have delivered in an outage | [power-limits](power-limits.md#open) |

@@ -18,6 +18,8 @@ import (
 const (
 	// MeteringInterval is the period of Recorder.MeterCalls.
 	MeteringInterval = 2 * time.Second
+	// callMeteringTimeout bounds one call of MeterCalls. A later one finds the intervals that RecordSettlement has stored.
+	callMeteringTimeout = 4 * time.Minute
 	// maxMeteringAge is the time after its end for which a call is metered.
 	maxMeteringAge = 7 * 24 * time.Hour
 )
@@ -47,7 +49,7 @@ func (r *Recorder) MeterCalls(ctx context.Context) error {
 	if !controllog.IsLeader(r.backend) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callMeteringTimeout)
 	defer cancel()
 	if err := r.backend.WaitForRead(ctx); err != nil {
 		return err

@@ -17,8 +17,8 @@ import (
 const (
 	// JobInterval is the period of Recorder.RecordSettlement.
 	JobInterval = 10 * time.Second
-	// recordingTimeout bounds one call of RecordSettlement, so that a long backlog does not delay new intervals.
-	recordingTimeout = 4 * time.Minute
+	// readTimeout bounds each wait for the control log.
+	readTimeout = 4 * time.Minute
 )
 
 // Recorder is the job that stores settlements.
@@ -36,14 +36,14 @@ func NewRecorder(backend controllog.Backend, service *settlement.Service, observ
 
 // RecordSettlement stores the settlement of the intervals that have ended. It does nothing unless this node leads.
 func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
-	if !controllog.IsLeader(r.backend) {
+	status, _ := r.backend.WatchStatus()
+	if !status.IsLeader {
 		return nil
 	}
 	defer func() { r.observeResult(err) }()
-	recordingContext, cancel := context.WithTimeout(ctx, recordingTimeout)
+	ctx, cancel := r.newTermContext(ctx, status.Term)
 	defer cancel()
-	err = r.backend.WaitForRead(recordingContext)
-	if err != nil {
+	if err = r.waitForRead(ctx); err != nil {
 		return err
 	}
 	var horizon fleet.UnixMilli
@@ -57,9 +57,32 @@ func (r *Recorder) RecordSettlement(ctx context.Context) (err error) {
 		return err
 	}
 	horizon = horizon.Add(-telemetry.MeterLookahead) // The metering of a later time is provisional.
-	progress, err := r.settlement.RecordIntervals(recordingContext, horizon, r.readInputs)
+	progress, err := r.settlement.RecordIntervals(ctx, horizon, r.readInputs)
 	update.StoredUntil, update.Awaited = progress.StoredUntil, fleet.RunPeriod(progress.Awaited)
 	return errors.Join(err, r.saveProgress(ctx, &update))
+}
+
+// newTermContext returns a context that ends with term, so that a long metering does not overwrite the records of the
+// next leader.
+func (r *Recorder) newTermContext(ctx context.Context, term uint64) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for status, changed := r.backend.WatchStatus(); status.Term == term; status, changed = r.backend.WatchStatus() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func (r *Recorder) waitForRead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return r.backend.WaitForRead(ctx)
 }
 
 // getRecordingHorizon leaves out a step forward that no entry includes yet. Until one does, the running trades still
@@ -111,6 +134,8 @@ func GetRetentionHold(state *fleet.State) telemetry.RetentionHold {
 }
 
 func (r *Recorder) readInputs(ctx context.Context) (*settlement.Inputs, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	return controllog.ReadFleet(ctx, r.backend, CopyInputs)
 }
 

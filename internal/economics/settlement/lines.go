@@ -203,6 +203,8 @@ func (s *Service) loadLines(ctx context.Context, inputs *Inputs, period Period) 
 
 // saveLines stores the other lines even if it returns ErrNeedsUpgrade for one.
 func (s *Service) saveLines(ctx context.Context, inputs *Inputs, lines []Line) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	var heads, continuations []recordstore.Item
 	var upgradeErr error
 	for index := range lines {

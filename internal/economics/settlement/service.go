@@ -23,7 +23,14 @@ const (
 	polledAge = 8 * 24 * time.Hour
 	// maxLiveIntervalCount bounds the intervals that one report meters because their stored lines are outdated.
 	maxLiveIntervalCount = 3
+	// maxPassDuration is the time after which RecordIntervals starts no further interval, so that a long backlog does not
+	// delay new ones.
+	maxPassDuration = 4 * time.Minute
+	// storeTimeout bounds each wait for the telemetry log. Metering has no timeout: a retry would take as long again.
+	storeTimeout = 4 * time.Minute
 )
+
+var errBacklog = fmt.Errorf("metering took over %s, so older intervals are left for the next pass", maxPassDuration)
 
 // Meters is the part of telemetry.Service that settlement reads.
 type Meters interface {
@@ -110,6 +117,8 @@ type changeDetector struct {
 
 func (s *Service) newChangeDetector(ctx context.Context, period Period, horizon fleet.UnixMilli,
 ) (detector changeDetector, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	detector.reclassifyFrom = horizon.Add(-polledAge)
 	detector.fingerprints, err = s.readFingerprints(ctx, period, horizon)
 	if err == nil {
@@ -182,11 +191,12 @@ func (s *Service) ObserveStepCount(stepCount int) {
 
 // RecordIntervals meters and stores the intervals that have ended by horizon and are new or have received a backlog,
 // newest first. An interval that fails does not stop the others, and the Progress is valid after any error.
+// It finishes an interval that it has started however long that takes, unless ctx ends.
 // It calls copyInputs at most once. Only the leader calls it, from one goroutine.
 func (s *Service) RecordIntervals(
 	ctx context.Context, horizon fleet.UnixMilli, copyInputs func(context.Context) (*Inputs, error),
 ) (Progress, error) {
-	end := truncateTime(horizon, intervalLength)
+	end, deadline := truncateTime(horizon, intervalLength), time.Now().Add(maxPassDuration)
 	period := Period{end.Add(-recordedAge), end}
 	detector, err := s.newChangeDetector(ctx, period, horizon)
 	if err != nil {
@@ -216,7 +226,7 @@ func (s *Service) RecordIntervals(
 			hasTrade = findTradedIntervals(inputs.Trades, period)
 		}
 		if !isUnchanged || detector.hasArrived(inputs, previous.awaited) {
-			if err := s.recordInterval(ctx, inputs, start, hasTrade[start], detector); err != nil {
+			if err := s.recordInterval(ctx, inputs, start, hasTrade[start], detector, deadline); err != nil {
 				progress.StoredUntil, firstErr = start, cmp.Or(firstErr, err)
 			}
 		}
@@ -229,9 +239,13 @@ func (s *Service) RecordIntervals(
 
 func (s *Service) recordInterval(
 	ctx context.Context, inputs *Inputs, start fleet.UnixMilli, hasTrade bool, detector changeDetector,
+	deadline time.Time,
 ) (err error) {
 	recorded := recordedInterval{fingerprint: detector.fingerprints[start]}
 	if hasTrade || recorded.fingerprint != 0 {
+		if time.Now().After(deadline) {
+			return errBacklog
+		}
 		var intervals intervalLines
 		if intervals, err = s.recordOutdated(ctx, inputs, Period{start, start + intervalLength}, detector); err != nil {
 			return err
@@ -267,7 +281,9 @@ func (s *Service) RecordPeriod(ctx context.Context, inputs *Inputs, period Perio
 // recordOutdated returns the lines of period as they are stored afterwards.
 func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Period, detector changeDetector,
 ) (intervalLines, error) {
-	intervals, err := s.loadLines(ctx, inputs, period)
+	loadContext, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	intervals, err := s.loadLines(loadContext, inputs, period)
 	if err != nil {
 		return nil, err
 	}

@@ -103,6 +103,8 @@ type meterReaders struct {
 }
 
 func (s *Service) openReaders(ctx context.Context) (readers meterReaders, err error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
 	if readers.readMeter, err = s.meters.OpenMeterReader(ctx); err == nil {
 		readers.readRanges, err = s.meters.OpenRangeReader(ctx)
 	}
