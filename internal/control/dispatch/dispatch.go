@@ -133,7 +133,7 @@ func solveScopes(
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 		s.reach.Min += site.getPhysical().Min - site.MergedWidth
 		s.reach.Max += site.Available.Max + site.MergedWidth
-		s.highest += site.Available.Max
+		s.highest += site.Available.Max + site.MergedWidth
 	}
 	for _, s := range slices.Backward(scopes) {
 		s.fullReach = s.reach
