@@ -152,9 +152,11 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 			if hasPlans {
 				f.setSitePlans(time.Hour)
 			}
-			for b.Loop() {
-				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 600 * units.Megawatt}})
-				require.Len(b, f.leader.planDispatch(f.GetView(f.getTime())).Setpoints, len(definitions))
+			for power := 600 * units.Megawatt; b.Loop(); power = -power { // A repeated order would change few setpoints.
+				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
+				f.leader.dispatch.fanOut.ordersDueAt = 0 // No time passes between the orders.
+				setpoints := f.leader.planDispatch(f.GetView(f.getTime())).Setpoints
+				require.GreaterOrEqual(b, len(setpoints), int(600*units.Megawatt/testRatedPower), "sites of a pooled order")
 			}
 		})
 	}
