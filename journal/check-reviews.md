@@ -88,9 +88,32 @@ splits spread it. So that seed lacks the test's premise, that every site starts 
 | `ca69b321`: a silent site's recharge counts in the energy balance | Sound | Only the missing energy of a site that recharges counts, and 8 Wh in place of 10 still fail. |
 | `ceec0816`: 34 ms in 10 s for the drift of a site's clock, not 20 ms in 3 s | Sound | The test now allows 38% of the drift, and allowed 74%. The change that it tests was later reverted. |
 | `1763dc19`: only a call of 21.7 s must be independent of a controller that froze before it, and one of 60 s must catch up | Too loose | In between nothing was tested. Calls of 22, 31 and 36 s got 31, 51 and 58% of their energy, and 102 to 103% before. The limit is now 43 s, and a test covers 10 to 43 s. |
+| `261ee990`: a stated curtailment counts as a higher claim | Too loose | Once any was needed, one of any size passed, so a site that delivered nothing of the award's signal passed (shown). It must now fit the orders, signals and sales in the scope. A first bound netted opposite sales, and wrongly failed seeds 3, 7 and 46. |
+| `261ee990`: a call excuses an award's miss | Too loose | A call in the last seconds excused every earlier miss (shown). It now counts from its request. |
+| `261ee990`: `verify` takes the awards from the center's reports | Too loose | A saved award that the center had lost was not judged (shown). It is now a violation. |
+| `261ee990`: the claim kind `Award`, held energy in the balance, and the bound of the contingency | Sound | Each term is zero without an award, and at most its requested power for its duration. The balance can excuse an award's own signal, but the check of its misses does not read the balance. |
+| `3b0d04c3`: a released offline part that no envelope reached does not count | Too loose | It used the center's own anchor time, also in runs without limits. The part now counts while the site's envelope has offline power. This comes from reading, and has no test of its own. |
+| `3b0d04c3`, `7b1a0d34`: a site's range, share and supply for a call end at its limits | Sound | Nothing changes for a site without a limit. `verify` derives its bounds from the requests, and "uses too little" fails. See the limits below. |
+| `c177fc91`, `8478a816`: nested scopes in tracking and settlement | Sound, by reading | Without groups the tree gives the old sums. A group's error passes outward once, at its measured size, and only where no order asks other sites for it. |
+| `TestEachPrintedSetOfFlagsLoadsItsFile`: a schedule that loads need not fit | Too loose | Any error after the preview passed. Only the refusals for capacity and for a past date do now. |
+| `4f969cec`: `TestRestrictedTokenChangesNothingOutsideItsScope` sets prices with a second token | Stricter | The token with a maximum power must now be refused, and the other one is still refused outside its scope. |
+| `5babefc7`: the tests of restores and `trust-disks` | Stricter | Two documented losses became requirements, and the one for refilled disks has a mutant. The tests of the remaining limits still show the loss or the warning. |
+| `179c4210`, `bdd3e7cc`: the tests of resumption | Sound | The behavior changed on purpose. Another key, an old ticket and an expired certificate are still refused. |
+| `c74d0444`: a script replaces seeds 5040 and 2000003 of the purchase at the edge | Sound | Both seeds still pass, with errors of 0.005% and 0.92%. |
+| `ff7b4abf`: a very large fleet is probed 1.25 s later | Sound | The time changed on purpose, and is compared exactly. The age of evidence is unchanged. |
+| `550ba55c`: a site's offline power is read at the end of its lease, not at the start | Sound | That is where the part applies. The tolerance is unchanged. |
+| The mutant of a removed voter accepts `[sS]hould not` | Sound | It matches the two assertions of its test, and both state the rule. |
+| The fixtures of the watchdog, the read replica and the decoding backlog, and the test of packed outlooks | Sound | They follow new signatures, or moved with their code. No limit or timing changed. |
+
+With these fixes, 60 seeds each of `offline` and `limits` pass, and 55 of `awards`. Its seeds 8, 41, 53, 54 and 58 fail in the same way without them.
 
 ## Limits that remain
 
+- An award's stated base is taken as given. A needed curtailment may take all of the lower trades, and one before the award's start is not judged.
+- After the request of any call, no later miss of an award is a violation, unless tracking finds it or no alarm names it.
+- The simulation takes the reserve that can pass a limit from the center's ledger, and a site's range from its allowance. Too small an allowance
+  fails only after the faults, or in `verify` under an order beyond the fleet's power.
+- In the seeds in which sites move between groups, power is compared with the targets only after the faults.
 - The recharge of a sale may charge against an order. The first form of D1 did not allow that, and
   `TestOrdersAndSignalsYieldToTheRechargeOfASale` is its counterexample. The check grants the center a margin of 10% on the
   sale, and counts on only half of the sites' power for a recharge.

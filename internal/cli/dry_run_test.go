@@ -69,6 +69,9 @@ func TestEachPrintedSetOfFlagsLoadsItsFile(t *testing.T) {
 				output, err := runCommand(t, line+" "+strings.ReplaceAll(flags, "ZONE", "America/Chicago"))
 				if strings.HasPrefix(line, "schedules") { // A schedule that loads need not fit.
 					require.Regexp(t, `^START +END +POWER\n20.*\n20`, output, "%s with %s: %v", content, flags, err)
+					if err != nil {
+						require.Regexp(t, `^refused: (capacity: interval 1,|invalid: the schedule ends at 2027-0[12])`, err.Error())
+					}
 					continue
 				}
 				require.NoError(t, err, "%s with %s", content, flags)

@@ -68,16 +68,25 @@ func (s *simulation) sumParts(at time.Duration) (sum lease.PowerRange) {
 		h, powers := s.registered[index], lease.PowerRange{}
 		isHeld := !h.controller.isStopped && s.now < h.offlineDeadline
 		for position, part := range slices.Backward(parts) {
-			if position == len(parts)-1 || isHeld && !part.isUnreached {
+			isApplied := part.index <= h.applied.Version[1]
+			isReached := !part.isUnreached || isApplied && h.hasOfflinePower()
+			if position == len(parts)-1 || isHeld && isReached {
 				powers = powers.Extend(part.setpoints.GetPower(at))
 			}
-			if part.index <= h.applied.Version[1] {
+			if isApplied {
 				break
 			}
 		}
 		sum = lease.PowerRange{Min: sum.Min + powers.Min, Max: sum.Max + powers.Max}
 	}
 	return sum
+}
+
+// hasOfflinePower reports whether the site's envelope has any power between the ends of its lease and offline duration.
+func (h *siteHost) hasOfflinePower() bool {
+	envelope := h.controller.envelope
+	return envelope != nil && envelope.Offline.Duration > leaseDuration &&
+		envelope.Offline.Setpoints.GetRangeWithin(leaseDuration, envelope.Offline.Duration).Extend(0) != lease.PowerRange{}
 }
 
 // checkOfflineParts checks that no entry raises a part beyond what the parts that sites hold leave of the trades.

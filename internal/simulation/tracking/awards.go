@@ -118,11 +118,12 @@ type AwardOutcome struct {
 	// Mileage sums the magnitudes of the target's steps.
 	Mileage units.Watts
 	// Miss is the first time of over MaxOffTarget in which the scope was off its power, although the award had energy
-	// left and no call was near. It may be zero.
+	// left and no call had been requested. It may be zero.
 	Miss Interval
 	// EvidentLack is the longest time in which the center could see that the sites lacked the power.
 	EvidentLack Interval
-	// UnneededCurtailment is the longest time for which trades were curtailed beside enough power and energy.
+	// UnneededCurtailment is the longest time for which trades were curtailed beside enough power and energy, or by more
+	// than their power.
 	UnneededCurtailment time.Duration
 	// IsAlone is false if a call or another award applied at the same time.
 	IsAlone bool
@@ -148,7 +149,7 @@ func (o *AwardOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
 			o.ID, time.Duration(o.EvidentLack.Start), o.EvidentLack.getDuration())
 	case o.UnneededCurtailment > maxAwardDelay:
 		return fmt.Errorf(
-			"award %d curtailed trades for %v beside enough power and energy",
+			"award %d curtailed trades for %v beside enough power and energy, or beyond their power",
 			o.ID,
 			o.UnneededCurtailment,
 		)
@@ -173,15 +174,18 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 	scope, held := f.findScope(award.Region), award.getHeldTime()
 	held = Interval{max(held.Start, window.Start), min(held.End, window.End, f.End)}
 	outcome := AwardOutcome{CapacityAward: award, Held: held}
-	hasCall := slices.ContainsFunc(f.claims, func(call Claim) bool {
-		return call.Kind == Call && call.Request.Start < held.End
-	})
-	outcome.IsAlone = !hasCall && !slices.ContainsFunc(f.Awards, func(other *CapacityAward) bool {
+	firstCallAt := Never
+	for _, claim := range f.claims {
+		if claim.Kind == Call {
+			firstCallAt = min(firstCallAt, claim.Request.Start)
+		}
+	}
+	outcome.IsAlone = firstCallAt >= held.End && !slices.ContainsFunc(f.Awards, func(other *CapacityAward) bool {
 		return other != award && other.getHeldTime().getOverlap(held) > 0
 	})
 	var movedWh float64
 	var previousTarget units.Watts
-	missedSince, lackingSince, mayMiss := held.Start, held.Start, hasCall
+	missedSince, lackingSince, mayMiss := held.Start, held.Start, false
 	for t := held.Start; t < held.End; {
 		curtailed, until := award.getCurtailedPower(t)
 		target, signal := scope.FindTarget(t), scope.getAwardValue(award, t)
@@ -215,7 +219,7 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 		hours := step.getDuration().Hours()
 		outcome.SignalWh, movedWh = outcome.SignalWh+float64(value.Abs())*hours, movedWh+float64(value)*hours
 		heldWh := float64(award.getHeldPower(direction(cmp.Compare(movedWh, 0)))) * award.Duration.Hours()
-		mayMiss = mayMiss || math.Abs(movedWh) > SellableFraction*heldWh
+		mayMiss = mayMiss || step.End > firstCallAt || math.Abs(movedWh) > SellableFraction*heldWh
 		isFirstMiss := outcome.Miss.Start == 0 || outcome.Miss.Start == missedSince
 		if !mayMiss && isFirstMiss && step.End.Sub(missedSince) > MaxOffTarget {
 			outcome.Miss = Interval{missedSince, step.End}
@@ -247,12 +251,26 @@ func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, h
 			return (own.includes(scope.Region) || scope.includes(own.Region)) &&
 				f.needsCurtailment(own, t, direction(cmp.Compare(power, 0)))
 		}
-		if power == 0 || slices.ContainsFunc(f.Awards, isNeededBy) {
+		if power == 0 || f.fitsLowerTrades(scope, t, power) && slices.ContainsFunc(f.Awards, isNeededBy) {
 			neededAt = t
 		}
 		longest = max(longest, t.Sub(neededAt))
 	}
 	return longest
+}
+
+// fitsLowerTrades reports whether the orders, signals and sales in scope ask for all of a curtailed power at t.
+// Any more would come out of the awards' own signals.
+func (f *Fleet) fitsLowerTrades(scope *Scope, t units.Instant, curtailed units.Watts) bool {
+	var lower PowerRange
+	for _, inner := range f.Scopes {
+		for _, source := range inner.sources {
+			if source.claims[0].Kind < Award && scope.includes(inner.Region) {
+				lower = lower.add(source.getRequested(t).getHull().include(0))
+			}
+		}
+	}
+	return lower.getDistance(curtailed) <= scope.getTolerance(curtailed)
 }
 
 // needsCurtailment reports whether scope lacks power or energy in one direction for its trades and its awards together.

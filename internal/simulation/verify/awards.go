@@ -55,6 +55,15 @@ func (a *analysis) listAwards() (awards []*tracking.CapacityAward) {
 
 // checkAwards requires that each award is held against lower claims, and that its report is true (C1).
 func (a *analysis) checkAwards(fleet *tracking.Fleet, result *tracking.Result) {
+	for _, r := range a.requests {
+		if r.Award == nil || r.Outcome != history.Saved {
+			continue
+		}
+		isOwn := func(report *history.AwardReport) bool { return report.Name == r.Award.Name }
+		if a.countCheck(Award, !slices.ContainsFunc(a.awardReports, isOwn)) {
+			a.addViolation(Award, r.repliedAt, "award %s was saved, and has no report", r.Award.Name)
+		}
+	}
 	for index, award := range fleet.Awards {
 		report, outcome := a.awardReports[index], fleet.MeasureAward(result, award, interval{0, endOfTime}.export())
 		isNamed := a.isNamedByAlarm(fmt.Sprint("award ", award.ID))
