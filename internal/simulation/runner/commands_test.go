@@ -74,10 +74,15 @@ func runSmallScenarios(t *testing.T, names ...string) {
 				Delivery  struct{ Count int } `json:"delivery_latency_ms"`
 				Readings  struct{ Stored int }
 				Windows   []json.RawMessage
+				Awards    []struct{ Precision float64 }
 			}
 			require.NoError(t, json.Unmarshal(data, &report))
+			hasDelivery := report.Delivery.Count > 0
+			if name == "award" { // It has no order.
+				hasDelivery = len(report.Awards) == 1 && report.Awards[0].Precision > 0
+			}
 			if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) ||
-				report.Delivery.Count == 0 ||
+				!hasDelivery ||
 				report.Readings.Stored == 0 {
 				t.Errorf(
 					"expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s",
