@@ -70,7 +70,8 @@ func TestEachPrintedSetOfFlagsLoadsItsFile(t *testing.T) {
 				if strings.HasPrefix(line, "schedules") { // A schedule that loads need not fit.
 					require.Regexp(t, `^START +END +POWER\n20.*\n20`, output, "%s with %s: %v", content, flags, err)
 					if err != nil {
-						require.Regexp(t, `^refused: (capacity: interval 1,|invalid: the schedule ends at 2027-0[12])`, err.Error())
+						const refusal = `^refused: (capacity: interval 1,|invalid: the schedule ends at 2027-0[12])`
+						require.Regexp(t, refusal, err.Error())
 					}
 					continue
 				}

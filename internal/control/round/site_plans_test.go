@@ -156,7 +156,7 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
 				f.leader.dispatch.fanOut.ordersDueAt = 0 // No time passes between the orders.
 				setpoints := f.leader.planDispatch(f.GetView(f.getTime())).Setpoints
-				require.GreaterOrEqual(b, len(setpoints), int(600*units.Megawatt/testRatedPower), "sites of a pooled order")
+				require.GreaterOrEqual(b, len(setpoints), int(600*units.Megawatt/testRatedPower))
 			}
 		})
 	}

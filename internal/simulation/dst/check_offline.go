@@ -85,8 +85,11 @@ func (s *simulation) sumParts(at time.Duration) (sum lease.PowerRange) {
 // hasOfflinePower reports whether the site's envelope has any power between the ends of its lease and offline duration.
 func (h *siteHost) hasOfflinePower() bool {
 	envelope := h.controller.envelope
-	return envelope != nil && envelope.Offline.Duration > leaseDuration &&
-		envelope.Offline.Setpoints.GetRangeWithin(leaseDuration, envelope.Offline.Duration).Extend(0) != lease.PowerRange{}
+	if envelope == nil || envelope.Offline.Duration <= leaseDuration {
+		return false
+	}
+	powers := envelope.Offline.Setpoints.GetRangeWithin(leaseDuration, envelope.Offline.Duration)
+	return powers.Extend(0) != lease.PowerRange{}
 }
 
 // checkOfflineParts checks that no entry raises a part beyond what the parts that sites hold leave of the trades.

@@ -13,7 +13,8 @@ import (
 func judgeAward(power, curtailed units.Watts, others ...Claim) error {
 	value := newClaim("north", Award, 800, 1, 30)
 	award := &CapacityAward{
-		ID: 1, Region: "north", Up: 800, Duration: time.Hour, Request: value.Request, Start: value.Start, End: value.End,
+		ID: 1, Region: "north", Up: 800, Duration: time.Hour,
+		Request: value.Request, Start: value.Start, End: value.End,
 		Values: []Claim{value}, Curtailments: []Step{{getInstant(1), curtailed}},
 	}
 	fleet := newRegionalFleet(append(others, award.ListClaims()...), power, 0)

@@ -12,7 +12,8 @@ func TestSavedAwardNeedsAReport(t *testing.T) {
 		return func(f *scriptedFleet, _ *scriptedSite) {
 			f.advanceTo(10)
 			f.sendRequest(history.Saved, history.Request{Award: &history.Award{
-				Name: "regulation", Up: 1000, Down: 1000, Duration: time.Minute, Start: getInstant(12), End: getInstant(14),
+				Name: "regulation", Up: 1000, Down: 1000, Duration: time.Minute,
+				Start: getInstant(12), End: getInstant(14),
 			}})
 			f.advanceTo(15)
 			for _, report := range reports {
