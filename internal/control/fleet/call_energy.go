@@ -194,11 +194,12 @@ func (t *transaction) applyCallRound() {
 		t.setSuspension(&active[index], round.SuspendsOrders)
 	}
 	var extraDeficit units.WattHours
+	var remainder spentRemainder
 	if round.Spends && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
 		if !call.HasSpent {
 			t.spendCommitment(call)
 		} else if call.Unspent > 0 {
-			extraDeficit = t.spendRemainder(call)
+			remainder, extraDeficit = t.spendRemainder(call)
 		}
 	}
 	if call.HasSpent && t.AllowsOverlappingCalls() {
@@ -219,6 +220,7 @@ func (t *transaction) applyCallRound() {
 	t.applyAllocation()
 	t.Ledger.CallDeficit -= extraDeficit
 	call.Released += confirmed - t.Ledger.Confirmed
+	t.limitSpentRemainder(call, remainder, confirmed-t.Ledger.Confirmed)
 }
 
 func (t *transaction) spendCommitment(call *Call) {
@@ -261,17 +263,44 @@ func (s *State) LimitFirstRelease(command *Command) {
 	}
 }
 
+// spentRemainder is the energy that spendRemainder has spent, with the values that lowerCommitment has replaced.
+type spentRemainder struct {
+	energy, activeCommitment, pendingReturn units.WattHours
+	policy                                  escrow.Policy
+	refill                                  Refill
+}
+
 // spendRemainder spends Call.Unspent as far as the command lowers shares. It returns the confirmed deficit beyond
 // CallDeficit, such as that of a lease that has expired since the first release. The ledger must permit it for this
 // entry, or it would reject lowerings that leave every deficit unchanged, after the commitment has fallen for them.
-func (t *transaction) spendRemainder(call *Call) (extraDeficit units.WattHours) {
+func (t *transaction) spendRemainder(call *Call) (spent spentRemainder, extraDeficit units.WattHours) {
 	energy := min(t.GetSpendableRemainder(call), t.sumLoweredReserve(t.command.Shares))
+	spent = spentRemainder{
+		energy: energy, activeCommitment: t.Ledger.ActiveCommitment, pendingReturn: t.Ledger.PendingReturn,
+		policy: t.Ledger.Policy, refill: t.Refill,
+	}
 	call.Unspent -= energy
 	t.lowerCommitment(energy, call.RefillTime, 0)
 	if energy == 0 {
-		return 0
+		return spent, 0
 	}
-	return max(t.Ledger.GetUncalledCommitment()-(t.Ledger.Confirmed-energy)-t.Ledger.CallDeficit, 0)
+	return spent, max(t.Ledger.GetUncalledCommitment()-(t.Ledger.Confirmed-energy)-t.Ledger.CallDeficit, 0)
+}
+
+// SpendsOnlyAcceptedLowerings reports whether a lowering that the ledger rejects spends nothing of Call.Unspent (E7).
+func (s *State) SpendsOnlyAcceptedLowerings() bool { return s.hasVersion6() }
+
+// limitSpentRemainder reduces spent.energy to released, the reserve that the accepted lowerings gave up. The ledger
+// rejects some if an acknowledgement has raised a confirmed share between the planning of the round and its entry.
+func (t *transaction) limitSpentRemainder(call *Call, spent spentRemainder, released units.WattHours) {
+	released = max(released, 0)
+	if released >= spent.energy || !t.SpendsOnlyAcceptedLowerings() {
+		return
+	}
+	t.Ledger.ActiveCommitment, t.Ledger.PendingReturn = spent.activeCommitment, spent.pendingReturn
+	t.Ledger.Policy, t.Refill = spent.policy, spent.refill
+	call.Unspent += spent.energy - released
+	t.lowerCommitment(released, call.RefillTime, 0)
 }
 
 // GetSpendableRemainder returns the part of Call.Unspent that other calls have left of the commitment.
