@@ -90,8 +90,9 @@ type scope struct {
 	carried   units.Watts
 	// fullReach is reach with what the children may carry for the ancestors.
 	fullReach lease.PowerRange
-	// excused is the power that the inner targets cannot reach, and that no site replaces.
-	excused units.Watts
+	// excused is the power that the inner targets cannot reach, and that no site replaces. excusedSales is the part
+	// that an opposite OnTop of an ancestor may still cancel.
+	excused, excusedSales units.Watts
 }
 
 // tiers are the ranges that a scope uses up, in order.

@@ -42,6 +42,13 @@ func TestNestedTargetsFollowTheRulesOfTheFleetAndItsRegions(t *testing.T) {
 			},
 			[]units.Watts{100, 20, 15, 15},
 		},
+		"an opposite sale cancels what a feeder lacks, through the sale of its node": {
+			[]Target{
+				{Region: feeder, Power: 150}, {Region: node, Power: 170, OnTop: 20, AddsToRegions: true},
+				{Region: -1, Power: 90, OnTop: -80, AddsToRegions: true},
+			},
+			[]units.Watts{100, 20, -15, -15},
+		},
 		"the fleet's sale reaches a feeder through two orders": {
 			[]Target{
 				{Region: feeder, Power: 10}, {Region: node, Power: 110}, {Region: 0, Power: 210},

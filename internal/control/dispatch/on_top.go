@@ -55,7 +55,7 @@ func (s *scope) addChild(child *scope) {
 	}
 	s.shortfall -= child.target.Power - child.shortfall
 	if s.target.AddsToRegions {
-		excused := child.excused + s.getUnreachablePower(child)
+		excused := s.netExcusedSales(child) + s.getUnreachablePower(child)
 		s.shortfall, s.excused = s.shortfall-excused, s.excused+excused
 	}
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
@@ -86,12 +86,30 @@ func (s *scope) getUnreachablePower(child *scope) units.Watts {
 	if target.Power < 0 && child.reach.Min > 0 {
 		lapsed = 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
 	}
-	netted := units.LimitAmount(unreachable-lapsed, -s.target.OnTop-s.nettedPower)
+	sold := unreachable - lapsed
 	if child.hasSite && !child.hasWorkingSite {
-		netted = 0
+		sold = 0
 	}
+	netted := s.netSoldPower(sold)
+	excused := units.LimitAmount(unreachable-netted, missing)
+	s.excusedSales += units.LimitAmount(sold-netted, excused)
+	return excused
+}
+
+// netExcusedSales returns child.excused, less the sold power of inner targets that the scope's OnTop cancels. A target
+// between the two does not change what they deliver together.
+func (s *scope) netExcusedSales(child *scope) units.Watts {
+	sold := units.LimitAmount(child.excusedSales, child.excused)
+	netted := s.netSoldPower(sold)
+	s.excusedSales += sold - netted
+	return child.excused - netted
+}
+
+// netSoldPower adds the part of sold that the rest of an opposite OnTop cancels to nettedPower, and returns that part.
+func (s *scope) netSoldPower(sold units.Watts) units.Watts {
+	netted := units.LimitAmount(sold, -s.target.OnTop-s.nettedPower)
 	s.nettedPower += netted
-	return units.LimitAmount(unreachable-netted, missing)
+	return netted
 }
 
 // getUnusedPart returns the part of onTop that the children do not deliver.
