@@ -36,6 +36,17 @@ Of 332 `group-market` and 260 `groups` seeds, nine failed at first.
 | The check asked a group to make up for its region's order, as far as the fleet had a sale. | `tracking` | Only the claims of the judged scope and inside it move an inner scope. |
 | The check asked a region without an order to make up for its group. | `tracking` | Such a region passes the shortfall on. |
 
+Two more failed at 6b27fac8.
+
+- `groups` seed 338 broke E7 by 59 Wh, without any group. A call's later round in a deficit withdrew a site's unconfirmed grant. An
+  acknowledgement, 3 ms earlier in the log, had confirmed 631 Wh of that grant. The lowerings then exceeded the 1,548 Wh that the call could
+  spend, and the ledger rejected two, after the commitment had fallen for them. The leader cannot prevent that race, so the state machine
+  now spends only what the accepted lowerings release (`SpendsOnlyAcceptedLowerings`).
+- In `group-market` seed 310, a region's sale lacked 9% without an alarm. One of its groups could not reach 3.7 MW of its sale, which an
+  opposite sale of the fleet cancels. Dispatch netted only against the direct parent, so the fleet was 3.7 MW off while the region had a
+  target. It now nets against every ancestor. The first guess, a tolerance of the alarm, was wrong: the alarm named the sales of the groups
+  that carried the excess, while `tracking` also charges it to the region's sale. That difference remains.
+
 ## Open
 
 At 8478a816, 3 of the first 428 `group-market` seeds fail, and 3 of about 400 `groups` seeds.
@@ -44,6 +55,13 @@ At 8478a816, 3 of the first 428 `group-market` seeds fail, and 3 of about 400 `g
   recharge inside that region, which its order would offset. No group is involved in that.
 - `group-market` seed 103: for 6 s after a call, a region with a sale of under 1 kW delivers 1.6 MW while the fleet is on target. No group has a
   target then. It is not traced.
+- `groups` seed 418: a region's order yields for 9 s before a fleet sale, and the check finds the energy sufficient. It is not traced.
+- `group-market` seed 376: a group's sold charge lacks 13%, and the alarm names it 90 s ahead. Its only site must first discharge at 3.9 MW for
+  outer sales, to free capacity. The site's allowance says so, but from 127.7 s to 134.2 s its setpoint is 1.0 MW, so it is full 14 s early.
+  That future interval was split before the sale, and only slices move it. Each gains 70 kW, and the same round returns the setpoint to
+  0.86 MW, probably through the slice of the preceding interval or the correction. `prepareReservation` compares only the present setpoints with
+  the allowances, and the split that it starts at 129.7 s takes 4.5 s, because slices move an outer sale's power last. Not tried: an
+  immediate split of each future interval whose setpoints exceed a new reservation's allowances.
 
 ## What an independent check found
 
@@ -55,7 +73,3 @@ It ran three voters and 10 to 16 simulated batteries as processes, and compared 
 | A move out of a stopped group restarted the site without a word. | The answer warns of it. |
 | A token for 100 kW set a day-ahead price, and the plans of two sites then discharged over 440 kW. | A token with a maximum power may set only real-time prices. |
 | After a move, a group ran at 350 kW under an order of 300 kW until the next split. The correction kept the error as its part of an outer sale. | The correction after a move first returns each inner scope to its target. Starting a split in slices instead still left the error after 8 s, because it moves such power last. |
-- `group-market` seed 376: a group's sold charge lacks 13% beside sales of three scopes around it. In seed 310, a region's sale lacks 9% without an
-  alarm, beside an opposite sale of its group. Neither is traced.
-- `groups` seed 418: a region's order yields for 9 s before a fleet sale, and the check finds the energy sufficient. It is not traced.
-- `groups` seed 338 breaks E7: beside a deficit, a call that has spent 1,489 Wh lowers the active commitment by 1,548 Wh. The ledger knows no groups.

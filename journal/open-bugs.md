@@ -21,7 +21,7 @@ Each name follows `TestKnownIssue`.
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
 | A call catches up on energy that offline parts have delivered in an outage | [power-limits](power-limits.md#open) |
-| Six seeds with groups miss a target or a sale, or break E7 by 59 Wh | [groups](groups.md#open) |
+| Four seeds with groups miss a target or a sale | [groups](groups.md#open) |
 
 ## Tests that depend on their seeds
 
