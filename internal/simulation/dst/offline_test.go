@@ -308,18 +308,21 @@ func TestOutageDuringAMoveOfOfflinePartsDeliversNoExcess(t *testing.T) {
 	}
 }
 
+// The 40 s call is within round.maxShortCallDuration, so it would replace silent sites that have no offline part.
 func TestAnnouncedOfflineCallCountsARegionThatWasCutOffBeforeIt(t *testing.T) {
-	runOffline(t, 0, func(r *offlineRun) {
-		r.saveChange(t, fleet.Change{PlaceCall: &fleet.CallRequest{
-			Power:           r.power,
-			Start:           r.getCalendar().Add(time.Minute),
-			Duration:        5 * time.Minute,
-			OfflineDuration: offlineDuration,
-		}})
-		r.scheduleRegionalCut(5 * time.Second)
-		r.runFor(70 * time.Second)
-		r.requireMeanPower(t, "during the call", r.power)
-	})
+	for _, duration := range []time.Duration{40 * time.Second, 5 * time.Minute} {
+		runOffline(t, 0, func(r *offlineRun) {
+			r.saveChange(t, fleet.Change{PlaceCall: &fleet.CallRequest{
+				Power:           r.power,
+				Start:           r.getCalendar().Add(time.Minute),
+				Duration:        duration,
+				OfflineDuration: offlineDuration,
+			}})
+			r.scheduleRegionalCut(5 * time.Second)
+			r.runFor(70 * time.Second)
+			r.requireMeanPower(t, "during the call of "+duration.String(), r.power)
+		})
+	}
 }
 
 func TestOfflineSeeds(t *testing.T) {
