@@ -89,7 +89,7 @@ func TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt(t *testing.T) {
 				require.Nil(t, s.applyChange(3, change).Refusal)
 			}
 			require.Equal(t, "north/node/feeder-1", s.GetPath(0))
-			assert.True(t, s.Ledger.Rows[0].IsBlocked)
+			assert.True(t, s.Ledger.Rows[0].IsBlocked, "the new group's stop applies during the move")
 			assert.True(t, s.Overlaps(scope, "north/node"), "the stop takes a site from the trades of its old group")
 			for _, state := range []*State{s.State, s.Clone()} {
 				assert.Equal(t, []units.SiteIndex{0, 2}, slices.Collect(state.ListSitesIn(scope)))
@@ -98,6 +98,16 @@ func TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt(t *testing.T) {
 			assert.False(t, s.Ledger.Rows[0].IsBlocked)
 		}
 	}
+}
+
+func TestStopOfTheFormerGroupCoversASiteUntilItsMoveEnds(t *testing.T) {
+	s := newGroupedState(t)
+	require.Nil(t, s.applyChange(3, Change{Stop: &StopRequest{Scope: scopetree.Scope{Path: "north/node"}}}).Refusal)
+	require.Nil(t, s.applyChange(4, Change{SetGroups: []GroupUpdate{{"a", "other"}}}).Refusal)
+	require.True(t, s.Ledger.Rows[0].IsBlocked, "during the move")
+	s.applyLeaseRound(9, &Command{Renewals: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1, Sequence: 2}}}})
+	require.Equal(t, "north/other", s.GetPath(0))
+	assert.False(t, s.Ledger.Rows[0].IsBlocked, "the former group's stop ends with the move")
 }
 
 func TestSiteLeavesItsGroupWithItsRegion(t *testing.T) {

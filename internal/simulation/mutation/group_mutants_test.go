@@ -15,7 +15,18 @@ var groupMutants = []mutant{
 	},
 	{
 		"G1 moved site misses the stop of its new group",
-		detector{"control/fleet", "TestLeasedSiteChangesItsGroupOnlyAtARenewalOrItsExpiry", "the new group's stop"},
+		detector{"control/fleet", "TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt", "the new group's stop"},
+		[]replacement{
+			{
+				"control/fleet/groups.go",
+				"t.updateGroupIndex()\n\tt.applyStops(slices.Values(sites))",
+				"t.updateGroupIndex()",
+			},
+		},
+	},
+	{
+		"G1 moved site keeps the stop of its former group",
+		detector{"control/fleet", "TestStopOfTheFormerGroupCoversASiteUntilItsMoveEnds", "the former group's stop"},
 		[]replacement{{"control/fleet/groups.go", "t.applyStops(slices.Values(moved))", ""}},
 	},
 	{
