@@ -35,6 +35,9 @@ because two were too large, and no clocks or nested limits. The rules that the f
 - The due moves between groups were reordered after the allowances within an entry, and the limits missed them.
 - A retired site seemed to need no row in a later limit. On real processes one delivered its offline part of 102 kW, uncounted, under a new limit of 20 kW.
   It now counts at its rated power until it is released. A grant that ends with the timetable would not do, because the site then shaves peaks without an allowance.
+- A retired site whose setpoints had ended, and a site that had left the scope without contact, still had no row in a later limit, although both shave
+  peaks and recharge. Both now count at their rated power. A site's record keeps the paths that it left without a lease until its next renewal,
+  and the release of a retired site, which so holds for later limits too. The simulation's checker no longer omits any retired site.
 - A recovery counted retired sites at their rated power too, and they can never confirm. No lost entry can have raised their allowances.
 
 ## Costs

@@ -72,8 +72,10 @@ type Member struct {
 	RatedPower units.Watts
 	// A site that has never had an envelope starts without power.
 	IsRetired, MayHoldEnvelope bool
-	// SetpointEnd is the latest end of a retired site's lease and offline timetables. It gets no new row from then on.
-	SetpointEnd units.UnixMilli
+	// IsDisconnected marks a retired site that cannot have any power. It gets no new row.
+	IsDisconnected bool
+	// FormerPaths lists those that the site has left without contact. A new row has a Departure from each (G1).
+	FormerPaths []string
 }
 
 // FindLimit returns the index in Limits of the limit with the given name.
@@ -155,10 +157,14 @@ func (b *Book) Rebuild(
 			b.addRow(previous[0], member, limits, finder)
 		case hasRow:
 			changed = append(changed, site)
-		case len(limits) > 0 && (!member.IsRetired || now < member.SetpointEnd):
+		case !member.IsDisconnected && (len(limits) > 0 || slices.ContainsFunc(member.FormerPaths, finder.hasLimit)):
 			row := Row{Site: site, Path: member.Path, Version: version}
 			if member.MayHoldEnvelope {
 				row.Current = UnlimitedGrant
+			}
+			for _, path := range member.FormerPaths {
+				row.RequireConfirmation(version, now)
+				row.Departures = append(row.Departures, Departure{Path: path, Grant: UnlimitedGrant})
 			}
 			b.addRow(row, member, limits, finder)
 			changed = append(changed, site)
@@ -252,8 +258,10 @@ func (f *limitFinder) listSiteLimits(member Member) []int {
 	return f.listPathLimits(member.Path)
 }
 
+func (f *limitFinder) hasLimit(path string) bool { return f.listPathLimits(path) != nil }
+
 func (f *limitFinder) countsDeparture(row *Row) bool {
-	return slices.ContainsFunc(row.Departures, func(left Departure) bool { return f.listPathLimits(left.Path) != nil })
+	return slices.ContainsFunc(row.Departures, func(left Departure) bool { return f.hasLimit(left.Path) })
 }
 
 // ShiftTimes follows a step of the calendar. The limits keep their calendar times.

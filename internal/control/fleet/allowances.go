@@ -58,18 +58,15 @@ func (s *State) addAllowance(index units.SiteIndex, envelope *lease.Envelope) {
 func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
 	return s.Limits.Rebuild(len(s.Sites), func(site units.SiteIndex) allowance.Member {
 		row := &s.Ledger.Rows[site]
-		member := allowance.Member{
+		return allowance.Member{
 			ID:              s.Sites[site].ID,
 			Path:            s.GetPath(site),
 			RatedPower:      s.Sites[site].RatedPower,
 			IsRetired:       row.State == escrow.Retired,
 			MayHoldEnvelope: row.State != escrow.NeverLeased || row.AwaitsFloors,
+			IsDisconnected:  s.Sites[site].IsDisconnected,
+			FormerPaths:     s.Sites[site].FormerPaths,
 		}
-		if member.IsRetired {
-			end := max(s.Sites[site].AnchorTime.Add(lease.Duration), s.BoundOfflineEnd(site))
-			member.SetpointEnd = end.Add(lease.AnchorTimeGuard)
-		}
-		return member
 	}, s.Version, now)
 }
 
@@ -99,6 +96,7 @@ func (t *transaction) applyAllowances() {
 		if row := book.FindRow(item.Site); row != nil && row.Version.Index == uint64(item.Value) {
 			t.changesLimitedSites = t.changesLimitedSites || len(row.Departures) > 0
 			row.Confirm()
+			t.Sites[item.Site].FormerPaths = nil
 		}
 	}
 	t.followLimitedSites()

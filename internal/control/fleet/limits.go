@@ -92,6 +92,7 @@ func (t *transaction) releaseAllowance(id string) *Refusal {
 	}
 	row.Current = allowance.Grant{}
 	row.Confirm()
+	t.Sites[site].FormerPaths, t.Sites[site].IsDisconnected = nil, t.Ledger.Rows[site].State == escrow.Retired
 	t.changesLimitedSites = true
 	t.issueAllowance(site)
 	t.recordLimitChange()

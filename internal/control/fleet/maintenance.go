@@ -45,6 +45,10 @@ func (t *transaction) recordFormerScope(index units.SiteIndex) {
 	if row.State == escrow.NeverLeased || !t.SavesFormerRegistrations() {
 		return
 	}
+	if path := t.GetPath(index); t.AcceptsLimits() && row.State != escrow.Leased &&
+		!slices.Contains(site.FormerPaths, path) {
+		site.FormerPaths = append(slices.Clip(site.FormerPaths), path)
+	}
 	left := FormerRegion{Region: row.Region, Until: t.command.Time}
 	if site.Group != 0 {
 		left.GroupScope = t.GetSiteScope(index)

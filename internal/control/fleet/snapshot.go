@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/deepcopy"
 	"zephra.example/zephra/internal/control/statehash"
 	"zephra.example/zephra/internal/protocol/units"
@@ -92,7 +91,7 @@ func (s *State) rebuildIndexes() {
 		s.siteIndexes[s.Sites[index].ID] = index
 	}
 	s.rebuildGroupIndex()
-	s.rebuildLimitIndex(allowance.Never) // Only an entry may add a row.
+	s.rebuildLimitIndex(s.Calendar.Time)
 	saved := s.Results
 	s.Results = ResultLog{}
 	for _, result := range saved.Results {

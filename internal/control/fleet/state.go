@@ -27,6 +27,12 @@ type Site struct {
 	FormerRegions []FormerRegion
 	// Group is the innermost group that has the site, and NextGroup the one that an operator has set. They need HasGroups.
 	Group, NextGroup scopetree.GroupNumber
+	// FormerPaths lists the paths that the site has left without a lease, which a new limit counts (G1). Its next
+	// renewal, or the confirmation or release of its allowance, clears it. It is never modified in place.
+	FormerPaths []string
+	// IsDisconnected is set for a retired site that never had a lease, or whose allowance an operator has released.
+	// Both fields need AcceptsLimits.
+	IsDisconnected bool
 	// RetiredAt is zero unless the site was retired while DatesRetirements held.
 	RetiredAt UnixMilli
 	Weight    float64

@@ -33,12 +33,60 @@ func TestLimitCountsARetiredSiteThatMayFollowAnOfflineTimetable(t *testing.T) {
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
 }
 
-func TestLimitOmitsARetiredSiteWhoseSetpointsHaveEnded(t *testing.T) {
+// A retired site still shaves peaks and recharges.
+func TestNewLimitCountsARetiredSiteUntilItIsReleased(t *testing.T) {
 	f := newTestFleet(t)
 	f.retireSilentSite()
 	f.setLimit(testRatedPower/2, testRatedPower/2)
+	require.Equal(t, ProgressPending, f.getLimitStatus().Progress)
+	require.Equal(t, testRatedPower, f.getLimitStatus().Counted[allowance.Charge])
+
+	f.assertOutcome(fleet.Change{ReleaseAllowance: "site-0"}, "")
+	f.assertOutcome(fleet.Change{RemoveLimit: "feeder"}, "")
+	f.setLimit(testRatedPower/2, testRatedPower/2)
 	require.Nil(t, f.State.Limits.FindRow(0))
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+}
+
+func TestNewLimitCountsASiteThatLeftItsScopeWithoutContact(t *testing.T) {
+	limit := newLimit(testRatedPower/2, testRatedPower/2)
+	limit.SetLimit.Scope.Path = "region-0/a"
+	setLimit := func(f *testFleet) Progress {
+		f.assertOutcome(limit, "")
+		f.advanceTime(time.Second)
+		return f.getLimitStatus().Progress
+	}
+	reconnect := func(f *testFleet) {
+		f.setCut(1, false)
+		f.advanceTime(10 * time.Second)
+	}
+	for name, endDeparture := range map[string]func(*testFleet){
+		"confirmation": reconnect,
+		"release":      func(f *testFleet) { f.assertOutcome(fleet.Change{ReleaseAllowance: "site-0"}, "") },
+		"renewal without a limit": func(f *testFleet) {
+			f.assertOutcome(fleet.Change{RemoveLimit: "feeder"}, "")
+			reconnect(f)
+			f.setCut(1, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t)
+			f.assertOutcome(fleet.Change{
+				SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "a"}, {Site: "site-1", Group: "a"}},
+			}, "")
+			f.advanceTime(2 * lease.RenewalInterval)
+			f.setCut(1, true)
+			f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "b"}}}, "")
+			f.advanceTime(2 * lease.Duration)
+			require.Equal(t, "region-0/b", f.State.GetPath(0))
+			require.Equal(t, ProgressPending, setLimit(f))
+			require.Equal(t, testRatedPower, f.getLimitStatus().Counted[allowance.Discharge])
+
+			endDeparture(f)
+			require.Equal(t, ProgressEnforced, setLimit(f))
+			require.Nil(t, f.State.Limits.FindRow(0))
+		})
+	}
 }
 
 func TestRestoreKeepsTheAllowanceOfARetiredSite(t *testing.T) {

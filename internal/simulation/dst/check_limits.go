@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
@@ -30,10 +29,7 @@ type enforcedLimit struct {
 func (s *simulation) listLimitedSites(state *fleet.State, limit *allowance.Limit) (sites []*siteHost) {
 	for _, h := range s.registered {
 		if limit.Scope.SiteID == h.definition.ID || limit.Scope.ContainsPath(state.GetPath(h.index)) {
-			// A limit has no effect on a site that was retired, and whose setpoints had ended, before it.
-			if state.Ledger.Rows[h.index].State != escrow.Retired || state.Limits.FindRow(h.index) != nil {
-				sites = append(sites, h)
-			}
+			sites = append(sites, h)
 		}
 	}
 	return sites

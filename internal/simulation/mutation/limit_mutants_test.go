@@ -95,7 +95,12 @@ var limitMutants = []mutant{
 	{
 		"G1 limit omits a retired site that follows an offline timetable",
 		detector{"control/round", "TestLimitCountsARetiredSiteThatMayFollowAnOfflineTimetable", "Not equal"},
-		[]replacement{{"control/allowance/book.go", " || now < member.SetpointEnd", ""}},
+		[]replacement{{"control/allowance/book.go", "case !member.IsDisconnected &&", "case !member.IsRetired &&"}},
+	},
+	{
+		"G1 new limit omits a site that has left its scope without contact",
+		detector{"control/round", "TestNewLimitCountsASiteThatLeftItsScopeWithoutContact", "Not equal"},
+		[]replacement{{"control/allowance/book.go", "range member.FormerPaths {", "range member.FormerPaths[:0] {"}},
 	},
 	{
 		"G2 restore trusts the saved allowances",
