@@ -9,6 +9,7 @@ Each name follows `TestKnownIssue`.
 
 | Test | What was tried |
 | --- | --- |
+| `OfflineCallCountsAnOutageBeforeItsFirstCheckpoint` | [Traced](power-limits.md#open). It needs registers from before the call's start. |
 | `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
 
 ## Without a test
@@ -20,7 +21,7 @@ Each name follows `TestKnownIssue`.
 | 750,000 synthetic sites do not start on 32 shared cores | [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
-| A call catches up on energy that offline parts have delivered in an outage | [power-limits](power-limits.md#open) |
+| A call catches up on energy that the offline part of a site, retired since, has delivered in an outage; two seeds of `limits` fail the check of stops | [power-limits](power-limits.md#open) |
 | Four seeds with groups miss a target or a sale | [groups](groups.md#open) |
 
 ## Tests that depend on their seeds

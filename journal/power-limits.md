@@ -58,5 +58,10 @@ on a loaded Xeon, and runs each second and at each significant status. It is not
 
 - Two of the first 350 seeds of `limits`, before that profile had nested groups, delivered 10% and 14% too much of a call, to catch up on energy that offline parts had delivered in an outage of the center.
   In the first, the correction is withdrawn when its site is retired. In the second, the new leader makes none. The limits had ended by then.
+  Neither recurs in the first 200 seeds of the present profile. A script reproduces a new leader that makes no correction: if all voters go down before a call's first
+  checkpoint, it inherits no registers, counts nothing for the outage, and extends the call by the most that it may. A call of 70 s then delivers 8.1% too much,
+  and 1.6% if the outage begins 10 s after its start. A fix needs a checkpoint from before the start. A script that retires a region after the outage did not reproduce the first seed.
+- Seeds 119 and 179 of `limits` fail the check of stops. In 179, a site has a stop when a group that it is not in is stopped. The checker ignores
+  the stops of a pending move's next group, which is the likely cause.
 - Seed 90 of `limits` misses a region's target for 13 s, beside a group's order, a call and a recharge. It has no limit at that time.
 - Admission could let the sites of a limit take turns, with one more level in its network.
