@@ -114,3 +114,16 @@ Bounds are computed from unit costs on the same kind of machine.
 | Fan-out | 1.8 ms: 14.5 µs for each TLS write, on 32 cores | Not isolated. With the sites on the same cores, bare TLS takes 16 ms and all of Zephra's stages 22 ms. |
 | Acknowledgement | 6 ms: 48 µs for each read in the bare server, on 32 cores | Not isolated. Polling adds up to 10 ms, after the power is delivered. |
 | Ingest | About 550,000 readings/s, from the store's time for one reading | About 75% of that; this fleet sends 2,000 |
+
+## Earlier runs without faults
+
+These are the runs of periodic orders from the series under [other loads](../docs/performance.md#other-loads).
+
+| Load | Version | Settling p99, ms | Longest off target, s | Apply p99, ms | Center cores | Mean site's MB in 30 days |
+| --- | --- | --- | --- | --- | --- | --- |
+| 150 orders from -400 to 600 MW, 500 ms apart; sigma 0.5 | 8fea13e0 | 164, 160, 265 | 0.16, 0.17, 0.30 | 142, 139, 226 | 0.79, 0.76, 0.82 | 1,742 to 1,777 |
+| | a6bdb883 | 173, 165, 179 | 0.20, 0.17, 0.18 | 409, 585, 612 | 0.82, 0.78, 0.80 | 1,730 to 1,759 |
+
+At `8540a44f`, three runs of 80 such orders on a loaded machine gave 0.54 to 0.59 cores, against 0.59 to 0.63 for a6bdb883 and 1.52 to 1.58 for NATS, which
+is 0.36. Settling p99 was 147 to 212 ms, against 177 to 248 ms. Under the signal, with three seeds, the busiest site had 871 to 959 MB in 30 days, and
+959 to 1,308 MB with a6bdb883.
