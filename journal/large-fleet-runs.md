@@ -111,3 +111,32 @@ four cores for each replica. This version was commit `5e1af27`.
 No run of this version broke one of the six promises. When two of three replicas were killed for about 8 s and lost their
 restart witnesses, power was back on the order 0.7 to 4.8 s after the mark that followed their restart, with a median of 2.8 s. The target is 2 s
 from the quorum's return. The previous release took 1.2 to 3.0 s.
+
+## The manual's figures for cd3dfde
+
+The larger fleets below are single runs of commit `cd3dfde` on virtual machines, whose software network is slower than a physical one and
+whose processors differ by up to a factor of 2. Sites had a round trip of 100 ms, up to 50 ms of jitter and 2% packet loss
+each way. They were very unequal, and kept their files in memory. The load was 0.5 orders, 50 reserve changes and 200 reads
+a second. `taskset` confined each node to its cores on a larger machine, and all nodes were in one zone.
+
+Each run had over 100 orders, a regional cut from about 85 s to 143 s, the mass reconnect, and a rebalance at 170 s.
+
+| | Target | 100,000 sites | 250,000 sites |
+| --- | --- | --- | --- |
+| Cores of 3 replicas; gateways of one core | 24 in all | 4 each; 12 | 3 each; 15 |
+| Further fault | | Leader crash in the rebalance | Cold start of the center |
+| Violations of the six promises | 0 | 0 | 0 |
+| Other violations | 0 | 0 | **3 of tracking, 1 refusal, 227,860 late renewals** |
+| Settling p50 | | 444 ms | 4.6 s |
+| Settling p99 | 500 ms; 1 s | **1.2 s** | **37 s** |
+| Longest time off target | 1.5 s | 1.3 s | **30 s** |
+| Last lease after the cut | 5 s for 30,000 sites | **7.7 s** | 22 s for 75,000 |
+| Center CPU for each site and second | 50 µs | **71 µs** | **53 µs** |
+| Peak memory of all nodes for each site | 32 KiB | **54 KiB** | **50 KiB** |
+| Into the busiest replica, over the whole run | 3 MB/s | **5.5 MB/s** | **7.6 MB/s** |
+| Packets for each site and second | 2.2 | **3.3** | **3.2** |
+
+**Zephra does not yet run 250,000 sites within its targets.** It kept every floor and reading, and was back on the order 38 s
+after the cold start, but it missed orders even before a fault. The leader crash of that scenario did not fire, because
+the rebalance saved no share in time. The [journal](large-fleet-runs.md) has every run, also the worse ones, and
+the last run with tariffs.

@@ -18,6 +18,9 @@ Each name follows `TestKnownIssue`.
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
+| Late renewals and missed targets at 250,000 real sites | [real-sites-250000](real-sites-250000.md) |
+| Five of 60 seeds with awards fail; the report of a small award beside large trades was 0.014 below its true precision | [capacity-awards](capacity-awards.md), [the manual](../docs/awards.md) |
+| A restricted token's order can make other sites offset inner trades beyond its maximum power | [the manual](../docs/groups.md) |
 | 750,000 synthetic sites do not start on 32 shared cores | [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |

@@ -48,3 +48,15 @@ The cut fell into a step, which cost a lease. The logs and profiles showed three
 
 Both earlier runs gave the center more cores than the target allows: 24 and 28, of which it used 10.6 and 8.5. **Does it keep its promises and targets on 16?** Each voter gets three cores,
 and each of seven other cores runs three gateways, because of the limit on open files.
+
+**It does not.** At 155b91b8 the three gateways of a core took 85% of it before any order. One machine lost 45% of its time to its host, the alarm `center_behind` came and went, and
+95 to 1,900 sites were unreachable in the samples taken. The registration waits for every site, so it timed out. A gateway costs about 20 µs a site on a quiet host, and 24 here.
+
+I replaced that machine and gave each three gateways two cores, 23 in all. [The manual](../docs/multi-machine.md#figures) has the runs with seeds 12 and 13. Both kept P1 to P6, and both failed.
+
+- The first late renewals of seed 12 were in one process, at the time of the run's last stall of a site process. Others, at 429 s, had no such stall. None is traced, and neither are the
+  violations of seed 13. Renewals have been [in the order of the sites' indexes](million-sites.md#renewals) since before the second run, which had no late one.
+- The second run had more cores, fewer gateways and older code, and did better in most rows. So these runs do not show that the changes between them gained anything.
+- Memory rose from 49 to 55 and 58 KiB. Five more gateways and the heap's adaptive headroom are the suspects; the voters alone rose from 7.8 to 8.8 and 9.3 GB.
+- The median of about 260 ms explains part of the tail: orders arrive at random, and one that has not settled runs on into the next.
+- The histories, 5 GB each, were too large to keep. A report should list its slowest orders and its stalls with their times, so that the two can be compared.
