@@ -53,6 +53,7 @@ linters:
           deny: [{pkg: zephra.example/zephra/internal/, desc: CONTRIBUTING.md lists the layers}]
           allow:
             - zephra.example/zephra/internal/control/
+            - zephra.example/zephra/internal/history
             - zephra.example/zephra/internal/identity/
             - zephra.example/zephra/internal/importer/
             - zephra.example/zephra/internal/platform/
@@ -92,6 +93,7 @@ linters:
           allow:
             - zephra.example/zephra/internal/protocol/
             - zephra.example/zephra/internal/control/
+            - zephra.example/zephra/internal/platform/largeslice
             - zephra.example/zephra/internal/platform/parallel
             - zephra.example/zephra/internal/platform/prefetch
             - bytes

@@ -8,10 +8,10 @@ PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
 # Builds, tests and the linter use the same compiler settings, so each package is compiled once.
 export CGO_ENABLED := 0
-BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
+BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X zephra.example/zephra/internal/platform/buildinfo.Version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build build-synthetic test test-long-profiles seeds demo lint lint-console lint-peers
+.PHONY: mutations install release lint-deploy bench timings build build-synthetic test test-virtual-time test-real-time test-sweeps test-fault-load test-long-profiles seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -39,20 +39,46 @@ release:
 # This only ends a package whose tests hang. It asserts no speed.
 TEST_TIMEOUT := 85m
 
-# These tests mostly wait, and check the product's deadlines in real time. They run after the others, which
-# use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores, but a restart of
-# all its nodes needs both. On a small machine, no other package therefore builds or runs beside these tests.
+# The broad seed sweeps. `make test` skips them, and `make test-sweeps` runs them.
+SWEEP_PACKAGES := ./internal/simulation/dst ./internal/simulation/claimcheck ./internal/replication/replica \
+  ./internal/control/capability
+SWEEP_NAMES := (|Market|Group|Award|Limit|Offline|First)Seeds|SingleFaultTracking|RandomFaults|OffersAreAccepted
+SWEEPS := ^Test($(SWEEP_NAMES)|SchedulesAtTheEdgeAreDelivered)$$
+
+# These tests run on virtual time, so they take only the CPU time that the others leave. Their heaps are small.
+VIRTUAL_TIME_PACKAGES := ./internal/control/... $(SWEEP_PACKAGES)
+TEST_VIRTUAL_TIME = GOGC=800 GOMEMLIMIT=1GiB nice -n 19 go test -vet=off -timeout $(TEST_TIMEOUT)
+
+# These tests mostly wait, and check the product's deadlines in real time. A live cluster uses a fifth of a core, so six
+# fit on two cores, but a restart of all its nodes needs both. On a small machine, no other package therefore builds or
+# runs beside these tests at their priority.
 CORE_COUNT := $(shell nproc)
-REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 8)
+REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 6 + $(CORE_COUNT) / 8)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
+
+# The build comes first, so that the two parts do not both compile each package.
 test:
-	@go test -vet=off -timeout $(TEST_TIMEOUT) \
-	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
+	go build ./...
+	@$(MAKE) --no-print-directory --jobs 2 --keep-going test-virtual-time test-real-time
+
+test-virtual-time:
+	$(TEST_VIRTUAL_TIME) -skip '$(SWEEPS)' $(VIRTUAL_TIME_PACKAGES)
+
+test-real-time:
+	@go test -vet=off -p $(shell expr 2 + $(CORE_COUNT)) -timeout $(TEST_TIMEOUT) \
+	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES) $(VIRTUAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -vet=off $(REAL_TIME_FLAGS) -timeout $(TEST_TIMEOUT) $(REAL_TIME_PACKAGES)
+
+test-sweeps:
+	$(TEST_VIRTUAL_TIME) -run '$(SWEEPS)' $(SWEEP_PACKAGES)
 
 # The simulated day is one thread, and takes from a quarter of an hour on a fast core to an hour on a shared one.
 test-long-profiles:
 	go test -vet=off -timeout $(TEST_TIMEOUT) -run TestLongProfiles ./internal/simulation/dst -long-profiles
+
+# Runs the independent load and checker on real processes. See tests/faultload/README.md.
+test-fault-load: build
+	tests/faultload/short_runs.sh bin
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute

@@ -65,6 +65,8 @@ type AwardRow struct {
 	AvailableUp   Watts     `json:"available_up_w" doc:"Mean over the observed time."`
 	AvailableDown Watts     `json:"available_down_w"`
 	Precision     *float64  `json:"precision,omitempty" doc:"Absent without a signal. It is no market's official score."`
+	PrecisionLow  *float64  `json:"precision_low,omitempty" doc:"With precision_high, it bounds the true precision in the observed time."`
+	PrecisionHigh *float64  `json:"precision_high,omitempty"`
 	Mileage       Watts     `json:"mileage_w" doc:"The sum of the magnitudes of the signal's steps."`
 	Curtailed     WattHours `json:"curtailed_wh" doc:"What lower trades in its scope did not get."`
 	Payment       *float64  `json:"payment,omitempty" doc:"Absent without a price."`
@@ -173,7 +175,8 @@ func (a Award) WriteCSV(output io.Writer) error {
 	}
 	rows := [][]string{{
 		"award", "start", "end", "status", "up_mw", "down_mw", "available_up_mw", "available_down_mw", "precision",
-		"mileage_mw", "price_per_mwh", "payment", "observed_s", "unobserved_s", "curtailed_kwh",
+		"mileage_mw", "price_per_mwh", "payment", "observed_s", "unobserved_s", "curtailed_kwh", "precision_low",
+		"precision_high",
 	}}
 	for _, row := range a.Rows {
 		rows = append(rows, []string{
@@ -182,6 +185,7 @@ func (a Award) WriteCSV(output io.Writer) error {
 			formatOptional("%.4f", row.Precision), formatMW(row.Mileage), formatOptional("%g", row.PricePerMWh),
 			formatOptional("%.2f", row.Payment), fmt.Sprintf("%.3f", float64(row.ObservedMS)/1000),
 			fmt.Sprintf("%.3f", float64(row.UnobservedMS)/1000), formatKWh(row.Curtailed),
+			formatOptional("%.4f", row.PrecisionLow), formatOptional("%.4f", row.PrecisionHigh),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(rows)

@@ -50,6 +50,8 @@ type OrderEstimate struct {
 	Power      Watts `json:"power_w" doc:"The part of the order's power that can be delivered at its start."`
 	DurationMS int64 `json:"duration_ms" doc:"How long power_w lasts."`
 	IsComplete bool  `json:"complete" doc:"The whole power lasts to the end, or an hour if the order has none."`
+
+	IsApproximate bool `json:"approximate" doc:"The outcome depends on the division among sites, or on other claims."`
 }
 
 // SitePlan is a site's plan for the next 24 hours.

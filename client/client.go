@@ -51,6 +51,8 @@ type Client struct {
 	token     string
 	timeout   time.Duration
 	transport *http.Transport
+	// caCertificate is Config.CACertificate.
+	caCertificate []byte
 	// preferredIndex is the index of the endpoint that gets the first attempt.
 	preferredIndex atomic.Int64
 	orderSource    string
@@ -73,10 +75,11 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("CA certificate contains no PEM certificate")
 	}
 	return &Client{
-		endpoints:   slices.Clone(config.Endpoints),
-		token:       config.Token,
-		timeout:     cmp.Or(config.Timeout, DefaultTimeout),
-		orderSource: rand.Text(),
+		endpoints:     slices.Clone(config.Endpoints),
+		token:         config.Token,
+		timeout:       cmp.Or(config.Timeout, DefaultTimeout),
+		orderSource:   rand.Text(),
+		caCertificate: slices.Clone(config.CACertificate),
 		transport: &http.Transport{
 			TLSClientConfig: &tls.Config{
 				RootCAs: roots, MinVersion: tls.VersionTLS13, VerifyConnection: newNodeVerifier(config),

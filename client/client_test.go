@@ -56,20 +56,29 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 	deposed := respondWith(Error{Status: 503, Code: CodeNoQuorum, Outcome: OutcomeUnknown})
 	forbidden := respondWith(Error{Status: 403, Code: CodeForbidden, Outcome: OutcomeRefused})
 	split := respondWith(Error{Status: 409, Code: CodeSplit, Outcome: OutcomeRefused, Final: true})
+	oldPath := respondWith(Error{
+		Status: 404, Reason: `no operation POST "/v1/stops"`, Outcome: OutcomeRefused, Final: true,
+	})
+	oldBody := respondWith(Error{
+		Status: 422, Reason: "body.scope: unexpected property", Outcome: OutcomeRefused, Final: true,
+	})
 	for name, test := range map[string]struct {
 		handlers []http.HandlerFunc
 		timeout  time.Duration
 		expected Outcome
 	}{
-		"no quorum, then saved":       {handlers: []http.HandlerFunc{noQuorum, respondSaved}, expected: OutcomeSaved},
-		"no response, then saved":     {handlers: []http.HandlerFunc{withholdResponse, respondSaved}, expected: OutcomeSaved},
-		"forbidden":                   {handlers: []http.HandlerFunc{forbidden}, expected: OutcomeRefused},
-		"reset, then a final refusal": {handlers: []http.HandlerFunc{resetStream, split}, expected: OutcomeRefused},
-		"reset, then forbidden":       {handlers: []http.HandlerFunc{resetStream, forbidden}, expected: OutcomeUnknown},
-		"deposed, then forbidden":     {handlers: []http.HandlerFunc{deposed, forbidden}, expected: OutcomeUnknown},
-		"no response, then forbidden": {handlers: []http.HandlerFunc{withholdResponse, forbidden}, expected: OutcomeUnknown},
-		"no response, then no quorum": {handlers: []http.HandlerFunc{withholdResponse, noQuorum}, timeout: 3 * hedgeDelay, expected: OutcomeUnknown},
-		"error page of a proxy":       {handlers: []http.HandlerFunc{http.NotFound}, expected: OutcomeUnknown},
+		"no quorum, then saved":         {handlers: []http.HandlerFunc{noQuorum, respondSaved}, expected: OutcomeSaved},
+		"no response, then saved":       {handlers: []http.HandlerFunc{withholdResponse, respondSaved}, expected: OutcomeSaved},
+		"forbidden":                     {handlers: []http.HandlerFunc{forbidden}, expected: OutcomeRefused},
+		"reset, then a final refusal":   {handlers: []http.HandlerFunc{resetStream, split}, expected: OutcomeRefused},
+		"reset, then forbidden":         {handlers: []http.HandlerFunc{resetStream, forbidden}, expected: OutcomeUnknown},
+		"deposed, then forbidden":       {handlers: []http.HandlerFunc{deposed, forbidden}, expected: OutcomeUnknown},
+		"no response, then forbidden":   {handlers: []http.HandlerFunc{withholdResponse, forbidden}, expected: OutcomeUnknown},
+		"no response, then no quorum":   {handlers: []http.HandlerFunc{withholdResponse, noQuorum}, timeout: 3 * hedgeDelay, expected: OutcomeUnknown},
+		"no response, then an old node": {handlers: []http.HandlerFunc{withholdResponse, oldPath}, timeout: 3 * hedgeDelay, expected: OutcomeUnknown},
+		"an old node, then saved":       {handlers: []http.HandlerFunc{oldBody, respondSaved}, expected: OutcomeSaved},
+		"only old nodes":                {handlers: []http.HandlerFunc{oldPath, oldBody}, timeout: time.Hour, expected: OutcomeRefused},
+		"error page of a proxy":         {handlers: []http.HandlerFunc{http.NotFound}, expected: OutcomeUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

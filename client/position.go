@@ -33,7 +33,7 @@ type PositionInterval struct {
 	Called    Watts    `json:"called_w"`
 	Scheduled Watts    `json:"scheduled_w" doc:"Without displaced_w."`
 	Ordered   Watts    `json:"ordered_w" doc:"What orders and signals add."`
-	Displaced Watts    `json:"displaced_w" doc:"Sold power that an order or a call displaces."`
+	Displaced Watts    `json:"displaced_w" doc:"Sold power that an order or a call displaces, or that is withheld for a call."`
 	RaiseIDs  []uint64 `json:"raise_ids,omitempty" doc:"The raises that are in force."`
 
 	AwardedUp   Watts `json:"awarded_up_w,omitempty" doc:"What the awards hold."`

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -59,6 +60,7 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 		failureCount int
 		mayBeSaved   = r.mayBeRepetition
 		isUntrusted  = make([]bool, len(c.endpoints))
+		isOutdated   = make([]bool, len(c.endpoints))
 	)
 	defer timer.Stop()
 	for retryable := true; retryable; {
@@ -82,6 +84,10 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 				return result.body, nil
 			}
 			inFlight[result.endpointIndex] = false
+			isOutdated[result.endpointIndex] = isOutdated[result.endpointIndex] || result.failure.IsUnknownToNode()
+			if result.failure.IsUnknownToNode() && slices.Contains(isOutdated, false) {
+				result.failure.Final, result.retryable = false, true
+			}
 			mayBeSaved = mayBeSaved || result.failure.Outcome != OutcomeRefused
 			// A node's response, and then a refused certificate, explains more than a failed connection to another node.
 			isLessInformative := result.failure.Status == 0 &&
@@ -106,6 +112,13 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 		failure.Outcome = OutcomeUnknown
 	}
 	return nil, failure
+}
+
+// IsUnknownToNode reports whether a node lacks the request's operation or one of its fields. It marks that refusal as
+// final, but during an upgrade another node may accept the same request.
+func (e *Error) IsUnknownToNode() bool {
+	return e.Status == http.StatusNotFound && strings.HasPrefix(e.Reason, "no operation ") ||
+		e.Status == http.StatusUnprocessableEntity && strings.Contains(e.Reason, ": unexpected property")
 }
 
 // updatePreferredEndpoint selects the leader for later calls, unless the leader has not answered this one.

@@ -72,6 +72,14 @@ type Site struct {
 	NextGroup *string `json:"next_group,omitempty" doc:"Present while a move is pending. Empty for no group."`
 
 	Conditions []SiteCondition `json:"conditions,omitempty" doc:"Why the site needs attention, as of its reading."`
+
+	Controller *SiteController `json:"controller,omitempty" doc:"As of the site's newest session. Absent if no running node has had one, or if the controller or its node runs an earlier release."`
+}
+
+// SiteController is what a site's controller states about itself.
+type SiteController struct {
+	SoftwareVersion      string    `json:"software_version"`
+	CertificateExpiresAt time.Time `json:"certificate_expires_at"`
 }
 
 // UnknownStalenessMS, 100 years, is the staleness of a stored reading whose site has not reported since the
@@ -90,7 +98,7 @@ type LiveReading struct {
 	Freshness
 	Equipment
 	BootID   uint64    `json:"boot_id,string"`
-	Sequence uint64    `json:"sequence" doc:"Sequence of the site's newest reading when it sent this status."`
+	Sequence uint64    `json:"sequence" doc:"Sequence of the newest reading that the site had sent before this status."`
 	Charge   WattHours `json:"charge_wh"`
 	Power    Watts     `json:"power_w"`
 	Load     Watts     `json:"load_w"`

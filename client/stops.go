@@ -36,7 +36,7 @@ type StopReport struct {
 	Stop
 	Time         time.Time     `json:"time" doc:"The fleet's calendar time."`
 	RunningSites []RunningSite `json:"running_sites"`
-	Trades       []StopTrade   `json:"trades" doc:"The open calls, schedules, orders and signals that use sites of the scope."`
+	Trades       []StopTrade   `json:"trades" doc:"The open calls, awards, schedules, orders and signals that use sites of the scope."`
 }
 
 // RunningSite is a site in the scope of a stop that may still run.
@@ -52,7 +52,7 @@ type RunningSite struct {
 	Activity    string    `json:"activity" doc:"What it may still do and until when, for people to read."`
 }
 
-// StopTrade is a trade that a stop affects. The intervals of a schedule are one trade, without a power.
+// StopTrade is a trade that a stop affects. The intervals of a schedule or an award are one trade, without a power.
 type StopTrade struct {
 	Claim
 	Effect string `json:"effect" enum:"suspended,reassigned" doc:"A reassigned trade has sites outside the scope, which deliver what they can."`

@@ -6,8 +6,8 @@ the code of its time. For the present product, start with [how Zephra works](../
 [bugs/](bugs) has one file for each bug that was found after 3c86fe0, or was open then: who found it, its cause, its fix
 or why it stays open, its test and its cost. Each subdirectory is a subsystem, and each name is a subject. Entries cite a bug by the
 ID in its file, which `grep -rw ops12-11 journal/bugs` finds.
-Only [open-bugs](open-bugs.md) says what is still open.
-[fault-load/](fault-load) has the load and the checker with which testers ran real clusters under faults.
+Those files keep the states and test names of their time. Only [open-bugs](open-bugs.md) says what is still open.
+[tests/faultload](../tests/faultload) has the load and the checker with which testers ran real clusters under faults.
 
 ## Families of bugs
 
@@ -25,9 +25,11 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [streams-and-exports](streams-and-exports.md): Events that survive a failover, and a cursor for late readings.
 - [voter-memory-over-hours](voter-memory-over-hours.md): Where a voter's memory levels off.
 - [stated-disks](stated-disks.md): Serving after a power loss without a voter that cannot start.
+- [authority-replacement](authority-replacement.md): A new root for a running fleet.
 - [expiring-credentials](expiring-credentials.md): Alarms for certificates, and a lifetime for tokens.
 - [false-alarms-and-reports](false-alarms-and-reports.md): Alarms and reports that stated more than was known.
 - [operator-warnings](operator-warnings.md): What an operator is told before and after a change.
+- [independent-check-of-the-final-code](independent-check-of-the-final-code.md): The same with the new features, a large fleet's paths and the upgrade.
 - [independent-check-of-version-6](independent-check-of-version-6.md): The promises, checked under load after these fixes.
 - [failing-seeds](failing-seeds.md): The kinds of seeds that miss a target, and the corrections of the checks.
 
@@ -76,6 +78,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [withheld-sales](withheld-sales.md): Ranking calls above schedules, and four causes of short calls and sales.
 - [one-plan](one-plan.md): Replacing the greedy solver with one maximum flow.
 - [plan-answers](plan-answers.md): Bounded refusals, purchases without a margin, the end of the network, and estimates of orders.
+- [rising-floors](rising-floors.md): Short sales and calls, and wrong estimates, beside floors that rise.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
 - [capacity-awards](capacity-awards.md): Holding power and energy for a signal, and scoring it.
 
@@ -102,11 +105,13 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [status-streams](status-streams.md): Timeouts at the site's node, and only changes to the leader.
 - [read-replica](read-replica.md): A second state, so that no read delays an order.
 - [order-critical-path](order-critical-path.md): Parallel passes, and the first order of a new leader.
+- [where-the-time-goes](where-the-time-goes.md): The phases of an order at full size, their limits, and the slowest orders.
 - [ramp-bands](ramp-bands.md): Moving few batteries that have a ramp limit.
 - [leader-lock](leader-lock.md): Bounded holds of the leader's lock, and routine statuses at a fixed rate.
 - [leader-passes](leader-passes.md): Cheaper views, verdicts and rebalance entries, and the floor of a lowering.
 - [leader-overload](leader-overload.md): Why a starved leader did not recover, and what a rebalance costs.
 - [million-sites](million-sites.md): The periodic work that grows with the fleet: renewals, readings and settlement.
+- [million-on-several-machines](million-on-several-machines.md): Where the time goes at a million synthetic sites, and why their leader stayed late.
 - [frozen-leader](frozen-leader.md): A shorter timeout while heartbeats are regular.
 - [slow-nodes-and-zones](slow-nodes-and-zones.md): Taking work from a slow node, and alternatives in another zone.
 - [site-placement](site-placement.md): Spreading sites over the gateways.
@@ -114,6 +119,8 @@ Only [open-bugs](open-bugs.md) says what is still open.
   **Partly superseded** by returning-sites.
 - [returning-sites](returning-sites.md): TLS resumption at a site's previous node.
 - [succession](succession.md): Fetching the statuses during an election.
+- [leader-takeover](leader-takeover.md): The first seconds of a large fleet's new leader.
+- [late-renewals](late-renewals.md): What delayed renewals at 250,000 real sites.
 - [site-standby](site-standby.md): The spare connection, under its earlier name.
   **Partly superseded** by site-connections.
 - [datagram-transport](datagram-transport.md): UDP beside the TLS stream.
@@ -140,6 +147,7 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [site-spool](site-spool.md): Keeping readings on the site's disk.
 - [site-wakeups](site-wakeups.md): The CPU cost of a message at a site.
 - [site-cost](site-cost.md): The cost of a simulated site, and starved site machines.
+- [site-stalls](site-stalls.md): Why simulated sites stalled on separate machines.
 - [sunspec-driver](sunspec-driver.md): Keeping the floors with a real inverter's timers.
 - [measured-power](measured-power.md): Correcting power, device faults and the timer test.
 - [meters-and-islands](meters-and-islands.md): Building meters, replaced batteries and blackouts.
@@ -220,4 +228,5 @@ Only [open-bugs](open-bugs.md) says what is still open.
 - [package-layout](package-layout.md): One job for `fleet` and for `api`.
 - [test-scheduling](test-scheduling.md): Running all tests on two cores.
 - [benchmark-method](benchmark-method.md): How the benchmarks measure.
+- [earlier-figures](earlier-figures.md): Figures of 4,000 sites from commits before `80469d53`.
 - [baseline](baseline.md): The first version that ran 4,000 sites.

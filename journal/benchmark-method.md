@@ -115,9 +115,25 @@ Bounds are computed from unit costs on the same kind of machine.
 | Acknowledgement | 6 ms: 48 µs for each read in the bare server, on 32 cores | Not isolated. Polling adds up to 10 ms, after the power is delivered. |
 | Ingest | About 550,000 readings/s, from the store's time for one reading | About 75% of that; this fleet sends 2,000 |
 
+## All loads side by side
+
+Six runs of the whole `market` take 37 minutes, so `benchmarks/run-4000` runs its first 210 s, three seeds at a time, beside the other loads. RegD saturates
+at the start of its day, which leaves under 100 changes of target and makes p99 the maximum. The hour from 10:00 repeats no value in that time, and moves as much in its first 80 s.
+
+The virtual CPUs waited 932, 7 and 53 s for the host in the runs of `80469d53`, and 1,036, 171 and 2 s in those of a6bdb883. Beside the latter, NATS took 1.87, 2.31 and 2.25 cores,
+with a p99 of 588, 501 and 499 ms.
+
+| Settling p99 of `market`, ms | 7301 | 7302 | 7303 | 7304 | 7305 | 7306 | 7307 | 7308 | 7309 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 80469d53 | 1,832 | 1,670 | 1,774 | 1,817 | 1,778 | 1,769 | 1,899 | 1,639 | 1,980 |
+| a6bdb883 | 2,842 | 2,145 | 1,990 | 1,988 | 1,321 | 1,994 | 1,574 | 1,724 | 774 |
+
+Seeds 7305 and 7306 of `80469d53` ended with a surplus of 20.6 and 17.3 MWh above the required 813 MWh, and 7306 of a6bdb883 with 16.7 MWh. The histories were not kept.
+The shortened run may be the cause, but the whole one was not run.
+
 ## Earlier runs without faults
 
-These are the runs of periodic orders from the series under [other loads](../docs/performance.md#other-loads).
+These are the runs of periodic orders from the series under [other loads](earlier-figures.md#other-loads).
 
 | Load | Version | Settling p99, ms | Longest off target, s | Apply p99, ms | Center cores | Mean site's MB in 30 days |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -27,7 +27,7 @@ The last row is built. It has three parts:
 
 ## What remains
 
-- The short call of the exception still exceeds its target after a cut.
+- The short call of the exception still exceeds its target after a cut. Nothing tells the two cases apart, so its answer warns of that power.
 - If a frozen controller does not return during the call, the call lacks its power for up to a lease, as after a freeze during a call. Only the metered result shows it.
 
 With a limit of one statement, a second reader found that calls of 22 to 36 s got 31 to 58% of their energy beside a controller that stayed frozen.

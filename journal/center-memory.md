@@ -24,7 +24,8 @@ Go's collector then doubles all of it.
 
 Together the two changes give 56.1 to 56.7 KiB in seven runs, against 92.5 and 91.9 at 34f0332 on the same machines.
 With the same probe interval the center used 7.1 cores, against 7.0 and 7.1. The effect of `GOGC` on latency was not isolated.
-Smaller fleets keep Go's default: their nodes have under 600 MB, and their CPU target has little margin.
+Smaller fleets kept Go's default at first, and now use 60. Three nodes of 4,000 sites had peaked 5 to 11% above a6bdb883, and are now [7 to 11% below it](earlier-figures.md#cpu-and-memory),
+together with smaller connections. Collections take 2% of their CPU time.
 
 `crypto/tls` has no call that releases the peer's certificates, and says not to modify those of `ConnectionState`. The node
 clears the two slices and leaves the certificates themselves alone. In Go 1.26's source a server allocates both slices for each
@@ -60,6 +61,30 @@ Sixteen gateways with real sites add 15 KiB in a steady state, and 19 at the pea
 | A gateway keeps the outbox entry of each site that has left it | About half as many again as its own sites |
 | The earnings of two months | 1.2 to 1.8 KiB on the leader |
 | Each process maps 33 MB of its program | 2.4 KiB with 19 nodes |
+
+## Why 32 KiB is missed
+
+A run of 250,000 real sites at 626212cd peaked at 55 KiB a site: 34 on the voters, and 21 on 21 gateways. The target allows 8.2 GB in all.
+
+| Live heap of its leader | MB |
+| --- | --- |
+| The state and its read replica | 410 |
+| Statuses: the table, the read view and the decoders' bases | 490 |
+| Telemetry and Pebble | 350 |
+| Inputs of dispatch, allocation and estimates | 350 |
+| The rest | 220 |
+| During a checkpoint, a clone of the state and its encoding | About 450 more |
+
+Each voter leads once, so the three need 5.5 GB before any headroom or checkpoint. A gateway has about 6 KiB of live heap for each site, in some twenty objects of which the largest
+is a fifth, and about 50 MB whatever its size, 36 of them the program. Fourteen gateways therefore need 2.3 GB. **The sum leaves the collector 5%**, so the target needs another layout:
+a status that is far below 544 bytes, and a checkpoint without a clone.
+
+| Tried | Result |
+| --- | --- |
+| Recycling the allocator's slices | Kept. At 100,000 sites a pass allocates 4.8 MB and not 10.6, or 0.9 and not 3.2, in the same time. |
+| Headroom for 8 s of allocations and not 3, to halve the leader's collections | Not kept. With synthetic sites, once each, it collected for 28% of the orders' time and not 31%, and the voters peaked at 5.5 GB and not 5.1. |
+| One buffer for a backlog's decoded statuses, sized from the chunks' lengths | Not kept. Small records overflowed it, and `BenchmarkStatusBacklog` took 265 ms and not 168. |
+| Huge pages on gateways | Kept. The peak is [unchanged](gateway-packets.md#a-gateway-of-a-large-fleet). |
 
 ## Still open
 

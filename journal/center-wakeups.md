@@ -32,6 +32,20 @@ in pairs on 8 cores each, beside other work, at `8540a44f`:
 The gain of 3% is within the noise, so the guess is not confirmed. No core was idle in these runs, and the comparison on an idle machine was not made.
 The target of a quarter of NATS is missed, at 0.36. The sites' packets take 40% of the profile and the scheduler 12%, so it needs fewer packets for each step.
 
+## What stands in the way
+
+At 37967dda the center takes [0.32 to 0.35 of NATS's CPU time](earlier-figures.md#cpu-and-memory), so a quarter needs 26% less. A profile of the three nodes on 8 cores is flat:
+
+| Part | Share |
+| --- | --- |
+| The scheduler and its monitor thread, for about 4,000 context switches a second in each node | 26% |
+| The sites' packets, of which sending in the kernel is half | About 30% |
+| Reading and writing the nodes' messages | About 16% |
+| Planning; applying; garbage collection | 5%; 4%; 2% |
+
+Two processors for each node, and not eight, gave 0.56 cores against 0.65, side by side once. That bounds what less spinning can gain, and would slow every large
+query, so it was not kept. The rest needs fewer packets for a step, or longer pauses between the nodes' batches, which would delay orders.
+
 ## The busiest site
 
 `benchmarks/site-traffic` with `benchmarks/regulation.yaml` and PJM's RegD, in MB for 30 days. Each run had 4 cores of a loaded machine, which may have

@@ -107,6 +107,71 @@ splits spread it. So that seed lacks the test's premise, that every site starts 
 
 With these fixes, 60 seeds each of `offline` and `limits` pass, and 55 of `awards`. Its seeds 8, 41, 53, 54 and 58 fail in the same way without them.
 
+## Changes after `aedc7887`
+
+The checks of awards had a separate review.
+
+| Change | Verdict | Evidence, and the fix |
+| --- | --- | --- |
+| `0c911a9b`: the claim check measures a sale with `ComputeSaleShortfalls`, which changed with settlement | Too loose | The new attribution is right by D1, but the product finds risks with the same function. When it returned no shortfall, all of the first 12 seeds passed (shown). `sale_overcredited` now bounds a sale by plain sums. That mutant fails it, and 174 sales in 150 seeds pass. |
+| `f8de475e`: a round after a stall may examine 3/8 of the fleet, not 8 parts | Too loose | The old test was right, and the change has no measured gain. The old test is back, and the product passes it again: without an order, only a lasting backlog gets large rounds. Their size is now tested too. |
+| `49c4910a`: a resumed site's spool may hold any reading since its return, not 2 | Too loose | That allowed 13 s of unconfirmed readings. The product passes the old limit, so both apply. |
+| `186ec92d`: the test of backoff has 7 nodes, not 18 | Too loose | The backoff with 18 nodes is intended, but it had no upper bound, and their backoff from rejections had no test. Both are tested now. |
+| `9020a5bc`: a cut starts at each machine's last envelope | Sound | The time of doubt moves within the cut's marks, and keeps its length. A step at the first mark now fails. With few envelopes the last one can precede the cut, which the marks still bound. |
+| The marks of a synthetic cut span all gateways | Sound, by reading | A gateway without marks can only shorten the cut, and a return is timed from the earliest mark. Unequal counts are refused. |
+| `8d170b26`: the read-back takes a missing status before the readings | Sound, by reading | The old order required a reading that was taken after the query. A site without a status, or without a reading up to it, still fails. |
+| `1f14c812`: a retired site counts until its offline timetable ends | Sound | Its true power counts only while it follows that timetable, and a site at rest departs as before. A double delivery now counts against the center. |
+| `d4c98148`: an avoidable recharge counts up to its region's target | Sound | A region that meets its order would lower its other sites by the same power. A region below its order still owes that much, up to the whole recharge. |
+| `6a99f9fb`, `487a34d1`: the label `approximate` | No excuse | No check reads it. Seeds 57 and 126 of the claim check still fail with labelled estimates. The label corrects no estimate, and every estimate that ends with the sites' energy has it. |
+| `c7ee9851`: the mutant of a token's sum of trades | Sound | It still leaves only the new trade in the sum, and the same test detects it. |
+| `a5d11f0f`: a renewal needs no Status for one report longer | Sound | The behavior changed on purpose. The next anchor still requires one, and both mutants fail. |
+| `4328c42d`: 0, 6 and 6 gateways for each voter, not 4 | Sound | The behavior changed on purpose, and the test has more cases. See its cost below. |
+| `154b4eab`: one definition of a disruption | Stricter, by reading | An earlier fault or a change of a reserve no longer explains a short sale. |
+| `e595c6b3`, `3efc140c`: a lasting error needs a lost answer, not a listed seed | Sound, by reading | The earliest cuts alone may have it, and only if the loss is observed. In the test of isolation, that is any three of the four seeds in place of one. |
+| `e05fb458`: mutants replace seven seeds | Sound, by reading | By its author's run the seeds passed without the fixes, so they tested nothing that the sweeps do not. |
+| `5f8e041f`, `8bbd41c4`: sweeps leave `make test`, and three scenarios run in turn | Sound | `make test-sweeps` has every skipped test, and CI runs it. Those scenarios had missed a target on saturated cores. Their files and limits are unchanged. |
+| `0dcf2a28`: the model of calls stops early, the browser tests share a process, and a fuzzed site index ends at 2^24 | Sound, by reading | The model keeps its assertion, and each tab has its own storage. That index is still refused, and a receiver's table grows by slot, not by site. |
+| `f3d4b35e`: convergence allows the previous lease for 2.5 s after a renewal | Sound, by reading | It follows `a5d11f0f`. It is looser for a lag of 3 reports within that time, and stricter for every other lag and time. Its test refuses five wrong leases. |
+| `efd22589`: the fault load ignores `final` in the refusal of an unknown operation or field | A new exception | A gateway of a6bdb883 answers so, as the upgrade notes say. The check first matched only the text. It now also requires a node that is not yet upgraded, and `self_test.py` shows that another fails it. A key whose attempts were all refused must still be unsaved. |
+
+## Speed changes after `aedc7887`
+
+A local build had the thresholds of watches, shards, parallel passes, pools and backlogs lowered to a few sites, and its nodes had the race detector.
+
+| Subject | Test | Result |
+| --- | --- | --- |
+| Resumed sessions | 40 real sites through cuts in each direction, beside a revocation, a retirement, a stop, a raise, a call, a new authority and two crashes | A resumed session was recorded without its authority, which gave 25 false violations. The run passes with the fix. |
+| The same | Reading | A session keeps its cipher and its counters, so no nonce repeats. An old Receipt could [confirm a later Report](returning-sites.md#no-handshake-before-the-lease), which is fixed. |
+| The same | 300 seeds with a watch for every site | All pass. |
+| Renewals without a Status | A like run with the controllers of a6bdb883, and 3% loss | It passes. The center counts a lease from the envelope that it issued, and the site states an end that its Report did not cover. |
+| Shards and parallel passes | That run, `trading`, `groups`, `limits`, `standby-call` and `every-action` | No race. `every-action` failed tracking and a trigger while the race detector and a second cluster saturated its two cores. Without the detector it passed. |
+| The cheaper settlement | 5,993 reports of 200 generated histories, before and after `6d58e769` | All lines are identical. |
+| A dispatch round in several entries | 120 seeds with 150 bytes for each | All pass. |
+| The handover of a starved leader | Reading | It needs 10 s of leadership and a follower with 20 points more of its CPU time, so equally slow voters never hand over. |
+| The later takeover of a large gateway, and bounded lease rounds | Reading | They cost only time. A site closes its watch when it suspends, 3 to 5 s into a freeze. The earliest sites of a gateway with 12,000 can thus miss the notice, and search 2 to 4 s later. |
+
+**Gateways on the followers cost more under a slow follower.** 40 real sites on four gateways took four orders a second, and a follower's
+links were delayed by 400 ms for 10 s. These are the slowest orders in ms, for five seeds on a busy machine. No run had a violation.
+
+| a6bdb883 | Without `4328c42d` | With it |
+| --- | --- | --- |
+| 627, 473, 432, 687, 559 | 862, 336, 559, 899, 1,020 | 1,219, 669, 432, 3,631, 1,616 |
+
+Gateways leave that follower after about 4 s. With a frozen follower, the slowest order took 343 ms, and 299 ms with a6bdb883, in one run of each.
+
+## Changes to `tests/faultload` up to `adfda321`
+
+A second model read these changes. It ran none of them, and tightened none.
+
+| Change | Verdict |
+| --- | --- |
+| `adfda321`: P5 also dates a status by `site_timestamp` | Justified, but weaker. An age that is understated by over 22 ms against both the next reading and a true timestamp still fails, because the site takes the timestamp with the sample and the checker knows its clock's error. The timestamp comes through the API under test, though, and counts for every session, suspended or not. Old values with a fresh timestamp and a matching age now pass P5, as does a timestamp in the future. The site's own record of each status would close that. |
+| `efd22589`, `adfda321`: API7 and G3 excuse an unknown operation or field | Sound. The first form excused every node, which hid a relayed final refusal. The second excuses only a request sent before the end of that node's upgrade, as the changelog states, and has a self-test. A saved key whose attempts were all refused still fails. |
+| `adfda321`: F1 while the leases end | Too loose. No controller can end the leases at once, but the excuse bounds only time. From the first to the last fallback, any shortfall passes, and so does any excess of the sites that still have a lease. The manual's bounds, 7 s and the sum of the differences, are not checked. A period that lies wholly in that interval counts as passed. |
+| The stream needs no event for a signal's value | Sound: `docs/exports.md` has that value only in `totals`. |
+| G2 ignores a charge of up to 0.5% of the rated power | Sound: `docs/power-limits.md` exempts it. It is bounded for each site, and excuses no discharge. |
+| `07e12036`: G1 allows a discharge under a charge order | Justified, but wider than its cause. It allows any discharge throughout an order of the site's scope, and not only after a move. A discharge for another scope still fails while the site's own scopes have no order. |
+
 ## Limits that remain
 
 - An award's stated base is taken as given. A needed curtailment may take all of the lower trades, and one before the award's start is not judged.

@@ -16,4 +16,4 @@ API tokens never expired.
 | The last operator token | Requiring one that never expires defeats the purpose. | An expired one does not count, and `node.yaml` remains the way back. |
 
 A node's own certificate has a metric and a Prometheus rule, but no alarm, because only the leader saves alarms.
-Replacing the authority on a running fleet is not built.
+The authority can be [replaced on a running fleet](authority-replacement.md).

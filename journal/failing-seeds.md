@@ -97,6 +97,59 @@ the sale. Now a site under an order or a signal gains only the forced charge in 
 allowances make the site charge. The sale gets 100% in all three cases. I rejected forcing every raise before a sale, because an order would then also
 yield to a sale that fits beside the recharge.
 
+## The ranges at d076734b
+
+The full ranges were started in chunks of 50 seeds, and stopped after 23 minutes on a loaded machine. The table has the completed chunks, which are contiguous.
+
+    make seeds PROFILE=minute SEEDS=7950 MAX_FAILURES=1000
+    make seeds PROFILE=market SEEDS=3900 MAX_FAILURES=1000
+
+| Commit | `minute` 0 to 7,949 | `market` 0 to 3,899 | Rate |
+| --- | ---: | ---: | --- |
+| a3600f6b, from the list above | 12 | 5 | 1 in 697 |
+| d076734b | 17 | 10 | 1 in 439 |
+
+**The goal of 1 in 3,000 is missed, and the rate may have risen.** Against the 42 of 30,000 at a3600f6b the difference is about two standard deviations.
+Both the product and the checks changed in between, and I did not bisect. No seed broke a safety rule. `minute` 8168 and 8258 missed a target in chunks that were
+stopped, and are not counted. All 29 fail again in a replay.
+
+The kinds are model-labelled, by the symptom and the requests before it. No cause was established, so neither the product nor a check was changed for them.
+
+| Kind | Count | Seeds |
+| --- | ---: | --- |
+| A call was requested at most 46 s before, and the power is above the target. | 13 | 1089, 2771, 4164, 5699, 6832, 6872, 6946, 7125, m1529, m2887, m3385, m3695, m3708 |
+| The same, below the target | 7 | 748, 2223, 5238, 7540, 7839, m3428, m3445 |
+| No call, and a site recharges at rated power beyond its region's charge order. | 2 | 1994, 2536 |
+| No call, and the fleet is off its target. | 3 | 7536, 7557, m3674 |
+| A sale is short. | 2 | m1602, m3652 |
+
+In m1529 and 4164 a site was cut off just before the call, as in the kind that D3 causes.
+
+### Reverts of single changes
+
+The 27 seeds were replayed at d076734b with the product code of one change reverted at a time. **None of the six changes to calls, forecasts and orders explains
+more than two seeds.** Whether the rate has risen stays open.
+
+| Reverted on d076734b | Still fail, with the same error | Pass |
+| --- | ---: | --- |
+| 6be77457, the overlap for a deferred commitment | 27 | |
+| eb682453, the least shortfall of a call | 27 | |
+| c0def342, the margin of a load without a forecast | 27 | |
+| a0bab1e5, trades suspended for forced floors | 26 | 2771 |
+| 4fab5503, the refill after overlapping calls | 26 | 2223 |
+| 263908ec, an order planned beside a correction | 25 | 1994, m3652 |
+| a5d11f0f, a renewal without a Status | 0 | All |
+
+**A seed that passes proves no cause.** One random stream draws the network's delays, the faults and the requests, so a change of one packet gives
+a seed another scenario. a5d11f0f changes the packets of every run, and the three seeds that I compared have other requests without it. For the same reason it means
+nothing that all 27 pass at a3600f6b and aedc7887. Only a sweep of tens of thousands of seeds with and without a5d11f0f could judge that change, and none was run.
+
+2042ddf8, 2d3ff56b and 4a635207 do not revert cleanly, and were not isolated. Seven seeds already fail at bb12762a, which precedes them: 6832, m1529, m2887,
+m3385, m3428, m3445 and m3695. At 2ec07b64, 21 fail.
+
+m3428 and m3445 are the best start for a trace. Each has a raise past its `ready_by` and a call that is saved for a later start. About 6 s after that request, and 14 to 21 s before
+the call, the leader replaces the discharge of the trades with charging setpoints, for a total of -192 and -117 MW. The check still expects the trades. I did not establish which is right.
+
 ## `hour` seed 3
 
 At 08384416 six sites recharged at 59 MW after blackouts, and a fleet order of 15 MW got -7 MW for 7.5 s. The first guess was that the check

@@ -90,3 +90,33 @@ System calls are 27 to 39% of that, the codec 14%, and prefetching 6%. No other 
 | Prefetch the connections of a whole batch before routing its packets | 4% |
 | Sweep sessions and held sites less often than each second | 4% |
 | No allocation for a reading | 2% |
+
+## A gateway of a large fleet
+
+On separate machines, 21 gateways took 24 µs for each site and second, and nearly as much without orders. A site then had 1.33 packets a second.
+
+| For each site and second, without orders | Least | Found |
+| --- | --- | --- |
+| Reports and Receipts | 1 | 1 |
+| Renewals that could not wait, with their Status | 0 | 0.18 |
+| Tickets and TCP keepalives, by their periods | 0 | 0.08 |
+| Retries and the nodes' own traffic | 0.04 | 0.07 |
+
+The kernel took 8.7 µs to send a packet there and 1 µs to receive one. Sealing and opening take 0.3 µs each, and a report's cache misses about 2 µs, by the profiles.
+So the limit is about **6.5 µs**, three quarters of it in the kernel. Only fewer Receipts could lower it, and those extend the lease.
+
+Four gateways with 13,000 real sites each ran side by side on loopback, once, under one small order a second. Each row adds to the one above.
+
+| Gateway | µs for each site and second | Peak memory, MB |
+| --- | --- | --- |
+| Before, with one processor | 18.1 | 175 |
+| Unanswered renewals, half the garbage, shared packet buffers, a sweep that skips idle connections | 15.4 | 168 |
+| Huge pages | 14.3 | 169 |
+| The second row with two processors | 16.4 | 195 |
+
+**A renewal that cannot wait needs no answer.** Its old anchor still covers what the site has stated, so the site sends no Status, and its next Report acknowledges the frame.
+The frame has no timer, and every later packet repeats it. That also spares the leader a sixth of its statuses, all of which were urgent.
+It redrew the seeds of `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease`. Of 60, the isolation had a lasting error in 33 before and 29 after, and the election in 29 and 29.
+That test now derives the affected runs from the sites' state, and no longer lists them.
+
+Comparing varints by words took `BenchmarkGrantAndStatus` from 11.3, 10.7 and 11.4 µs to 10.3, 9.5 and 10.0, on a busy machine.

@@ -17,6 +17,7 @@ failure domain: 7 offline homes split the whole fleet.
 | The API's field | A second field `scope` beside `region` would need a rule for both in every request and response. | `region` takes a path. The command line has both flags. |
 | Calls by scope | The commitment, its shares and its refill belong to the fleet. | Calls stay with the fleet. An order or a schedule serves a feeder. |
 | A token's power | A bound for each trade is evaded by sending two. A check in the API races with concurrent requests. | The state machine bounds the sum at each time. |
+| An order's offset | Counting only the order's power let an order of 0 W cancel any inner sale. Refusing a later inner trade would let the token block others. A cap in dispatch would change what an order means for settlement and both checkers. | The order counts with the extremes of its offset, and a later trade beyond those cancels it. |
 | A token's reads | Capability and settlement of a scope depend on the claims around it. | Not restricted. |
 
 ## Checks
@@ -47,21 +48,22 @@ Two more failed at 6b27fac8.
   target. It now nets against every ancestor. The first guess, a tolerance of the alarm, was wrong: the alarm named the sales of the groups
   that carried the excess, while `tracking` also charges it to the region's sale. That difference remains.
 
+At 8478a816, 3 of the first 428 `group-market` seeds failed, and 3 of about 400 `groups` seeds. Four were traced or run again.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| `groups` 212 | The check expected the fleet to gain an avoidable recharge inside a region that met its order, and so would offset it. | `tracking` counts that gain only up to the region's target. |
+| `groups` 418 | In the plan, a scope with only an order kept its inner scopes from carrying a sale of the fleet. The other sites then kept all of their energy from their orders. | A scope carries the nearest outer sale, whatever lies between. |
+| `group-market` 376 | A group's purchase needed its site to deliver outer sales first. Slices moved that power last, and an inner scope kept its setpoints when an outer target changed. | A split is immediate if slices would cost a schedule over 1% of its energy. |
+| `group-market` 103 | Not traced. It already passed at aedc7887. | |
+
+The fix of seed 418 alone made seed 376 pass, because another power was then accepted. Its cause remained:
+`TestGroupMakesRoomForItsPurchaseWithAnOuterSale` lacked 23 to 29%.
+
 ## Open
 
-At 8478a816, 3 of the first 428 `group-market` seeds fail, and 3 of about 400 `groups` seeds.
-
-- `groups` seed 212: the only region meets its charge order exactly, beside a fleet order. The check expects the fleet to gain an avoidable
-  recharge inside that region, which its order would offset. No group is involved in that.
-- `group-market` seed 103: for 6 s after a call, a region with a sale of under 1 kW delivers 1.6 MW while the fleet is on target. No group has a
-  target then. It is not traced.
-- `groups` seed 418: a region's order yields for 9 s before a fleet sale, and the check finds the energy sufficient. It is not traced.
-- `group-market` seed 376: a group's sold charge lacks 13%, and the alarm names it 90 s ahead. Its only site must first discharge at 3.9 MW for
-  outer sales, to free capacity. The site's allowance says so, but from 127.7 s to 134.2 s its setpoint is 1.0 MW, so it is full 14 s early.
-  That future interval was split before the sale, and only slices move it. Each gains 70 kW, and the same round returns the setpoint to
-  0.86 MW, probably through the slice of the preceding interval or the correction. `prepareReservation` compares only the present setpoints with
-  the allowances, and the split that it starts at 129.7 s takes 4.5 s, because slices move an outer sale's power last. Not tried: an
-  immediate split of each future interval whose setpoints exceed a new reservation's allowances.
+With those fixes, the `group-market` seeds 1,000 to 1,099 pass. Of the same `groups` seeds, 1046 missed a fleet order for 4.7 s, beside a
+silent site and without any schedule. It is not traced, and unrelated changes have since made it pass.
 
 ## What an independent check found
 

@@ -1,6 +1,6 @@
 # Independent check of cluster version 6
 
-A model tester who wrote none of the product ran [fault-load](fault-load/README.md) on real processes: 24 runs of 2 to 3.5
+A model tester who wrote none of the product ran [fault-load](../tests/faultload/README.md) on real processes: 24 runs of 2 to 3.5
 minutes, with 20 to 100 sites, 313 faults or restarts, and 8,643 saved changes. **No run showed lost data or a wrong answer.**
 Two reports were errors of the checker or the load (see Findings). The host was overloaded by other work at times.
 
@@ -20,7 +20,7 @@ Seeds 1 to 5 ran before the load read the settlement repeatedly. The counts belo
 
 ## Promises that were checked
 
-The sources are the project's brief, [promises](../docs/promises.md), [settlement](../docs/settlement.md),
+The sources are the project's requirements, [promises](../docs/promises.md), [settlement](../docs/settlement.md),
 [limits](../docs/limits.md) and the changelog. The truth is the simulated batteries' history. Repeated reads count separately.
 
 | Promise | How | Observations |
@@ -59,7 +59,7 @@ both checks of the version failed on an edited probe.
 - An order's unconfirmed range (D3), the contingency (E6), and the other bounds of limits.md.
 - The release of a share in a blackout (S4), a site's old or empty disk (S3, S5), and a misreporting site (R5).
 - Recovery, membership changes, certificates, Modbus devices, files, OpenADR and the console.
-- The brief's scale of 4,000 sites, and its cut of 1,200.
+- The required scale of 4,000 sites, and a cut of 1,200.
 
 ## Findings
 

@@ -17,9 +17,27 @@ readings back to the register's last change. That is quadratic for a site that h
 The old and the new code gave the same 450,000 ranges for 1,500 random histories with rests, offsets, slow and coarse registers, resets, islands, gaps and steps back.
 Estimating each boundary once, and decoding short varints inline, then gained 15% side by side.
 
-An interval with an order in each second still costs 0.6 ms a site, on a quarter of the leader's cores. That is 150 core-seconds at 250,000 sites, and two cores without a pause at a
-million. About 40% of the rest is loading the same readings for the ranges and for the values.
-The next steps are one load for both, and metering on the followers, as for [plans](planning-on-followers.md).
+That benchmark had one partition of chunks, but a million sites fill one in each minute, and a resting site needs those of 20 minutes. `BenchmarkSettleInterval` replaces it. It has such partitions, and includes the
+sums of settlement. A leader with 8 cores has 600 µs for each of a million sites. The floor is about 30 µs: 630 readings at 40 ns.
+
+| µs for a site, three alternating runs on one busy Xeon core | Before | After |
+| --- | --- | --- |
+| Resting, 300 orders | 924, 900, 873 | 211, 143, 169 |
+| Resting, one order | 591, 542, 542 | 161, 117, 131 |
+| Active, 300 orders | 662, 616, 532 | 522, 483, 527 |
+| Active, one order | 293, 272, 230 | 96, 83, 106 |
+
+The rows with one order show the gain of loading by itself: a page of 64 sites is read from each partition with one seek, and only 8 of 12 columns are decoded. For resting sites, the rest comes from first measuring all
+orders as one period. If the readings show neither power nor a change, and nothing is pending at its start, every part is exactly zero. An active site pays for that test, and so does one that reports an offset while it rests.
+The old and the new readers gave the same 729,612 lines of ranges and values for 600 random histories, and 400 histories settled alike with and without the test.
+
+| Rejected | Why |
+| --- | --- |
+| Deciding rest from the totals | They omit power below 1 kW, which decides whether a small site is exact. |
+| Keeping the start of each site's rest in memory | It needs no reading, but is lost in a restart, and does not see an earlier pass of repeated time. |
+| Metering on the followers | It triples the cores, but needs a protocol and a merge. A fleet in which every site is active under 300 orders would need it at a million. |
+
+Metering also slows to about a tenth of a core while the node is overloaded. A new leader still starts an interval again.
 
 One timeout of 4 minutes used to cover a whole pass, so a slower interval was discarded and started again forever. It had three jobs, which are now separate. After 4 minutes a pass starts
 no further interval, each wait for a log has its own timeout, and a metering ends with its leader's term. A doubling timeout would also finish, but discards up to twice the work.
@@ -75,6 +93,14 @@ The leader now drops a batch that it has proposed and not yet applied. Its gain 
 
 Only 16 chunks of statuses had a reused buffer. At 500,000 starved sites the others took 170 MB a second, half of the leader's garbage, so a backlog caused collections. All now come from a pool.
 
+## Applying readings
+
+A fifth of the time went to finding pages of sites in a map, five times for each reading. They are now in an array, and the prefetch no longer waits for its loads. `BenchmarkApplyReadings` has a million sites.
+In three alternating runs on a busy Xeon, a reading took 1,575, 1,487 and 1,395 ns before, and 1,261, 824 and 920 ns after.
+
+A voter that has applied entries for 50 ms without a pause divides each among up to four goroutines, by pages of sites. Each decodes the whole entry, so this costs CPU time, and a voter that keeps up does not do it.
+On two busy cores it gained nothing: 1,227, 1,115 and 1,088 ns.
+
 ## Results
 
 `benchmarks/run-synthetic DIRECTORY 625000 30s 140` on 32 virtual EPYC cores, alternating, with 25 orders a run. Other changes of dispatch and of sessions also lie between the two commits.
@@ -95,17 +121,24 @@ These runs have no fault, and are too short to include the settlement of a full 
 | 750,000 | About 80% after a peak of 90% | After 90 s, 612,671 leased and 85,087 reachable. In the other run, whose host withheld a fifth of the CPU time, none. |
 | 1,000,000 | 95% | Repeated elections, and no lease in the run that gave a count. The host withheld a fifth of the CPU time in both. |
 
-No profile was taken at 750,000 sites, so it is open whether the shared cores or a serial step of the leader kept that start from recovering.
+At fed22424, 750,000 sites started in three of three runs on that machine, and at aedc7887 in one. The runs alternated, and ended after 130 s. Their hosts withheld different amounts of CPU time.
+
+| | aedc7887 | fed22424 |
+| --- | --- | --- |
+| Withheld core-seconds | 377, 688, 14 | 128, 535, 3 |
+| Start of the load | Never, never, 88 s | 93, 117, 83 s |
+| Verdict within the 130 s | None | None, none, passed |
+
+With the sites on [other machines](million-on-several-machines.md), a million start.
 
 ## What remains
 
-1. **Run a million with the sites on other cores than the voters**, and profile its start. Everything below is in the order of the projected load.
-2. **Settlement**, as above.
-3. **Readings.** Applying takes 55% of a thread, so a backlog drains slowly, and each voter needs 2.3 TB. Sites are independent but for the fleet's totals, so one store can apply ranges of sites in parallel without a
-   new format. Only the disk needs several replicated groups, which also touch backups, membership and the records of settlement.
-4. **Statuses that stay at the gateways.** A gateway could withhold the routine statuses, and forward only the one before a site's renewal. That removes 60% of decoding and storing. But reachability (L6), the evidence for
+The [runs on several machines](million-on-several-machines.md) have the present limits. These designs are not built:
+
+1. **Several logs of readings.** Each voter needs 2.3 TB. More replicated groups would also touch backups, membership and the records of settlement.
+2. **Statuses that stay at the gateways.** A gateway could withhold the routine statuses, and forward only the one before a site's renewal. That removes 60% of decoding and storing. But reachability (L6), the evidence for
    lowerings (E5), the ages of readings (P5) and the detection of a region's cut all read each site's newest report. They would have to take a withheld site as in contact up to its node's watermark.
-5. **Leases of a node.** After the sweep, renewals take about a tenth of the lock, so this is designed and not built.
+3. **Leases of a node.** After the sweep, renewals take about a tenth of the lock, so this is designed and not built.
 
 ### Leases of a node
 

@@ -88,6 +88,28 @@ a part. A proxy that keeps the site's source address is still taken for the site
 for a stop without evidence, only if the site held a timetable. With 32 sites as processes, a kill of a region with direct connections
 left a sale off target for 0.01 s. Behind the fault proxy, the sale lacked those parts until the restart.
 
+## A call's energy without registers
+
+Two of the first 350 seeds of `limits` delivered 10% and 14% too much of a call, to catch up on energy that offline parts had delivered.
+Scripts in `offline_call_outage_test.go` reproduce two causes.
+
+**The center is down before the call's first checkpoint.** The new leader inherited no registers, counted nothing for the outage, and extended the call by the most that it may.
+
+| Option | Delivered of a call of 70 s | The same, if a region restarts in the outage |
+| --- | ---: | ---: |
+| Count nothing | 108.1% | 100.8% |
+| Save registers before the start | Not built. The outage can begin hours earlier, and the registers would then mix the call with peak shaving and sales. | |
+| Count each part as far as the first sample shows it | 101.4% | 93.9% |
+| **Count each part as far as its site's first status shows it** | 101.4% | 100.8% |
+
+The third row failed because the first sample precedes the reconnects of most sites. Each call runs 1 s longer, which is the remaining 1.4%.
+The fourth first counted a site that had yet to return at its whole part. When that proved wrong, the call made up the difference with up to twice its power,
+which seed 22 of `limits` found. A site now counts only once it has returned.
+
+**A site is retired in a cut.** It confirms its dismissal when the link returns, and sends no further register. Its record then stated 0 W from its last
+status on, so the call lost the energy of the whole cut, and delivered 105.5%. A dismissed site now keeps the energy at which it was counted.
+An earlier script missed this, because it retired sites that were in contact.
+
 ## Two seeds
 
 At a054e694, two of the seeds 1000 to 1199 missed a target. Later commits drew them anew, so I traced them there. Both were errors of the
@@ -98,7 +120,9 @@ tracking check, and both pass at that commit with its corrections.
 - **1044.** An order yielded to a sale, whose energy balance included the recharges that the fleet offsets. When a recharging controller paused, the check
   dropped that recharge, although the battery went on charging and the center must count it (D3).
 
-At 08384416 one seed of that range fails, 1162: an order stops beside a call while a raised commitment has no shares. I did not trace it further.
+At 08384416 one seed of that range fails, 1162: an order stops beside a call while a raised commitment has no shares. A call defers those shares, and
+before a later sale the plan holds free charge for them. Under `overlapping` they fill the clients' reserves first, so the plan now credits that room.
+Under `stacked` the order rightly yields, and the tracking check would report it, because its spare energy omits a commitment that was raised during a call.
 
 ## Left out
 

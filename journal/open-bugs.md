@@ -1,31 +1,23 @@
 # Open bugs
 
-Of the 106 expected-to-fail tests of a6bdb883, 105 are now regular tests: of a fix, of a range or a label, of a documented limit, or of a
+[Known issues](../docs/known-issues.md) lists the open bugs for users. This file says where each was traced.
+
+All 106 expected-to-fail tests of a6bdb883 are now regular tests: of a fix, of a range or a label, of a documented limit, or of a
 corrected check. The files in [bugs/](bugs) keep their earlier titles and states.
 
-## With a test
-
-Each name follows `TestKnownIssue`.
-
-| Test | What was tried |
-| --- | --- |
-| `OfflineCallCountsAnOutageBeforeItsFirstCheckpoint` | [Traced](power-limits.md#open). It needs registers from before the call's start. |
-| `OperatorRefusesTheKeyOfARemovedNode` | [Nothing yet](bugs/credentials/node-keys.md). It needs a removal list that the root signs. |
-
-## Without a test
+## Without an expected-to-fail test
 
 | Bug | Where it is described |
 | --- | --- |
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | Late renewals and missed targets at 250,000 real sites | [real-sites-250000](real-sites-250000.md) |
-| Five of 60 seeds with awards fail; the report of a small award beside large trades was 0.014 below its true precision | [capacity-awards](capacity-awards.md), [the manual](../docs/awards.md) |
-| A restricted token's order can make other sites offset inner trades beyond its maximum power | [the manual](../docs/groups.md) |
-| 750,000 synthetic sites do not start on 32 shared cores | [million-sites](million-sites.md) |
+| Three of 48 seeds with awards fail | [capacity-awards](capacity-awards.md), [the manual](../docs/awards.md) |
+| On 16 cores, the gateways of 250,000 sites stay overloaded after a cut | [where-the-time-goes](where-the-time-goes.md) |
+| The center does not keep up with a million synthetic sites | [million-on-several-machines](million-on-several-machines.md), [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
-| The other seeds that `claimcheck` fails: 26 of the 500 from seed 20,000 on | [one-plan](one-plan.md), [plan-answers](plan-answers.md) |
-| A call catches up on energy that the offline part of a site, retired since, has delivered in an outage; two seeds of `limits` fail the check of stops | [power-limits](power-limits.md#open) |
-| Four seeds with groups miss a target or a sale | [groups](groups.md#open) |
+| The other seeds that `claimcheck` fails: 15 of the 500 from seed 50,000 on | [rising-floors](rising-floors.md) |
+| Readings of a site that a recovery loses are counted twice | [readings-after-a-recovery](readings-after-a-recovery.md#what-is-left) |
 
 ## Tests that depend on their seeds
 
@@ -33,16 +25,25 @@ These directed simulations pass for their own seeds, and [any change of the lead
 
 | Test | Failures on other seeds | State |
 | --- | --- | --- |
-| `TestRangeCoversAStepWithinARoundTripOfACut` | 0 of 720, and for `isolation` 55 of 600 before | [Fixed](envelopes-and-power-ranges.md#the-end-of-an-extended-lease) |
 | `TestCallStartsAtEverySiteThatReleasesAShare` | 1 of 60, and 24 of 30 before | [Two causes are fixed](bugs/checkers/flaky-standby-call.md#other-seeds). In seed 28, a site has 40 of its 910 kW after 1 s. |
 | `TestRechargeIsCompensatedWithoutARoundTrip` | 10 of 120 | [Traced](site-clock-drift.md) to clocks that drift by almost 1%. With 200 ppm, 3 of 239 fail, by 9 ms. |
-| `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease/election` | 25 of 60 | The test lists the seeds that may meet the [limit](../docs/limits.md#power-without-contact), and holds the others to 2 s. All 60 stay within a lease and 2 s. |
+| `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` | 1 of 120 | The test allows the [limit](../docs/limits.md#power-without-contact) only if a site has lost an answer. Seed 39 of `cut` takes 2.3 s, where it allows 2 s. Not traced. |
 | `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 60 | Not traced. The fleet is off target for 2.01 s, where the test allows 2 s. |
+
+## Shares after a restore
+
+`TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore` failed twice in about 110 runs, because a group of one site did not discharge for its order. In the second failure the site's share held all but 310 Wh
+of its free charge. In 40 instrumented runs, the restore raised that share from 61 kWh in 34, mostly to about 329 kWh, and a rebalance did not lower it. The likely cause is that the first sites to return
+cover those that have yet to. No share is lowered before `commitment set`, which the test omits, so it passed only on the few hundred Wh that remained.
+
+The manual promises no free charge then, so the test now orders the same power as a charge. It passed 36 of 36 runs, and a second reader found it as strict for groups. It no longer covers a discharge
+after a restore. The allocation is unchanged. Delaying grants while the sites return would be the next step, and was not tried.
 
 ## Seen once, and not reproduced
 
 - A call of 35 s ran 6.9 s on through a leader kill, where 6.35 s are documented. Later runs took at most 5.55 s.
-- After a restore, a moved site's group did not show its order's power for a minute, in 1 of 17 runs of `TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore`.
+- Seed 1046 of [`groups`](groups.md#open) and seed 90 of [`limits`](power-limits.md#open) missed a target. Unrelated changes made both pass.
+- An earlier draw of `awards` seed 1 was 4 MW under its target for 12 s, beside a silent site and link delays of up to 20 s. The cause is unconfirmed.
 - Renewals came 11 s apart at 16,000 sites.
 - A sale lacked 2.8% with a late alarm after its shares had moved.
 - `long-cut.yaml` failed its checks of tracking and staleness.

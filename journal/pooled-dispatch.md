@@ -81,7 +81,7 @@ The last row is weak evidence, because few parts of such a fleet are below a blo
 
 ## Real processes and planning time
 
-[Performance](../docs/performance.md#orders-without-faults) has the runs against a6bdb883, which include other changes. Three more pairs
+[Earlier figures](earlier-figures.md#orders-without-faults) has the runs against a6bdb883, which include other changes. Three more pairs
 had equal sites, and random orders from -600 to 700 MW of about 830. Settling p99 was 251, 357 and 389 ms against 244, 359 and 395, and the
 center took 0.54, 0.60 and 0.58 cores against 0.58, 0.64 and 0.62.
 

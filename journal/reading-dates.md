@@ -67,3 +67,22 @@ A stored date is final, and a reading can wait in the spool. Storing now waits 3
 is still shown after 6 s, because the next one replaces it. The price is that a link which is always that slow stores its
 first readings 24 s later, and offers its backlog that much longer. Correcting stored dates was rejected by reasoning: it
 would move energy between settled intervals.
+
+## A backlog that is newer than the last status
+
+Two runs of 250,000 sites at bb6314f8 had 451 violations of P5 and one, while one machine of gateways was overloaded.
+Stored readings were 1.2 to 18 s early. The first guess was a stale echo in a resumed session. The histories of five sites
+pointed elsewhere: each wrong date lay among correct ones, two readings of one site had the same date, and
+another had exactly that of its predecessor.
+
+A node dates a backlog by each reading's age at the last status that it processed, and it raised a negative age to zero.
+That assumed one ordered stream. With datagrams, a backlog can overtake the reports of its readings, and the stream can
+deliver an old report after newer ones. The reading then got the date of that status. The two worst dates were within
+0.2 s of an old reading's, and one of those old readings was confirmed in the same instant as the wrong one.
+
+Such a reading is now dated forward from the status, less 1% for drift, and never after its arrival. An age that only the
+wall clock supports is still raised to zero. Returning the backlog as dropped was rejected by reasoning: a site with one
+corrupt sample time would send it forever.
+
+`TestBacklogIsDatedAfterAnOlderStatus` has both orders of messages, and was 18 s early without the fix. That these orders
+caused the runs' violations is inferred from the five histories, because gateways record no messages. The runs were not repeated.

@@ -35,3 +35,20 @@ started, and 30,000 reconnected, with no missed renewal. The cost: 16,000 sites 
 A later start on one busy machine stalled again, at 17,000 leases. This time the sites used the CPU: 52% of their samples were
 in the kernel's search for a free port, as 83,000 of them redialled every 700 ms. Real sites do not share a port table. The
 simulator now starts 2,000 sites a second, and nodes keep standby connections only up to two thirds of their descriptors.
+
+## A cold start of 250,000 sites
+
+When all sites started at once on separate machines, at 626212cd, only 59,000 were reachable after 130 s. The gateways used half of their cores, but their hosts sent 2.7 million SYN cookies, and the software
+network was saturated. 56% of the attempts timed out. A timeout caused no backoff, because a paused node must find its sites waiting, and a dial without an answer was replaced after 700 ms.
+So 190,000 sites offered up to 270,000 dials a second to gateways that can finish about 12,000 handshakes.
+
+| Option | Outcome |
+| --- | --- |
+| Count timeouts as rejections | Reasoned only. The first comes after 10 s, so the full backoff would take over 30 s. A rejection also delays only one attempt. |
+| Back off from unanswered dials | Reasoned only. A site would then return late from each outage of its own link. |
+| Back off with the time since the search's first TCP connection | Chosen. That connection shows that the link works. |
+
+A starting site knows the size of its fleet only from the number of its configured nodes. One that lists only the voters still backs off from their refusals, by up to 8 s. The cost is that a large fleet's
+last site returns up to 24 s after the center has recovered, if it has lost its session.
+
+With this backoff, at fed22424 and on 16 center cores, 235,000 sites had a lease 80 s after their start, and all after about 135 s. That is one run.

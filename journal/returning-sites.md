@@ -95,3 +95,39 @@ Each has a unit test. A smaller run did not reproduce the delay: 4,800 of 16,000
 An earlier pair took 5.2 and 8.5 s, but the sites of its second run stalled for 3.2 s on shared cores.
 
 A return costs a gateway about 0.9 ms, so 75,000 need about 65 core-seconds beside its other work.
+
+## No handshake before the lease
+
+With all of the above, the last of 75,000 real sites had its lease after 13 to 20 s. Every gateway was saturated for that time, so only fewer handshakes could help.
+
+| Option | Outcome |
+| --- | --- |
+| Cheaper handshakes | Reasoned only. Half the cost would still take about 7 s, and the connected sites would still starve meanwhile. |
+| The node keeps only the keys, and a Hello travels by datagram | Reasoned only. It frees a descriptor, but needs sessions without a connection in the node and in both simulators. |
+| Both ends keep the session, and the site searches beside it | Chosen. It needs no new message. |
+
+The site sends nothing in a suspended session, so the leader sees the same silence as before. After 15 s the node reports a disconnect, as before, and keeps the connection.
+
+- **A Status asks for the resumption, and not a Report.** Its echo is as old as the cut, which would date a reading up to 1% of that early, and renews no lease. The Receipt brings a new stamp.
+- **The stream is useless for about as long again as the cut**, because TCP doubles its timeout. So the site still makes a handshake, but later, spread over 15 s at a gateway of 12,000 sites.
+- **A resumed session without a Receipt is not suspended again.** A node that a site can only hear would otherwise end each of its searches.
+- **A Receipt from before the resumption answers nothing.** After a cut of the downlink the stream delivers two, and the second extended the site's contact by 5 s that its node had not seen. The site bounds the node's clock by its last echo.
+- A site also suspends when its node is merely late. It used to close that session, and then waited in the same queues as the returning sites.
+
+Only sites with a watch do this, so a fleet of up to 8,000 has its backlogs as soon as before.
+
+**Results.** 12,000 of 36,000 real sites returned after 25 s to three gateways on two cores, without link delay, on a busy machine. The builds alternated, and other changes lie between them.
+
+| s | Before | After |
+| --- | --- | --- |
+| Last lease | 7.6, 9.0, 10.2 | 1.8, 1.5, 1.5 |
+| Last backlog | 9.6, 12.9, 10.9 | 11.1, 10.8, 11.0 |
+
+**It failed at 250,000 sites on 16 cores** (fed22424). Three gateways shared each core, with 4% of it idle. The return made them late by seconds, so they admitted no connection, and the last lease
+took 159 s. A gateway's profile has almost no handshake. Its time went to repeated datagrams, reports on TCP, and 17% to connections that it never served. Three changes followed, and none has run on gateways that saturated.
+
+- A session that a late Receipt had resumed was closed at its next silence, and its site then needed a handshake. It is now suspended again.
+- A site now waits for 2 to 4 s before it searches. With 4 to 8 s, a site that could reach only one of eight nodes lost its lease in the simulation.
+- The search for closed connections in the queue takes at most 2% of the time.
+
+A gateway without idle time still cannot take a return. Reports on TCP cost it more than datagrams, just when it is late.

@@ -84,3 +84,38 @@ most of both cores can still fail it.
 - The tariff test's savings were 17% low when its 6 s of discharge ended 0.4 s into a new five-minute interval. Savings
   count only up to an interval's sampled load, and that interval had no sample. A run timed to cross a boundary was 21% low.
   The test now starts clear of a boundary.
+
+## The target of 15 minutes at cluster version 6
+
+**Missed.** `make test` took 21 min 31 s on two cores with a warm build cache, at a load average of 40 to 150 on 32 cores. It used
+2,534 s of CPU time, or 98% of both cores, so no schedule is faster. The target allows 1,800 s. Each figure below is one run on that
+machine unless it says otherwise, and the same test took up to twice the CPU time at a higher load. No whole run preceded the changes.
+
+| Part | CPU time after the changes |
+| --- | --- |
+| `runner`, without Chromium | 909 s, a third of it in the kernel |
+| `dst`, without its sweeps | 595 s |
+| `round` | 346 s |
+| All other packages | 510 s |
+| Linking, and the Chromium processes that no test waits for | about 170 s |
+
+| Change | Gain by itself |
+| --- | --- |
+| One Chromium process, with a browser context for each test | A sample of the tests: 45 to 34 s of CPU time |
+| Chromium renders no window controls as pages | The same sample: 34 to 18 s |
+| The model of calls stops once its order is exhausted, not after two hours | 1.44 to 0.57 s for each of about 80 uses, with the default contingency |
+| Placement copies no node status | 12 seeds, three runs each: 10.2 to 10.5 s before, and 9.5 to 9.7 s after |
+| `GOGC=800` for the packages on virtual time | Not measured alone. The collector took about a fifth of three tests of `round`. |
+| The seed sweeps move to `make test-sweeps`, which CI runs | About 660 of the 1,120 s of `dst`'s profile. It moves work, and saves none. |
+| The packages on virtual time run at `nice 19` beside all others | Both cores are busy throughout. The live tests alone use 1.15. |
+| Six live clusters instead of four | `runner` took 774 and 779 s. With four, the same tests would take about 1,050 s. |
+
+**Failures.** In the whole run, the three scenarios of 200 sites ran at once beside three others. The median read of `overlapping-faults`
+took 195 ms, and its fleet was off target for 4.7 s. It had passed the run before. These three now run one at a time, with unchanged
+files. The only other failure was a scenario's own error, which a later commit had fixed.
+
+**Wrong guess.** `/usr/bin/time` showed a third of the browser tests' CPU time, because nothing waits for Chromium's renderers. `perf stat` counts them.
+
+**Not done.** Registering the API's schemas takes 40 to 50% of the tests of `api` and `openadr`, about 30 s. Doing it at the first request
+would slow that request in production. The profile of `dst` is flat, and allocation takes a quarter of it. A live cluster's fifth of a core
+is spread over its nodes' periodic work. Reaching 15 minutes would take moving scripted simulations or live scenarios out of `make test`.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 	"runtime/debug"
 	"syscall"
 
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/site/siteconfig"
 	"zephra.example/zephra/internal/site/siteruntime"
 )
@@ -81,6 +84,10 @@ func runSites(configPath, fifoPath string) error {
 		debug.SetGCPercent(packedGCPercent)
 	}
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
+	stopTracing, err := tracing.Start(history.Trace{Process: config.Sites[0].ID})
+	if err != nil {
+		return err
+	}
 	process, err := siteruntime.Start(config, logger)
 	if err != nil {
 		return err
@@ -88,7 +95,7 @@ func runSites(configPath, fifoPath string) error {
 	for {
 		select {
 		case <-stops:
-			return process.Close()
+			return errors.Join(process.Close(), stopTracing())
 		case <-reloads:
 			config, err = siteconfig.Load(configPath)
 			if err == nil {

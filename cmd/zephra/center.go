@@ -14,7 +14,9 @@ import (
 
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/node"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/tracing"
 )
 
 func newCenterCommand() *cobra.Command {
@@ -36,6 +38,11 @@ func newCenterCommand() *cobra.Command {
 					return err
 				}
 			}
+			stopTracing, err := tracing.Start(history.Trace{NodeID: int(options.Node.ID)})
+			if err != nil {
+				return err
+			}
+			defer func() { err = errors.Join(err, stopTracing()) }()
 			err = node.Run(command.Context(), options)
 			if errors.Is(err, node.ErrRemoved) {
 				options.Logger.Warn("stopping", "reason", err)

@@ -12,10 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/internal/cli"
+	"zephra.example/zephra/internal/platform/buildinfo"
 )
-
-// version is set by the Makefile.
-var version = "development"
 
 // exitError selects an exit code other than 1.
 type exitError struct {
@@ -31,7 +29,7 @@ func newRootCommand(arguments []string) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "zephra",
 		Short:         "Dispatch a battery fleet while it keeps its reserves",
-		Version:       version,
+		Version:       buildinfo.Version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

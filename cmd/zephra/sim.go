@@ -27,6 +27,7 @@ func newSimRunCommand() *cobra.Command {
 	var gatewayCount int
 	var seed int64
 	var signalPath, productDirectory string
+	var traced deployment.Tracing
 	command := &cobra.Command{
 		Use:   "run FILE --output DIR",
 		Short: "Run a scenario, check its history against every promise, and write DIR/report.json",
@@ -49,7 +50,7 @@ func newSimRunCommand() *cobra.Command {
 				return rerunInPrivateNetwork(command)
 			}
 			if err == nil {
-				err = runScenario(command, source, productDirectory, outputDirectory)
+				err = runScenario(command, source, traced, productDirectory, outputDirectory)
 			}
 			if err != nil {
 				return exitError{code: 2, err: err}
@@ -68,18 +69,33 @@ func newSimRunCommand() *cobra.Command {
 	command.Flags().StringVar(&signalPath, "signal-file", "", "file for every signal event, instead of its own")
 	command.Flags().StringVar(&productDirectory, "product", "",
 		"directory with the zephra and zephra-site to test, such as an earlier release (default: this program's)")
+	command.Flags().BoolVar(&traced.IsForced, "trace", false,
+		"report where the time of orders goes, which is the default from 20,000 sites")
+	addProfilesFlag(command, &traced.Profiles)
 	return command
 }
 
-func runScenario(command *cobra.Command, source *scenario.Scenario, productDirectory, outputDirectory string) error {
+func addProfilesFlag(command *cobra.Command, profiles *string) {
+	command.Flags().StringVar(profiles, "profiles", "",
+		"write profiles of the nodes and the first site process to DIR/profiles: any of cpu,heap,stalls")
+}
+
+var errNoSyntheticSites = errors.New(
+	"fleet.synthetic needs a test build: run make build-synthetic, and use bin/synthetic/zephra",
+)
+
+func runScenario(
+	command *cobra.Command, source *scenario.Scenario, traced deployment.Tracing,
+	productDirectory, outputDirectory string,
+) error {
 	if source.Fleet.IsSynthetic && !hasSyntheticSites {
-		return errors.New("fleet.synthetic needs a test build: run make build-synthetic, and use bin/synthetic/zephra")
+		return errNoSyntheticSites
 	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	programs := deployment.Options{Executable: executable}
+	programs := deployment.Options{Executable: executable, Tracing: traced}
 	if productDirectory != "" {
 		programs.ProductDirectory, err = filepath.Abs(productDirectory)
 	}

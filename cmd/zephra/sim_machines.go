@@ -16,7 +16,7 @@ import (
 // newMachineCommands returns the commands of a run on several machines. See docs/multi-machine.md.
 func newMachineCommands() []*cobra.Command {
 	var index int
-	var dataDirectory, phase string
+	var dataDirectory, phase, profiles string
 	var isRestart bool
 	var nodeIndexes []int
 
@@ -24,6 +24,10 @@ func newMachineCommands() []*cobra.Command {
 		"center",
 		"run one replica or gateway until SIGTERM",
 		func(machine *runner.Machine, ctx context.Context) error {
+			if machine.IsSynthetic() && !hasSyntheticSites {
+				return errNoSyntheticSites
+			}
+			machine.Profiles = profiles
 			return machine.RunCenter(ctx, index, dataDirectory, isRestart)
 		},
 	)
@@ -40,10 +44,13 @@ func newMachineCommands() []*cobra.Command {
 		"sites",
 		"run one machine's sites until SIGTERM",
 		func(machine *runner.Machine, ctx context.Context) error {
+			machine.Profiles = profiles
 			return machine.RunSites(ctx, index)
 		},
 	)
 	sites.Flags().IntVar(&index, "index", 0, "index of the site machine from 0")
+	addProfilesFlag(center, &profiles)
+	addProfilesFlag(sites, &profiles)
 
 	mark := newMachineCommand(
 		"mark",
@@ -165,10 +172,10 @@ func newPrepareCommand() *cobra.Command {
 		"",
 		"HOST:PORT of zephra sim collect, on the machine that runs the load",
 	)
-	flags.IntVar(&layout.SiteMachineCount, "site-machines", 0, "number of machines that run sites")
+	flags.IntVar(&layout.SiteMachineCount, "site-machines", 0, "number of machines that run real sites")
 	flags.BoolVar(&layout.HasExternalNetwork, "external-network", false,
 		"you apply the scenario's delays and packet loss between the machines, so no relay does")
-	return requireFlags(command, "bundle", "nodes", "collector", "site-machines")
+	return requireFlags(command, "bundle", "nodes", "collector")
 }
 
 func requireFlags(command *cobra.Command, names ...string) *cobra.Command {

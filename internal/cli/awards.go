@@ -259,11 +259,12 @@ func writeAward(output io.Writer, award client.Award) {
 	table := newTable(output)
 	defer table.Flush()
 	table.addRow()
-	table.addRow("START", "END", "STATUS", "UP", "AVAILABLE", "DOWN", "AVAILABLE", "PRECISION", "MILEAGE", "PAYMENT",
-		"UNOBSERVED")
+	table.addRow("START", "END", "STATUS", "UP", "AVAILABLE", "DOWN", "AVAILABLE", "PRECISION", "LOW", "HIGH",
+		"MILEAGE", "PAYMENT", "UNOBSERVED")
 	for _, row := range award.Rows {
 		table.addRow(row.Start, row.End, row.Status, row.Up, omitZero(row.AvailableUp), row.Down,
-			omitZero(row.AvailableDown), formatIfSet("%.3f", row.Precision), omitZero(row.Mileage),
+			omitZero(row.AvailableDown), formatIfSet("%.3f", row.Precision),
+			formatIfSet("%.3f", row.PrecisionLow), formatIfSet("%.3f", row.PrecisionHigh), omitZero(row.Mileage),
 			formatIfSet("%.2f", row.Payment), convertMilliseconds(row.UnobservedMS))
 	}
 	if award.State != client.ScheduleActive && award.State != client.ScheduleAccepted || len(award.Bases) == 0 {

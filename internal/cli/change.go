@@ -29,7 +29,7 @@ var ErrUnknownOutcome = errors.New("outcome unknown")
 
 var stateDescriptions = map[client.ChangeState]string{
 	client.StateSaved:    "a majority of replicas has it; not every site has applied it",
-	client.StatePending:  "saved; batteries must still charge or stop, or shares must still move",
+	client.StatePending:  "saved; batteries must still charge or stop, or shares or sites must still move",
 	client.StateEnforced: "saved and in effect",
 
 	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",
@@ -184,6 +184,9 @@ func writeChange(output io.Writer, change client.Change) {
 	}
 	if estimate := change.Estimate; estimate != nil {
 		table.addField("Deliverable", "%v for %v", estimate.Power, convertMilliseconds(estimate.DurationMS))
+		if estimate.IsApproximate {
+			table.addRow("Estimate", "approximate (it depends on the division among sites, or on other claims)")
+		}
 	}
 	table.addField("State", "%v (%v)", change.State, stateDescriptions[change.State])
 	table.addRow("Version", change.Version)

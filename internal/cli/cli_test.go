@@ -102,7 +102,7 @@ func TestOperatorWorkflow(t *testing.T) {
 	assertOutput(t, "orders show 1", `north +active.*10m0s +-1.000 MW +0 W.*`+freshness+`.*Order 1 differs: ratings`)
 	assertOutput(t, "status", `Commitment +100.0 kWh, pending.*NOT MET.*`+freshness+`.*north.*`+freshness)
 	assertOutput(t, "sites list --search CLI", `clinic +north +live +300.0 kWh +pending.*250.0 kWh.*`+freshness+
-		` +41.7% +-50.0 kWh +pending_floor\n1 of 1`)
+		` +41.7% +-50.0 kWh +unknown +unknown +pending_floor\n1 of 1`)
 	assertOutput(t, "sites show clinic", `Maker minimum +30.0 kWh.*weight 2.5.*`+freshness)
 	assertOutput(t, "sites history clinic --to 2027-07-14T09:00:00-07:00", `15:59:00.000Z +1m\S+ +321.0 kWh`)
 	assertOutput(t, "energy clinic --to 2027-07-14T16:00:00Z", `15:55:00.000Z +1.5 kWh +2.5 kWh\nLifetime.*oldest`)

@@ -84,6 +84,7 @@ func NewCommands() []*cobra.Command {
 		newRebalanceCommand(),
 		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
 		newClusterCommand(),
+		newAuthorityCommand(),
 	}
 }
 
@@ -103,8 +104,9 @@ type invocation struct {
 	arguments []string
 	output    io.Writer
 	useJSON   bool
-	// caCertificate is that of the profile.
-	caCertificate []byte
+	// caCertificate and minRecoveryEpoch are those of the profile.
+	caCertificate    []byte
+	minRecoveryEpoch uint64
 }
 
 // action performs the API calls of a command.
@@ -141,7 +143,7 @@ func bindClient(command *cobra.Command, run func(context.Context, invocation) er
 		defer api.Close()
 		return run(command.Context(), invocation{
 			api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON,
-			caCertificate: profile.CACertificate,
+			caCertificate: profile.CACertificate, minRecoveryEpoch: profile.MinRecoveryEpoch,
 		})
 	}
 	return command

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -72,10 +73,17 @@ func formatConditions(site client.Site) string {
 	return formatOptional(strings.Trim(fmt.Sprint(site.Conditions), "[]"))
 }
 
+func formatController(controller *client.SiteController) (softwareVersion, certificateExpiry string) {
+	if controller == nil {
+		return "unknown", "unknown"
+	}
+	return controller.SoftwareVersion, controller.CertificateExpiresAt.Format(time.DateOnly)
+}
+
 func writeSites(output io.Writer, page client.SitePage) {
 	rows := [][]string{{
 		"SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE",
-		"LEVEL", "MARGIN", "CONDITIONS",
+		"LEVEL", "MARGIN", "SOFTWARE", "CERTIFICATE EXPIRY", "CONDITIONS",
 	}}
 	for _, site := range page.Sites {
 		charge, power, timestamp, age := "-", "-", "-", "-"
@@ -87,11 +95,12 @@ func writeSites(output io.Writer, page client.SitePage) {
 		if reading := site.Reading; reading != nil && reading.Level != nil {
 			percent, margin = fmt.Sprintf("%.1f%%", reading.Level.Percent), formatValue(reading.Level.Margin)
 		}
+		software, expiry := formatController(site.Controller)
 		rows = append(rows, []string{
 			site.ID, cmp.Or(site.Group, site.Region), string(site.Lease),
 			formatValue(site.ClientReserve), string(site.ReserveState),
 			formatValue(site.ConfirmedShare), formatValue(site.Floor), charge, power, timestamp, age,
-			percent, margin, formatConditions(site),
+			percent, margin, software, expiry, formatConditions(site),
 		})
 	}
 	writeRows(output, rows)
@@ -124,7 +133,10 @@ func writeSite(output io.Writer, site client.Site) {
 		table.addRow("Group", formatGroup(site))
 	}
 	table.addRow("Battery", describeBattery(site))
+	software, expiry := formatController(site.Controller)
+	table.addRow("Software", software)
 	table.addRow("Certificate", site.Credential.State)
+	table.addRow("Certificate expiry", expiry)
 	if expiresAt := site.Credential.TokenExpiresAt; !expiresAt.IsZero() {
 		table.addField("Enrollment token", "unused, valid until %v", expiresAt)
 	}

@@ -44,7 +44,8 @@ func TestTraderWorkflow(t *testing.T) {
 	assertOutput(t, "schedules amend 1 one.json", "enforced")
 	assertOutput(t, "position --from 2027-07-14T18:00:00Z --to 2027-07-14T20:00:00Z --interval-minutes 60",
 		`schedule 1 +\(fleet\) .* 90.0 kW.*T19:00:00.000Z +- +90.0 kW +- +- +7.0 kW +sold \(schedule 1\)`)
-	assertOutput(t, "orders place --power 500MW --for 2h", `Deliverable +99.\d kW for 2m3\d.*option take_sold_energy`)
+	assertOutput(t, "orders place --power 500MW --for 2h",
+		`Deliverable +99.\d kW for 2m3\d.*Estimate +approximate.*option take_sold_energy`)
 	assertOutput(t, "orders place --power 500MW --for 2h --take-sold-energy",
 		`Deliverable +99.\d kW for 1h54m.*schedule 1 \("DA"\) is expected to fall 0.090 MW short.*can deliver only`)
 	assertOutput(t, "reserve set north-0 300kWh --wait 0s", "saved")

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -231,7 +231,7 @@ func (g *Group) BuildCalendar(from, to time.Time, step time.Duration) planner.Ca
 }
 
 // ComputeWorkerCount returns a quarter of the cores, which leaves the others to orders.
-func ComputeWorkerCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
+func ComputeWorkerCount() int { return max(parallel.CountCores()/4, 1) }
 
 // ProcessGroups calls prepare for each group, and the result concurrently for parts of the group's sites.
 func (i *Inputs) ProcessGroups(prepare func(*Group) (process func(positions []int) error)) error {

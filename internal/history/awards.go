@@ -20,13 +20,15 @@ type Award struct {
 
 // AwardReport is the center's report on one award, read at the end of the run.
 type AwardReport struct {
-	ID           uint64          `json:"id"`
-	Name         string          `json:"name"`
-	Precision    float64         `json:"precision"`
-	Unobserved   time.Duration   `json:"unobserved_ns,omitempty"`
-	Curtailed    units.WattHours `json:"curtailed_wh,omitempty"`
-	Bases        []StatedPower   `json:"bases,omitempty"`
-	Curtailments []StatedPower   `json:"curtailments,omitempty"`
+	ID            uint64          `json:"id"`
+	Name          string          `json:"name"`
+	Precision     float64         `json:"precision"`
+	PrecisionLow  float64         `json:"precision_low"`
+	PrecisionHigh float64         `json:"precision_high"`
+	Unobserved    time.Duration   `json:"unobserved_ns,omitempty"`
+	Curtailed     units.WattHours `json:"curtailed_wh,omitempty"`
+	Bases         []StatedPower   `json:"bases,omitempty"`
+	Curtailments  []StatedPower   `json:"curtailments,omitempty"`
 }
 
 // StatedPower is a base of an award, or a curtailment. That has no End, and lasts until the next.

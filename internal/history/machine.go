@@ -65,3 +65,8 @@ type Stall struct {
 type SocketFailure struct {
 	Reason string `json:"reason"`
 }
+
+// ListTimes returns the times of f in the order of Phases.
+func (f *Fault) ListTimes() [len(Phases)]*units.Instant {
+	return [...]*units.Instant{&f.Start, &f.AppliedAt, &f.UndoAt, &f.End}
+}

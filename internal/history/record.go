@@ -48,6 +48,9 @@ type Record struct {
 	Settlement  *Settlement  `json:"settlement,omitempty"`
 	AwardReport *AwardReport `json:"award_report,omitempty"`
 
+	// Written by a traced node or site process.
+	Trace *Trace `json:"trace,omitempty"`
+
 	// Written only in a run on several machines.
 	Probe *Probe `json:"probe,omitempty"`
 	Mark  *Mark  `json:"mark,omitempty"`

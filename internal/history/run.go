@@ -76,6 +76,9 @@ const (
 	IsolateMinority Action = "isolate_minority"
 )
 
+// ReplaceAuthority is no fault. Its Fault.AppliedAt follows the end of `zephra authority finish`.
+const ReplaceAuthority Action = "replace_authority"
+
 // Fault is one scenario event of any action, or one background outage. It is written once, after its end.
 type Fault struct {
 	Action Action `json:"action"`

@@ -77,6 +77,8 @@ type Fallback struct{}
 // Session states that a node has accepted the site.
 type Session struct {
 	Node units.NodeID `json:"node"`
+	// AuthorityGeneration counts the replacements of the authority that the site had saved before the handshake.
+	AuthorityGeneration uint32 `json:"authority,omitempty"`
 }
 
 // Reading is a telemetry sample. The site writes it just before it spools and sends the sample.

@@ -8,10 +8,12 @@ type Alarms struct {
 	Active []Alarm `json:"active,omitempty"`
 }
 
-// Alarm is an alarm as an operator saw it. Its message names a schedule as "schedule ID (".
+// Alarm is an alarm as an operator saw it.
 type Alarm struct {
 	Name    string `json:"name"`
 	Message string `json:"message"`
+	// SubjectIDs are the IDs of the affected schedules or awards.
+	SubjectIDs []string `json:"subject_ids,omitempty"`
 }
 
 // Settlement is the center's report on all trades of the run, read after the readings were stored.

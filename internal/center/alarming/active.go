@@ -51,7 +51,9 @@ func computeAlarms(view *round.View) []client.Alarm {
 			alarm.Scope, alarm.Message = open.PresentScope, open.GetNewestRevision().Message
 		}
 		if alarm.Message != "" {
-			alarms = append(alarms, convertAlarm(alarm))
+			converted := convertAlarm(alarm)
+			converted.SubjectIDs = alarm.Scope.Subjects
+			alarms = append(alarms, converted)
 		}
 	}
 	slices.SortStableFunc(alarms, func(a, b client.Alarm) int { return cmp.Compare(a.Severity, b.Severity) })

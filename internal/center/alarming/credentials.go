@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// authorityExpiringName is the rule whose condition comes from Recorder.AuthorityExpiry.
-	authorityExpiringName = "authority_expiring"
-	// authorityNotice leaves time to enroll every site again.
+	// The conditions of these two rules come from Recorder.readAuthority.
+	authorityExpiringName    = "authority_expiring"
+	authorityReplacementName = "authority_replacement"
+	// authorityNotice leaves time for every site to change to a new authority.
 	authorityNotice = 365 * 24 * time.Hour
 	// A token is announced for the last tenth of its lifetime, but at most for maxTokenNotice.
 	maxTokenNotice     = 14 * 24 * time.Hour
@@ -23,6 +24,17 @@ const (
 
 func hasOverdueRenewal(view *round.View, site units.SiteIndex) bool {
 	return view.Records[site].Status.Faults&wire.FaultRenewalOverdue != 0
+}
+
+// readAuthority may wait for the log, so it must not run inside a view.
+func (r *Recorder) readAuthority() (expiry time.Time, replacementMessage string) {
+	if r.GetAuthorityExpiry != nil {
+		expiry = r.GetAuthorityExpiry()
+	}
+	if r.DescribeReplacement != nil {
+		replacementMessage = r.DescribeReplacement()
+	}
+	return expiry, replacementMessage
 }
 
 func describeExpiringAuthority(view *round.View, expiry time.Time) string {

@@ -34,8 +34,10 @@ const (
 // Recorder saves alarms in the control state, and moves ended ones to the record store.
 // Its methods do nothing unless this node leads. Neither may run concurrently with itself.
 type Recorder struct {
-	// AuthorityExpiry, unless zero, is the end of the validity of this node's authorities. Set it before any call.
-	AuthorityExpiry time.Time
+	// GetAuthorityExpiry, unless nil, returns the end of the validity of this node's authorities, and
+	// DescribeReplacement the message about an unfinished replacement of them. Set both before any call.
+	GetAuthorityExpiry  func() time.Time
+	DescribeReplacement func() string
 	// GetNodeHealth, unless nil, returns that of every reachable node. Set it before any call.
 	GetNodeHealth func() map[units.NodeID]placement.Health
 
@@ -119,11 +121,13 @@ func (r *Recorder) SaveTransitions(ctx context.Context) error {
 		return nil
 	}
 	members, peakDeficit := r.backend.Progress().Members, r.peakDeficit.Load()
+	authorityExpiry, replacementMessage := r.readAuthority()
 	isPeakDeferred := false
 	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
 		findCondition(conditions, settlementFailingName).Message = r.describeSettlementFailure(view)
-		findCondition(conditions, authorityExpiringName).Message = describeExpiringAuthority(view, r.AuthorityExpiry)
+		findCondition(conditions, authorityExpiringName).Message = describeExpiringAuthority(view, authorityExpiry)
+		findCondition(conditions, authorityReplacementName).Message = replacementMessage
 		r.addSlowNodes(conditions)
 		if deficit := units.WattHours(peakDeficit); deficit > view.State.ComputeKnownDeficit() {
 			findCondition(conditions, reserveDeficitName).Message = describeDeficit(deficit)
@@ -210,9 +214,9 @@ func (r *Recorder) selectObservations(
 	return observations
 }
 
-// observeCondition returns nil until the transition to condition has lasted for raiseDelay, or for recoveryDelay.
+// observeCondition returns nil until the transition to condition has lasted for onsetDelay, or for recoveryDelay.
 func (p *pendingTransition) observeCondition(
-	view *round.View, term uint64, condition alarmlog.AlarmCondition, raiseDelay time.Duration,
+	view *round.View, term uint64, condition alarmlog.AlarmCondition, onsetDelay time.Duration,
 ) *alarmlog.Observation {
 	transition := view.State.Alarms.ClassifyCondition(condition)
 	if p.transition != transition || p.term != term {
@@ -220,7 +224,7 @@ func (p *pendingTransition) observeCondition(
 	}
 	delay, elapsed := recoveryDelay, view.Now.Sub(p.since)
 	if transition == alarmlog.Raised {
-		delay = raiseDelay
+		delay = onsetDelay
 	}
 	if transition == alarmlog.Unchanged || elapsed < delay {
 		return nil

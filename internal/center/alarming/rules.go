@@ -110,6 +110,7 @@ var alarmRules = []alarmRule{
 	{name: "certificate_expiring", severity: "warning", affectsSite: hasOverdueRenewal,
 		siteCondition: "the renewal of the certificate is overdue"},
 	{name: authorityExpiringName, severity: "warning", delay: time.Second},
+	{name: authorityReplacementName, severity: "warning", delay: 5 * time.Second},
 	{name: "token_expiring", severity: "warning", describeFleet: describeExpiringTokens},
 	{name: "stop_in_force", severity: "warning", findSubjects: findStops},
 	{name: "stop_unconfirmed", severity: "critical", delay: 5 * time.Second, findCondition: findRunningSites},
@@ -180,17 +181,11 @@ func listSiteRules(isForSilentSites bool) (indexes []int) {
 // findConditions evaluates each of alarmRules. A condition that does not hold has no message.
 func findConditions(view *round.View, members []replica.MemberProgress) []alarmlog.AlarmCondition {
 	conditions := make([]alarmlog.AlarmCondition, len(alarmRules))
-	silentRules, reachableRules := listSiteRules(true), listSiteRules(false)
-	for site := range units.SiteIndex(len(view.Records)) {
-		if view.State.Ledger.Rows[site].State == escrow.Retired {
-			continue
-		}
-		rules := silentRules
-		if view.Records[site].IsReachable(view.Now) {
-			rules = reachableRules
-		}
-		for _, index := range rules {
-			if alarmRules[index].affectsSite(view, site) {
+	for _, part := range round.MapSites(view, func(first, end units.SiteIndex) [][]units.SiteIndex {
+		return listAffectedSites(view, first, end)
+	}) {
+		for index, sites := range part {
+			for _, site := range sites {
 				addSiteToScope(&conditions[index].Scope, view, site)
 			}
 		}
@@ -210,6 +205,27 @@ func findConditions(view *round.View, members []replica.MemberProgress) []alarml
 		}
 	}
 	return conditions
+}
+
+// listAffectedSites returns, for each of alarmRules, the sites from first up to end that it affects.
+func listAffectedSites(view *round.View, first, end units.SiteIndex) [][]units.SiteIndex {
+	affected := make([][]units.SiteIndex, len(alarmRules))
+	silentRules, reachableRules := listSiteRules(true), listSiteRules(false)
+	for site := first; site < end; site++ {
+		if view.State.Ledger.Rows[site].State == escrow.Retired {
+			continue
+		}
+		rules := silentRules
+		if view.Records[site].IsReachable(view.Now) {
+			rules = reachableRules
+		}
+		for _, index := range rules {
+			if alarmRules[index].affectsSite(view, site) {
+				affected[index] = append(affected[index], site)
+			}
+		}
+	}
+	return affected
 }
 
 func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {

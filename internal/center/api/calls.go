@@ -147,6 +147,13 @@ func listCallWarnings(view *round.View, call *fleet.Call) []string {
 			"the rest must come from free charge", call.GetEnergy().KWh(), forecast.Spendable.KWh()))
 	}
 	warnings = presenter.AppendText(warnings, describeOfflineShortfall(view, call, forecast))
+	if power := view.SumUnprovenPower(call.ID); power > 0 {
+		warnings = append(
+			warnings,
+			fmt.Sprintf("sites without contact state %.3f MW, on which so short a call does not "+
+				"rely; if they still run, the fleet exceeds its target by up to that power until their leases end", power.MW()),
+		)
+	}
 	for _, other := range view.State.Calls.ListOpen() {
 		if other.ID != call.ID && other.Start < call.GetDueEnd() && call.Start < other.GetDueEnd() {
 			warnings = append(warnings, fmt.Sprintf("the call overlaps standby call %d, and they add up", other.ID))

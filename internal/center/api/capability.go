@@ -181,12 +181,16 @@ func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
 	}
 	change.Estimate = &client.OrderEstimate{
 		Power: estimate.Power, DurationMS: estimate.Duration.Milliseconds(), IsComplete: estimate.IsComplete,
+		IsApproximate: estimate.IsApproximate,
 	}
 	if !estimate.IsComplete {
 		warning := fmt.Sprintf("the reachable sites can deliver only %.3f MW for %s",
 			estimate.Power.MW(), estimate.Duration.Truncate(time.Second))
 		if estimate.YieldsToSales {
 			warning += ", because " + presenter.SoldEnergyReason
+		}
+		if estimate.IsApproximate {
+			warning += "; this estimate is approximate"
 		}
 		change.Warnings = append(change.Warnings, warning)
 	}

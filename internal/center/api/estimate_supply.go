@@ -18,6 +18,8 @@ const (
 	minSharedSupplySize = 10_000
 	supplyReuseFactor   = 40
 	maxSupplyAge        = 5 * time.Second
+	// maxSupplyAgePerSite extends maxSupplyAge above 250,000 sites, so that reading takes a bounded part of the lock.
+	maxSupplyAgePerSite = 20 * time.Microsecond
 	// supplyIdleTimeout is the time after the newest estimate for which the shared supply is replaced before it expires.
 	supplyIdleTimeout = time.Minute
 )
@@ -56,7 +58,8 @@ func (c *supplyCache) readNewInputs(backend controllog.Backend) (_ *capability.F
 func (c *supplyCache) shareSupply(supply *capability.Supply, readAt time.Time) (expiresAt time.Time) {
 	var next *sharedSupply
 	if elapsed := time.Since(readAt); len(supply.Sites) >= minSharedSupplySize {
-		lifetime := min(supplyReuseFactor*elapsed, maxSupplyAge)
+		maxAge := max(maxSupplyAge, maxSupplyAgePerSite*time.Duration(len(supply.Sites)))
+		lifetime := min(supplyReuseFactor*elapsed, maxAge)
 		expiresAt = readAt.Add(lifetime)
 		// Refreshing takes at most a third of the time. An estimate of a slower fleet may have to read it.
 		refreshAt := readAt.Add(max(lifetime-2*elapsed-SupplyPollInterval, 3*elapsed))

@@ -72,7 +72,7 @@ func TestTokenLifetimeIsRefusedDuringAnUpgrade(t *testing.T) {
 
 func TestAuthorityIsAnnouncedAYearBeforeItExpires(t *testing.T) {
 	f := startAlarmFixture(t)
-	f.cluster.AlarmRecorders[0].AuthorityExpiry = apitest.StartTime.Add(366 * day)
+	f.cluster.AlarmRecorders[0].GetAuthorityExpiry = func() time.Time { return apitest.StartTime.Add(366 * day) }
 	require.NotContains(t, f.listAlarmMessages(), "authority_expiring")
 	f.cluster.AdvanceTime(2 * day)
 	f.runSeconds(2)

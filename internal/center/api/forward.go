@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
 const (
-	// headerForwarded marks a forwarded request, which is never forwarded again.
+	// headerForwarded marks a forwarded request, which is never forwarded again or shed. Only a node may set it.
 	headerForwarded = "Zephra-Forwarded"
+	// headerSupportedVersion is fleet.SupportedVersion of the node that answers a forwarded request. a6bdb883 omits it.
+	headerSupportedVersion = "Zephra-Supported-Version"
 	// resendInterval is the delay between attempts while the node's view of the leader does not change.
 	resendInterval = 50 * time.Millisecond
 )
@@ -33,9 +37,6 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 			response, failure = s.executeLocally(request, body)
 		case leader != nil && leader.ID != s.node.ID && !isForwarded:
 			response, failure = s.forwardRequest(request, body, leader)
-			if failure == nil || failure.Final {
-				markAudited(ctx)
-			}
 		default:
 			failure = newRefusal(client.CodeNoQuorum, "node %d has no contact with a leader", s.node.ID)
 		}
@@ -85,21 +86,35 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 		defer cancel()
 		s.waitForLeaderChange(ctx, leader)
 	}()
-	status, response, err := s.sendToNode(ctx, leader.ID, request, body)
+	status, header, response, err := s.sendToNode(ctx, leader.ID, request, body)
 	if err != nil {
 		return nil, convertBackendError(err)
 	}
-	return parseResponse(status, response)
+	return parseLeaderResponse(ctx, status, header, response)
+}
+
+// parseLeaderResponse clears Final if a leader of an earlier release lacks the request's operation or a field,
+// because the same idempotency key can be saved after that leader's upgrade.
+func parseLeaderResponse(ctx context.Context, status int, header http.Header, body []byte) ([]byte, *client.Error) {
+	body, failure := parseResponse(status, body)
+	if failure == nil || failure.Final {
+		markAudited(ctx)
+	}
+	version, _ := strconv.Atoi(header.Get(headerSupportedVersion)) // A missing header gives 0.
+	if failure != nil && failure.IsUnknownToNode() && version < int(fleet.SupportedVersion) {
+		failure.Final = false
+	}
+	return body, failure
 }
 
 // sendToNode sends request, with its token, to another node.
 func (s *Server) sendToNode(
 	ctx context.Context, id units.NodeID, request *http.Request, body []byte,
-) (status int, responseBody []byte, _ error) {
+) (status int, header http.Header, responseBody []byte, _ error) {
 	url := formatForwardingOrigin(id) + request.URL.RequestURI()
 	forwarded, err := http.NewRequestWithContext(ctx, request.Method, url, bytes.NewReader(body))
 	if err != nil {
-		return 0, nil, fmt.Errorf("forward to node %d: %w", id, err)
+		return 0, nil, nil, fmt.Errorf("forward to node %d: %w", id, err)
 	}
 	for _, name := range []string{"Authorization", client.HeaderIdempotencyKey, client.HeaderFingerprint} {
 		forwarded.Header.Set(name, request.Header.Get(name))
@@ -111,14 +126,14 @@ func (s *Server) sendToNode(
 	}
 	response, err := transport.RoundTrip(forwarded)
 	if err != nil {
-		return 0, nil, fmt.Errorf("forward to node %d: %w", id, err)
+		return 0, nil, nil, fmt.Errorf("forward to node %d: %w", id, err)
 	}
 	defer response.Body.Close()
 	responseBody, err = io.ReadAll(response.Body)
 	if err != nil {
-		return 0, nil, fmt.Errorf("read the response of node %d: %w", id, err)
+		return 0, nil, nil, fmt.Errorf("read the response of node %d: %w", id, err)
 	}
-	return response.StatusCode, responseBody, nil
+	return response.StatusCode, response.Header, responseBody, nil
 }
 
 // waitForLeaderChange returns when ctx ends or leader is deposed. A paused leader resets no connection.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -75,7 +76,7 @@ func dialAPIPort(ctx context.Context, settings Config, address string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	config := settings.ClientTLS.Clone()
+	config := settings.NewClientTLS()
 	config.NextProtos = []string{"h2"}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
@@ -93,6 +94,27 @@ func dialAPIPort(ctx context.Context, settings Config, address string) (net.Conn
 func (s *Server) ServeStream(_ units.NodeID, stream net.Conn) {
 	if _, err := stream.Write([]byte{0}); err == nil {
 		_ = s.server.Serve(&streamListener{stream: newOpaqueConn(stream)})
+	}
+}
+
+// connectionKey is the context key of a request's net.Conn.
+type connectionKey struct{}
+
+func withConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// isFromNode reports whether request arrived on the peer port, or with a node's certificate on the API port.
+// request.TLS cannot show that: HTTP/2 leaves it nil for the scheme of formatForwardingOrigin.
+func isFromNode(request *http.Request) bool {
+	switch connection := request.Context().Value(connectionKey{}).(type) {
+	case *opaqueConn:
+		return true
+	case *tls.Conn:
+		_, err := auth.GetNodeID(connection.ConnectionState())
+		return err == nil
+	default:
+		return false
 	}
 }
 

@@ -1,6 +1,9 @@
 package api_test
 
 import (
+	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,4 +47,19 @@ func TestRequestsReachALeaderOnEitherPort(t *testing.T) {
 			require.Len(t, requireValue(gateway.ListOrders(t.Context(), 1))(t).Orders, 1)
 		})
 	}
+}
+
+func TestRelayedRefusalOfAnUnknownFieldIsFinalUnderACurrentLeader(t *testing.T) {
+	cluster := apitest.StartCluster(t)
+	url := "https://" + cluster.Profile.Endpoints[1] + "/v1/orders"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(`{"typo":1}`))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+cluster.Profile.Token)
+	transport := &http.Transport{TLSClientConfig: cluster.ClientTLS.Clone(), DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	failure := client.ParseError(response.StatusCode, requireValue(io.ReadAll(response.Body))(t))
+	require.True(t, failure.IsUnknownToNode(), failure.Reason)
+	require.True(t, failure.Final)
 }

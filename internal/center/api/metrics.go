@@ -58,7 +58,7 @@ func newExpiryGauges(settings Config) []prometheus.Collector {
 		}, func() float64 { return float64(settings.GetCertificateExpiry().Unix()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "zephra_authority_expiry_timestamp_seconds", Help: "End of the validity of the node's authorities.",
-		}, func() float64 { return float64(settings.AuthorityExpiry.Unix()) }),
+		}, func() float64 { return float64(settings.GetAuthorityExpiry().Unix()) }),
 	}
 }
 

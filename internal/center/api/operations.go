@@ -202,6 +202,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerSettlement(api)
 	s.registerPastLoad(api)
 	s.registerClusterOperations(api)
+	s.registerAuthorityOperations(api)
 
 	// huma ignores the ",string" option, which keeps random 64-bit identifiers exact in JavaScript.
 	for _, schema := range api.OpenAPI().Components.Schemas.Map() {

@@ -36,6 +36,10 @@ var restrictedRoles = map[string][]config.Role{
 	"get-cluster-status": traderAndClient,
 	"parse-quantity":     traderAndClient,
 
+	"get-authority-replacement": traderAndClient,
+	"get-authority":             noRestrictedRole,
+	"replace-authority":         noRestrictedRole,
+
 	"get-openadr":     noRestrictedRole,
 	"set-openadr":     noRestrictedRole,
 	"disable-openadr": noRestrictedRole,

@@ -34,7 +34,9 @@ func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result cl
 		for _, offers := range intervals {
 			boundaries = append(boundaries, offers.End)
 		}
-		for index, sum := range claims.Summarize(window.Scope, boundaries) {
+		var withheld position.Withholdings
+		s.backend.ReadApplied(func(view *round.View) { withheld = view.GetWithholdings() })
+		for index, sum := range claims.Summarize(window.Scope, boundaries, withheld) {
 			result.Intervals = append(result.Intervals, client.PositionInterval{
 				CapabilityPeriod: query.convertOffers(intervals[index]),
 				Called:           sum.Called, Scheduled: sum.Scheduled, Ordered: sum.Ordered, Displaced: sum.Displaced,

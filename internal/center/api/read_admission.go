@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"runtime"
 	"strconv"
 	"sync"
 
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/parallel"
 )
 
 // readAdmission bounds the reads that run at once. Go schedules all goroutines alike, so hundreds of running reports
@@ -39,7 +39,7 @@ const (
 )
 
 // getTokenSlotCount returns how many reads of one operation a token may run at once.
-func getTokenSlotCount() int64 { return int64(max(2, runtime.GOMAXPROCS(0))) }
+func getTokenSlotCount() int64 { return int64(max(2, parallel.CountCores())) }
 
 func (a *readAdmission) getSlots(queue readQueue, count int64) *semaphore.Weighted {
 	slots, exists := a.slots.Load(queue)

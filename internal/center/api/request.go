@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/web"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -30,6 +32,10 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	if request.URL.Path == healthPath || request.URL.Path == readinessPath {
 		s.serveProbe(writer, request)
 		return
+	}
+	if request.Header.Get(headerForwarded) != "" && !isFromNode(request) {
+		request = request.Clone(request.Context())
+		request.Header.Del(headerForwarded)
 	}
 	if request.Method == http.MethodHead { // It is a read, and the server omits the body of the response.
 		request = request.Clone(request.Context())
@@ -92,6 +98,9 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	if request.Header.Get(client.HeaderIdempotencyKey) == "" {
 		// routeToLeader may send the change twice, so it needs a key.
 		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
+	}
+	if request.Header.Get(headerForwarded) != "" {
+		writer.Header().Set(headerSupportedVersion, fmt.Sprint(fleet.SupportedVersion))
 	}
 	route := s.routeWithAudit
 	switch request.URL.Path {

@@ -13,19 +13,19 @@ func listReserveWarnings(view *round.View, result *fleet.Result) []string {
 	if raise := view.State.Raises.Find(result.Raise); raise != nil {
 		return listRaiseForecastWarnings(view, raise)
 	}
-	raisedCount, firstSite := 0, ""
+	increasedCount, firstSite := 0, ""
 	for _, site := range result.Sites {
 		if view.State.GetRegularReserve(site) < view.State.Ledger.Rows[site].ClientReserve {
-			if raisedCount++; raisedCount == 1 {
+			if increasedCount++; increasedCount == 1 {
 				firstSite = view.State.Sites[site].ID
 			}
 		}
 	}
-	if raisedCount == 0 {
+	if increasedCount == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("at %d of the %d sites, such as %q, the reserve applies only after a temporary raise",
-		raisedCount, len(result.Sites), firstSite)}
+		increasedCount, len(result.Sites), firstSite)}
 }
 
 func listRaiseForecastWarnings(view *round.View, raise *fleet.Raise) []string {

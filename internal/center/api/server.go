@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/authority"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/reporting"
@@ -70,13 +71,14 @@ type Config struct {
 	Sampler    *sampling.Sampler
 	Reports    *reporting.Service
 	AuditQueue *audit.Queue
-	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
-	ServerTLS, ClientTLS *tls.Config
+	// ServerTLS serves the API. The result of NewClientTLS verifies the leader when a request is forwarded.
+	ServerTLS    *tls.Config
+	NewClientTLS func() *tls.Config
+	Authority    *authority.Distributor
 	// CertificateEpoch is the recovery epoch in the node's certificate.
 	CertificateEpoch uint64
-	// GetCertificateExpiry and AuthorityExpiry are exported as metrics.
-	GetCertificateExpiry func() time.Time
-	AuthorityExpiry      time.Time
+	// GetCertificateExpiry and GetAuthorityExpiry are exported as metrics.
+	GetCertificateExpiry, GetAuthorityExpiry func() time.Time
 	// Collectors supply further metrics.
 	Collectors []prometheus.Collector
 	// OpenStream opens an authenticated stream to Server.ServeStream of another node, on its peer port.
@@ -115,6 +117,7 @@ type Server struct {
 
 	cluster          Cluster
 	certificateEpoch uint64
+	authority        *authority.Distributor
 	members          atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
 	membershipMutex sync.Mutex
@@ -130,7 +133,7 @@ func New(settings Config) *Server {
 		backend: settings.Backend, telemetry: settings.Telemetry, node: settings.Node, cluster: settings.Cluster,
 		records: settings.Records, auditQueue: settings.AuditQueue, getCalendarTime: settings.GetCalendarTime,
 		sampler: settings.Sampler, reports: settings.Reports, settlement: settings.Settlement,
-		logger: settings.Logger, certificateEpoch: settings.CertificateEpoch,
+		logger: settings.Logger, certificateEpoch: settings.CertificateEpoch, authority: settings.Authority,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter, s.shedder = newCapabilityLimiter(), newLoadShedder(settings.Backend.IsOverloaded)
@@ -142,6 +145,7 @@ func New(settings Config) *Server {
 			s.metrics.requestDuration,
 			http.HandlerFunc(s.handleRequest),
 		),
+		ConnContext:       withConnection,
 		TLSConfig:         settings.ServerTLS.Clone(),
 		ReadHeaderTimeout: requestTimeout,
 		ReadTimeout:       transferTimeout,

@@ -122,5 +122,6 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		Setpoint:   view.GetSetpoint(index),
 		Conditions: presenter.ListSiteConditions(view, index, client.ConditionAny),
 		Reading:    presenter.ConvertLiveReading(view, index),
+		Controller: presenter.ConvertController(view, index),
 	}
 }

@@ -130,3 +130,30 @@ func TestStopIsRefusedOnlyForBadInputAndDuringAnUpgrade(t *testing.T) {
 	require.ErrorContains(t, err, "needs every voter upgraded")
 	require.Empty(t, requireValue(f.operator.ListStops(t.Context()))(t).Stops)
 }
+
+func TestStopListsEachAwardOnceWithItsEnd(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.runSeconds(1)
+	expectedEnds := map[uint64]time.Time{}
+	for index, delay := range []time.Duration{10 * time.Second, 5 * time.Hour} {
+		start := apitest.StartTime.Add(delay)
+		middle, end := start.Add(time.Hour), start.Add(2*time.Hour)
+		requireValue(f.operator.SubmitAward(t.Context(), client.AwardRequest{
+			Name:       fmt.Sprint("award-", index),
+			DurationMS: 60_000,
+			Intervals: []client.AwardInterval{
+				{Start: start, End: middle, Up: 2000},
+				{Start: middle, End: end, Up: 1000},
+			},
+		}))(t)
+		expectedEnds[uint64(index+1)] = end
+	}
+	f.runSeconds(15)
+	trades := requireValue(f.operator.Stop(t.Context(), client.StopRequest{Reason: "fire"}))(t).Stop.Trades
+	require.Len(t, trades, len(expectedEnds))
+	for _, trade := range trades {
+		require.Equal(t, []string{"award", "suspended"}, []string{trade.Kind, trade.Effect})
+		require.WithinDuration(t, expectedEnds[trade.ID], trade.End, 0)
+	}
+}

@@ -78,7 +78,7 @@ func (s *Server) checkTokenAtVoters(
 			continue
 		}
 		checks.Go(func() {
-			status, response, err := s.sendToNode(ctx, voter.ID, request, nil)
+			status, _, response, err := s.sendToNode(ctx, voter.ID, request, nil)
 			if err != nil && !slices.Contains(missing, voter.ID) {
 				failures[index] = newRefusal(client.CodeNoQuorum, "voter %d must check the token: %v", voter.ID, err)
 			} else if status == http.StatusUnauthorized {

@@ -22,7 +22,7 @@ const (
 // publicField matches the names of the fields whose values are recorded. Any other field may hold a secret.
 var publicField = regexp.MustCompile(`^(\w+_(w|wh|ms|percent|address|minutes)|id|name|role|region|start|mode|weight|` +
 	`replaces|tariff|time_zone|efficiency|wear_per_kwh|reserve_accounting|reference|price_per_mwh|month|` +
-	`group|scope|reason|missing_node_ids|standby_call_in_split)$`)
+	`group|scope|reason|missing_node_ids|standby_call_in_split|phase|authority_sha256|force)$`)
 
 // requestValues holds the name=value texts of a request by site ID. The empty ID has those that name no site.
 type requestValues map[string][]string

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -26,6 +27,7 @@ type Entry struct {
 // this node's sites (L1), and returns the other entries. Each wait for the lock can last a whole plan, so with a hold
 // for each entry, lease rounds and orders would queue behind small changes. See journal/leader-overload.md.
 func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
+	startedAt := tracing.ReadTime()
 	commands, err := n.decodeEntries(entries)
 	if err != nil {
 		return nil, err
@@ -44,6 +46,7 @@ func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
 		n.host.HandleEntry(command, &effects[position])
 	}
 	n.Unlock()
+	appliedAt := tracing.ReadTime()
 
 	// Only this goroutine changes the state, so it reads it without the lock.
 	merged := n.mergeEffects(entries, effects)
@@ -51,6 +54,8 @@ func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
 	n.deliverChanges(merged.Updated, merged.Revoked, func(site units.SiteIndex) (lease.Envelope, bool) {
 		return n.State.GetEnvelope(n.clusterID, site)
 	})
+	traceEntries(entries[len(commands)-1].Index, commands[len(commands)-1], len(merged.Updated),
+		[...]units.Instant{startedAt, decodedAt, lockedAt, appliedAt, tracing.ReadTime()})
 	for position := range effects {
 		for _, site := range effects[position].Revoked {
 			// docs/recovery.md reads these lines to repeat the changes that a backup lacks.

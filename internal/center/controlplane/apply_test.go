@@ -77,3 +77,28 @@ func TestFollowerSharesOnlyTheOverloadOfTheLeader(t *testing.T) {
 	c.advanceTime(leaderOverloadDuration)
 	require.False(t, c.node.IsOverloaded())
 }
+
+func TestPlansAndStatusesWaitForPrioritizedEntries(t *testing.T) {
+	for name, run := range map[string]func(*testCenter){
+		"plan": func(c *testCenter) { _, _ = c.node.PlanRounds() },
+		"statuses": func(c *testCenter) {
+			c.node.HandleBatches(Incoming{From: 2, Batch: &contact.Batch{Incarnation: 1}, ReceivedAt: c.now})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, done := startCenter(t), make(chan struct{})
+			c.node.PrioritizeEntries(func() {
+				go func() {
+					defer close(done)
+					run(c)
+				}()
+				select {
+				case <-done:
+					t.Error("the call returned while entries were being applied")
+				case <-time.After(50 * time.Millisecond):
+				}
+			})
+			<-done
+		})
+	}
+}

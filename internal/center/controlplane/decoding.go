@@ -1,93 +1,82 @@
 package controlplane
 
 import (
-	"sync"
-
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// maxDecodedRecordCount bounds the records that are decoded before they are stored. It covers all sites of three
-	// gateways, so that a new leader decodes their first chunks in parallel.
-	maxDecodedRecordCount = 1 << 16
-	// minParallelByteCount is the size of one sender's chunks, about 700 records, that is worth a goroutine.
-	minParallelByteCount = 16 << 10
+	// A group of batches is decoded before it is stored, and gets at least one turn of the lock. It has at most
+	// minGroupLimit records, or 1/groupDivisor of the fleet, which are the reports of 0.5 s. With fewer, statuses that
+	// take turns with long rounds stay late. See journal/million-on-several-machines.md.
+	minGroupLimit = 1 << 16
+	groupDivisor  = 4
+	// recordsPerDecoder is the number of records, about 0.5 ms of work, that is worth a goroutine.
+	recordsPerDecoder = 700
 )
-
-// recordBuffers holds a *[]contact.StatusRecord for each chunk of a recent backlog. Without it, a backlog would make half
-// of the leader's garbage. See journal/million-sites.md.
-var recordBuffers = sync.Pool{New: func() any { return new([]contact.StatusRecord) }}
-
-// senderBatches holds the batches of one node, which must be decoded in order.
-type senderBatches struct {
-	batches   []Incoming
-	byteCount int
-}
 
 // decodeBatches decodes the records of the first batches, which stay valid until the next call. It leaves out the
 // batches and the records whose values no node can have sent (R5). It needs no lock of the replica.
 func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming) {
-	for _, buffer := range n.decodedRecords {
-		recordBuffers.Put(buffer)
-	}
-	decoded, n.decodedRecords = batches[:0], nil
-	var chunked []*contact.Batch
-	for recordCount := 0; len(batches) > 0 && recordCount < maxDecodedRecordCount; batches = batches[1:] {
-		incoming := batches[0]
+	n.stateMutex.RLock()
+	limit := max(minGroupLimit, len(n.State.Sites)/groupDivisor)
+	n.stateMutex.RUnlock()
+	var counts []int
+	recordCount := 0
+	for decoded = batches[:0]; len(batches) > 0 && recordCount < limit; batches = batches[1:] {
+		incoming, count := batches[0], 0
 		if batch := incoming.Batch; batch != nil {
 			if n.logInvalidInput(incoming.From, session.ValidateEcho(batch.Echo)) {
 				continue
 			}
-			batch.Records, recordCount = nil, recordCount+contact.EstimateRecordCount(batch.Part.Chunk)
-			if len(batch.Part.Chunk) > 0 {
-				buffer, _ := recordBuffers.Get().(*[]contact.StatusRecord)
-				batch.Records, chunked, n.decodedRecords = (*buffer)[:0], append(
-					chunked,
-					batch,
-				), append(
-					n.decodedRecords,
-					buffer,
-				)
-			}
+			count = contact.CountRecords(batch.Part.Chunk)
 		}
-		decoded = append(decoded, incoming)
+		decoded, counts, recordCount = append(decoded, incoming), append(counts, count), recordCount+count
 	}
-	n.streamsMutex.Lock()
-	defer n.streamsMutex.Unlock()
-	senders := groupBySender(decoded)
-	for _, sender := range senders {
-		n.streams.AddPeer(sender.batches[0].From)
+	// With a buffer for each chunk, those of a backlog took more memory than the table of all statuses.
+	// See journal/leader-takeover.md.
+	if len(n.decodedRecords) < recordCount {
+		n.decodedRecords = make([]contact.StatusRecord, max(recordCount, min(4*recordCount, limit*17/16)))
 	}
-	var decoders sync.WaitGroup
-	for index, sender := range senders {
-		if sender.byteCount >= minParallelByteCount && index < len(senders)-1 {
-			decoders.Go(func() { n.decodeRecords(sender.batches) })
-		} else {
-			n.decodeRecords(sender.batches)
+	buffer := n.decodedRecords
+	for index, count := range counts {
+		if batch := decoded[index].Batch; batch != nil {
+			batch.Records, buffer = buffer[:0:count], buffer[count:]
 		}
 	}
-	decoders.Wait()
-	for index, batch := range chunked {
-		*n.decodedRecords[index] = batch.Records
-	}
+	n.decodeGroup(groupBySender(decoded), recordCount)
 	return decoded, batches
 }
 
-// groupBySender leaves out the resets of connections.
-func groupBySender(batches []Incoming) (senders []senderBatches) {
+// decodeGroup leaves processors to the planner and the log, unless the group is a backlog.
+func (n *Node) decodeGroup(senders [][]Incoming, recordCount int) {
+	n.streamsMutex.Lock()
+	defer n.streamsMutex.Unlock()
+	for _, batches := range senders {
+		n.streams.AddPeer(batches[0].From)
+	}
+	workerCount := recordCount / recordsPerDecoder
+	if recordCount < minGroupLimit {
+		workerCount = min(workerCount, parallel.CountHalfOfProcessors()+1)
+	}
+	parallel.RunParts(len(senders), 1, workerCount, func(index, _ int) { n.decodeRecords(senders[index]) })
+}
+
+// groupBySender returns the batches of each node, which must be decoded in order. It leaves out the resets of
+// connections.
+func groupBySender(batches []Incoming) (senders [][]Incoming) {
 	positions := map[units.NodeID]int{}
 	for _, incoming := range batches {
 		if incoming.Batch == nil {
 			continue
 		}
 		if _, exists := positions[incoming.From]; !exists {
-			positions[incoming.From], senders = len(senders), append(senders, senderBatches{})
+			positions[incoming.From], senders = len(senders), append(senders, nil)
 		}
-		sender := &senders[positions[incoming.From]]
-		sender.batches = append(sender.batches, incoming)
-		sender.byteCount += len(incoming.Batch.Part.Chunk)
+		position := positions[incoming.From]
+		senders[position] = append(senders[position], incoming)
 	}
 	return senders
 }

@@ -81,7 +81,7 @@ func TestBacklogOfSeveralSendersIsStoredWhole(t *testing.T) {
 	for sequence := uint64(1); sequence <= 2; sequence++ {
 		backlog := reportSites(senders, siteCount, sequence)
 		require.Greater(t, len(backlog), siteCount/4096, "each sender has several chunks")
-		require.Greater(t, len(backlog[0].Batch.Part.Chunk), minParallelByteCount)
+		require.Equal(t, 4096, contact.CountRecords(backlog[0].Batch.Part.Chunk))
 		leader.HandleBatches(backlog...)
 		require.Len(t, leader.Contacts.Records, siteCount)
 		for site := range leader.Contacts.Records {
@@ -186,4 +186,15 @@ func TestLateBacklogIsStoredInOneHoldOfTheLock(t *testing.T) {
 		require.Len(t, leader.Contacts.Records, siteCount)
 		require.Equal(t, expectedCount, host.holdCount, "holds after a delay of %v", delay)
 	}
+}
+
+func TestLateBacklogOfALargeFleetIsStoredInOneHoldOfTheLock(t *testing.T) {
+	const siteCount = 400_000
+	leader, senders := connectSenders(t, 32)
+	host := &holdCountingHost{now: units.Instant(1).Add(time.Second)}
+	leader.host, leader.State.Sites = host, make([]fleet.Site, siteCount)
+	leader.HandleBatches(reportSites(senders, siteCount/4, 1)...)
+	require.Len(t, leader.Contacts.Records, siteCount/4)
+	require.Equal(t, 1, host.holdCount)
+	require.True(t, leader.decodedRecords[siteCount/4-1].IsKnown(), "the records fill one buffer without gaps")
 }

@@ -7,6 +7,8 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -97,9 +99,9 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var orphans []contact.StatusRecord
 	var divergences []contact.Divergence
 	var probeToken uint64
-	n.Lock()
+	n.lockAfterEntries()
 	n.recordsMutex.Lock()
-	now := n.host.ReadClocks().Now
+	lockedAt, now := tracing.ReadTime(), n.host.ReadClocks().Now
 	delay := now.Sub(batches[0].ReceivedAt)
 	n.recordDelay(delay, now)
 	n.Contacts.SetInputDelay(delay, now)
@@ -120,6 +122,7 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	}
 	n.recordsMutex.Unlock()
 	n.Unlock()
+	traceStep(history.SpanStore, lockedAt)
 	for index := range orphans {
 		n.HandleRecord(&orphans[index], false)
 	}

@@ -121,6 +121,7 @@ func FuzzPeerBatch(f *testing.F) {
 		exchange.Receive(1, request, c.now)
 
 		corruptField(t, &record, firstField, firstOffset)
+		record.Site = min(record.Site, 1<<24) // The sender allocates a table up to that index.
 		outbox.AddRecord(&record)
 		sent := createBatch()
 		require.NotEmpty(t, sent.Part.Chunk)

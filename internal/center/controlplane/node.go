@@ -17,6 +17,8 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/control/statehash"
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -59,6 +61,9 @@ type Node struct {
 	// A change of Contacts.Records holds recordsMutex too. A copy of them takes only that, so it never waits for a plan.
 	recordsMutex sync.RWMutex
 
+	// entryMutex protects no data. PrioritizeEntries holds it.
+	entryMutex sync.Mutex
+
 	submissions submissionQueue
 
 	clusterID lease.ClusterID
@@ -69,15 +74,15 @@ type Node struct {
 	outboxMutex, streamsMutex sync.Mutex
 	outbox                    contact.Outbox
 	streams                   *contact.Streams
-	// decodedRecords holds the buffers of decodeBatches.
-	decodedRecords []*[]contact.StatusRecord
+	// decodedRecords is the buffer of decodeBatches.
+	decodedRecords []contact.StatusRecord
 	// ownRecords is a buffer, and outboxCursor marks what Contacts has of outbox. Only FlushRecords uses them.
 	ownRecords   []contact.StatusRecord
 	outboxCursor uint64
 	// probeToken is that of a probe for the next FlushRecords, or 0.
 	probeToken atomic.Uint64
 	// overloadedUntil and leaderOverloadedUntil are the units.Instant at which an overload of this node, and one that the
-	// leader has reported, ends. Only holders of the lock change them.
+	// leader has reported, ends.
 	overloadedUntil, leaderOverloadedUntil atomic.Int64
 	// invalidInputLog limits the log records about invalid batches.
 	invalidInputLog rate.Sometimes
@@ -151,18 +156,23 @@ func (n *Node) setLeaderTerm(term uint64) {
 // PlanRounds proposes the leader's next entries, and returns the latest time for the next call, or 0.
 // If the log refuses one, the leader forgets its rounds in flight, and waiting requests are repeated.
 func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
-	n.Lock()
+	n.lockAfterEntries()
+	lockedAt := tracing.ReadTime()
 	n.submissions.runSteps()
 	term, plan := n.GetLeaderTerm(), n.Plan(n.host.ReadClocks())
 	for _, change := range n.TakeAbandonedChanges() {
 		n.host.AbandonChange(&change)
 	}
 	n.Unlock()
+	traceStep(history.SpanPlan, lockedAt)
 	for _, command := range plan.Commands {
+		span := history.Span{Kind: history.SpanPropose, Start: tracing.ReadTime(), Count: len(command.Setpoints)}
 		if err := n.host.ProposeCommand(term, command); err != nil {
 			n.restartLeader(term)
 			return 0, fmt.Errorf("propose a round in term %d: %w", term, err)
 		}
+		span.End = tracing.ReadTime()
+		traceCommand(span, command)
 	}
 	if plan.ProbeToken != 0 {
 		n.probeToken.Store(plan.ProbeToken)

@@ -17,10 +17,9 @@ const (
 )
 
 // recordDelay notes that statuses or entries have waited for delay. The node is overloaded for twice as long.
-// The caller holds the lock.
 func (n *Node) recordDelay(delay time.Duration, now units.Instant) {
 	if delay >= overloadDelay {
-		n.overloadedUntil.Store(max(n.overloadedUntil.Load(), int64(now.Add(min(2*delay, maxOverloadDuration)))))
+		n.ShedLoadUntil(now.Add(min(2*delay, maxOverloadDuration)))
 	}
 }
 
@@ -28,4 +27,11 @@ func (n *Node) recordDelay(delay time.Duration, now units.Instant) {
 // other work must yield to them. It takes no lock.
 func (n *Node) IsOverloaded() bool {
 	return int64(n.host.ReadClocks().Now) < max(n.overloadedUntil.Load(), n.leaderOverloadedUntil.Load())
+}
+
+// ShedLoadUntil makes this node overloaded until the given time, unless it already is for longer.
+func (n *Node) ShedLoadUntil(end units.Instant) {
+	for previous := n.overloadedUntil.Load(); previous < int64(end); previous = n.overloadedUntil.Load() {
+		n.overloadedUntil.CompareAndSwap(previous, int64(end))
+	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -13,31 +12,37 @@ import (
 // A record's site index sizes the table of statuses. The site's next report replaces a dropped record.
 const maxUnappliedSiteCount = 1 << 17
 
+// recordsPerHold keeps a hold of stateMutex near 50 µs, because an entry waits for it under the replica's lock.
+const recordsPerHold = 256
+
 func (n *Node) removeInvalidRecords(from units.NodeID, batch *contact.Batch) {
-	n.stateMutex.RLock()
-	defer n.stateMutex.RUnlock()
-	sites := n.State.Sites
-	endIndex := units.SiteIndex(len(sites) + maxUnappliedSiteCount)
 	validCount := 0
-	for index := range batch.Records {
-		record := &batch.Records[index]
-		if int(record.Site) < len(sites) {
-			prefetch.Value(&sites[record.Site].RatedPower)
+	for first := 0; first < len(batch.Records); first += recordsPerHold {
+		n.stateMutex.RLock()
+		siteCount := units.SiteIndex(len(n.State.Sites))
+		var ratedPowers [recordsPerHold]units.Watts
+		records := batch.Records[first:min(first+recordsPerHold, len(batch.Records))]
+		for index := range records {
+			if site := records[index].Site; site < siteCount {
+				ratedPowers[index] = n.State.GetRatedPower(site)
+			}
 		}
-		if n.logInvalidInput(from, validateRecord(record, endIndex)) {
-			continue
+		n.stateMutex.RUnlock()
+		for index := range records {
+			record := &records[index]
+			if n.logInvalidInput(from, validateRecord(record, siteCount+maxUnappliedSiteCount)) {
+				continue
+			}
+			if record.Site < siteCount {
+				session.LimitRelayedPowers(&record.Status, ratedPowers[index])
+			}
+			if validCount != first+index {
+				batch.Records[validCount] = *record
+			}
+			validCount++
 		}
-		if validCount != index {
-			batch.Records[validCount] = *record
-		}
-		validCount++
 	}
 	batch.Records = batch.Records[:validCount]
-	for index := range batch.Records {
-		if record := &batch.Records[index]; int(record.Site) < len(sites) {
-			session.LimitRelayedPowers(&record.Status, sites[record.Site].RatedPower)
-		}
-	}
 }
 
 func validateRecord(record *contact.StatusRecord, endIndex units.SiteIndex) error {

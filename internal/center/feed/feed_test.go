@@ -271,7 +271,7 @@ func TestGatewayLeavesSilentVoterAsSoonAsAnotherHasANewLeader(t *testing.T) {
 	require.EqualValues(t, 1, selector.selectVoter(now, 2))
 }
 
-func TestGatewaysSpreadOverTheAvailableVoters(t *testing.T) {
+func TestGatewaysSpreadOverTheAvailableFollowers(t *testing.T) {
 	c := startCluster(t, 1, 12)
 	countGateways := func() (counts []int) {
 		for _, voter := range c.voters {
@@ -279,10 +279,22 @@ func TestGatewaysSpreadOverTheAvailableVoters(t *testing.T) {
 		}
 		return counts
 	}
-	require.Equal(t, []int{4, 4, 4}, countGateways())
+	require.Equal(t, []int{0, 6, 6}, countGateways())
+
+	for _, voter := range c.voters {
+		voter.SetStatus(replica.Status{Leader: 2, Term: 2, CaughtUp: true, HasQuorum: true})
+	}
+	c.advanceTime(time.Second)
+	require.Equal(t, []int{0, 6, 6}, countGateways(), "no gateway moves in a failover")
+	c.advanceTime(returnDelay)
+	require.Equal(t, []int{6, 0, 6}, countGateways())
+
 	c.voters[0].SetStatus(replica.Status{})
 	c.exchangeMessages()
-	require.Equal(t, []int{0, 6, 6}, countGateways())
+	require.Equal(t, []int{0, 0, 12}, countGateways())
+	c.voters[2].SetStatus(replica.Status{})
+	c.exchangeMessages()
+	require.Equal(t, []int{0, 12, 0}, countGateways())
 }
 
 func TestGatewayLeavesSlowVoterUnlessNoOtherIsAvailable(t *testing.T) {

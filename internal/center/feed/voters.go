@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// returnDelay is the time for which a preferred voter must be available before a gateway moves to it.
+	// returnDelay is the time for which a preferred voter must be available, in one term, before a gateway moves to it.
 	returnDelay = 10 * time.Second
 	// termDelay is the time in which a voter that is not cut off learns of a new leader.
 	termDelay = 2 * replica.HeartbeatInterval
@@ -22,6 +23,7 @@ type voterState struct {
 	// leaderTerm is the newest term in which the voter knew a leader, and leaderTermAt the first answer that said so.
 	leaderTerm   uint64
 	leaderTermAt units.Instant
+	isLeader     bool
 	// slowUntil is returnDelay after the voter last reported that it is much slower than its peers.
 	slowUntil units.Instant
 }
@@ -30,7 +32,8 @@ func (v *voterState) isAvailable(now units.Instant) bool {
 	return v.lastAnswerAt != 0 && now.Sub(v.lastAnswerAt) <= replica.LeaderTimeout
 }
 
-// voterSelector spreads gateways with consecutive IDs evenly over the voters, also while one of those is down.
+// voterSelector spreads gateways with consecutive IDs evenly over the followers. The leader is the busiest voter, and
+// its gateways would have to move at a failover, so it is the last choice. See journal/where-the-time-goes.md.
 type voterSelector struct {
 	self    units.NodeID
 	members []replica.Member
@@ -69,7 +72,7 @@ func (s *voterSelector) markAvailable(id units.NodeID, status replica.Status, no
 		if !voter.isAvailable(now) {
 			voter.availableAt = now
 		}
-		voter.lastAnswerAt = now
+		voter.lastAnswerAt, voter.isLeader = now, status.Leader == id
 		if status.Leader != 0 && status.Term != voter.leaderTerm {
 			voter.leaderTerm, voter.leaderTermAt = status.Term, now
 		}
@@ -102,11 +105,22 @@ func (s *voterSelector) hasBetterAlternative(voter *voterState, now units.Instan
 func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) units.NodeID {
 	followed := s.findVoter(current)
 	mustMove := followed == nil || s.hasBetterAlternative(followed, now)
+	var electedAt units.Instant // An optional move would add to the load of a failover.
 	for _, voter := range s.voters {
-		isReady := voter.isAvailable(now) && (mustMove || now.Sub(voter.availableAt) >= returnDelay)
-		if (isReady || voter.id == current) && !s.hasBetterAlternative(&voter, now) {
-			return voter.id
+		if voter.isLeader {
+			electedAt = max(electedAt, voter.leaderTermAt)
 		}
 	}
-	return current
+	var leader units.NodeID
+	for _, voter := range s.voters {
+		isReady := voter.isAvailable(now) && (mustMove || now.Sub(max(voter.availableAt, electedAt)) >= returnDelay)
+		switch {
+		case !isReady && voter.id != current || s.hasBetterAlternative(&voter, now):
+		case !voter.isLeader:
+			return voter.id
+		default:
+			leader = voter.id
+		}
+	}
+	return cmp.Or(leader, current)
 }

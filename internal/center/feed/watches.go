@@ -3,6 +3,7 @@ package feed
 import (
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -124,13 +125,23 @@ func (t watchTable) removeStream(s *stream) {
 	}
 }
 
+// prefetchWatches prefetches a later element of watches, and the site of one that an earlier call has prefetched.
+func prefetchWatches(watches []*watch, state *fleet.State) {
+	const distance = prefetch.Distance / 2
+	if len(watches) > 2*distance {
+		prefetch.Value(watches[2*distance])
+		state.PrefetchEnvelope(watches[distance].access.Index)
+	}
+}
+
 // encodeChanges brings watches up to date, and returns the update that does the same on their gateway.
 func encodeChanges(watches []*watch, state *fleet.State, cluster lease.ClusterID) *update {
 	const typicalChangeSize = 8
 	var result update
 	var lastSite units.SiteIndex
 	result.changes = string(codec.Append(make([]byte, 0, typicalChangeSize*len(watches)), func(c *codec.Codec) {
-		for _, w := range watches {
+		for position, w := range watches {
+			prefetchWatches(watches[position:], state)
 			previous := *w
 			w.readSite(state, cluster, w.access.Index)
 			if w.access == previous.access && w.envelope.Version == previous.envelope.Version {

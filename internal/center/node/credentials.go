@@ -11,10 +11,14 @@ import (
 )
 
 // startRenewal keeps the node's own certificate valid until ctx ends. It needs no other node.
-func startRenewal(ctx context.Context, options Options, credentials *auth.Credentials, issuer *auth.Authority) {
+func startRenewal(ctx context.Context, options Options, credentials *auth.Credentials) {
 	auth.Renewal{
 		Credentials: credentials, CertificateFile: options.Node.CertificateFile, Logger: options.Logger,
 		RequestCertificate: func(context.Context) ([]byte, error) {
+			issuer, err := credentials.OpenIssuer()
+			if err != nil {
+				return nil, err
+			}
 			return issuer.RenewCertificate(credentials.GetCertificate().Leaf)
 		},
 	}.Start(ctx)

@@ -11,7 +11,9 @@ import (
 
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/feed"
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/peer"
@@ -20,6 +22,9 @@ import (
 
 // feedFlushPause lets the admissions of a reconnect storm share a request.
 const feedFlushPause = time.Millisecond
+
+// minTracedPartSize selects the later updates of a large entry, which repeat its index, from the heartbeats.
+const minTracedPartSize = 1 << 10
 
 // handleFeedMessages passes the feed's messages to handle, and logs its errors.
 func handleFeedMessages(transport *peer.Transport, logger *slog.Logger, handle func(units.NodeID, []byte) error) {
@@ -75,7 +80,14 @@ func (f *feedFollower) run(ctx context.Context, transport *peer.Transport) {
 	subscriber := f.gateway.Subscriber
 	transport.HandleDisconnect(channelFeed, subscriber.HandleReset)
 	handleFeedMessages(transport, f.logger, func(from units.NodeID, payload []byte) error {
-		return subscriber.HandleUpdate(clock.Now(), from, payload)
+		now, previousIndex := clock.Now(), f.Progress().AppliedIndex
+		err := subscriber.HandleUpdate(now, from, payload)
+		if index := f.Progress().AppliedIndex; index > previousIndex || len(payload) >= minTracedPartSize {
+			tracing.RecordSpan(history.Span{
+				Kind: history.SpanFeed, Start: now, End: tracing.ReadTime(), Index: index, Count: len(payload),
+			})
+		}
+		return err
 	})
 	for ticks := time.Tick(replica.HeartbeatInterval); ; time.Sleep(feedFlushPause) {
 		subscriber.Flush(clock.Now())

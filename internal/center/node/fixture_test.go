@@ -63,7 +63,7 @@ func newFixture(t *testing.T) *fixture {
 	f.node.Members, f.node.DataDirectory = f.node.Members[:1], filepath.Join(f.dataDirectory, "center")
 	credentials, err := auth.LoadCredentials(f.node.CAFile, f.node.CertificateFile, f.node.KeyFile)
 	require.NoError(t, err)
-	f.token, f.transport = profile.Token, &http.Transport{TLSClientConfig: &tls.Config{RootCAs: credentials.Roots}}
+	f.token, f.transport = profile.Token, &http.Transport{TLSClientConfig: &tls.Config{RootCAs: credentials.GetRoots()}}
 
 	sitePath := filepath.Join(keyDirectory, "site.json")
 	require.NoError(t, siteconfig.Save(sitePath, siteconfig.Config{

@@ -97,7 +97,9 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 // both, so the change can be cancelled until then. The telemetry log repeats only steps that the control log has taken.
 func (s *supervisor) constrainMemberships(control consensus.Membership) {
 	ready, _ := s.readyNodes.Load().([]units.NodeID)
-	s.log.group.SetConstraints(replica.Constraints{Ready: ready, Removable: replica.ListIDs(control.Members)})
+	s.log.group.SetConstraints(replica.Constraints{
+		Ready: ready, Removable: replica.ListIDs(control.Members), IsUnready: !s.readings.IsCaughtUp(),
+	})
 	s.readings.Group().SetConstraints(
 		replica.Constraints{Ready: replica.ListIDs(control.ListVoters()), Removable: control.Removed},
 	)

@@ -19,6 +19,7 @@ import (
 	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/authority"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/openadr"
@@ -50,6 +51,7 @@ const (
 	channelPlacement
 	channelRequests
 	channelPlanning
+	channelAuthority
 )
 
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through
@@ -74,12 +76,11 @@ type Options struct {
 // node connects the parts of a running node, each of which has one job, and starts their workers.
 type node struct {
 	Options
-	credentials     *auth.Credentials
-	issuer          *auth.Authority
-	authorityExpiry time.Time
-	transport       *peer.Transport
-	readings        *telemetry.Service
-	log             controlLog
+	credentials *auth.Credentials
+	distributor *authority.Distributor
+	transport   *peer.Transport
+	readings    *telemetry.Service
+	log         controlLog
 
 	plane      *controlplane.Node
 	host       *controlHost
@@ -88,6 +89,7 @@ type node struct {
 	proposer   *proposer
 	supervisor *supervisor
 	watchdog   watchdog
+	takeover   takeoverGate
 	timings    *nodeTimings
 	backend    *apiBackend
 	// follower is nil on a voter.
@@ -106,13 +108,14 @@ type periodicJob struct {
 	failureMessage string
 }
 
-func (j periodicJob) run(ctx context.Context, logger *slog.Logger) {
+func (j periodicJob) run(ctx context.Context, gate *takeoverGate, logger *slog.Logger) {
 	for ticks := time.Tick(j.interval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
+		gate.waitUntilOpen()
 		if err := j.runOnce(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn(j.failureMessage, "error", err)
 		}
@@ -139,8 +142,7 @@ func runNode(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	issuer, err := credentials.OpenIssuer()
-	if err != nil {
+	if _, err := credentials.OpenIssuer(); err != nil {
 		return err
 	}
 	if !settings.IsGateway() {
@@ -158,10 +160,7 @@ func runNode(ctx context.Context, options Options) error {
 	}
 	peerListener, siteListener, apiListener := listeners[0], listeners[1], listeners[2]
 
-	n := &node{Options: options, credentials: credentials, issuer: issuer}
-	if n.authorityExpiry, err = issuer.ReadExpiry(settings.CAFile); err != nil {
-		return err
-	}
+	n := &node{Options: options, credentials: credentials, takeover: takeoverGate{started: make(signal, 1)}}
 	n.transport = peer.Start(
 		peer.Config{
 			ID:          settings.ID,
@@ -202,6 +201,7 @@ func runNode(ctx context.Context, options Options) error {
 		return fmt.Errorf("configure telemetry: %w", err)
 	}
 	defer n.readings.Close()
+	n.createDistributor()
 	n.createControlParts()
 	n.createOperatorAPI()
 	if err := n.createSiteServer(); err != nil {
@@ -239,7 +239,9 @@ func (n *node) createControlParts() {
 		watchdog: &n.watchdog, reads: reads,
 	}
 	standbyLog.alarms = alarming.NewRecorder(n.backend, n.readings)
-	standbyLog.alarms.AuthorityExpiry, standbyLog.alarms.GetNodeHealth = n.authorityExpiry, n.timings.getHealth
+	standbyLog.alarms.GetNodeHealth = n.timings.getHealth
+	standbyLog.alarms.GetAuthorityExpiry = n.credentials.GetAuthorityExpiry
+	standbyLog.alarms.DescribeReplacement = n.distributor.DescribeUnfinished
 	n.machine = &stateMachine{
 		plane:     replica,
 		admission: admission,
@@ -272,6 +274,7 @@ func (n *node) createControlParts() {
 
 func (n *node) createOperatorAPI() {
 	settlements, auditQueue := settlement.NewService(n.readings, n.readings), &audit.Queue{}
+	settlements.IsOverloaded = n.backend.IsOverloaded
 	sampler := sampling.NewSampler(n.backend, n.Logger)
 	reports := reporting.NewService(n.backend, n.readings, settlements)
 	n.operatorAPI = api.New(api.Config{
@@ -288,10 +291,11 @@ func (n *node) createOperatorAPI() {
 		GetCalendarTime:      n.backend.plane.GetCalendarTime,
 		CertificateEpoch:     n.credentials.GetEpoch(),
 		GetCertificateExpiry: n.credentials.GetExpiry,
-		AuthorityExpiry:      n.authorityExpiry,
+		GetAuthorityExpiry:   n.credentials.GetAuthorityExpiry,
+		Authority:            n.distributor,
 		Collectors:           []prometheus.Collector{n.timings},
 		ServerTLS:            n.credentials.NewAPIServerConfig(),
-		ClientTLS:            n.credentials.NewClientConfig(),
+		NewClientTLS:         n.credentials.NewClientConfig,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
 		},
@@ -349,7 +353,9 @@ func (n *node) createSiteServer() error {
 		handler = n.follower.gateway
 	}
 	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
-	certifier := enrollment.Server{Issuer: n.issuer, Registry: registry, GetCalendarTime: n.plane.GetCalendarTime}
+	certifier := enrollment.Server{
+		Credentials: n.credentials, Registry: registry, GetCalendarTime: n.plane.GetCalendarTime,
+	}
 	n.sites = siteserver.New(siteserver.Config{
 		Sessions: session.Config{
 			ClusterID: n.Node.ClusterID,
@@ -361,6 +367,7 @@ func (n *node) createSiteServer() error {
 		Logger:          n.Logger,
 		DescriptorLimit: descriptorLimit,
 		TLS:             enrollment.NewListenerConfig(n.credentials),
+		Credentials:     n.credentials,
 		ServeEnrollment: certifier.ServeConnection,
 		Address:         n.Node.GetSiteAddress(),
 		IsGateway:       n.Node.IsGateway(),
@@ -378,9 +385,9 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	defer workers.Wait()
 	defer n.operatorAPI.Close()
 	defer cancel()
-	startRenewal(ctx, n.Options, n.credentials, n.issuer)
+	startRenewal(ctx, n.Options, n.credentials)
 	for _, job := range n.jobs {
-		workers.Go(func() { job.run(ctx, n.Logger) })
+		workers.Go(func() { job.run(ctx, &n.takeover, n.Logger) })
 	}
 	var logFailure <-chan struct{}
 	if n.follower != nil {
@@ -395,7 +402,11 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	workers.Go(func() { n.proposer.run(ctx) })
 	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
 	workers.Go(func() { n.limitHeapGrowth(ctx) })
+	workers.Go(func() { n.addSpareProcessors(ctx) })
+	workers.Go(func() { n.watchTakeovers(ctx) })
+	workers.Go(func() { n.handOverIfStarved(ctx) })
 	workerResults := make(chan error, 3)
+	n.transport.Handle(channelAuthority, n.distributor.HandleMessage)
 	n.transport.HandleStream(channelRequests, n.operatorAPI.ServeStream)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
 	workers.Go(func() {
@@ -431,7 +442,7 @@ func (n *node) openControlLog() (err error) {
 	n.log.group, err = consensus.Open(consensus.Config{
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
 		StateMachine: consensus.NewFileStateMachine(directory, n.machine), OnStatus: n.machine.handleStatus,
-		Logger: logger, CheckpointBytes: controlCheckpointBytes,
+		Logger: logger, CheckpointBytes: controlCheckpointBytes, TracesWrites: true,
 		WitnessPath: n.Node.GetWitnessPath(config.ControlDirectory),
 	})
 	n.log.logReader = n.log.group

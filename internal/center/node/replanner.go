@@ -103,8 +103,8 @@ func (r *replanWorker) startPasses(ctx context.Context) {
 	}
 }
 
-func (r *replanWorker) listVoters() []units.NodeID {
-	return replica.ListIDs(r.log.Membership().ListVoters())
+func (n *node) listVoters() []units.NodeID {
+	return replica.ListIDs(n.log.Membership().ListVoters())
 }
 
 func (r *replanWorker) ListFollowers() []units.NodeID {

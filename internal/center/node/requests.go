@@ -11,6 +11,9 @@ import (
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/platform/tracing"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
@@ -26,9 +29,11 @@ type changeIdentity struct {
 
 // waiter is shared by all attempts of one change. It ends with either result or err.
 type waiter struct {
-	done   chan struct{}
-	result *fleet.Result
-	err    error
+	// admittedAt is a result of tracing.ReadTime.
+	admittedAt units.Instant
+	done       chan struct{}
+	result     *fleet.Result
+	err        error
 	// byteCount is the size of the encoded change.
 	byteCount int
 }
@@ -63,6 +68,7 @@ func newSubmission(change fleet.Change) (*submission, error) {
 
 // Submit implements api.Backend.
 func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
+	arrivedAt := tracing.ReadTime()
 	submitted, err := newSubmission(change)
 	if err != nil {
 		return nil, err
@@ -75,6 +81,12 @@ func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.R
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-pending.done:
+	}
+	if change.PlaceOrder != nil && pending.result != nil {
+		tracing.RecordSpan(history.Span{
+			Kind: history.SpanAdmission, Start: min(arrivedAt, pending.admittedAt), End: pending.admittedAt,
+			Index: pending.result.Version.Index,
+		})
 	}
 	return pending.result, pending.err
 }
@@ -112,7 +124,9 @@ func (q *changeQueue) admitChange(submitted *submission) (*waiter, error) {
 	case !q.plane.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
-		q.waiters[identity] = &waiter{done: make(chan struct{}), byteCount: submitted.byteCount}
+		q.waiters[identity] = &waiter{
+			done: make(chan struct{}), byteCount: submitted.byteCount, admittedAt: tracing.ReadTime(),
+		}
 		q.waitingByteCount += submitted.byteCount
 	}
 	return q.waiters[identity], nil

@@ -14,6 +14,8 @@ import (
 // stateMachine passes the entries, snapshots and status of the control log to the replica.
 // It implements consensus.MemoryState.
 type stateMachine struct {
+	// isLeader is that of the newest status, which arrives between two calls of Apply.
+	isLeader  bool
 	plane     *controlplane.Node
 	reads     *readreplica.Replica
 	admission *siteAdmission
@@ -29,7 +31,18 @@ type stateMachine struct {
 func (m *stateMachine) Apply(entry consensus.Entry) (err error) {
 	m.reads.QueueEntry(entry.Index, entry.Term, entry.Data)
 	m.deferred = append(m.deferred, controlplane.Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data})
-	for !entry.HasSuccessor && len(m.deferred) > 0 && err == nil {
+	switch {
+	case entry.HasSuccessor:
+	case m.isLeader: // A follower that catches up must still hear the other nodes.
+		m.plane.PrioritizeEntries(func() { err = m.applyDeferred() })
+	default:
+		err = m.applyDeferred()
+	}
+	return err
+}
+
+func (m *stateMachine) applyDeferred() (err error) {
+	for len(m.deferred) > 0 && err == nil {
 		m.monitor.startStep()
 		m.deferred, err = m.plane.ApplyEntries(m.deferred)
 		m.monitor.endStep()
@@ -53,6 +66,7 @@ func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 }
 
 func (m *stateMachine) handleStatus(status consensus.Status) {
+	m.isLeader = status.IsLeader
 	logStatus(m.logger, status)
 	m.admission.setCaughtUp(status.CaughtUp)
 	m.plane.Publisher.SetStatus(status)

@@ -29,10 +29,8 @@ type flow struct {
 }
 
 // divideSites sets the targets of hosts to equal parts of siteCount, within their capacities. It returns the rest.
-func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount float64) (restCount float64) {
-	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b NodeStatus) int {
-		return cmp.Compare(a.Capacity, b.Capacity)
-	})
+func divideSites(targets map[units.NodeID]float64, hosts []*NodeStatus, siteCount float64) (restCount float64) {
+	slices.SortStableFunc(hosts, func(a, b *NodeStatus) int { return cmp.Compare(a.Capacity, b.Capacity) })
 	for index, host := range hosts {
 		targets[host.Node] = min(siteCount/float64(len(hosts)-index), maxFill*float64(host.Capacity))
 		siteCount -= targets[host.Node]
@@ -43,24 +41,27 @@ func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount
 // computeTargets returns the nodes that take part in the placement, and the number of sites that each should hold.
 // Followers keep only the sites for which gateways have no room, and the leader those for which followers have none.
 // Without a gateway, the leader takes its part, so that an election moves no site.
-func computeTargets(reachable []NodeStatus) (nodes []NodeStatus, targets map[units.NodeID]float64) {
-	// No site can be sent to a node without an address, so it keeps those that have found it.
-	nodes = slices.DeleteFunc(
-		slices.Clone(reachable),
-		func(n NodeStatus) bool { return n.IsServing && n.Address == "" },
-	)
-	targets = map[units.NodeID]float64{}
-	gateways, voters := listHosts(nodes)
-	var followers, leaders []NodeStatus
-	for _, voter := range voters {
-		if voter.IsLeader && len(gateways) > 0 {
-			leaders = append(leaders, voter)
-		} else {
-			followers = append(followers, voter)
+func computeTargets(reachable []NodeStatus) (nodes []*NodeStatus, targets map[units.NodeID]float64) {
+	nodes, targets = make([]*NodeStatus, 0, len(reachable)), map[units.NodeID]float64{}
+	hasGateway := slices.ContainsFunc(reachable, func(node NodeStatus) bool { return node.IsGateway && node.isHost() })
+	var gateways, followers, leaders []*NodeStatus
+	var siteCount float64
+	for index := range reachable {
+		node := &reachable[index]
+		switch {
+		case node.IsServing && node.Address == "": // No site can be sent to it, so it keeps those that have found it.
+			continue
+		case !node.isHost():
+		case node.IsGateway:
+			gateways = append(gateways, node)
+		case node.IsLeader && hasGateway:
+			leaders = append(leaders, node)
+		default:
+			followers = append(followers, node)
 		}
+		nodes, siteCount = append(nodes, node), siteCount+float64(node.SiteCount)
 	}
-	siteCount := float64(countSites(nodes))
-	for _, hosts := range [][]NodeStatus{gateways, followers, leaders} {
+	for _, hosts := range [][]*NodeStatus{gateways, followers, leaders} {
 		siteCount = divideSites(targets, hosts, siteCount)
 	}
 	return nodes, targets
@@ -74,7 +75,7 @@ func hasLargeSurplus(reachable []NodeStatus, self units.NodeID) bool {
 	if targets[self] == 0 && len(planFlows(reachable, self)) == 0 {
 		limit = 0
 	}
-	return slices.ContainsFunc(nodes, func(node NodeStatus) bool {
+	return slices.ContainsFunc(nodes, func(node *NodeStatus) bool {
 		return node.Node == self && float64(node.SiteCount) > limit
 	})
 }

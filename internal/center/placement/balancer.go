@@ -61,6 +61,7 @@ type Output struct {
 type Balancer struct {
 	config       Config
 	isCatchingUp atomic.Bool
+	cpuPercent   atomic.Int64
 
 	// mutex protects the fields below.
 	mutex     sync.Mutex
@@ -103,6 +104,9 @@ func (b *Balancer) SetVoters(voters, removedVoters []units.NodeID) {
 // SetCatchingUp sets this node's NodeStatus.IsCatchingUp.
 func (b *Balancer) SetCatchingUp(isCatchingUp bool) { b.isCatchingUp.Store(isCatchingUp) }
 
+// SetCPUPercent sets this node's Health.CPUPercent.
+func (b *Balancer) SetCPUPercent(percent int) { b.cpuPercent.Store(int64(percent)) }
+
 // DescribeNode sets this node's NodeStatus.Zone and Health.LogTimes.
 func (b *Balancer) DescribeNode(zone string, logTimes LogTimes) {
 	b.mutex.Lock()
@@ -141,7 +145,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.tick++
-	own.Zone, own.SentAt, own.Health = b.zone, now, Health{LogTimes: b.logTimes}
+	own.Zone, own.SentAt, own.Health = b.zone, now, Health{LogTimes: b.logTimes, CPUPercent: int(b.cpuPercent.Load())}
 	own.RoundTrip = b.roundTrip.updateRoundTrip(now, b.directory.countMajorityPeers(own.Node))
 	if own.IsGateway || b.directory.isVoter(own.Node) { // A joining voter must serve in order to be promoted.
 		own.IsSlow = b.slowness.updateSlowness(now, &own, &b.view)

@@ -13,10 +13,22 @@ const (
 	// busySilentTickCount applies to a node that was busy at its last report.
 	// Moving its sites would overload the others.
 	busySilentTickCount = 30
+	// Each sitesPerSilentTick sites beyond promptTakeoverCount add a tick, up to busySilentTickCount. Their handshakes
+	// would delay more renewals than a stall of that length. See journal/late-renewals.md.
+	promptTakeoverCount = 5000
+	sitesPerSilentTick  = 300
 	forgetTickCount     = 300
 	// unreachableTickCount exceeds the time in which the voters replace a failed leader.
 	unreachableTickCount = 15
 )
+
+// computeSilentTickCount returns the age of a node's newest report beyond which a voter lists it as silent.
+func computeSilentTickCount(load *Load) int {
+	if load.IsBusy {
+		return busySilentTickCount
+	}
+	return min(silentTickCount+max(load.SiteCount-promptTakeoverCount, 0)/sitesPerSilentTick, busySilentTickCount)
+}
 
 // receivedReport is the newest report of one node.
 type receivedReport struct {
@@ -106,11 +118,11 @@ func (d *directory) createReport(own NodeStatus) (report Report, receivers []uni
 	if !d.isVoter(own.Node) {
 		return report, receivers
 	}
+	report.Nodes = slices.Grow(report.Nodes, len(d.reports))
 	for _, received := range d.reports {
 		status := received.nodes[0]
 		status.HoldTime = own.SentAt.Sub(received.receivedAt)
-		status.IsSilent = received.ageTickCount > silentTickCount && !status.IsBusy ||
-			received.ageTickCount > busySilentTickCount
+		status.IsSilent = received.ageTickCount > computeSilentTickCount(&status.Load)
 		report.Nodes = append(report.Nodes, status)
 		if !status.IsSilent && !d.isVoter(status.Node) && !slices.Contains(d.removedVoters, status.Node) {
 			receivers = append(receivers, status.Node)
@@ -134,7 +146,7 @@ func (d *directory) mergeReports(own Report) (merged view) {
 		}
 	}
 	slices.SortStableFunc(statuses, func(a, b *NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
-	merged.reachable = make([]NodeStatus, 0, len(own.Nodes))
+	merged.reachable, merged.known = make([]NodeStatus, 0, len(own.Nodes)), make([]NodeStatus, 0, len(own.Nodes))
 	for len(statuses) > 0 {
 		var reachable *NodeStatus
 		first, node, silentCount := statuses[0], statuses[0].Node, 0
@@ -155,11 +167,14 @@ func (d *directory) mergeReports(own Report) (merged view) {
 	return merged
 }
 
-// listHosts returns those of nodes to which sites may be sent, as gateways and voters.
+// isHost reports whether sites may be sent to the node.
+func (s *NodeStatus) isHost() bool { return s.IsServing && s.Address != "" }
+
+// listHosts returns the hosts among nodes, as gateways and voters.
 func listHosts(nodes []NodeStatus) (gateways, voters []NodeStatus) {
 	for _, status := range nodes {
 		switch {
-		case !status.IsServing || status.Address == "":
+		case !status.isHost():
 		case status.IsGateway:
 			gateways = append(gateways, status)
 		default:

@@ -35,6 +35,9 @@ type Health struct {
 	RoundTrip time.Duration
 	// IsSlow means that the node leaves its sites and its leadership to faster ones.
 	IsSlow bool
+	// CPUPercent is the part of the recently requested CPU time that the host of a voter's machine has granted, or 0 if
+	// that is unknown.
+	CPUPercent int
 }
 
 // NodeStatus is what the other nodes know of one node.
@@ -90,4 +93,5 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Int(c, 16, &status.Commit)
 	codec.Bool(c, 17, &status.IsSlow)
 	codec.Bool(c, 18, &status.IsLeader)
+	codec.Int(c, 19, &status.CPUPercent)
 }

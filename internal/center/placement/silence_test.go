@@ -21,3 +21,16 @@ func TestBusyNodeMayBeSilentForLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithManySitesMayBeSilentForLonger(t *testing.T) {
+	for siteCount, expectedTickCount := range map[int]int{5000: 7, 8000: 17, 12_000: 30, 50_000: 30} {
+		nodes := createStatuses(0, 0, 0, siteCount)
+		voter := directory{voters: []units.NodeID{1, 2, 3}}
+		voter.storeReport(0, nodes[3:])
+		for tickCount := 1; tickCount <= expectedTickCount+1; tickCount++ {
+			voter.ageReports()
+			report, _ := voter.createReport(nodes[0])
+			require.Equal(t, tickCount > expectedTickCount, report.Nodes[1].IsSilent, "%d sites", siteCount)
+		}
+	}
+}

@@ -57,6 +57,10 @@ func (s *awardSum) convert(interval fleet.AwardInterval, now fleet.UnixMilli) cl
 		AvailableUp: units.Watts(s.AvailableUp / observed), AvailableDown: units.Watts(s.AvailableDown / observed),
 		Precision: s.getPrecision(), Mileage: s.Mileage, Curtailed: s.Curtailed.GetEnergy(),
 	}
+	if row.Precision != nil {
+		low, high := s.GetPrecisionRange()
+		row.PrecisionLow, row.PrecisionHigh = &low, &high
+	}
 	if s.payment != nil {
 		row.Payment = new(math.Round(100**s.payment) / 100)
 	}

@@ -114,23 +114,31 @@ func convertRunningSite(
 // maxRounding makes a time that is formatted in whole seconds no earlier than the exact one.
 const maxRounding = 999 * time.Millisecond
 
-// listStopTrades merges the intervals of each schedule.
+// listStopTrades merges the intervals of each schedule and of each award.
 func listStopTrades(view *round.View, stop *fleet.Stop) []client.StopTrade {
-	trades, scheduleIndexes := []client.StopTrade{}, map[uint64]int{}
+	type tradeKey struct {
+		kind position.Kind
+		id   uint64
+	}
+	trades, indexes := []client.StopTrade{}, map[tradeKey]int{}
 	for _, claim := range view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())).Claims {
 		trade := client.StopTrade{Claim: ConvertClaim(claim, view.State.GetScopeNames()), Effect: "reassigned"}
-		if !claim.Kind.HasPower() || !view.State.Overlaps(stop.Scope, trade.Region) {
+		// The claims of KindAward end with the award's fixed base, and those of KindCapacity with the award.
+		isTrade := claim.Kind.HasPower() && claim.Kind != position.KindAward || claim.Kind == position.KindCapacity
+		if !isTrade || !view.State.Overlaps(stop.Scope, trade.Region) {
 			continue
 		}
 		if stop.Scope.ContainsPath(trade.Region) {
 			trade.Effect = "suspended"
 		}
-		if claim.Kind == position.KindSchedule {
-			if index, exists := scheduleIndexes[claim.ID]; exists {
+		if claim.Kind == position.KindSchedule || claim.Kind == position.KindCapacity {
+			key := tradeKey{claim.Kind, claim.ID}
+			if index, exists := indexes[key]; exists {
 				trades[index].End = trade.End
 				continue
 			}
-			scheduleIndexes[claim.ID], trade.Power = len(trades), 0
+			indexes[key] = len(trades)
+			trade.Power, trade.Up, trade.Down = 0, 0, 0
 		}
 		trades = append(trades, trade)
 	}

@@ -72,13 +72,7 @@ func computeSummary(view *round.View) *fleetSummary {
 		Add(position.Position{Claims: summary.claims}.ListScopes()...)
 	summary.scopes = make([]scopeSummary, summary.zones.Len())
 	summary.chargesForReserve = view.State.GetCalledEnergy() > 0 || view.GetUncoveredCommitment() > 0
-	for index := range units.SiteIndex(len(view.State.Sites)) {
-		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
-			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
-			summary.scopes[row.Region].addSite(view, index)
-			summary.scopes[row.Region].addLiveDetails(view, index)
-		}
-	}
+	summary.addSites(view)
 	for index := range summary.zones.RegionCount {
 		summary.fleet.addRegion(&summary.scopes[index])
 	}
@@ -101,6 +95,26 @@ func computeSummary(view *round.View) *fleetSummary {
 	}
 	summary.ownPowers = position.ComputeSettledPowers(summary.claims, powers)
 	return summary
+}
+
+// addSites sums the regions and missingReserve.
+func (f *fleetSummary) addSites(view *round.View) {
+	for _, part := range round.MapSites(view, func(first, end units.SiteIndex) *fleetSummary {
+		part := &fleetSummary{scopes: make([]scopeSummary, f.zones.RegionCount)}
+		for index := first; index < end; index++ {
+			if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
+				part.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
+				part.scopes[row.Region].addSite(view, index)
+				part.scopes[row.Region].addLiveDetails(view, index)
+			}
+		}
+		return part
+	}) {
+		f.missingReserve += part.missingReserve
+		for region := range part.scopes {
+			f.scopes[region].addRegion(&part.scopes[region])
+		}
+	}
 }
 
 // getCountedPower includes a net recharge that floors force. Against a discharge target that has no setpoint.

@@ -87,13 +87,13 @@ func (r *Replica) RestoreState(state *fleet.State) {
 
 // PrepareSnapshot returns a function that encodes the state after the entries that are queued now.
 func (r *Replica) PrepareSnapshot() (encode func() []byte) {
-	var copied *fleet.State
-	r.queueStep(func() { copied = r.state.Clone() })
+	var encodeCopy func() []byte
+	r.queueStep(func() { encodeCopy = r.state.PrepareSnapshot() })
 	return func() []byte {
 		r.mutex.Lock()
 		r.runQueue()
 		r.mutex.Unlock()
-		return copied.EncodeSnapshot()
+		return encodeCopy()
 	}
 }
 

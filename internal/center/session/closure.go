@@ -74,6 +74,6 @@ func isClosedByPeer(failure error) bool {
 
 // IsRoutine reports whether failure is an ordinary end of a session, which needs no log record.
 func IsRoutine(failure error) bool {
-	return isClosedByPeer(failure) || errors.Is(failure, errClosedBySite) ||
+	return isClosedByPeer(failure) || errors.Is(failure, errClosedBySite) || errors.Is(failure, errReplaced) ||
 		errors.Is(failure, errNotServing) || errors.Is(failure, errSpareInZone)
 }

@@ -3,6 +3,8 @@ package session
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -25,6 +27,7 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 	}
 	switch message := message.(type) {
 	case *wire.Status:
+		s.isReportUnanswered = s.isReportUnanswered || s.isResumptionRequest(now, message)
 		return s.handleStatus(now, message, true)
 	case *wire.Report:
 		reading, site := message.Reading, s.site.withInstalledRatings(&message.Status)
@@ -38,7 +41,7 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 			return err
 		}
 		s.record.Meter = contact.NewMeter(&message.Reading) // A call limits these registers to the rating itself (R5).
-		s.submitReadings([]wire.Reading{reading}, telemetry.Live)
+		s.submitLiveReading(now, &reading)
 		s.isReportUnanswered = true
 		return nil
 	case *wire.Backlog:
@@ -68,7 +71,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 	s.delivery.recordStatus(record.Status.Version, now, &s.table.deliveries)
 	s.evidence.recordStatus(record.Status.Version, !s.record.IsKnown())
 	s.siteClock.dateRecord(&record)
-	record.Meter = s.record.EstimateMeter(status.SampledAt)
+	record.Meter, record.Controller = s.record.EstimateMeter(status.SampledAt), s.record.Controller
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	if status.AwaitsConfirmation {
 		s.confirmation.Version = status.Version
@@ -97,33 +100,52 @@ func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) erro
 			readings[index].Flags |= invalidReadingFlags
 		}
 	}
-	s.submitReadings(readings, telemetry.Backlog)
+	ranges := wire.AppendRanges(nil, readings)
+	s.submitReadings(now, readings, telemetry.Backlog, func(savedUntil uint64, err error) {
+		s.answerReadings(ranges, telemetry.Backlog, savedUntil, err)
+	})
 	return nil
 }
 
-func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
+// submitLiveReading allocates only a small closure, because reports cause most of a gateway's garbage.
+func (s *Session) submitLiveReading(now units.Instant, reading *wire.Reading) {
+	bootID, sequence := reading.BootID, reading.Sequence
+	s.submitReadings(now, []wire.Reading{*reading}, telemetry.Live, func(savedUntil uint64, err error) {
+		ranges := []wire.SequenceRange{{BootID: bootID, First: sequence, Last: sequence}}
+		s.answerReadings(ranges, telemetry.Live, savedUntil, err)
+	})
+}
+
+// correctedPool holds the storage of the argument of Ingest.Submit.
+var correctedPool = sync.Pool{New: func() any { return new([]telemetry.Reading) }}
+
+func (s *Session) submitReadings(
+	now units.Instant, readings []wire.Reading, priority telemetry.Priority, done telemetry.Completion,
+) {
 	if !s.siteClock.isKnown {
-		s.answerReadings(readings, priority, 0, errClockUncertain)
+		done(0, errClockUncertain)
 		return
 	}
 	config, status := &s.table.config, &s.record.Status
-	corrected := make([]telemetry.Reading, len(readings))
+	storage := correctedPool.Get().(*[]telemetry.Reading)
+	defer correctedPool.Put(storage)
+	*storage = slices.Grow((*storage)[:0], len(readings))
+	corrected := (*storage)[:len(readings)]
 	for index, reading := range readings {
 		age, isEstimated := computeAge(&reading, status)
+		sampledAt := s.record.SampledAt.Add(-max(age, 0))
 		if isEstimated {
 			reading.Flags |= wire.FlagTimeEstimated
+		} else if age < 0 {
+			// Datagrams and the stream can overtake each other, so a backlog can be newer than the last status.
+			sampledAt = sampledAt.Add(min(-age-lease.BoundDrift(age), now.Sub(sampledAt)))
 		}
 		corrected[index] = telemetry.Reading{
 			Reading:            reading,
-			CorrectedUnixMilli: config.Handler.ConvertToFleetTime(s.record.SampledAt.Add(-max(age, 0))).UnixMilli(),
+			CorrectedUnixMilli: config.Handler.ConvertToFleetTime(sampledAt).UnixMilli(),
 		}
 	}
-	config.Ingest.Submit(
-		s.site.Index,
-		priority,
-		corrected,
-		func(savedUntil uint64, err error) { s.answerReadings(readings, priority, savedUntil, err) },
-	)
+	config.Ingest.Submit(s.site.Index, priority, corrected, done)
 }
 
 // computeAge returns the time from reading to status, and whether only the site's wall clock supports it (T4).
@@ -141,16 +163,18 @@ func computeAge(reading *wire.Reading, status *wire.Status) (age time.Duration, 
 	return age, false
 }
 
-// answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.
+// answerReadings adds ranges to the next Receipt: as saved if err is nil, and otherwise as dropped.
 // savedUntil is that of telemetry.Completion.
-func (s *Session) answerReadings(readings []wire.Reading, priority telemetry.Priority, savedUntil uint64, err error) {
+func (s *Session) answerReadings(
+	ranges []wire.SequenceRange, priority telemetry.Priority, savedUntil uint64, err error,
+) {
 	s.updateOutbox(func(o *outbox) {
 		if err == nil {
-			o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
+			o.receipt.Saved = wire.JoinRanges(o.receipt.Saved, ranges...)
 			last := &o.receipt.Saved[len(o.receipt.Saved)-1]
 			last.Last = max(last.Last, savedUntil)
 		} else {
-			o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
+			o.receipt.Dropped = wire.JoinRanges(o.receipt.Dropped, ranges...)
 		}
 		if priority == telemetry.Backlog {
 			// Otherwise the answer waits for the next report's receipt, which slows the site down.

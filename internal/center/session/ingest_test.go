@@ -19,7 +19,9 @@ type readingRecorder struct {
 	readings []telemetry.Reading
 }
 
-func (*readingRecorder) ConvertToFleetTime(units.Instant) time.Time { return time.Time{} }
+func (*readingRecorder) ConvertToFleetTime(instant units.Instant) time.Time {
+	return time.Unix(0, int64(instant))
+}
 
 func (r *readingRecorder) Submit(
 	_ units.SiteIndex,
@@ -99,7 +101,7 @@ func TestRegistersStayValidForCallsAtAPowerAboveTheRating(t *testing.T) {
 func TestReceiptConfirmsTheSavedReadingsAfterABacklog(t *testing.T) {
 	s, _ := newRecordedSession()
 	readings := []wire.Reading{{BootID: 1, Sequence: 9}, {BootID: 2, Sequence: 1}, {BootID: 2, Sequence: 2}}
-	s.answerReadings(readings, telemetry.Backlog, 500, nil)
+	s.answerReadings(wire.AppendRanges(nil, readings), telemetry.Backlog, 500, nil)
 	expected := []wire.SequenceRange{{BootID: 1, First: 9, Last: 9}, {BootID: 2, First: 1, Last: 500}}
 	require.Equal(t, expected, s.outbox.receipt.Saved)
 }

@@ -16,9 +16,10 @@ type outbox struct {
 	// stepClass and copyCount belong to the steps that grant makes.
 	stepClass StepClass
 	copyCount int
-	// isRenewalWaiting is set while grant only renews the sent envelope, and waits for the next Receipt.
-	// canRenewalWait is the result of Session.canDeferRenewal at the newest drain.
-	isRenewalWaiting, canRenewalWait bool
+	// isRenewalWaiting is set while grant is unsent and only renews the sent envelope.
+	isRenewalWaiting bool
+	// renewalMode is the result of Session.selectRenewalMode at the newest drain.
+	renewalMode renewalMode
 	// probe is due if its token is not zero.
 	probe wire.Probe
 	// maxProbeToken is the highest token of any probe of the session.
@@ -45,7 +46,7 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
 	if o.isGrantDue || o.copyCount > 0 || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue ||
-		o.placementFrames != nil || o.refusal != nil {
+		o.placementFrames != nil || o.refusal != nil || o.isRenewalWaiting && o.renewalMode == renewalUnanswered {
 		s.output.RequestDrain()
 	}
 }
@@ -63,7 +64,7 @@ func (s *Session) storeEnvelope(envelope *lease.Envelope) (step units.Watts) {
 	case !previous.Version.Before(envelope.Version):
 		return 0
 	case envelope.IsRenewalOf(previous):
-		o.isRenewalWaiting, o.isGrantDue = true, o.isGrantDue || !o.canRenewalWait
+		o.isRenewalWaiting, o.isGrantDue = true, o.isGrantDue || o.renewalMode == renewalAnswered
 	default:
 		step, o.isGrantDue = measureStep(previous, envelope), true
 	}
@@ -137,14 +138,17 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 	return frames, nil
 }
 
-// appendGrant sends the envelope if it is due. A renewal otherwise travels with the Receipt of the next Report, and
-// the Report after that acknowledges it, so it costs no packet. The caller holds s.mutex.
+// appendGrant sends the envelope if it is due. The caller holds s.mutex.
 func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 	o, envelope := &s.outbox, &s.outbox.grant.Envelope
 	o.grant.CancelsLapse = s.table.isMajorityStopped.Load()
-	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && s.isReportUnanswered
-	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || !s.canDeferRenewal()) {
+	mode := s.selectRenewalMode()
+	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && (s.isReportUnanswered || mode == renewalUnanswered)
+	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || mode == renewalAnswered) {
 		frames = s.appendMessage(frames, &o.grant)
+		if o.grant.IsRenewal && !s.isReportUnanswered && s.channel != nil && s.channel.IsUp() {
+			s.channel.DeferAcknowledgement()
+		}
 		o.isGrantDue, o.isRenewalWaiting, s.sentAnchor = false, false, envelope.Anchor
 		s.prolongation = newProlongation(&envelope.Lapse, now)
 		if !o.grant.IsRenewal {
@@ -156,15 +160,6 @@ func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 			}
 		}
 	}
-	o.canRenewalWait = s.canDeferRenewal()
+	o.renewalMode = s.selectRenewalMode()
 	return frames
-}
-
-// canDeferRenewal reports whether the site follows the envelope that it was sent, and whether that envelope covers
-// the lease end which the next Report will state (D3).
-func (s *Session) canDeferRenewal() bool {
-	status := &s.record.Status
-	return status.Mode == wire.ModeLeased && status.Limit != wire.LimitNoContact &&
-		!status.Version.Before(s.solicitedVersion) && status.Anchor.BootID == s.sentAnchor.BootID &&
-		status.Anchor.Sequence < s.sentAnchor.Sequence+lease.MaxAnchorLag
 }

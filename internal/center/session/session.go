@@ -63,6 +63,7 @@ type Session struct {
 	site      Site
 	primary   units.NodeID
 	placement placementState
+	authority authorityState
 	// ratingsReadAt is the time at which the ratings of site, which only the session's own goroutine uses, were read.
 	ratingsReadAt units.Instant
 
@@ -148,6 +149,8 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
 		}
 		s.placement.canMove, s.bootID = message.CanMove, message.BootID
+		s.record.Controller, s.authority.controller = message.Controller, message.Controller
+		s.record.Controller.SoftwareVersion = wire.SanitizeVersion(message.Controller.SoftwareVersion)
 		s.evidence.recordHello(message)
 		return s.answerHello(now)
 	case *wire.Spare:
@@ -199,14 +202,17 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 }
 
 // RefuseIfSilent ends a session, but not a spare connection, that has been silent for too long, or whose Hello
-// has waited for too long.
-func (s *Session) RefuseIfSilent(now units.Instant) {
+// has waited for too long. Without a message on the stream, the next call has no effect before nextAt.
+func (s *Session) RefuseIfSilent(now units.Instant) (nextAt units.Instant) {
 	switch silence := now.Sub(s.lastMessageAt); {
 	case s.waitingElement != nil && silence > helloTimeout:
 		s.Refuse(errNotServing)
 	case s.primary == 0 && silence > silenceTimeout:
-		s.Refuse(errSilent)
+		s.suspendOrRefuse(now, silence)
+	case s.waitingElement == nil:
+		return s.lastMessageAt.Add(silenceTimeout)
 	}
+	return now
 }
 
 // PublishRecord passes the newest status to the Handler, unless it already has.
@@ -220,14 +226,12 @@ func (s *Session) PublishRecord() {
 // Close notes that the connection has ended because of failure.
 func (s *Session) Close(now units.Instant, failure error) {
 	s.table.unregisterSession(s)
-	if errors.Is(failure, errMoved) {
+	if s.hasSuccessor(now, failure) {
 		return
 	}
 	closure := s.classifyClosure(failure)
 	if s.primary != 0 && closure == contact.ClosureStopped {
 		s.table.config.Handler.HandleRecord(new(contact.NewSpareClosureRecord(s.site.Index, now)), true)
 	}
-	s.record.RecordDisconnect(closure, now)
-	s.hasNewRecord, s.isRecordUrgent = s.record.IsKnown(), true
-	s.PublishRecord()
+	s.publishDisconnect(closure, now)
 }

@@ -95,7 +95,11 @@ func (s *sessionSet) addSession(added *Session) {
 	index := added.site.Index
 	if previous := s.getSession(index); previous != nil {
 		s.removeSession(previous)
-		previous.Refuse(errors.New("the site has opened a newer connection to this node"))
+		if added.bootID != 0 && added.bootID == previous.bootID {
+			previous.Refuse(errReplaced)
+		} else {
+			previous.Refuse(errors.New("the site has opened a newer connection to this node"))
+		}
 	}
 	s.bySite = append(s.bySite, make([]*Session, max(int(index)+1-len(s.bySite), 0))...)
 	s.bySite[index] = added

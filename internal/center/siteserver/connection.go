@@ -49,6 +49,8 @@ type connection struct {
 	// keyGeneration is that of the Server at the start of the handshake, and isResumed is set if that used a ticket.
 	isResumed     bool
 	keyGeneration int32
+	// sweepAt is the time before which a sweep has nothing to do in the session or the stream.
+	sweepAt units.Instant
 	// failure is set when the connection must be closed.
 	failure error
 
@@ -94,7 +96,8 @@ func (c *connection) openSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), (*datagram.Secret)(material), c)
+	key := auth.GetSiteKey(state, c.server.config.Credentials.GetReplacement())
+	c.session = c.server.OpenSession(clock.Now(), id, key, (*datagram.Secret)(material), c)
 	c.session.SetRemoteAddress(c.socket.RemoteAddr().String())
 	c.route = newDatagramRoute(c.socket.LocalAddr(), c.socket.RemoteAddr())
 	return c.socket.Detach()
@@ -112,6 +115,7 @@ func (c *connection) RequestDrain() {
 var readerPool = sync.Pool{New: func() any { return new(wire.FrameReader) }}
 
 func (c *connection) readMessages() {
+	c.sweepAt = 0
 	if c.reader == nil {
 		c.reader = readerPool.Get().(*wire.FrameReader)
 	}
@@ -145,7 +149,7 @@ func (c *connection) flushOutbox(now units.Instant) {
 	c.deadline, c.hasCopies = c.session.GetDeadline(), c.session.HasCopies()
 	if len(c.frames) > 0 {
 		_, err := c.stream.Write(c.frames)
-		c.failure = cmp.Or(c.failure, err)
+		c.failure, c.sweepAt = cmp.Or(c.failure, err), 0
 	} else {
 		c.frames = nil // A session with datagrams rarely needs that storage again.
 	}

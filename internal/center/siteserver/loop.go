@@ -74,6 +74,9 @@ func (l *loop) run(ctx context.Context) {
 			return
 		}
 		l.writeQueue()
+		if len(l.unwritten) == 0 {
+			l.sendTrace.endSpan()
+		}
 	}
 }
 
@@ -114,6 +117,7 @@ func (l *loop) visitBatch(process func(*connection)) {
 
 // takeQueue moves the queued connections to unwritten.
 func (l *loop) takeQueue() {
+	l.sendTrace.takeFlush()
 	l.queueMutex.Lock()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.queueMutex.Unlock()
@@ -196,11 +200,15 @@ func (l *loop) closeConnection(c *connection) {
 func (l *loop) sweepConnections() {
 	now, refusalCount := clock.Now(), 1+l.poller.Len()/resumedSweepCount
 	for c := range l.poller.All {
-		c.session.RefuseIfSilent(now)
 		if refusalCount > 0 && c.isResumedUnderOldKey() {
 			refusalCount--
 			c.session.Refuse(errResumedBeforeRemoval)
 		}
-		c.stream.ReleaseIdleCiphers()
+		if now < c.sweepAt {
+			continue // Each visit of a session and a stream misses the cache several times.
+		}
+		if nextAt := c.session.RefuseIfSilent(now); c.stream.ReleaseIdleCiphers() {
+			c.sweepAt = nextAt
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/parallel"
 )
 
 // A handshake costs as much CPU as a hundred reports. These rates are per pass of the loop, so they fall
@@ -22,7 +23,10 @@ const (
 	maxQueueWait = 8 * time.Second
 	// A site whose link returns closes its first connection, to dial its previous node. At purgeInterval, such
 	// connections stop counting toward the limits that would refuse the node's own sites.
+	// The pause is at least purgePauseFactor times the duration of a purge, which took a tenth of a starved gateway's time.
 	purgeInterval    = 100 * time.Millisecond
+	purgePauseFactor = 50
+	maxPurgeInterval = time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 	// maxAdmissionLag is the duration of a pass from which the node admits no site. A handshake takes several passes,
 	// and the connected sites all leave when a Receipt takes three times as long.
@@ -30,7 +34,7 @@ const (
 )
 
 // getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
-func getAcceptBurst() int { return min(64*runtime.GOMAXPROCS(0), 512) }
+func getAcceptBurst() int { return min(64*parallel.CountCores(), 512) }
 
 var errOverloaded = errors.New("too many connections wait for a handshake at this node")
 
@@ -46,7 +50,7 @@ type pacedListener struct {
 func (l pacedListener) queueConnections() {
 	waiting := l.server.waiting
 	defer waiting.close()
-	for purgedAt := clock.Now(); ; {
+	for purgeAt := clock.Now().Add(purgeInterval); ; {
 		connection, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -59,11 +63,13 @@ func (l pacedListener) queueConnections() {
 		for _, expired := range waiting.takeExpired(clock.Now()) {
 			l.server.dropConnection(expired.Conn, errOverloaded)
 		}
-		if clock.Now().Sub(purgedAt) >= purgeInterval {
-			for _, abandoned := range waiting.takeAbandoned() {
+		if startedAt := clock.Now(); startedAt >= purgeAt {
+			closed := waiting.takeAbandoned()
+			pause := min(max(purgePauseFactor*clock.Now().Sub(startedAt), purgeInterval), maxPurgeInterval)
+			for _, abandoned := range closed {
 				l.server.dropConnection(abandoned.Conn, syscall.ECONNRESET)
 			}
-			purgedAt = clock.Now()
+			purgeAt = clock.Now().Add(pause)
 		}
 		err = l.server.countConnection()
 		if err == nil {

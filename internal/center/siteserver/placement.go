@@ -1,7 +1,6 @@
 package siteserver
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -32,7 +32,7 @@ func (m *cpuMeter) measureUtilization(now units.Instant) float64 {
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &total) // Linux always has this clock.
 	cpuTime, elapsed := time.Duration(total.Nano()), now.Sub(m.measuredAt)
 	if m.measuredAt != 0 && elapsed > 0 {
-		newest := (cpuTime - m.cpuTime).Seconds() / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
+		newest := (cpuTime - m.cpuTime).Seconds() / elapsed.Seconds() / float64(parallel.CountCores())
 		m.utilization += (newest - m.utilization) * min(elapsed.Seconds()/utilizationWindow.Seconds(), 1)
 	}
 	m.measuredAt, m.cpuTime = now, cpuTime

@@ -44,5 +44,14 @@ func TestRenewalWaitsForAReceiptOnlyWhileTheLeaseCoversTheNextReport(t *testing.
 	}
 	sendRenewal()
 	f.SendProbe(2)
-	require.False(t, receiveMessage[*wire.Grant](site).IsRenewal, "the renewal of an old anchor")
+	require.True(t, receiveMessage[*wire.Grant](site).IsRenewal, "the renewal of an anchor that covers the last report")
+	receiveMessage[*wire.Probe](site)
+
+	for site.sequence <= envelope.Anchor.Sequence+lease.MaxAnchorLag {
+		sendReport()
+		receiveMessage[*wire.Receipt](site)
+	}
+	sendRenewal()
+	f.SendProbe(3)
+	require.False(t, receiveMessage[*wire.Grant](site).IsRenewal, "the renewal of an older anchor")
 }

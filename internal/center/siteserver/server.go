@@ -31,7 +31,9 @@ type Config struct {
 	// New sets Sessions.FlushOutput.
 	Sessions session.Config
 	TLS      *tls.Config
-	Logger   *slog.Logger
+	// Credentials may be nil while the authority has never been replaced.
+	Credentials *auth.Credentials
+	Logger      *slog.Logger
 	// DescriptorLimit is the result of ReadDescriptorLimit.
 	DescriptorLimit int
 	// Address is where sites reach this node, or empty.
@@ -43,6 +45,7 @@ type Config struct {
 
 // Server is the site listener of one node.
 type Server struct {
+	sendTrace sendTrace
 	*session.Table
 	Balancer   *placement.Balancer
 	config     Config
@@ -70,7 +73,10 @@ type Server struct {
 // New returns a Server that is ready for Serve.
 func New(config Config) *Server {
 	s := &Server{config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1)}
-	config.Sessions.FlushOutput = s.wakeLoop
+	config.Sessions.FlushOutput = func() {
+		s.sendTrace.recordFlush()
+		s.wakeLoop()
+	}
 	s.Table = session.NewTable(config.Sessions)
 	s.handshakes, s.waiting = tlsstream.NewServer(config.TLS), newHandshakeStack()
 	s.Balancer = placement.NewBalancer(placement.Config{

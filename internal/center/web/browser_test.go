@@ -124,10 +124,10 @@ func TestSiteTablePagesFiltersAndLinks(t *testing.T) {
 	f := startFixture(t)
 	f.signIn(1, "/sites", f.cluster.ReadOnlyToken)
 	f.WaitForText(
-		`120 matching Page 1 .* site-0 north Live 400 kWh .* 16:00:00 · ≤ \d+ s old .* site-49 south None [^a]* No reading ?$`,
+		`120 matching Page 1 .* site-0 north Live 400 kWh .* 16:00:00 · ≤ \d+ s old .* site-49 south None [^a]* No reading Unknown ?$`,
 	)
 	f.ClickText("Next")
-	f.WaitForText("Page 2 .* Reading site-50 ")
+	f.WaitForText("Page 2 .* Reading Software site-50 ")
 	f.FillField("search", "SITE-1")
 	f.FillField("region", "south")
 	f.WaitForText("16 matching Page 1 ")

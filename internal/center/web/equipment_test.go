@@ -29,3 +29,13 @@ func TestSiteWithAnotherBatteryNeedsAttention(t *testing.T) {
 	f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Capacity = 440_000 })
 	f.WaitForText(" 1 matching .* site-0 north .*Battery mismatch")
 }
+
+func TestSitePagesShowTheController(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(1, "/sites/detail?id=site-0", f.cluster.ReadOnlyToken)
+	f.WaitForText("Software: unknown · Certificate expiry: unknown")
+	f.cluster.UpdateView(func(view *round.View) {
+		view.Records[0].Controller = wire.Controller{SoftwareVersion: "<b>v2.1", CertificateExpiry: 1_850_000_000}
+	})
+	f.WaitForText(`Software: <b>v2\.1 · Certificate expiry: .*2028`)
+}

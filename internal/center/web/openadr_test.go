@@ -19,6 +19,7 @@ func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
 		"url": openadrtest.StartServer(t).Settings.URL, "program_id": "standby", "client_name": "zephra",
 		"client_id": "fleet", "client_secret": openadrtest.Secret,
 		"standby_call": "SIMPLE", "standby_call_scale": "500", "ignore": "GHG, EXPORT_PRICE",
+		"charge_limit": "IMPORT", "charge_limit_scale": "1", "charge_limit_scope": "fleet", "charge_limit_default": "0",
 	} {
 		f.typeField(name, value)
 	}
@@ -29,7 +30,10 @@ func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
 	webtest.RunAction(f.Browser, chromedp.Reload())
 	f.WaitForText("GHG ignore")
 	f.typeField("client_secret", openadrtest.Secret)
-	f.requireProposal("Save settings", "SIMPLE: standby_call, scale 500 GHG: ignore EXPORT_PRICE: ignore")
+	f.requireProposal(
+		"Save settings",
+		"SIMPLE: standby_call, scale 500 IMPORT: charge_limit, scale 1, scope fleet, default 0 W GHG: ignore EXPORT_PRICE: ignore",
+	)
 	f.ClickText("Disable")
 	f.ClickText("Confirm")
 	f.WaitForText("The client is disabled")

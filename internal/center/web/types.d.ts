@@ -82,6 +82,7 @@ interface Site {
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
   reading?: Reading & Equipment & { mode: string; limit: string; level?: ChargeLevel };
   conditions?: string[]; service: string; drain_cause?: string; regular_reserve_wh: number;
+  controller?: { software_version: string; certificate_expires_at: string };
 }
 
 interface ReserveRaise {
@@ -108,7 +109,7 @@ interface Earnings extends EarningsFigures {
 
 interface Alarm {
   id?: number; name: string; severity: "critical" | "warning"; message: string; start?: string; end?: string;
-  regions?: string[]; node_ids?: number[]; site_count?: number; site_ids?: string[];
+  regions?: string[]; node_ids?: number[]; site_count?: number; site_ids?: string[]; subject_ids?: string[];
   acknowledgement?: { time: string; actor: string; note?: string };
   revisions?: { time: string; message: string }[];
 }
@@ -195,7 +196,7 @@ interface AwardInterval { start: string; end: string; up_w?: number; down_w?: nu
 
 interface AwardRow extends AwardInterval {
   status: string; observed_ms: number; unobserved_ms: number; available_up_w: number; available_down_w: number;
-  precision?: number; mileage_w: number; payment?: number;
+  precision?: number; precision_low?: number; precision_high?: number; mileage_w: number; payment?: number;
 }
 
 interface AwardBase { start: string; end: string; power_w: number; restoration_w: number }

@@ -10,6 +10,7 @@ import "zephra.example/zephra/internal/protocol/units"
 // that exceeds capacity is met as far as capacity allows (E6).
 func ComputeGoals(sites []Site, r Requirement) []units.WattHours {
 	p := newPlacement(sites, r)
+	defer p.releaseBounds()
 	for _, getCeiling := range []func(*Site) units.WattHours{
 		(*Site).getPreferredCeiling, (*Site).getPresentCeiling, (*Site).getChargedCeiling,
 	} {

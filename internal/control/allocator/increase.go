@@ -21,6 +21,7 @@ func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 		grantFirstShares(sites, r, grants)
 	}
 	p := newPlacement(sites, r)
+	defer p.releaseBounds()
 	allowsMoves := !rebalancing && !r.IsSplit
 	p.increaseWithinCharge(grants, allowsMoves)
 	if p.constraints.reducedCount > 0 {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"zephra.example/zephra/internal/platform/largeslice"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -26,9 +27,18 @@ type placement struct {
 	constraints    constraints
 }
 
+// These slices were a sixth of a large leader's garbage. See journal/center-memory.md.
+var (
+	boundsPool    largeslice.Pool[bounds]
+	candidatePool largeslice.Pool[candidate]
+)
+
+// newPlacement needs a call of releaseBounds.
 func newPlacement(sites []Site, r Requirement) *placement {
-	return &placement{sites: sites, requirement: r, bounds: make([]bounds, len(sites))}
+	return &placement{sites: sites, requirement: r, bounds: boundsPool.Take(len(sites))}
 }
+
+func (p *placement) releaseBounds() { boundsPool.Release(p.bounds) }
 
 // Increases count a Frozen site's whole grant, so that it is never replaced (E4). Lowerings count only
 // what the ledger counts (E3).
@@ -128,7 +138,8 @@ func (p *placement) fill(tiers []tier, getStep stepFunc) demand {
 		return d
 	}
 	levels := computeLevels(p.sites, p.shares)
-	buffer := make([]candidate, 0, len(p.sites))
+	buffer := candidatePool.Take(len(p.sites))[:0]
+	defer candidatePool.Release(buffer)
 	for _, t := range tiers {
 		candidates := p.appendCandidates(buffer, t, d.regionHeadrooms)
 		for index := range candidates {

@@ -15,8 +15,8 @@ const (
 	// 1/gainDivisor of them better, or if over 1/deviationDivisor of them are out of proportion.
 	gainDivisor      = 100
 	deviationDivisor = 10
-	// minRaiseDivisor is the ratio of an allowance to the least raise that is worth an envelope.
-	minRaiseDivisor = 200
+	// minIncreaseDivisor is the ratio of an allowance to the least raise that is worth an envelope.
+	minIncreaseDivisor = 200
 )
 
 // The tiers of a Demand, in the order in which they get allowances (D1). What they leave goes to the sites in
@@ -253,15 +253,15 @@ func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
 	}
 	next.Leased, next.Fallback = next.Leased.Max(kept.Leased), next.Fallback.Max(kept.Fallback)
 	next, kept = d.counter.fitGrant(position, &site.row, next), d.counter.fitGrant(position, &site.row, kept)
-	isRaise := false
+	isIncrease := false
 	for direction, power := range next.Leased {
-		isRaise = isRaise || (power-kept.Leased[direction])*minRaiseDivisor > power ||
-			(next.Fallback[direction]-kept.Fallback[direction])*minRaiseDivisor > next.Fallback[direction]
+		isIncrease = isIncrease || (power-kept.Leased[direction])*minIncreaseDivisor > power ||
+			(next.Fallback[direction]-kept.Fallback[direction])*minIncreaseDivisor > next.Fallback[direction]
 	}
 	// After Until, a grant and its fallback are the same to the site.
 	keepsEnd := kept.Until == current.Until || kept.Until == 0 && current.Until <= d.counter.now
 	isUnchanged := kept.Leased == current.GetUsable(d.counter.now) && kept.Fallback == current.Fallback && keepsEnd
-	return next, isRaise || !isUnchanged
+	return next, isIncrease || !isUnchanged
 }
 
 // selectFixedGrant returns no power in each direction in which a limit of the site at position has an excess.

@@ -103,11 +103,18 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	before := f.Position.GetPlanned()
 	after := request.addTo(before)
 	failures := []*shortfall{f.findNewShortfall(before, after, variant)}
-	if after.Has(position.KindCall) && after.Has(position.KindRaise) {
-		// A call that defers the raises leaves more for a sale during the call, and less for one after it.
-		deferring := variant
-		deferring.defersRaises, deferring.defersForcedFloors = true, true
-		failures = append(failures, f.findNewShortfall(before, after, deferring))
+	if f.hasRisingFloors(after) {
+		adverse := variant
+		adverse.defersRaises, adverse.isAdverse = true, true
+		failures = append(
+			failures,
+			f.findNewShortfall(removePurchaseMargin(before), removePurchaseMargin(after), adverse),
+		)
+	}
+	if after.Has(position.KindCall) && after.HasSoldCharge() {
+		// A call can end early, and dispatch may take it from other sites, so no purchase counts on the room that it makes.
+		isCall := func(claim position.Claim) bool { return claim.Kind == position.KindCall }
+		failures = append(failures, f.findNewShortfall(before.Remove(isCall), after.Remove(isCall), variant))
 	}
 	if after.Has(position.KindOrder, position.KindSignal) || len(after.ListDisplacements()) > 0 {
 		isOrder := func(claim position.Claim) bool {
@@ -121,6 +128,22 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 		return nil
 	}
 	return slices.MinFunc(failures, func(x, y *shortfall) int { return cmp.Compare(x.at, y.at) })
+}
+
+// hasRisingFloors reports whether a raise, the unplaced reserve or a site below its floor takes charge before claims end.
+func (f *Fleet) hasRisingFloors(claims position.Position) bool {
+	return claims.Has(position.KindRaise) || f.reserve.Pending > 0 || f.sumUncoveredShares(claims.Time) > 0 ||
+		claims.Has(position.KindCall)
+}
+
+// removePurchaseMargin returns claims whose purchases have their true power under marginFactor. A rising floor would take
+// only the true charge, and leave the margin of a purchase to a later sale.
+func removePurchaseMargin(claims position.Position) position.Position {
+	return claims.Edit(func(claim *position.Claim) {
+		if claim.Power < 0 {
+			claim.Power = scalePower(claim.Power, 1/marginFactor)
+		}
+	})
 }
 
 // findNewDisplacement returns the first displaced part of after as a shortfall, if after has more of them than before.

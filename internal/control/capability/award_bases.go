@@ -109,7 +109,7 @@ type cohortPower struct {
 	power float64
 	// limits is the power that the awards leave.
 	limits energyplan.Range
-	// isFree is set if no trade steers the cohort.
+	// isFree is set if no trade steers the cohort, and no stated base, which already has its plans.
 	isFree bool
 }
 
@@ -135,7 +135,7 @@ func (s *solution) predictCohortPowers(slotCount int) [][]cohortPower {
 		for slotIndex := range bySlot {
 			step, predicted, hours := &steps[slotIndex], &bySlot[slotIndex][cohortIndex], s.slots[slotIndex].hours
 			predicted.limits = energyplan.Range{Low: step.MinPower, High: step.MaxPower}
-			predicted.isFree = !s.slots[slotIndex].hasTrade(sum.Region)
+			predicted.isFree = !step.HasTarget && !s.slots[slotIndex].hasTrade(sum.Region)
 			if !step.HasTarget {
 				lowest := max(safeLimits[slotIndex][cohortIndex].safeMinPower, step.MinPower)
 				preferred := min(predicted.power, battery.ComputePower(energy-step.Floor, hours))

@@ -104,7 +104,7 @@ func (s *solution) lowerCaps(caps fractionCaps, found awardShortfall) {
 }
 
 // divideAwards returns the holds for slots. getLimits returns the limits of a cohort without them.
-func (s *Supply) divideAwards(
+func (f *Fleet) divideAwards(
 	slots []slot, variant assumptions, getLimits func(slotIndex, cohortIndex int) energyplan.Limits, caps fractionCaps,
 ) (holds awardHolds) {
 	for slotIndex := range slots {
@@ -119,18 +119,18 @@ func (s *Supply) divideAwards(
 		return holds
 	}
 	for range slots {
-		holds.bySlot = append(holds.bySlot, make([]hold, len(s.cohorts)))
+		holds.bySlot = append(holds.bySlot, make([]hold, len(f.cohorts)))
 	}
 	// An inner scope has fewer sites to choose from.
 	slices.SortStableFunc(holds.awards, func(x, y awardParts) int { return cmp.Compare(y.claim.Scope, x.claim.Scope) })
 	for index := range holds.awards {
 		award := &holds.awards[index]
-		award.selectCohorts(s)
+		award.selectCohorts(f.Supply)
 		award.setKeptPowers(slots)
-		holds.setFractions(award, s, slots, getLimits, caps)
+		holds.setFractions(award, f, slots, getLimits, caps)
 		holds.addAward(award, getLimits)
 	}
-	holds.setKept(s, slots, getLimits)
+	holds.setKept(f.Supply, slots, getLimits)
 	return holds
 }
 
@@ -200,7 +200,7 @@ func (s *slot) hasTrade(scope int) bool {
 // setFractions divides an award in proportion to what each cohort could hold with any charge. A cohort that cannot have
 // the charge for that at the award's start gets less, as far as the others can make up for it.
 func (h *awardHolds) setFractions(
-	award *awardParts, s *Supply, slots []slot, getLimits func(slotIndex, cohortIndex int) energyplan.Limits,
+	award *awardParts, f *Fleet, slots []slot, getLimits func(slotIndex, cohortIndex int) energyplan.Limits,
 	caps fractionCaps,
 ) {
 	first := slices.IndexFunc(award.powers, func(power sides) bool { return power != sides{} })
@@ -215,7 +215,7 @@ func (h *awardHolds) setFractions(
 	firstEnergy := award.getEnergy(first)
 	var bounds [2][]fractionBounds
 	for _, cohortIndex := range award.cohorts {
-		battery := &s.batteries[cohortIndex]
+		battery := &f.batteries[cohortIndex]
 		reach, own := energyplan.Range{Low: battery.Energy, High: battery.Energy}, [2]fractionBounds{}
 		for slotIndex := range slots {
 			if slotIndex >= first && award.powers[slotIndex] == (sides{}) {
@@ -223,7 +223,7 @@ func (h *awardHolds) setFractions(
 			}
 			limits, held := getLimits(slotIndex, cohortIndex), &h.bySlot[slotIndex][cohortIndex]
 			if slotIndex < first {
-				if !slots[slotIndex].hasTrade(s.cohorts[cohortIndex].Region) {
+				if !slots[slotIndex].hasTrade(f.cohorts[cohortIndex].Region) {
 					reach.Low -= battery.ComputeDrain(max(limits.MaxPower, 0), slots[slotIndex].hours)
 					reach.High -= battery.ComputeDrain(min(limits.MinPower, 0), slots[slotIndex].hours)
 				}
@@ -231,6 +231,10 @@ func (h *awardHolds) setFractions(
 			}
 			low, high := limits.Floor+held.energy[discharge], battery.Capacity-held.energy[charge]
 			free := sides{min(reach.High, high) - low, high - max(reach.Low, low)}
+			if f.tradedEnergy != nil {
+				traded := f.tradedEnergy[cohortIndex]
+				free = sides{free[discharge] - traded[discharge], free[charge] - traded[charge]}
+			}
 			// This is the fraction of the whole award that the usable capacity could hold.
 			scale := (high - low) / (peak[discharge]*award.hours[discharge] + peak[charge]*award.hours[charge])
 			for side, power := range (sides{limits.MaxPower, -limits.MinPower}) {

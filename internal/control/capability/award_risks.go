@@ -7,6 +7,8 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -166,17 +168,23 @@ type Curtailment struct {
 // listCurtailments returns, for the near slots, what the targets beside a hold lack for want of energy. With
 // includesSales that is the part of the schedules, and otherwise that of the orders.
 func (s *solution) listCurtailments(includesSales bool) (curtailments []Curtailment) {
+	if includesSales && s.isWithinAwardTolerance() {
+		return nil
+	}
 	nearCount := s.countNearSlots()
 	for _, found := range s.shortfalls {
 		if found.slot >= nearCount || s.holds.bySlot == nil {
 			break
 		}
 		current, power := &s.slots[found.slot], found.missing
+		if !found.lacksEnergy() {
+			power = units.LimitAmount(power, s.sumUnreplacedPower(&found))
+		}
+		power -= units.LimitAmount(s.sumUnoffsetRecharge(&found), power)
 		if !includesSales {
 			power = units.LimitAmount(power, found.target.Optional)
 		}
-		lacksEnergy := float64((found.missing - found.unreachable).Abs()) > getTolerance(found.target.Power)
-		if power != 0 && lacksEnergy && s.holdsEnergy(&found, includesSales) {
+		if float64(power.Abs()) > getTolerance(found.target.Power) && s.holdsEnergy(&found, includesSales) {
 			curtailments = append(curtailments,
 				Curtailment{found.target.Region, current.start, current.end, power, includesSales})
 		}
@@ -184,11 +192,52 @@ func (s *solution) listCurtailments(includesSales bool) (curtailments []Curtailm
 	return curtailments
 }
 
+// isWithinAwardTolerance reports whether the awards would stay without a risk if the targets took all that they lack.
+// The division among the cohorts changes with every signal, and so small a difference must not curtail an accepted sale.
+func (s *solution) isWithinAwardTolerance() bool {
+	var held float64
+	for index := range s.holds.awards {
+		energy := s.holds.awards[index].getEnergy(0)
+		held += (energy[discharge] + energy[charge]) / 2
+	}
+	return s.sumMissedAwards() == 0 && s.sumLackingEnergy() <= held*awardRiskTolerance/2
+}
+
+// sumUnreplacedPower returns what the targets inside that of found lack for want of energy, if that is an order. The order
+// asks its other sites for that power (D4), so it is curtailed too as far as those cannot reach it.
+func (s *solution) sumUnreplacedPower(found *shortfall) (power units.Watts) {
+	for _, inner := range s.shortfalls {
+		if inner.isInside(found) && inner.lacksEnergy() && !found.target.AddsToRegions {
+			power += inner.missing
+		}
+	}
+	return power
+}
+
+// sumUnoffsetRecharge returns the magnitude of the net recharge of the sites that the target of found steers, unless its
+// inner targets may offset that. They deliver only its claims (D4), so it would lack that power after any curtailment.
+func (s *solution) sumUnoffsetRecharge(found *shortfall) units.Watts {
+	current := &s.slots[found.slot]
+	hasFirmChild := slices.ContainsFunc(dispatch.ListChildren(current.targets, found.target.Region),
+		func(child dispatch.Target) bool { return child.IsFirm() })
+	if !found.target.AddsToRegions || found.target.CarriesRecharge(hasFirmChild) {
+		return 0
+	}
+	var power float64
+	for index, battery := range s.supply.batteries {
+		if target := current.targetByRegion[battery.Scope]; target >= 0 && current.targets[target] == found.target {
+			power += s.plan.TraceBattery(index, false, nil)[found.slot].Power
+		}
+	}
+	return units.Watts(max(min(float64(found.target.OnTop), 0)-power, 0) / s.targetFactor)
+}
+
 // holdsEnergy reports whether an award keeps energy that a shortfall could use. Unless includesLater, that award must
-// hold capacity in the shortfall's slot.
+// hold capacity in the shortfall's slot, and around its target, because no order lands on the sites of an inner target.
 func (s *solution) holdsEnergy(found *shortfall, includesLater bool) bool {
 	return slices.ContainsFunc(s.holds.awards, func(award awardParts) bool {
-		if !award.claim.Concerns(found.target.Region) {
+		if !award.claim.Concerns(found.target.Region) ||
+			!includesLater && !scopetree.Contains(award.claim.Scope, found.target.Region) {
 			return false
 		}
 		if award.powers[found.slot] != (sides{}) {
@@ -204,15 +253,33 @@ func (s *solution) holdsEnergy(found *shortfall, includesLater bool) bool {
 	})
 }
 
-// listOverriddenOrders curtails all orders and signals beside the awards, for a time in which the sites recharge against
-// them. A band alone would make the awards answer for that power.
-func (f *Fleet) listOverriddenOrders() (curtailments []Curtailment) {
-	for _, claim := range f.Position.Claims {
-		if claim.Kind == position.KindCapacity && claim.Start < f.Position.Time.Add(allowanceHorizon) {
-			for _, power := range [...]units.Watts{math.MaxInt64, -math.MaxInt64} {
-				curtailments = append(curtailments, Curtailment{claim.Scope, claim.Start, claim.End, power, false})
+// listOverriddenOrders curtails the orders and signals in the scope of an award, in each near slot in which a site of
+// that scope recharges against them. A band alone would make the award answer for that power.
+func (e *Reservation) listOverriddenOrders() (curtailments []Curtailment) {
+	for _, current := range e.planned.slots[:len(e.allowances)] {
+		var recharges []Allowance
+		for _, claim := range current.claims {
+			if claim.Kind != position.KindCapacity {
+				continue
 			}
+			if recharges == nil {
+				recharges = e.ListRecharges(current.start)
+			}
+			var curtailed lease.PowerRange
+			for _, recharge := range recharges {
+				if site, _ := e.planned.supply.findSite(recharge.Site); scopetree.Contains(claim.Scope, site.Region) {
+					if recharge.Power.Max <= 0 || recharge.Power.Min > 0 {
+						curtailed.Max = math.MaxInt64
+					}
+					if recharge.Power.Min >= 0 || recharge.Power.Max < 0 {
+						curtailed.Min = -math.MaxInt64
+					}
+				}
+			}
+			curtailments = append(curtailments,
+				Curtailment{claim.Scope, current.start, current.end, curtailed.Max, false},
+				Curtailment{claim.Scope, current.start, current.end, curtailed.Min, false})
 		}
 	}
-	return curtailments
+	return slices.DeleteFunc(curtailments, func(curtailment Curtailment) bool { return curtailment.Power == 0 })
 }

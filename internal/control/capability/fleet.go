@@ -19,6 +19,9 @@ const (
 	MarginPercent = 3
 	// marginFactor scales every target, which is the same as removing MarginPercent of every site.
 	marginFactor = 100.0 / (100 - MarginPercent)
+	// adverseChargeFraction is the part of their charging power on which a sale counts while floors rise. The rest covers
+	// shares that the allocator places otherwise than the plan. See journal/plan-answers.md.
+	adverseChargeFraction = 0.9
 	// loadMargin is the error of every forecast load under which accepted schedules still fit the meter limits.
 	loadMargin = 0.1
 	// loadPersistence is the time within which a slot must start for a site without a forecast to keep its load in it.
@@ -39,12 +42,14 @@ type Fleet struct {
 	// PreviousWithholdings are those that dispatch follows until ComputeReservation returns.
 	PreviousWithholdings position.Withholdings
 
-	// keepsCharge lets a site without a target discharge only as its plan does.
+	// keepsCharge lets a site without a target discharge only as its plan does, and makes it charge as that does.
 	keepsCharge bool
 	// work is the sum of energyplan.Plan.Work over all solutions.
 	work int
 	// skipsNetworks gives every solution energyplan.CoverNone.
 	skipsNetworks bool
+	// tradedEnergy is nil, or holds by cohort the stored energy that the division of the awards leaves to the targets.
+	tradedEnergy []sides
 }
 
 // Site is the present state of one battery.
@@ -99,11 +104,12 @@ func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits)
 	if s.Export.IsSet {
 		exportLimit = float64(s.Export.Power)
 	}
-	// Without a forecast, the present load may last or end.
-	lowLoad, highLoad := min(float64(s.Load), 0), max(float64(s.Load), 0)
-	if least := float64(s.Load) * (1 - variant.loadMargin); variant.keepsLoad {
-		lowLoad, highLoad = min(float64(s.Load), least), max(float64(s.Load), least)
+	// Without a forecast, the present load may end, or last with the error of a forecast.
+	least, most := 0.0, float64(s.Load)*(1+variant.loadMargin)
+	if variant.keepsLoad {
+		least, most = float64(s.Load)*(1-variant.loadMargin), float64(s.Load)
 	}
+	lowLoad, highLoad := min(least, most), max(least, most)
 	usesOutlook := s.Outlook != nil && (s.Import.IsSet || s.Export.IsSet || variant.keepsPeaks)
 	if variant.measuresLoad {
 		lowLoad, highLoad, usesOutlook = float64(s.Load), float64(s.Load), false

@@ -63,6 +63,50 @@ func (s *Supply) sumDisplacedShares(current *slot) (sum float64) {
 	return sum
 }
 
+// sumUncoveredShares returns, after losses, the shares of the sites below their floors that no raise displaces. The
+// allocator moves them to free charge, so that those sites need less recharge. That ends with the raise that has
+// lifted the floor.
+func (s *Supply) sumUncoveredShares(now fleet.UnixMilli) (sum float64) {
+	chargingPower := s.sumChargingPower()
+	for index := range s.cohorts {
+		c := &s.cohorts[index]
+		missing, displaced := -c.getEnergy(), units.WattHours(0)
+		for _, raise := range c.Raises {
+			if raise.Held > 0 {
+				movable := chargingPower * (raise.Until - now).GetOffset().Hours()
+				missing = max(missing, min(float64(raise.Held)-c.getEnergy(), movable))
+				displaced = max(displaced, raise.Displaced)
+			}
+		}
+		sum += clamp(missing, 0, float64(c.Share-displaced)) * c.Efficiency
+	}
+	return sum
+}
+
+// markPlacementSlots marks the slots in which the sites may be charging for the unplaced reserve, at half of their power.
+// pending is that reserve now, with what the active calls have released.
+func (s *Supply) markPlacementSlots(slots []slot, pending float64) []bool {
+	isMarked, power := make([]bool, len(slots)), s.sumChargingPower()/2
+	for index := range slots {
+		current := &slots[index]
+		if isMarked[index] = pending > 0; current.endsCalls {
+			pending = max(pending, 0) + current.releasedEnergy
+		}
+		if len(current.targets) == 0 {
+			pending -= power * current.hours
+		}
+	}
+	return isMarked
+}
+
+// sumChargingPower returns the magnitude of the rated charging power.
+func (s *Supply) sumChargingPower() (power float64) {
+	for index := range s.cohorts {
+		power -= float64(s.cohorts[index].Power.Min)
+	}
+	return power
+}
+
 // addFloors returns bounds with the floors that raises give the cohort at the end of a slot.
 func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) energyplan.Limits {
 	result := energyplan.Limits{
@@ -82,7 +126,10 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) en
 	var presentHeld, highestTarget units.WattHours
 	maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
 	for index := range c.Raises {
-		raise := &c.Raises[index]
+		raise := c.Raises[index]
+		if current.followsPurchase { // The margin of that purchase would otherwise pay for the raise.
+			raise.Target += units.WattHours((variant.targetFactor - 1) * max(float64(raise.Target)-c.getEnergy(), 0))
+		}
 		if presentHeld = max(presentHeld, raise.Held); start >= raise.Until.Add(raiseReleaseTime) {
 			continue
 		}
@@ -96,9 +143,6 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) en
 		}
 		chargeable := float64(maxPower.For(max(remaining-fleet.ForcedChargeMargin, 0))) / fleet.ForcedChargeFactor
 		forced := max(float64(raise.Held), float64(raise.Target)-chargeable*c.Efficiency)
-		if defersRaises && variant.defersForcedFloors {
-			forced = float64(raise.Held)
-		}
 		if forced > result.ForcedFloor {
 			result.ForcedFloor = forced
 			result.IsRamp = forced > float64(raise.Held) && current.start < raise.ReadyBy.Add(-fleet.ForcedChargeMargin)
@@ -108,6 +152,9 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) en
 	}
 	if result.Floor = max(result.Floor, result.ForcedFloor); defersRaises {
 		result.ForcedFloor = 0
+	}
+	if defersRaises && variant.isAdverse {
+		result.Floor = 0
 	}
 	result.ReserveFloor = max(result.Floor, float64(min(c.NearTarget, highestTarget)))
 	occupied := max(result.Floor, float64(min(c.NearCapacity, highestTarget)))

@@ -31,6 +31,8 @@ type OrderEstimate struct {
 	// YieldsToSales is true if Duration ends where the order would begin to take the energy of a schedule or of an
 	// announced call.
 	YieldsToSales bool
+	// IsApproximate is true if the outcome depends on decisions that the plan cannot predict.
+	IsApproximate bool
 }
 
 // EstimateOrder returns the estimate for an open order. It returns false for any other order, and for one that starts
@@ -94,8 +96,22 @@ func (f *Fleet) estimateServedOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	if unsoldEnd := f.findUnsoldEnd(order); unsoldEnd < end {
 		end, estimate.IsComplete, estimate.YieldsToSales = unsoldEnd, false, true
 	}
+	// The end of the sites' energy depends on how evenly dispatch drains them.
+	estimate.IsApproximate = first != nil || f.isUnpredictable(order)
 	estimate.Power, estimate.Duration = order.Power, (end - order.Start).GetOffset()
 	return estimate, true
+}
+
+// isUnpredictable reports whether dispatch divides order beside other trades or by the costs of the sites' plans, or
+// whether the allocator or a raise takes charge.
+func (f *Fleet) isUnpredictable(order position.Claim) bool {
+	competes := func(claim position.Claim) bool {
+		return claim.Kind != position.KindCommitment && claim.Kind != position.KindContingency &&
+			!isSameTrade(claim, order)
+	}
+	hasPlans := slices.ContainsFunc(f.cohorts, func(sum cohort) bool { return sum.Outlook != nil })
+	return slices.ContainsFunc(f.Position.Claims, competes) || f.reserve.Pending > 0 ||
+		f.reserve.MissingContingency > 0 || hasPlans
 }
 
 // limitWork ends the use of networks once an estimate has spent maxEstimateWork. The initial flow may deliver less.

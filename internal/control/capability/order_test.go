@@ -125,3 +125,44 @@ func TestOrderEstimateBesideALongScheduleHasBoundedWork(t *testing.T) {
 	require.True(t, estimate.YieldsToSales)
 	require.Less(t, f.work, 3*maxSearchWork)
 }
+
+// The purchase has room enough, and no band keeps charge from an order for it.
+func TestDischargeOrderYieldsToNoPurchase(t *testing.T) {
+	f := newTestFleet(newSite(200))
+	f.Position = f.Position.Add(newClaim(position.KindOrder, estimatedID, dispatch.FleetRegion, 0, 2, 90),
+		newClaim(position.KindSchedule, 1, dispatch.FleetRegion, 0, 2, -50))
+	estimate, _ := f.EstimateOrder(estimatedID)
+	require.False(t, estimate.YieldsToSales)
+	require.InDelta(t, 1, estimate.Duration.Hours(), 0.01)
+}
+
+// The plan stores 90 of the free 180 kWh before the order starts.
+func TestFuturePurchaseCountsTheChargeThatASitePlans(t *testing.T) {
+	site, slots := newSite(320), new(OutlookSlots)
+	for index := range slots {
+		slots[index].PowerKW = -100
+	}
+	site.Outlook = NewOutlook(testTime, slots)
+	f := newTestFleet(site)
+	estimate, _ := f.EstimateOrder(f.placeOrder(1, 3*time.Hour, -100))
+	require.InDelta(t, 1, estimate.Duration.Hours(), 0.01)
+	require.True(t, estimate.IsApproximate)
+}
+
+func TestEstimateIsApproximateBesideOtherClaimsOrWithoutEnoughEnergy(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	id := f.placeOrder(0, time.Hour, 50)
+	isApproximate := func() bool {
+		estimate, _ := f.EstimateOrder(id)
+		return estimate.IsApproximate
+	}
+	require.False(t, isApproximate())
+	f.Supply = NewSupply(f.Sites, Reserve{Pending: 1})
+	require.True(t, isApproximate(), "beside a pending commitment")
+	f.Supply = NewSupply(f.Sites, Reserve{})
+	require.Nil(t, f.submitSchedule(newRequest(2, 1, 10)).Refusal)
+	require.True(t, isApproximate(), "beside a schedule")
+	f = newTestFleet(newSite(120))
+	id = f.placeOrder(0, time.Hour, 50)
+	require.True(t, isApproximate(), "without the energy for the whole order")
+}

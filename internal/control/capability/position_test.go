@@ -118,7 +118,7 @@ func TestOrderYieldsToTheRechargeOfASale(t *testing.T) {
 	require.False(t, f.ComputeReservation(nil).OverridesOrders, "the order itself charges enough")
 
 	estimate, _ := f.EstimateOrder(f.placeOrder(0, 2*time.Hour, 0))
-	require.Equal(t, OrderEstimate{Duration: time.Hour, YieldsToSales: true}, estimate)
+	require.Equal(t, OrderEstimate{Duration: time.Hour, YieldsToSales: true, IsApproximate: true}, estimate)
 	require.Empty(t, f.ListRisks())
 	require.Zero(t, f.ComputeReservation(nil).ListRecharges(testTime)[0].Power.Max)
 	f.Position.Time = getHour(1.25)

@@ -38,8 +38,8 @@ type slot struct {
 	// result of Supply.sumDisplacedShares.
 	releasedEnergy, displacedReserve float64
 	hasCall                          bool
-	// endingCallFraction is the part of releasedEnergy whose calls end with the slot.
-	endingCallFraction float64
+	// endsCalls is true if all of the slot's calls end with it. Only then does releasedEnergy return to the commitment.
+	endsCalls bool
 	// activeCallFraction is the part of Reserve.Released that belongs to the slot's calls.
 	activeCallFraction float64
 	// callStart is the earliest start of the slot's calls, or else start.
@@ -48,6 +48,8 @@ type slot struct {
 	isRefillDue bool
 	// isDisplacementDue is true if the slot ends at one of Supply.listDisplacementDeadlines.
 	isDisplacementDue bool
+	// followsPurchase is true from the first slot on in which a claim charges.
+	followsPurchase bool
 	// isRanked is false if the claims are served by time alone, as dispatch does without a reservation.
 	isRanked bool
 	// yieldingRegions is energyplan.Slot.YieldingScopes. sparePowers is nil, or holds the SparePower of each target.
@@ -58,10 +60,7 @@ type slot struct {
 // listRefillPeriods returns the periods in which a refill overrides the targets, unless the sites have charged for it
 // before. Each ends with the next call, which has a deadline of its own.
 func (s *Supply) listRefillPeriods(claims position.Position) (periods []fleet.RunPeriod) {
-	var chargingPower float64
-	for index := range s.cohorts {
-		chargingPower -= float64(s.cohorts[index].Power.Min)
-	}
+	chargingPower := s.sumChargingPower()
 	for _, claim := range claims.Claims {
 		period := fleet.RunPeriod{Start: claim.OverridesAt, End: position.NoEnd}
 		if claim.Kind == position.KindCall && claim.RefillTime != 0 {
@@ -123,7 +122,7 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 	slots := make([]slot, len(boundaries)-1)
 	refillPeriods, deadlines := s.listRefillPeriods(claims), s.listDisplacementDeadlines(claims.Time)
-	var activeEnergy float64
+	var activeEnergy, endedEnergy float64
 	for _, claim := range claims.Claims {
 		if claim.Kind == position.KindCall && claim.Start <= claims.Time {
 			activeEnergy += float64(claim.Energy)
@@ -139,7 +138,9 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 		}
 		current.zones = scopetree.Partition{RegionCount: claims.RegionCount, Groups: s.zones.Groups}
 		current.setTargets(position.ComputeTargets(interval.Claims))
-		current.setCalls(claims.Time, activeEnergy)
+		current.followsPurchase = index > 0 && slots[index-1].followsPurchase ||
+			slices.ContainsFunc(interval.Claims, func(claim position.Claim) bool { return claim.Power < 0 })
+		endedEnergy = current.setCalls(claims.Time, activeEnergy, endedEnergy)
 		current.displacedReserve = s.sumDisplacedShares(current)
 		current.isRefillDue = !current.hasCall &&
 			slices.ContainsFunc(refillPeriods, func(period fleet.RunPeriod) bool {
@@ -149,9 +150,13 @@ func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMil
 	return slots
 }
 
-// setCalls sets the fields for the slot's calls. activeEnergy is that of all calls that have begun by now.
-func (s *slot) setCalls(now fleet.UnixMilli, activeEnergy float64) {
-	var commitment, endingEnergy float64
+// setCalls sets the fields for the slot's calls. activeEnergy is that of all calls that have begun by now. Calls that
+// overlap share one commitment, of which those before the slot have released endedEnergy. It returns that energy for the
+// next slot.
+func (s *slot) setCalls(now fleet.UnixMilli, activeEnergy, endedEnergy float64) float64 {
+	var commitment float64
+	continuesCall := false
+	s.releasedEnergy = endedEnergy
 	for _, claim := range s.claims {
 		if claim.Kind == position.KindCommitment {
 			commitment = float64(claim.Energy)
@@ -163,14 +168,18 @@ func (s *slot) setCalls(now fleet.UnixMilli, activeEnergy float64) {
 		energy := float64(claim.Energy + claim.Power.For(fleet.CallOverrunTime))
 		s.releasedEnergy += energy * float64(s.end-claim.Start) / float64(claim.End-claim.Start)
 		if claim.End == s.end {
-			endingEnergy += energy
+			endedEnergy += energy
 		}
+		continuesCall = continuesCall || claim.End > s.end
 		if claim.Start <= now {
 			s.activeCallFraction += float64(claim.Energy) / max(activeEnergy, 1)
 		}
 	}
-	s.endingCallFraction = endingEnergy / max(s.releasedEnergy, endingEnergy, 1)
-	s.releasedEnergy = min(s.releasedEnergy, commitment)
+	s.endsCalls, s.releasedEnergy = s.hasCall && !continuesCall, min(s.releasedEnergy, commitment)
+	if !continuesCall {
+		return 0
+	}
+	return endedEnergy
 }
 
 func (s *slot) setTargets(targets []dispatch.Target) {

@@ -10,7 +10,9 @@ import (
 // findUnsoldEnd returns the time until which an order or a signal takes nothing that the schedules need with their
 // margin, or that a call needs (D4).
 func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
-	onlyHelps := order.Power < 0 && computePowerRange(f.Position.RemoveOptional().Claims).Min == 0
+	firmPower := computePowerRange(f.Position.RemoveOptional().Claims)
+	onlyHelps := order.Power < 0 && firmPower.Min == 0 ||
+		order.Power > 0 && firmPower.Max == 0 && len(f.listDisplacementDeadlines(f.Position.Time)) == 0
 	if order.IsFirm() || onlyHelps || !f.hasPromises() && !f.Position.Has(position.KindCall) {
 		return order.End
 	}

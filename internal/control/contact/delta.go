@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // recordCoder codes the records of one stream, each as its difference from the previous one in the same Outbox slot.
@@ -21,6 +22,8 @@ type recordCoder struct {
 	nextSlot int
 	sentAt   units.Instant
 	version  uint64
+	// controller is the newest one that differed from its base. Decoded records share its version's memory.
+	controller wire.Controller
 }
 
 // appendRecord appends a record that is sent at now. A slot exceeds all earlier ones by 1 at most.
@@ -96,6 +99,7 @@ func (c *recordCoder) codeSlot(slot int, sentAt units.Instant, record *StatusRec
 	c.codeMeasurements(record, base, elapsed)
 	isValid = c.codeStatement(record, base, elapsed)
 	c.codeRareFields(record, base)
+	isValid = c.codeController(&record.Controller, &base.Controller) && isValid
 	*base = *record
 	return isValid
 }
@@ -252,4 +256,39 @@ func (c *recordCoder) codeRareFields(record, base *StatusRecord) {
 	codeValue(r, &status.InheritedFloors.Raise.Until, previous.InheritedFloors.Raise.Until)
 	codeValue(r, &status.InverterID, previous.InverterID) // An earlier release ignores the values after its last one.
 	codeValue(r, &status.RampPercent, previous.RampPercent)
+}
+
+// codeController costs nothing while controller equals base, and a few bytes if another site has the same version.
+func (c *recordCoder) codeController(controller, base *wire.Controller) (isValid bool) {
+	r := &c.residuals
+	if !codeCondition(r, *controller != *base) {
+		*controller = *base
+		return true
+	}
+	codeValue(r, &controller.CertificateExpiry, c.controller.CertificateExpiry)
+	codeValue(r, &controller.AuthorityGeneration, c.controller.AuthorityGeneration)
+	if codeCondition(r, controller.SoftwareVersion != c.controller.SoftwareVersion) {
+		var text [wire.MaxSoftwareVersionLength]byte
+		length := copy(text[:], controller.SoftwareVersion)
+		if codeValue(r, &length, 0); length < 0 || length > len(text) {
+			return false
+		}
+		for index := range length {
+			codeValue(r, &text[index], 0)
+		}
+		c.controller.SoftwareVersion = string(text[:length])
+	}
+	controller.SoftwareVersion = c.controller.SoftwareVersion
+	c.controller = *controller
+	return true
+}
+
+// codeCondition returns the encoder's value of isTrue at both ends.
+func codeCondition(r *residuals, isTrue bool) bool {
+	var value uint8
+	if isTrue {
+		value = 1
+	}
+	codeValue(r, &value, 0)
+	return value != 0
 }

@@ -76,6 +76,8 @@ type Exchange struct {
 	expectsElection bool
 	suspectedLeader units.NodeID
 	suspectedAt     units.Instant
+	// ledAt is the time of the newest Publish as the leader, or 0.
+	ledAt units.Instant
 	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.
 	appliedIndex, publishedIndex uint64
 	publishedAt                  units.Instant
@@ -193,3 +195,6 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 	e.recordProgress(link, batch, now)
 	return orphans
 }
+
+// GetInputDelay returns the newest argument of SetInputDelay.
+func (e *Exchange) GetInputDelay() time.Duration { return e.inputDelay }

@@ -84,10 +84,8 @@ func (e *Exchange) isLostToOverload(link *link, now units.Instant) bool {
 }
 
 func (w *Watermarks) findLateSpan(record *StatusRecord) lateSpan {
-	for _, watermark := range w.nodes {
-		if watermark.node == record.Node {
-			return watermark.late
-		}
+	if watermark := w.findNode(record.Node); watermark != nil {
+		return watermark.late
 	}
 	return lateSpan{}
 }

@@ -27,6 +27,8 @@ type Outbox struct {
 	deadlines []units.Instant
 	revisions []uint64
 	revision  uint64
+	// earliestDeadline is at most the least of deadlines, so that most calls of DetectTimeouts need no scan.
+	earliestDeadline units.Instant
 	// changedSlots is the storage of listChanges.
 	changedSlots []int
 	stallLog
@@ -88,7 +90,7 @@ func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
 	}
 	entry.record = *record
 	o.markChanged(slot)
-	o.deadlines[slot] = entry.updateDeadline()
+	o.updateDeadline(slot)
 	if o.deadlines[slot] < record.ReceivedAt {
 		o.markOverdue(slot)
 	}
@@ -145,17 +147,28 @@ func (o *Outbox) RecordEnvelope(site units.SiteIndex, version lease.Version, now
 	if entry.oldest.sentAt == 0 {
 		entry.oldest = entry.newest
 	}
-	o.deadlines[slot] = entry.updateDeadline()
+	o.updateDeadline(slot)
+}
+
+func (o *Outbox) updateDeadline(slot int) {
+	o.deadlines[slot] = o.entries[slot].updateDeadline()
+	o.earliestDeadline = min(o.earliestDeadline, o.deadlines[slot])
 }
 
 // DetectTimeouts marks the sites that are overdue, and reports whether it found any. The node must have processed all
 // that arrived before readThrough, so that its own delay does not count against a site.
 func (o *Outbox) DetectTimeouts(readThrough units.Instant) (hasFound bool) {
 	o.recordRead(readThrough)
+	if o.earliestDeadline >= readThrough {
+		return false
+	}
+	o.earliestDeadline = noDeadline
 	for slot, deadline := range o.deadlines {
 		if deadline < readThrough {
 			o.markOverdue(slot)
 			hasFound = true
+		} else {
+			o.earliestDeadline = min(o.earliestDeadline, deadline)
 		}
 	}
 	return hasFound

@@ -3,6 +3,7 @@ package contact
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -84,6 +85,21 @@ func (r *residuals) appendTo(data []byte) []byte {
 	}
 	r.values = r.values[:0]
 	return data
+}
+
+// CountRecords returns the number of records in a valid chunk, in a twentieth of the time that decoding them takes.
+func CountRecords(chunk []byte) (count int) {
+	for offset := 0; offset < len(chunk) && count < maxChunkRecordCount; count++ {
+		valueCount := 0
+		for hasMore := true; hasMore && offset < len(chunk); offset++ {
+			valueCount += bits.OnesCount8(chunk[offset] &^ maskHasMore)
+			hasMore = chunk[offset]&maskHasMore != 0
+		}
+		for ; valueCount > 0 && offset < len(chunk); offset++ {
+			valueCount -= int(^chunk[offset] >> 7) // The last byte of a varint has no top bit.
+		}
+	}
+	return count
 }
 
 // readFrom replaces the values with those at the start of data, and returns the rest of data.

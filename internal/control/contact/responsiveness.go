@@ -145,9 +145,9 @@ func (e *Exchange) setServing(link *link, isServing bool) {
 		return
 	}
 	link.isServing = isServing
-	for site := range units.SiteIndex(len(e.Records)) {
-		if e.Records[site].Node == link.node {
-			e.markChanged(site, changeSignificant)
+	for site, node := range e.nodes {
+		if node == link.node {
+			e.markChanged(units.SiteIndex(site), changeSignificant)
 		}
 	}
 }
@@ -155,7 +155,7 @@ func (e *Exchange) setServing(link *link, isServing bool) {
 // markOrphans marks and returns the records of a node's earlier process. They are overdue, as no node times them out.
 func (e *Exchange) markOrphans(node units.NodeID) (orphans []StatusRecord) {
 	for site := range units.SiteIndex(len(e.Records)) {
-		if record := &e.Records[site]; record.Node == node {
+		if record := &e.Records[site]; e.nodes[site] == node {
 			record.IsOverdue = true
 			e.Revisions[site]++
 			e.markChanged(site, changeSignificant)

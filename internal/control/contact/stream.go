@@ -13,7 +13,8 @@ import (
 
 const (
 	maxChunkRecordCount = 4096
-	typicalRecordSize   = 24
+	// typicalRecordSize is in bytes.
+	typicalRecordSize = 24
 	// prefetchDistance is the number of records by which a prefetch precedes its use.
 	prefetchDistance = 4
 	// maxEarlyChunkCount bounds the chunks that wait for an earlier one.
@@ -42,11 +43,6 @@ type StreamPart struct {
 	Chunk []byte
 	// Watermark is that of the sender's Outbox when the first ChunkCount chunks held all of its records.
 	Watermark units.Instant
-}
-
-// EstimateRecordCount returns the likely number of records in chunk. A stream's first records exceed the typical size.
-func EstimateRecordCount(chunk []byte) int {
-	return min(len(chunk)/typicalRecordSize, maxChunkRecordCount)
 }
 
 // Streams carries the records of an Outbox to the voters that ask for them, and decodes those of other nodes.
@@ -210,7 +206,6 @@ func (r *streamReceiver) decodePart(batch *Batch, now units.Instant) (isBroken b
 	}
 	for r.earlyChunks[*decodedCount+1] != nil {
 		*decodedCount++
-		batch.Records = slices.Grow(batch.Records, EstimateRecordCount(r.earlyChunks[*decodedCount]))
 		batch.Records, err = r.coder.decodeChunk(batch.Records, r.earlyChunks[*decodedCount])
 		if err != nil {
 			return true, fmt.Errorf("decode chunk %d: %w", *decodedCount, err)

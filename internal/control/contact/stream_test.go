@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 			value.Set(reflect.Append(value, reflect.Zero(value.Type().Elem())))
 			fillRandomly(random, value.Index(index))
 		}
+	case kind == reflect.String:
+		value.SetString(strings.Repeat("v1.2", random.IntN(2)*random.IntN(wire.MaxSoftwareVersionLength/4+1)))
 	case value.CanInt():
 		value.SetInt((random.Int64N(1<<30) - 1<<29) * int64(time.Millisecond))
 	case value.CanUint():
@@ -48,6 +51,30 @@ func TestEveryFieldOfARecordIsCoded(t *testing.T) {
 		record.Node, record.Status.Echo, record.Status.AwaitsConfirmation = 0, lease.Echo{}, false
 		require.Equal(t, []StatusRecord{record}, decoded)
 	}
+}
+
+func TestControllerCostsBytesOnlyWhenItChanges(t *testing.T) {
+	measureRecords := func(controller wire.Controller) (firstSize, laterSize int) {
+		var encoder, decoder recordCoder
+		encodeRecord := func(slot int) int {
+			record := newStatingRecord(1, testSampleTime, 0)
+			record.Site, record.Controller = units.SiteIndex(slot), controller
+			if controller.IsKnown() {
+				record.Controller.CertificateExpiry += uint32(slot) * 100 * 86_400
+			}
+			chunk := encoder.appendRecord(nil, slot, &record, testSampleTime)
+			decoded, err := decoder.decodeChunk(nil, chunk)
+			require.NoError(t, err)
+			require.Equal(t, record.Controller, decoded[0].Controller)
+			return len(chunk)
+		}
+		encodeRecord(0)
+		return encodeRecord(1), encodeRecord(0)
+	}
+	firstSize, laterSize := measureRecords(wire.Controller{})
+	actualFirst, actualLater := measureRecords(wire.Controller{SoftwareVersion: "v1.2.3", CertificateExpiry: 1.8e9})
+	require.LessOrEqual(t, actualFirst, firstSize+7)
+	require.Equal(t, laterSize, actualLater)
 }
 
 func TestRoundingDoesNotUnderstateAge(t *testing.T) {

@@ -58,3 +58,23 @@ func TestLeaderThatIsOftenLateCausesOneTransferAMinute(t *testing.T) {
 	}
 	require.Equal(t, []time.Duration{0, time.Minute}, transferredAt)
 }
+
+func TestLongSilenceOfALeaderThatWasLateCausesAnotherTransfer(t *testing.T) {
+	c := startTestCluster(t)
+	c.runFor(5*FlushInterval, c.host, c.another)
+	c.runAllFor(time.Second)
+	c.runFor(9*FlushInterval, c.host, c.another)
+	c.another.StartLeading(c.another.getTime(c.elapsed).Now)
+	require.False(t, c.isSuccessorAwaitingRecords())
+}
+
+func TestDeposedLeaderKeepsItsStreamsOnlyForAPromptReelection(t *testing.T) {
+	for delay, isAwaiting := range map[time.Duration]bool{2 * FlushInterval: false, time.Second: true} {
+		c := startTestCluster(t)
+		c.leader.StopLeading()
+		c.runAllFor(delay)
+		now := c.leader.getTime(c.elapsed).Now
+		c.leader.StartLeading(now)
+		require.Equal(t, isAwaiting, c.leader.IsAwaitingRecords(now), "an election of %v", delay)
+	}
+}

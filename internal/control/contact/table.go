@@ -5,7 +5,7 @@ package contact
 import (
 	"time"
 
-	"zephra.example/zephra/internal/platform/prefetch"
+	"zephra.example/zephra/internal/platform/largeslice"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -34,6 +34,8 @@ type StatusRecord struct {
 	// IsUndated is set while the connection's round trips leave SampledAt too uncertain to be shown as a timestamp.
 	IsUndated bool
 	Meter     Meter
+	// Controller is from the Hello of the session.
+	Controller wire.Controller
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
 	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.
@@ -120,6 +122,10 @@ type Table struct {
 	changed, taken, takenRoutine []units.SiteIndex
 	// changeKinds is by site index.
 	changeKinds []changeKind
+	// nodes holds the Node of each of Records, so that finding a node's sites reads 8 bytes for each site.
+	nodes []units.NodeID
+	// merges is the buffer of Store, by shard.
+	merges [][]recordMerge
 	// siteCounts holds the number of known records of each node.
 	siteCounts map[units.NodeID]int
 }
@@ -157,8 +163,9 @@ func (t *Table) Grow(siteCount int) {
 
 func (t *Table) extendRecords(count int) {
 	if addedCount := count - len(t.Records); addedCount > 0 {
-		t.Records = append(t.Records, make([]StatusRecord, addedCount)...)
+		t.Records = largeslice.Extend(t.Records, addedCount)
 		t.Revisions = append(t.Revisions, make([]uint32, addedCount)...)
+		t.nodes = append(t.nodes, make([]units.NodeID, addedCount)...)
 		t.changeKinds = append(t.changeKinds, make([]changeKind, addedCount)...)
 	}
 }
@@ -189,28 +196,6 @@ func (t *Table) TakeChangedSites() (changed, routine []units.SiteIndex) {
 		t.changeKinds[site] = changeNone
 	}
 	return t.taken, t.takenRoutine
-}
-
-// Store saves each record that is newer than the stored one. Storing a record again changes nothing.
-func (t *Table) Store(records []StatusRecord) {
-	for index := range records {
-		if ahead := index + prefetchDistance; ahead < len(records) && int(records[ahead].Site) < len(t.Records) {
-			prefetch.Value(&t.Records[records[ahead].Site])
-		}
-		record := &records[index]
-		t.extendRecords(int(record.Site) + 1) // The sender may have applied more of the log than this node.
-		stored, kind := &t.Records[record.Site], changeSignificant
-		if record.isRoutineAfter(stored) {
-			kind = changeRoutine
-		}
-		previousNode := stored.Node
-		stored.merge(record)
-		t.Revisions[record.Site]++
-		t.markChanged(record.Site, kind)
-		if stored.Node != previousNode {
-			t.moveSite(previousNode, stored.Node)
-		}
-	}
 }
 
 func (t *Table) moveSite(from, to units.NodeID) {

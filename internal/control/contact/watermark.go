@@ -16,6 +16,8 @@ const (
 	nodeLossTimeout = 3 * time.Second
 	// maxWatermarkAge bounds the delay that excuses a site's silence. Its lease has ended by then.
 	maxWatermarkAge = lease.ContactDuration
+	// hintCount exceeds the usual number of nodes.
+	hintCount = 128
 )
 
 // stallLog holds the recent periods in which this node did not read its sockets.
@@ -53,6 +55,8 @@ func (l *stallLog) GetWatermark() units.Instant {
 // gets no such allowance. The zero value measures every site at the present.
 type Watermarks struct {
 	nodes []nodeWatermark
+	// hints holds the likely index in nodes for each remainder of a node's ID.
+	hints [hintCount]uint8
 	// isIncomplete is set while a running node has yet to send all of its records.
 	isIncomplete bool
 	// inputDelay is that of Exchange.SetInputDelay. It does not count toward maxWatermarkAge.
@@ -68,12 +72,23 @@ type nodeWatermark struct {
 
 // GetTime returns the time, at most now, at which the silence of record's site is measured.
 func (w *Watermarks) GetTime(record *StatusRecord, now units.Instant) units.Instant {
-	for _, watermark := range w.nodes {
-		if watermark.node == record.Node {
-			return min(max(watermark.at, now.Add(-maxWatermarkAge-w.inputDelay)), now)
-		}
+	if watermark := w.findNode(record.Node); watermark != nil {
+		return min(max(watermark.at, now.Add(-maxWatermarkAge-w.inputDelay)), now)
 	}
 	return now
+}
+
+// findNode returns nil for a node without a watermark. It runs for every site while statuses are late.
+func (w *Watermarks) findNode(node units.NodeID) *nodeWatermark {
+	if hint := int(w.hints[node%hintCount]); hint < len(w.nodes) && w.nodes[hint].node == node {
+		return &w.nodes[hint]
+	}
+	for index := range w.nodes {
+		if w.nodes[index].node == node {
+			return &w.nodes[index]
+		}
+	}
+	return nil
 }
 
 // IsOutOfContact reports whether the site is unreachable, and no delay in the center can explain that.
@@ -102,6 +117,9 @@ func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark, ownSpan.join(link.late)})
 		watermarks.isIncomplete = watermarks.isIncomplete ||
 			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge+e.inputDelay
+	}
+	for index := range watermarks.nodes {
+		watermarks.hints[watermarks.nodes[index].node%hintCount] = uint8(index)
 	}
 	return watermarks
 }

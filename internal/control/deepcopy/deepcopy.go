@@ -1,7 +1,11 @@
 // Package deepcopy copies the exported fields of any value, which are the fields that a snapshot stores.
 package deepcopy
 
-import "reflect"
+import (
+	"reflect"
+
+	"zephra.example/zephra/internal/platform/largeslice"
+)
 
 // Copy returns a copy that shares no memory with value, which has no cycle. Unexported fields become zero, except in a
 // type such as time.Time that has no others, which must be immutable.
@@ -50,7 +54,9 @@ func newReferenceDetacher(copyTarget func(reflect.Value) reflect.Value, detachCo
 }
 
 func copySlice(value reflect.Value) reflect.Value {
-	return reflect.AppendSlice(reflect.MakeSlice(value.Type(), 0, value.Len()), value)
+	copied := reflect.MakeSlice(value.Type(), value.Len(), value.Len())
+	largeslice.Copy(copied, value)
+	return copied
 }
 
 // newTargetCopier returns a function that copies a pointer or a map, whose elements need detachElement.

@@ -17,9 +17,10 @@ func (t *Target) ComputeMaxOnTop(highest units.Watts, hasFirmChild bool) units.W
 	return t.OnTop + max(-highest, 0)
 }
 
-// CarriesRecharge reports whether the result of ComputeMaxOnTop includes a recharge.
+// CarriesRecharge reports whether the result of ComputeMaxOnTop includes a recharge. It does not for an award alone,
+// or the inner targets would swing by that recharge whenever the signal passes zero.
 func (t *Target) CarriesRecharge(hasFirmChild bool) bool {
-	return t.AddsToRegions && t.OnTop > 0 && t.Power > t.Optional && !hasFirmChild
+	return t.AddsToRegions && t.OnTop > 0 && t.Power > t.Optional && !t.LacksPromise && !hasFirmChild
 }
 
 // IsFirm reports whether a part of the power may spend sold energy.

@@ -34,14 +34,14 @@ func moveWithinScopes(
 	// A site beyond its demand limit also moves by slices, or the scope would lack that power at once.
 	getStart := func(site *Site) units.Watts { return site.getPhysical().Clamp(site.Current) }
 	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, getStart, func(s *scope) {
-		raises, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
-		var raiseSum, cutSum units.Watts
+		increases, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
+		var increaseSum, cutSum units.Watts
 		for position, index := range s.members {
 			difference := goals[index] - s.setpoints[index]
-			raises[position], cuts[position] = max(difference, 0), max(-difference, 0)
-			raiseSum, cutSum = raiseSum+raises[position], cutSum+cuts[position]
+			increases[position], cuts[position] = max(difference, 0), max(-difference, 0)
+			increaseSum, cutSum = increaseSum+increases[position], cutSum+cuts[position]
 		}
-		remainder := min(raiseSum, cutSum)
+		remainder := min(increaseSum, cutSum)
 		evenAmount := remainder / units.Watts(max(maxSliceCount, 1))
 		amount := min(remainder, max(s.getTolerance().GetStep(), evenAmount))
 		// Each slice beyond the tolerance costs a firm claim up to all of its power while the sites' changes are apart.
@@ -50,10 +50,10 @@ func moveWithinScopes(
 			amount = remainder
 		}
 		isComplete = isComplete && amount == remainder
-		selectLargest(s, raises, raiseSum, amount)
+		selectLargest(s, increases, increaseSum, amount)
 		selectLargest(s, cuts, cutSum, amount)
 		for position, index := range s.members {
-			sites[index].Current = s.setpoints[index] + raises[position] - cuts[position]
+			sites[index].Current = s.setpoints[index] + increases[position] - cuts[position]
 		}
 	})
 	return isComplete

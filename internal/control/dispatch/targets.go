@@ -24,6 +24,8 @@ type Target struct {
 	// AddsToRegions is set if Power is only OnTop plus the inner targets. No other site then delivers what one of those
 	// lacks, because no claim asks for that power elsewhere.
 	AddsToRegions bool
+	// LacksPromise is set with AddsToRegions if the scope has an award, and neither a sale nor a call.
+	LacksPromise bool
 }
 
 // NoParent is the result of ListParents for an outermost target.

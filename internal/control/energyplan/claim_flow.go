@@ -23,7 +23,8 @@ const (
 )
 
 // claimFlow is a plan as a network. Each battery is a path of storage arcs through time, with one arc in each slot to
-// the node of its target, or else to the grid. Each target has an arc to its parent, and one to the grid for its claims.
+// the node of its target, or else to the grid. Each target has an arc to the outer one that it carries,
+// and one to the grid for its claims.
 type claimFlow struct {
 	network
 	plan  *Plan
@@ -148,10 +149,15 @@ func (f *claimFlow) addTargets(slotIndex int) {
 		if target.SparePower != 0 {
 			arcs.spareArcs[index] = f.addArc(f.addNode(), gridNode, 0, 1, Range{})
 		}
-		if carried[index] -= outcome.power; target.Parent != NoTarget && outcome.hasBatteries {
-			carried[target.Parent] += carried[index]
-			bounds = Range{}.extend(result.targets[target.Parent].maxCarriedPower * slot.Hours)
-			f.addArc(node, arcs.targetNodes[target.Parent], carried[index]*slot.Hours, 1, bounds)
+		carried[index] -= outcome.power
+		if nearest := slot.findCarriedTarget(index); nearest != NoTarget && outcome.hasBatteries {
+			carried[nearest] += carried[index]
+			bounds = Range{}
+			for outer := nearest; outer != NoTarget; outer = slot.findCarriedTarget(outer) {
+				energy := result.targets[outer].maxCarriedPower * slot.Hours
+				bounds = Range{bounds.Low + min(energy, 0), bounds.High + max(energy, 0)}
+			}
+			f.addArc(node, arcs.targetNodes[nearest], carried[index]*slot.Hours, 1, bounds)
 		}
 	}
 }
@@ -275,11 +281,11 @@ func (f *claimFlow) addPowerArcs(slotIndex, batteryIndex int, node int32, drain 
 
 // getDirection returns a number with the sign in which a target and the power that it carries move its batteries.
 func (f *claimFlow) getDirection(slotIndex, targetIndex int) float64 {
-	targets, outcome := f.plan.Slots[slotIndex].Targets, &f.plan.slots[slotIndex].targets[targetIndex]
+	slot, outcome := &f.plan.Slots[slotIndex], &f.plan.slots[slotIndex].targets[targetIndex]
 	bounds := f.arcs[f.slots[slotIndex].claimArcs[targetIndex]].bounds
-	direction := bounds.Low + bounds.High - 2*outcome.base*f.plan.Slots[slotIndex].Hours
-	if parent := targets[targetIndex].Parent; math.Abs(direction) <= minResidual && parent != NoTarget {
-		return targets[parent].CarriedPower
+	direction := bounds.Low + bounds.High - 2*outcome.base*slot.Hours
+	if outer := slot.findCarriedTarget(targetIndex); math.Abs(direction) <= minResidual && outer != NoTarget {
+		return slot.Targets[outer].CarriedPower
 	}
 	return direction
 }

@@ -95,13 +95,15 @@ func (d *divider) divideSlot(slotIndex int, precedesDischarge bool) {
 	for index, before := range d.previous {
 		d.reaches[index] = d.advanceReach(slotIndex, index, before, &d.limits[index])
 	}
-	d.pool.endSlot(d.given, d.previous, d.reaches)
+	if !slot.DefersReserve {
+		d.pool.endSlot(d.given, d.previous, d.reaches)
+	}
 	for index := range d.Batteries {
 		d.recordDeficit(slotIndex, index)
 	}
-	if slot.EndingCallFraction > 0 {
+	if slot.EndsCalls {
 		d.improveEarlierSlots(slotIndex)
-		d.pool.endCalls(slot.EndingCallFraction, d.given, d.reaches)
+		d.pool.endCalls(d.given, d.reaches)
 	}
 	result.changes = d.pool.changes
 	if due := d.pool.displaced + min(d.pool.unplaced, 0); slot.IsDisplacementDue && due >= minReserveEnergy {
@@ -117,7 +119,11 @@ func (d *divider) improveEarlierSlots(lastSlotIndex int) {
 	problem.Slots, problem.Coverage = d.Slots[:lastSlotIndex+1], CoverLimit
 	d.slots[lastSlotIndex].changes = d.pool.changes
 	earlier := &Plan{Problem: &problem, slots: d.slots[:lastSlotIndex+1], choice: d.pool.choice}
-	if d.Coverage == CoverNone || !earlier.lacksPower(lastSlotIndex) || earlier.countNetworkSlots() <= lastSlotIndex {
+	isShort := earlier.lacksPower(lastSlotIndex)
+	for index := lastSlotIndex - 1; index >= 0 && !isShort && !d.Slots[index].EndsCalls; index-- {
+		isShort = d.Slots[index].HasPromise && earlier.lacksPower(index)
+	}
+	if d.Coverage == CoverNone || !isShort || earlier.countNetworkSlots() <= lastSlotIndex {
 		return
 	}
 	earlier.improveFlow(func(int, int) bool { return true })
@@ -154,7 +160,7 @@ func (d *divider) computeBid(index int, hours float64) bid {
 	}
 }
 
-// divideTarget sets the powers of a target's batteries, and passes their bids on if they may carry its parent's power.
+// divideTarget sets the powers of a target's batteries, and passes their bids on if they may carry an outer power.
 func (d *divider) divideTarget(slotIndex, targetIndex int, precedesDischarge bool) {
 	slot, result := &d.Slots[slotIndex], &d.slots[slotIndex]
 	target, outcome, bids := &slot.Targets[targetIndex], &result.targets[targetIndex], d.bids[targetIndex]
@@ -189,8 +195,8 @@ func (d *divider) divideTarget(slotIndex, targetIndex int, precedesDischarge boo
 		result.powers[bids[index].battery] = bids[index].power
 	}
 	outcome.peak = d.findRechargePeak(bids, slot.Hours)
-	if target.Parent != NoTarget && slot.Targets[target.Parent].CarriedPower != 0 {
-		d.bids[target.Parent] = append(d.bids[target.Parent], bids...)
+	if outer := slot.findCarriedTarget(targetIndex); outer != NoTarget {
+		d.bids[outer] = append(d.bids[outer], bids...)
 	}
 }
 

@@ -150,7 +150,7 @@ func TestCallSpendsSharesAndItsRefillPrecedesALaterClaim(t *testing.T) {
 		p.addBattery(0, 100, 0, 500).Share = 200_000
 		p.UnplacedReserve = -1000 * surplusKWh
 		p.addTarget(0, 0, 80, 0)
-		p.Slots[0].CalledReserve, p.Slots[0].EndingCallFraction = 80_000, 1
+		p.Slots[0].CalledReserve, p.Slots[0].EndsCalls = 80_000, true
 		p.addTarget(2, 0, 80, 0)
 		require.InDeltaSlice(t, []float64{0, 0, expectedKW}, listMissingKW(Solve(&p.Problem, nil)), 0.02)
 	}
@@ -306,5 +306,21 @@ func TestLowerRanksTakeNoEnergyFromTheHighest(t *testing.T) {
 			return energy
 		}
 		require.InDelta(t, sumMissing(false), sumMissing(true), 200, "seed %d", seed)
+	}
+}
+
+// The middle scope has an order, which nothing carries, or a small sale. In the second slot only the network finds that
+// the inner battery must take the first slot's whole sale.
+func TestScopeCarriesAnOuterClaimWhateverLiesBetweenThem(t *testing.T) {
+	for _, middleKW := range []float64{0, 1} {
+		p := newTestProblem(2)
+		p.addBattery(0, 100, 81, 100)
+		p.addBattery(1, 100, 0, 100)
+		p.addBattery(2, 100, 50, 100)
+		p.addTarget(0, 0, 0, 0)
+		p.addTarget(0, 0, middleKW, 0, 1)
+		p.addTarget(0, 0, 80, 0, 1, 2)
+		p.addTarget(1, 0, 50, 2)
+		require.Empty(t, Solve(&p.Problem, nil).Shortfalls, "middle target of %g kW", middleKW)
 	}
 }

@@ -81,15 +81,18 @@ type Slot struct {
 	// YieldingScopes is nil, or marks the scopes without a target in which charging costs an order its power.
 	// The plan needs as little of that as possible, and as late as possible.
 	YieldingScopes []bool
-	// CalledReserve is what the running calls have released by the end of the slot, after losses. EndingCallFraction is
-	// the part of the calls that end with the slot, which then becomes unplaced reserve.
-	CalledReserve, EndingCallFraction float64
+	// CalledReserve is what the running calls have released by the end of the slot, after losses. With EndsCalls it
+	// then becomes unplaced reserve.
+	CalledReserve float64
+	EndsCalls     bool
 	// DisplacedReserve is the sum of the shares that must move because of raised floors, after losses.
 	DisplacedReserve float64
 	// IsDisplacementDue is set if, by the end of the slot, the displaced reserve that no contingency covers must be placed.
 	IsDisplacementDue bool
 	// ForcesReserve is set if the batteries charge for the unplaced reserve whatever their targets.
 	ForcesReserve bool
+	// DefersReserve is set if the unplaced reserve takes no charge before the end of the slot's calls.
+	DefersReserve bool
 	// HasOnlyCalls is set if no other claim asks for a discharge. A call can spend a share, so it awaits no refill.
 	HasOnlyCalls bool
 	// HasPromise is set if the slot has a schedule or a call.
@@ -102,7 +105,7 @@ type Target struct {
 	Parent int
 	// Claims ascend by Rank, and are not empty.
 	Claims []Claim
-	// CarriedPower is the most that the batteries of the children may deliver for this target.
+	// CarriedPower is the most that the batteries of the inner targets, at any depth, may deliver for this target.
 	CarriedPower float64
 	// CarriesRecharge is set if they may also offset the net recharge that floors force on this target's own batteries.
 	CarriesRecharge bool
@@ -159,6 +162,15 @@ func (b *Battery) ComputePower(drain, hours float64) float64 {
 
 func (s *Slot) isYielding(scope int) bool {
 	return s.YieldingScopes != nil && s.YieldingScopes[scope] && s.TargetByScope[scope] == NoTarget
+}
+
+// findCarriedTarget returns the innermost target with a CarriedPower around that at targetIndex, or NoTarget.
+func (s *Slot) findCarriedTarget(targetIndex int) int {
+	outer := s.Targets[targetIndex].Parent
+	for outer != NoTarget && s.Targets[outer].CarriedPower == 0 {
+		outer = s.Targets[outer].Parent
+	}
+	return outer
 }
 
 // GetPower returns the sum of the claims.

@@ -56,8 +56,10 @@ func (r *reservePool) startSlot(slot *Slot, limits []Limits, reaches []Range) (i
 		}
 		r.placed -= excess
 	}
-	r.placePresentCharge(limits, reaches)
-	isShort = r.getMissing() >= minReserveEnergy
+	if !slot.DefersReserve {
+		r.placePresentCharge(limits, reaches)
+		isShort = r.getMissing() >= minReserveEnergy
+	}
 	if slot.ForcesReserve {
 		r.placeCharge(limits, func(index int) (energy, gain float64) {
 			battery, before := &r.batteries[index], reaches[index].High
@@ -80,10 +82,10 @@ func (r *reservePool) endSlot(limits []Limits, before, after []Range) {
 	})
 }
 
-// endCalls takes back a fraction of what the running calls have released.
-func (r *reservePool) endCalls(fraction float64, limits []Limits, reaches []Range) {
-	if ended := r.called * fraction; ended > 0 {
-		r.unplaced, r.called = r.unplaced+ended, r.called-ended
+// endCalls takes back what the running calls have released.
+func (r *reservePool) endCalls(limits []Limits, reaches []Range) {
+	if r.called > 0 {
+		r.unplaced, r.called = r.unplaced+r.called, 0
 		r.placePresentCharge(limits, reaches)
 	}
 }

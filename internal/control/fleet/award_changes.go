@@ -208,16 +208,17 @@ func (a *Award) getValueClaim(value *SignalValue, savedAt UnixMilli) position.Cl
 	}
 }
 
-// appendActorAwardClaims appends the awards that actor changed last, and its values for the awards of others.
-func (t *transaction) appendActorAwardClaims(claims []position.Claim, actor string) []position.Claim {
+// appendActorAwardClaims appends the awards that a matching actor changed last, and the values of such actors for the
+// other awards.
+func (t *transaction) appendActorAwardClaims(claims []position.Claim, matchesActor func(string) bool) []position.Claim {
 	for index := range t.Awards.Open {
 		award := &t.Awards.Open[index]
-		if award.Actor == actor {
+		if matchesActor(award.Actor) {
 			claims = append(claims, award.listExtremeClaims(award.ListRemaining(t.command.Time))...)
 			continue
 		}
 		for _, signal := range t.Signals {
-			if signal.AwardID == award.ID && signal.Actor == actor {
+			if signal.AwardID == award.ID && matchesActor(signal.Actor) {
 				claims = append(claims, award.getValueClaim(&signal.SignalValue, signal.SavedAt))
 			}
 		}

@@ -41,6 +41,8 @@ type AwardRecord struct {
 	AvailableUp, AvailableDown WattMilliseconds
 	// Error, Signal and Curtailed integrate magnitudes.
 	Error, Signal, Curtailed WattMilliseconds
+	// ErrorBelow and ErrorAbove are the most by which the true error is less, and more, than Error.
+	ErrorBelow, ErrorAbove WattMilliseconds
 	// Mileage sums the magnitudes of the signal's steps.
 	Mileage units.Watts
 }
@@ -51,13 +53,24 @@ func (r *AwardRecord) Add(other AwardRecord) {
 	r.AvailableUp += other.AvailableUp
 	r.AvailableDown += other.AvailableDown
 	r.Error += other.Error
+	r.ErrorBelow += other.ErrorBelow
+	r.ErrorAbove += other.ErrorAbove
 	r.Signal += other.Signal
 	r.Curtailed += other.Curtailed
 	r.Mileage += other.Mileage
 }
 
 // GetPrecision returns 1 less the mean absolute error over the mean absolute signal (C1). It needs a signal.
-func (r *AwardRecord) GetPrecision() float64 { return max(1-float64(r.Error)/float64(r.Signal), 0) }
+func (r *AwardRecord) GetPrecision() float64 { return r.convertError(r.Error) }
+
+// GetPrecisionRange returns the bounds of the true precision in the observed time. It needs a signal.
+func (r *AwardRecord) GetPrecisionRange() (low, high float64) {
+	return r.convertError(r.Error + r.ErrorAbove), r.convertError(r.Error - r.ErrorBelow)
+}
+
+func (r *AwardRecord) convertError(integral WattMilliseconds) float64 {
+	return max(1-float64(integral)/float64(r.Signal), 0)
+}
 
 // Curtailment is the power of lower trades in an award's scope that dispatch withholds, from At to the next one.
 type Curtailment struct {
@@ -167,4 +180,6 @@ func codeAwardRecord(coder *codec.Codec, record *AwardRecord) {
 	codec.Int(coder, 6, &record.Signal)
 	codec.Int(coder, 7, &record.Curtailed)
 	codec.Int(coder, 8, &record.Mileage)
+	codec.Int(coder, 9, &record.ErrorBelow)
+	codec.Int(coder, 10, &record.ErrorAbove)
 }

@@ -146,3 +146,13 @@ func TestNumberOfGroupsWithOpenTradesIsLimited(t *testing.T) {
 	assert.Nil(t, placeOrder(0), "an order that replaces another")
 	assert.Equal(t, RefusedCapacity, placeOrder(maxTradedGroupCount).Code)
 }
+
+// A refusal is saved state, so a voter of a6bdb883 and an upgraded one would otherwise diverge.
+func TestUnknownPathIsRefusedAsARegionBeforeGroupsExist(t *testing.T) {
+	s := tradingState{NewState(), t}
+	order := Change{PlaceOrder: &OrderRequest{Region: "north/a", Power: 1}}
+	s.ClusterVersion = SupportedVersion - 1
+	assert.Equal(t, `region "north/a" does not exist`, s.applyChange(1, order).Refusal.Reason)
+	s.ClusterVersion = SupportedVersion
+	assert.Equal(t, `group "north/a" does not exist`, s.applyChange(2, order).Refusal.Reason)
+}

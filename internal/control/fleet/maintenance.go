@@ -126,7 +126,7 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	if power < previous.RatedPower && t.SavesFormerRegistrations() {
 		t.Sites[index].FormerPower = max(t.Sites[index].FormerPower, previous.RatedPower)
 	}
-	t.Sites[index].RatedPower = power
+	t.Sites[index].RatedPower, t.ratedPowers[index] = power, power
 	t.issueEnvelope(index)
 	result.Sites = []units.SiteIndex{index}
 	t.updateRaiseTargets(result.Sites)

@@ -16,7 +16,7 @@ import (
 // of whose nodes run this release. Any later change is lost, so it suspends the lowering of shares and raised
 // reserves, which may have been raised since. It reads no clock: only the voters know calendar time (R6).
 func (s *State) StartEpoch(epoch uint64) {
-	s.raiseClusterVersion(&Command{ClusterVersion: SupportedVersion})
+	s.advanceClusterVersion(&Command{ClusterVersion: SupportedVersion})
 	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
 	s.Ledger.StartEpoch(s.Version)
 	s.Limits.StartEpoch(s.Version)

@@ -20,7 +20,7 @@ func (s *State) FindScope(path string) (int, *Refusal) {
 	if number := s.groups.numbers[path]; number != 0 {
 		return s.Groups[number-1].Scope, nil
 	}
-	if strings.Contains(path, "/") {
+	if strings.Contains(path, "/") && s.HasGroups() {
 		return 0, newRefusal(RefusedNotFound, "group %q does not exist", path)
 	}
 	scope := slices.Index(s.Regions, path)

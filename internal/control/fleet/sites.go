@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/largeslice"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -89,10 +90,13 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 		return refusal
 	}
 	t.Regions = regions
+	t.Sites = largeslice.Grow(t.Sites, len(definitions))
+	t.Ledger.Rows = largeslice.Grow(t.Ledger.Rows, len(definitions))
 	for position, definition := range definitions {
 		index := units.SiteIndex(len(t.Sites))
 		t.siteIndexes[definition.ID] = index
 		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1})
+		t.ratedPowers = append(t.ratedPowers, definition.RatedPower)
 		t.Ledger.AddSite(
 			slices.Index(regions, definition.Region),
 			definition.Capacity,
@@ -264,4 +268,12 @@ func (t *transaction) startRebalance(weights []SiteWeight) *Refusal {
 	}
 	t.Rebalance = Rebalance{Version: t.Version, Running: true, StartedAt: t.command.Time}
 	return nil
+}
+
+// GetRatedPower returns Site.RatedPower from a dense copy, so that checking a status does not miss the cache.
+func (s *State) GetRatedPower(site units.SiteIndex) units.Watts {
+	if len(s.ratedPowers) != len(s.Sites) { // The caller has built the state without entries.
+		return s.Sites[site].RatedPower
+	}
+	return s.ratedPowers[site]
 }

@@ -84,11 +84,16 @@ func (s *State) Clone() *State {
 	return copied
 }
 
+// PrepareSnapshot copies s, and returns a function that gives the present result of EncodeSnapshot. It saves building
+// the indexes of a Clone.
+func (s *State) PrepareSnapshot() (encode func() []byte) { return deepcopy.Copy(s).EncodeSnapshot }
+
 // rebuildIndexes derives the unexported fields, which a snapshot omits.
 func (s *State) rebuildIndexes() {
-	s.siteIndexes = make(map[string]units.SiteIndex, len(s.Sites))
+	s.siteIndexes, s.ratedPowers = make(map[string]units.SiteIndex, len(s.Sites)), nil
 	for index := range units.SiteIndex(len(s.Sites)) {
 		s.siteIndexes[s.Sites[index].ID] = index
+		s.ratedPowers = append(s.ratedPowers, s.Sites[index].RatedPower)
 	}
 	s.rebuildGroupIndex()
 	s.rebuildLimitIndex(s.Calendar.Time)

@@ -195,6 +195,8 @@ type State struct {
 	Groups []Group
 
 	siteIndexes map[string]units.SiteIndex
+	// ratedPowers holds the RatedPower of each of Sites.
+	ratedPowers []units.Watts
 	groups      groupIndex
 }
 

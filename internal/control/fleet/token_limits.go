@@ -2,12 +2,15 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -52,11 +55,116 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 	if token.MaxPower == 0 || len(trade.claims) == 0 {
 		return "", nil
 	}
-	replaced := trade.claims[0]
-	others := slices.DeleteFunc(t.listActorClaims(token.Name), func(claim position.Claim) bool {
-		return claim.Kind == replaced.Kind && claim.ID == replaced.ID && claim.Scope == scope
-	})
-	return trade.operation, checkTotalPower(token, append(others, trade.claims...), t.command.Time)
+	for index := range trade.claims {
+		trade.claims[index].Scope = scope
+	}
+	return trade.operation, t.checkTokenPower(token, trade.claims)
+}
+
+// checkTokenPower checks the trades of token, in which added replace those with their Kind, ID and Scope.
+func (t *transaction) checkTokenPower(token *credential.Token, added []position.Claim) *Refusal {
+	listClaims := func(matchesActor func(string) bool) []position.Claim {
+		return append(slices.DeleteFunc(t.listActorClaims(matchesActor), func(claim position.Claim) bool {
+			return len(added) > 0 && claim.Kind == added[0].Kind && claim.ID == added[0].ID &&
+				claim.Scope == added[0].Scope
+		}), added...)
+	}
+	var counted []position.Claim
+	ordersByScope := map[int][]position.Claim{}
+	for _, claim := range listClaims(func(actor string) bool { return actor == token.Name }) {
+		if claim.Kind == position.KindOrder {
+			ordersByScope[claim.Scope] = append(ordersByScope[claim.Scope], claim)
+		} else {
+			counted = append(counted, claim)
+		}
+	}
+	var all []position.Claim
+	if len(ordersByScope) > 0 {
+		all = listClaims(func(string) bool { return true })
+	}
+	for _, scope := range slices.Sorted(maps.Keys(ordersByScope)) {
+		claims := ordersByScope[scope]
+		for _, claim := range all {
+			if claim.Scope != scope && scopetree.Contains(scope, claim.Scope) {
+				claims = append(claims, claim)
+			}
+		}
+		for _, interval := range position.New(t.command.Time, 0, claims).ListIntervals() {
+			extremes, refusal := listOrderExtremes(token, scope, interval)
+			if refusal != nil {
+				return refusal
+			}
+			counted = append(counted, extremes...)
+		}
+	}
+	return checkTotalPower(token, counted, t.command.Time)
+}
+
+// listOrderExtremes returns the highest discharge and charge that the orders of scope can cause in interval, whose other
+// claims lie inside scope. An order offsets those (D4), and any of them may be withdrawn.
+func listOrderExtremes(token *credential.Token, scope int, interval position.Interval) ([]position.Claim, *Refusal) {
+	var inner lease.PowerRange
+	var powers []units.Watts
+	hasAward := false
+	for _, claim := range interval.Claims {
+		if claim.Scope == scope {
+			powers = append(powers, claim.Power)
+			continue
+		}
+		inner.Min, inner.Max = inner.Min+min(claim.Power, 0), inner.Max+max(claim.Power, 0)
+		hasAward = hasAward || claim.Kind == position.KindCapacity
+	}
+	if len(powers) == 0 {
+		return nil, nil
+	}
+	if hasAward {
+		return nil, newRefusal(
+			RefusedForbidden,
+			"token %q has a maximum power, and at %s its order would offset an award inside its scope, whose base has no bound",
+			token.Name,
+			interval.Start.FormatRFC3339(),
+		)
+	}
+	return []position.Claim{
+		{Start: interval.Start, End: interval.End, Power: max(slices.Max(powers)-inner.Min, 0)},
+		{Start: interval.Start, End: interval.End, Power: min(slices.Min(powers)-inner.Max, 0)},
+	}, nil
+}
+
+// cancelOffsettingOrders cancels the orders that a saved change takes beyond the maximum power of their tokens. A
+// refusal of change would let a restricted token block the trades of others.
+func (t *transaction) cancelOffsettingOrders(change *Change, result *Result) {
+	hasMaxPower := func(token credential.Token) bool { return token.MaxPower != 0 }
+	if result.Refusal != nil || !slices.ContainsFunc(t.Tokens, hasMaxPower) {
+		return
+	}
+	trade := t.describeTradeChange(change)
+	scope, refusal := t.FindScope(trade.path)
+	if refusal != nil || len(trade.claims) == 0 {
+		return
+	}
+	for _, order := range slices.Backward(slices.Clone(t.Orders.Open)) {
+		index, requested := t.Tokens.FindName(order.Actor), order.getRequestedClaim()
+		overlaps := func(claim position.Claim) bool { return claim.Start < requested.End && requested.Start < claim.End }
+		if index < 0 || !hasMaxPower(t.Tokens[index]) || order.Scope == scope ||
+			!scopetree.Contains(order.Scope, scope) || !slices.ContainsFunc(trade.claims, overlaps) {
+			continue
+		}
+		if refusal := t.checkTokenPower(&t.Tokens[index], nil); refusal != nil {
+			warning := fmt.Sprintf(
+				"order %d is cancelled, because it would offset this trade: %s",
+				order.ID,
+				refusal.Reason,
+			)
+			result.Warnings = append(result.Warnings, warning)
+			cancellation := &Result{
+				Key: change.Key, Actor: change.Actor, Version: result.Version, Time: result.Time,
+				Operation: OperationCancelOrder, Warnings: []string{warning},
+			}
+			cancellation.Refusal = t.cancelOrder(order.ID, cancellation)
+			t.Audit.AddChange(&Change{Key: change.Key, Actor: change.Actor, CancelOrder: order.ID}, cancellation, nil)
+		}
+	}
 }
 
 // CheckTokenLimits returns the refusal of checkTokenLimits for a change that would be saved now.
@@ -111,21 +219,21 @@ func (o *Order) getRequestedClaim() position.Claim {
 	}
 }
 
-// listActorClaims returns the claims of the open trades that actor changed last.
-func (t *transaction) listActorClaims(actor string) (claims []position.Claim) {
+// listActorClaims returns the claims of the open trades that an actor who satisfies matchesActor changed last.
+func (t *transaction) listActorClaims(matchesActor func(string) bool) (claims []position.Claim) {
 	for index := range t.Orders.Open {
-		if order := &t.Orders.Open[index]; order.Actor == actor {
+		if order := &t.Orders.Open[index]; matchesActor(order.Actor) {
 			claims = append(claims, order.getRequestedClaim())
 		}
 	}
 	for index := range t.Schedules.Open {
-		if schedule := &t.Schedules.Open[index]; schedule.Actor == actor {
+		if schedule := &t.Schedules.Open[index]; matchesActor(schedule.Actor) {
 			claims = append(claims, schedule.ListClaims(schedule.ListRemaining(t.command.Time))...)
 		}
 	}
-	claims = t.appendActorAwardClaims(claims, actor)
+	claims = t.appendActorAwardClaims(claims, matchesActor)
 	for index := range t.Signals {
-		if t.Signals[index].Actor == actor {
+		if matchesActor(t.Signals[index].Actor) {
 			claims = t.Signals[index : index+1].appendClaims(claims)
 		}
 	}

@@ -35,7 +35,7 @@ func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.has
 // IsUpgrading reports whether a voter may still run a version before 4. A new cluster starts at SupportedVersion.
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.hasVersion4() }
 
-func (s *State) raiseClusterVersion(command *Command) {
+func (s *State) advanceClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)

@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -49,11 +50,21 @@ func SumAwardPower(active []Claim, scope int) (power units.Watts) {
 
 // Curtail reduces the served trades of active within scope by up to power in total, and only toward zero. Signals yield
 // first, then orders, and then, with includesSales, schedules. Trades of one kind yield in proportion to their power.
+// An order also yields what it asks of its sites in order to offset the targets inside its scope, and so may pass zero.
 func Curtail(active []Claim, scope int, power units.Watts, includesSales bool) {
 	kinds := []Kind{KindSignal, KindOrder}
 	if includesSales {
 		kinds = append(kinds, KindSchedule)
 	}
+	curtailKinds(active, scope, power, kinds...)
+}
+
+// CurtailOrders is Curtail for the orders alone.
+func CurtailOrders(active []Claim, scope int, power units.Watts) {
+	curtailKinds(active, scope, power, KindOrder)
+}
+
+func curtailKinds(active []Claim, scope int, power units.Watts, kinds ...Kind) {
 	sign, amounts := units.LimitAmount(power, 1)+units.LimitAmount(power, -1), make([]units.Watts, len(active))
 	remaining := power.Abs()
 	for _, kind := range kinds {
@@ -61,7 +72,7 @@ func Curtail(active []Claim, scope int, power units.Watts, includesSales bool) {
 			claim := &active[index]
 			amounts[index] = 0
 			if claim.Kind == kind && addsToTarget(active, claim, scope) {
-				amounts[index] = max(sign*claim.Power, 0)
+				amounts[index] = max(sign*claim.Power, sign*computeAddedPower(active, claim), 0)
 			}
 		}
 		remaining -= units.ReduceProportionally(amounts, remaining)
@@ -69,6 +80,14 @@ func Curtail(active []Claim, scope int, power units.Watts, includesSales bool) {
 			active[index].Power -= sign * amount
 		}
 	}
+}
+
+// computeAddedPower returns the power of a served claim. That of an order is less the targets inside its scope (D4).
+func computeAddedPower(active []Claim, claim *Claim) units.Watts {
+	if claim.Kind != KindOrder {
+		return claim.Power
+	}
+	return findClaim(listServed(active), KindOrder, claim.Scope).Power
 }
 
 // addsToTarget reports whether a change of the power of claim changes the target of scope. An order includes the targets
@@ -82,23 +101,67 @@ func addsToTarget(active []Claim, claim *Claim, scope int) bool {
 		!slices.ContainsFunc(active, includesClaim)
 }
 
-// ComputeAwardError returns the power of scope less its element of targets, as far as its awards answer for that (C1).
-// As in settlement, an error of a scope inside it is that scope's own, and the power that it carries for a scope around
-// it is no error. getPower returns the power of a scope that has a target.
-func ComputeAwardError(targets []dispatch.Target, scope int, getPower func(scope int) units.Watts) units.Watts {
+// AwardDeviation holds what decides the error for which the awards of a scope answer (C1).
+type AwardDeviation struct {
+	// own is the excess of the scope, and outer that of the outermost target around it.
+	own, outer targetExcess
+	// outerOnTop is the power that the scope may carry for the targets around it.
+	outerOnTop units.Watts
+}
+
+// targetExcess is the power of a scope less its target, without what its inner targets lack beyond their reach.
+type targetExcess struct {
+	power units.Watts
+	// lacking bounds what they lack besides, because they may also carry that power for the scope.
+	lacking lease.PowerRange
+}
+
+func (e *targetExcess) computePower(shift units.Watts) units.Watts {
+	return e.power + shift - e.lacking.Clamp(e.power+shift)
+}
+
+// ScopePowers describes the sites of each scope that has a target.
+type ScopePowers struct {
+	GetPower func(scope int) units.Watts
+	GetReach func(scope int) lease.PowerRange
+}
+
+// MeasureAwardDeviation returns the deviation of scope from its element of targets. As in settlement, the power that
+// another scope lacks of its target is that scope's own error.
+func MeasureAwardDeviation(targets []dispatch.Target, scope int, powers ScopePowers) (deviation AwardDeviation) {
+	var outermost *dispatch.Target
+	for index := range targets {
+		if target := &targets[index]; target.Region != scope && scopetree.Contains(target.Region, scope) {
+			outermost, deviation.outerOnTop = target, deviation.outerOnTop+target.OnTop
+		}
+	}
+	measureExcess := func(target *dispatch.Target, onTop units.Watts) targetExcess {
+		excess := targetExcess{power: powers.GetPower(target.Region) - target.Power}
+		for _, child := range dispatch.ListChildren(targets, target.Region) {
+			if !target.AddsToRegions || scopetree.Contains(child.Region, scope) {
+				continue
+			}
+			unreachable := units.LimitAmount(powers.GetReach(child.Region).Clamp(child.Power)-child.Power, -child.Power)
+			// Dispatch nets sold power against an opposite claim on top, and the child then delivers both.
+			netted := units.LimitAmount(unreachable-units.LimitAmount(unreachable, -child.Optional), onTop)
+			rest := units.LimitAmount(powers.GetPower(child.Region)-child.Power-unreachable, -child.Power-unreachable)
+			excess.power, onTop = excess.power-(unreachable-netted), onTop-netted
+			excess.lacking.Min, excess.lacking.Max = excess.lacking.Min+min(rest, 0), excess.lacking.Max+max(rest, 0)
+		}
+		return excess
+	}
 	own := dispatch.FindTarget(targets, scope)
-	excess, onTop := getPower(scope)-own.Power, own.OnTop
-	var outerExcess, outerOnTop units.Watts
-	for _, target := range targets {
-		if target.Region != scope && scopetree.Contains(target.Region, scope) {
-			outerExcess, outerOnTop = getPower(target.Region)-target.Power, outerOnTop+target.OnTop
-		}
+	if deviation.own = measureExcess(own, own.OnTop+deviation.outerOnTop); outermost != nil {
+		deviation.outer = measureExcess(outermost, outermost.OnTop)
 	}
-	for _, child := range dispatch.ListChildren(targets, scope) {
-		if childExcess := getPower(child.Region) - child.Power; own.AddsToRegions {
-			excess -= childExcess - units.LimitAmount(childExcess, onTop+outerOnTop)
-		}
-	}
-	carried := units.LimitAmount(excess, outerOnTop)
-	return excess - carried + units.LimitAmount(outerExcess, carried)
+	return deviation
+}
+
+// ComputeError returns the error if the power of the scope is higher by shift, and that of the other sites around it by
+// outerShift. It rises with both. Carried power is an error only as far as the targets around the scope do not need it.
+func (d *AwardDeviation) ComputeError(shift, outerShift units.Watts) units.Watts {
+	excess := d.own.computePower(shift)
+	carried := units.LimitAmount(excess, d.outerOnTop)
+	own := excess - carried
+	return own + units.LimitAmount(d.outer.computePower(shift+outerShift-own), carried)
 }

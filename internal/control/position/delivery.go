@@ -12,15 +12,26 @@ import (
 // Powers holds a power for each zone of a partition.
 type Powers = scopetree.Amounts[units.Watts]
 
-// ComputeOwnPowers is ComputeSettledPowers with the rule that log entries of cluster version 5 are applied
-// with: a region keeps the fleet's signal while the regions without a claim run against that.
+// ComputeOwnPowers is ComputeSettledPowers with the rules that log entries of cluster version 5 are applied with.
 func ComputeOwnPowers(active []Claim, delivered Powers) Powers {
-	return computeOwnParts(listServed(active), delivered, true)
+	return computeOwnParts(
+		listServed(active),
+		delivered,
+		divisionRules{keepsOpposedSignal: true, ignoresInnerRanks: true},
+	)
+}
+
+// divisionRules holds the departures from the rules of settlement.
+type divisionRules struct {
+	// keepsOpposedSignal leaves a region the fleet's signal while the regions without a claim run against that.
+	keepsOpposedSignal bool
+	// ignoresInnerRanks divides an opposite claim among the inner scopes without regard to their schedules.
+	ignoresInnerRanks bool
 }
 
 // ComputeSettledPowers is ComputeOwnParts for the power of each zone.
 func ComputeSettledPowers(active []Claim, delivered Powers) Powers {
-	return computeOwnParts(listServed(active), delivered, false)
+	return computeOwnParts(listServed(active), delivered, divisionRules{})
 }
 
 // ComputeOwnParts returns, for each zone, the part of the delivered power or energy that serves the claims of exactly
@@ -32,7 +43,7 @@ func ComputeSettledPowers(active []Claim, delivered Powers) Powers {
 func ComputeOwnParts[T ~int64](
 	active []Claim, getDue func(index int) T, delivered scopetree.Amounts[T],
 ) scopetree.Amounts[T] {
-	return computeOwnParts(listDue(active, getDue), delivered, false)
+	return computeOwnParts(listDue(active, getDue), delivered, divisionRules{})
 }
 
 // claimSum holds the sums of some served claims. sold is that of the calls and schedules.
@@ -89,25 +100,25 @@ func buildClaimTree[T ~int64](served []Claim, delivered scopetree.Amounts[T]) ma
 }
 
 func computeOwnParts[T ~int64](
-	served []Claim, delivered scopetree.Amounts[T], keepsOpposedSignal bool,
+	served []Claim, delivered scopetree.Amounts[T], rules divisionRules,
 ) scopetree.Amounts[T] {
 	own := scopetree.NewAmounts[T](delivered.Partition)
-	buildClaimTree(served, delivered)[scopetree.Fleet].divide(own, claimSum[T]{}, keepsOpposedSignal)
+	buildClaimTree(served, delivered)[scopetree.Fleet].divide(own, claimSum[T]{}, rules)
 	return own
 }
 
 // divide sets the parts of the node and of its descendants in own. taken is what its ancestors take of its delivery.
 // That comes on top of its children like a claim of its own.
-func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], keepsOpposedSignal bool) {
+func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], rules divisionRules) {
 	claims, rest := n.own.add(taken), n.delivered-taken.due
-	for index, kept := range n.listChildParts(claims, keepsOpposedSignal) {
+	for index, kept := range n.listChildParts(claims, rules) {
 		child := n.children[index]
 		given := claimSum[T]{due: child.delivered - kept}
 		if n.scope != scopetree.Fleet { // LimitCarriedParts does this for the fleet's children.
 			given.due = units.LimitAmount(given.due, n.getMaxCarried(claims))
 		}
 		given.sold = units.LimitAmount(given.due, claims.sold)
-		child.divide(own, given, false)
+		child.divide(own, given, divisionRules{})
 		rest -= child.delivered - given.due
 	}
 	if n.scope != scopetree.Fleet {
@@ -136,7 +147,7 @@ func ComputeRechargeOffset[T ~int64](active []Claim, getDue func(index int) T, d
 }
 
 // listChildParts returns what each child keeps of its delivery beside claims, which are those on top of it.
-func (n *claimNode[T]) listChildParts(claims claimSum[T], keepsOpposedSignal bool) []T {
+func (n *claimNode[T]) listChildParts(claims claimSum[T], rules divisionRules) []T {
 	kept, onTop := make([]T, len(n.children)), claims.due-n.order
 	sign, requested, unclaimed := T(cmp.Compare(onTop, 0)), claims.due, n.delivered
 	for index, child := range n.children {
@@ -147,9 +158,18 @@ func (n *claimNode[T]) listChildParts(claims claimSum[T], keepsOpposedSignal boo
 	if n.hasOrder {
 		// The order itself lands only on sites without another claim, so it explains no child's shortfall.
 		requested = unclaimed + units.LimitAmount(requested-unclaimed, onTop)
-		if requested*sign <= 0 && (keepsOpposedSignal || claims.sold != 0) { // Settlement moves a call's energy itself.
+		if requested*sign <= 0 &&
+			(rules.keepsOpposedSignal || claims.sold != 0) { // Settlement moves a call's energy itself.
 			sign = 0
 		}
+	}
+	if !rules.ignoresInnerRanks { // An opposite claim first explains what the children's schedules lack (D1).
+		n.takeFromChildren(kept, func(child *claimNode[T]) T {
+			if sold := units.LimitAmount(child.total.sold, child.total.due); sign*sold < 0 {
+				return sold
+			}
+			return child.delivered
+		}, requested, sign)
 	}
 	n.takeFromChildren(kept, func(child *claimNode[T]) T { return child.total.due }, requested, sign)
 	sold := units.LimitAmount(claims.due, claims.sold)
@@ -200,7 +220,14 @@ func ComputeSignalPower(active []Claim, scope int, power units.Watts) units.Watt
 // A scope's shortfall comes first out of its orders and signals, and a call's out of the fleet's sales (D1).
 func ComputeSaleShortfalls(active []Claim, delivered Powers) []units.Watts {
 	served, shortfalls := listServed(active), make([]units.Watts, len(active))
-	own, nodes := computeOwnParts(served, delivered, true), buildClaimTree(served, delivered)
+	own, nodes := computeOwnParts(
+		served,
+		delivered,
+		divisionRules{keepsOpposedSignal: true},
+	), buildClaimTree(
+		served,
+		delivered,
+	)
 	root := nodes[dispatch.FleetRegion]
 	fleetPower := root.delivered - own.Sum(dispatch.FleetRegion)
 	LimitCarriedParts(own, delivered, Position{Claims: served}.ListScopes(), root.own.due-root.order)

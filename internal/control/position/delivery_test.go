@@ -91,3 +91,15 @@ func TestRegionsSaleIsShortAlthoughAnotherRegionOffsetsItsError(t *testing.T) {
 	)
 	require.Equal(t, []units.Watts{0, 0}, ComputeSaleShortfalls(active, scopetree.ByRegion([]units.Watts{200, 0})))
 }
+
+// The north delivers its sale and the fleet's purchase, while the south's order yields.
+func TestOppositeSaleOfTheFleetLeavesARegionItsSaleBeforeAnotherItsOrder(t *testing.T) {
+	claims := []Claim{
+		newClaim(KindSchedule, fleet, -1000), newClaim(KindSchedule, north, 20), newClaim(KindOrder, south, 1200),
+	}
+	claims[0].ID, claims[1].ID = 1, 2
+	delivered := scopetree.ByRegion([]units.Watts{-980, 0})
+	require.Equal(t, []units.Watts{20, 0}, ComputeSettledPowers(claims, delivered).ByZone)
+	require.Equal(t, []units.Watts{0, 0, 0}, ComputeSaleShortfalls(claims, delivered))
+	require.Equal(t, []units.Watts{-526, 546}, ComputeOwnPowers(claims, delivered).ByZone, "cluster version 5")
+}

@@ -7,7 +7,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Summary holds the mean powers of a scope's claims over a time. Ordered includes the signals.
+// Summary holds the mean powers of a scope's claims over a time. Ordered includes the signals, and Displaced the
+// withheld sales.
 type Summary struct {
 	Called, Scheduled, Ordered, Displaced units.Watts
 	// AwardedUp and AwardedDown are what the awards hold.
@@ -22,9 +23,12 @@ func (c *Claim) Concerns(scope int) bool {
 
 // Summarize returns a Summary for each time between two of boundaries, which ascend and are not before p.Time.
 // It includes the claims inside scope.
-func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
-	summaries := make([]Summary, len(boundaries)-1)
-	for _, interval := range p.ListIntervals(boundaries...) {
+func (p Position) Summarize(scope int, boundaries []units.UnixMilli, withheld Withholdings) []Summary {
+	summaries, times := make([]Summary, len(boundaries)-1), slices.Clone(boundaries)
+	for _, withholding := range withheld {
+		times = append(times, withholding.Start, withholding.End)
+	}
+	for _, interval := range p.ListIntervals(times...) {
 		next, _ := slices.BinarySearch(boundaries, interval.Start+1)
 		if next == 0 || next == len(boundaries) {
 			continue
@@ -39,13 +43,15 @@ func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
 		means := [...]*units.Watts{
 			KindCall: &sum.Called, KindSchedule: &sum.Scheduled, KindOrder: &sum.Ordered, KindSignal: &sum.Ordered,
 		}
-		for _, claim := range listServed(interval.Claims) {
+		kept := withheld.RemoveFrom(slices.Clone(interval.Claims), interval.Start)
+		for _, claim := range listServed(kept) {
 			if claim.Kind != KindAward { // A base is the power of the sites' own plans.
 				addPower(means[claim.Kind], &claim)
 			}
 		}
 		for _, claim := range interval.Claims {
-			if isSchedule(claim) && FindDisplacer(interval.Claims, &claim) != nil {
+			isWithheld := len(kept) < len(interval.Claims) && !slices.Contains(kept, claim)
+			if isSchedule(claim) && (isWithheld || FindDisplacer(kept, &claim) != nil) {
 				addPower(&sum.Displaced, &claim)
 			}
 			if claim.Kind == KindCapacity {

@@ -121,6 +121,12 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			target.OnTop, target.CoversRegions = 0, false
 		}
 		target.AddsToRegions = target.AddsToRegions && hasInner[index]
+		hasKind := func(kinds ...Kind) bool {
+			return slices.ContainsFunc(served, func(claim Claim) bool {
+				return claim.Scope == target.Region && slices.Contains(kinds, claim.Kind)
+			})
+		}
+		target.LacksPromise = target.AddsToRegions && hasKind(KindAward) && !hasKind(KindSchedule, KindCall)
 		if parent != dispatch.NoParent {
 			hasInner[parent] = true
 			targets[parent].Power += target.Power

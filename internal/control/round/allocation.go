@@ -123,7 +123,7 @@ func (l *leader) planLowerings(
 	switch {
 	case l.State.AwaitsCommitment || requirement.IsSplit:
 		state.check = contactCheck{}
-	case len(l.waitingRaises) > 0 && (view.Now > state.check.deadline || state.check.probedAt == 0 && l.canProbeOften()),
+	case len(l.waitingIncreases) > 0 && (view.Now > state.check.deadline || state.check.probedAt == 0 && l.canProbeOften()),
 		view.Now > state.check.deadline && (isRebalancing || view.Now.Sub(state.checkedAt) > isolatedCheckInterval):
 		state.check, state.checkedAt = l.startUrgentCheck(view.Now), view.Now
 	case view.Now > state.check.deadline:

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -15,6 +16,8 @@ import (
 const (
 	// reachHoldTime is the time for which a fall of a scope's reach lasts, so that a curtailment is a steady power.
 	reachHoldTime = 5 * time.Second
+	// bandedRetryDelay is the time until the round that states a new bandedPower.
+	bandedRetryDelay = 20 * time.Millisecond
 	// reachStepDivisor is the ratio of a scope's awards to the step in which its reach is counted.
 	reachStepDivisor = 200
 )
@@ -23,6 +26,19 @@ const (
 type heldReach struct {
 	lease.PowerRange
 	at units.Instant
+}
+
+// bandedPower is a curtailment that lasts for reachHoldTime from the time at.
+type bandedPower struct {
+	power units.Watts
+	at    fleet.UnixMilli
+}
+
+func (b bandedPower) getPower(at fleet.UnixMilli) units.Watts {
+	if (at - b.at).GetOffset().Abs() >= reachHoldTime {
+		return 0
+	}
+	return b.power
 }
 
 // claimFilter removes from the claims of one time what the energy plan withholds, and what the awards need (C1).
@@ -67,13 +83,30 @@ func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []posit
 			position.Curtail(active, curtailment.Scope, curtailment.Power, curtailment.IncludesSales)
 		}
 	}
+	markCurtailedOrders(saved, active)
 	for _, scope := range listAwardScopes(active) {
+		position.Curtail(active, scope, f.awards.banded[scope].getPower(at), false)
+		position.CurtailOrders(active, scope, f.computeUnreachableOrder(active, scope))
 		position.Curtail(active, scope, f.computeExcessPower(saved, active, scope), true)
 	}
 	if f.saved == nil {
 		f.saved, f.served = append([]position.Claim{}, saved...), active
 	}
 	return active
+}
+
+// markCurtailedOrders exempts the orders of active that have less power than in saved from the bands. The plan has left
+// them only unsold energy, and an award would answer for any further power that a band withheld.
+func markCurtailedOrders(saved, active []position.Claim) {
+	for index := range active {
+		claim := &active[index]
+		isCurtailed := func(other position.Claim) bool {
+			return other.Kind == position.KindOrder && other.ID == claim.ID && other.Power != claim.Power
+		}
+		if claim.Kind == position.KindOrder && claim.Power != 0 && slices.ContainsFunc(saved, isCurtailed) {
+			claim.TakesSoldEnergy = true
+		}
+	}
 }
 
 // MergeNextChange implements fleet.ClaimFilter.
@@ -108,9 +141,24 @@ func (f *claimFilter) computeExcessPower(saved, active []position.Claim, scope i
 		curtailed := f.State.Awards.Open[index].GetCurtailedPower()
 		return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
 	}
-	held, unreachable := position.SumAwards(active, scope), f.computeUnreachableOrder(active, scope)
-	reference := f.computeReference(active, scope) - unreachable
-	return unreachable + max(reference+held.Up-reach.Max, 0) + min(reference-held.Down-reach.Min, 0)
+	held, reference := position.SumAwards(active, scope), f.computeReference(active, scope)
+	highest := reach.Max + f.computeUnoffsetRecharge(active, scope)
+	return max(reference+held.Up-highest, 0) + min(reference-held.Down-reach.Min, 0)
+}
+
+// computeUnoffsetRecharge returns the magnitude of the net recharge of the sites of scope without an inner target, which
+// those targets offset for no award. The scope would lack that power after any curtailment.
+func (l *leader) computeUnoffsetRecharge(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
+	if own == nil || !own.LacksPromise {
+		return 0
+	}
+	highest := l.awards.reaches[scope].Max
+	for _, child := range children {
+		highest -= l.awards.reaches[child.Region].Max
+	}
+	return max(-highest, 0)
 }
 
 // computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
@@ -118,23 +166,24 @@ func (f *claimFilter) computeExcessPower(saved, active []position.Claim, scope i
 func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
 	targets := position.ComputeTargets(active)
 	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
-	if own == nil || own.AddsToRegions || len(children) == 0 {
+	held, isKnown := l.awards.reaches[scope]
+	if !isKnown || own == nil || own.AddsToRegions || len(children) == 0 {
 		return 0
 	}
-	power, reach := own.Power-own.OnTop, l.awards.reaches[scope].PowerRange
+	power, reach := own.Power-own.OnTop, held.PowerRange
 	for _, child := range children {
 		inner, isKnown := l.awards.reaches[child.Region]
 		if !isKnown {
 			return 0
 		}
-		power, reach = power-inner.Clamp(
-			child.Power,
-		), lease.PowerRange{
-			Min: reach.Min - inner.Min,
-			Max: reach.Max - inner.Max,
-		}
+		power -= inner.Clamp(child.Power)
+		reach = lease.PowerRange{Min: reach.Min - inner.Min, Max: reach.Max - inner.Max}
 	}
-	return max(power-max(reach.Max, reach.Min), 0) + min(power-min(reach.Min, reach.Max), 0)
+	// The inner targets cancel that power as far as the scope's other claims oppose it under any signal.
+	awards := position.SumAwards(active, scope)
+	onTop := own.OnTop - awards.Signal
+	return max(power-max(reach.Max, reach.Min)+min(onTop+awards.Up, 0), 0) +
+		min(power-min(reach.Min, reach.Max)+max(onTop-awards.Down, 0), 0)
 }
 
 // computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
@@ -203,6 +252,64 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 	}
 	state.reaches = reaches
 	return hasChanged
+}
+
+// updateBandedPowers ends a dispatch round. It turns the power that the bands have withheld beside a signal in the scope
+// of an award into a curtailment. The plan cannot foresee a signal, and the award would answer for its power.
+func (l *leader) updateBandedPowers(now units.Instant) {
+	if l.awards.served == nil {
+		l.awards.banded = nil
+		return
+	}
+	banded := map[int]bandedPower{}
+	for _, scope := range listAwardScopes(l.awards.served) {
+		interval, held := l.dispatch.intervals[0], l.awards.banded[scope]
+		isSignal := func(claim position.Claim) bool {
+			return claim.Kind == position.KindSignal && scopetree.Contains(scope, claim.Scope)
+		}
+		if target := dispatch.FindTarget(interval.Targets, scope); target != nil &&
+			slices.ContainsFunc(l.awards.served, isSignal) && l.competesWithSales(interval) {
+			missing := units.LimitAmount(-l.computeCountedError(scope), target.Optional)
+			if missing.Abs() > units.Watts(l.dispatch.getTolerance(scope)) {
+				if (held.power > 0) == (missing > 0) {
+					missing += held.getPower(interval.Start)
+				}
+				held, l.dispatch.wakeAt = bandedPower{
+					missing,
+					interval.Start,
+				}, min(
+					l.dispatch.wakeAt,
+					now.Add(bandedRetryDelay),
+				)
+			}
+		}
+		banded[scope] = held
+	}
+	l.awards.banded = banded
+}
+
+// computeCountedError returns the error of the awards of scope once its sites have reached their setpoints.
+func (l *leader) computeCountedError(scope int) units.Watts {
+	deviation := l.dispatch.measureAwardDeviation(scope, func(scope int) units.Watts {
+		return l.dispatch.sumCountedPower(scope, l.dispatch.getNow())
+	})
+	return deviation.ComputeError(0, 0)
+}
+
+// measureAwardDeviation is position.MeasureAwardDeviation for the present targets.
+func (s *dispatchState) measureAwardDeviation(scope int, getPower func(scope int) units.Watts) position.AwardDeviation {
+	powers := position.ScopePowers{GetPower: getPower, GetReach: s.sumReach}
+	return position.MeasureAwardDeviation(s.intervals[0].Targets, scope, powers)
+}
+
+// listHeldScopes returns the scopes in which an award holds capacity at the given time.
+func (l *leader) listHeldScopes(at fleet.UnixMilli) (scopes []int) {
+	for index := range l.State.Awards.Open {
+		if award := &l.State.Awards.Open[index]; award.FindInterval(at) != nil {
+			scopes = append(scopes, award.Scope)
+		}
+	}
+	return scopes
 }
 
 // attributeShortfall returns what claim lacks if it is a sale, given the shortfall that settlement would give it. In the

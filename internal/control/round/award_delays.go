@@ -1,26 +1,71 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // A status shows a change of power up to a report interval late, and later still if the inverter is slow. So a meter
-// first saves the error that the leader has seen, and corrects it once all statuses of that time have arrived.
-const (
-	// maxStatusDelay bounds the time by which a change is backdated.
-	maxStatusDelay = lease.ReportInterval + time.Second
-	// delayResolution is the length of a step of delayedPower, in milliseconds.
-	delayResolution = 10
-)
+// first saves the error that the leader has seen, and corrects it once all statuses of that time have arrived. The time
+// of each change is known only within a window, which bounds the true error.
 
-// delayedPower holds the steps of the power that sites had before the leader knew it. The key is a time divided by
-// delayResolution.
-type delayedPower map[fleet.UnixMilli]units.Watts
+// maxStatusDelay bounds the time by which a change is backdated.
+const maxStatusDelay = lease.ReportInterval + time.Second
+
+// powerCorrection relates the power of some sites at one time to what the leader then knew of it.
+type powerCorrection struct {
+	// shift is the probable difference, and doubt the range of the true difference less shift.
+	shift units.Watts
+	doubt lease.PowerRange
+	// magnitude bounds the true difference.
+	magnitude units.Watts
+}
+
+func (c *powerCorrection) add(other powerCorrection) {
+	c.shift, c.magnitude = c.shift+other.shift, c.magnitude+other.magnitude
+	c.doubt = lease.PowerRange{Min: c.doubt.Min + other.doubt.Min, Max: c.doubt.Max + other.doubt.Max}
+}
+
+// delayedPower holds the steps of a powerCorrection by their time.
+type delayedPower map[fleet.UnixMilli]powerCorrection
+
+func (d delayedPower) addStep(at fleet.UnixMilli, step powerCorrection) {
+	step.add(d[at])
+	d[at] = step
+}
+
+// changeWindow holds the earliest, the probable and the latest time of a change of power.
+type changeWindow struct{ earliest, probable, latest units.Instant }
+
+// backdateChange records that the power of zone, which the leader changes at now, has really changed in window.
+func (s *dispatchState) backdateChange(zone *zoneState, power units.Watts, now units.Instant, window changeWindow) {
+	if power == 0 {
+		return
+	}
+	if zone.delayed == nil {
+		zone.delayed = delayedPower{}
+	}
+	seenAt := s.intervals[0].Start
+	convert := func(at units.Instant) fleet.UnixMilli {
+		return seenAt.Add(max(at.Sub(now), -maxStatusDelay).Round(time.Millisecond))
+	}
+	before, after := lease.PowerRange{}.Extend(power), lease.PowerRange{}.Extend(-power)
+	latest := convert(window.latest) + 1
+	zone.delayed.addStep(convert(window.earliest)-1, powerCorrection{doubt: before, magnitude: power.Abs()})
+	zone.delayed.addStep(convert(window.probable), powerCorrection{
+		shift: power, doubt: lease.PowerRange{Min: after.Min - before.Min, Max: after.Max - before.Max},
+	})
+	zone.delayed.addStep(latest, powerCorrection{doubt: lease.PowerRange{Min: -after.Min, Max: -after.Max}})
+	zone.delayed.addStep(seenAt, powerCorrection{shift: -power})
+	zone.delayed.addStep(max(latest, seenAt), powerCorrection{magnitude: -power.Abs()})
+}
 
 // statusSample is the part of a site's statuses that dates its next change of power.
 type statusSample struct {
@@ -42,89 +87,156 @@ func (s *statusSample) narrowDelay(end units.Instant) units.Instant {
 	return s.setAt.Add((lower + upper) / 2)
 }
 
-// backdatePower records when a responsive site has changed from previous to the power of record, and returns its new
-// sample. The part that completes its previous setpoint is dated between the two samples, and the rest at the new one,
-// which a site takes when its setpoint changes.
-func (s *dispatchState) backdatePower(
+// backdatePower records when the site at index has changed from the power of previous to that of its input.
+func (s *dispatchState) backdatePower(view *View, index units.SiteIndex, previous *siteInput) {
+	input, now := &s.inputs[index], view.Now
+	change := input.power - previous.power
+	switch {
+	case input.isResponsive && previous.isResponsive:
+		input.sample = s.backdateStatus(now, previous, &view.Records[index])
+	case change == 0:
+	case !input.isResponsive && !previous.isResponsive: // An unseen report may have extended its lease.
+		margin := view.boundStatementTimeError(index)
+		s.backdateChange(
+			input.zone,
+			change,
+			now,
+			changeWindow{now.Add(-margin), now, now.Add(margin + lease.ReportInterval)},
+		)
+	default:
+		s.backdateChange(input.zone, change, now, changeWindow{now.Add(-maxStatusDelay), now, now.Add(intervalGuard)})
+	}
+}
+
+// backdateStatus is backdatePower for a responsive site, and returns its new sample. The part that completes its previous
+// setpoint is dated between the two samples, and the rest at the new one, which a site takes when its setpoint changes.
+func (s *dispatchState) backdateStatus(
 	now units.Instant,
 	previous *siteInput,
 	record *contact.StatusRecord,
 ) statusSample {
-	zone, change := previous.zone, record.Status.Power-previous.power
-	addChange := func(power units.Watts, at units.Instant) {
-		if power == 0 {
-			return
-		}
-		if zone.delayed == nil {
-			zone.delayed = delayedPower{}
-		}
-		seenAt := s.intervals[0].Start
-		zone.delayed[seenAt.Add(-min(max(now.Sub(at), 0), maxStatusDelay))/delayResolution] += power
-		zone.delayed[seenAt/delayResolution] -= power
-	}
-	sample := previous.sample
+	sample, change := previous.sample, record.Status.Power-previous.power
+	// SampledAt is the earliest possible time, and both directions of the link probably take equally long.
+	roundTrip := max(record.ReceivedAt.Sub(record.SampledAt), 0)
+	window := changeWindow{earliest: sample.at, latest: record.ReceivedAt}
 	if completion := units.LimitAmount(change, sample.setpoint-previous.power); completion != 0 && sample.at != 0 {
-		addChange(completion, sample.narrowDelay(record.SampledAt))
+		window.probable = sample.narrowDelay(record.SampledAt).Add(roundTrip / 2)
+		s.backdateChange(previous.zone, completion, now, window)
 		change -= completion
 	}
-	addChange(change, record.SampledAt)
 	if sample.at == 0 || sample.setpoint != record.Status.Setpoint {
-		sample.setpoint, sample.setAt = record.Status.Setpoint, record.SampledAt
+		sample.setpoint, sample.setAt, window.earliest = record.Status.Setpoint, record.SampledAt, record.SampledAt
 	}
+	window.probable = record.SampledAt.Add(roundTrip / 2)
+	s.backdateChange(previous.zone, change, now, window)
 	sample.at = record.SampledAt
 	return sample
 }
 
-// collectDelayedPower moves the delayed power of each zone to the meters of the awards that steer it.
+// collectDelayedPower moves the delayed power of each zone to the meters of the awards whose error depends on it. A zone
+// under an inner target has errors of its own, unless an order includes that target, so its changes may not count.
 func (l *leader) collectDelayedPower() {
 	state := &l.dispatch
-	for index, target := range state.listSteeringTargets(state.intervals[0].Targets) {
+	targets := state.intervals[0].Targets
+	for index, steering := range state.listSteeringTargets(targets) {
 		zone := state.zones[index]
 		for _, meter := range l.awards.meters {
-			if len(meter.uncorrected) == 0 || target == nil || target.Region != meter.newest.scope {
+			if len(meter.uncorrected) == 0 || len(zone.delayed) == 0 {
 				continue
 			}
-			for step, power := range zone.delayed {
-				meter.delayed[step] += power
+			scope := meter.newest.scope
+			containsBoth := func(target dispatch.Target) bool {
+				return scopetree.Contains(target.Region, scope) && scopetree.Contains(target.Region, zone.scope)
+			}
+			if scopetree.Contains(scope, zone.scope) {
+				own := dispatch.FindTarget(targets, scope)
+				meter.delayed.addSteps(zone.delayed, own != nil && (steering.Region == scope || !own.AddsToRegions))
+			} else if slices.ContainsFunc(targets, containsBoth) {
+				meter.outerDelayed.addSteps(zone.delayed, scopetree.Contains(steering.Region, scope))
 			}
 		}
 		clear(zone.delayed)
 	}
 }
 
+// sumSilentDoubt returns the change of the power of scope if any of its silent sites have stopped.
+func (s *dispatchState) sumSilentDoubt(scope int) lease.PowerRange {
+	return lease.PowerRange{
+		Min: -s.sumZones(scope, func(zone *zoneState) units.Watts { return zone.silentDischarging }),
+		Max: s.sumZones(scope, func(zone *zoneState) units.Watts { return zone.silentCharging }),
+	}
+}
+
+// getUncorrectedDoubt returns the fleet.AwardRecord.ErrorBelow and ErrorAbove of a sample until its correction.
+func (s *awardSample) getUncorrectedDoubt() (below, above fleet.WattMilliseconds) {
+	if s.errorFraction == 0 {
+		return 0, 0
+	}
+	length := s.end - s.at
+	return fleet.IntegratePower(s.error.Abs(), length), fleet.IntegratePower(s.interval.Up+s.interval.Down, length)
+}
+
 // correctError adds, for the samples that are older than maxStatusDelay, the difference that the delayed power makes.
 func (m *awardMeter) correctError(now fleet.UnixMilli) {
 	for ; len(m.uncorrected) > 0 && m.uncorrected[0].end.Add(maxStatusDelay) < now; m.uncorrected = m.uncorrected[1:] {
-		sample, record := &m.uncorrected[0], fleet.AwardRecord{}
-		for at := sample.at; at < sample.end; {
-			step := at / delayResolution
-			m.advanceDelayedPower(step)
-			end := min(sample.end, (step+1)*delayResolution)
-			corrected := sample.error + units.Watts(sample.errorFraction*float64(m.delayedSum))
-			record.Error, at = record.Error+fleet.IntegratePower(corrected.Abs()-sample.error.Abs(), end-at), end
+		sample := &m.uncorrected[0]
+		below, above := sample.getUncorrectedDoubt()
+		record := fleet.AwardRecord{Start: sample.getRecordStart(), ErrorBelow: -below, ErrorAbove: -above}
+		for at := sample.at; at < sample.end; at++ {
+			own, outer := m.delayed.advanceTo(at), m.outerDelayed.advanceTo(at)
+			corrected := sample.computeError(own.shift, outer.shift)
+			possible := lease.PowerRange{
+				Min: sample.computeError(own.shift+own.doubt.Min+sample.silentDoubt.Min, outer.shift+outer.doubt.Min),
+				Max: sample.computeError(own.shift+own.doubt.Max+sample.silentDoubt.Max, outer.shift+outer.doubt.Max),
+			}
+			record.Error += fleet.IntegratePower(corrected.Abs()-sample.error.Abs(), 1)
+			record.ErrorBelow += fleet.IntegratePower(corrected.Abs()-possible.Clamp(0).Abs(), 1)
+			record.ErrorAbove += fleet.IntegratePower(max(-possible.Min, possible.Max)-corrected.Abs(), 1)
 		}
-		if record.Start = sample.getRecordStart(); record.Error != 0 {
+		if sample.errorFraction != 0 {
 			m.unsaved.AddRecord(record)
 		}
 	}
 	if len(m.uncorrected) == 0 {
-		m.delayed, m.delayedSum, m.nextStep = delayedPower{}, 0, 0
+		m.delayed, m.outerDelayed = correctionCursor{}, correctionCursor{}
 	}
 }
 
-// advanceDelayedPower adds the steps up to last to delayedSum. After a gap it searches all of them.
-func (m *awardMeter) advanceDelayedPower(last fleet.UnixMilli) {
-	takeStep := func(step fleet.UnixMilli) {
-		m.delayedSum += m.delayed[step]
-		delete(m.delayed, step)
+// correctionCursor sums steps in the order of their times.
+type correctionCursor struct {
+	// pending holds the steps from next on, and sum the earlier ones.
+	pending delayedPower
+	sum     powerCorrection
+	next    fleet.UnixMilli
+}
+
+// addSteps adds steps. Unless isCertain, any part of each may not count.
+func (c *correctionCursor) addSteps(steps delayedPower, isCertain bool) {
+	if c.pending == nil {
+		c.pending = delayedPower{}
 	}
-	if last > m.nextStep {
-		for step := range m.delayed {
+	for at, step := range steps {
+		if !isCertain {
+			step.doubt = lease.PowerRange{Min: -step.magnitude, Max: step.magnitude}
+		}
+		c.pending.addStep(max(at, c.next), step)
+	}
+}
+
+// advanceTo returns the sum of the steps up to last. After a gap it searches all of them.
+func (c *correctionCursor) advanceTo(last fleet.UnixMilli) powerCorrection {
+	takeStep := func(step fleet.UnixMilli) {
+		c.sum.add(c.pending[step])
+		delete(c.pending, step)
+	}
+	if last > c.next {
+		for step := range c.pending {
 			if step < last {
 				takeStep(step)
 			}
 		}
 	}
 	takeStep(last)
-	m.nextStep = last + 1
+	c.next = last + 1
+	return c.sum
 }

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -25,7 +26,9 @@ const (
 type awardState struct {
 	// reaches holds, by scope, the power that its sites can deliver together.
 	reaches map[int]heldReach
-	meters  map[fleet.AwardID]*awardMeter
+	// banded holds, by scope, the power of orders and signals that the bands withhold.
+	banded map[int]bandedPower
+	meters map[fleet.AwardID]*awardMeter
 	// served holds the claims of the newest dispatch round, without the curtailed power. It is nil without an award.
 	served     []position.Claim
 	nextSaveAt units.Instant
@@ -39,14 +42,21 @@ type awardSample struct {
 	scope    int
 	// errorFraction is the award's part of its scope's error.
 	errorFraction float64
+	deviation     position.AwardDeviation
 	// moved is the signal plus the restoration, and error the award's part of its scope's.
 	signal, moved, error, curtailed units.Watts
 	up, down                        units.Watts
+	silentDoubt                     lease.PowerRange
 }
 
 // getRecordStart returns the start of the fleet.AwardRecord that contains the sample's time.
 func (s *awardSample) getRecordStart() fleet.UnixMilli {
 	return max(s.at-s.at%fleet.AwardPeriod, s.interval.Start)
+}
+
+// computeError returns the award's part of position.AwardDeviation.ComputeError.
+func (s *awardSample) computeError(shift, outerShift units.Watts) units.Watts {
+	return units.Watts(s.errorFraction * float64(s.deviation.ComputeError(shift, outerShift)))
 }
 
 // subtractMissing limits the available power to that of the interval, less up and down.
@@ -61,12 +71,10 @@ type awardMeter struct {
 	unsaved fleet.AwardLog
 	// shortSince is the time from which the award has lacked power, or 0.
 	shortSince fleet.UnixMilli
-	// uncorrected holds the integrated samples that await correctError. delayedSum sums the steps before nextStep, which
-	// have left delayed.
+	// uncorrected holds the integrated samples that await correctError.
 	uncorrected []awardSample
-	delayed     delayedPower
-	delayedSum  units.Watts
-	nextStep    fleet.UnixMilli
+	// delayed corrects the power of the award's scope, and outerDelayed that of the other sites under a target around it.
+	delayed, outerDelayed correctionCursor
 }
 
 // sampleAwards follows each dispatch round. filter is that of the round.
@@ -125,9 +133,10 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	}
 	displacer := position.FindDisplacer(served, claim)
 	if displacer == nil && dispatch.FindTarget(interval.Targets, claim.Scope) != nil {
-		scopeError := position.ComputeAwardError(interval.Targets, claim.Scope, l.dispatch.sumPower)
+		sample.deviation = l.dispatch.measureAwardDeviation(claim.Scope, l.dispatch.sumPower)
+		sample.silentDoubt = l.dispatch.sumSilentDoubt(claim.Scope)
 		sample.errorFraction = float64(own.Up+own.Down) / float64(held.Up+held.Down)
-		sample.error, sample.moved = units.Watts(sample.errorFraction*float64(scopeError)), own.Signal+own.Restoration
+		sample.error, sample.moved = sample.computeError(0, 0), own.Signal+own.Restoration
 	}
 	if displacer != nil && displacer.IsExclusive {
 		return sample
@@ -137,10 +146,7 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	sample.down = units.LimitAmount(scale(reference-reach.Min, own.Down, held.Down), own.Down)
 	if displacer == nil && dispatch.FindTarget(interval.Targets, claim.Scope) != nil {
 		// An error that dispatch cannot remove, such as a recharge that nothing offsets, also absorbs the signal.
-		missed := position.ComputeAwardError(interval.Targets, claim.Scope, func(scope int) units.Watts {
-			return l.dispatch.sumCountedPower(scope, l.dispatch.getNow())
-		})
-		missed = units.Watts(sample.errorFraction * float64(missed.Abs()))
+		missed := units.Watts(sample.errorFraction * float64(l.computeCountedError(claim.Scope).Abs()))
 		if missed > (own.Up+own.Down)/awardRiskDivisor {
 			sample.subtractMissing(missed, missed)
 		}
@@ -168,13 +174,13 @@ func (m *awardMeter) integrate(now fleet.UnixMilli) {
 	for ; sample.at < end; sample.at = sample.end {
 		sample.end = min(end, sample.at-sample.at%fleet.AwardPeriod+fleet.AwardPeriod)
 		length := sample.end - sample.at
+		below, above := sample.getUncorrectedDoubt()
 		m.unsaved.AddRecord(fleet.AwardRecord{
-			Start:    sample.getRecordStart(),
-			Observed: length,
-			AvailableUp: fleet.IntegratePower(
-				sample.up,
-				length,
-			),
+			Start:         sample.getRecordStart(),
+			Observed:      length,
+			ErrorBelow:    below,
+			ErrorAbove:    above,
+			AvailableUp:   fleet.IntegratePower(sample.up, length),
 			AvailableDown: fleet.IntegratePower(sample.down, length),
 			Error:         fleet.IntegratePower(sample.error.Abs(), length),
 			Signal:        fleet.IntegratePower(sample.signal.Abs(), length),

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/hugepages"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -45,6 +46,7 @@ func newFleetInRegions(siteCount, regionCount int) *testFleet {
 
 // BenchmarkRounds times the leader's rounds for benchmarkSiteCount sites.
 func BenchmarkRounds(b *testing.B) {
+	go hugepages.CollapseHeap(b.Context()) // As on the voters of a large fleet.
 	f := newBenchmarkFleet()
 	b.Run("idle_scan", func(b *testing.B) {
 		view := f.GetView(f.getTime())

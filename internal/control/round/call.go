@@ -70,7 +70,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.
-		tradable := supply.excludeDeferredModes()
+		tradable := supply.excludeDeferredModes().excludeForcedFloors()
 		round.SuspendsOrders = !tradable.canServeOrders(checkInterval+suspensionTime) ||
 			tradable.sumReadyPower() < min(supply.power, supply.sumReadyPower())
 	}

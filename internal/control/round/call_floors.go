@@ -118,6 +118,31 @@ func (s *callSupply) excludeDeferredModes() *callSupply {
 	return &others
 }
 
+// excludeForcedFloors returns the supply without the free energy that raises may force under the sites' floors before
+// the calls end. A trade that spent the rest would leave the calls short (D1).
+func (s *callSupply) excludeForcedFloors() *callSupply {
+	view, others := s.view, *s
+	if len(view.State.Raises.Open) == 0 {
+		return s
+	}
+	others.sites = slices.Clone(s.sites)
+	for index := range units.SiteIndex(len(s.sites)) {
+		site := &others.sites[index]
+		var forced units.WattHours
+		for raise := range view.State.Raises.ListActive(index) {
+			target := view.getRaiseTarget(raise, index)
+			if site.restLevel > 0 && target > view.State.Ledger.Rows[index].ClientReserve {
+				remaining := raise.ReadyBy.Time().Sub(view.Time) - s.longestTime - fleet.ForcedChargeMargin
+				chargeable := float64(view.getMaxChargePower(index).For(max(remaining, 0))) / fleet.ForcedChargeFactor
+				stored := view.State.GetDelivery(index).SubtractLoss(units.WattHours(chargeable))
+				forced = max(forced, view.computeRaisedFloor(index, target)-stored-site.restLevel)
+			}
+		}
+		site.free -= units.LimitAmount(view.State.GetDelivery(index).SubtractLoss(forced), site.free)
+	}
+	return &others
+}
+
 // sumReadyPower returns the discharge that the sites' free energy permits now.
 func (s *callSupply) sumReadyPower() (power units.Watts) {
 	for index := range s.sites {

@@ -37,6 +37,8 @@ type callMeters struct {
 	gap                  time.Duration
 	gapCharge, unclaimed float64
 	doubt                callDoubt
+	// outage is zero if the leader has inherited a checkpoint.
+	outage callOutage
 }
 
 // callDoubt is what the leader knows of the error of the active calls' delivered energy.
@@ -61,6 +63,9 @@ type siteEnergy struct {
 
 // correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
 func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
+	for _, command := range commands {
+		l.returnedParts.addRenewals(view, command)
+	}
 	meters, active := &l.callMeters, l.State.Calls.ListActive()
 	if len(active) == 0 || !l.State.CorrectsCallEnergy() {
 		*meters = callMeters{}
@@ -75,6 +80,8 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			meters.recordGap(active.GetActive(), command.Time)
 			if l.State.CallCheckpoint.Calls == calls {
 				meters.inheritCheckpoint(view, command)
+			} else {
+				meters.recordOutage(view, command.Time)
 			}
 		default:
 			power, duration := command.SumRegionPower(), view.Now.Sub(meters.sampledAt)
@@ -110,7 +117,7 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 	if len(m.inherited.Registers) > 0 {
 		m.inheritedExcess = m.measureInheritedExcess(view)
 	}
-	excess += m.inheritedExcess
+	excess += m.inheritedExcess + m.outage.estimateEnergy(view.leader.returnedParts)
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
 	// What a trade delivers after a loss makes up for none of it.
 	m.tradeLoss = min(m.tradeLoss+max(-excess-m.maxRefuted, 0), float64(m.samples.Surplus))
@@ -132,7 +139,9 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 	var assumedCharge float64
 	for index := range units.SiteIndex(len(m.sites)) {
 		site, record := &m.sites[index], &view.Records[index]
-		previous, isValid := site.energy, record.Meter.IsValid && !view.isRecordOutdated(index)
+		// A dismissal ends a statement only from its own time on, which the record lacks.
+		isValid := record.Meter.IsValid && !view.isRecordOutdated(index) && record.Closure != contact.ClosureRevoked
+		previous := site.energy
 		isUsable := isValid && m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
 		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
 			register := record.GetStatedWattSeconds(view.Now)

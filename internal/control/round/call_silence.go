@@ -36,7 +36,8 @@ func (v *View) isSilentSinceBeforeShortCall(site units.SiteIndex) bool {
 		return record.ReceivedAt < startedAt
 	}
 	// A leader that was elected during the call also lacks the statuses of the sites that are about to reconnect.
-	return saved.AnchorTime < call.Start && (saved.Statement != nil || v.leader.allocation.electedAt < startedAt)
+	isElectedBeforeCall := v.leader != nil && v.leader.allocation.electedAt < startedAt
+	return saved.AnchorTime < call.Start && (saved.Statement != nil || isElectedBeforeCall)
 }
 
 // needsUnprovenPower reports whether a short call would lack more energy than it may run on for, if the sites that have
@@ -52,6 +53,28 @@ func (l *leader) needsUnprovenPower(view *View) bool {
 	for _, zone := range state.zones {
 		unprovenPower += zone.unprovenPower
 	}
-	return target.Power-unprovenPower < calledPower &&
-		unprovenPower.For(call.Duration) > call.Power.For(call.GetMaxRunOn())
+	return target.Power-unprovenPower < calledPower && exceedsRunOn(call, unprovenPower)
+}
+
+// exceedsRunOn reports whether call cannot run on for the energy that it loses without power.
+func exceedsRunOn(call *fleet.Call, power units.Watts) bool {
+	return power.For(call.Duration) > call.Power.For(call.GetMaxRunOn())
+}
+
+// SumUnprovenPower returns the discharge of silent sites that the other sites may deliver again for the call with the
+// given ID. It is zero unless that is the result of findShortCall.
+func (v *View) SumUnprovenPower(id fleet.CallID) (power units.Watts) {
+	call := v.findShortCall()
+	if call == nil || call.ID != id {
+		return 0
+	}
+	for site := range units.SiteIndex(len(v.Records)) {
+		if v.isSilentSinceBeforeShortCall(site) {
+			power += max(v.GetStatedPower(site, 0).Expected, 0)
+		}
+	}
+	if !exceedsRunOn(call, power) {
+		return 0
+	}
+	return power
 }

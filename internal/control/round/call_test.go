@@ -28,7 +28,11 @@ func newCallModel(t *testing.T, contingency escrow.ContingencyKind) *energyModel
 	m.updateSettings(fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: contingency}})
 	m.runFor(5 * time.Second)
 	m.placeOrder(10 * units.Megawatt)
-	m.runFor(2 * time.Hour)
+	for range 8 {
+		if m.runFor(15 * time.Minute); m.sumPower((*modelSite).getPower) < units.Kilowatt {
+			break
+		}
+	}
 	require.Less(t, m.sumPower((*modelSite).getPower), units.Kilowatt)
 	return m
 }

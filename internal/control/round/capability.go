@@ -100,6 +100,10 @@ func readCapability(
 				// A grant that its site has lost or cannot keep is placed anew, on sold charge too.
 				site := view.describeShare(index, yieldNothing, lease.ReportInterval)
 				reserve.Pending -= min(site.Granted, site.GetCoverage()) + site.GetRetainedShare()
+				if view.State.Ledger.Policy.IsCalled && site.CanIncrease && site.State == allocator.Active {
+					// The shares that a call defers will first fill the overlap, which takes no free charge.
+					reserve.Pending -= max(min(site.Overlap, site.Present, site.Limit)-site.Granted, 0)
+				}
 			} else if row.Counted && !row.IsBlocked {
 				silentReserve += row.LimitReserve(row.Delivery.ComputeReserve(row.Granted))
 			}

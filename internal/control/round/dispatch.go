@@ -59,6 +59,8 @@ type dispatchState struct {
 	// targetChangedAt is the time of the newest change of target that was known in advance.
 	targetChangedAt fleet.UnixMilli
 	fanOut          fanOutLimit
+	allowanceCheck  allowanceCheck
+	correction      correctionInFlight
 	// visitCount is the number of sites that the newest round has passed to the dispatcher.
 	visitCount int
 	// wakeAt is the next time at which a round has work without a new status.
@@ -89,6 +91,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
 	}
 	hasEndedTurn := l.rotateSites(view)
+	if l.needsImmediateSplit(previous) {
+		state.split.startImmediate(view.Now)
+	}
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || hasEndedTurn || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false
 	isSmallChange := hasNewRequest && state.isSmallChange(previous)
@@ -98,8 +103,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		l.moveSlice(view, maxSliceCount)
 	}
 	l.correctTimetables(view, dispatch.Options{IsExact: isSmallChange, ReturnsOnTop: hasMovedSite})
-	unsaved := state.listMembers(state.unsaved)
-	l.saveTimetables(view, unsaved, hasNewRequest, command)
+	l.updateBandedPowers(view.Now)
+	unsaved := l.saveTimetables(view, state.listMembers(state.unsaved), hasNewRequest, command)
 	l.saveLapses(view, unsaved, hasNewRequest, command)
 	clear(state.unsaved)
 	if hasNewRequest && !isSmallChange {
@@ -156,7 +161,9 @@ func (l *leader) repeatTimetables(command *fleet.Command) {
 	var repeated siteSet
 	for _, zone := range l.dispatch.zones {
 		sites := zone.sites
-		position := slices.IndexFunc(sites, l.dispatch.isResponsive)
+		position := slices.IndexFunc(sites, func(site units.SiteIndex) bool {
+			return l.dispatch.isResponsive(site) && !l.dispatch.correction.sites.contains(site)
+		})
 		if position >= 0 {
 			repeated.add(sites[position])
 		}

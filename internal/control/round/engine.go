@@ -18,6 +18,8 @@ type Engine struct {
 	Agreement contact.Agreement
 	// ScanLimits, unless zero, replaces defaultScanLimits.
 	ScanLimits ScanLimits
+	// MaxTimetableBytes, unless zero, replaces defaultMaxTimetableBytes.
+	MaxTimetableBytes int
 	// MinProbeInterval, if it is at least a report interval, gives a small fleet the contact checks of a large one.
 	MinProbeInterval time.Duration
 
@@ -144,3 +146,6 @@ func (r *Engine) Plan(at contact.Time) Proposal {
 	}
 	return r.leader.planWithVersion(r.GetView(at))
 }
+
+// HasPlanned reports whether this replica leads, and has planned a round in its term.
+func (r *Engine) HasPlanned() bool { return r.leader != nil && r.leader.nextScanAt != 0 }

@@ -13,7 +13,10 @@ import (
 // GetCapacity returns the smaller of a site's registered and installed capacities.
 func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
 	registered := v.State.Ledger.Rows[site].Capacity
-	return min(registered, cmp.Or(v.Records[site].Status.Capacity, v.State.Sites[site].InstalledCapacity, registered))
+	if stated := v.Records[site].Status.Capacity; stated != 0 { // This saves the cache miss for the saved one.
+		return min(registered, stated)
+	}
+	return min(registered, cmp.Or(v.State.Sites[site].InstalledCapacity, registered))
 }
 
 // hasUnsavedCapacityLoss reports whether site states over 1% less capacity than is saved. A smaller change waits for

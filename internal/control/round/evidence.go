@@ -186,8 +186,6 @@ func (c *contactChecks) countPassedLowerings(view *View, margin time.Duration) i
 	if len(c.lowerings) == 0 {
 		return 0
 	}
-	// added is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
-	total, added := view.sumExpectedSites(), make([]siteTally, len(c.lowerings))
 	compareToAnswers := func(check contactCheck, record *contact.StatusRecord) int {
 		if c.hasAnswered(check, record, view.Now.Add(margin)) {
 			return -1
@@ -198,25 +196,32 @@ func (c *contactChecks) countPassedLowerings(view *View, margin time.Duration) i
 	for index := range checks {
 		checks[index] = c.lowerings[index].check
 	}
-	for site := range units.SiteIndex(len(view.Records)) {
-		if record := &view.Records[site]; compareToAnswers(checks[len(checks)-1], record) > 0 {
-			first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
-			if added[first].regionCounts == nil {
-				added[first] = newSiteTally(view)
+	// Each part is indexed like c.lowerings. It holds the sites that have answered the earlier checks only.
+	parts := MapSites(view, func(firstSite, end units.SiteIndex) []siteTally {
+		added := make([]siteTally, len(checks))
+		for site := firstSite; site < end; site++ {
+			if record := &view.Records[site]; compareToAnswers(checks[len(checks)-1], record) > 0 {
+				first, _ := slices.BinarySearchFunc(checks, record, compareToAnswers)
+				if added[first].regionCounts == nil {
+					added[first] = newSiteTally(view)
+				}
+				added[first].addSite(view, site)
 			}
-			added[first].addSite(view, site)
 		}
-	}
-	silent := newSiteTally(view)
-	for index := range added {
-		silent.addTally(&added[index])
+		return added
+	})
+	total, silent := view.sumExpectedSites(), newSiteTally(view)
+	for index := range checks {
+		for _, added := range parts {
+			silent.addTally(&added[index])
+		}
 		split, minConfirmed := view.judgeSplit(&silent, total)
 		if split != "" {
 			return index
 		}
 		c.requireConfirmed(minConfirmed)
 	}
-	return len(added)
+	return len(checks)
 }
 
 // splitVerdict is the result of the split checks of the first count pending lowerings at one time.

@@ -26,9 +26,10 @@ type firmScope struct {
 
 // widenForFirmPower widens the ranges of s.sites, which are all sites, as far as the firm power of targets needs. It
 // returns the sums of the optional charge and discharge. Only a call offsets the recharge of an inner scope from sold
-// energy.
+// energy. The scopes in awardScopes offset their own recharge under a target of either sign, because it would absorb the
+// signal (C1).
 func (s *dispatchState) widenForFirmPower(
-	targets []dispatch.Target, ranges []lease.PowerRange, hasCall bool,
+	targets []dispatch.Target, ranges []lease.PowerRange, hasCall bool, awardScopes []int,
 ) (optional lease.PowerRange) {
 	scopes, positions := make([]firmScope, len(targets)), dispatch.IndexTargets(targets)
 	for zone, target := range s.listSteeringTargets(targets) {
@@ -49,7 +50,12 @@ func (s *dispatchState) widenForFirmPower(
 		if !target.CoversRegions {
 			excused = scope.innerMissing
 		}
-		missing := excused + scope.widenRanges(units.LimitAmount(target.Power, firm-excused))
+		needed := units.LimitAmount(target.Power, firm-excused)
+		missing := excused + units.LimitAmount(scope.widenRanges(needed, units.Watts(cmp.Compare(needed, 0))), needed)
+		if slices.Contains(awardScopes, target.Region) {
+			scope.widenRanges(min(target.Power, firm, 0), 1)
+			scope.widenRanges(max(target.Power, firm, 0), -1)
+		}
 		if parentPosition == dispatch.NoParent {
 			continue
 		}
@@ -67,24 +73,23 @@ func (s *dispatchState) widenForFirmPower(
 	return optional
 }
 
-// widenRanges moves the ranges toward the available ones, until their usable sum includes power. It returns the part of
-// power that the available ranges lack. The inner targets may be unable to give what their wider ranges add, so the
-// other sites then make up for that.
-func (s *firmScope) widenRanges(power units.Watts) (missing units.Watts) {
-	unusable := s.sumUnusablePower(power)
-	missing = s.widenSites(slices.Concat(s.own, s.inner), power+unusable, 0)
-	if widened := s.sumUnusablePower(power); widened != unusable {
-		fixed, _ := s.sumLimits(s.inner, power)
-		missing = s.widenSites(s.own, power+widened, fixed)
+// widenRanges moves the ends of the ranges in the direction of sign toward the available ones, until their usable sum
+// reaches power. It returns power less what the available ranges reach. The inner targets may be unable to give what
+// their wider ranges add, so the other sites then make up for that.
+func (s *firmScope) widenRanges(power, sign units.Watts) (missing units.Watts) {
+	unusable := s.sumUnusablePower(sign)
+	missing = s.widenSites(slices.Concat(s.own, s.inner), power+unusable, sign)
+	if widened := s.sumUnusablePower(sign); widened != unusable {
+		fixed, _ := s.sumLimits(s.inner, sign)
+		missing = s.widenSites(s.own, power+widened-fixed, sign)
 	}
-	return units.LimitAmount(missing, power)
+	return missing
 }
 
-// sumUnusablePower returns the part of the inner sites' ranges, in the direction of power, that they cannot give to the
+// sumUnusablePower returns the part of the inner sites' ranges, in the direction of sign, that they cannot give to the
 // scope. They deliver at most its OnTop beyond their own targets (D4).
-func (s *firmScope) sumUnusablePower(power units.Watts) units.Watts {
-	sign := units.Watts(cmp.Compare(power, 0))
-	sum, _ := s.sumLimits(s.inner, power)
+func (s *firmScope) sumUnusablePower(sign units.Watts) units.Watts {
+	sum, _ := s.sumLimits(s.inner, sign)
 	return sign * max(sign*(sum-s.innerPower)-max(sign*s.onTop, 0), 0)
 }
 
@@ -106,22 +111,21 @@ func (s *firmScope) sumLimits(lists [][]units.SiteIndex, power units.Watts) (sum
 	return sum, availableSum
 }
 
-// widenSites widens the ranges of the listed sites by equal fractions, until their sum and fixed include power. It
-// returns what the available ranges lack of that. A discharge counts innerRecharge as delivered.
-func (s *firmScope) widenSites(lists [][]units.SiteIndex, power, fixed units.Watts) (missing units.Watts) {
-	needed := power - fixed
-	if power > 0 {
+// widenSites widens the ranges of the listed sites by equal fractions, until their sum in the direction of sign reaches
+// needed. It returns what the available ranges lack of that. A discharge counts innerRecharge as delivered.
+func (s *firmScope) widenSites(lists [][]units.SiteIndex, needed, sign units.Watts) (missing units.Watts) {
+	if sign > 0 {
 		needed -= s.innerRecharge
 	}
-	sum, availableSum := s.sumLimits(lists, power)
-	if power == 0 || sum == availableSum {
+	sum, availableSum := s.sumLimits(lists, sign)
+	if sign == 0 || sum == availableSum {
 		return needed - availableSum
 	}
 	fraction := min(max(float64(needed-sum)/float64(availableSum-sum), 0), 1)
 	for _, sites := range lists {
 		for _, site := range sites {
-			limit := getLimit(&s.ranges[site], power)
-			*limit += units.Watts(math.Round(fraction * float64(*getLimit(&s.sites[site].Available, power)-*limit)))
+			limit := getLimit(&s.ranges[site], sign)
+			*limit += units.Watts(math.Round(fraction * float64(*getLimit(&s.sites[site].Available, sign)-*limit)))
 		}
 	}
 	return needed - availableSum

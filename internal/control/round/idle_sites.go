@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -64,22 +65,14 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 	var members siteSet
 	var idleCount, siteCount int
 	idleHeadrooms := make([][2]units.Watts, len(state.zones))
-	for zone, demand := range state.listIdleDemands(targets, at, isSelected) {
-		if demand == nil {
-			continue
-		}
-		siteCount += len(state.zones[zone].sites)
-		for _, index := range state.zones[zone].sites {
-			headroom, rank := state.idle[index], state.rotation.pooling[index].Ranks[demand.direction]
-			if needed := units.Watts(headroom[demand.direction]); needed > demand.blockSize ||
-				needed > 0 && rank <= demand.maxRank && demand.power > 0 {
-				members.add(index)
-				continue
-			}
-			idleCount++
-			idleHeadrooms[zone][dispatch.Discharge] += units.Watts(headroom[dispatch.Discharge])
-			idleHeadrooms[zone][dispatch.Charge] += units.Watts(headroom[dispatch.Charge])
-		}
+	parts := l.listIdleParts(state.listIdleDemands(targets, at, isSelected))
+	l.findMaxRanks(parts)
+	parallel.RunParts(len(parts), 1, maxWorkerCount, func(index, _ int) { state.selectIdleSites(&parts[index]) })
+	for _, part := range parts {
+		members.addAll(part.members)
+		siteCount, idleCount = siteCount+len(part.sites), idleCount+len(part.sites)-len(part.members)
+		idleHeadrooms[part.zone][dispatch.Discharge] += part.idleHeadroom[dispatch.Discharge]
+		idleHeadrooms[part.zone][dispatch.Charge] += part.idleHeadroom[dispatch.Charge]
 	}
 	if idleCount <= siteCount/4 {
 		return false
@@ -94,7 +87,8 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 	return true
 }
 
-// listIdleDemands returns the demand of each marked zone, and nil for the others. The zones of a scope share one.
+// listIdleDemands returns the demand of each marked zone, without its ranks, and nil for the others. The zones of a
+// scope share one.
 func (s *dispatchState) listIdleDemands(targets []dispatch.Target, at time.Duration, isSelected []bool) []*idleDemand {
 	byZone, byTarget := make([]*idleDemand, len(s.zones)), map[*dispatch.Target]*idleDemand{}
 	steering := s.listSteeringTargets(targets)
@@ -105,26 +99,84 @@ func (s *dispatchState) listIdleDemands(targets []dispatch.Target, at time.Durat
 		if byTarget[target] == nil {
 			byTarget[target] = s.newIdleDemand(targets, steering, target, at)
 		}
-		demand := byTarget[target]
-		byZone[zone] = demand
-		for _, index := range s.zones[zone].sites {
-			if headroom := units.Watts(s.idle[index][demand.direction]); headroom <= demand.blockSize {
-				rank := s.rotation.pooling[index].Ranks[demand.direction]
-				demand.powerByRank[rank] += min(headroom, demand.stepBlockSize)
+		byZone[zone] = byTarget[target]
+	}
+	return byZone
+}
+
+// idlePartFactor is the ratio of the size of an idlePart to that of other parts, whose sites cost far more.
+const idlePartFactor = 8
+
+// idlePart holds the results of the scans of some sites of one zone.
+type idlePart struct {
+	zone   int
+	demand *idleDemand
+	// members are those of sites that the split must consider, and idleHeadroom is the sum of the others.
+	sites, members []units.SiteIndex
+	idleHeadroom   [2]units.Watts
+	powerByRank    [rankCount]units.Watts
+}
+
+// listIdleParts takes the result of listIdleDemands.
+func (l *leader) listIdleParts(demands []*idleDemand) (parts []idlePart) {
+	for zone, demand := range demands {
+		if demand != nil {
+			for sites := range slices.Chunk(l.dispatch.zones[zone].sites, idlePartFactor*l.getPartSize()) {
+				parts = append(parts, idlePart{zone: zone, demand: demand, sites: sites})
 			}
 		}
 	}
-	for _, demand := range byZone {
-		if demand == nil {
-			continue
+	return parts
+}
+
+// findMaxRanks completes the demands of parts.
+func (l *leader) findMaxRanks(parts []idlePart) {
+	idle, pooling := l.dispatch.idle, l.dispatch.rotation.pooling
+	parallel.RunParts(len(parts), 1, maxWorkerCount, func(position, _ int) {
+		part := &parts[position]
+		direction, blockSize, stepBlockSize := part.demand.direction, part.demand.blockSize, part.demand.stepBlockSize
+		for _, index := range part.sites {
+			headroom := units.Watts(idle[index][direction])
+			power := min(headroom, stepBlockSize)
+			if headroom > blockSize {
+				power = 0
+			}
+			part.powerByRank[pooling[index].Ranks[direction]] += power
 		}
+	})
+	for position := range parts {
+		for rank, power := range &parts[position].powerByRank {
+			parts[position].demand.powerByRank[rank] += power
+		}
+	}
+	for position := range parts {
+		demand := parts[position].demand
 		demand.maxRank = 0
 		for sum := demand.powerByRank[0]; sum < demand.power && demand.maxRank < rankCount-1; {
 			demand.maxRank++
 			sum += demand.powerByRank[demand.maxRank]
 		}
 	}
-	return byZone
+}
+
+// selectIdleSites sets members and idleHeadroom of part.
+func (s *dispatchState) selectIdleSites(part *idlePart) {
+	direction, blockSize, rankEnd := part.demand.direction, part.demand.blockSize, 0
+	if part.demand.power > 0 {
+		rankEnd = int(part.demand.maxRank) + 1
+	}
+	var discharge, charge units.Watts
+	for _, index := range part.sites {
+		headroom := &s.idle[index]
+		if needed := units.Watts(headroom[direction]); needed > blockSize ||
+			int(s.rotation.pooling[index].Ranks[direction]) < rankEnd && needed > 0 {
+			part.members = append(part.members, index)
+			continue
+		}
+		discharge += units.Watts(headroom[dispatch.Discharge])
+		charge += units.Watts(headroom[dispatch.Charge])
+	}
+	part.idleHeadroom = [2]units.Watts{dispatch.Discharge: discharge, dispatch.Charge: charge}
 }
 
 // newIdleDemand returns the demand of target, which is nil or an element of targets, without its ranks. steering is

@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/largeslice"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -26,7 +27,7 @@ type inputUpdate struct {
 // addInputs gives each new site an empty input in its zone, and marks it as changed.
 func (l *leader) addInputs(siteCount int) {
 	state, knownCount := &l.dispatch, len(l.dispatch.inputs)
-	state.inputs = slices.Grow(state.inputs, siteCount-knownCount)[:siteCount]
+	state.inputs = largeslice.Grow(state.inputs, siteCount-knownCount)[:siteCount]
 	l.runParts(siteCount-knownCount, func(first, end int) {
 		for index := knownCount + first; index < knownCount+end; index++ {
 			zone := state.findZone(l.State.GetSiteScope(units.SiteIndex(index)))
@@ -111,8 +112,8 @@ func (l *leader) applyInputUpdate(view *View, index units.SiteIndex, update *inp
 	}
 	state.sweep.timeDependent.setMember(index, update.isTimeDependent)
 	input.reach = input.getReach()
-	if input.isResponsive && previous.isResponsive && len(l.awards.meters) > 0 {
-		input.sample = state.backdatePower(view.Now, previous, &view.Records[index])
+	if len(l.awards.meters) > 0 {
+		state.backdatePower(view, index, previous)
 	}
 	input.zone.add(input, 1)
 	state.unsaved.add(index)

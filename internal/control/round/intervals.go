@@ -26,6 +26,12 @@ type splitState struct {
 	// nextAt is the time of the next slice. endAt is that of the last one, or zero between two splits.
 	nextAt, endAt units.Instant
 	interval      time.Duration
+	// isImmediate makes the next slice the last. It also divides each zone anew where only an outer target changes.
+	isImmediate bool
+}
+
+func (s *splitState) startImmediate(now units.Instant) {
+	*s = splitState{nextAt: now, endAt: now, interval: sliceInterval, isImmediate: true}
 }
 
 // startSlice returns the number of slices that the split may still take, or 0 if no slice is due.
@@ -154,7 +160,7 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 	for position, interval := range state.intervals {
 		for index, zone := range state.zones {
 			isSelected[index] = dispatch.HasTarget(interval.Targets, zone.scope) &&
-				state.startsTarget(zone.scope, position)
+				(state.split.isImmediate || state.startsTarget(zone.scope, position))
 		}
 		at := max(interval.Start.GetOffset(), state.getNow()+rampLeadTime)
 		if !slices.Contains(isSelected, true) {

@@ -11,6 +11,10 @@ import (
 const (
 	// scanInterval is the least time between two rounds that answer statuses and timers.
 	scanInterval = 5 * time.Millisecond
+	// While the statuses of a large fleet wait for lateInputDelay or more, that time is half their delay, up to
+	// maxScanInterval. Rounds from late statuses renew nothing, and would keep the lock from newer ones.
+	lateInputDelay  = 400 * time.Millisecond
+	maxScanInterval = time.Second
 	// maxScanDeferral is the longest time for which the orders of a large fleet delay those rounds.
 	maxScanDeferral = 150 * time.Millisecond
 	// pausePerVisit is the pause of corrections after a dispatch round, for each site that it passed to the dispatcher.
@@ -44,8 +48,8 @@ type leader struct {
 	scanDeferredAt units.Instant
 	// delayed holds the requests that wait for ramps.
 	delayed []delayedRequest
-	// waitingRaises holds the requests that wait for shares to move. It is replaced, and never changed.
-	waitingRaises []waitingRaise
+	// waitingIncreases holds the requests that wait for shares to move. It is replaced, and never changed.
+	waitingIncreases []waitingIncrease
 	// nextPowerSampleAt is the earliest time for the next command of planPowerSample.
 	nextPowerSampleAt units.Instant
 	// sampledChange is the newest known change of a target that a sample has preceded.
@@ -61,6 +65,7 @@ type leader struct {
 	tasks           taskState
 	missingReserves missingReserves
 	callMeters      callMeters
+	returnedParts   returnedParts
 	leases          leaseState
 	offline         offlineState
 	limits          limitState
@@ -98,6 +103,9 @@ func (l *leader) submit(change fleet.Change) {
 
 func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
 	l.isInFlight[command.Kind] = false
+	if command.Kind == fleet.KindDispatch {
+		l.isInFlight[command.Kind], l.dispatch.correction = l.dispatch.correction.isOvertaken, correctionInFlight{}
+	}
 	l.isOrderInFlight = l.isOrderInFlight && l.isInFlight[fleet.KindDispatch]
 	l.quorum = quorumCheck{committedAt: now}
 	l.sales.handleApplied(command, effect)
@@ -167,6 +175,13 @@ func (l *leader) deferScan(now units.Instant, hasDueOrders bool) {
 	}
 }
 
+func (l *leader) getScanInterval() time.Duration {
+	if delay := l.Contacts.GetInputDelay(); delay >= lateInputDelay && l.defersRoutineWork() {
+		return min(delay/2, maxScanInterval)
+	}
+	return scanInterval
+}
+
 func (l *leader) plan(view *View) (plan Proposal) {
 	propose := func(command *fleet.Command) {
 		if !command.IsEmpty() {
@@ -175,13 +190,13 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		}
 	}
 	l.startRaiseEndChecks(view.Now)
-	l.delayDisplacingRaises(view)
-	l.delayLargeRaises(view)
+	l.delayDisplacingIncreases(view)
+	l.delayLargeIncreases(view)
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
 	l.deferScan(view.Now, hasDueOrders)
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
-		l.nextScanAt, l.scanDeferredAt = view.Now.Add(scanInterval), 0
+		l.nextScanAt, l.scanDeferredAt = view.Now.Add(l.getScanInterval()), 0
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
@@ -195,11 +210,12 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			reserveCommands = l.adoptReserveTask(view)
 		}
 	}
-	if !l.isInFlight[fleet.KindDispatch] &&
+	if hasDueOrders && l.overtakeCorrection() || !l.isInFlight[fleet.KindDispatch] &&
 		(l.continueRecharges(view, reserveCommands) || hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
 		command := l.planDispatch(view)
 		l.nextCorrectionAt = view.Now.Add(pausePerVisit * time.Duration(l.dispatch.visitCount))
 		l.isOrderInFlight = len(command.Requests) > 0
+		l.dispatch.correction.recordDispatchRound(command)
 		propose(command)
 		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
 	} else if isScanDue {
@@ -221,7 +237,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			}
 		}
 	}
-	if l.dispatch.backlog.changed.hasRest || l.leases.backlog.changed.hasRest {
+	if l.dispatch.backlog.changed.hasRest || l.leases.backlog.changed.hasRest || l.leases.excess.hasRest {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.nextScanAt), l.nextScanAt)
 	}
 	propose(l.planRisks(view))
@@ -236,8 +252,8 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	for index := range l.delayed {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.delayed[index].dueAt), l.delayed[index].dueAt)
 	}
-	for index := range l.waitingRaises {
-		if dueAt := l.waitingRaises[index].dueAt; dueAt > view.Now {
+	for index := range l.waitingIncreases {
+		if dueAt := l.waitingIncreases[index].dueAt; dueAt > view.Now {
 			plan.WakeAt = min(cmp.Or(plan.WakeAt, dueAt), dueAt)
 		}
 	}

@@ -326,7 +326,7 @@ func TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive(t *testing.T) {
 			{sites: []units.SiteIndex{0}}, {index: 1, scope: 1, sites: []units.SiteIndex{1, 2}},
 		}}
 		state.sites = sites
-		state.widenForFirmPower(targets, ranges, true)
+		state.widenForFirmPower(targets, ranges, true, nil)
 		require.EqualValues(t, 110, min(ranges[0].Max, 110)+ranges[1].Max+ranges[2].Max,
 			"usable power with a band of %d W in region 0", regionalMax)
 	}

@@ -19,14 +19,14 @@ const (
 	// rampStepInterval exceeds the usual error between two sites' timetables.
 	rampStepInterval = 30 * time.Millisecond
 	// A client waits for the ramp of a raise, and nobody for that at the end of a recharge.
-	maxRaiseStepCount = 20
-	maxEndStepCount   = 50
+	maxRampStepCount = 20
+	maxEndStepCount  = 50
 	// maxStepRatio is the factor by which the steps of a ramp with that many may exceed Tolerance.GetStep.
 	maxStepRatio = 2
 	// maxShrinkRatio is the factor by which the tolerance may fall before a ramp needs smaller steps.
 	maxShrinkRatio = 1.25
-	// raiseHoldTime is the time after the last step of a ramp in which its raise is saved.
-	raiseHoldTime = 500 * time.Millisecond
+	// increaseHoldTime is the time after the last step of a ramp in which its raise is saved.
+	increaseHoldTime = 500 * time.Millisecond
 )
 
 // ramp fixes the power of a responsive site from start on. It is removed at end. Both are offsets of timetable.
@@ -137,11 +137,11 @@ func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 		max(status.Charge, status.RestLevel) < floor
 }
 
-// delayLargeRaises moves the queued requests that would start large recharges to delayed, and starts their ramps.
+// delayLargeIncreases moves the queued requests that would start large recharges to delayed, and starts their ramps.
 // It then returns the delayed requests that are due to the queue.
-func (l *leader) delayLargeRaises(view *View) {
+func (l *leader) delayLargeIncreases(view *View) {
 	l.requests = slices.DeleteFunc(l.requests, func(request fleet.Request) bool {
-		delay := l.startRaiseRamps(view, &request)
+		delay := l.startIncreaseRamps(view, &request)
 		if delay > 0 {
 			l.delayed = append(l.delayed, delayedRequest{request: request, dueAt: view.Now.Add(delay)})
 		}
@@ -167,8 +167,8 @@ func (l *leader) projectRaisedFloors(request *fleet.Request) fleet.SiteValues[un
 	return totals
 }
 
-// startRaiseRamps returns the time until the last step of the ramps that request needs, or 0 if it needs none.
-func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Duration {
+// startIncreaseRamps returns the time until the last step of the ramps that request needs, or 0 if it needs none.
+func (l *leader) startIncreaseRamps(view *View, request *fleet.Request) time.Duration {
 	state := &l.dispatch
 	now := time.Duration(view.Time.UnixNano())
 	start, lastStep := (now + rampLeadTime).Round(statedTimeStep), now
@@ -188,13 +188,13 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 	}
 	for _, index := range sites {
 		input := &state.inputs[index]
-		if stepCount := state.countRampSteps(input.Region, change, maxRaiseStepCount); stepCount > 0 {
+		if stepCount := state.countRampSteps(input.Region, change, maxRampStepCount); stepCount > 0 {
 			from, to := input.timetable.GetPower(start), view.getRechargePower(index)
-			state.startRamp(index, start, raiseHoldTime, newRampTimetable(from, to, start, stepCount))
+			state.startRamp(index, start, increaseHoldTime, newRampTimetable(from, to, start, stepCount))
 			lastStep = max(lastStep, state.ramps[index].getLastStep())
 		}
 	}
-	return min(lastStep-now, rampLeadTime+maxRaiseStepCount*rampStepInterval)
+	return min(lastStep-now, rampLeadTime+maxRampStepCount*rampStepInterval)
 }
 
 // fixRechargeEnd fixes the power of a site whose recharge at power ends at the offset end, and is followed by

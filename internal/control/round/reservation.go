@@ -88,8 +88,8 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		delivery := l.State.GetDelivery(holding.Site)
 		maxShare := site.Overlap + delivery.SubtractLoss(holding.MaxShare)
 		if needsCapacity {
-			maxRaise := min(delivery.SubtractLoss(max(holding.MaxFloor-floor, 0)), max(maxShare-site.Granted, 0))
-			kept := site.Present - site.Granted - maxRaise
+			maxIncrease := min(delivery.SubtractLoss(max(holding.MaxFloor-floor, 0)), max(maxShare-site.Granted, 0))
+			kept := site.Present - site.Granted - maxIncrease
 			site.Sold, site.Claimed = max(site.Sold, kept), max(site.Claimed, kept)
 		}
 		if holding.LacksCharge && canMoveShares && site.State == allocator.Active {
@@ -197,7 +197,8 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, interval.Start)
-	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil)
+	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil,
+		l.listHeldScopes(interval.Start))
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
 		unsold := &ranges[recharge.Site]
 		*unsold = state.sites[recharge.Site].Available.ClampRange(recharge.Power.ClampRange(*unsold))

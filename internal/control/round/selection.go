@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -107,6 +108,7 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.zones))[:len(state.members)]
 	l.runParts(len(state.members), func(first, end int) {
 		for member := first; member < end; member++ {
+			prefetch.Indexed(state.inputs, state.members, member)
 			index, site := state.members[member], &state.sites[member]
 			l.describeSiteAt(index, position, at, site)
 			state.rotation.describePooling(index, &site.Pooling)

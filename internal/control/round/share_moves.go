@@ -20,17 +20,17 @@ const shareMoveTimeout = 1500 * time.Millisecond
 // share's charge or capacity. It covers a raise, its confirmation and a contact check, each with a lost report.
 const replacementTimeout = 10 * time.Second
 
-// waitingRaise is a request whose reserves fit into their sites' charge, but not beside their shares. If it were saved
+// waitingIncrease is a request whose reserves fit into their sites' charge, but not beside their shares. If it were saved
 // first, those sites would recharge until the shares have moved. A cut could then lose the acknowledgement of the start
 // or end of that recharge, and the leader would count the wrong power beyond the lease (D3).
-type waitingRaise struct {
+type waitingIncrease struct {
 	delayedRequest
 	moves []shareMove
 	// isQueued is set after the timeout. The moves then continue while the request waits for its ramps.
 	isQueued bool
 }
 
-// shareMove is the part of a waitingRaise for one site.
+// shareMove is the part of a waitingIncrease for one site.
 type shareMove struct {
 	site units.SiteIndex
 	// maxShare fits beside base even if the site discharges until the timeout.
@@ -39,22 +39,22 @@ type shareMove struct {
 	isDisplaced bool
 }
 
-// delayDisplacingRaises moves the queued requests that displace shares to waitingRaises. It returns those to the queue
+// delayDisplacingIncreases moves the queued requests that displace shares to waitingIncreases. It returns those to the queue
 // whose shares have moved, or whose timeout has passed.
-func (l *leader) delayDisplacingRaises(view *View) {
-	waiting := slices.Clone(l.waitingRaises) // A ReserveTask may read the previous ones.
+func (l *leader) delayDisplacingIncreases(view *View) {
+	waiting := slices.Clone(l.waitingIncreases) // A ReserveTask may read the previous ones.
 	l.requests = slices.DeleteFunc(l.requests, func(request fleet.Request) bool {
 		moves := l.listShareMoves(view, &request)
 		if len(moves) > 0 {
 			waiting = append(
 				waiting,
-				waitingRaise{delayedRequest{request, view.Now.Add(shareMoveTimeout)}, moves, false},
+				waitingIncrease{delayedRequest{request, view.Now.Add(shareMoveTimeout)}, moves, false},
 			)
 		}
 		return len(moves) > 0
 	})
 	isPending := func(move shareMove) bool { return l.displacesShare(view, move.site, move.base) }
-	l.waitingRaises = nil
+	l.waitingIncreases = nil
 	for _, raise := range waiting {
 		hasMoved := !slices.ContainsFunc(raise.moves, isPending)
 		if !raise.isQueued && (hasMoved || view.Now >= raise.dueAt) {
@@ -62,7 +62,7 @@ func (l *leader) delayDisplacingRaises(view *View) {
 		}
 		isDecided := raise.isQueued && l.State.FindResult(&raise.request.Change) != nil
 		if !hasMoved && !isDecided && view.Now < raise.dueAt.Add(shareMoveTimeout) {
-			l.waitingRaises = append(l.waitingRaises, raise)
+			l.waitingIncreases = append(l.waitingIncreases, raise)
 		}
 	}
 }
@@ -110,10 +110,10 @@ func (l *leader) displacesShare(view *View, index units.SiteIndex, base units.Wa
 		view.mustRecharge(index, base+l.State.GetFloors(index).Share)
 }
 
-// displaceWaitingShares marks the parts of shares that waitingRaises need, and withholds the charge that they need.
+// displaceWaitingShares marks the parts of shares that waitingIncreases need, and withholds the charge that they need.
 func (l *leader) displaceWaitingShares(sites []allocator.Site) {
-	for index := range l.waitingRaises {
-		for _, move := range l.waitingRaises[index].moves {
+	for index := range l.waitingIncreases {
+		for _, move := range l.waitingIncreases[index].moves {
 			site, kept := &sites[move.site], l.State.GetDelivery(move.site).SubtractLoss(move.maxShare)
 			switch {
 			case site.State != allocator.Active:

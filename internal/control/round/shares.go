@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
@@ -42,9 +43,10 @@ func (c *outageClock) awaitsSites(now units.Instant) bool {
 
 // describeShares returns the allocator's input, in the buffer of the last call but one. Dispatch reads the other.
 func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
-	sites, awaitsSites := l.tasks.shareBuffer[:0], l.outages.awaitsSites(view.Now)
+	sites, awaitsSites := slices.Grow(l.tasks.shareBuffer[:0], len(view.Records))[:len(view.Records)],
+		l.outages.awaitsSites(view.Now)
 	yield, rampTime := view.getRaiseYield(), view.getRampTime()
-	for index := range units.SiteIndex(len(view.Records)) {
+	describeSite := func(index units.SiteIndex) allocator.Site {
 		site := view.describeShare(index, yield, rampTime)
 		site.Cost = l.getReserveCost(int(index), site.Weight)
 		if isSplit {
@@ -57,8 +59,13 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 			// The site still enforces its share, so the first sites to return need not replace it.
 			site.State, site.Granted, site.Confirmed = allocator.Frozen, site.Confirmed, 0
 		}
-		sites = append(sites, site)
+		return site
 	}
+	runViewParts(len(sites), func(first, end int) {
+		for index := first; index < end; index++ {
+			sites[index] = describeSite(units.SiteIndex(index))
+		}
+	})
 	l.allocation.sites, l.tasks.shareBuffer = sites, l.allocation.sites
 	l.addClaims(view, sites, isSplit)
 	return sites
@@ -157,7 +164,7 @@ func (v *View) predictChargedShare(index units.SiteIndex, duration time.Duration
 func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime time.Duration) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
-	canRaise := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
+	canIncrease := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
 	exceedsCapacity := row.FloorsExceedCapacity(v.State.Ledger.Policy.Accounting)
 	unraisedRow := row
 	if yield != yieldNothing && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
@@ -181,7 +188,7 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 	}
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanIncrease: canRaise, FloorsExceedCapacity: exceedsCapacity,
+		CanIncrease: canIncrease, FloorsExceedCapacity: exceedsCapacity,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),

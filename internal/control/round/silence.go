@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -36,7 +37,11 @@ type regionContact struct {
 // recordArrivals takes the statuses of sites into account, also of those that stay in a backlog. It marks all sites of a
 // region as changed when that returns.
 func (s *dispatchState) recordArrivals(view *View, sites []units.SiteIndex) {
-	for _, index := range sites {
+	for position, index := range sites {
+		if ahead := position + 4*prefetchDistance; ahead < len(sites) {
+			prefetch.Value(&view.State.Ledger.Rows[sites[ahead]].Region)
+			prefetch.Value(&view.Records[sites[ahead]].ReceivedAt)
+		}
 		region := &s.regions[view.State.Ledger.Rows[index].Region]
 		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.lastStatusAt {
 			if region.contact.isCut {

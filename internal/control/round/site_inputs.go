@@ -92,8 +92,10 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 	state.sweep.advance(view.Now, siteCount, l.getScanLimits().SiteCount, sweepsAll, &state.changed)
 	l.takeStatuses(view, &state.backlog, &state.changed, len(command.Requests) > 0)
 	l.detectRegionCuts(view)
+	deferred := state.correction.takeCorrectedSites(state.changed)
 	l.updateChangedInputs(view)
 	clear(state.changed)
+	copy(state.changed, deferred)
 	command.SetPowers(state.getPowers())
 	if l.State.CorrectsCallEnergy() && policy.hasCall {
 		command.SilentCharging = state.sumZones(dispatch.FleetRegion, func(zone *zoneState) units.Watts {

@@ -74,22 +74,30 @@ func (v *View) DescribeLateness() string {
 // sumExpectedSites returns the tally of the sites from which contact is expected. Callers must not change it.
 func (v *View) sumExpectedSites() *siteTally {
 	return Memoize(v, func(v *View) *siteTally {
-		total := newSiteTally(v)
-		for index := range units.SiteIndex(len(v.Records)) {
-			total.addSite(v, index)
-		}
-		return &total
+		return new(v.sumSites(func(units.SiteIndex) bool { return true }))
 	})
 }
 
-// findSplitBy is judgeSplit for the sites without hasContact.
-func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) (split string, minConfirmed units.WattHours) {
-	silent := newSiteTally(v)
-	for index := range units.SiteIndex(len(v.Records)) {
-		if !hasContact(&v.Records[index]) {
-			silent.addSite(v, index)
+// sumSites returns the tally of the sites that isIncluded accepts, which it calls concurrently.
+func (v *View) sumSites(isIncluded func(units.SiteIndex) bool) siteTally {
+	total := newSiteTally(v)
+	for _, part := range MapSites(v, func(first, end units.SiteIndex) siteTally {
+		part := newSiteTally(v)
+		for index := first; index < end; index++ {
+			if isIncluded(index) {
+				part.addSite(v, index)
+			}
 		}
+		return part
+	}) {
+		total.addTally(&part)
 	}
+	return total
+}
+
+// findSplitBy is judgeSplit for the sites without hasContact, which it calls concurrently.
+func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) (split string, minConfirmed units.WattHours) {
+	silent := v.sumSites(func(index units.SiteIndex) bool { return !hasContact(&v.Records[index]) })
 	if silent.count == 0 {
 		return "", 0
 	}

@@ -26,6 +26,8 @@ const (
 	targetBacklogTime = 500 * time.Millisecond
 	// maxScanFactor bounds that, as a multiple of ScanLimits.SiteCount. A long round would make the next one longer.
 	maxScanFactor = 8
+	// maxScanSpan bounds the time whose reports one round makes up for.
+	maxScanSpan = 750 * time.Millisecond
 )
 
 // statusBacklog holds the sites that a planner has yet to examine. A round takes only some, because an
@@ -75,13 +77,24 @@ func (r *Engine) defersRoutineWork() bool {
 	return time.Duration(len(r.State.Sites))*r.getScanLimits().RoutineInterval > lease.ReportInterval
 }
 
-// takeStatuses adds a round's part of backlog to changed. A round with an order takes the least.
+// takeStatuses adds a round's part of backlog to changed. A round with an order takes the least, unless no other round has run
+// for targetBacklogTime.
 func (l *leader) takeStatuses(view *View, backlog *statusBacklog, changed *siteSet, hasOrder bool) {
 	l.queueStatuses(view)
 	limits := l.getScanLimits()
 	limit := limits.SiteCount
-	if elapsed := min(view.Now.Sub(backlog.takenAt), targetBacklogTime); !hasOrder {
-		needed := int(time.Duration(len(view.Records)) * elapsed / targetBacklogTime)
+	elapsed, siteCount := min(view.Now.Sub(backlog.takenAt), maxScanSpan), time.Duration(len(view.Records))
+	// Rare rounds must keep up with the reports. After a delay, most sites would otherwise stay unresponsive for minutes.
+	// See journal/million-on-several-machines.md.
+	reportCount := int(siteCount * elapsed / lease.ReportInterval)
+	isBehind := backlog.changed.hasRest // After a single stall, several short rounds follow.
+	if hasOrder {
+		isBehind = elapsed >= targetBacklogTime
+	}
+	if reportCount > maxScanFactor*limit && backlog.takenAt != 0 && isBehind {
+		limit, backlog.takenAt = reportCount, view.Now
+	} else if !hasOrder {
+		needed := int(siteCount * min(elapsed, targetBacklogTime) / targetBacklogTime)
 		limit, backlog.takenAt = min(max(limit, needed), maxScanFactor*limit), view.Now
 	}
 	limit -= backlog.changed.moveSites(limit, changed)

@@ -72,6 +72,25 @@ func TestRoundAfterAStallStaysBounded(t *testing.T) {
 	f.leader.dispatch.sweep.remainingCount = len(f.sites)
 	f.leader.planDispatch(f.GetView(f.getTime()))
 	require.LessOrEqual(t, f.countInputsWithPower(testRatedPower), maxScanFactor*10+minSweepSiteCount)
+
+	// A second stall finds a backlog, so its round makes up for the reports of maxScanSpan, and for no more.
+	f.now = f.now.Add(5 * time.Second)
+	f.reportPower(testRatedPower / 2)
+	f.leader.planDispatch(f.GetView(f.getTime()))
+	require.InDelta(t, len(f.sites)*3/8, f.countInputsWithPower(testRatedPower/2), minSweepSiteCount)
+}
+
+// An order that the fleet cannot meet pauses the other rounds until the next order.
+func TestRoundsOfOrdersAloneEndABacklog(t *testing.T) {
+	f := newScaledFleet(t, largeScale)
+	f.ScanLimits = ScanLimits{10, time.Second}
+	f.reportPower(testRatedPower)
+	for range 3 {
+		f.now = f.now.Add(time.Second)
+		f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 100 * units.Megawatt}})
+		require.Len(t, f.leader.planDispatch(f.GetView(f.getTime())).Requests, 1)
+	}
+	require.Equal(t, len(f.sites), f.countInputsWithPower(testRatedPower))
 }
 
 func TestStatusesInABacklogShowThatTheirRegionIsNotCutOff(t *testing.T) {

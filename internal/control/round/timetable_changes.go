@@ -1,11 +1,15 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
+
+// defaultMaxTimetableBytes keeps a dispatch round below the 16 MiB of an entry. Only about a million sites exceed it.
+const defaultMaxTimetableBytes = 12 << 20
 
 // timetableChanges is the result of one part of saveTimetables.
 type timetableChanges struct {
@@ -17,8 +21,32 @@ type timetableChanges struct {
 	restated, doubted, returned []units.SiteIndex
 }
 
-// saveTimetables adds the plans and timetables of sites to command, if they differ from the saved ones.
-func (l *leader) saveTimetables(view *View, sites []units.SiteIndex, hasNewRequest bool, command *fleet.Command) {
+// estimateByteCount returns about the largest encoded size of the changes.
+func (c *timetableChanges) estimateByteCount() int {
+	const setpointSize, changeSize, doubtSize, planSize = 6, 12, 12, 24
+	byteCount := setpointSize*len(c.command.Setpoints) + doubtSize*len(c.command.Doubts) + planSize*len(c.command.Plans)
+	for _, changes := range c.command.SetpointChanges {
+		byteCount += changeSize * len(changes.Value)
+	}
+	return byteCount
+}
+
+// countFittingParts returns the number of the first parts that one entry can hold, and at least one.
+func (l *leader) countFittingParts(parts []*timetableChanges) int {
+	freeBytes := cmp.Or(l.MaxTimetableBytes, defaultMaxTimetableBytes)
+	for position, part := range parts {
+		if freeBytes -= part.estimateByteCount(); freeBytes < 0 {
+			return max(position, 1)
+		}
+	}
+	return len(parts)
+}
+
+// saveTimetables adds the plans and timetables of sites to command, if they differ from the saved ones. It returns the
+// first sites, whose changes fit. The next round describes the others from their saved timetables, and corrects the rest.
+func (l *leader) saveTimetables(
+	view *View, sites []units.SiteIndex, hasNewRequest bool, command *fleet.Command,
+) (fitting []units.SiteIndex) {
 	state := &l.dispatch
 	parts := mapParts(l, sites, func(sites []units.SiteIndex) *timetableChanges {
 		changes := &timetableChanges{steps: make([]units.Watts, len(state.zones))}
@@ -35,6 +63,9 @@ func (l *leader) saveTimetables(view *View, sites []units.SiteIndex, hasNewReque
 		}
 		return changes
 	})
+	parts = parts[:l.countFittingParts(parts)]
+	fitting = sites[:min(len(parts)*l.getPartSize(), len(sites))]
+	state.changed.addAll(sites[len(fitting):])
 	for _, zone := range state.zones {
 		zone.step = 0
 	}
@@ -50,6 +81,7 @@ func (l *leader) saveTimetables(view *View, sites []units.SiteIndex, hasNewReque
 	if hasNewRequest && len(command.Setpoints) == 0 {
 		l.repeatTimetables(command)
 	}
+	return fitting
 }
 
 // saveSetpoints is the part of saveTimetables for one responsive site. It runs concurrently for different sites.
@@ -64,7 +96,7 @@ func (l *leader) saveSetpoints(view *View, index units.SiteIndex, changes *timet
 		timetable = l.limitLaterSteps(index, &timetable)
 	}
 	timetable.LimitChanges(view.getMaxChangeCount())
-	if input.hasLapsed || !state.isSaved(&timetable, saved) {
+	if input.hasLapsed || state.correction.sites.contains(index) || !state.isSaved(&timetable, saved) {
 		changes.steps[input.zone.index] += timetable.Initial - saved.GetSetpoint(command.Time)
 		addTimetable(index, timetable, command)
 		input.hasLapsed = false

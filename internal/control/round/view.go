@@ -1,11 +1,11 @@
 package round
 
 import (
-	"reflect"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -28,7 +28,7 @@ type View struct {
 	// leader is nil unless this node leads.
 	leader *leader
 	// memos and copyTime are set only by CopyView. copyTime is the time that it took.
-	memos    map[reflect.Type]any
+	memos    *parallel.Memos
 	copyTime time.Duration
 }
 

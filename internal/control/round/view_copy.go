@@ -1,17 +1,18 @@
 package round
 
 import (
-	"reflect"
 	"slices"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/largeslice"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // ViewCopier builds views that need no lock of the replica. Each one is valid until the next.
 type ViewCopier struct {
-	// ReadRecords, if set, passes the live statuses under a lock for which no round waits.
+	// ReadRecords, if set, passes the live statuses under a lock for which no round waits. It is called concurrently.
 	ReadRecords func(read func(*contact.Table))
 	// revisions holds the Table.Revisions of records.
 	records   []contact.StatusRecord
@@ -43,17 +44,24 @@ func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View 
 	read(func(live *View) { startedAt, watermarks = live.Now, live.Watermarks })
 	siteCount := len(state.Sites)
 	if addedCount := siteCount - len(c.records); addedCount > 0 {
-		c.records = append(c.records, make([]contact.StatusRecord, addedCount)...)
+		c.records = largeslice.Extend(c.records, addedCount)
 		c.revisions = append(c.revisions, make([]uint32, addedCount)...)
 	}
-	for first := 0; first < siteCount; first += supplyPageSize {
-		c.copyPage(read, first, min(first+supplyPageSize, siteCount))
+	copyPart := func(first, end int) {
+		for ; first < end; first += supplyPageSize {
+			c.copyPage(read, first, min(first+supplyPageSize, end))
+		}
+	}
+	if c.ReadRecords == nil {
+		copyPart(0, siteCount)
+	} else {
+		runViewParts(siteCount, copyPart)
 	}
 	read(func(live *View) { // The clocks are read last, so that no age is understated (T4).
 		copied = *live
 		copied.Divergences, copied.leader = slices.Clone(live.Divergences), live.leader.copyFor(state)
 	})
-	copied.State, copied.Records, copied.memos = state, c.records[:siteCount], map[reflect.Type]any{}
+	copied.State, copied.Records, copied.memos = state, c.records[:siteCount], new(parallel.Memos)
 	copied.Watermarks, copied.copyTime = watermarks, copied.Now.Sub(startedAt)
 	return &copied
 }
@@ -66,22 +74,10 @@ func (l *leader) copyFor(state *fleet.State) *leader {
 	}
 	copied := &leader{
 		Engine: &Engine{State: state, outages: l.outages, MinProbeInterval: l.MinProbeInterval}, term: l.term,
-		checks: l.checks, allocation: l.allocation, raises: l.raises, waitingRaises: l.waitingRaises,
+		checks: l.checks, allocation: l.allocation, raises: l.raises, waitingIncreases: l.waitingIncreases,
 		sales: salesState{reservation: l.sales.reservation}, sitePlans: sitePlanState{bySite: l.sitePlans.bySite},
 		callMeters: callMeters{doubt: l.callMeters.doubt},
 	}
 	copied.checks.lowerings, copied.checks.isProbeRequested = nil, false
 	return copied
-}
-
-// Memoize returns compute(view). A copied view computes each Result type once, so callers must not change the result.
-func Memoize[Result any](view *View, compute func(*View) Result) Result {
-	result, exists := view.memos[reflect.TypeFor[Result]()].(Result)
-	if !exists {
-		result = compute(view)
-		if view.memos != nil {
-			view.memos[reflect.TypeFor[Result]()] = result
-		}
-	}
-	return result
 }

@@ -7,14 +7,26 @@ import (
 
 // getWithholdings returns the times in which dispatch does not deliver sales. Until a new leader has a reservation, it
 // continues those of the saved risks.
-func (l *leader) getWithholdings() (withheld position.Withholdings) {
+func (l *leader) getWithholdings() position.Withholdings {
 	if l.sales.reservation != nil {
 		return l.sales.reservation.GetWithholdings()
 	}
-	for _, risk := range l.State.Schedules.Risks {
-		if call := l.State.Calls.ListOpen().Find(fleet.CallID(risk.YieldsToID)); call != nil {
+	return listSavedWithholdings(l.State)
+}
+
+// GetWithholdings returns the times in which dispatch does not deliver sales. The caller must not change the result.
+func (v *View) GetWithholdings() position.Withholdings {
+	if v.leader != nil {
+		return v.leader.getWithholdings()
+	}
+	return listSavedWithholdings(v.State)
+}
+
+func listSavedWithholdings(state *fleet.State) (withheld position.Withholdings) {
+	for _, risk := range state.Schedules.Risks {
+		if call := state.Calls.ListOpen().Find(fleet.CallID(risk.YieldsToID)); call != nil {
 			withheld = append(withheld, position.Withholding{
-				Scope: l.State.Schedules.Find(risk.Schedule).Scope, Start: risk.At, End: call.End,
+				Scope: state.Schedules.Find(risk.Schedule).Scope, Start: risk.At, End: call.End,
 				Kind: risk.YieldsTo, ID: risk.YieldsToID,
 			})
 		}

@@ -22,6 +22,7 @@ type zoneState struct {
 	// width sums the widths of the Available ranges, and silentCharging the magnitudes of silent sites' charging.
 	power, ratedPower, width, silentCharging, unprovenPower units.Watts
 	reach                                                   lease.PowerRange
+	silentDischarging                                       units.Watts
 	// step is the sum of the changes of present setpoints that the newest round saves.
 	step units.Watts
 	// rotatedPower is the power under a target at the newest rotation.
@@ -46,6 +47,7 @@ func (z *zoneState) add(input *siteInput, sign units.Watts) {
 	}
 	if !input.isResponsive {
 		z.silentCharging += sign * max(-input.power, 0)
+		z.silentDischarging += sign * max(input.power, 0)
 	}
 }
 

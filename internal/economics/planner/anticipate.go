@@ -29,7 +29,7 @@ func (p *Planner) anticipatePeaks(calendar Calendar, history *History, battery B
 	peaks = anticipateNextMonth(calendar, log)
 	if !log.hasWorkingDay() {
 		for _, key := range calendar.Intervals[0].getChargeKeys() {
-			peaks.raisePeak(key, log.getLoad(log.last))
+			peaks.increasePeak(key, log.getLoad(log.last))
 		}
 		return peaks
 	}
@@ -44,7 +44,7 @@ func (p *Planner) anticipatePeaks(calendar Calendar, history *History, battery B
 	p.buildProblem(p.workingDay, history, battery, p.peakLoadKW, p.peakLoadKW)
 	p.searchLimits()
 	for index, charge := range p.problem.charges {
-		peaks.raisePeak(charge.key, p.bestKW[index])
+		peaks.increasePeak(charge.key, p.bestKW[index])
 	}
 	return peaks
 }
@@ -58,7 +58,7 @@ func anticipateNextMonth(calendar Calendar, log *loadLog) (peaks peakSet) {
 		return nil
 	}
 	for _, key := range calendar.Intervals[index].getChargeKeys() {
-		peaks.raisePeak(key, log.computeMean(log.last, binsPerDay))
+		peaks.increasePeak(key, log.computeMean(log.last, binsPerDay))
 	}
 	return peaks
 }

@@ -19,7 +19,7 @@ func (h *History) Observe(calendar Calendar, slot int, loadKW, batteryKW float64
 	interval := &calendar.Intervals[slot]
 	h.load.addLoad(interval.bin, calendar.Step, float32(loadKW))
 	if interval.month != h.usage.month && len(h.usage.peaks) > 0 {
-		h.raiseMonthPeak(h.usage.month, h.usage.peaks.getHighest())
+		h.increaseMonthPeak(h.usage.month, h.usage.peaks.getHighest())
 	}
 	h.usage.addImport(calendar, slot, loadKW-batteryKW)
 }
@@ -56,7 +56,7 @@ func (u *monthUsage) addImport(calendar Calendar, slot int, importKW float64) {
 	u.window.meanKW += (importKW - u.window.meanKW) / u.window.slotCount
 	if elapsed+calendar.Step >= window {
 		for _, key := range interval.getChargeKeys() {
-			u.peaks.raisePeak(key, u.window.meanKW)
+			u.peaks.increasePeak(key, u.window.meanKW)
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (s peakSet) getHighest() (powerKW float64) {
 	return powerKW
 }
 
-func (s *peakSet) raisePeak(key chargeKey, powerKW float64) {
+func (s *peakSet) increasePeak(key chargeKey, powerKW float64) {
 	if index := s.findIndex(key); index >= 0 {
 		(*s)[index].powerKW = max((*s)[index].powerKW, powerKW)
 	} else if powerKW > 0 {

@@ -13,11 +13,11 @@ func getMonthNumber(localTime time.Time) int { return localTime.Year()*12 + int(
 // to the month before that of localTime. A month keeps the highest peak that it was given or has observed.
 func (h *History) AddEarlierPeaks(localTime time.Time, peaksKW []float64) {
 	for index, peakKW := range peaksKW {
-		h.raiseMonthPeak(getMonthNumber(localTime)-len(peaksKW)+index, peakKW)
+		h.increaseMonthPeak(getMonthNumber(localTime)-len(peaksKW)+index, peakKW)
 	}
 }
 
-func (h *History) raiseMonthPeak(month int, peakKW float64) {
+func (h *History) increaseMonthPeak(month int, peakKW float64) {
 	if h.monthPeaksKW == nil {
 		h.monthPeaksKW = map[int]float64{}
 	}

@@ -157,8 +157,8 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 }
 
 func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
-	site, values := &m.sites[placementIndex], meter.values
-	needsInspection, zone := values[0].HasIsland, m.zones.FindZone(site.scope)
+	site := &m.sites[placementIndex]
+	needsInspection, zone := meter.hasIsland, m.zones.FindZone(site.scope)
 	for index := range m.segments {
 		segment, measured := &m.segments[index], &meter.measurements[index]
 		if !site.overlaps(segment.Period) {
@@ -166,7 +166,7 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		}
 		segment.energy.ByZone[zone] += measured.energy
 		segment.maxError.ByZone[zone] += measured.getMaxError(measured.energy)
-		m.isExpired = m.isExpired || values[segment.firstTime].IsExpired || values[segment.lastTime].IsExpired
+		m.isExpired = m.isExpired || measured.isExpired
 		needsInspection = needsInspection || measured.mayHaveIsland || measured.quality == qualityEstimated
 		segment.fleetRange = segment.fleetRange.add(measured.EnergyRange)
 		for step := range segment.steps {

@@ -47,6 +47,9 @@ type Records interface {
 
 // Service settles trades on one voter. Its methods are safe for concurrent use, except where noted.
 type Service struct {
+	// IsOverloaded, unless nil, reports whether metering must yield to orders and renewals. Set it before any call.
+	IsOverloaded func() bool
+
 	meters  Meters
 	records Records
 	// recorded describes each interval, by its start, as of the last time that RecordIntervals stored it.

@@ -273,3 +273,19 @@ func TestClosedMonthNeedsOnlyItsMonthRecord(t *testing.T) {
 	_, err = NewService(f, f).LoadMonthRecord(t.Context(), closure)
 	require.ErrorIs(t, err, ErrUnreadable)
 }
+
+// The first site awaits its final reading, which alone would explain the status of the trade.
+func TestRowsBySiteAreInProgressBetweenTheSpansOfATrade(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Trades[0].Spans = []Span{
+		{Period: Period{tradeStart, tradeStart.Add(time.Minute)}, Power: 8_000},
+		{Period: Period{tradeStart.Add(2 * time.Minute), tradeStart.Add(time.Hour)}, Power: 8_000},
+	}
+	f.inputs.Horizon = tradeStart.Add(65 * time.Second)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.IsFinal = site != 0
+	}
+	rows := f.buildReport(client.BySite).Sites
+	require.Len(t, rows, 2)
+	require.Equal(t, client.SettlementInProgress, rows[1].Status)
+}

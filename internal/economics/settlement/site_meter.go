@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,12 @@ import (
 
 // meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
 var meterWorkers = make(chan struct{}, economics.ComputeWorkerCount())
+
+// overloadPause is the time between two tasks on an overloaded node. They then take about a tenth of a core.
+const overloadPause = 100 * time.Millisecond
+
+// minRestTestPeriodCount is the number of periods from which a test for a resting site saves more than it costs.
+const minRestTestPeriodCount = 100
 
 // dataQuality says how well the readings of a site determine its energy in a period.
 type dataQuality int
@@ -59,6 +66,8 @@ type measurement struct {
 	// isProvisional is set if the period ended so recently that the site has yet to take readings that can change it.
 	isProvisional bool
 	mayHaveIsland bool
+	// isExpired is set if retention has deleted the readings at either end.
+	isExpired bool
 }
 
 // meterRequest selects what is read of a site.
@@ -89,17 +98,23 @@ func newMeterRequest(periods []Period, inspected ...Period) (request meterReques
 // getForSite returns the same request for every site.
 func (r meterRequest) getForSite(*placement) meterRequest { return r }
 
-// siteMeter holds a value for each time, and a measurement for each period, of a meterRequest.
+// siteMeter holds a measurement for each period of a meterRequest.
 type siteMeter struct {
 	meterRequest
-	values       []telemetry.MeterValue
 	measurements []measurement
+	// hasIsland is telemetry.MeterValue.HasIsland at the first time.
+	hasIsland bool
+	// isAtRest is set if the request has one period, in every part of which the measurement is exactly zero.
+	isAtRest bool
 }
 
 // meterReaders sees the readings that were saved before it was opened.
 type meterReaders struct {
 	readMeter  telemetry.MeterReader
 	readRanges telemetry.RangeReader
+	// periods and measurements are reused memory, so each goroutine needs its own copy of the readers.
+	periods      []telemetry.TimeRange
+	measurements []measurement
 }
 
 func (s *Service) openReaders(ctx context.Context) (readers meterReaders, err error) {
@@ -111,7 +126,8 @@ func (s *Service) openReaders(ctx context.Context) (readers meterReaders, err er
 	return readers, err
 }
 
-// readMeters passes the meter of each of sites in scope to visit, one at a time. getRequest is called concurrently.
+// readMeters passes the meter of each of sites in scope to visit, one at a time, which must not retain it.
+// getRequest is called concurrently.
 func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placement, scope int,
 	getRequest func(site *placement) meterRequest, visit func(index int, meter siteMeter),
 ) error {
@@ -122,9 +138,13 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 	var mutex sync.Mutex
 	tasks, ctx := errgroup.WithContext(ctx)
 	for first := 0; first < len(sites); first += economics.SitesPerTask {
+		if first > 0 && s.IsOverloaded != nil && s.IsOverloaded() {
+			time.Sleep(overloadPause)
+		}
 		meterWorkers <- struct{}{}
 		tasks.Go(func() error {
 			defer func() { <-meterWorkers }()
+			readers := readers
 			for index := first; index < min(first+economics.SitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
 				site := &sites[index]
 				if !site.isInScope(scope) {
@@ -145,14 +165,33 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 }
 
 // readSite measures the part of each period in which site had its region. A period outside that time is exactly zero.
-func (r meterReaders) readSite(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
+// The result is valid until the next call. Most sites rest through a series of orders, which one period can show.
+func (r *meterReaders) readSite(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
+	if times := request.times; len(request.periods) >= minRestTestPeriodCount &&
+		times[len(times)-1]-times[0] <= int64(intervalLength) {
+		whole := meterRequest{times: []int64{times[0], times[len(times)-1]}, periods: [][2]int{{0, 1}}}
+		if meter, err := r.readPeriods(site, whole, inputs); err != nil || meter.isAtRest {
+			return siteMeter{request, r.clearMeasurements(len(request.periods)), meter.hasIsland, false}, err
+		}
+	}
+	return r.readPeriods(site, request, inputs)
+}
+
+func (r *meterReaders) clearMeasurements(count int) []measurement {
+	r.measurements = append(r.measurements[:0], make([]measurement, count)...)
+	return r.measurements
+}
+
+// readPeriods is readSite without its test for a resting site.
+func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs *Inputs) (siteMeter, error) {
+	r.periods = slices.Grow(r.periods[:0], len(request.periods))[:len(request.periods)]
 	horizon := inputs.Horizon
 	times := site.clampTimes(request.times)
 	query := telemetry.RangeQuery{
 		Site:                  units.SiteIndex(site.siteIndex),
 		RatedPower:            site.getMaxPower(),
 		Times:                 times,
-		Periods:               make([]telemetry.TimeRange, len(request.periods)),
+		Periods:               r.periods,
 		IsInactive:            site.IsInactive,
 		InactiveFromUnixMilli: int64(site.InactiveFrom),
 		Repeated: telemetry.TimeRange{
@@ -168,16 +207,20 @@ func (r meterReaders) readSite(site *placement, request meterRequest, inputs *In
 	if err != nil {
 		return siteMeter{}, err
 	}
-	meter := siteMeter{meterRequest: request, measurements: make([]measurement, len(ranges))}
-	if meter.values, err = r.readMeter(query.Site, times); err != nil {
+	values, err := r.readMeter(query.Site, times)
+	if err != nil {
 		return siteMeter{}, err
 	}
+	meter := siteMeter{meterRequest: request, measurements: r.clearMeasurements(len(ranges))}
 	for index, ends := range request.periods {
 		if period := (Period{fleet.UnixMilli(times[ends[0]]), fleet.UnixMilli(times[ends[1]])}); !period.isEmpty() {
-			start, end := meter.values[ends[0]], meter.values[ends[1]]
+			start, end := values[ends[0]], values[ends[1]]
 			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
+			meter.measurements[index].isExpired = start.IsExpired || end.IsExpired
 		}
 	}
+	meter.hasIsland = len(values) > 0 && values[0].HasIsland
+	meter.isAtRest = len(ranges) == 1 && ranges[0].IsAtRest && meter.measurements[0] == measurement{}
 	return meter, nil
 }
 

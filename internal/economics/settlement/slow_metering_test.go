@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -30,6 +32,25 @@ func TestSlowMeteringSettlesOneIntervalInEachPass(t *testing.T) {
 		require.Equal(t, f.inputs.Horizon, f.recordIntervals().StoredUntil)
 		f.requireResult(client.SettlementComplete, 7_200)
 	})
+}
+
+func TestMeteringSlowsDownOnAnOverloadedNode(t *testing.T) {
+	for isOverloaded, expected := range map[bool]time.Duration{false: 0, true: 2 * overloadPause} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start, visitCount := newFixture(t), time.Now(), 0
+			f.service.IsOverloaded = func() bool { return isOverloaded }
+			period := Period{tradeStart, tradeStart + intervalLength}
+			sites := slices.Repeat(f.inputs.listPlacements(period)[:1], 3*economics.SitesPerTask)
+			getRequest := newMeterRequest([]Period{period}).getForSite
+			countVisit := func(int, siteMeter) { visitCount++ }
+			require.NoError(
+				t,
+				f.service.readMeters(t.Context(), f.inputs, sites, sites[0].scope, getRequest, countVisit),
+			)
+			require.Equal(t, len(sites), visitCount)
+			require.Equal(t, expected, time.Since(start))
+		})
+	}
 }
 
 // blockedRecords is a telemetry log that commits nothing.

@@ -1,12 +1,10 @@
 package auth
 
 import (
-	"bytes"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"net"
@@ -35,15 +33,22 @@ type Authority struct {
 	RecoveryEpoch uint64
 	certificate   *x509.Certificate
 	key           crypto.PrivateKey
-	// chain follows each issued certificate. It is empty for the root, and the issuer's own certificate on a node.
+	// chain follows each issued certificate. It is empty for the root, and the issuer's own certificates on a node.
 	chain []byte
+	// replacement and secretKey are set in a root that has replaced another, and previous until that is finished.
+	replacement *Replacement
+	secretKey   []byte
+	previous    *Authority
 }
 
 // NewAuthority creates a self-signed authority.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return newAuthority(time.Time{}) }
+
+// newAuthority returns one that is valid from start or earlier, unless that is zero.
+func newAuthority(start time.Time) (*Authority, error) {
 	template := &x509.Certificate{
 		Subject: newSubject(kindAuthority, "Zephra cluster"), KeyUsage: x509.KeyUsageCertSign,
-		IsCA: true, BasicConstraintsValid: true, MaxPathLen: 1,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLen: 1, NotBefore: start,
 	}
 	pair, err := new(Authority).issueKeyPair(template)
 	if err != nil {
@@ -52,8 +57,19 @@ func NewAuthority() (*Authority, error) {
 	return ParseAuthority(pair)
 }
 
-// ParseAuthority loads an authority from its KeyPair.
+// ParseAuthority loads an authority from its KeyPair. One that has replaced another needs only pair.Key.
 func ParseAuthority(pair KeyPair) (*Authority, error) {
+	switch replacement, err := readReplacement(pair.Key); {
+	case err != nil:
+		return nil, err
+	case replacement != nil:
+		return parseSuccessor(pair.Key, replacement)
+	default:
+		return parseRoot(pair)
+	}
+}
+
+func parseRoot(pair KeyPair) (*Authority, error) {
 	parsed, err := tls.X509KeyPair(pair.Certificate, pair.Key)
 	if err != nil {
 		return nil, fmt.Errorf("parse certificate authority: %w", err)
@@ -61,14 +77,9 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 	return &Authority{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
 }
 
-// IsTrustedBy reports whether the PEM certificates in roots include this authority.
+// IsTrustedBy reports whether the PEM certificates in roots include this authority, or one that it has replaced.
 func (a *Authority) IsTrustedBy(roots []byte) bool {
-	for block, rest := pem.Decode(roots); block != nil; block, rest = pem.Decode(rest) {
-		if bytes.Equal(block.Bytes, a.certificate.Raw) {
-			return true
-		}
-	}
-	return false
+	return containsCertificate(roots, a.certificate) || a.replacement != nil && a.replacement.IsTrustedBy(roots)
 }
 
 // IssueNode creates a node's key and certificate. hosts are the names and IP addresses of its HTTPS API.
@@ -102,10 +113,14 @@ func (a *Authority) issueNodeKeyPair(node units.NodeID, hosts, organization []st
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return a.issueKeyPair(template, &x509.Certificate{
+	pair, err := a.issueKeyPair(template, &x509.Certificate{
 		Subject: issuer, KeyUsage: x509.KeyUsageCertSign,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	})
+	if err != nil || a.replacement == nil {
+		return pair, err
+	}
+	return a.extendNodeChain(pair)
 }
 
 // OpenIssuer returns a node's intermediate authority, which certifies sites and that node itself.
@@ -115,7 +130,8 @@ func (c *Credentials) OpenIssuer() (*Authority, error) {
 		return nil, errors.New("certificate_file has no issuer certificate after the node's own")
 	}
 	certificate, err := x509.ParseCertificate(own.Certificate[1])
-	return &Authority{certificate: certificate, key: own.PrivateKey, chain: encodeCertificate(own.Certificate[1])}, err
+	chain := encodeCertificates(own.Certificate[1:])
+	return &Authority{certificate: certificate, key: own.PrivateKey, chain: chain}, err
 }
 
 func newSiteTemplate(siteID string) *x509.Certificate {
@@ -129,9 +145,15 @@ func newSiteTemplate(siteID string) *x509.Certificate {
 	}
 }
 
-// IssueSite creates a site's key and certificate.
+// IssueSite creates a site's key and certificate. That includes any replacement, because the site's ca_file may hold an
+// earlier root.
 func (a *Authority) IssueSite(siteID string) (KeyPair, error) {
-	return a.issueKeyPair(newSiteTemplate(siteID))
+	if a.replacement.GetPhase() == PhasePreparing { // Some node may not accept a yet.
+		return a.previous.IssueSite(siteID)
+	}
+	pair, err := a.issueKeyPair(newSiteTemplate(siteID))
+	pair.Certificate = append(pair.Certificate, EncodeReplacementBlock(a.replacement.Encode())...)
+	return pair, err
 }
 
 // GenerateSelfSignedPair creates a key, and a certificate that serves only to prove possession of it in a handshake.
@@ -180,10 +202,11 @@ func (a *Authority) signCertificate(template *x509.Certificate, key crypto.Publi
 	if template.IsCA {
 		lifetime = authorityLifetime
 	}
-	template.NotBefore = time.Now().Add(-backdating)
-	if a.certificate.NotBefore.Before(template.NotBefore) {
-		template.NotBefore = a.certificate.NotBefore
+	start := time.Now().Add(-backdating)
+	if own := a.certificate.NotBefore; !own.IsZero() && own.Before(start) {
+		start = own
 	}
+	template.NotBefore = start
 	if expiry := time.Now().Add(lifetime); expiry.After(template.NotAfter) {
 		template.NotAfter = expiry
 	}
@@ -192,8 +215,4 @@ func (a *Authority) signCertificate(template *x509.Certificate, key crypto.Publi
 		return nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
 	}
 	return append(encodeCertificate(certificate), a.chain...), nil
-}
-
-func encodeCertificate(certificate []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
 }

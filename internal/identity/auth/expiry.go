@@ -2,8 +2,6 @@ package auth
 
 import (
 	"crypto/x509"
-	"encoding/pem"
-	"os"
 	"time"
 )
 
@@ -18,18 +16,31 @@ func (c *Credentials) IsRenewalOverdue() bool {
 // GetExpiry returns the end of the newest certificate's validity.
 func (c *Credentials) GetExpiry() time.Time { return c.GetCertificate().Leaf.NotAfter }
 
-// ReadExpiry returns the time from which no certificate of a node's authority is valid under the roots in caFile.
-func (a *Authority) ReadExpiry(caFile string) (time.Time, error) {
-	roots, err := os.ReadFile(caFile)
-	var expiry time.Time
-	for block, rest := pem.Decode(roots); block != nil; block, rest = pem.Decode(rest) {
-		root, parseErr := x509.ParseCertificate(block.Bytes)
-		if parseErr == nil && a.certificate.CheckSignatureFrom(root) == nil && root.NotAfter.After(expiry) {
-			expiry = root.NotAfter
+// FindRoot returns the trusted root of a node's intermediate authority, and the time from which no certificate of that
+// authority is valid. The root is nil if none has signed it.
+func (c *Credentials) FindRoot() (root *x509.Certificate, expiry time.Time) {
+	issuer, err := c.OpenIssuer()
+	if err != nil {
+		return nil, expiry
+	}
+	anchors := c.anchors
+	if replacement := c.GetReplacement(); replacement != nil {
+		anchors = replacement.EncodeRoot()
+	}
+	for block := range iterateBlocks(anchors) {
+		candidate, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && issuer.certificate.CheckSignatureFrom(candidate) == nil && candidate.NotAfter.After(expiry) {
+			root, expiry = candidate, candidate.NotAfter
 		}
 	}
-	if expiry.IsZero() || a.certificate.NotAfter.Before(expiry) {
-		expiry = a.certificate.NotAfter
+	if root == nil || issuer.certificate.NotAfter.Before(expiry) {
+		expiry = issuer.certificate.NotAfter
 	}
-	return expiry, err
+	return root, expiry
+}
+
+// GetAuthorityExpiry returns the time from FindRoot.
+func (c *Credentials) GetAuthorityExpiry() time.Time {
+	_, expiry := c.FindRoot()
+	return expiry
 }

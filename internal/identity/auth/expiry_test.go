@@ -1,8 +1,6 @@
 package auth_test
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -35,15 +33,8 @@ func TestAuthorityOfANodeExpiresWithItsRoot(t *testing.T) {
 		require.NoError(t, err)
 		pair, err := root.IssueNode(1, nil)
 		require.NoError(t, err)
-		node, err := auth.ParseCredentials(root.Certificate, pair)
+		node, err := auth.ParseCredentials(slices.Concat(unrelated.Certificate, root.Certificate), pair)
 		require.NoError(t, err)
-		issuer, err := node.OpenIssuer()
-		require.NoError(t, err)
-		caFile := filepath.Join(t.TempDir(), "ca.pem")
-		require.NoError(t, os.WriteFile(caFile, slices.Concat(unrelated.Certificate, root.Certificate), 0o600))
-
-		actual, err := issuer.ReadExpiry(caFile)
-		require.NoError(t, err)
-		require.WithinDuration(t, expected, actual, 0)
+		require.WithinDuration(t, expected, node.GetAuthorityExpiry(), 0)
 	})
 }

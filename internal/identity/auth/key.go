@@ -22,3 +22,8 @@ func generateKey() (*ecdsa.PrivateKey, []byte, error) {
 func HashPublicKey(certificate *x509.Certificate) string {
 	return HashSecret(string(certificate.RawSubjectPublicKeyInfo))
 }
+
+// HashCertificate returns the SHA-256 fingerprint of certificate, in lowercase hexadecimal.
+func HashCertificate(certificate *x509.Certificate) string {
+	return HashSecret(string(certificate.Raw))
+}

@@ -3,16 +3,10 @@ package auth
 import (
 	"context"
 	"crypto/tls"
-	"encoding/pem"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"time"
-
-	"zephra.example/zephra/internal/platform/atomicfile"
 )
 
 const (
@@ -27,7 +21,7 @@ const (
 type Renewal struct {
 	Credentials     *Credentials
 	CertificateFile string
-	// RequestCertificate returns a new PEM chain for the key of Credentials.
+	// RequestCertificate returns a new PEM chain for the key of Credentials, which may include a Replacement.
 	RequestCertificate func(context.Context) ([]byte, error)
 	Logger             *slog.Logger
 }
@@ -49,15 +43,36 @@ func (r Renewal) scheduleCheck(ctx context.Context, delay time.Duration) {
 }
 
 func (r Renewal) attemptRenewal(ctx context.Context) {
+	r.Credentials.updateMutex.Lock()
+	defer r.Credentials.updateMutex.Unlock()
+	if r.renewAndLog(ctx) {
+		r.scheduleCheck(ctx, expiryCheckInterval)
+	} else {
+		r.scheduleCheck(ctx, renewalRetryDelay+rand.N(renewalRetryDelay))
+	}
+}
+
+// RenewEarly starts one attempt, unless one is running. It does not block.
+func (r Renewal) RenewEarly(ctx context.Context) {
+	if r.Credentials.updateMutex.TryLock() {
+		go func() {
+			defer r.Credentials.updateMutex.Unlock()
+			r.renewAndLog(ctx)
+		}()
+	}
+}
+
+// renewAndLog needs Credentials.updateMutex, so that no replacement comes between the request and its result.
+func (r Renewal) renewAndLog(ctx context.Context) (isRenewed bool) {
 	err := r.replaceCertificate(ctx)
-	logger := r.Logger.With("expires_at", r.Credentials.GetCertificate().Leaf.NotAfter)
+	logger := r.Logger.With("expires_at", r.Credentials.GetExpiry(),
+		"authority_generation", r.Credentials.GetReplacement().GetGeneration())
 	if err != nil {
 		logger.Warn("cannot renew the certificate", "error", err)
-		r.scheduleCheck(ctx, renewalRetryDelay+rand.N(renewalRetryDelay))
-		return
+	} else {
+		logger.Info("certificate renewed")
 	}
-	logger.Info("certificate renewed")
-	r.scheduleCheck(ctx, expiryCheckInterval)
+	return err == nil
 }
 
 func (r Renewal) replaceCertificate(ctx context.Context) error {
@@ -72,19 +87,5 @@ func (r Renewal) replaceCertificate(ctx context.Context) error {
 	if start := certificate.Leaf.NotBefore; start.After(time.Now()) { // A node of an earlier release has a wrong clock.
 		return fmt.Errorf("the new certificate is not valid before %s", start.Format(time.RFC3339))
 	}
-	previous, err := os.ReadFile(r.CertificateFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// The file may also hold the key.
-	for block, rest := pem.Decode(previous); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != "CERTIFICATE" {
-			chain = append(chain, pem.EncodeToMemory(block)...)
-		}
-	}
-	if err := atomicfile.Replace(r.CertificateFile, chain); err != nil {
-		return err
-	}
-	r.Credentials.certificate.Store(&certificate)
-	return nil
+	return r.Credentials.saveChain(r.CertificateFile, chain)
 }

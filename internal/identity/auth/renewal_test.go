@@ -47,8 +47,8 @@ func TestCertificatesFromAWrongClockAreValidAtTheTrueTime(t *testing.T) {
 			site, err := issuer.CertifySiteKey("clinic", node.GetCertificate().Leaf.PublicKey, now)
 			require.NoError(t, err)
 			for _, at := range []time.Time{now, now.Add(360 * day)} {
-				require.NoError(t, verifyChain(node.Roots, own, at), "node, offset %v", offset)
-				require.NoError(t, verifyChain(node.Roots, site, at), "site, offset %v", offset)
+				require.NoError(t, verifyChain(node.GetRoots(), own, at), "node, offset %v", offset)
+				require.NoError(t, verifyChain(node.GetRoots(), site, at), "site, offset %v", offset)
 			}
 		})
 	}

@@ -14,7 +14,11 @@ import (
 type SecretKey [sha256.Size]byte
 
 // DeriveSecretKey returns the cluster's SecretKey, which is therefore the same for added and restored voters.
+// A successor keeps that of the original authority.
 func (a *Authority) DeriveSecretKey() (SecretKey, error) {
+	if a.secretKey != nil {
+		return SecretKey(a.secretKey), nil
+	}
 	encoded, err := x509.MarshalPKCS8PrivateKey(a.key)
 	return SecretKey(computeMAC(encoded, "zephra secret key")), err
 }

@@ -142,6 +142,19 @@ func TestRenewedCertificatesServeWithoutARestart(t *testing.T) {
 		}
 		return nil
 	})
+	expiresAt := c.loadCredentials(files.CertificateFile, files.KeyFile).GetExpiry()
+	expected := client.SiteController{SoftwareVersion: "development", CertificateExpiresAt: expiresAt}
+	c.waitForSuccess(func() error {
+		if state, err := api.GetSite(t.Context(), siteID); state.Controller == nil || *state.Controller != expected {
+			return fmt.Errorf("the controller is %+v, expected %+v: %w", state.Controller, expected, err)
+		}
+		return nil
+	})
+	date := expiresAt.Format(time.DateOnly)
+	require.Regexp(t, `Software +development\n.*\nCertificate expiry +`+date, c.requireCommand("sites show "+siteID))
+	list := c.requireCommand("sites list")
+	require.Regexp(t, siteID+` .* development +`+date, list)
+	require.Regexp(t, ` unknown +unknown `, list, "a site that has never connected")
 	c.waitForWelcome(settings, 0)
 }
 

@@ -113,12 +113,18 @@ func (c *cluster) runNode(index int, nodeConfig *config.Node) {
 func (c *cluster) stopAllNodes() {
 	var group sync.WaitGroup
 	for _, stop := range c.stopNode {
-		group.Go(stop)
+		if stop != nil {
+			group.Go(stop)
+		}
 	}
 	group.Wait()
 }
 
 func (c *cluster) runCommand(line string) (string, error) {
+	return c.runCommandAs(config.GetProfileFile(c.directory), line)
+}
+
+func (c *cluster) runCommandAs(profilePath, line string) (string, error) {
 	var output strings.Builder
 	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(cli.NewCommands()...)
@@ -126,7 +132,7 @@ func (c *cluster) runCommand(line string) (string, error) {
 		append(
 			strings.Fields(line),
 			"--profile",
-			config.GetProfileFile(c.directory),
+			profilePath,
 			"--timeout",
 			authtest.Timeout.String(),
 		),

@@ -94,7 +94,8 @@ func TestRecoveryFromAnOutdatedDirectoryRefusesTheEarlierKeyOfAReusedID(t *testi
 	})
 	require.NoError(t, err)
 	require.Equal(t, earlier.ID, restored.Nodes[0].ID)
-	require.ErrorContains(t, c.requestStatusFromNodeKey(t, earlier), "a recovery has removed node 5")
+	err = c.requestStatusFromNodeKey(t, earlier, config.GetProfileFile(c.directory))
+	require.ErrorContains(t, err, "a recovery has removed node 5")
 
 	c.idOffset = nodeCount
 	for index := range voterCount {

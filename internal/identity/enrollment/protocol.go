@@ -11,7 +11,7 @@ import (
 const (
 	protocolEnroll = "zephra-enroll/1"
 	protocolRenew  = "zephra-renew/1"
-	maxMessageSize = 8 << 10
+	maxMessageSize = 64 << 10
 )
 
 // request is empty for a renewal. The TLS handshake supplies the public key and proves its possession.
@@ -23,6 +23,8 @@ type request struct {
 // response holds a PEM chain or an error. IsFinal means that every other node would refuse too.
 type response struct {
 	Certificate string `json:"certificate,omitempty"`
+	// Replacement is an encoded auth.Replacement that is ready for sites.
+	Replacement []byte `json:"replacement,omitempty"`
 	Error       string `json:"error,omitempty"`
 	IsFinal     bool   `json:"final,omitempty"`
 }

@@ -20,7 +20,6 @@ import (
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/cli"
 	"zephra.example/zephra/internal/identity/enrollment"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -213,14 +212,14 @@ func TestRestoreWithoutEvidenceAdmitsARevokedKeyAndWarns(t *testing.T) {
 }
 
 // requestStatusFromNodeKey sends an operator's request to a test server that has the certificate of node.
-func (c *cluster) requestStatusFromNodeKey(t *testing.T, node *config.Node) error {
+func (c *cluster) requestStatusFromNodeKey(t *testing.T, node *config.Node, profile string) error {
 	listener, err := tls.Listen("tcp", c.addresses[0].API,
 		c.loadCredentials(node.CertificateFile, node.KeyFile).NewAPIServerConfig())
 	require.NoError(t, err)
 	server := &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
-	_, err = c.newClient(config.GetProfileFile(c.directory), 0).GetClusterStatus(t.Context())
+	_, err = c.newClient(profile, 0).GetClusterStatus(t.Context())
 	return err
 }
 
@@ -231,7 +230,8 @@ func TestOperatorRefusesTheKeyOfANodeThatARecoveryRemoved(t *testing.T) {
 		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
 	})
 	require.NoError(t, err)
-	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed), "certificate")
+	profile := config.GetProfileFile(c.directory)
+	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed, profile), "certificate")
 
 	credentials := c.loadCredentials(removed.CertificateFile, removed.KeyFile)
 	issuer, err := credentials.OpenIssuer()
@@ -241,22 +241,30 @@ func TestOperatorRefusesTheKeyOfANodeThatARecoveryRemoved(t *testing.T) {
 	chain, err := issuer.RenewCertificate(&renamed)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(removed.CertificateFile, chain, 0o600))
-	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed), "a recovery has removed node 1")
+	require.ErrorContains(t, c.requestStatusFromNodeKey(t, removed, profile), "a recovery has removed node 1")
 }
 
-// A known issue: a client that reaches only the removed node has the same files as before the removal.
-func TestKnownIssueOperatorRefusesTheKeyOfARemovedNode(t *testing.T) {
+// A copy of a profile from before a recovery has no min_node_id.
+func TestOperatorRefusesTheKeyOfARemovedNodeAfterAReplacement(t *testing.T) {
+	t.Parallel()
 	c := initCluster(t)
 	removed := c.loadNode(0)
-	profile, err := os.ReadFile(config.GetProfileFile(c.directory))
-	require.NoError(t, err)
-	_, err = backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{
+	profile := c.copyProfile(config.GetProfileFile(c.directory))
+	_, err := backup.ForceRecovery(config.GetNodeFile(c.directory, removed.ID), backup.Options{
 		ClusterSpec: config.ClusterSpec{Voters: c.addresses[:voterCount]}, ClusterDirectory: c.directory,
+		KeptTokens: []string{"operator"},
 	})
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(config.GetProfileFile(c.directory), profile, 0o600))
-	err = c.requestStatusFromNodeKey(t, removed)
-	expectedfailure.Run(t, "HTTP status 404", func(t require.TestingT) {
-		require.ErrorContains(t, err, "certificate")
-	})
+	requestStatus := func() error { return c.requestStatusFromNodeKey(t, removed, profile) }
+	require.ErrorContains(t, requestStatus(), "HTTP status 404", "only the replacement may end the trust")
+	c.idOffset = nodeCount
+	for index := range voterCount {
+		c.startNode(index)
+	}
+	c.waitForReports(voterCount)
+	c.requireCommand("authority replace --nodes 5,6,7 --cluster " + c.directory)
+	_, err = c.runCommandAs(profile, "authority trust")
+	require.NoError(t, err)
+	c.stopAllNodes()
+	require.ErrorContains(t, requestStatus(), "unknown authority")
 }

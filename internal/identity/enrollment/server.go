@@ -21,7 +21,7 @@ type Registry interface {
 
 // Server issues site certificates on one node.
 type Server struct {
-	Issuer          *auth.Authority
+	Credentials     *auth.Credentials
 	Registry        Registry
 	GetCalendarTime func() time.Time
 }
@@ -29,23 +29,25 @@ type Server struct {
 // NewListenerConfig returns the TLS configuration of a site listener. A connection that negotiates
 // an application protocol belongs to ServeConnection.
 func NewListenerConfig(credentials *auth.Credentials) *tls.Config {
-	verified, unverified := credentials.NewMutualServerConfig(), credentials.NewMutualServerConfig()
-	verified.NextProtos = []string{protocolRenew}
-	unverified.NextProtos, unverified.ClientAuth = []string{protocolEnroll}, tls.RequireAnyClientCert
-	verified.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := credentials.NewMutualServerConfig()
+		config.NextProtos = []string{protocolRenew}
 		if slices.Contains(hello.SupportedProtos, protocolEnroll) {
-			return unverified, nil
+			config.NextProtos, config.ClientAuth = []string{protocolEnroll}, tls.RequireAnyClientCert
 		}
-		return verified, nil
-	}
-	return verified
+		return config, nil
+	}}
 }
 
 // ServeConnection answers one request after the handshake. It may wait for a commit until ctx ends.
 func (s Server) ServeConnection(ctx context.Context, connection *tls.Conn) error {
 	defer context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })()
+	replacement := s.Credentials.GetReplacement() // The chain is then from this root or a later one.
 	chain, err := s.issueCertificate(ctx, connection)
 	reply := response{Certificate: string(chain)}
+	if replacement.IsForSites() {
+		reply.Replacement = replacement.Encode()
+	}
 	if err != nil {
 		reply = response{Error: err.Error(), IsFinal: errors.As(err, new(RefusalError))}
 	}
@@ -58,18 +60,22 @@ func (s Server) issueCertificate(ctx context.Context, connection *tls.Conn) (cha
 		return nil, err
 	}
 	state := connection.ConnectionState()
-	leaf := state.PeerCertificates[0]
+	leaf, replacement := state.PeerCertificates[0], s.Credentials.GetReplacement()
 	if state.NegotiatedProtocol == protocolEnroll {
 		err = s.Registry.RedeemToken(ctx, Token(message), auth.HashPublicKey(leaf))
 	} else {
 		message.SiteID, err = auth.GetSiteID(state)
 		if err == nil {
-			err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state))
+			err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state, replacement))
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	chain, err = s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey, s.GetCalendarTime())
-	return append(chain, auth.EncodeOfflineCertificate(state)...), err
+	issuer, err := s.Credentials.OpenIssuer()
+	if err != nil {
+		return nil, err
+	}
+	chain, err = issuer.CertifySiteKey(message.SiteID, leaf.PublicKey, s.GetCalendarTime())
+	return append(chain, auth.EncodeOfflineCertificate(state, replacement)...), err
 }

@@ -49,16 +49,22 @@ func EnrollSite(ctx context.Context, site Site, secret string) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := auth.ParseCredentials(authority, auth.KeyPair{Certificate: keyData, Key: keyData})
+	// The token must not go to a node of an authority that this controller has already replaced.
+	previousChain, err := auth.ReadOptionalFile(site.CertificateFile)
 	if err != nil {
-		return fmt.Errorf("load %s and %s: %w", site.CAFile, pendingFile, err)
+		return err
+	}
+	pair := auth.KeyPair{Certificate: slices.Concat(keyData, auth.ExtractReplacementBlock(previousChain)), Key: keyData}
+	credentials, err := auth.ParseCredentials(authority, pair)
+	if err != nil {
+		return fmt.Errorf("load %s, %s and %s: %w", site.CAFile, site.CertificateFile, pendingFile, err)
 	}
 	message := request{SiteID: site.ID, Secret: secret}
 	chain, err := newClient(site, credentials).requestCertificate(ctx, protocolEnroll, message)
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Replace(site.CertificateFile, chain); err != nil {
+	if err := credentials.SaveChain(site.CertificateFile, chain); err != nil {
 		return err
 	}
 	if err := atomicfile.Replace(site.KeyFile, keyData); err != nil {
@@ -89,14 +95,16 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 }
 
 // StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.
-func StartRenewal(ctx context.Context, site Site, credentials *auth.Credentials, logger *slog.Logger) {
+func StartRenewal(ctx context.Context, site Site, credentials *auth.Credentials, logger *slog.Logger) auth.Renewal {
 	client := newClient(site, credentials)
-	go auth.Renewal{
+	renewal := auth.Renewal{
 		Credentials: credentials, CertificateFile: site.CertificateFile, Logger: logger,
 		RequestCertificate: func(ctx context.Context) ([]byte, error) {
 			return client.requestCertificate(ctx, protocolRenew, request{})
 		},
-	}.Start(ctx)
+	}
+	go renewal.Start(ctx)
+	return renewal
 }
 
 type client struct {
@@ -117,7 +125,7 @@ func (c client) requestCertificate(ctx context.Context, protocol string, message
 		switch {
 		case err != nil:
 		case reply.Error == "":
-			return []byte(reply.Certificate), nil
+			return append([]byte(reply.Certificate), auth.EncodeReplacementBlock(reply.Replacement)...), nil
 		case reply.IsFinal:
 			return nil, RefusalError(reply.Error)
 		default:

@@ -64,7 +64,7 @@ func TestSiteResumesWithItsIdentityAtEachServerWithTheKey(t *testing.T) {
 		id, err := auth.GetSiteID(resumed)
 		require.NoError(t, err)
 		require.Equal(t, "a", id)
-		require.Equal(t, auth.GetSiteKey(first), auth.GetSiteKey(resumed))
+		require.Equal(t, auth.GetSiteKey(first, nil), auth.GetSiteKey(resumed, nil))
 		require.Equal(t, tls.X25519, resumed.CurveID)
 		require.False(t, resumed.HelloRetryRequest)
 	}
@@ -123,7 +123,7 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
 	site, node := issuer.IssueSite("a"), issuer.IssueNode(2)
 	server, tickets := NewServer(node.NewMutualServerConfig()), site.NewTicketStore()
-	require.Zero(t, auth.GetSiteKey(requireResumption(t, false, server, tickets.NewClientConfig())).Issuer)
+	require.Zero(t, auth.GetSiteKey(requireResumption(t, false, server, tickets.NewClientConfig()), nil).Issuer)
 
 	leaf := site.GetCertificate().Leaf
 	leaf.NotAfter = time.Now() // This makes the renewal due.
@@ -141,7 +141,7 @@ func TestResumedSessionNamesTheIssuerOfTheSitesNewestCertificate(t *testing.T) {
 		require.EqualValues(
 			t,
 			2,
-			auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig())).Issuer,
+			auth.GetSiteKey(requireResumption(t, isResumed, server, tickets.NewClientConfig()), nil).Issuer,
 		)
 	}
 }

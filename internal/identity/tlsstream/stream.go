@@ -38,10 +38,11 @@ type Stream struct {
 	readFailure, writeFailure error
 }
 
-// ReleaseIdleCiphers should be called about once a second.
-func (s *Stream) ReleaseIdleCiphers() {
+// ReleaseIdleCiphers should be called about once a second, while it returns false and after any use of the stream.
+func (s *Stream) ReleaseIdleCiphers() (areReleased bool) {
 	s.input.releaseIfIdle()
 	s.output.releaseIfIdle()
+	return s.input.aead == nil && s.output.aead == nil
 }
 
 func (s *Stream) Write(data []byte) (int, error) {

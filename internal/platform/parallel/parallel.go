@@ -3,13 +3,15 @@
 package parallel
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
 // CountParts returns the number of parts of up to partSize items.
 func CountParts(itemCount, partSize int) int { return (itemCount + partSize - 1) / partSize }
+
+// CountHalfOfProcessors returns the workers for a pass that must leave room for more urgent work.
+func CountHalfOfProcessors() int { return max(CountCores()/2, 1) }
 
 // RunParts calls process for the items from first up to end of each part, on up to workerCount goroutines including the
 // caller's, and waits for all calls.
@@ -29,7 +31,7 @@ func RunParts(itemCount, partSize, workerCount int, process func(first, end int)
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(workerCount, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(workerCount, CountCores()) - 1 {
 		workers.Go(processParts)
 	}
 	processParts()

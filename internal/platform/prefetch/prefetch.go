@@ -18,6 +18,16 @@ func Value[T any](pointer *T) {
 	}
 }
 
+// Distance is the number of items by which a loop with little work for each should prefetch ahead.
+const Distance = 8
+
+// Indexed prefetches the element of table that indexes names Distance after position, if there is one.
+func Indexed[T any, Index ~uint32](table []T, indexes []Index, position int) {
+	if position+Distance < len(indexes) {
+		Value(&table[indexes[position+Distance]])
+	}
+}
+
 // Slice prefetches the storage of slice, including its spare capacity.
 func Slice[T any](slice []T) {
 	if cap(slice) > 0 {

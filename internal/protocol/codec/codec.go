@@ -90,8 +90,16 @@ func (c *Codec) checkTagOrder(tag Tag) {
 
 func (c *Codec) appendTag(tag Tag, wireType protowire.Type) {
 	if tag != Untagged {
-		c.buffer = protowire.AppendTag(c.buffer, tag, wireType)
+		c.appendVarint(protowire.EncodeTag(tag, wireType))
 	}
+}
+
+// appendVarint is inlined, unlike the function of protowire, and stores a pointer only if the buffer grows.
+func (c *Codec) appendVarint(value uint64) {
+	for ; value >= 0x80; value >>= 7 {
+		c.buffer = append(c.buffer, byte(value)|0x80)
+	}
+	c.buffer = append(c.buffer, byte(value))
 }
 
 // seekField skips the unknown fields before tag, and reports whether the buffer then starts with the value of tag.
@@ -126,7 +134,11 @@ func (c *Codec) seekField(tag Tag, expectedType protowire.Type) bool {
 	return false
 }
 
-func (c *Codec) skipRemainingFields() { c.seekField(protowire.MaxValidNumber+1, protowire.VarintType) }
+func (c *Codec) skipRemainingFields() {
+	if len(c.buffer) > 0 {
+		c.seekField(protowire.MaxValidNumber+1, protowire.VarintType)
+	}
+}
 
 // discardBytes advances by the result of a protowire function, which is negative after an error.
 func (c *Codec) discardBytes(size int) {
@@ -155,14 +167,14 @@ func (c *Codec) codeVarint(tag Tag, value uint64) uint64 {
 		c.checkTagOrder(tag)
 		if value != 0 || tag == Untagged {
 			c.appendTag(tag, protowire.VarintType)
-			c.buffer = protowire.AppendVarint(c.buffer, value)
+			c.appendVarint(value)
 		}
 		return value
 	}
 	// Nearly every field is either next or absent.
 	switch key, keySize := peekKey(c.buffer); {
 	case tag <= c.lastTag:
-	case key>>3 > uint64(tag):
+	case key>>3 > uint64(tag), len(c.buffer) == 0:
 		return 0
 	case key == protowire.EncodeTag(tag, protowire.VarintType):
 		if value, size := protowire.ConsumeVarint(c.buffer[keySize:]); size > 0 {

@@ -18,6 +18,11 @@ func (r *Reader) Fail() { *r = Reader{HasFailed: true} }
 
 // ReadUint reads an unsigned varint.
 func (r *Reader) ReadUint() uint64 {
+	if len(r.Data) > 0 && r.Data[0] < 0x80 {
+		value := r.Data[0]
+		r.Data = r.Data[1:]
+		return uint64(value)
+	}
 	value, size := binary.Uvarint(r.Data)
 	if size <= 0 {
 		r.Fail()

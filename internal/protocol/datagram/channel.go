@@ -53,9 +53,13 @@ type pendingFrame struct {
 	plainSize, compressedSize int32
 	// sentAt is zero until the frame is first sent.
 	sentAt units.Instant
+	// isDeferred is set by DeferAcknowledgement.
+	isDeferred bool
 }
 
 func (f pendingFrame) getSize() int32 { return f.plainSize + f.compressedSize }
+
+func (f pendingFrame) needsTimer() bool { return f.sentAt == 0 && !f.isDeferred }
 
 // Channel is one end of a session's datagram path. It is not safe for concurrent use. After Queue, Probe or Receive,
 // and at GetDeadline, the caller calls Flush.
@@ -130,6 +134,10 @@ func (c *Channel) RequestCopies(copyCount int) {
 // the peer's answer needs no acknowledgement of its own.
 func (c *Channel) AwaitAnswer() { c.awaitsAnswer = true }
 
+// DeferAcknowledgement lets the peer acknowledge the newest queued frame with its next packet, whenever that comes.
+// The frame starts no timer, and each later packet repeats it until then.
+func (c *Channel) DeferAcknowledgement() { c.pending[len(c.pending)-1].isDeferred = true }
+
 // HasCopies reports whether GetDeadline is that of a copy.
 func (c *Channel) HasCopies() bool { return c.copyCount > 0 }
 
@@ -162,7 +170,7 @@ func (c *Channel) Flush(now units.Instant, expectsAnswer bool) (packet, streamFr
 		c.copyCount--
 	}
 	if hasNewFrame || isCopyDue || c.needsRetry || c.needsAllFrames || c.needsAcknowledgement && !expectsAnswer {
-		packet = c.createPacket(now, hasNewFrame, isCopyDue)
+		packet = c.createPacket(now, slices.ContainsFunc(c.pending, pendingFrame.needsTimer), isCopyDue)
 	}
 	return packet, nil
 }
@@ -181,11 +189,11 @@ func (c *Channel) abandonPath() (streamFrames []byte) {
 
 func (c *Channel) stopRetries() { c.awaitedSince, c.retryAt, c.retryCount = 0, 0, 0 }
 
-func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []byte {
+func (c *Channel) createPacket(now units.Instant, needsTimer, isCopy bool) []byte {
 	retryTimeout := c.roundTrip*3/2 + retryMargin
 	var flags byte
 	// A frame that travels with an awaited acknowledgement needs no timer, because the peer retries if it is lost.
-	if c.needsRetry || hasNewFrame && (c.awaitsAnswer || !c.needsAcknowledgement) {
+	if c.needsRetry || needsTimer && (c.awaitsAnswer || !c.needsAcknowledgement) {
 		if c.awaitedSince == 0 {
 			c.awaitedSince = now
 		}
@@ -231,7 +239,8 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 // copies, or once the peer has had time to acknowledge a frame and has not.
 func (c *Channel) countOmittedFrames(now units.Instant, retryTimeout time.Duration) (count int) {
 	for _, frame := range c.pending {
-		if frame.sentAt == 0 || now.Sub(frame.sentAt) <= retryTimeout || c.receivedAt.Sub(frame.sentAt) > c.roundTrip {
+		if frame.sentAt == 0 || frame.isDeferred || now.Sub(frame.sentAt) <= retryTimeout ||
+			c.receivedAt.Sub(frame.sentAt) > c.roundTrip {
 			break
 		}
 		count++

@@ -281,3 +281,25 @@ func FuzzAuthenticPayload(f *testing.F) {
 		require.LessOrEqual(t, len(arrival.Messages), len(payload))
 	})
 }
+
+func TestDeferredFrameTakesOnePacket(t *testing.T) {
+	p := newTestPath(t)
+	p.packetCount = 0
+	p.sendMessage(nodeEnd, 0)
+	p.channels[nodeEnd].DeferAcknowledgement()
+	p.advanceTime(5 * time.Second)
+	require.Equal(t, []uint64{1}, p.received[siteEnd])
+	require.Equal(t, 1, p.packetCount)
+}
+
+func TestLostDeferredFrameDoesNotDelayTheNext(t *testing.T) {
+	p := newTestPath(t)
+	p.drawDelays = func() []time.Duration { return nil }
+	p.sendMessage(nodeEnd, 0)
+	p.channels[nodeEnd].DeferAcknowledgement()
+	p.advanceTime(time.Second)
+	p.drawDelays = deliverOnce
+	p.sendMessage(nodeEnd, 0)
+	p.advanceTime(testRoundTrip/2 + CopyInterval)
+	require.Equal(t, []uint64{1, 2}, p.received[siteEnd])
+}

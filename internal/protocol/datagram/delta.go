@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -29,14 +30,28 @@ func (s *bodySet) getBody(messageType byte) *[]byte {
 	return &(*s)[index].body
 }
 
+// wordSize is the number of bytes that findVarintEnds examines at once.
+const wordSize = 8
+
+// findVarintEnds returns the number of varints that end in the first byteCount bytes of word, which is little-endian,
+// and the position after the last of them.
+func findVarintEnds(word uint64, byteCount int) (count uint64, end int) {
+	ends := ^word & 0x8080808080808080 & (1<<(8*byteCount) - 1)
+	return uint64(bits.OnesCount64(ends)), bits.Len64(ends) / 8
+}
+
 // appendDelta appends the difference of body from base. Both are sequences of varints, as are the messages without
 // strings. The delta alternates a count of equal varints with the difference of one, and ends with a count.
 func appendDelta(delta, base, body []byte) []byte {
 	var equalCount uint64
 	for len(body) > 0 {
-		if len(base) > 0 && base[0] == body[0] && body[0] < 0x80 { // Most varints are tags.
-			base, body, equalCount = base[1:], body[1:], equalCount+1
-			continue
+		if len(base) >= wordSize && len(body) >= wordSize { // Most varints are unchanged.
+			word := binary.LittleEndian.Uint64(body)
+			equalSize := bits.TrailingZeros64(word^binary.LittleEndian.Uint64(base)) / 8
+			if count, end := findVarintEnds(word, equalSize); count > 0 {
+				base, body, equalCount = base[end:], body[end:], equalCount+count
+				continue
+			}
 		}
 		var previous, next uint64
 		previous, base = cutVarint(base)
@@ -74,7 +89,14 @@ func applyDelta(body, base, delta []byte) (_ []byte, isValid bool) {
 // copyVarints appends the first count varints of source to body, and zeros for those that source lacks.
 func copyVarints(body, source []byte, count uint64) (_, rest []byte) {
 	end := 0
-	for index := 0; count > 0 && index < len(source); index++ {
+	for len(source)-end >= wordSize {
+		wordCount, size := findVarintEnds(binary.LittleEndian.Uint64(source[end:]), wordSize)
+		if wordCount == 0 || wordCount > count {
+			break
+		}
+		end, count = end+size, count-wordCount
+	}
+	for index := end; count > 0 && index < len(source); index++ {
 		if source[index] < 0x80 {
 			end, count = index+1, count-1
 		}

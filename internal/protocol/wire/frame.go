@@ -43,6 +43,7 @@ const (
 	typeConfirmation
 	typeMove
 	typeWatch
+	typeRenew
 	// TypeCount is above every message type.
 	TypeCount
 )
@@ -79,6 +80,7 @@ var constructors = [256]func() Message{
 	typeConfirmation: func() Message { return new(Confirmation) },
 	typeMove:         func() Message { return new(Move) },
 	typeWatch:        func() Message { return new(Watch) },
+	typeRenew:        func() Message { return new(Renew) },
 }
 
 // AppendFrame appends the frame of message to buffer.

@@ -236,6 +236,9 @@ func (m *Hello) code(c *codec.Codec) {
 	codec.Uint(c, 6, &m.BootID)
 	codec.Bool(c, 7, &m.HoldsOfflineTimetable)
 	codec.String(c, 8, &m.SourceAddress, maxSourceAddressLength)
+	codec.String(c, 9, &m.Controller.SoftwareVersion, MaxSoftwareVersionLength)
+	codec.Uint(c, 10, &m.Controller.CertificateExpiry)
+	codec.Uint(c, 11, &m.Controller.AuthorityGeneration)
 }
 
 func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }

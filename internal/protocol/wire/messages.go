@@ -195,6 +195,7 @@ type Hello struct {
 	HoldsOfflineTimetable bool
 	// SourceAddress is the site's end of the TCP connection. The node sees another one behind a proxy or a NAT.
 	SourceAddress string
+	Controller    Controller
 }
 
 // NewHello returns the Hello of this protocol version.
@@ -259,7 +260,7 @@ type Refusal struct {
 type Grant struct {
 	Stamp    units.Instant
 	Envelope lease.Envelope
-	// IsRenewal marks a renewal that travels with a Receipt. The next Report may acknowledge it instead of a Status.
+	// IsRenewal marks a renewal that the next Report may acknowledge instead of a Status.
 	IsRenewal bool
 	// CancelsLapse makes the site's newest envelope final, even after its lapse. The node knows that no leader exists.
 	CancelsLapse bool
@@ -285,14 +286,19 @@ type SequenceRange struct {
 // AppendRanges appends the identities of readings to ranges, and merges consecutive ones.
 func AppendRanges(ranges []SequenceRange, readings []Reading) []SequenceRange {
 	for _, reading := range readings {
+		ranges = JoinRanges(ranges, SequenceRange{reading.BootID, reading.Sequence, reading.Sequence})
+	}
+	return ranges
+}
+
+// JoinRanges appends added to ranges. A range that continues the last one extends it.
+func JoinRanges(ranges []SequenceRange, added ...SequenceRange) []SequenceRange {
+	for _, next := range added {
 		last := len(ranges) - 1
-		if last >= 0 && ranges[last].BootID == reading.BootID && ranges[last].Last+1 == reading.Sequence {
-			ranges[last].Last++
+		if last >= 0 && ranges[last].BootID == next.BootID && ranges[last].Last+1 == next.First {
+			ranges[last].Last = next.Last
 		} else {
-			ranges = append(
-				ranges,
-				SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence},
-			)
+			ranges = append(ranges, next)
 		}
 	}
 	return ranges

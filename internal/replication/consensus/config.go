@@ -65,6 +65,8 @@ type Config struct {
 	// entries (default 16 MiB), whichever comes first.
 	CheckpointInterval time.Duration
 	CheckpointBytes    int
+	// TracesWrites records a history.SpanSync for each write of entries, if the process is traced.
+	TracesWrites bool
 	// IsCheckpointDue, if set, starts a checkpoint earlier. It is called between calls of StateMachine.Apply.
 	IsCheckpointDue func() bool
 	// OnStatus, if set, is called after each change of the Status, between calls of StateMachine.Apply.

@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/latency"
+	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
@@ -197,6 +199,14 @@ func (g *Group) writeLog(store *logstore.Store) error {
 			return fmt.Errorf("write the log in %s: %w", g.config.Directory, err)
 		}
 		g.syncMeter.RecordDuration(clock.Now().Sub(startedAt))
+		if count := len(write.Entries); count > 0 && g.config.TracesWrites {
+			tracing.RecordSpan(history.Span{
+				Kind:  history.SpanSync,
+				Start: startedAt,
+				End:   tracing.ReadTime(),
+				Index: write.Entries[count-1].GetIndex(),
+			})
+		}
 		g.runReplica(g.replica.CompleteWrite)
 	}
 }

@@ -72,7 +72,6 @@ type abortingConn struct{ *tls.Conn }
 func (c abortingConn) Close() error { return c.NetConn().Close() }
 
 func (t *Transport) acceptConnections() {
-	config := t.config.Credentials.NewMutualServerConfig()
 	auth.AcceptConnections(
 		t.config.Listener,
 		maxPendingHandshakes,
@@ -80,6 +79,7 @@ func (t *Transport) acceptConnections() {
 		func(plain net.Conn, markAuthenticated func()) {
 			stop := context.AfterFunc(t.ctx, func() { _ = plain.Close() })
 			defer stop()
+			config := t.config.Credentials.NewMutualServerConfig()
 			t.logFailure(
 				plain.RemoteAddr().String(),
 				t.serveConnection(abortingConn{tls.Server(plain, config)}, markAuthenticated),

@@ -96,6 +96,14 @@ func (t *Transport) IsGateway(node units.NodeID) bool {
 	return isGateway
 }
 
+// ListGateways returns each node for which IsGateway is true.
+func (t *Transport) ListGateways() (nodes []units.NodeID) {
+	for node := range t.gateways.Range {
+		nodes = append(nodes, node.(units.NodeID))
+	}
+	return nodes
+}
+
 func (t *Transport) getAddress(node units.NodeID) string {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

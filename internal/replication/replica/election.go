@@ -123,6 +123,9 @@ func (r *Replica) ReportPeerDown(peer units.NodeID) {
 // abandonLeader lets this replica vote again, and schedules its campaign by its rank among the followers.
 func (r *Replica) abandonLeader() {
 	var delay time.Duration
+	if r.constraints.IsUnready {
+		delay = campaignStagger * time.Duration(len(r.voters))
+	}
 	for _, member := range r.voters {
 		if member.ID < r.config.ID && member.ID != r.election.leader {
 			delay += campaignStagger

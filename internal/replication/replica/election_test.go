@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // The majority needs the slow voter. Its pre-vote, its vote and its first entry each wait for at most two writes.
@@ -36,5 +38,23 @@ func TestElectionOnSlowNetwork(t *testing.T) {
 		c.runFor(2 * time.Second)
 		leader.replica = nil
 		c.waitForLeader(leader.status.Term, LeaderTimeout+11*delay)
+	}
+}
+
+func TestUnreadyVoterLeadsOnlyIfTheOtherCannot(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newSimulatedCluster(t, seed, 3)
+		leader, followers := c.waitForConvergence(2 * time.Second)
+		unready, expected := followers[0], followers[1]
+		unready.replica.SetConstraints(Constraints{IsUnready: true})
+		if seed%2 == 1 { // The other follower misses an entry.
+			c.isolateNodes(expected)
+			c.commitEntries(leader, 1)
+			expected = unready
+		}
+		c.killNode(leader)
+		c.isolateNodes()
+		successor, _ := c.waitForLeader(leader.status.Term, time.Second)
+		require.Equal(t, expected.id, successor.id, "seed %d", seed)
 	}
 }

@@ -20,6 +20,8 @@ type Constraints struct {
 	Ready []units.NodeID
 	// Removable lists the members that a leader may remove once they are leaving.
 	Removable []units.NodeID
+	// IsUnready makes this replica campaign after the other followers of a failed leader, because it would resign.
+	IsUnready bool
 }
 
 // SetConstraints has an effect only with Config.HasConstraints.

@@ -20,6 +20,8 @@ func (c *checker) checkSale(sale *request) {
 	d, id := c.measureSale(sale), sale.result.Schedule
 	missingWh, shortStep := d.sumMissing(), d.findShortStep()
 	c.SoldWh, c.DeliveredSaleWh = c.SoldWh+d.dueWh, c.DeliveredSaleWh+d.dueWh-d.displacedWh-missingWh
+	c.assertRule("sale_overcredited", d.overcreditedWh <= d.toleranceWh,
+		"schedule %d is credited with %.0f Wh that the batteries cannot have given it", id, d.overcreditedWh)
 	causeEnd := d.end
 	if shortStep >= 0 {
 		causeEnd = shortStep + 1

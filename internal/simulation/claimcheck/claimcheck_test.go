@@ -93,6 +93,17 @@ func TestSeedsOfFixedCauses(t *testing.T) {
 		"an order keeps the sites at rest before a refill that a call cuts short":      775,
 		"a sale counts on charge that a call takes from a deferred raise":              876,
 		"a signal spends the margin of an active call, out of a sale's energy":         1386,
+		"a sale counts on a refill that an overlapping call spends":                    20523,
+		"a sale counts on pending floors that a call spends":                           568,
+		"a sale counts on all charging power beside a refill":                          336,
+		"the sites prepare for a sale with the margin of a purchase before a raise":    20752,
+		"an order spends the energy that a raise later forces under the floors":        453,
+		"the forecast of a call omits the charge that the end of a raise frees":        94,
+		"an order spends what two overlapping calls need beyond one commitment":        1203,
+		"a sale counts on a refill between two overlapping calls":                      30270,
+		"a purchase counts on the room that an announced call makes":                   30438,
+		"a refill keeps the charge that a sale in an earlier slot of its call lacks":   30474,
+		"the least shortfall of a call omits the end of a raise":                       30498,
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,7 @@
 package claimcheck
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -23,6 +24,8 @@ type delivery struct {
 	displacedWh, suspendedWh float64
 	// exceededWh is what the scope of a sale ran beyond its target, as in a purchase beside a forced recharge.
 	exceededWh float64
+	// overcreditedWh is what the rules of settlement gave a sale beyond the bound of boundSalePower.
+	overcreditedWh float64
 	// toleranceWh is 1% of dueWh, and two steps of the highest power, by which the model can start and end late.
 	toleranceWh float64
 }
@@ -70,6 +73,7 @@ func (r *run) measureSale(accepted *request) delivery {
 				switch displacer := position.FindDisplacer(s.claims, &s.claims[index]); {
 				case displacer == nil:
 					missingWh = convertToEnergy(s.computeSaleShortfall(index).Abs())
+					d.overcreditedWh += max(dueWh-missingWh-convertToEnergy(s.boundSalePower(&s.claims[index])), 0)
 					excess := limitToDirection(-s.getTargetError(s.claims[index].Scope), interval.Power)
 					d.exceededWh += convertToEnergy(excess.Abs())
 				case displacer.Kind == position.KindOrder:
@@ -110,6 +114,27 @@ func (s *sample) computeSaleShortfall(index int) units.Watts {
 	}
 	taken := units.LimitAmount(calledPower+soldPower-s.sumPower(), regionalPower)
 	return shortfalls[index] + units.Watts(float64(taken)*float64(delivered)/float64(regionalPower))
+}
+
+// boundSalePower returns the most that the batteries can have given sale, as a magnitude: the power of its scope, and
+// what opposite claims can have offset there. It uses no code of the product, unlike computeSaleShortfall.
+func (s *sample) boundSalePower(sale *position.Claim) (bound units.Watts) {
+	sign, isFleetSale := units.Watts(cmp.Compare(sale.Power, 0)), sale.Scope == dispatch.FleetRegion
+	hasOwnClaim := map[int]bool{}
+	for _, claim := range s.claims {
+		if claim.Kind.HasPower() && (isFleetSale || claim.Scope == sale.Scope || claim.Scope == dispatch.FleetRegion) {
+			bound, hasOwnClaim[claim.Scope] = bound+max(-sign*claim.Power, 0), true
+		}
+	}
+	for region, power := range s.regionPower {
+		switch {
+		case isFleetSale && hasOwnClaim[region]: // Its power against the sale is the error of that claim.
+			bound += max(sign*power, 0)
+		case isFleetSale || region == sale.Scope:
+			bound += sign * power
+		}
+	}
+	return max(bound, 0)
 }
 
 // getCallSteps returns the steps in which an accepted call is due.

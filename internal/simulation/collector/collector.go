@@ -1,5 +1,5 @@
 // Package collector gathers the history of a run on several machines. Its server answers clock probes
-// over UDP and stores history files that it receives over mutual TLS. It starts nothing on any machine.
+// over UDP. Over mutual TLS, it stores history files and relays milestones. It starts nothing on any machine.
 package collector
 
 import (
@@ -48,7 +48,7 @@ func (c Config) Serve(ctx context.Context, historyDirectory string) error {
 	}
 	server := &http.Server{
 		Addr:              c.Address,
-		Handler:           newUploadHandler(historyDirectory),
+		Handler:           newHandler(historyDirectory),
 		TLSConfig:         credentials.NewMutualServerConfig(),
 		ReadHeaderTimeout: time.Minute,
 	}

@@ -24,13 +24,14 @@ const maxUploadBytes = 8 << 30
 
 var historyFileName = regexp.MustCompile(`^\w[\w.-]*` + regexp.QuoteMeta(history.Extension) + `$`)
 
-func newUploadHandler(historyDirectory string) http.Handler {
+func newHandler(historyDirectory string) http.Handler {
 	router := http.NewServeMux()
 	router.HandleFunc("PUT /v1/history/{name}", func(response http.ResponseWriter, request *http.Request) {
 		if err := storeFile(historyDirectory, request.PathValue("name"), request.Body); err != nil {
 			http.Error(response, err.Error(), http.StatusUnprocessableEntity)
 		}
 	})
+	handleMilestones(router)
 	return http.MaxBytesHandler(router, maxUploadBytes)
 }
 
@@ -55,12 +56,11 @@ func storeFile(historyDirectory, name string, compressed io.Reader) error {
 
 // UploadHistory sends the present content of each history file in historyDirectory to the collector.
 func (c Config) UploadHistory(ctx context.Context, historyDirectory string) error {
-	credentials, credentialsError := auth.ParseCredentials(c.Authority, c.KeyPair)
+	httpClient, credentialsError := c.newHTTPClient()
 	entries, err := os.ReadDir(historyDirectory)
 	if err := errors.Join(credentialsError, err); err != nil {
 		return err
 	}
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig()}}
 	defer httpClient.CloseIdleConnections()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -78,12 +78,22 @@ func (c Config) uploadFile(ctx context.Context, httpClient *http.Client, path st
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(compressFile(writer, path)) }()
-	request, err := http.NewRequestWithContext(
-		ctx,
-		http.MethodPut,
-		"https://"+c.Address+"/v1/history/"+filepath.Base(path),
-		reader,
-	)
+	if err := c.sendRequest(ctx, httpClient, http.MethodPut, "/v1/history/"+filepath.Base(path), reader); err != nil {
+		return fmt.Errorf("upload %s: %w", path, err)
+	}
+	return nil
+}
+
+func (c Config) newHTTPClient() (*http.Client, error) {
+	credentials, err := auth.ParseCredentials(c.Authority, c.KeyPair)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig()}}, nil
+}
+
+func (c Config) sendRequest(ctx context.Context, httpClient *http.Client, method, path string, body io.Reader) error {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address+path, body)
 	if err != nil {
 		return err
 	}
@@ -94,7 +104,7 @@ func (c Config) uploadFile(ctx context.Context, httpClient *http.Client, path st
 	defer response.Body.Close()
 	reason, err := io.ReadAll(response.Body)
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("upload %s: %s: %s", path, response.Status, reason)
+		return fmt.Errorf("%s: %s", response.Status, reason)
 	}
 	return err
 }

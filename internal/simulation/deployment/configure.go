@@ -45,6 +45,9 @@ func (d *Deployment) createCluster() error {
 
 func (d *Deployment) configureNodes() error {
 	profile, err := config.LoadProfile(d.GetProfilePath())
+	if err == nil && d.Plan.CountEvents(scenario.ReplaceAuthority) > 0 {
+		err = d.prepareReplacement(&profile)
+	}
 	if err != nil {
 		return err
 	}
@@ -127,7 +130,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
 	processorCount := siteconfig.ComputeProcessorCount(len(siteIndexes), len(d.Plan.ProcessSites))
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", processorCount)}
-	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
+	target.config.CAFile = d.getSiteCAFile()
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
 	target.config.DisableSpare = d.Plan.Fleet.DisableSpare
 	target.config.DisableDatagrams = d.Plan.Fleet.DisableDatagrams

@@ -16,6 +16,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/siteserver"
+	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/loopback"
 	"zephra.example/zephra/internal/simulation/process"
@@ -36,6 +37,7 @@ type Options struct {
 	HistoryDirectory string
 	// Cluster, if not nil, is an initialized cluster. Otherwise Prepare creates one on loopback.
 	Cluster *Cluster
+	Tracing Tracing
 }
 
 func (o Options) getNodeExecutable() string {
@@ -73,6 +75,9 @@ type Deployment struct {
 	router *relay.Router
 	// syntheticControl replaces siteProcesses and siteRelays in a synthetic fleet.
 	syntheticControl *synthetic.Control
+	// originalRoot and successor are nil unless the plan replaces the authority.
+	originalRoot []byte
+	successor    *auth.Authority
 }
 
 // Prepare starts the relays and writes the credentials and configuration of every node and site.
@@ -89,9 +94,9 @@ func Prepare(plan *scenario.Setup, options Options) (*Deployment, error) {
 		d.configureSites,
 	}
 	if plan.Fleet.IsSynthetic {
-		steps = []func() error{d.createCluster, d.configureNodes, d.startNodeRelay, d.configureSyntheticSites}
+		steps = []func() error{d.createCluster, d.configureNodes, d.startNodeRelay, d.configureLocalGateways}
 	}
-	for _, step := range steps {
+	for _, step := range append(steps, d.configureTracing) {
 		if err := step(); err != nil {
 			d.Stop()
 			return nil, err

@@ -12,19 +12,27 @@ import (
 // syntheticGCPercent replaces the low value of a large fleet's gateways, whose heap now also holds their sites.
 const syntheticGCPercent = 150
 
-// configureSyntheticSites divides the sites evenly among the gateways.
-func (d *Deployment) configureSyntheticSites() (err error) {
-	if d.options.Cluster != nil || d.options.HistoryDirectory == "" {
-		return errors.New("fleet.synthetic needs zephra sim run on one machine")
+// configureLocalGateways configures the synthetic sites of every gateway, unless the cluster has several machines.
+func (d *Deployment) configureLocalGateways() error {
+	if d.options.Cluster != nil {
+		return nil
+	}
+	gatewayIndexes := make([]int, d.Plan.Gateways)
+	for index := range gatewayIndexes {
+		gatewayIndexes[index] = index
+	}
+	return d.ConfigureSyntheticSites(gatewayIndexes)
+}
+
+// ConfigureSyntheticSites gives each of the given gateways its equal part of the sites of Plan. Call it once.
+func (d *Deployment) ConfigureSyntheticSites(gatewayIndexes []int) (err error) {
+	if d.options.HistoryDirectory == "" {
+		return errors.New("fleet.synthetic needs a run with a history")
 	}
 	plan, controlPath := d.Plan, filepath.Join(d.options.Directory, "synthetic-control")
 	d.syntheticControl, err = synthetic.CreateControl(controlPath, len(plan.Cohorts))
 	if err != nil {
 		return err
-	}
-	gatewayIndexes := make([]int, plan.Gateways)
-	for index := range gatewayIndexes {
-		gatewayIndexes[index] = index
 	}
 	return ForEach(gatewayIndexes, func(gatewayIndex int) error {
 		nodeID := plan.Replicas + gatewayIndex + 1

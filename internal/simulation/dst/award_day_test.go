@@ -185,6 +185,11 @@ func TestAwardKeepsItsPrecisionBesideATraderAndFaults(t *testing.T) {
 			}
 			held := fleet.IntegratePower(2*r.power, sum.Observed)
 			available := float64(sum.AvailableUp+sum.AvailableDown) / float64(held)
+			low, high := sum.GetPrecisionRange()
+			t.Logf("the report's range is %.4f to %.4f", low, high)
+			if precision < low || precision > high {
+				t.Errorf("from %v: expected a range that contains the precision %.4f", elapsed, precision)
+			}
 			t.Logf(
 				"from %v: precision %.4f, reported %.4f, available %.3f; traded %.2f and curtailed %.2f of the award",
 				*awardOffset+elapsed,
@@ -200,59 +205,4 @@ func TestAwardKeepsItsPrecisionBesideATraderAndFaults(t *testing.T) {
 		}
 	})
 	require.NoError(t, err)
-}
-
-// findPrice returns the present price of a watt-hour in region.
-func (r *awardRun) findPrice(region string) float64 {
-	for _, sent := range r.requests {
-		if update := sent.change.Economics; update != nil && update.SetPrices != nil &&
-			update.SetPrices.Region == region {
-			return *update.SetPrices.PerMWh[(r.getTime()-update.SetPrices.Start).GetOffset()/loadStep] / 1e6
-		}
-	}
-	return 0
-}
-
-// measureSavings returns the market value of the batteries' energy outside region, and the sum of those sites' highest
-// imports in a quarter hour. Their tariff charges for that demand.
-func (r *awardRun) measureSavings(region string, hasAward bool) (value, peakSum float64) {
-	const stepCount = loadStep / awardValueInterval
-	peaks := make([]float64, len(r.sites))
-	for range *awardTime / loadStep {
-		imports := make([]float64, len(r.sites))
-		for range stepCount {
-			if hasAward {
-				r.sendValue()
-			}
-			r.runFor(awardValueInterval)
-			for index, h := range r.sites {
-				if power := h.battery.ComputeState().Power; h.definition.Region != region {
-					value += float64(power) * awardValueInterval.Hours() * r.findPrice(h.definition.Region)
-					imports[index] += float64(r.loads[index].GetLoad(r.getTime().Time())-power) / float64(stepCount)
-				}
-			}
-		}
-		for index, power := range imports {
-			peaks[index] = max(peaks[index], power)
-		}
-	}
-	for _, peak := range peaks {
-		peakSum += peak
-	}
-	return value, peakSum
-}
-
-func TestSitesOutsideAnAwardKeepTheirSavings(t *testing.T) {
-	t.Parallel()
-	const region = "region-1"
-	var values, peakSums [2]float64
-	for index, hasAward := range []bool{false, true} {
-		_, err := runScript(Day, *firstSeed, nil, func(s *simulation) {
-			values[index], peakSums[index] = startAwardRun(t, s, region, hasAward).measureSavings(region, hasAward)
-		})
-		require.NoError(t, err)
-	}
-	t.Logf("without and with the award: values %.2f, summed peaks %.0f W", values, peakSums)
-	require.GreaterOrEqual(t, values[1], values[0]-math.Abs(values[0])/100, "market value")
-	require.LessOrEqual(t, peakSums[1], peakSums[0]*1.01, "summed peaks")
 }

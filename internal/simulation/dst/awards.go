@@ -137,13 +137,8 @@ func (r *trackingRecorder) listAwards(saved []*request) (awards []*tracking.Capa
 // checkAwards requires that each award is held against lower claims, and that its report is true (C1).
 func (o *saleObserver) checkAwards(tracked *tracking.Fleet, result *tracking.Result) {
 	for _, award := range tracked.Awards {
-		outcome, id := tracked.MeasureAward(
-			result,
-			award,
-			tracking.Interval{End: tracking.Never},
-		), fleet.AwardID(
-			award.ID,
-		)
+		id := fleet.AwardID(award.ID)
+		outcome := tracked.MeasureAward(result, award, tracking.Interval{End: tracking.Never})
 		var sum fleet.AwardRecord
 		for _, record := range o.sim.findLeader().control.State.Awards.Find(id).Records {
 			sum.Add(record)
@@ -158,11 +153,20 @@ func (o *saleObserver) checkAwards(tracked *tracking.Fleet, result *tracking.Res
 		if len(award.Curtailments) > 0 {
 			o.sim.counts["award curtailed a trade"]++
 		}
-		hasDisruption := o.hasDisruption(tracking.Interval{Start: award.Request.Start, End: outcome.Miss.End})
+		hasDisruption := o.listDisruptions().Affects(
+			tracking.Interval{Start: award.Request.Start, End: outcome.Miss.End},
+		)
 		err := outcome.CheckDelivery(hasDisruption, o.isAwardNamed[id])
 		if err == nil && sum.Signal > 0 {
-			unobserved := max(outcome.Held.End.Sub(outcome.Held.Start)-sum.Observed.GetOffset(), 0)
-			err = outcome.CheckPrecision(sum.GetPrecision(), unobserved, responseTime)
+			reported := tracking.ReportedPrecision{
+				Value:      sum.GetPrecision(),
+				Unobserved: max(outcome.Held.End.Sub(outcome.Held.Start)-sum.Observed.GetOffset(), 0),
+			}
+			reported.Low, reported.High = sum.GetPrecisionRange()
+			err = outcome.CheckPrecision(reported, responseTime)
+			if outcome.IsAlone && outcome.HasCall {
+				o.sim.counts["award precision checked beside a call"]++
+			}
 		}
 		if err != nil {
 			reportViolation("award", "%v", err)

@@ -18,13 +18,13 @@ const alarmInterval = time.Second
 // saleObserver records what may explain a sale that is not delivered, and which sales the alarms named.
 type saleObserver struct {
 	sim          *simulation
-	firstFaultAt units.Instant
+	faults       []tracking.Interval
 	isNamed      map[fleet.ScheduleID]bool
 	isAwardNamed map[fleet.AwardID]bool
 }
 
 func (s *simulation) startSaleObserver() *saleObserver {
-	o := &saleObserver{sim: s, firstFaultAt: tracking.Never, isNamed: map[fleet.ScheduleID]bool{}}
+	o := &saleObserver{sim: s, isNamed: map[fleet.ScheduleID]bool{}}
 	o.isAwardNamed = map[fleet.AwardID]bool{}
 	o.takeSample()
 	return o
@@ -44,22 +44,30 @@ func (o *saleObserver) takeSample() {
 	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
 }
 
-// hasDisruption reports whether a fault, raise, drain or stop may have taken what a sale relied on when it was accepted.
-func (o *saleObserver) hasDisruption(sale tracking.Interval) bool {
-	var raisedUntil fleet.UnixMilli
-	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
-		if r.result == nil || r.result.Refusal != nil {
-			return false
+// injectFault runs fault, and records it until the latest end that it draws.
+func (o *saleObserver) injectFault(fault func(*simulation)) {
+	o.sim.latestFaultEnd = o.sim.now
+	fault(o.sim)
+	o.faults = append(o.faults, tracking.Interval{Start: o.sim.now, End: o.sim.latestFaultEnd})
+}
+
+// listDisruptions returns the faults and the saved changes.
+func (o *saleObserver) listDisruptions() tracking.Disruptions {
+	disruptions := tracking.Disruptions{Faults: o.faults}
+	for _, r := range o.sim.requests {
+		saved, service := tracking.Interval{Start: r.answeredAt, End: r.answeredAt}, r.change.SetService
+		switch {
+		case r.result == nil || r.result.Refusal != nil:
+		case r.change.StartRaise != nil:
+			until := r.answeredAt.Add((r.change.StartRaise.Until - r.result.Time).GetOffset())
+			disruptions.Raises = append(disruptions.Raises, tracking.Raise{Saved: saved, Until: until})
+		case r.change.Resume != 0 || service != nil && service.IsInService:
+			disruptions.Returns = append(disruptions.Returns, saved)
+		case r.change.Stop != nil || service != nil:
+			disruptions.Restrictions = append(disruptions.Restrictions, saved)
 		}
-		if raise := r.change.StartRaise; raise != nil {
-			raisedUntil = max(raisedUntil, raise.Until)
-		}
-		// A site that returns to service takes the floors of the raises that have not ended.
-		isHigher := r.change.StartRaise != nil || r.change.Stop != nil ||
-			r.change.Resume != 0 && r.result.Time < raisedUntil ||
-			r.change.SetService != nil && (r.result.Time < raisedUntil || !r.change.SetService.IsInService)
-		return isHigher && sale.Start <= r.answeredAt && r.answeredAt <= sale.End
-	})
+	}
+	return disruptions
 }
 
 // checkSales requires that each accepted sale is delivered, or that its shortfall has a cause and an alarm (D4).
@@ -69,7 +77,8 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 		if sale.NeedsAlarm() {
 			o.sim.counts["sale displaced or short"]++
 		}
-		if err := sale.CheckDelivery(o.hasDisruption(sale.Interval), o.isNamed[fleet.ScheduleID(sale.ID)]); err != nil {
+		isDisrupted := o.listDisruptions().Affects(sale.Interval)
+		if err := sale.CheckDelivery(isDisrupted, o.isNamed[fleet.ScheduleID(sale.ID)]); err != nil {
 			reportViolation("sale", "%v", err)
 		}
 	}
@@ -80,7 +89,7 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fleet, sales []tracking.SaleOutcome) {
 	settledWh, slackWh := o.settleSales(r, tracked)
 	for _, sale := range sales {
-		if sale.DisplacedWh > 0 || o.firstFaultAt < sale.End {
+		if sale.DisplacedWh > 0 || len(o.faults) > 0 && o.faults[0].Start < sale.End {
 			continue
 		}
 		o.sim.counts["sale settled"]++

@@ -15,6 +15,7 @@ import (
 
 func TestReturnToServiceIsADisruptionOnlyUnderARaise(t *testing.T) {
 	const returnTime = fleet.UnixMilli(2000)
+	window := tracking.Interval{Start: units.Instant(time.Second), End: units.Instant(3 * time.Second)}
 	for name, test := range map[string]struct {
 		until        fleet.UnixMilli
 		refusal      *fleet.Refusal
@@ -26,14 +27,14 @@ func TestReturnToServiceIsADisruptionOnlyUnderARaise(t *testing.T) {
 	} {
 		raise := &request{
 			change: fleet.Change{StartRaise: &fleet.RaiseRequest{Until: test.until}},
-			result: &fleet.Result{Refusal: test.refusal}, answeredAt: 1,
+			result: &fleet.Result{Refusal: test.refusal},
 		}
 		service := &request{
 			change: fleet.Change{SetService: &fleet.ServiceUpdate{IsInService: true}},
-			result: &fleet.Result{Time: returnTime}, answeredAt: 3,
+			result: &fleet.Result{Time: returnTime}, answeredAt: units.Instant(2 * time.Second),
 		}
-		observer := saleObserver{sim: &simulation{requests: []*request{raise, service}}, firstFaultAt: tracking.Never}
-		assert.Equal(t, test.isDisruption, observer.hasDisruption(tracking.Interval{Start: 2, End: 4}), name)
+		observer := saleObserver{sim: &simulation{requests: []*request{raise, service}}}
+		assert.Equal(t, test.isDisruption, observer.listDisruptions().Affects(window), name)
 	}
 }
 

@@ -24,12 +24,19 @@ const (
 	clockError   = 10 * time.Nanosecond
 )
 
+// replacedLease is a lease that a site held until it applied another anchor at replacedAt.
+type replacedLease struct {
+	anchorSequence       uint64
+	deadline, replacedAt units.Instant
+}
+
 // siteTruth is what a site and its battery did, in true time. It survives restarts of the controller.
 type siteTruth struct {
 	applied history.Apply
 	// leaseDeadline is leaseDuration after the anchor of applied. isLeased is false after a fallback or a restart.
 	leaseDeadline units.Instant
 	isLeased      bool
+	previousLease replacedLease
 	// offlineDeadline is the offline duration after that anchor, or zero after a restart, a blackout or a
 	// dismissal (F1).
 	offlineDeadline units.Instant
@@ -189,6 +196,9 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 	}
 	c.recordOfflineTimetable(&envelope, deadline.Add(-leaseDuration))
 	c.checkFloor()
+	if deadline != c.leaseDeadline {
+		c.previousLease = replacedLease{c.applied.AnchorSequence, c.leaseDeadline, c.sim.now}
+	}
 	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &envelope
 	c.checkFloor()
 	c.sim.checkReserve()

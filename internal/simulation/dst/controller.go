@@ -26,9 +26,11 @@ type siteHost struct {
 	// load is the building's constant consumption.
 	load units.Watts
 	// index is valid once the site's registration is committed.
-	index         units.SiteIndex
-	battery       *simulated.Battery
-	batteryEvents []siteconfig.BatteryEvent
+	index   units.SiteIndex
+	battery *simulated.Battery
+	// statedStartDelay replaces that of the nameplate, unless it is zero.
+	statedStartDelay time.Duration
+	batteryEvents    []siteconfig.BatteryEvent
 	// spool holds the unconfirmed readings on the site's disk, and spoolBackup an old copy of that disk.
 	spool, spoolBackup []wire.Reading
 	stopMarker         stopMarker
@@ -68,7 +70,7 @@ func (h *siteHost) startController() {
 		c.logic = controller.New(
 			now,
 			controller.Config{
-				BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord, StopMarker: &h.stopMarker,
+				BootID: c.bootID, Battery: h.getDevice(), Spool: c, Record: c.checkRecord, StopMarker: &h.stopMarker,
 			},
 		)
 		c.dialer = dialer.New(now.Instant, dialer.Config{

@@ -14,10 +14,14 @@ import (
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // recoveryTimeout is the time after the last fault in which everything that needs no charging must recover.
 const recoveryTimeout = 90 * time.Second
+
+// acknowledgementTimeout is the time from a renewal until the site's next report has reached the leader.
+const acknowledgementTimeout = lease.ReportInterval + 500*time.Millisecond
 
 // waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as
 // requested.
@@ -119,17 +123,8 @@ func (s *simulation) compareSites(state *fleet.State) error {
 				floors,
 			)
 		}
-		// Only the next report acknowledges a renewal. The lease before that one must also have begun after the faults.
-		status := &s.findLeader().control.Contacts.Records[index].Status
-		lag := h.applied.AnchorSequence - status.LeaseSequence
-		if status.Anchor.BootID != h.controller.bootID || lag >= lease.MaxAnchorLag ||
-			h.leaseDeadline < s.faultsEnd.Add(leaseDuration+time.Duration(lag)*lease.ReportInterval) {
-			return fmt.Errorf(
-				"%s has acknowledged the lease with anchor sequence %d, expected %d",
-				h.definition.ID,
-				status.LeaseSequence,
-				h.applied.AnchorSequence,
-			)
+		if err := s.compareAcknowledgedLease(h, &s.findLeader().control.Contacts.Records[index].Status); err != nil {
+			return err
 		}
 		missingCount := 0
 		for _, boot := range h.boots {
@@ -271,6 +266,22 @@ func (s *simulation) comparePower(state *fleet.State) error {
 		if min(shortfall, dischargeHeadroom) > tolerance || min(-shortfall, chargeHeadroom) > tolerance {
 			return fmt.Errorf("the batteries deliver %d W of the order %+v", delivered, target)
 		}
+	}
+	return nil
+}
+
+// compareAcknowledgedLease requires that status, the leader's newest of h, names the lease that h holds. Until the next
+// report is due it may name the previous lease, if that began after the faults and covers the stated lease end (D3).
+func (s *simulation) compareAcknowledgedLease(h *siteHost, status *wire.Status) error {
+	current, previous := h.applied.AnchorSequence, h.previousLease
+	isInTransit := status.LeaseSequence == previous.anchorSequence &&
+		s.now.Sub(previous.replacedAt) <= acknowledgementTimeout &&
+		previous.deadline >= s.faultsEnd.Add(leaseDuration) && current-previous.anchorSequence <= lease.MaxAnchorLag
+	if status.Anchor.BootID != h.controller.bootID || status.LeaseSequence != current && !isInTransit {
+		return fmt.Errorf(
+			"%s has acknowledged the lease with anchor sequence %d, expected %d, which replaced %d %v ago",
+			h.definition.ID, status.LeaseSequence, current, previous.anchorSequence, s.now.Sub(previous.replacedAt),
+		)
 	}
 	return nil
 }

@@ -11,9 +11,16 @@ import (
 // maxControllerDowntime keeps self-discharge within the guard band, as the promises assume.
 const maxControllerDowntime = time.Hour
 
-// drawFaultEnd returns the end of a fault that starts now. No fault outlasts faultsEnd.
+// drawFaultEnd returns the end of a fault that starts now.
 func (s *simulation) drawFaultEnd() units.Instant {
-	return min(s.faultsEnd, s.now.Add(s.drawDuration(time.Second, 8*time.Second, time.Minute, s.profile.FaultPeriod/8)))
+	return s.limitFaultEnd(s.drawDuration(time.Second, 8*time.Second, time.Minute, s.profile.FaultPeriod/8))
+}
+
+// limitFaultEnd returns the end of a fault of duration that starts now. No fault outlasts faultsEnd.
+func (s *simulation) limitFaultEnd(duration time.Duration) units.Instant {
+	end := min(s.faultsEnd, s.now.Add(duration))
+	s.latestFaultEnd = max(s.latestFaultEnd, end)
+	return end
 }
 
 // cutLinks cuts the traffic from side to others, from others to side, or both.
@@ -71,7 +78,7 @@ func (s *simulation) cutSites() {
 	nodes, end := s.drawNodeHosts(), s.drawFaultEnd()
 	if s.drawBool(0.4) {
 		// The return races with the expiry.
-		end = min(s.faultsEnd, s.now.Add(28*time.Second+s.drawDuration(12*time.Second)))
+		end = s.limitFaultEnd(28*time.Second + s.drawDuration(12*time.Second))
 	}
 	if s.drawBool(0.25) {
 		s.cutLinks("partial site cut", s.drawSiteHosts(), nodes[:1+s.random.IntN(len(nodes)-1)], end)
@@ -141,7 +148,7 @@ func (s *simulation) crashAllVoters() {
 	for _, v := range s.voters {
 		if !v.node.isStopped {
 			s.stopNode(v.node, true)
-			s.scheduleAt(nil, min(s.faultsEnd, s.now.Add(s.drawDuration(3*time.Second))), func() { s.startNode(v) })
+			s.scheduleAt(nil, s.limitFaultEnd(s.drawDuration(3*time.Second)), func() { s.startNode(v) })
 		}
 	}
 }

@@ -52,10 +52,7 @@ func (s *simulation) runMarket() {
 	}
 	if s.drawBool(0.5) {
 		for range 1 + len(enabled)/4 {
-			enabled = append(enabled, func(s *simulation) {
-				sales.firstFaultAt = min(sales.firstFaultAt, s.now)
-				drawElement(s.random, marketFaults...)(s)
-			})
+			enabled = append(enabled, func(s *simulation) { sales.injectFault(drawElement(s.random, marketFaults...)) })
 		}
 	}
 	s.scheduleBurst(enabled)

@@ -35,6 +35,9 @@ func (n *node) startPlacement(voters []units.NodeID) {
 	if s.profile.FaultPeriod > 0 && random.Float64() < largeNodeProbability {
 		config.MaxSpareSiteCount, load.Capacity = 0, largeNodeCapacity
 	}
+	if s.profile.hasWatches {
+		config.MaxSpareSiteCount = 0
+	}
 	n.balancer = placement.NewBalancer(config)
 	n.balancer.SetVoters(voters, nil)
 	var runTick func()

@@ -41,6 +41,10 @@ type Profile struct {
 	HasAwards bool
 
 	scanLimits round.ScanLimits
+	// hasWatches gives all sites the watches of a large fleet.
+	hasWatches bool
+	// hasSlowInverters gives the sites inverterDelays. It implies SkipsTracking.
+	hasSlowInverters bool
 }
 
 // In one of backlogSeedInterval seeds, the leader has the backlogs of statuses of a large fleet.
@@ -121,6 +125,8 @@ type simulation struct {
 	faultsEnd units.Instant
 	trace     io.Writer
 	counts    map[string]int
+	// latestFaultEnd is the maximum of the results of limitFaultEnd.
+	latestFaultEnd units.Instant
 	// electionDelayedUntil is the time until which heartbeats of a crashed leader keep a follower from campaigning.
 	electionDelayedUntil units.Instant
 
@@ -162,6 +168,7 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 	if seed%backlogSeedInterval == 1 {
 		profile.scanLimits = round.ScanLimits{SiteCount: 2, RoutineInterval: time.Second}
 	}
+	profile.SkipsTracking = profile.SkipsTracking || profile.hasSlowInverters
 	if profile.HasLimits {
 		profile.HasOfflineTrades, profile.HasGroups = seed%3 == 1, seed%moveSeedInterval != 0
 	}

@@ -21,7 +21,7 @@ const (
 	defaultSeedCount = 300
 	marketSeedCount  = 16
 	groupSeedCount   = 24
-	awardSeedCount   = 5
+	awardSeedCount   = 6
 )
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.

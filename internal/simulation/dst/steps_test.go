@@ -84,14 +84,48 @@ func (r *stepRun) startSignal() {
 
 // startOrders places orders of any power, drawInterval apart. It returns right after one of them.
 func (r *stepRun) startOrders(drawInterval func() time.Duration) {
-	placeOrder := func() { r.setOrder(units.Watts(float64(r.ratedPower) * r.drawFloat(-0.25, 0.25))) }
+	placeOrder := func() { r.setOrder(r.drawStepPower()) }
 	r.repeatRequest(drawInterval, placeOrder)
 	r.runFor(10 * time.Second)
 	placeOrder()
 }
 
-func (r *stepRun) startFrequentOrders() {
-	r.startOrders(func() time.Duration { return time.Duration(r.random.ExpFloat64() * float64(time.Second/2)) })
+func (r *stepRun) drawStepPower() units.Watts {
+	return units.Watts(float64(r.ratedPower) * r.drawFloat(-0.25, 0.25))
+}
+
+func (r *stepRun) drawFrequentInterval() time.Duration {
+	return time.Duration(r.random.ExpFloat64() * float64(time.Second/2))
+}
+
+func (r *stepRun) startFrequentOrders() { r.startOrders(r.drawFrequentInterval) }
+
+// startSignalSteps is startFrequentOrders for signal values with the given timeout. It repeats a value after 500 ms
+// without a newer one.
+func (r *stepRun) startSignalSteps(timeout time.Duration) {
+	var power units.Watts
+	var sentCount int
+	var sendValue func()
+	sendValue = func() {
+		if !r.isStalled {
+			r.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: power, Timeout: timeout}})
+		}
+		sentCount++
+		sequence := sentCount
+		r.scheduleAfter(nil, 500*time.Millisecond, func() {
+			if sentCount == sequence {
+				sendValue()
+			}
+		})
+	}
+	sendStep := func() {
+		power = r.drawStepPower()
+		sendValue()
+	}
+	r.setOrder(0)
+	r.repeatRequest(r.drawFrequentInterval, sendStep)
+	r.runFor(10 * time.Second)
+	sendStep()
 }
 
 // scheduleCut cuts the chosen directions after delay, at a point that messages from a node reach after nodeDelay.
@@ -195,13 +229,15 @@ func TestStallWithinARoundTripOfAnIsolatedStepLosesItOnlyUntilContactReturns(t *
 	require.Less(t, maxMiss, stallDuration+time.Second, "time off target")
 }
 
+func (r *stepRun) cutUnderFrequentOrders(delay time.Duration) {
+	// Random intervals would sometimes leave too few orders before the cut for them to be frequent.
+	r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+	r.scheduleCut(delay, sweepDelay/2, true, true)
+}
+
 // measureCutUnderFrequentOrders returns the longest time off target after a cut at delay after an order.
 func measureCutUnderFrequentOrders(t *testing.T, seed uint64, delay time.Duration) time.Duration {
-	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-		// Random intervals would sometimes leave too few orders before the cut for them to be frequent.
-		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-		r.scheduleCut(delay, sweepDelay/2, true, true)
-	})
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) { r.cutUnderFrequentOrders(delay) })
 	return maxMiss
 }
 
@@ -247,13 +283,15 @@ func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 	}
 }
 
+func (r *stepRun) isolateUnderFrequentOrders(delay time.Duration) {
+	r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+	r.runFor(delay)
+	r.isolateMinority()
+}
+
 // measureIsolationUnderFrequentOrders is measureCutUnderFrequentOrders for an isolated minority of the voters.
 func measureIsolationUnderFrequentOrders(t *testing.T, seed uint64, delay time.Duration) time.Duration {
-	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-		r.runFor(delay)
-		r.isolateMinority()
-	})
+	_, maxMiss := runSteps(t, seed, func(r *stepRun) { r.isolateUnderFrequentOrders(delay) })
 	return maxMiss
 }
 
@@ -269,19 +307,16 @@ func TestIsolatedMinorityBetweenFrequentOrdersCausesNoLastingError(t *testing.T)
 	}
 }
 
-// measureCutAfterElection is measureCutUnderFrequentOrders for an order of a new leader.
-func measureCutAfterElection(t *testing.T, seed uint64, delay time.Duration) time.Duration {
-	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
-		r.stopVoters([]*voter{r.findLeader().voter}, false)
-		r.runFor(2 * time.Second)
-		r.reverseOrder()
-		r.scheduleCut(delay, sweepDelay/2, true, true)
-	})
-	return maxMiss
+// cutAfterElection is cutUnderFrequentOrders for an order of a new leader.
+func (r *stepRun) cutAfterElection(delay time.Duration) {
+	r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+	r.stopVoters([]*voter{r.findLeader().voter}, false)
+	r.runFor(2 * time.Second)
+	r.reverseOrder()
+	r.scheduleCut(delay, sweepDelay/2, true, true)
 }
 
-// measureCutBetweenOrdersAfterElection is measureCutAfterElection without the periodic order of the next interval.
+// measureCutBetweenOrdersAfterElection measures cutAfterElection without the periodic order of the next interval.
 func measureCutBetweenOrdersAfterElection(t *testing.T, seed uint64, delay time.Duration) time.Duration {
 	_, maxMiss := runSteps(t, seed, func(r *stepRun) {
 		const interval = 450 * time.Millisecond
@@ -303,31 +338,47 @@ func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 	}
 }
 
+// hasLostAnswer reports whether a cut-off site has left the setpoint that it last acknowledged to the leader, because
+// the cut lost the acknowledgement of a later step or the confirmation of that one. Any lapse must have passed.
+func (r *stepRun) hasLostAnswer() bool {
+	control := r.findLeader().control
+	return slices.ContainsFunc(r.affected, func(h *siteHost) bool {
+		index, _ := control.State.FindSite(h.definition.ID)
+		status := &control.Contacts.Records[index].Status
+		hasLeft := (h.battery.ComputeState().Power - status.Setpoint).Abs() > h.definition.RatedPower/2000
+		return hasLeft && (h.applied.Setpoint != status.Setpoint || status.Statement.IsInDoubt)
+	})
+}
+
 // A site cannot tell a cut from a stall of the center, and keeps its step in both. The leader cannot tell whether the
-// cut has lost the envelope or its acknowledgement.
+// cut has lost the envelope or its acknowledgement. Only a run with such a loss, by a cut at most maxLossDelay after the
+// order, may have a lasting error.
 func TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease(t *testing.T) {
+	const ms = time.Millisecond
 	for name, test := range map[string]struct {
-		measure                      func(*testing.T, uint64, time.Duration) time.Duration
-		seedCount                    uint64
-		firstDelay, delayStep, limit time.Duration
-		affectedSeeds                []uint64
+		injectFault                                func(*stepRun, time.Duration)
+		seedCount                                  uint64
+		firstDelay, delayStep, maxLossDelay, limit time.Duration
 	}{
-		"cut":       {measureCutUnderFrequentOrders, 8, 0, 20 * time.Millisecond, 2 * time.Second, []uint64{0, 1, 2}},
-		"isolation": {measureIsolationUnderFrequentOrders, 4, 0, 0, 3 * time.Second, []uint64{2}},
-		"election": {
-			measureCutAfterElection, 10, 30 * time.Millisecond, 10 * time.Millisecond, 2 * time.Second,
-			[]uint64{0, 1, 4, 5},
-		},
+		"cut":       {(*stepRun).cutUnderFrequentOrders, 8, 0, 20 * ms, 40 * ms, 2 * time.Second},
+		"isolation": {(*stepRun).isolateUnderFrequentOrders, 4, 0, 0, 0, 3 * time.Second},
+		"election":  {(*stepRun).cutAfterElection, 10, 30 * ms, 10 * ms, 80 * ms, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
+			var lossCount uint64
 			for seed := range test.seedCount {
-				miss := test.measure(t, seed, test.firstDelay+time.Duration(seed)*test.delayStep)
-				if !slices.Contains(test.affectedSeeds, seed) {
-					require.Less(t, miss, test.limit, "seed %d", seed)
-					continue
-				}
-				require.Less(t, miss, lease.Duration+test.limit, "seed %d: the error must end with the lease", seed)
+				limit, delay := test.limit, test.firstDelay+time.Duration(seed)*test.delayStep
+				_, miss := runSteps(t, seed, func(r *stepRun) {
+					test.injectFault(r, delay)
+					r.scheduleAfter(nil, 3*time.Second, func() {
+						if delay <= test.maxLossDelay && r.hasLostAnswer() {
+							limit, lossCount = lease.Duration+test.limit, lossCount+1
+						}
+					})
+				})
+				require.Less(t, miss, limit, "seed %d", seed)
 			}
+			require.Less(t, lossCount, test.seedCount, "runs with a lost answer")
 		})
 	}
 }
@@ -394,7 +445,9 @@ func TestFaultSweep(t *testing.T) {
 	}
 	loads := map[string]func(*stepRun){
 		"isolated": (*stepRun).reverseOrder, "signal": (*stepRun).startSignal,
-		"frequent": (*stepRun).startFrequentOrders,
+		"frequent":   (*stepRun).startFrequentOrders,
+		"timeout1s":  func(r *stepRun) { r.startSignalSteps(time.Second) },
+		"timeout10s": func(r *stepRun) { r.startSignalSteps(10 * time.Second) },
 	}
 	for faultName, scheduleFault := range faults {
 		for loadName, startLoad := range loads {

@@ -38,11 +38,15 @@ func (s *simulation) stopScope() {
 	s.scheduleAfter(nil, s.drawDuration(max(s.faultsEnd.Sub(s.now), time.Second)), resumeScope)
 }
 
-// isInStoppedScope restates which sites a stop contains.
+// isInStoppedScope restates which sites a stop contains. While a move is pending, the stops of both groups apply.
 func (h *siteHost) isInStoppedScope(state *fleet.State) bool {
+	paths := []string{state.GetPath(h.index)}
+	if site := &state.Sites[h.index]; site.NextGroup != 0 {
+		paths = append(paths, state.GetGroupPath(site.NextGroup))
+	}
 	return slices.ContainsFunc(state.Stops.Open, func(stop fleet.Stop) bool {
-		return stop.Scope.SiteID == h.definition.ID ||
-			stop.Scope.SiteID == "" && tracking.ContainsPath(stop.Scope.Path, state.GetPath(h.index))
+		return stop.Scope.SiteID == h.definition.ID || stop.Scope.SiteID == "" &&
+			slices.ContainsFunc(paths, func(path string) bool { return tracking.ContainsPath(stop.Scope.Path, path) })
 	})
 }
 

@@ -118,6 +118,10 @@ func (s *simulation) drawSiteHost() *siteHost {
 func (s *simulation) startSite(h *siteHost, battery siteconfig.Battery) {
 	battery.Capacity, battery.RatedPower = h.definition.Capacity, h.definition.RatedPower
 	battery.ResponseDelayMillis = max(battery.ResponseDelayMillis, s.responseDelay.Milliseconds())
+	if s.profile.hasSlowInverters {
+		delays := inverterDelays[len(s.sites)%len(inverterDelays)]
+		battery.ResponseDelayMillis, h.statedStartDelay = delays.actual.Milliseconds(), delays.stated
+	}
 	var err error
 	h.battery, err = simulated.New(simulated.Config{
 		SiteID:        h.definition.ID,
@@ -128,6 +132,7 @@ func (s *simulation) startSite(h *siteHost, battery siteconfig.Battery) {
 		SaveState: func(next simulated.State) error {
 			if h.battery != nil {
 				h.checkBatteryChange(next)
+				h.scheduleRampStep(next)
 			}
 			return nil
 		},

@@ -50,6 +50,7 @@ func (o *Operator) RecordAwards(ctx context.Context) error {
 		}
 		if award.Total.Precision != nil {
 			report.Precision = *award.Total.Precision
+			report.PrecisionLow, report.PrecisionHigh = *award.Total.PrecisionLow, *award.Total.PrecisionHigh
 		}
 		for _, base := range award.Bases {
 			report.Bases = append(report.Bases,

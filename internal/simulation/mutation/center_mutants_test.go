@@ -84,7 +84,20 @@ var centerMutants = []mutant{
 		[]replacement{{"center/readreplica/replica.go", " || !r.viewStartedAt.After(requestedAt)", ""}}},
 	{"D3 a renewal waits although the lease does not cover the next report",
 		detector{"center/siteserver", "TestRenewalWaitsForAReceiptOnlyWhileTheLeaseCoversTheNextReport", "wire.Probe"},
-		[]replacement{{"center/session/outbox.go", "Sequence+lease.MaxAnchorLag", "Sequence+9"}}},
+		[]replacement{{"center/session/renewal.go", "Sequence+lease.MaxAnchorLag", "Sequence+3*lease.MaxAnchorLag"}}},
+	{
+		"D3 a renewal is unanswered although the lease does not cover the newest report",
+		detector{
+			"center/siteserver",
+			"TestRenewalWaitsForAReceiptOnlyWhileTheLeaseCoversTheNextReport",
+			"older anchor",
+		},
+		[]replacement{{
+			"center/session/renewal.go",
+			", status.Anchor.Sequence > lastCovered:\n\t\treturn renewalAnswered\n\tcase status.Anchor.Sequence ==",
+			":\n\t\treturn renewalAnswered\n\tcase status.Anchor.Sequence >=",
+		}},
+	},
 	{"D2 node confirms no step",
 		detector{"simulation/dst", "TestStallSoonAfterAnOrderKeepsIt", "is not less than"},
 		[]replacement{{"center/session/ingest.go", "if status.AwaitsConfirmation {", "if false {"}}},

@@ -14,6 +14,9 @@ var claimMutants = []mutant{
 	{"D4 a short schedule is never at risk", expectClaimFailure("sale_risk_unreported"), []replacement{
 		{"control/round/risks.go", "command.SetsRisks, command.Risks = true, risks", ""},
 	}},
+	{"D4 a schedule that lacks power counts as delivered", expectClaimFailure("sale_overcredited"), []replacement{
+		{"control/position/delivery.go", "missing := sum.due - power", "missing := 0 * power"},
+	}},
 	{"D1 a raise charges against orders only at its deadline", expectClaimFailure("raise_late"), []replacement{{
 		"control/round/raises.go", "remaining <= fleet.ForcedChargeMargin || isUrgent",
 		"remaining <= 0 && (isUrgent || true)",

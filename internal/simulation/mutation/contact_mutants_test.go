@@ -17,7 +17,7 @@ var contactMutants = []mutant{
 	},
 	{"E5 a node's delay counts as its sites' silence",
 		detector{"simulation/dst", "TestSlowGatewaysCauseNoRefusal", "is refused"},
-		[]replacement{{"control/contact/watermark.go", "watermark.node == record.Node", "false"}}},
+		[]replacement{{"control/contact/watermark.go", "w.findNode(record.Node);", "w.findNode(0);"}}},
 	{"E5 a lost node excuses its sites' silence",
 		detector{"control/contact", "TestLostOrHungNodeExcusesNoSilence", "sends no batch"},
 		[]replacement{{"control/contact/watermark.go", " || link.isLost() && !e.isLostToOverload(link, now)", ""}}},

@@ -49,7 +49,12 @@ var groupMutants = []mutant{
 		"restricted token exceeds its power with several trades",
 		detector{"center/api", "TestRestrictedTokenBoundsTheSumOfItsTrades", "An error is expected"},
 		[]replacement{
-			{"control/fleet/token_limits.go", "append(others, trade.claims...)", "append(others[:0], trade.claims...)"},
+			{"control/fleet/token_limits.go", "return actor == token.Name", "return false"},
 		},
+	},
+	{
+		"restricted token's order offsets a later trade beyond its power",
+		detector{"control/fleet", "TestLaterInnerTradeCancelsARestrictedOrderOnlyBeyondItsMaximum", "Not equal"},
+		[]replacement{{"control/fleet/token_limits.go", "slices.Min(powers)-inner.Max", "slices.Min(powers)"}},
 	},
 }

@@ -78,8 +78,8 @@ var ledgerMutants = []mutant{
 		[]replacement{
 			{
 				"control/escrow/ledger.go",
-				"isRaise := share > row.Granted",
-				"isRaise := share > row.Granted; l.updateRow(site, func(r *Row) { r.Confirmed = min(r.Confirmed, share) })",
+				"isIncrease := share > row.Granted",
+				"isIncrease := share > row.Granted; l.updateRow(site, func(r *Row) { r.Confirmed = min(r.Confirmed, share) })",
 			},
 			{"control/allocator/lower.go", "l.grants[index] = b.share", "l.grants[index] = b.share / 2"},
 		},

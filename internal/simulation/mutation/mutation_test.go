@@ -30,6 +30,7 @@ var runsMutants = flag.Bool("mutants", false, "compile and test every mutant")
 // Mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach
 // it.
 var allMutants = slices.Concat(
+	authorityMutants,
 	awardMutants,
 	callMutants,
 	centerMutants,

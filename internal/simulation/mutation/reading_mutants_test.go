@@ -4,7 +4,7 @@ package mutation
 var readingMutants = []mutant{
 	{"T1 reading is decoded against another base",
 		detector{"storage/telemetry", "TestSuccessorOfAnotherBaseIsNotSaved", "unmatched submissions"},
-		[]replacement{{"storage/telemetry/store.go", "base.computeChecksum() == checksum && ", ""}},
+		[]replacement{{"storage/telemetry/apply.go", "base.computeChecksum() == checksum && ", ""}},
 	},
 	{"T1 skipped reading is confirmed",
 		detector{"storage/telemetry", "TestLiveReadingsAreExactWhateverHappensToTheirEntries", "readings.*: expected"},

@@ -169,6 +169,8 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		sendInitial = s.setLimits(ctx, event)
 	case scenario.Stop:
 		sendInitial = s.startStops(ctx, event)
+	case scenario.ReplaceAuthority:
+		recordFailure(s.operator.Recorder, "authority", s.replaceAuthority(ctx))
 	case scenario.RetireSites, scenario.RevokeSites:
 		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
 			decommission := history.Decommission{

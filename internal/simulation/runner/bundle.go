@@ -124,9 +124,10 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 			config.Addresses{Peer: getAddress(0), Site: getAddress(1), API: getAddress(2)},
 		)
 	}
-	bundle.SiteMachines, err = source.DivideFleet(layout.SiteMachineCount)
-	if err != nil {
-		return nil, err
+	if !source.Fleet.IsSynthetic {
+		if bundle.SiteMachines, err = source.DivideFleet(layout.SiteMachineCount); err != nil {
+			return nil, err
+		}
 	}
 	bundle.Collector, err = collector.NewConfig(layout.CollectorAddress)
 	return bundle, err
@@ -138,10 +139,14 @@ func checkDistributable(source *scenario.Scenario, layout Layout) error {
 			"commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine",
 		)
 	}
-	if source.Fleet.IsSynthetic || source.Network.RoutesCuts {
-		return errors.New("fleet.synthetic and network.routed_cuts work only on one machine")
+	if source.Fleet.IsSynthetic != (layout.SiteMachineCount == 0) {
+		return fmt.Errorf("--site-machines is %d, expected 0 with fleet.synthetic and a positive number without it",
+			layout.SiteMachineCount)
 	}
-	if source.Network.RelaysPackets() && !layout.HasExternalNetwork {
+	if source.Network.RoutesCuts {
+		return errors.New("network.routed_cuts works only on one machine")
+	}
+	if source.RelaysPackets() && !layout.HasExternalNetwork {
 		return errors.New("network.loss_percent works only on one machine; apply it yourself, with --external-network")
 	}
 	for index, event := range source.Events {
@@ -162,6 +167,9 @@ func checkDistributable(source *scenario.Scenario, layout Layout) error {
 func isAppliedByLeader(event scenario.Event) bool {
 	return event.Trigger != "" && !event.Action.IsRequest()
 }
+
+// IsSynthetic reports whether the bundle's sites run inside its gateways.
+func (b *Bundle) IsSynthetic() bool { return b.plan.Fleet.IsSynthetic }
 
 // ReadBundle reads the bundle in directory.
 func ReadBundle(directory string) (*Bundle, error) {

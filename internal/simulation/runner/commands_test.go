@@ -21,6 +21,14 @@ import (
 // trigger fires only if they elect a leader within 2 s of their restart.
 func TestEveryActionKeepsEveryPromise(t *testing.T) { runSmallScenarios(t, "every-action") }
 
+// Each of these has 200 sites and uses over half a core, so they run one at a time.
+func TestLargerScenariosKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"overlapping-faults", "stopped-controllers", "unobservable-sites"} {
+		t.Run(name, func(t *testing.T) { checkScenario(t, name) })
+	}
+}
+
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	runSmallScenarios(
@@ -34,15 +42,23 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 		"maintenance",
 		"stop",
 		"limits",
+		"authority",
 		"lossy-link",
-		"overlapping-faults",
 		"second-restart",
-		"stopped-controllers",
-		"unobservable-sites",
 	)
 }
 
 func runSmallScenarios(t *testing.T, names ...string) {
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkScenario(t, name)
+		})
+	}
+}
+
+// checkScenario runs the file name of scenarios/small.
+func checkScenario(t *testing.T, name string) {
 	if testing.Short() {
 		t.Skip("each scenario runs in real time for up to 90 s")
 	}
@@ -52,46 +68,41 @@ func runSmallScenarios(t *testing.T, names ...string) {
 			t.Errorf("%d processes outlived their runs", count)
 		}
 	})
-	for _, name := range names {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			path, outputDirectory := filepath.Join(moduleRoot, "scenarios", "small", name+".yaml"), t.ArtifactDir()
-			source, err := scenario.ReadFile(path)
-			require.NoError(t, err)
-			runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory)
-			if name == "mass-reconnect" {
-				scanHistory(t, outputDirectory, func(record history.Record) {
-					if record.Fallback != nil && !strings.HasPrefix(record.Site, "north-") {
-						t.Errorf("site %q is in fallback although it was not cut off", record.Site)
-					}
-				})
-			}
-
-			data, err := os.ReadFile(filepath.Join(outputDirectory, "report.json"))
-			require.NoError(t, err)
-			var report struct {
-				SiteCount int                 `json:"site_count"`
-				Delivery  struct{ Count int } `json:"delivery_latency_ms"`
-				Readings  struct{ Stored int }
-				Windows   []json.RawMessage
-				Awards    []struct{ Precision float64 }
-			}
-			require.NoError(t, json.Unmarshal(data, &report))
-			hasDelivery := report.Delivery.Count > 0
-			if name == "award" { // It has no order.
-				hasDelivery = len(report.Awards) == 1 && report.Awards[0].Precision > 0
-			}
-			if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) ||
-				!hasDelivery ||
-				report.Readings.Stored == 0 {
-				t.Errorf(
-					"expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s",
-					source.Fleet.CountSites(),
-					len(source.Events),
-					data,
-				)
+	path, outputDirectory := filepath.Join(moduleRoot, "scenarios", "small", name+".yaml"), t.ArtifactDir()
+	source, err := scenario.ReadFile(path)
+	require.NoError(t, err)
+	runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory)
+	if name == "mass-reconnect" {
+		scanHistory(t, outputDirectory, func(record history.Record) {
+			if record.Fallback != nil && !strings.HasPrefix(record.Site, "north-") {
+				t.Errorf("site %q is in fallback although it was not cut off", record.Site)
 			}
 		})
+	}
+
+	data, err := os.ReadFile(filepath.Join(outputDirectory, "report.json"))
+	require.NoError(t, err)
+	var report struct {
+		SiteCount int                 `json:"site_count"`
+		Delivery  struct{ Count int } `json:"delivery_latency_ms"`
+		Readings  struct{ Stored int }
+		Windows   []json.RawMessage
+		Awards    []struct{ Precision float64 }
+	}
+	require.NoError(t, json.Unmarshal(data, &report))
+	hasDelivery := report.Delivery.Count > 0
+	if name == "award" { // It has no order.
+		hasDelivery = len(report.Awards) == 1 && report.Awards[0].Precision > 0
+	}
+	if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) ||
+		!hasDelivery ||
+		report.Readings.Stored == 0 {
+		t.Errorf(
+			"expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s",
+			source.Fleet.CountSites(),
+			len(source.Events),
+			data,
+		)
 	}
 }
 

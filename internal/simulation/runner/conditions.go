@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/simulation/deployment"
@@ -13,9 +15,26 @@ import (
 )
 
 const (
-	pollInterval = 100 * time.Millisecond
-	sitePageSize = 2_000
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
+	sitePageSize     = 2_000
 )
+
+// progressKey is the context key of a function that takes the state of a long step.
+type progressKey struct{}
+
+// announceWaits returns a context under which each wait announces its state every progressInterval.
+func announceWaits(ctx context.Context, announce func(state string)) context.Context {
+	limiter := &rate.Sometimes{Interval: progressInterval}
+	limiter.Do(func() {})
+	return context.WithValue(ctx, progressKey{}, func(state string) { limiter.Do(func() { announce("  " + state) }) })
+}
+
+func reportProgress(ctx context.Context, state string) {
+	if report, exists := ctx.Value(progressKey{}).(func(string)); exists {
+		report(state)
+	}
+}
 
 // waitUntil polls check until it returns nil. If ctx ends first, it returns the last error from before then.
 func waitUntil(ctx context.Context, check func() error) error {
@@ -25,6 +44,7 @@ func waitUntil(ctx context.Context, check func() error) error {
 func pollUntil(ctx context.Context, interval time.Duration, check func() error) error {
 	err := check()
 	for err != nil {
+		reportProgress(ctx, err.Error())
 		if !load.SleepUntil(ctx, clock.Now().Add(interval)) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}

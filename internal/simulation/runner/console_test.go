@@ -116,7 +116,8 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser.WaitForText(`Restart node \d (?!and)`)
 	browser.ClickText("Heal north")
 	browser.WaitForText("north 12 / 12")
-	webtest.RunAction(browser, chromedp.Click(`//button[starts-with(., "Restart node")]`))
+	browser.ClickText(webtest.RunAction(browser,
+		chromedp.Evaluate[string](`document.body.innerText.match(/Restart node \d/)[0]`)))
 	browser.WaitForText("Follower .* Follower")
 	browser.ClickText("Dispatch")
 	// The order ran across the failover. Its full energy is 3 kWh.

@@ -36,6 +36,8 @@ type Machine struct {
 	*Bundle
 	// Executable is the path of zephra. OutputDirectory is an absolute path, and receives the history and the logs.
 	Executable, OutputDirectory string
+	// Profiles is deployment.Tracing.Profiles.
+	Profiles string
 	// Announce is called before each stage.
 	Announce func(stage string)
 }
@@ -71,6 +73,7 @@ func (m *Machine) runPart(
 		Executable:       m.Executable,
 		Directory:        filepath.Join(m.OutputDirectory, name),
 		HistoryDirectory: m.getHistoryDirectory(),
+		Tracing:          deployment.Tracing{IsForced: true, Profiles: m.Profiles},
 		Cluster:          &m.Cluster,
 	})
 	if err != nil {
@@ -151,7 +154,7 @@ func waitForStart(ctx context.Context, target *deployment.Deployment, interval t
 func (m *Machine) UploadHistory(ctx context.Context) error {
 	lock, err := m.lockOutputDirectory(syscall.LOCK_EX)
 	if err != nil {
-		return fmt.Errorf("stop zephra sim sites before the upload: %w", err)
+		return fmt.Errorf("stop zephra sim sites, or a gateway with synthetic sites, before the upload: %w", err)
 	}
 	defer lock.Close()
 	return m.Collector.UploadHistory(ctx, m.getHistoryDirectory())

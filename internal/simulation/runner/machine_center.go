@@ -2,10 +2,12 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +32,17 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 	if err != nil {
 		return fmt.Errorf("find the network interface of node %d: %w", nodeIndex, err)
 	}
+	hasSites := m.IsSynthetic() && nodeIndex >= m.plan.Replicas
+	if hasSites {
+		if isRestart {
+			return errors.New("a gateway with synthetic sites cannot be restarted, because it holds their batteries")
+		}
+		lock, err := m.lockOutputDirectory(syscall.LOCK_SH)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	// Each start has its own files, so a replacement machine does not overwrite the upload of its predecessor.
 	name := fmt.Sprintf("center_%d_%08x", nodeIndex, rand.Uint32())
 	return m.supervisePart(
@@ -40,12 +53,21 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 			m.Announce(fmt.Sprintf("running node %d of %d", nodeIndex, len(target.Nodes)))
 			node := target.Nodes[nodeIndex]
 			node.SetDataDirectory(dataDirectory)
+			if hasSites {
+				target.Plan = m.plan
+				if err := target.ConfigureSyntheticSites([]int{nodeIndex - m.plan.Replicas}); err != nil {
+					return err
+				}
+			}
 			if err := target.StartNode(node); err != nil {
 				return err
 			}
 			group, ctx := errgroup.WithContext(ctx)
 			if !isRestart && nodeIndex < m.plan.Replicas {
 				group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
+			}
+			if hasSites {
+				group.Go(func() error { return m.runSyntheticSites(ctx, target, recorder) })
 			}
 			recordUsage(ctx, node, nodeIndex, readTraffic, recorder)
 			return group.Wait()

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/simulation/collector"
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/scenario"
@@ -17,16 +18,20 @@ import (
 
 // RegisterSites waits for every node, adds the fleet, and waits until every site is leased.
 func (m *Machine) RegisterSites(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, setupStepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, getSetupTimeout(m.plan))
 	defer cancel()
 	return m.runPart(
 		"register",
 		scenario.Machine{},
 		func(target *deployment.Deployment, recorder history.Recorder) error {
 			target.Plan = m.plan
+			ctx := announceWaits(ctx, m.Announce)
 			recordMembers(recorder, m.plan)
 			m.Announce(fmt.Sprintf("adding %d sites", len(m.plan.Sites)))
 			if err := addSites(ctx, target); err != nil {
+				return err
+			}
+			if err := m.publishMilestone(ctx, collector.SitesAdded); err != nil {
 				return err
 			}
 			m.Announce("waiting until every site is leased")
@@ -45,7 +50,7 @@ func (m *Machine) RunLoad(ctx context.Context) error {
 		target.Plan = new(*m.plan)
 		target.Plan.Outages = nil
 		m.Announce(fmt.Sprintf("allocating a commitment of %g MWh", m.plan.CommitmentMWh))
-		setupContext, cancel := context.WithTimeout(ctx, setupStepTimeout)
+		setupContext, cancel := context.WithTimeout(announceWaits(ctx, m.Announce), getSetupTimeout(m.plan))
 		defer cancel()
 		if _, err := target.Client.UpdateSettings(setupContext, newSettingsUpdate(m.plan.Scenario)); err != nil {
 			return err
@@ -64,6 +69,7 @@ func (m *Machine) RunLoad(ctx context.Context) error {
 			target,
 			recorder,
 			m.Announce,
+			func() error { return m.publishMilestone(ctx, collector.LoadStarted) },
 			func(index int) bool { return m.plan.Events[index].Action.IsRequest() },
 		)
 	})
@@ -83,7 +89,7 @@ func (m *Machine) MarkFault(eventIndex int, phase history.Phase, nodeIndexes []i
 	switch isFirst := phase == history.Phases[0]; {
 	case !slices.Contains(history.Phases[:], phase):
 		return fmt.Errorf("phase is %q, expected one of %v", phase, history.Phases)
-	case event.Action.IsRequest() || isAppliedByLeader(event):
+	case event.Action.IsRequest() || isAppliedByLeader(event) || m.isAppliedByGateways(event):
 		return fmt.Errorf("events[%d] (%s) is applied by the run itself and takes no mark", eventIndex, event.Action)
 	case (isFirst && event.Replica != "") != (len(nodeIndexes) > 0):
 		return fmt.Errorf(

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/simulation/deployment"
 )
 
@@ -37,13 +38,16 @@ func (r *readBack) recordSites(ctx, retryContext context.Context, sites []client
 		func(batch []client.Site) error {
 			var stored []client.MeterData
 			err := waitUntil(retryContext, func() error {
+				if err := r.readMissingStatuses(ctx, batch); err != nil {
+					return err
+				}
 				newest, err := r.readSites(ctx, batch)
 				if err != nil {
 					return err
 				}
 				stored = newest
 				for index := range batch {
-					err = cmp.Or(err, r.checkDrained(ctx, &batch[index], stored[index].Runs))
+					err = cmp.Or(err, r.checkDrained(&batch[index], stored[index].Runs))
 				}
 				return err
 			})
@@ -137,19 +141,34 @@ func (r *readBack) recordMeterData(data *client.MeterData) {
 	r.recorder.Append(history.Record{Time: now, Site: data.SiteID, Stored: stored})
 }
 
+// readMissingStatuses reads the sites without a live status again: one that has just moved shows none until its clock is
+// known. A live status precedes the commit of its reading, so it then waits for lease.ReportInterval.
+func (r *readBack) readMissingStatuses(ctx context.Context, sites []client.Site) error {
+	var delay time.Duration
+	for index := range sites {
+		if site := &sites[index]; site.Reading == nil && !r.isDecommissioned(site) {
+			newest, err := r.voters[0].Client.GetSite(ctx, site.ID)
+			if err != nil {
+				return fmt.Errorf("get site %s, which had no live status: %w", site.ID, err)
+			}
+			if site.Reading = newest.Reading; site.Reading != nil {
+				delay = lease.ReportInterval
+			}
+		}
+	}
+	time.Sleep(delay)
+	return nil
+}
+
+func (r *readBack) isDecommissioned(site *client.Site) bool {
+	return r.revoked[site.ID] || site.Lease == client.LeaseRetired
+}
+
 // checkDrained requires every reading of a site's current boot up to its live status, unless the site was
 // decommissioned. A backlog is sent oldest first, so the readings of earlier boots precede those.
-// If site has no live status, it is read again: a site that has just moved shows none until its clock is known.
-func (r *readBack) checkDrained(ctx context.Context, site *client.Site, runs []client.MeterRun) error {
-	if r.revoked[site.ID] || site.Lease == client.LeaseRetired {
+func (r *readBack) checkDrained(site *client.Site, runs []client.MeterRun) error {
+	if r.isDecommissioned(site) {
 		return nil
-	}
-	if site.Reading == nil {
-		newest, err := r.voters[0].Client.GetSite(ctx, site.ID)
-		if err != nil {
-			return fmt.Errorf("get site %s, which had no live status: %w", site.ID, err)
-		}
-		site.Reading = newest.Reading
 	}
 	live := site.Reading
 	if live == nil {

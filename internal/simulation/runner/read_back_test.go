@@ -20,11 +20,16 @@ func TestReadBackWaitsForALiveStatusAndItsReadings(t *testing.T) {
 	listed, err := operator.GetSite(t.Context(), spec.ID)
 	require.NoError(t, err)
 	reader := readBack{voters: []*deployment.Node{{Client: operator}}}
-	require.ErrorContains(t, reader.checkDrained(t.Context(), &listed, nil), "has no live status")
+	sites := []client.Site{listed}
+	require.NoError(t, reader.readMissingStatuses(t.Context(), sites))
+	require.ErrorContains(t, reader.checkDrained(&sites[0], nil), "has no live status")
 
 	cluster.ReportSite(0, 500_000, 0)
 	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Anchor.Sequence = 2 })
-	require.ErrorContains(t, reader.checkDrained(t.Context(), &listed, nil), "0 of the 2 readings")
-	stored := client.MeterRun{BootID: listed.Reading.BootID, FirstSequence: 1, Charge: make([]client.WattHours, 2)}
-	require.NoError(t, reader.checkDrained(t.Context(), &listed, []client.MeterRun{stored}))
+	require.NoError(t, reader.readMissingStatuses(t.Context(), sites))
+	// A status that is newer than the stored readings must not count against them.
+	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Anchor.Sequence = 3 })
+	require.ErrorContains(t, reader.checkDrained(&sites[0], nil), "0 of the 2 readings")
+	stored := client.MeterRun{BootID: sites[0].Reading.BootID, FirstSequence: 1, Charge: make([]client.WattHours, 2)}
+	require.NoError(t, reader.checkDrained(&sites[0], []client.MeterRun{stored}))
 }

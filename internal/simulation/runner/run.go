@@ -45,14 +45,13 @@ func Run(
 		return err
 	}
 	options.Executable, options.ProductDirectory = programs.Executable, programs.ProductDirectory
+	options.Tracing = programs.Tracing
 	writer, err := history.OpenWriter(filepath.Join(options.HistoryDirectory, runnerHistoryName))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	if !plan.Fleet.IsSynthetic {
-		recordMembers(writer, plan)
-	}
+	recordMembers(writer, plan)
 
 	announce("writing certificates and configuration")
 	target, err := deployment.Prepare(plan, options)
@@ -72,10 +71,13 @@ func Run(
 	}
 	defer group.Wait()
 	defer stopUsage()
-	return measureRun(ctx, target, writer, announce, includeAllEvents)
+	return measureRun(ctx, target, writer, announce, func() error { return nil }, includeAllEvents)
 }
 
 func recordMembers(recorder history.Recorder, plan *scenario.Setup) {
+	if plan.Fleet.IsSynthetic {
+		return
+	}
 	for _, site := range plan.Sites {
 		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
 			Region:        site.Region,
@@ -94,6 +96,7 @@ func measureRun(
 	target *deployment.Deployment,
 	recorder history.Recorder,
 	announce func(stage string),
+	publishStart func() error,
 	includeEvent func(index int) bool,
 ) error {
 	plan := target.Plan
@@ -119,6 +122,9 @@ func measureRun(
 		run.Cohorts = plan.Cohorts
 	}
 
+	if err := publishStart(); err != nil {
+		return err
+	}
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
 	run.Start = clock.Now()
 	run.StartUnixMilli = operator.Calendar.ReadWall().UnixMilli()

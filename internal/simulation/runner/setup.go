@@ -18,12 +18,17 @@ import (
 )
 
 const (
-	// setupStepTimeout bounds each step of Launch.
-	setupStepTimeout = 5 * time.Minute
+	// setupStepTimeout bounds each step of Launch, for each sitesPerSetupTimeout sites.
+	setupStepTimeout     = 5 * time.Minute
+	sitesPerSetupTimeout = 500_000
 	// contingencyTimeout bounds the wait for the first contingency, which the fleet may be too small to meet.
 	contingencyTimeout = 10 * time.Second
 	addSitesBatchSize  = 10_000
 )
+
+func getSetupTimeout(plan *scenario.Setup) time.Duration {
+	return setupStepTimeout * time.Duration(max(len(plan.Sites)/sitesPerSetupTimeout, 1))
+}
 
 // Launch starts a prepared deployment and returns once its commitment is confirmed and its batteries
 // have their initial headroom. It calls announce before each step, and fails if a process exits.
@@ -47,7 +52,7 @@ func Launch(ctx context.Context, target *deployment.Deployment, announce func(st
 		{fmt.Sprintf("allocating a commitment of %g MWh", target.Plan.CommitmentMWh), allocateCommitment},
 	} {
 		announce(step.name)
-		stepContext, cancelStep := context.WithTimeout(ctx, setupStepTimeout)
+		stepContext, cancelStep := context.WithTimeout(announceWaits(ctx, announce), getSetupTimeout(target.Plan))
 		err := step.run(stepContext, target)
 		cancelStep()
 		if err != nil {
@@ -69,14 +74,17 @@ func addSites(ctx context.Context, target *deployment.Deployment) error {
 	if err := waitUntil(ctx, func() error { return checkNodes(ctx, target) }); err != nil {
 		return err
 	}
+	addedCount := 0
 	for batch := range slices.Chunk(target.Plan.Sites, addSitesBatchSize) {
 		specs := make([]client.SiteSpec, len(batch))
 		for index, site := range batch {
 			specs[index] = site.SiteSpec
 		}
 		if _, err := target.Client.AddSites(ctx, specs); err != nil {
-			return fmt.Errorf("add sites: %w", err)
+			return fmt.Errorf("add sites after the first %d: %w", addedCount, err)
 		}
+		addedCount += len(batch)
+		reportProgress(ctx, fmt.Sprintf("%d sites are added", addedCount))
 	}
 	return target.Client.Connect(ctx)
 }
@@ -137,7 +145,8 @@ func waitForCommitment(ctx context.Context, target *deployment.Deployment, inter
 		}
 		if status.Settings.Commitment != scenario.ConvertMWh(target.Plan.CommitmentMWh) ||
 			status.CommitmentState != client.StateEnforced {
-			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
+			return fmt.Errorf("sites have confirmed %.3f of %.3f granted MWh, and %d are leased",
+				status.EnforcedReserve.MWh(), status.GrantedReserve.MWh(), status.LeasedCount)
 		}
 		confirmedAt = cmp.Or(confirmedAt, clock.Now())
 		if !status.Contingency.Met && clock.Now() < confirmedAt.Add(contingencyTimeout) {

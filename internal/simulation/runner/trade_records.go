@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -53,10 +54,11 @@ func recordAlarms(ctx context.Context, operator *load.Operator) {
 		for _, alarm := range list.Alarms {
 			if strings.HasPrefix(alarm.Name, "schedule_") || strings.HasPrefix(alarm.Name, "award_") ||
 				strings.HasSuffix(alarm.Name, "_slow") {
-				alarms.Active = append(alarms.Active, history.Alarm{Name: alarm.Name, Message: alarm.Message})
+				alarms.Active = append(alarms.Active,
+					history.Alarm{Name: alarm.Name, Message: alarm.Message, SubjectIDs: alarm.SubjectIDs})
 			}
 		}
-		if previous == nil || err == nil && !slices.Equal(alarms.Active, previous.Active) {
+		if previous == nil || err == nil && !reflect.DeepEqual(alarms, previous) {
 			operator.Recorder.Append(history.Record{Time: clock.Now(), Alarms: alarms})
 			previous = alarms
 		}

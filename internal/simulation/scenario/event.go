@@ -37,13 +37,14 @@ const (
 	RetireSites      Action = "retire_sites"
 	RevokeSites      Action = "revoke_sites"
 	Rebalance        Action = "rebalance"
+	ReplaceAuthority Action = "replace_authority"
 )
 
 // IsRequest reports whether the action is an operator request, as opposed to a fault.
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
 		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RaiseReserve, DrainSites,
-		CapacityAward, Stop, Limit, RetireSites, RevokeSites, Rebalance,
+		CapacityAward, Stop, Limit, RetireSites, RevokeSites, Rebalance, ReplaceAuthority,
 	}, a)
 }
 
@@ -150,6 +151,16 @@ type Event struct {
 	EachGroup      bool     `yaml:"each_group"`
 	// Position is where a cut lies on the link, from 0 at the center to 1 at the site.
 	Position *float64 `yaml:"position"`
+}
+
+// CountEvents returns the number of events with action.
+func (s *Scenario) CountEvents(action Action) (count int) {
+	for index := range s.Events {
+		if s.Events[index].Action == action {
+			count++
+		}
+	}
+	return count
 }
 
 // SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.

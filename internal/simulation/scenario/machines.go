@@ -15,6 +15,9 @@ type Machine struct {
 // DivideFleet divides the site processes over machineCount machines. No machine has sites of two
 // regions, so a cut of machines can be a cut of a region.
 func (s *Scenario) DivideFleet(machineCount int) ([]Machine, error) {
+	if s.CountEvents(ReplaceAuthority) > 0 {
+		return nil, fmt.Errorf("action %s needs a run on one machine", ReplaceAuthority)
+	}
 	totalSiteCount, sitesPerProcess := s.Fleet.CountSites(), s.Fleet.SitesPerProcess
 	var machines []Machine
 	firstSite := 0

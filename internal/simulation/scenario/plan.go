@@ -152,12 +152,12 @@ func drawCapacities(distribution Lognormal, count int, random *rand.Rand) []unit
 		capacities[index] = 1 + cumulative - assigned
 		assigned = cumulative
 	}
-	raiseSmallCapacities(capacities)
+	increaseSmallCapacities(capacities)
 	return capacities
 }
 
-// raiseSmallCapacities raises every capacity to minCapacity and keeps the sum, at the expense of the first sites.
-func raiseSmallCapacities(capacities []units.WattHours) {
+// increaseSmallCapacities raises every capacity to minCapacity and keeps the sum, at the expense of the first sites.
+func increaseSmallCapacities(capacities []units.WattHours) {
 	var deficit units.WattHours
 	for _, capacity := range capacities {
 		deficit += max(minCapacity-capacity, 0)

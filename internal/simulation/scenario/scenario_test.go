@@ -40,6 +40,7 @@ func TestParseNamesInvalidField(t *testing.T) {
 		{minimalFile + "churn: {outage: [1s, 2s, 3s]}", "line 3: expected [min, max]"},
 		{minimalFile + "events: [{action: reboot}]", `events[0]: action is "reboot"`},
 		{minimalFile + "events: [{at: 101s, action: rebalance}]", "at is 1m41s"},
+		{minimalFile + "events: [{action: replace_authority}, {action: replace_authority}]", "authority is 2"},
 		{minimalFile + "events: [{action: order}]", "requires parameter power_mw"},
 		{minimalFile + "events: [{action: rebalance, disk: empty}]", "has no parameter disk"},
 		{minimalFile + "events: [{action: step_clock, offset: 1s}]", "exactly one"},

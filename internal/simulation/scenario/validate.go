@@ -61,11 +61,12 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 		required: []string{"percent"},
 		optional: []string{"region", "sites", "each_group", "default_percent", "start", "later_percent"},
 	},
-	FailBatteries: {required: []string{"sites"}},
-	Blackout:      {required: []string{"sites", "load_percent"}},
-	RetireSites:   {required: []string{"sites"}},
-	RevokeSites:   {required: []string{"sites"}},
-	Rebalance:     {},
+	FailBatteries:    {required: []string{"sites"}},
+	Blackout:         {required: []string{"sites", "load_percent"}},
+	RetireSites:      {required: []string{"sites"}},
+	RevokeSites:      {required: []string{"sites"}},
+	Rebalance:        {},
+	ReplaceAuthority: {},
 }
 
 // Validate returns an error that names every invalid field.
@@ -92,6 +93,7 @@ func (s *Scenario) Validate() error {
 		s.validateSynthetic(),
 		s.validateRoutedCuts(),
 		checkBounds("the number of events", len(s.Events), 0, maxEventCount),
+		checkBounds("the number of events with action replace_authority", s.CountEvents(ReplaceAuthority), 0, 1),
 	}
 	if meanOutage := (s.Churn.Outage.Min + s.Churn.Outage.Max) / 2; meanOutage > 0 {
 		outageCount := scaleCount(s.Fleet.CountSites(), s.Churn.OfflinePercent) * int(s.Duration/meanOutage)

@@ -16,8 +16,6 @@ const (
 	awardTolerance = 0.02
 	// maxAwardDelay is the time in which the center must end a curtailment, or name an award that lacks power.
 	maxAwardDelay = 10 * time.Second
-	// precisionTolerance is the least difference between a reported and a true precision that is a violation.
-	precisionTolerance = 0.005
 )
 
 // CapacityAward is a saved award, with what the center has stated about it (C1).
@@ -115,6 +113,11 @@ type AwardOutcome struct {
 	// SignalWh and ErrorWh integrate magnitudes while a value is in force.
 	// HiddenWh is the part of ErrorWh that the center could not see.
 	SignalWh, ErrorWh, HiddenWh float64
+	// A call may displace the award for a cause that only the center knows. ErrorWh may then be too high by up to
+	// ErrorBelowWh, or too low by up to ErrorAboveWh.
+	ErrorBelowWh, ErrorAboveWh float64
+	// TimingWh bounds the part of ErrorWh that depends on the uncertain times of the target's steps.
+	TimingWh float64
 	// Mileage sums the magnitudes of the target's steps.
 	Mileage units.Watts
 	// Miss is the first time of over MaxOffTarget in which the scope was off its power, although the award had energy
@@ -125,15 +128,15 @@ type AwardOutcome struct {
 	// UnneededCurtailment is the longest time for which trades were curtailed beside enough power and energy, or by more
 	// than their power.
 	UnneededCurtailment time.Duration
-	// IsAlone is false if a call or another award applied at the same time.
-	IsAlone bool
+	// IsAlone is false if another award applied at the same time. HasCall is true if a call ran beside a value.
+	IsAlone, HasCall bool
 }
 
 // GetPrecision returns 1 less the mean absolute error over the mean absolute signal.
 func (o *AwardOutcome) GetPrecision() float64 { return max(1-o.ErrorWh/max(o.SignalWh, 1), 0) }
 
 // CheckDelivery returns an error unless the award was held against all lower claims, and only as far as it needed.
-// hasDisruption is true if a fault, a raise, a drain or a stop may have taken what it relied on.
+// hasDisruption is the result of Disruptions.Affects from its request to the end of its Miss.
 func (o *AwardOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
 	for _, value := range o.Values {
 		if !value.IsRefused && !value.IsUnknown && (value.Power > o.Up || value.Power < -o.Down) {
@@ -157,18 +160,6 @@ func (o *AwardOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
 	return nil
 }
 
-// CheckPrecision returns an error unless reported is the true precision. The center sees each step up to responseTime
-// late, and nothing of the time unobserved.
-func (o *AwardOutcome) CheckPrecision(reported float64, unobserved, responseTime time.Duration) error {
-	uncertainWh := float64(o.Mileage)*responseTime.Hours() + float64(o.Up+o.Down)*unobserved.Hours() + o.HiddenWh
-	tolerance := precisionTolerance + uncertainWh/max(o.SignalWh, 1)
-	if o.IsAlone && math.Abs(reported-o.GetPrecision()) > tolerance {
-		return fmt.Errorf("award %d has the reported precision %.4f, expected %.4f within %.4f",
-			o.ID, reported, o.GetPrecision(), tolerance)
-	}
-	return nil
-}
-
 // MeasureAward returns the outcome of award within window. result is that of Evaluate.
 func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interval) AwardOutcome {
 	scope, held := f.findScope(award.Region), award.getHeldTime()
@@ -180,7 +171,7 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 			firstCallAt = min(firstCallAt, claim.Request.Start)
 		}
 	}
-	outcome.IsAlone = firstCallAt >= held.End && !slices.ContainsFunc(f.Awards, func(other *CapacityAward) bool {
+	outcome.IsAlone = !slices.ContainsFunc(f.Awards, func(other *CapacityAward) bool {
 		return other != award && other.getHeldTime().getOverlap(held) > 0
 	})
 	var movedWh float64
@@ -190,23 +181,31 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 		curtailed, until := award.getCurtailedPower(t)
 		target, signal := scope.FindTarget(t), scope.getAwardValue(award, t)
 		value := signal.getHull().Low
-		outcome.Mileage += (target.Power - curtailed - previousTarget).Abs()
-		previousTarget = target.Power - curtailed
+		change := (target.Power - curtailed - previousTarget).Abs()
+		outcome.Mileage, previousTarget = outcome.Mileage+change, target.Power-curtailed
+		if change != 0 {
+			outcome.TimingWh += float64(change) * f.boundStepTimeError(t).Hours()
+		}
 		tolerance := max(
 			scope.getTolerance(target.Power),
 			units.Watts(awardTolerance*float64(max(award.Up, award.Down))),
 		)
 		step := Interval{t, min(held.End, until, scope.findNextChange(t), t.Add(limitsInterval))}
-		// The stated curtailment may include what the regions inside the scope lack.
-		due := f.computeDuePower(scope, target, t, false).cover(target.getRange()).add(newPoint(-curtailed))
+		due := f.computeAwardDuePower(scope, t, curtailed)
 		s := findSpan(result.scopeSpans[scope.index], t)
 		for part, power := range scope.IteratePower(step) {
-			errorWh := float64(due.getDistance(power)) * part.getDuration().Hours()
-			if signal.mayBeIdle {
-				errorWh = 0
-			}
-			if outcome.ErrorWh += errorWh; s != nil && !s.isEvident() {
-				outcome.HiddenWh += errorWh
+			if !signal.mayBeIdle {
+				sample := awardError{
+					due:         due,
+					power:       power,
+					value:       value,
+					tolerance:   tolerance,
+					isCurtailed: curtailed != 0,
+				}
+				errorWh := f.addAwardError(&outcome, scope, part, sample)
+				if s != nil && !s.isEvident() {
+					outcome.HiddenWh += errorWh
+				}
 			}
 			if due.getDistance(power) <= tolerance {
 				missedSince, lackingSince = part.End, part.End
@@ -230,6 +229,34 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 	}
 	outcome.UnneededCurtailment = f.measureUnneededCurtailment(scope, award, held)
 	return outcome
+}
+
+// computeAwardDuePower returns the powers that are right for scope at t, beside a stated curtailment. A region that cannot
+// reach its target carries none of the award, unless the curtailment already includes what it lacks.
+func (f *Fleet) computeAwardDuePower(scope *Scope, t units.Instant, curtailed units.Watts) PowerRange {
+	target := scope.FindTarget(t)
+	due := f.computeDuePower(scope, target, t, false).cover(f.computeDuePower(scope, target, t, true))
+	if due = due.cover(target.getRange()); due != target.getRange() {
+		possible := target.getRange()
+		for _, region := range scope.listActiveInner(t) {
+			lacking := f.computeUnreachablePower(region, t)
+			lacking -= units.LimitAmount(-curtailed, lacking)
+			possible = possible.add(newPoint(lacking).include(-region.FindTarget(t).Power))
+			if len(region.children) > 0 { // Its groups may lack power in either direction.
+				possible = possible.cover(due)
+			}
+		}
+		due = possible.clampRange(due)
+	}
+	return due.add(newPoint(-curtailed))
+}
+
+// computeUnreachablePower returns the error of region at t that its batteries cannot avoid. An opposite claim around it
+// may cancel sold power, which the region then need not reach.
+func (f *Fleet) computeUnreachablePower(region *Scope, t units.Instant) units.Watts {
+	target, sums := region.FindTarget(t), f.getRequested(t).sumByKind(region)
+	lacking := units.LimitAmount(f.ComputeFeasiblePower(region, t, target.Power)-target.Power, -target.Power)
+	return lacking - target.addition.clamp(-sums[Sale].add(sums[Award]).clamp(-lacking))
 }
 
 // getAwardValue returns the signal of award at t.
@@ -262,15 +289,32 @@ func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, h
 // fitsLowerTrades reports whether the orders, signals and sales in scope ask for all of a curtailed power at t.
 // Any more would come out of the awards' own signals.
 func (f *Fleet) fitsLowerTrades(scope *Scope, t units.Instant, curtailed units.Watts) bool {
-	var lower PowerRange
-	for _, inner := range f.Scopes {
-		for _, source := range inner.sources {
-			if source.claims[0].Kind < Award && scope.includes(inner.Region) {
-				lower = lower.add(source.getRequested(t).getHull().include(0))
-			}
-		}
+	return f.getRequested(t).boundCurtailment(scope, t).getDistance(curtailed) <= scope.getTolerance(curtailed)
+}
+
+// boundCurtailment returns the range by which the target of scope can change if its orders, signals and sales yield. An
+// order replaces the sales and includes the inner targets (D4). It yields down to zero, or until it leaves its own sites
+// at rest.
+func (p position) boundCurtailment(scope *Scope, t units.Instant) PowerRange {
+	own := &p[scope.index]
+	var inner, bound PowerRange
+	var sums [Call + 1]PowerRange // A sale yields by itself, whatever the others ask for.
+	for _, source := range scope.sources {
+		kind := source.claims[0].Kind
+		sums[kind] = sums[kind].add(source.getRequested(t).getHull().include(0))
 	}
-	return lower.getDistance(curtailed) <= scope.getTolerance(curtailed)
+	for _, child := range scope.children {
+		inner = inner.add(p.boundCurtailment(child, t))
+	}
+	if !p.hasOrder(scope) {
+		bound = sums[Sale].add(inner)
+	}
+	if len(own[Order].powers) > 0 {
+		targets, _ := p.sumInner(scope)
+		order, served := own[Order].getHull(), targets.getHull()
+		bound = bound.cover(order).cover(order.add(PowerRange{-served.High, -served.Low}).add(inner))
+	}
+	return bound.add(sums[Signal])
 }
 
 // needsCurtailment reports whether scope lacks power or energy in one direction for its trades and its awards together.

@@ -35,3 +35,106 @@ func TestLaterCallExcusesNoEarlierMissOfAnAward(t *testing.T) {
 	assert.NoError(t, judgeAward(800, 0, call))
 	assert.ErrorContains(t, judgeAward(0, 0, call), "missed its signal")
 }
+
+// judgeReport judges the report on a fleet award whose value is in force throughout, and whose sites deliver power.
+func judgeReport(value, power units.Watts, reported ReportedPrecision, others ...Claim) error {
+	claim := newClaim("", Award, value, 1, 3000)
+	award := &CapacityAward{
+		ID: 1, Up: value.Abs(), Down: value.Abs(), Duration: time.Hour,
+		Request: claim.Request, Start: claim.Start, End: claim.End, Values: []Claim{claim},
+	}
+	fleet := newRegionalFleet(append(others, award.ListClaims()...), power, 0)
+	fleet.Awards, fleet.End = []*CapacityAward{award}, getInstant(101)
+	outcome := fleet.MeasureAward(fleet.Evaluate(), award, Interval{End: Never})
+	return outcome.CheckPrecision(reported, 2*time.Second)
+}
+
+func newExactReport(precision float64) ReportedPrecision {
+	return ReportedPrecision{Value: precision, Low: precision, High: precision}
+}
+
+func TestPrecisionIsJudgedBesideACall(t *testing.T) {
+	call := newClaim("", Call, 10_000, 1, 3000)
+	for _, test := range []struct {
+		name                string
+		value, power        units.Watts
+		expected, incorrect float64
+	}{
+		{"followed on top of the call", 8000, 18_000, 1, 0.8},
+		{"displaced charge", -8000, 10_000, 0, 1},
+		{"half delivered", 8000, 14_000, 0.5, 0.9},
+	} {
+		assert.NoError(t, judgeReport(test.value, test.power, newExactReport(test.expected), call), test.name)
+		assert.ErrorContains(t, judgeReport(test.value, test.power, newExactReport(test.incorrect), call),
+			"reported precision", test.name)
+	}
+}
+
+func TestReportedRangeMustContainTheTruePrecision(t *testing.T) {
+	assert.NoError(t, judgeReport(8000, 7200, ReportedPrecision{Value: 0.92, Low: 0.9, High: 0.93}))
+	assert.ErrorContains(t, judgeReport(8000, 7200, newExactReport(0.92)), "excludes the true")
+}
+
+func TestRegionAtItsLimitNeedNotCarryAFleetAward(t *testing.T) {
+	for southPower, isMissed := range map[units.Watts]bool{800: false, 0: true, 400: true, 2000: true, -5000: true} {
+		value := newClaim("", Award, 800, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Up: 800, Duration: time.Hour,
+			Request: value.Request, Start: value.Start, End: value.End, Values: []Claim{value},
+		}
+		fleet := newRegionalFleet(append(award.ListClaims(), newClaim("north", Order, -5000, 1, 30)), -1000, southPower)
+		fleet.Awards, fleet.End = []*CapacityAward{award}, getInstant(25)
+		outcome := fleet.MeasureAward(fleet.Evaluate(), award, Interval{End: Never})
+		assert.Equal(t, isMissed, outcome.CheckDelivery(false, true) != nil, "with the south at %d W", southPower)
+	}
+}
+
+// The fleet's order of 200 W includes the north's signal of 800 W, so it asks the south for -600 W.
+func TestOrderYieldsNoMoreThanItAsksOfItsOwnSites(t *testing.T) {
+	claims := []Claim{newClaim("", Order, 200, 1, 30), newClaim("north", Award, 800, 1, 30)}
+	displacedSale := newClaim("", Sale, -5000, 1, 30)
+	for curtailed, fits := range map[units.Watts]bool{200: true, -600: true, 400: false, -800: false} {
+		fleet := newRegionalFleet(append(claims, displacedSale), 800, 0)
+		assert.Equal(
+			t,
+			fits,
+			fleet.fitsLowerTrades(fleet.Scopes[fleetIndex], getInstant(5), curtailed),
+			"%d W",
+			curtailed,
+		)
+	}
+}
+
+// The north has a value of 8,000 W, and may carry the fleet's sale of 2,000 W.
+func TestCarriedPowerIsAnErrorOnlyOnceAndOnlyAsFarAsNoTradeNeedsIt(t *testing.T) {
+	for _, test := range []struct {
+		name         string
+		north, south units.Watts
+		southOrder   []Claim
+		expected     float64
+	}{
+		{"needed", 10_000, 0, nil, 1},
+		{"also delivered elsewhere", 10_000, 2000, nil, 0.75},
+		{"beyond the sale", 11_000, 0, nil, 0.875},
+		{"beside a region at its limit", 10_000, -1000, []Claim{newClaim("south", Order, -5000, 1, 30)}, 1},
+	} {
+		value := newClaim("north", Award, 8000, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Region: "north", Up: 8000, Duration: time.Hour,
+			Request: value.Request, Start: value.Start, End: value.End, Values: []Claim{value},
+		}
+		claims := append(append(award.ListClaims(), newClaim("", Sale, 2000, 1, 30)), test.southOrder...)
+		fleet := newRegionalFleet(claims, test.north, test.south)
+		fleet.Awards = []*CapacityAward{award}
+		outcome := fleet.MeasureAward(fleet.Evaluate(), award, Interval{End: Never})
+		assert.InDelta(t, test.expected, outcome.GetPrecision(), 0.001, test.name)
+	}
+}
+
+func TestSaleYieldsAllItsPowerBesideAPurchase(t *testing.T) {
+	sale, purchase := newClaim("", Sale, 500, 1, 30), newClaim("", Sale, -400, 1, 30)
+	sale.ID, purchase.ID = 1, 2
+	fleet := newRegionalFleet([]Claim{sale, purchase}, 0, 0)
+	assert.True(t, fleet.fitsLowerTrades(fleet.Scopes[fleetIndex], getInstant(5), 500))
+	assert.False(t, fleet.fitsLowerTrades(fleet.Scopes[fleetIndex], getInstant(5), 600))
+}

@@ -80,11 +80,16 @@ func (f *Fleet) computeShareMoves(t units.Instant) *shareMoves {
 
 // sumAvoidableRecharge returns the magnitude of the power at which sites of scope recharge at t for shares that could
 // have moved to free charge or used the contingency. The center has chosen that charging, so it excuses nothing (D1).
+// An inner scope with a target would gain that power only up to its target.
 func (f *Fleet) sumAvoidableRecharge(scope *Scope, t units.Instant) (sum units.Watts) {
-	now := units.Instant(time.Duration(t).Truncate(time.Second))
+	now, innerScopes := units.Instant(time.Duration(t).Truncate(time.Second)), scope.listActiveInner(t)
+	for _, inner := range innerScopes {
+		sum += min(f.sumAvoidableRecharge(inner, t), max(inner.FindTarget(t).getRange().High-inner.getPower(t), 0))
+	}
 	for index := range f.getShareMoves(now).displaced {
 		site := &f.Sites[index]
-		if scope.includes(site.Region) && f.couldMoveShare(index, now) {
+		isInner := slices.ContainsFunc(innerScopes, func(inner *Scope) bool { return inner.includes(site.Region) })
+		if scope.includes(site.Region) && !isInner && f.couldMoveShare(index, now) {
 			if state := site.GetState(t); state.MustCharge {
 				sum -= state.Power
 			}

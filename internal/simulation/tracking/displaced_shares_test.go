@@ -61,3 +61,34 @@ func TestRechargeIsExcusedOnlyIfItsShareCouldNotMove(t *testing.T) {
 }
 
 func removeFreeCharge(_, other *SiteState) { other.DeliverableWh = 200 }
+
+// The fleet's only region imports against the fleet's order, while one site recharges for a share that could move.
+func TestAvoidableRechargeCountsOnlyAsFarAsItsRegionLacksPower(t *testing.T) {
+	for regionalPower, expectedSum := range map[units.Watts]units.Watts{-2000: 0, -500: 1500, 9000: 4000} {
+		recharging := SiteState{
+			Power: -4000, Range: PowerRange{-4000, 0}, IsLeased: true, MustCharge: true,
+			DeliverableWh: -100, ShareWh: 500, ShareLimitWh: 5000,
+		}
+		other := SiteState{
+			Power: 2000, Range: PowerRange{-10_000, 2000}, IsLeased: true,
+			DeliverableWh: 2000, ShareWh: 500, ShareLimitWh: 5000,
+		}
+		fleet := newFleet(nil, [2]float64{0.5, -2000})
+		fleet.Scopes = append(fleet.Scopes[:1], &Scope{Region: "north", Power: fleet.Scopes[0].Power})
+		fleet.Sites = []Site{
+			{Region: "north", GetState: func(units.Instant) SiteState { return recharging }},
+			{Region: "north", GetState: func(units.Instant) SiteState { return other }},
+		}
+		fleet.GetCommitment = func(units.Instant) units.WattHours { return 1000 }
+		regional := newOrder(1, regionalPower)
+		regional.Region = "north"
+		fleet.SetClaims([]Claim{newOrder(1, 9000), regional})
+		assert.Equal(
+			t,
+			expectedSum,
+			fleet.sumAvoidableRecharge(fleet.Scopes[0], getInstant(8)),
+			"order of %d W",
+			regionalPower,
+		)
+	}
+}

@@ -10,7 +10,7 @@ import (
 )
 
 // CheckDelivery returns an error unless the sale is delivered, or its shortfall has a cause and an alarm named it (D4).
-// hasDisruption is true if a fault, a raise or a drain may have taken what the sale relied on.
+// hasDisruption is the result of Disruptions.Affects for its time.
 func (o *SaleOutcome) CheckDelivery(hasDisruption, isNamedByAlarm bool) error {
 	switch {
 	case o.IsShort() && !o.HasHigherClaim && !hasDisruption:

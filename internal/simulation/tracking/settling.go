@@ -13,6 +13,29 @@ import (
 type settling struct {
 	target   Target
 	duration time.Duration
+	scope    *Scope
+	// end is that of the target's period.
+	end units.Instant
+}
+
+// Settling describes the settling of one feasible change of target.
+type Settling struct {
+	Scope             *Scope
+	Target, Tolerance units.Watts
+	// NextAt is the next change of the scope's target, or the end of the run.
+	Start, NextAt units.Instant
+	Duration      time.Duration
+}
+
+// ListSettlings returns the samples of Figures.Settling, in no order.
+func (r *Result) ListSettlings() (settlings []Settling) {
+	for _, s := range r.settlings {
+		settlings = append(settlings, Settling{
+			Scope: s.scope, Target: s.target.Power, Tolerance: s.scope.getTolerance(s.target.Power),
+			Start: s.target.Start, NextAt: s.end, Duration: s.duration,
+		})
+	}
+	return settlings
 }
 
 // boundary is an event, or a change of the scope's own target.
@@ -104,7 +127,8 @@ func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []span
 		shortfall := f.ComputeFeasiblePower(scope, feasibleAt, p.target.Power) - p.target.Power
 		if shortfall.Abs() <= scope.getTolerance(p.target.Power) {
 			departure := boundary{p.Start, p.target.isKnownInAdvance}.findDeparture(offTarget)
-			settlings = append(settlings, settling{p.target, max(settledAt.Sub(p.Start), p.Start.Sub(departure))})
+			duration := max(settledAt.Sub(p.Start), p.Start.Sub(departure))
+			settlings = append(settlings, settling{p.target, duration, scope, p.End})
 		}
 	}
 	return settlings

@@ -17,8 +17,8 @@ const (
 	allocationTolerance = 0.02
 	// replacementFactor bounds the share that replaces one lost watt-hour: it may be needed in two regions.
 	replacementFactor = 2
-	// raisePause is longer than the time between two batches of raises of one rebalance.
-	raisePause = 2 * time.Second
+	// increasePause is longer than the time between two batches of raises of one rebalance.
+	increasePause = 2 * time.Second
 	// earlyReplacementFraction, of the silent sites' shares, is the unexplained raise that counts as replacing them.
 	earlyReplacementFraction = 0.25
 )
@@ -97,7 +97,7 @@ func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 	countsLowerings := len(changes) == 0
 	changes = append(changes, step{window.start, -replacementFactor * deficitWh})
 	for _, s := range a.sites {
-		changes = s.appendUnexplainedRaises(changes, window, a.getFaultMargin(), countsLowerings)
+		changes = s.appendUnexplainedIncreases(changes, window, a.getFaultMargin(), countsLowerings)
 	}
 	limit := earlyReplacementFraction*silentWh + allocationTolerance*float64(commitment)
 	for _, raise := range accumulateSteps(changes) {
@@ -128,8 +128,8 @@ func (a *analysis) explainRebalances(window interval) (changes []step) {
 		}
 		var raisedWh, movableWh float64
 		for _, s := range a.sites {
-			raisedWh += s.sumRaises(interval{max(phase.start, window.start), phase.end})
-			if s.sumRaises(phase) == 0 && !s.sureOutages.contains(window) {
+			raisedWh += s.sumIncreases(interval{max(phase.start, window.start), phase.end})
+			if s.sumIncreases(phase) == 0 && !s.sureOutages.contains(window) {
 				movableWh += s.getGrantedShare(phase.start)
 			}
 		}
@@ -138,13 +138,13 @@ func (a *analysis) explainRebalances(window interval) (changes []step) {
 	return changes
 }
 
-// findRaisePhase returns the time in which a rebalance raised shares. It ends with the first raisePause in which the
+// findRaisePhase returns the time in which a rebalance raised shares. It ends with the first increasePause in which the
 // center is undisturbed and no more than routine raises arrive.
 func (a *analysis) findRaisePhase(rebalance request) interval {
 	phase := interval{rebalance.SentAt - a.getFaultMargin(), rebalance.repliedAt.Add(a.run.RoundTrip)}
 	for phase.end < a.run.SettledAt {
-		next := interval{phase.end, phase.end.Add(raisePause)}
-		raised := a.sumByRegion(func(s *site) float64 { return s.sumRaises(next) })
+		next := interval{phase.end, phase.end.Add(increasePause)}
+		raised := a.sumByRegion(func(s *site) float64 { return s.sumIncreases(next) })
 		isRoutine := raised.sumOutside(noRegion) <= allocationTolerance/4*float64(a.run.Commitment)
 		if isRoutine && !a.disruptions.overlaps(next.extendBack(evidenceAge)) {
 			break
@@ -154,8 +154,8 @@ func (a *analysis) findRaisePhase(rebalance request) interval {
 	return phase
 }
 
-// sumRaises returns the sum of the share raises that the site applied in window.
-func (s *site) sumRaises(window interval) (raisedWh float64) {
+// sumIncreases returns the sum of the share raises that the site applied in window.
+func (s *site) sumIncreases(window interval) (raisedWh float64) {
 	for index := s.findStateIndex(window.start) + 1; index <= s.findStateIndex(window.end); index++ {
 		raisedWh += float64(max(0, s.states[index].Share-s.states[index-1].Share))
 	}
@@ -171,10 +171,10 @@ func (a *analysis) computeDeficit(t units.Instant, commitmentWh float64) (defici
 	return deficitWh
 }
 
-// appendUnexplainedRaises appends the site's share changes in window, less the raises elsewhere that its
+// appendUnexplainedIncreases appends the site's share changes in window, less the raises elsewhere that its
 // expiry, its battery events or a base that displaces its share can cause. A first share replaces nothing.
 // On different clocks, a raise may appear to precede its cause by clockMargin.
-func (s *site) appendUnexplainedRaises(
+func (s *site) appendUnexplainedIncreases(
 	changes []step, window interval, clockMargin units.Instant, countsLowerings bool,
 ) []step {
 	var explainedWh float64

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/parallel"
+	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 // maxListedViolations bounds the violations that a report lists for each promise. All are counted.
@@ -17,13 +19,16 @@ const maxListedViolations = 100
 
 // analysis is the indexed history and the report under construction.
 type analysis struct {
-	run       *history.Run
-	sites     []*site // by ID
-	sitesByID map[string]*site
-	regions   []string
-	requests  []request // by ScheduledAt
-	calls     []call
-	limits    []*limit
+	run          *history.Run
+	sites        []*site // by ID
+	sitesByID    map[string]*site
+	regions      []string
+	requests     []request // by ScheduledAt
+	calls        []call
+	limits       []*limit
+	getCutOnsets func() cutOnsets
+	// faultTimes are the outer intervals of the faults, churn included.
+	faultTimes []tracking.Interval
 	// events are the scenario's events by start time, without churn.
 	events     []*history.Fault
 	commitment register
@@ -36,6 +41,7 @@ type analysis struct {
 	maxClockError time.Duration
 	// calendarStart is the wall time of the center at Run.Start.
 	calendarStart time.Time
+	traces        *traceRecords
 	report        *Report
 }
 
@@ -55,7 +61,7 @@ func newAnalysis(c *Checker) (*analysis, error) {
 		)
 	}
 	a := &analysis{run: c.run, sitesByID: map[string]*site{}, commitment: register{initial: c.run.Commitment}}
-	a.tradeRecords = c.tradeRecords
+	a.tradeRecords, a.traces, a.getCutOnsets = c.tradeRecords, &c.traces, sync.OnceValue(a.findCutOnsets)
 	for _, value := range c.sites.Range {
 		s, _ := value.(*site)
 		a.sites, a.sitesByID[s.id] = append(a.sites, s), s

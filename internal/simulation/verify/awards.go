@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"fmt"
 	"slices"
 
 	"zephra.example/zephra/internal/history"
@@ -15,6 +14,8 @@ type AwardReport struct {
 	// Precision is that of the batteries' true power, and ReportedPrecision that of the center's report.
 	Precision         float64 `json:"precision"`
 	ReportedPrecision float64 `json:"reported_precision"`
+	ReportedLow       float64 `json:"reported_precision_low"`
+	ReportedHigh      float64 `json:"reported_precision_high"`
 	UnobservedS       float64 `json:"unobserved_s"`
 	CurtailedMWh      float64 `json:"curtailed_mwh"`
 	IsNamedByAlarm    bool    `json:"named_by_alarm"`
@@ -66,14 +67,21 @@ func (a *analysis) checkAwards(fleet *tracking.Fleet, result *tracking.Result) {
 	}
 	for index, award := range fleet.Awards {
 		report, outcome := a.awardReports[index], fleet.MeasureAward(result, award, interval{0, endOfTime}.export())
-		isNamed := a.isNamedByAlarm(fmt.Sprint("award ", award.ID))
+		isNamed := a.isNamedByAlarm("award_", award.ID)
 		a.report.Awards = append(a.report.Awards, AwardReport{
 			Name: report.Name, Precision: outcome.GetPrecision(), ReportedPrecision: report.Precision,
+			ReportedLow: report.PrecisionLow, ReportedHigh: report.PrecisionHigh,
 			UnobservedS: report.Unobserved.Seconds(), CurtailedMWh: report.Curtailed.MWh(), IsNamedByAlarm: isNamed,
 		})
-		err := outcome.CheckDelivery(a.hasDisruption(interval{award.Request.Start, outcome.Miss.End}), isNamed)
+		window := tracking.Interval{Start: award.Request.Start, End: outcome.Miss.End}
+		err := outcome.CheckDelivery(a.listDisruptions().Affects(window), isNamed)
 		if err == nil && outcome.SignalWh > 0 {
-			err = outcome.CheckPrecision(report.Precision, report.Unobserved, fleet.ResponseTime)
+			err = outcome.CheckPrecision(tracking.ReportedPrecision{
+				Value:      report.Precision,
+				Low:        report.PrecisionLow,
+				High:       report.PrecisionHigh,
+				Unobserved: report.Unobserved,
+			}, fleet.ResponseTime)
 		}
 		if a.countCheck(Award, err != nil) {
 			a.addViolation(Award, outcome.Held.End, "%v", err)

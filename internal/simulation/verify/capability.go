@@ -69,6 +69,7 @@ func (a *analysis) newCapability(s *site) *capability {
 		}
 	}
 	c.hiddenStops = mergeIntervals(c.hiddenStops)
+	a.delayCutSilences(c)
 	return c
 }
 

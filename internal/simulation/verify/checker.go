@@ -40,6 +40,7 @@ type Checker struct {
 	faults        []*history.Fault
 	failures      []history.Record
 	cohortChanges []cohortChange
+	traces        traceRecords
 	tradeRecords
 	err error
 }
@@ -151,7 +152,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkCalls(fleet)
 	a.measureLatencies(fleet)
 	a.checkSettlement(fleet)
-	a.checkTracking(fleet)
+	a.measureTiming(a.checkTracking(fleet), nil)
 	a.checkChosenCharging(fleet)
 	a.measureReconnects()
 	a.measureUsage(c.usages)
@@ -168,6 +169,7 @@ func (a *analysis) checkSites() (changes []reserveChange) {
 		a.checkFallback(s)
 		a.checkCommands(s)
 		a.checkRenewals(s)
+		a.checkAuthority(s)
 		a.checkTelemetry(s)
 		s.stored = nil
 		a.checkLinearizability("the client reserve of site "+s.id, &s.clientReserve)

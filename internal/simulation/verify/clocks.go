@@ -86,11 +86,17 @@ func (m *machineClock) convertRecord(record *history.Record) {
 		battery.DrainW /= 1 + m.drift
 		battery.IdleDrainW /= 1 + m.drift
 	}
+	if trace := record.Trace; trace != nil {
+		trace.Since = m.convertTime(trace.Since)
+		for index, span := range trace.Spans {
+			trace.Spans[index].Start, trace.Spans[index].End = m.convertTime(span.Start), m.convertTime(span.End)
+		}
+	}
 	if record.Usage != nil {
 		record.Usage.Since = m.convertTime(record.Usage.Since)
 	}
 	if record.Fault != nil {
-		for _, t := range listFaultTimes(record.Fault) {
+		for _, t := range record.Fault.ListTimes() {
 			*t = m.convertTime(*t)
 		}
 	}
@@ -180,6 +186,13 @@ func (f *fileRecorder) Append(record history.Record) {
 		} else if record.Mark != nil {
 			f.addFaultSpan(interval{record.Time, record.Time})
 		}
+	}
+	if record.Trace != nil {
+		c.traces.addTrace(getHostName(f.clockID), &record)
+		return
+	}
+	if record.Boot != nil {
+		f.findSite(record.Site).site.setMachine(getHostName(f.clockID))
 	}
 	if source := getRecordSource(&record); source != 0 && record.Site != "" {
 		entry := f.findSite(record.Site)

@@ -12,6 +12,8 @@ type decommission struct {
 	// retiredAt is the time from which the site is surely retired, and counts toward no reserve total.
 	retiredAt    units.Instant
 	mayBeRetired bool
+	// offlineEnd is the result of findOfflineEnd for a site that may be retired, and otherwise zero.
+	offlineEnd units.Instant
 }
 
 func (d decommission) mayBeDecommissioned() bool { return d.decommissionedAt != endOfTime }
@@ -40,6 +42,7 @@ func (a *analysis) indexDecommissions(requests []request) (outages []*history.Fa
 		s.decommissionedAt = min(s.decommissionedAt, r.SentAt)
 		if r.Decommission.IsRetirement {
 			s.retiredAt, s.mayBeRetired = min(s.retiredAt, savedAt), true
+			s.offlineEnd = s.findOfflineEnd()
 		}
 		outages = append(outages, &history.Fault{
 			Action: history.IsolateSites, Sites: []string{s.id}, Churn: true,
@@ -49,10 +52,11 @@ func (a *analysis) indexDecommissions(requests []request) (outages []*history.Fa
 	return outages, nil
 }
 
-// getDepartureTime returns the time from which the site's power is not the fleet's: it is retired and has no lease.
+// getDepartureTime returns the time from which the site's power is not the fleet's: it is retired, has no lease, and
+// has delivered the last of its offline timetable.
 func (s *site) getDepartureTime() units.Instant {
 	if lease, isLeased := s.leases.findOverlap(interval{s.retiredAt, s.retiredAt}); isLeased {
-		return lease.end
+		return max(lease.end, s.offlineEnd)
 	}
-	return s.retiredAt
+	return max(s.retiredAt, s.offlineEnd)
 }

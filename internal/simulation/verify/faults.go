@@ -8,6 +8,13 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// faultActions are the actions of a scenario that are no request of an operator.
+var faultActions = []history.Action{
+	history.IsolateSites, history.DelaySites, history.KillSites, history.PauseSites, history.StepClock,
+	history.KillReplica, history.PauseReplica, history.SlowReplica, history.IsolateReplica, history.IsolateMinority,
+	"blackout", "fail_batteries",
+}
+
 // A fault excuses the system during its outer interval, and obliges it only during its inner one.
 func getOuterInterval(f *history.Fault) interval { return interval{f.Start, f.End} }
 func getInnerInterval(f *history.Fault) interval { return interval{f.AppliedAt, f.UndoAt} }
@@ -36,6 +43,9 @@ func (a *analysis) indexFaults(faults []*history.Fault) error {
 	}
 	slices.SortStableFunc(faults, func(x, y *history.Fault) int { return cmp.Compare(x.Start, y.Start) })
 	for _, fault := range faults {
+		if slices.Contains(faultActions, fault.Action) {
+			a.faultTimes = append(a.faultTimes, getOuterInterval(fault).export())
+		}
 		if !fault.Churn {
 			a.events = append(a.events, fault)
 		}

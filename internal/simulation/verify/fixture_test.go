@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -212,7 +213,7 @@ func (f *scriptedFleet) setShares(sites []*scriptedSite, share units.WattHours) 
 
 // startFault applies fault to sites and returns the function that undoes it. Sites reconnect one tick after that.
 func (f *scriptedFleet) startFault(fault history.Fault, sites ...*scriptedSite) (undoFault func()) {
-	fault.Start, fault.AppliedAt = f.now, f.now
+	fault.Start, fault.AppliedAt = cmp.Or(fault.Start, f.now), f.now
 	for _, s := range sites {
 		fault.Sites = append(fault.Sites, s.id)
 		s.cutCount, s.isStopped = s.cutCount+1, stopsSites(&fault)

@@ -225,6 +225,7 @@ func (a *analysis) checkRenewalGap(s *site, gap interval) {
 		limit = failoverRenewalGap
 	}
 	if duration := gap.end.Sub(gap.start); a.countCheck(Renewal, duration > limit) {
+		a.recordLateRenewal(s, gap)
 		a.addViolation(
 			Renewal,
 			gap.end,

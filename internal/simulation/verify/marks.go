@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,41 +10,49 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// listFaultTimes returns the fields of fault in the order of history.Phases.
-func listFaultTimes(fault *history.Fault) [4]*units.Instant {
-	return [4]*units.Instant{&fault.Start, &fault.AppliedAt, &fault.UndoAt, &fault.End}
-}
-
-// assembleFaults combines the marks of each externally injected fault.
+// assembleFaults combines the marks of each fault that the load did not apply.
 func assembleFaults(marks []history.Record) (faults []*history.Fault, err error) {
 	marksByEvent := map[int][]history.Record{}
 	for _, record := range marks {
 		marksByEvent[record.Mark.EventIndex] = append(marksByEvent[record.Mark.EventIndex], record)
 	}
 	for _, eventIndex := range slices.Sorted(maps.Keys(marksByEvent)) {
-		records := marksByEvent[eventIndex]
-		slices.SortFunc(records, func(x, y history.Record) int {
-			return slices.Index(history.Phases[:], x.Mark.Phase) - slices.Index(history.Phases[:], y.Mark.Phase)
-		})
-		var phases []history.Phase
-		for _, record := range records {
-			phases = append(phases, record.Mark.Phase)
+		fault, err := assembleFault(marksByEvent[eventIndex])
+		if err != nil {
+			return nil, fmt.Errorf("events[%d]: %w", eventIndex, err)
 		}
-		if !slices.Equal(phases, history.Phases[:]) || records[0].Mark.Fault == nil {
-			return nil, fmt.Errorf(
-				"events[%d]: expected a fault with the marks %v, actual marks %v",
-				eventIndex,
-				history.Phases,
-				phases,
-			)
-		}
-		fault := *records[0].Mark.Fault
-		for index, t := range listFaultTimes(&fault) {
-			*t = records[index].Time
-		}
-		faults = append(faults, &fault)
+		faults = append(faults, fault)
 	}
 	return faults, nil
+}
+
+// assembleFault requires one mark of each phase. Every gateway marks a cut of synthetic sites, so its injection and its
+// removal each last from the first gateway to the last.
+func assembleFault(records []history.Record) (*history.Fault, error) {
+	slices.SortFunc(records, func(x, y history.Record) int {
+		return cmp.Or(
+			slices.Index(history.Phases[:], x.Mark.Phase)-slices.Index(history.Phases[:], y.Mark.Phase),
+			cmp.Compare(x.Time, y.Time),
+		)
+	})
+	described, count := records[0].Mark.Fault, 1
+	if described != nil && len(described.Cohorts) > 0 {
+		count = max(len(records)/len(history.Phases), 1)
+	}
+	var expected, actual []history.Phase
+	for _, phase := range history.Phases {
+		expected = append(expected, slices.Repeat([]history.Phase{phase}, count)...)
+	}
+	for _, record := range records {
+		actual = append(actual, record.Mark.Phase)
+	}
+	if !slices.Equal(actual, expected) || described == nil {
+		return nil, fmt.Errorf("expected a fault with the marks %v, actual marks %v", expected, actual)
+	}
+	fault := *described
+	fault.Start, fault.AppliedAt = records[0].Time, records[2*count-1].Time
+	fault.UndoAt, fault.End = records[2*count].Time, records[4*count-1].Time
+	return &fault, nil
 }
 
 // getFaultMargin bounds the error of a comparison between a fault's time and that of any other record.

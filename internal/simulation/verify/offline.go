@@ -67,6 +67,16 @@ func (s *site) followsOfflineTimetable(index int) bool {
 		s.battery.getEnd(index) <= s.getTradeDeadline(current)
 }
 
+// findOfflineEnd returns the end of the battery's last power under an offline timetable, or zero.
+func (s *site) findOfflineEnd() units.Instant {
+	for index := len(s.battery) - 1; index >= 0; index-- {
+		if s.battery[index].getGridPower() != 0 && s.followsOfflineTimetable(index) {
+			return s.battery.getEnd(index)
+		}
+	}
+	return 0
+}
+
 // getOfflineDuration returns zero unless r may have saved a trade with an offline duration.
 func (r request) getOfflineDuration() time.Duration {
 	switch {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -38,4 +40,25 @@ func TestOfflineTimetables(t *testing.T) {
 		{"timetable beyond the duration", "P4: the requested limit is", scriptOfflineSale(tooLong, 100_000, 62)},
 		{"parts above the sale", "P6: the offline trades permit", scriptOfflineSale(tooLarge, 110_000, 62)},
 	})
+}
+
+// Otherwise the checks would miss that site's part, and accept its delivery by the other sites too.
+func TestPowerOfASiteThatIsRetiredInACutCountsUntilItsTimetableEnds(t *testing.T) {
+	for power, expectedSeconds := range map[units.Watts]float64{100_000: 62, 0: 50} {
+		f := newScriptedFleet(2)
+		s := f.sites[0]
+		scriptOfflineSale(history.OfflineTimetable{End: 59 * time.Second, MaxPower: 100_000}, power, 62)(f, s)
+		f.finishRun()
+		var checker Checker
+		checker.Append(history.Record{Time: getInstant(50), Request: &history.Request{
+			SentAt: getInstant(50), Outcome: history.Saved,
+			Decommission: &history.Decommission{Site: s.id, IsRetirement: true},
+		}})
+		for _, record := range f.records {
+			checker.Append(record)
+		}
+		a, err := newAnalysis(&checker)
+		require.NoError(t, err)
+		require.Equal(t, getInstant(expectedSeconds), a.sitesByID[s.id].getDepartureTime(), "at %d W", power)
+	}
 }

@@ -95,6 +95,7 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 	case record.Reading != nil:
 		s.recording.addReading(reading{Reading: *record.Reading, producedAt: t})
 	case record.Session != nil: // No promise depends on the node of a site.
+		s.sessions = append(s.sessions, sessionStart{t, int(record.Session.Node), record.Session.AuthorityGeneration})
 	case record.SocketFailure != nil:
 		s.socketFailure = cmp.Or(s.socketFailure, record.SocketFailure)
 	case record.Stall != nil:

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/simulation/timing"
 )
 
 // Promise names what a violation breaks.
@@ -19,6 +20,7 @@ const (
 	NoDoubleCount   Promise = "P6"
 
 	Allocation  Promise = "allocation"
+	Authority   Promise = "authority"
 	Award       Promise = "award"
 	Convergence Promise = "convergence"
 	Event       Promise = "event"
@@ -74,6 +76,8 @@ type Report struct {
 	Sales               []SaleReport      `json:"sales,omitempty"`
 	Awards              []AwardReport     `json:"awards,omitempty"`
 	Settlement          *SettlementReport `json:"settlement,omitempty"`
+	// Timing is nil unless the run was traced.
+	Timing *timing.Report `json:"timing,omitempty"`
 	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 	// Starvation describes the stalls of site processes, if there were any.

@@ -189,7 +189,7 @@ func (w *reserveSweep) applyChange(change *reserveChange) {
 		w.unreleasedWh, w.lowestEnforcedWh = w.unreleasedWh+w.addLosses(change.calledWh), w.enforced.valueWh
 	}
 	w.requiredWh = max(w.requiredWh-w.addLosses(change.calledWh), 0)
-	w.raiseRequirement(w.addLosses(change.shownWh))
+	w.increaseRequirement(w.addLosses(change.shownWh))
 }
 
 // updateUnreleasedEnergy takes each new low of the enforced reserve for a release of deficitCalls, and drops ended calls.
@@ -210,7 +210,7 @@ func (w *reserveSweep) hasReplacedLosses() bool {
 	return w.enforced.valueWh-w.belowWh >= w.requiredWh+w.unreleasedWh
 }
 
-func (w *reserveSweep) raiseRequirement(requiredWh float64) {
+func (w *reserveSweep) increaseRequirement(requiredWh float64) {
 	now := interval{w.time, w.time + w.getFaultMargin()}
 	if requiredWh > w.requiredWh && !w.mayHaveCall(now.extendBack(recoveryTime)) {
 		w.requiredWh = requiredWh
@@ -225,7 +225,7 @@ func (w *reserveSweep) updateRequirement() {
 	// One lease after a raise, no leased site can still receive a lowering that was saved before it.
 	settled, _ := w.commitment.getRange(now.extendBack(leaseDuration), nil)
 	if settledWh := w.addLosses(float64(settled)); w.leased.valueWh-w.belowWh >= settledWh {
-		w.raiseRequirement(settledWh)
+		w.increaseRequirement(settledWh)
 	}
 	lowest, _ := w.commitment.getRange(now, nil)
 	w.requiredWh = min(w.requiredWh, w.addLosses(float64(lowest)))

@@ -1,8 +1,8 @@
 package verify
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,39 +25,48 @@ type SaleReport struct {
 
 // checkSales requires that each sale is delivered and settled, or that its shortfall has a cause and an alarm (D4).
 func (a *analysis) checkSales(fleet *tracking.Fleet, sales []tracking.SaleOutcome) {
+	disruptions := a.listDisruptions()
 	for _, sale := range sales {
 		sold := a.requests[sale.ID].Schedule
 		sale.ID = sold.ID
-		isNamed := a.isNamedByAlarm(fmt.Sprint("schedule ", sold.ID))
+		isNamed := a.isNamedByAlarm("schedule_", sold.ID)
 		a.report.Sales = append(a.report.Sales, SaleReport{
 			Region: sale.Region, AcceptedS: a.getSeconds(sale.Start), SoldMWh: convertToMWh(sale.SoldWh),
 			DisplacedMWh: convertToMWh(sale.DisplacedWh), MissingMWh: convertToMWh(sale.MissingWh),
 			NetMWh: convertToMWh(sale.NetWh), SettledMWh: convertToMWh(a.checkSettledSale(fleet, &sale, sold)),
 			IsNamedByAlarm: isNamed,
 		})
-		err := sale.CheckDelivery(a.hasDisruption(interval{sale.Start, sale.End}), isNamed || len(a.alarms) == 0)
+		err := sale.CheckDelivery(disruptions.Affects(sale.Interval), isNamed || len(a.alarms) == 0)
 		if a.countCheck(Sale, err != nil) {
 			a.addViolation(Sale, sale.End, "%v", err)
 		}
 	}
 }
 
-// hasDisruption reports whether a fault, a raise or a drain may have taken what a sale in window relied on.
-func (a *analysis) hasDisruption(window interval) bool {
-	return slices.ContainsFunc(a.events, func(event *history.Fault) bool {
-		isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
-		return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&
-			(!isMaintenance || event.AppliedAt >= window.start)
-	}) || slices.ContainsFunc(a.sites, func(s *site) bool {
-		return s.isDisturbed(window, nil)
-	}) || slices.ContainsFunc(a.requests, func(r request) bool {
-		return r.Reserve != nil && r.Outcome != history.Refused && r.getInterval().overlaps(window)
-	})
+// listDisruptions returns the faults, and the changes that may have been saved.
+func (a *analysis) listDisruptions() (disruptions tracking.Disruptions) {
+	disruptions.Faults = a.faultTimes
+	for _, r := range a.requests {
+		saved := r.getInterval().export()
+		switch {
+		case r.Outcome == history.Refused:
+		case r.Raise != nil:
+			disruptions.Raises = append(disruptions.Raises, tracking.Raise{Saved: saved, Until: r.Raise.Until})
+		case r.ResumedStop != 0 || r.Service != nil && r.Service.IsInService:
+			disruptions.Returns = append(disruptions.Returns, saved)
+		case r.Stop != nil || r.Limit != nil || r.Service != nil || r.Decommission != nil:
+			disruptions.Restrictions = append(disruptions.Restrictions, saved)
+		}
+	}
+	return disruptions
 }
 
-// isNamedByAlarm takes a trade such as "schedule 3".
-func (a *analysis) isNamedByAlarm(trade string) bool {
-	namesTrade := func(alarm history.Alarm) bool { return strings.Contains(alarm.Message, trade+" (") }
+// isNamedByAlarm reports whether an alarm whose name starts with namePrefix had the trade id as a subject.
+func (a *analysis) isNamedByAlarm(namePrefix string, id uint64) bool {
+	namesTrade := func(alarm history.Alarm) bool {
+		return strings.HasPrefix(alarm.Name, namePrefix) &&
+			slices.Contains(alarm.SubjectIDs, strconv.FormatUint(id, 10))
+	}
 	return slices.ContainsFunc(a.alarms, func(alarms *history.Alarms) bool {
 		return slices.ContainsFunc(alarms.Active, namesTrade)
 	})

@@ -13,8 +13,8 @@ import (
 
 // saleScript sells 3.6 MW from 5 s to 35 s, which is 30 kWh. A signal adds 1.8 MW from 10 s to 30 s, which is 10 kWh.
 type saleScript struct {
-	// alarmMessage is that of the only alarm.
-	alarmMessage string
+	// alarm is the only active alarm.
+	alarm history.Alarm
 	// isDisplaced puts an order of the same power in place of the sale from 15 s to 25 s.
 	isDisplaced bool
 	trades      []history.SettledTrade
@@ -35,7 +35,7 @@ func (s saleScript) run(f *scriptedFleet, _ *scriptedSite) {
 	f.holdPower(30, power/2, power)
 	f.holdPower(35, 0, power)
 	f.holdPower(40, 0, 0)
-	f.addRecord(history.Record{Alarms: &history.Alarms{Active: []history.Alarm{{Message: s.alarmMessage}}}})
+	f.addRecord(history.Record{Alarms: &history.Alarms{Active: []history.Alarm{s.alarm}}})
 	f.addRecord(history.Record{Settlement: &history.Settlement{MeteredUntil: f.now, Trades: s.trades}})
 }
 
@@ -97,10 +97,14 @@ func TestRangesContainTheEnergyOfTheBatteries(t *testing.T) {
 
 func TestAlarmOnADisplacedSale(t *testing.T) {
 	trades := append(listTrades(20*kWh, 10*kWh), history.SettledTrade{Name: "order-1", Metered: 10 * kWh})
+	runWithAlarm := func(name string, subjectIDs ...string) func(*scriptedFleet, *scriptedSite) {
+		return saleScript{history.Alarm{Name: name, SubjectIDs: subjectIDs}, true, trades}.run
+	}
 	runCases(t, []historyCase{
-		{"named", "", saleScript{`order 1 displaces schedule 7 ("a")`, true, trades}.run},
-		{"no alarm", "sale: no alarm named", saleScript{"", true, trades}.run},
-		{"another sale named", "sale: no alarm named", saleScript{`schedule 70 ("a")`, true, trades}.run},
+		{"named", "", runWithAlarm("schedule_displaced", "6", "7")},
+		{"no alarm", "sale: no alarm named", runWithAlarm("")},
+		{"another sale named", "sale: no alarm named", runWithAlarm("schedule_displaced", "70")},
+		{"an award named", "sale: no alarm named", runWithAlarm("award_at_risk", "7")},
 	})
 }
 

@@ -91,6 +91,9 @@ type site struct {
 	confirmedSince units.Instant
 	// stalls are those of the site's process, if the site is its first.
 	stalls intervalSet
+	// machine is the name of the site's host.
+	machine  string
+	sessions []sessionStart
 	// socketFailure is the site's first, or nil.
 	socketFailure *history.SocketFailure
 	siteFaults

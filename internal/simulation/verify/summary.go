@@ -30,6 +30,8 @@ limit used     {{template "latency" .}}
 stop           {{template "latency" .}}
 {{- end}}
 
+{{with .Timing}}{{.FormatSummary}}
+{{end -}}
 {{with .Tracking -}}
 Tracking:  {{printf "off target for %.1f s, at most %.2f s at a time" .OffTargetS .LongestOffTargetS -}}
            {{printf "; infeasible for %.1f s; %d excused intervals" .InfeasibleS (len .Excused)}}
@@ -37,6 +39,7 @@ Error:     {{printf "%.4f of the target's energy; overshoot of at most %.3f MW" 
 {{end -}}
 {{range .Awards -}}
 Award:     {{printf "%s has a precision of %.4f, and its report says %.4f" .Name .Precision .ReportedPrecision}}
+{{- printf " (%.4f to %.4f)" .ReportedLow .ReportedHigh}}
 {{end -}}
 {{range .ListFaultWindows -}}
 Event:     {{printf "%s at %.0f s: " .Action .StartS}}
@@ -50,7 +53,8 @@ Sites:     {{printf "at least %.1f Wh above the floor, fallback within %.1f s" .
 Readings:  {{.Readings.Produced}} produced, {{.Readings.Lost}} lost, {{.Readings.Duplicated}} duplicated
 {{end -}}
 {{with .Clocks}}{{if gt .Count 1 -}}
-Clocks:    {{printf "%d, within %.1f ms; %.3f MWh proven, %d undecided intervals" .Count .MaxErrorMS .MinProvenReserveMWh .UndecidedCount}}
+Clocks:    {{printf "%d, within %.1f ms" .Count .MaxErrorMS}}
+{{- if not $.Synthetic}}{{printf "; %.3f MWh proven, %d undecided intervals" .MinProvenReserveMWh .UndecidedCount}}{{end}}
 {{end}}{{end -}}
 Center:    {{printf "%.2f cores, at most %.0f MB in one process" .Center.CPUCores .Center.MaxRSSMB}}
 {{with .Center -}}

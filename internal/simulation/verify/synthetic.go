@@ -89,7 +89,7 @@ func (c *Checker) checkSynthetic() (*Report, error) {
 	fleet := a.buildCohortFleet()
 	a.measureLatencies(fleet)
 	a.measureReplies()
-	a.checkTracking(fleet)
+	a.measureTiming(a.checkTracking(fleet), a.changes)
 	a.measureUsage(c.usages)
 	a.measureLag(c)
 	a.checkCoverage(SiteFloor, FleetReserve)
@@ -98,7 +98,7 @@ func (c *Checker) checkSynthetic() (*Report, error) {
 }
 
 func (a *syntheticAnalysis) indexCohorts() error {
-	a.report.SiteCount, a.report.MinFloorMarginWh = 0, 0
+	a.report.SiteCount, a.report.MinFloorMarginWh, a.report.Clocks.MinProvenReserveMWh = 0, 0, 0
 	for index, described := range a.run.Cohorts {
 		added := &cohort{Cohort: described, member: &site{id: fmt.Sprint("of cohort ", index)}}
 		added.silences = slices.Clone(a.quorumLosses)

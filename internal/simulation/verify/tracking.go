@@ -14,8 +14,11 @@ import (
 // processingTime is the part of tracking.Fleet.ResponseTime that does not depend on the network.
 const processingTime = 100 * time.Millisecond
 
-// claimActions change a target. They are no events, because they end no settling in another scope.
-var claimActions = []history.Action{"order", "schedule", "signal", "standby_call", "capacity_award"}
+// claimActions change a target or, like history.ReplaceAuthority, no power at all. They are no events, because they end
+// no settling in another scope, and excuse nothing.
+var claimActions = []history.Action{
+	"order", "schedule", "signal", "standby_call", "capacity_award", history.ReplaceAuthority,
+}
 
 // TrackingFigures compare the batteries' true power with the targets of all scopes.
 type TrackingFigures struct {
@@ -49,7 +52,7 @@ type ExcusedInterval struct {
 }
 
 // checkTracking requires Report.Windows and Report.Settlement.
-func (a *analysis) checkTracking(fleet *tracking.Fleet) {
+func (a *analysis) checkTracking(fleet *tracking.Fleet) *tracking.Result {
 	result := fleet.Evaluate()
 	a.report.Checked[Tracking] = result.CheckedCount
 	for _, violation := range result.Violations {
@@ -68,21 +71,27 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 		a.report.Windows[index].Tracking = summarizeTracking(result, getReportWindow(event))
 		a.report.Windows[index].RecoveryMS = convertToMilliseconds(result.MeasureRecovery(event.End))
 	}
+	return result
 }
 
 // faultLeadTime is the time before a fault in which a change of target may still meet it.
 const faultLeadTime = time.Second
 
-func (a *analysis) summarizeFaultFreeSettling(result *tracking.Result) Latency {
+// listFaultWindows returns the times at which a change of target may meet a fault. The last is endOfTime.
+func (a *analysis) listFaultWindows() intervalSet {
 	faults := intervalSet{{endOfTime, endOfTime}}
 	for _, event := range a.events {
 		if !slices.Contains(claimActions, event.Action) {
 			faults = append(faults, getReportWindow(event).extendBack(faultLeadTime))
 		}
 	}
+	return mergeIntervals(faults)
+}
+
+func (a *analysis) summarizeFaultFreeSettling(result *tracking.Result) Latency {
 	var lists [][]time.Duration
 	var start units.Instant
-	for _, fault := range mergeIntervals(faults) {
+	for _, fault := range a.listFaultWindows() {
 		lists, start = append(lists, result.Summarize(interval{start, fault.start}.export()).Settling), fault.end
 	}
 	return summarizeDurations(lists...)

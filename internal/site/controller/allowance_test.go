@@ -155,3 +155,17 @@ func TestAllowanceOfNoPowerKeepsTheBackupAndTheCharge(t *testing.T) {
 	f.advanceTime(12 * time.Hour)
 	require.InDelta(t, float64(remaining), float64(f.getTrueCharge()), 20)
 }
+
+// A controller of an earlier release, or one behind such a gateway, gets only the envelope's ranges.
+func TestRangesOfNoPowerBoundARechargeWithoutTheAllowance(t *testing.T) {
+	f := newLoadedFixture(t)
+	envelope := f.createEnvelope(2*testFloor, 0)
+	envelope.Power = lease.RestrictRange(envelope.Power, lease.PowerRange{})
+	envelope.FallbackPower = envelope.Power
+	require.Equal(t, lease.StopNone, envelope.GetStopKind())
+	f.grantEnvelope(envelope)
+	for range 3 { // The lease ends in the second iteration.
+		f.advanceTime(lease.Duration / 2)
+		assertInRange(t, "true power", f.getTruePower(), -testPower/minRechargeDivisor, 0)
+	}
+}

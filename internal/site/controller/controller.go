@@ -48,6 +48,8 @@ type controller struct {
 	grantedEnd, contactEnd, reportedEnd units.Instant
 	timetable                           timetableFollower
 	offline                             offlineFollower
+	// steppedSetpoint is the setpoint that applied at the newest step, without any early rise.
+	steppedSetpoint units.Watts
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -124,7 +126,8 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.timetable = timetableFollower{}
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
-	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
+	c.regulator.runStep(now, c.getCommandGoal(now.Instant), mustRewrite)
+	c.steppedSetpoint = c.timetable.getSetpoints(now.Instant).Initial
 	if c.regulator.island.isActive() { // The refill after a blackout needs that energy (F1).
 		c.offline = offlineFollower{}
 	}
@@ -174,11 +177,11 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		return
 	}
 	// The running command must obey the new floor and lease end before they count as applied.
-	floors, transition, running := envelope.Floors, c.getGoal(now.Instant), c.regulator.command
+	floors, transition, running := envelope.Floors, c.getCommandGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor = max(transition.floor, floors.Total())
 		transition.leaseEnd = min(transition.leaseEnd, leaseEnd)
-		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
+		transition.floors, transition.isTransition = increaseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
 	c.timetable.applyEnvelope(now.Instant, c.reports[index].sentAt, &envelope, receiptWait)
@@ -217,8 +220,8 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 	}})
 }
 
-// raiseFloors returns the floors that keep more energy in an island.
-func raiseFloors(present, next lease.Floors) lease.Floors {
+// increaseFloors returns the floors that keep more energy in an island.
+func increaseFloors(present, next lease.Floors) lease.Floors {
 	if getIslandFloor(next) > getIslandFloor(present) {
 		return next
 	}
@@ -304,7 +307,7 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
 		steppedAt := c.regulator.sampledAt.Instant
-		delay := min(c.timetable.getNextChange(steppedAt), c.regulator.getRechargeDuration())
+		delay := min(c.timetable.getNextChange(steppedAt), c.regulator.getRechargeDuration(), c.getEarlyStart())
 		deadline = min(deadline, steppedAt.Add(delay))
 	} else {
 		steppedAt := c.regulator.sampledAt.Instant

@@ -107,11 +107,14 @@ func (m *memorySpool) IsNearlyFull() bool { return false }
 type memoryConnection struct {
 	messages    []wire.Message
 	abortReason error
+	canSuspend  bool
 }
 
 func (m *memoryConnection) Send(message wire.Message) { m.messages = append(m.messages, message) }
 
 func (m *memoryConnection) Abort(reason error) { m.abortReason = reason }
+
+func (m *memoryConnection) Suspend(error) bool { return m.canSuspend }
 
 func listMessages[T wire.Message](connection *memoryConnection) []T {
 	var matches []T
@@ -190,7 +193,7 @@ func (f *fixture) restartSite() {
 func (f *fixture) connectSite(clusterID lease.ClusterID) {
 	f.site.HandleDisconnect()
 	f.connection = &memoryConnection{}
-	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{ClusterID: clusterID, Stamp: f.now}, 0)
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{ClusterID: clusterID, Stamp: f.now}, 0, 0)
 }
 
 func (f *fixture) deliverMessage(message wire.Message) { f.site.HandleMessage(f.getTime(), message) }

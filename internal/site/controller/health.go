@@ -115,7 +115,7 @@ func (r *regulator) selectRecoveryProbe(now units.Instant, target goal) units.Wa
 
 // followCommand starts to watch the power after a command has changed it.
 func (r *regulator) followCommand() {
-	if r.nameplate.ResponseDelay == 0 {
+	if r.nameplate.ResponseDelay == 0 || r.nameplate.StartDelay > 0 { // A fall may show at once.
 		if sample, err := r.device.ReadSample(); err == nil {
 			r.power = sample.Power
 		}
@@ -145,8 +145,11 @@ func (r *regulator) limitDeadline(deadline units.Instant) units.Instant {
 	}
 	isTesting := r.getFaults()&wire.FaultsWithoutPower == wire.FaultTimerUntested && !r.island.isActive() &&
 		!r.command.IsStop
-	if r.tracker.isSettling || isTesting {
+	if isTesting {
 		deadline = min(deadline, r.sampledAt.Instant.Add(settlingInterval))
+	}
+	if r.tracker.isSettling {
+		deadline = min(deadline, r.getSettlingSampleTime())
 	}
 	return deadline
 }

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -161,5 +164,51 @@ func TestMinimumReserveCoversTheMeasurementErrorOfEveryFloor(t *testing.T) {
 		f.battery.modifyCommand = func(c *device.Command) { reserve = c.MinimumReserve }
 		f.renewFloors(floors, lease.MeterLimit{}, 10*time.Second)
 		assertEqual(t, "MinimumReserve", reserve, floors.MakerMinimum+floors.Share+testGuardBand)
+	}
+}
+
+// The island's load is above the demand limit. The building's load after the blackout is below it, or less far above.
+func TestSiteShavesNoPeakOfTheIslandsLoadAfterTheGridReturns(t *testing.T) {
+	for name, battery := range map[string]siteconfig.Battery{
+		"slow inverter": {ResponseDelayMillis: 1000},
+		"slow meter":    {MeterDelayMillis: 4000},
+		"both":          {ResponseDelayMillis: 2000, MeterDelayMillis: 4000},
+	} {
+		for _, load := range []units.Watts{10 * units.Kilowatt, gridLoad} {
+			for _, isLeased := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, load %d W, isLeased %t", name, load, isLeased), func(t *testing.T) {
+					battery.Capacity, battery.RatedPower = testCapacity, testPower
+					battery.InitialCharge, battery.Load = 2*testFloor, load
+					f, demand := newFixtureWithBattery(t, battery), createLimit(50)
+					limits := lease.MeterLimits{Demand: demand, FallbackDemand: demand}
+					measurePeakPower := func(duration time.Duration) (peak units.Watts) {
+						f.records = nil
+						for elapsed := time.Duration(0); elapsed < duration; elapsed += observationStep {
+							if isLeased && elapsed%lease.RenewalInterval == 0 {
+								f.grantMeterLimits(0, limits)
+							}
+							f.advanceTime(observationStep)
+						}
+						for _, record := range f.records {
+							if record.Battery != nil {
+								peak = max(peak, record.Battery.Power)
+							}
+						}
+						return peak
+					}
+					f.grantMeterLimits(0, limits)
+					require.NoError(t, f.battery.ApplyEvents(gridEvents[:1]))
+					measurePeakPower(2 * lease.Duration)
+					require.Equal(t, islandLoad, f.getTruePower())
+
+					require.NoError(t, f.battery.ApplyEvents(gridEvents))
+					expected, tolerance := max(load-demand.Power, 0), testProbePower
+					if expected > 0 && battery.MeterDelayMillis > 0 {
+						tolerance = 2 * testPower / responseStepDivisor // A responseTrial raises the power.
+					}
+					assertInRange(t, "peak power", measurePeakPower(20*time.Second), expected, expected+tolerance)
+				})
+			}
+		}
 	}
 }

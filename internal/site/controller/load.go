@@ -23,6 +23,8 @@ type loadEstimator struct {
 	// newest follows every reading. confirmed follows a step only once it has lasted. Both are valid with hasEstimate.
 	newest, confirmed units.Watts
 	hasEstimate       bool
+	// isFromIsland is true from an islanded sample until the next reading of the grid meter.
+	isFromIsland bool
 	// step is the start of the present run of readings that exclude confirmed on one side, and the smallest change
 	// that they all support.
 	step observation[units.Watts]
@@ -58,13 +60,18 @@ func (e *loadEstimator) addSample(now units.Instant, sample device.Sample, appro
 	}
 	if sample.IsIslanded || len(e.powers) == 0 || !e.hasEstimate {
 		// In an island the grid meter does not respond to the battery, whose power is the load.
-		e.newest, e.confirmed, e.hasEstimate = sample.Load, sample.Load, true
+		e.newest, e.confirmed, e.hasEstimate, e.isFromIsland = sample.Load, sample.Load, true, sample.IsIslanded
 		e.repetition.restartCheck(now, sample.Load-sample.Power, powers)
 		e.response.restartCheck(now, sample.Load-sample.Power, powers)
 		e.response.trial.stage = stageNone
 		return
 	}
 	grid := sample.Load - sample.Power
+	if e.isFromIsland {
+		// powers still includes the island's discharge, so no reading can exclude the island's load yet. That load must
+		// not start a discharge into the grid (S2), so getRange extends to the lowest load that the reading permits.
+		e.newest, e.isFromIsland = min(e.newest, grid+powers.Min), false
+	}
 	if e.nameplate.MeterDelay > 0 {
 		e.repetition.addReading(now, grid, sample.Power, powers)
 		if e.repetition.isStuck || e.repetition.unansweredSince != 0 {

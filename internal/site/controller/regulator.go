@@ -114,6 +114,8 @@ type regulator struct {
 	restSince units.Instant
 	// startMeasuredAt is the time from which every sample is newer than the battery's last start or reversal.
 	startMeasuredAt units.Instant
+	// riseAt is the time at which the newest commanded rise of the power starts. It is zero without a StartDelay.
+	riseAt units.Instant
 	// stopLevel is the result of updateStopLevel, or zero.
 	stopLevel units.WattHours
 	// excessMeasuredAt is the time from which every sample is newer than the last command beyond the allowance.
@@ -404,7 +406,8 @@ func (r *regulator) isCommandReusable(next device.Command) bool {
 }
 
 func (r *regulator) writeCommand(command device.Command, expectedPower units.Watts) {
-	isChange := command.Power != r.getCommandedPower(command.IssuedAt) || command.IsBackup != r.command.IsBackup
+	previous := r.getCommandedPower(command.IssuedAt)
+	isChange := command.Power != previous || command.IsBackup != r.command.IsBackup
 	r.recordStart(command)
 	err := r.device.WriteCommand(command)
 	r.tracker.recordCommand(command)
@@ -420,6 +423,7 @@ func (r *regulator) writeCommand(command device.Command, expectedPower units.Wat
 	}
 	r.addDischargeBound(command)
 	if err == nil && isChange {
+		r.recordRise(previous)
 		r.followCommand()
 	}
 }

@@ -28,6 +28,8 @@ type Connection interface {
 	Send(wire.Message)
 	// Abort ends the connection.
 	Abort(reason error)
+	// Suspend replaces Abort after a silence, unless it returns false. The Site then sends nothing until ResumeSession.
+	Suspend(reason error) bool
 }
 
 // SilenceError is the reason for aborting a connection on which a Report got no Receipt.
@@ -41,6 +43,8 @@ type session struct {
 	clusterID  lease.ClusterID
 	echo       lease.Echo
 	probeToken uint64
+	// started is recorded at the start and at each resumption.
+	started history.Session
 	// inheritedVersion is the version of the envelope that was applied before this connection.
 	inheritedVersion lease.Version
 	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later
@@ -48,20 +52,28 @@ type session struct {
 	roundTrip time.Duration
 	// receiptWait is the newest such wait.
 	receiptWait time.Duration
-	// receiptStamp is the stamp of the newest Receipt.
+	// receiptStamp is the stamp of the newest Receipt. A resumption raises it.
 	receiptStamp units.Instant
 	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
 	unansweredSince units.Instant
-	upload          upload
+	// isAnswered is set once a Report has had a Receipt since the start or the newest resumption.
+	isAnswered, isResumed bool
+	// hasReceipt is set by any Receipt since the start or the newest suspension, also one that answers an earlier Report.
+	hasReceipt bool
+	upload     upload
 }
 
 // StartSession takes over a connection whose node has sent welcome, roundTrip after Hello.
-// The previous session must have ended.
-func (s *Site) StartSession(now Time, connection Connection, welcome *wire.Welcome, roundTrip time.Duration) {
-	s.session = &session{
-		connection: connection, clusterID: welcome.ClusterID, inheritedVersion: s.controller.envelope.Version,
-		echo:      lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant},
-		roundTrip: roundTrip, receiptWait: roundTrip, upload: upload{mayHaveBacklog: true},
+// The previous session must have ended. authorityGeneration is that of Hello.
+func (s *Site) StartSession(
+	now Time, connection Connection, welcome *wire.Welcome, roundTrip time.Duration, authorityGeneration uint32,
+) {
+	s.suspended, s.session = nil, &session{
+		connection: connection, clusterID: welcome.ClusterID,
+		started:          history.Session{Node: welcome.Node, AuthorityGeneration: authorityGeneration},
+		inheritedVersion: s.controller.envelope.Version,
+		echo:             lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant},
+		roundTrip:        roundTrip, receiptWait: roundTrip, upload: upload{mayHaveBacklog: true},
 	}
 	// Versions of different clusters are not comparable (L1).
 	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
@@ -70,7 +82,7 @@ func (s *Site) StartSession(now Time, connection Connection, welcome *wire.Welco
 		)
 		return
 	}
-	s.config.Record(history.Record{Session: &history.Session{Node: welcome.Node}})
+	s.config.Record(history.Record{Session: new(s.session.started)})
 	s.config.Spool.SetCenter(welcome.GetCenter())
 	s.controller.runStep(now, false)
 	s.reportReading()
@@ -86,7 +98,7 @@ func ConvertRefusal(refusal *wire.Refusal) error {
 }
 
 // HandleDisconnect ends the session. The lease continues.
-func (s *Site) HandleDisconnect() { s.session = nil }
+func (s *Site) HandleDisconnect() { s.session, s.suspended = nil, nil }
 
 // HandleFailure takes the reason why a connection or an attempt ended.
 // Only ErrRevoked has an effect: it ends the lease (D2).
@@ -110,7 +122,7 @@ func (s *Site) HandleMessage(now Time, message wire.Message) {
 func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Grant:
-		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		s.session.recordStamp(now, message.Stamp)
 		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope)
 		if message.Envelope.ClusterID == s.session.clusterID {
 			s.controller.acceptEnvelope(now, message.Envelope, s.session.receiptWait)
@@ -122,16 +134,19 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 			return nil
 		}
 	case *wire.Probe:
-		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		s.session.recordStamp(now, message.Stamp)
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
+		s.session.hasReceipt = true
 		s.handleSavedReadings(message)
 		if message.Stamp <= s.session.receiptStamp {
 			return nil // The node repeated an old Receipt on the stream. It answers no later report.
 		}
+		// The first Report after a resumption earns no lease if its echo is old, or an envelope was lost in the cut.
+		needsStatus := s.session.isResumed && !s.session.isAnswered
 		s.recordAnswer(now, message.Stamp)
 		needsStep := !message.IsIsolated && s.controller.confirmReport(now.Instant)
-		if !needsStep {
+		if !needsStep && !needsStatus {
 			return nil
 		}
 	case *wire.Confirmation:
@@ -156,8 +171,15 @@ func (s *Site) recordAnswer(now Time, stamp units.Instant) {
 		s.session.receiptWait = now.Instant.Sub(since)
 		s.session.roundTrip = min(s.session.roundTrip, s.session.receiptWait)
 	}
-	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: stamp, ReceivedAt: now.Instant}, 0
-	s.session.receiptStamp = stamp
+	s.session.recordStamp(now, stamp)
+	s.session.receiptStamp, s.session.unansweredSince, s.session.isAnswered = stamp, 0, true
+}
+
+// recordStamp ignores an older stamp in a resumed session, whose stream may still deliver messages from before the cut.
+func (s *session) recordStamp(now Time, stamp units.Instant) {
+	if !s.isResumed || stamp >= s.echo.Stamp {
+		s.echo = lease.Echo{Stamp: stamp, ReceivedAt: now.Instant}
+	}
 }
 
 func (s *Site) handleSavedReadings(receipt *wire.Receipt) {
@@ -197,7 +219,7 @@ func (s *Site) tickSession(now Time) {
 	switch current := s.session; {
 	case current == nil:
 	case s.isNodeSilent(now.Instant):
-		s.abortSession(SilenceError{current.getReceiptTimeout()})
+		s.suspendOrAbortSession(SilenceError{current.getReceiptTimeout()})
 	case current.upload.isOverdue(now.Instant):
 		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
 	default:

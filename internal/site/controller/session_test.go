@@ -94,14 +94,14 @@ func TestSessionIsAbortedWithItsCause(t *testing.T) {
 func TestReceiptTimeoutGrowsWithTheRoundTrip(t *testing.T) {
 	f := newFixture(t, testFloor)
 	f.isNodeSilent = true
-	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 6*time.Second)
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 6*time.Second, 0)
 	f.advanceTime(14 * time.Second)
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 }
 
 func TestSlowWelcomeDoesNotDelayLaterFailover(t *testing.T) {
 	f := newFixture(t, testFloor)
-	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 9*time.Second)
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 9*time.Second, 0)
 	f.advanceTime(10 * time.Second)
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 	f.isNodeSilent = true
@@ -114,7 +114,7 @@ func TestUnreadInputIsNotSilence(t *testing.T) {
 	hasUnreadInput := true
 	f.site.config.HasUnreadInput = func() bool { return hasUnreadInput }
 	f.isNodeSilent = true
-	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 0)
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 0, 0)
 	f.advanceTime(10 * time.Second)
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 	hasUnreadInput = false

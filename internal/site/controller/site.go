@@ -74,8 +74,8 @@ type Site struct {
 	// announceAt is the time of such a Status that the rate limit has delayed, or zero.
 	announcedUntil, announceAt units.Instant
 	statusSequence             uint64
-	// session is nil without a connection.
-	session *session
+	// session is nil without a connection, and while that is in suspended.
+	session, suspended *session
 }
 
 // New stops the battery, unless it recharges, and spools the first reading.

@@ -39,6 +39,8 @@ type Nameplate struct {
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
 	ResponseDelay time.Duration
+	// StartDelay is the time from a command until a rise of the power's magnitude starts, or zero if it is unknown.
+	StartDelay time.Duration
 	// IsRampless is true if the device does not limit the rate at which its power changes.
 	IsRampless bool
 	// RampPercent is that limit, in percent of RatedPower each second, or zero.

@@ -38,8 +38,11 @@ func (l *Link) Send(message wire.Message) {
 			}
 			return
 		}
-		if l.path.isStreamUnproven {
+		if l.path.isStreamUnproven || l.suspendReason != nil {
 			l.connection.SendDatagram(l.path.channel.CreateDuplicate(frame))
+		}
+		if l.suspendReason != nil {
+			return
 		}
 	}
 	l.connection.WriteFrames(frame)
@@ -78,10 +81,17 @@ func (l *Link) flushPath(now units.Instant) {
 
 // HandleDatagram processes a packet that arrived on the UDP socket of link.
 func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) {
-	if link != d.session {
+	if link != d.session && link != d.suspension.link {
 		return
 	}
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
+	if link != d.session {
+		if len(arrival.Messages) == 0 {
+			return
+		}
+		link.path.isStreamUnproven = true
+		d.resumeSession(now, arrival.Messages[len(arrival.Messages)-1])
+	}
 	for _, message := range arrival.Messages {
 		d.config.Site.HandleMessage(now, message)
 	}

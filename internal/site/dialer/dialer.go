@@ -51,6 +51,8 @@ type Config struct {
 	HasSpare  bool
 	Site      *controller.Site
 	Network   Network
+	// DescribeController may be nil.
+	DescribeController func() wire.Controller
 }
 
 // Link is one connection to a node. It is the controller.Connection of a session.
@@ -63,11 +65,18 @@ type Link struct {
 
 	connection             Connection
 	startedAt, helloSentAt units.Instant
+	// controller is from before the handshake, so it describes no newer credentials than those of the link.
+	controller wire.Controller
 	// isConnected is set once TCP is established, and isAuthenticated after the TLS handshake.
 	isConnected, isAuthenticated bool
 	// closeReason is nil while the link is open.
 	closeReason error
-	path        datagramPath
+	// isWatched is set once the session has had a watch. suspendReason is not nil while it is suspended.
+	isWatched     bool
+	suspendReason error
+	// replaceAt is the time of the next attempt to replace the connection of a resumed session, or 0.
+	replaceAt units.Instant
+	path      datagramPath
 	// frameStorage holds each outgoing frame that fits.
 	frameStorage [320]byte
 	coder        wire.Coder
@@ -95,6 +104,11 @@ type Dialer struct {
 	watch         watchState
 	move          moveState
 	previous      previousNode
+	// nextRefreshAt is the earliest time of the next move by refreshSession, which is refreshDelay after the previous one.
+	nextRefreshAt units.Instant
+	refreshDelay  time.Duration
+	congestion    congestion
+	suspension    suspension
 }
 
 // New returns a Dialer whose first attempt is due at now.
@@ -114,7 +128,7 @@ func (d *Dialer) GetSession() Connection {
 func (d *Dialer) GetDeadline() units.Instant {
 	deadline := d.config.Site.GetDeadline()
 	if d.session == nil {
-		deadline = min(deadline, d.nextAttemptAt)
+		deadline = min(deadline, d.getNextAttemptTime())
 	} else if channel := d.session.path.channel; channel != nil {
 		deadline = min(deadline, cmp.Or(channel.GetDeadline(), deadline))
 	}
@@ -136,6 +150,7 @@ func (d *Dialer) HandleTimer(now controller.Time) {
 		return
 	}
 	d.expireAttempts(now)
+	d.refreshSession(now.Instant)
 	if d.spare.deadline != 0 && now.Instant >= d.spare.deadline {
 		d.handleSpareTimer(now.Instant)
 	}
@@ -143,7 +158,11 @@ func (d *Dialer) HandleTimer(now controller.Time) {
 
 // HandleConnect notes that link has a TCP connection. It may abort link.
 func (d *Dialer) HandleConnect(now controller.Time, link *Link) {
-	if link.isConnected = true; d.session == nil && link.closeReason == nil {
+	if link.isConnected = true; d.session != nil || link.closeReason != nil {
+		return
+	}
+	d.congestion.recordConnect(now.Instant)
+	if !d.requestResumption(now.Instant) {
 		d.returnToPreviousNode(now.Instant, link)
 	}
 }
@@ -165,6 +184,8 @@ func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Mes
 	case link.closeReason != nil, link == d.move.previous:
 	case link == d.session:
 		d.handleSessionMessage(now, message)
+	case link == d.suspension.link:
+		d.handleSuspendedMessage(now, message)
 	case link == d.spare.link:
 		d.handleSpareMessage(now.Instant, message)
 	default:
@@ -198,6 +219,8 @@ func (d *Dialer) HandleClose(now controller.Time, link *Link, reason error) {
 	case link == d.session:
 		link.Abort(reason)
 		d.replaceClosedSession(now)
+	case link == d.suspension.link:
+		d.endSuspension(reason)
 	case link == d.spare.link:
 		d.closeSpare(now.Instant, reason, spareRetryDelay)
 	case slices.Contains(d.attempts, link):
@@ -215,9 +238,11 @@ func (d *Dialer) AnnounceStop(now controller.Time) {
 
 func (d *Dialer) finishEvent(now controller.Time) {
 	d.replaceClosedSession(now)
+	d.suspendSession(now.Instant)
 	if d.session != nil {
 		d.session.flushPath(now.Instant)
 		d.continueWatch(now.Instant)
+		d.replaceLateStream(now.Instant)
 	}
 }
 

@@ -2,6 +2,7 @@ package dialer
 
 import (
 	"errors"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -18,6 +19,31 @@ func (d *Dialer) handleMove(now units.Instant, message *wire.Move) {
 	} else if nodeIndex := d.schedule.startAttempt(now); nodeIndex != d.session.NodeIndex {
 		d.startMove(now, nodeIndex)
 	}
+}
+
+// The time between two moves by refreshSession doubles within these bounds, until one succeeds.
+const (
+	minRefreshDelay = time.Second
+	maxRefreshDelay = time.Minute
+)
+
+// refreshSession moves the site if its credentials have changed since the session's handshake, so that a new Hello
+// describes them. A site with one address dials it again.
+func (d *Dialer) refreshSession(now units.Instant) {
+	if now < d.nextRefreshAt || d.move.hasSocket {
+		return
+	}
+	if d.session.controller == d.describeController() {
+		d.refreshDelay = 0
+		return
+	}
+	d.refreshDelay = min(max(2*d.refreshDelay, minRefreshDelay), maxRefreshDelay)
+	d.nextRefreshAt = now.Add(d.refreshDelay)
+	nodeIndex := d.schedule.startAttempt(now)
+	if nodeIndex == d.session.NodeIndex {
+		nodeIndex = d.schedule.startAttempt(now)
+	}
+	d.startMove(now, nodeIndex)
 }
 
 // moveState describes a change of node. The session continues until the attempt at the other node has a Welcome, and

@@ -18,8 +18,9 @@ const (
 // resume its TLS session, still has its state, and has room for it. See journal/returning-sites.md.
 type previousNode struct {
 	index int
-	// timeout is the time for which a return waits in that node's queue. It grows with the node's sites.
-	timeout time.Duration
+	// spareDelay is that of the Welcome, which grows with the node's sites. A return waits as long in that node's queue,
+	// up to maxReturnTimeout.
+	spareDelay time.Duration
 	// lostAt is the end of the session. It is 0 while the session lasts, and once a later attempt has connected.
 	lostAt units.Instant
 	// link is the attempt that the site has started in order to return, until it connects.
@@ -36,7 +37,7 @@ func (d *Dialer) returnToPreviousNode(now units.Instant, link *Link) {
 	}
 	if link.NodeIndex == previous.index {
 		d.cancelAttempts(func(attempt *Link) bool { return attempt != link })
-		d.nextAttemptAt = max(d.nextAttemptAt, now.Add(previous.timeout))
+		d.nextAttemptAt = max(d.nextAttemptAt, now.Add(min(previous.spareDelay, maxReturnTimeout)))
 		return
 	}
 	d.cancelAttempts(func(*Link) bool { return true })

@@ -18,7 +18,7 @@ const learnedNodeIndex = 5
 func searchAfterSession(duration time.Duration) (*Dialer, *reportingNetwork, controller.Time) {
 	network, now := &reportingNetwork{}, controller.Time{Instant: units.Instant(time.Hour)}
 	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: 3, Site: &controller.Site{}, Network: network})
-	d.previous = previousNode{index: learnedNodeIndex, timeout: 5 * time.Second, lostAt: now.Instant}
+	d.previous = previousNode{index: learnedNodeIndex, spareDelay: 5 * time.Second, lostAt: now.Instant}
 	for d.continueSearch(now); d.nextAttemptAt.Sub(d.previous.lostAt) <= duration; d.continueSearch(now) {
 		now.Instant = d.nextAttemptAt
 	}

@@ -19,7 +19,8 @@ var (
 // for a newer one, and has at most one at each node, so slow nodes do not multiply their own load.
 func (d *Dialer) continueSearch(now controller.Time) {
 	d.expireAttempts(now)
-	if now.Instant >= d.nextAttemptAt {
+	d.continueSuspension(now.Instant)
+	if now.Instant >= d.getNextAttemptTime() {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
 		d.dialNextNode(now.Instant)
 	}
@@ -61,12 +62,24 @@ func (d *Dialer) dialNextNode(now units.Instant) {
 		nodeIndex = d.schedule.startAttempt(now)
 	}
 	d.dialNode(now, nodeIndex)
+	d.delayNextAttempt(now)
 }
 
 func (d *Dialer) dialNode(now units.Instant, nodeIndex int) {
-	link := &Link{NodeIndex: nodeIndex}
+	d.addAttempt(now, d.openLink(&Link{NodeIndex: nodeIndex}))
+}
+
+func (d *Dialer) openLink(link *Link) *Link {
+	link.controller = d.describeController()
 	link.connection = d.config.Network.Dial(link)
-	d.addAttempt(now, link)
+	return link
+}
+
+func (d *Dialer) describeController() wire.Controller {
+	if d.config.DescribeController == nil {
+		return wire.Controller{}
+	}
+	return d.config.DescribeController()
 }
 
 func (d *Dialer) reserveSocket() bool {
@@ -119,7 +132,7 @@ func (d *Dialer) sendHello(now units.Instant, link *Link) {
 	link.helloSentAt = now
 	hello := wire.NewHello(d.config.SiteID)
 	hello.BootID, hello.SourceAddress = d.config.Site.GetBootID(), link.SourceAddress
-	hello.HoldsOfflineTimetable = d.config.Site.HoldsOfflineTimetable(now)
+	hello.HoldsOfflineTimetable, hello.Controller = d.config.Site.HoldsOfflineTimetable(now), link.controller
 	link.Send(hello)
 }
 
@@ -133,16 +146,17 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		if d.session != nil {
 			d.leaveSession()
 		}
+		d.endSuspension(errMoved)
 		d.removeAttempt(link)
 		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
-		d.schedule.rejectionCount = 0
+		d.schedule.rejectionCount, d.congestion = 0, congestion{}
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
-		d.previous = previousNode{index: link.NodeIndex, timeout: min(message.SpareDelay, maxReturnTimeout)}
+		d.previous = previousNode{index: link.NodeIndex, spareDelay: message.SpareDelay}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
 		roundTrip := max(now.Instant.Sub(link.helloSentAt)-message.Wait, 0)
 		link.openPath(message, roundTrip)
-		d.config.Site.StartSession(now, link, message, roundTrip)
+		d.config.Site.StartSession(now, link, message, roundTrip, link.controller.AuthorityGeneration)
 	default:
 		d.failAttempt(now, link, fmt.Errorf("first message is %T, expected Welcome or Refusal", message))
 	}

@@ -55,18 +55,22 @@ func listRefusalDelays(nodeCount int, answerDelay time.Duration, hasHandshake bo
 		}
 		now.Instant = now.Instant.Add(answerDelay)
 		d.HandleClose(now, node.link, io.EOF)
-		delays, now.Instant = append(delays, d.nextAttemptAt.Sub(now.Instant)), d.nextAttemptAt
+		nextAt := max(d.getNextAttemptTime(), now.Instant)
+		delays, now.Instant = append(delays, nextAt.Sub(now.Instant)), nextAt
 	}
 	return delays
 }
 
 func TestSiteBacksOffOnlyFromRejections(t *testing.T) {
-	for _, nodeCount := range []int{3, 18} {
+	// Beyond maxVoterCount nodes, the attempts after a slow or missing answer are spaced out as well.
+	for nodeCount, maxInterval := range map[int]time.Duration{3: 0, 7: 0, 18: 13750 * time.Millisecond} {
 		delays := listRefusalDelays(nodeCount, 10*time.Millisecond, true)
 		require.Zero(t, delays[0], "one node may be draining")
 		require.GreaterOrEqual(t, slices.Min(delays[4:]), 2*time.Second)
 		require.GreaterOrEqual(t, slices.Min(listRefusalDelays(nodeCount, 8*time.Second, false)[4:]), 2*time.Second)
-		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, 2*time.Second, true)))
-		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, HandshakeTimeout, false)), "the nodes are paused")
+		require.LessOrEqual(t, slices.Max(listRefusalDelays(nodeCount, 2*time.Second, true)),
+			max(maxInterval-2*time.Second, 0), "%d slow nodes", nodeCount)
+		require.LessOrEqual(t, slices.Max(listRefusalDelays(nodeCount, HandshakeTimeout, false)),
+			max(maxInterval-HandshakeTimeout, 0), "%d paused nodes", nodeCount)
 	}
 }

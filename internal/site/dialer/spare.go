@@ -43,8 +43,7 @@ func (d *Dialer) handleSpareTimer(now units.Instant) {
 		return
 	}
 	nodeIndexes := d.schedule.listOtherNodes()
-	link := &Link{NodeIndex: nodeIndexes[d.spare.attemptCount%len(nodeIndexes)], IsSpare: true}
-	link.connection = d.config.Network.Dial(link)
+	link := d.openLink(&Link{NodeIndex: nodeIndexes[d.spare.attemptCount%len(nodeIndexes)], IsSpare: true})
 	d.spare.link, d.spare.deadline = link, now.Add(HandshakeTimeout)
 	d.spare.attemptCount++
 }

@@ -48,6 +48,7 @@ func (d *Dialer) continueWatch(now units.Instant) {
 			return
 		}
 		d.disableSpare(errCancelled)
+		d.session.isWatched = true
 		watch.socket, interval = d.config.Network.OpenWatch(watch.nodeIndex), firstWatchInterval
 	}
 	watch.socket.SendDatagram([]byte(watch.ticket))
@@ -61,9 +62,15 @@ func (d *Dialer) HandleNotice(now units.Instant, packet []byte) {
 	}
 }
 
-func (d *Dialer) closeWatch() {
+// closeWatchSocket keeps the ticket, so the next continueWatch opens another socket.
+func (d *Dialer) closeWatchSocket() {
 	if d.watch.socket != nil {
 		d.watch.socket.Close()
 	}
+	d.watch.socket, d.watch.sendAt = nil, 0
+}
+
+func (d *Dialer) closeWatch() {
+	d.closeWatchSocket()
 	d.watch = watchState{}
 }

@@ -17,6 +17,9 @@ const (
 	DefaultMeterDelayMillis   = 10_000
 )
 
+// maxStartDelayMillis is a report interval.
+const maxStartDelayMillis = 2000
+
 // SunSpec holds the parameters of an inverter on SunSpec Modbus TCP. See docs/inverters.md.
 type SunSpec struct {
 	// Address is the inverter's HOST:PORT.
@@ -26,6 +29,10 @@ type SunSpec struct {
 	Efficiency float64 `json:"efficiency,omitempty"`
 	// SoCErrorPercent bounds the error of the state of charge, in percent of capacity, without its resolution.
 	SoCErrorPercent *float64 `json:"soc_error_percent,omitempty"`
+	// StartDelayMillis is the measured time from a command until a rise of the power starts. The controller commands
+	// a known rise that much earlier, which removes its delay. The default is 0, because too high a value would deliver
+	// the power early. Set it for an inverter that serves awards or short sales. See journal/capacity-awards.md.
+	StartDelayMillis int64 `json:"start_delay_ms,omitempty"`
 	// RuntimeDirectory is on tmpfs and keeps the meter epoch across a restart of the process. The default is
 	// $RUNTIME_DIRECTORY, or else /dev/shm.
 	RuntimeDirectory string `json:"runtime_directory,omitempty"`
@@ -111,6 +118,12 @@ func (s Site) validateSunSpec() error {
 		return fmt.Errorf("sunspec.efficiency is %g, expected 0.5 to 1", settings.Efficiency)
 	case *settings.SoCErrorPercent < 0 || *settings.SoCErrorPercent > 10:
 		return fmt.Errorf("sunspec.soc_error_percent is %g, expected 0 to 10", *settings.SoCErrorPercent)
+	case settings.StartDelayMillis < 0 || settings.StartDelayMillis > maxStartDelayMillis:
+		return fmt.Errorf(
+			"sunspec.start_delay_ms is %d, expected 0 to %d",
+			settings.StartDelayMillis,
+			maxStartDelayMillis,
+		)
 	}
 	return cmp.Or(settings.GetEndpoint().validate("sunspec"), settings.validateMeter(), settings.validateSolar())
 }

@@ -17,6 +17,7 @@ func TestInvalidSunSpecSettingsAreRefused(t *testing.T) {
 		"both set":                         func(s *Site) { s.Battery.Capacity = 1 },
 		`sunspec.address is "b"`:           func(s *Site) { s.SunSpec.Address = "b" },
 		"sunspec.efficiency is 90":         func(s *Site) { s.SunSpec.Efficiency = 90 },
+		"sunspec.start_delay_ms is 2001":   func(s *Site) { s.SunSpec.StartDelayMillis = 2001 },
 		"sunspec.soc_error_percent is -1":  func(s *Site) { s.SunSpec.SoCErrorPercent = new(-1.0) },
 		`"a" already uses sunspec.address`: func(s *Site) { s.SunSpec = &SunSpec{Address: "a:502", UnitID: 1} },
 	} {

@@ -138,6 +138,10 @@ func (c *connection) readMessages() {
 			c.reportClose(err)
 			return
 		}
+		if _, isRenew := message.(*wire.Renew); isRenew {
+			c.renewEarly()
+			continue
+		}
 		c.callSite(func(now controller.Time) { c.dialer.HandleMessage(now, c.link, message) })
 	}
 }

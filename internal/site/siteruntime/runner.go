@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -11,9 +12,11 @@ import (
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/platform/buildinfo"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/device/sunspec"
@@ -36,6 +39,8 @@ type runner struct {
 	clock    *clock.Clock
 	tickets  *auth.TicketStore
 	spool    *asyncSpool
+	// renewEarly answers wire.Renew.
+	renewEarly func()
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder     history.Recorder
 	hasDatagrams bool
@@ -79,7 +84,8 @@ func startRunner(
 		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
 	}
 	r.tickets = credentials.NewTicketStore()
-	enrollment.StartRenewal(ctx, process.config.GetEnrollmentSettings(settings), credentials, r.logger)
+	renewal := enrollment.StartRenewal(ctx, process.config.GetEnrollmentSettings(settings), credentials, r.logger)
+	r.renewEarly = func() { renewal.RenewEarly(ctx) }
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}
@@ -99,10 +105,19 @@ func startRunner(
 		nodes.scheduleTicketRefresh()
 		r.dialer = dialer.New(now.Instant, dialer.Config{
 			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site, Network: nodes,
+			DescribeController: func() wire.Controller { return describeController(credentials) },
 		})
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
 	return r, nil
+}
+
+func describeController(credentials *auth.Credentials) wire.Controller {
+	return wire.Controller{
+		SoftwareVersion:     wire.SanitizeVersion(buildinfo.Version),
+		CertificateExpiry:   uint32(min(credentials.GetExpiry().Unix(), math.MaxUint32)),
+		AuthorityGeneration: credentials.GetReplacement().GetGeneration(),
+	}
 }
 
 // callSite runs call with exclusive access to the site, and then sets the timer to the site's deadline.
@@ -122,6 +137,7 @@ func (r *runner) callSite(call func(controller.Time)) {
 }
 
 func (r *runner) handleTimer() {
+	growStack() // time.AfterFunc starts a goroutine for each call.
 	r.callSite(func(now controller.Time) {
 		r.deadline = 0
 		r.dialer.HandleTimer(now)

@@ -33,9 +33,9 @@ type batch struct {
 	batchHeader
 	isCompact, startsAdjustments bool
 	submissions                  []byte
-	// successorSites lists the site of each successor, in order.
-	successorSites []units.SiteIndex
-	records        []storedRecord
+	// successorSites lists the site of each successor, in order, and otherSites that of each other submission.
+	successorSites, otherSites []units.SiteIndex
+	records                    []storedRecord
 }
 
 // batchWriter encodes a log entry.
@@ -128,7 +128,11 @@ func parseBatch(data []byte) (batch, error) {
 		parsed.successorSites = append(parsed.successorSites, site)
 		return false
 	}
-	err := parsed.visitRows(listSite, func(int, units.SiteIndex, *row) {})
+	err := parsed.visitRows(listSite, func(_ int, site units.SiteIndex, _ *row) {
+		if count := len(parsed.otherSites); count == 0 || parsed.otherSites[count-1] != site {
+			parsed.otherSites = append(parsed.otherSites, site)
+		}
+	})
 	return parsed, err
 }
 

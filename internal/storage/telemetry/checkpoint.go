@@ -23,7 +23,7 @@ const (
 func (s *store) isCheckpointDue() bool {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	return s.openByteCount >= max(fullGenerationBytes, len(s.open)*sitePageLength*bufferBytesPerSite)
+	return s.openByteCount >= max(fullGenerationBytes, s.open.pageCount*sitePageLength*bufferBytesPerSite)
 }
 
 // generation names the partitions that new chunks go to. Compactions merge the checkpoints of one generation, which
@@ -80,7 +80,7 @@ func (s *store) sealBuffer(target *snapshot) *sealedBuffer {
 		hasAdjustments: s.hasAdjustments, snapshot: target,
 	}
 	s.sealed = append(s.sealed, sealed)
-	s.open, s.openByteCount = make(buffer, len(s.open)), 0
+	s.open, s.openByteCount = buffer{}, 0
 	return sealed
 }
 
@@ -110,13 +110,14 @@ func (s *store) commitBuffer(sealed *sealedBuffer) error {
 
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
+	s.diskVersion = diskVersions.Add(1)
 	if err := s.db.Ingest(context.Background(), builder.paths); err != nil {
 		return err
 	}
 	s.memoryMutex.Lock()
 	s.sealed = slices.Delete(s.sealed, 0, 1)
 	s.memoryMutex.Unlock()
-	sealed.changes = nil
+	sealed.changes = buffer{}
 	if sealed.snapshot != nil {
 		sealed.snapshot.iterator, err = s.db.NewIter(nil)
 	}

@@ -2,9 +2,12 @@ package telemetry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
-	"sync"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/codec"
 )
 
 // compareRows orders rows by (time, boot ID, sequence).
@@ -69,62 +72,87 @@ func appendColumn(data []byte, first int64, deltas []int64) []byte {
 // countBits returns the length of value in zigzag encoding.
 func countBits(value int64) int { return bits.Len64(uint64(value<<1 ^ value>>63)) }
 
-// chunkValuePool holds the storage of parseChunk, which settlement calls several times for each site and interval.
-var chunkValuePool = sync.Pool{New: func() any { return new([]int64) }}
+// columnSet has a bit for each column.
+type columnSet uint
+
+const allColumns columnSet = 1<<columnCount - 1
 
 // parseChunk appends the rows in data, the output of appendChunk, to rows.
-func parseChunk(rows []row, data []byte) ([]row, error) {
-	storage := chunkValuePool.Get().(*[]int64)
-	defer chunkValuePool.Put(storage)
-	values, err := parseVarintsInto(*storage, data)
-	if err != nil {
-		return nil, err
-	}
-	*storage = values
-	if len(values) == 0 || values[0] < 1 || values[0] > maxChunkRowCount {
+func parseChunk(rows []row, data []byte) ([]row, error) { return parseColumns(rows, data, allColumns) }
+
+// parseColumns is parseChunk, but leaves arbitrary values in the columns that are not in columns.
+func parseColumns(rows []row, data []byte, columns columnSet) ([]row, error) {
+	reader := codec.Reader{Data: data}
+	rowCount := reader.ReadInt()
+	if rowCount < 1 || rowCount > maxChunkRowCount {
 		return nil, fmt.Errorf("%w: chunk has no row count from 1 to %d", errMalformed, maxChunkRowCount)
 	}
 	start := len(rows)
-	rows, values = append(rows, make([]row, values[0])...), values[1:]
+	rows = slices.Grow(rows, int(rowCount))[:start+int(rowCount)]
 	for column := range columnCount {
-		values, err = parseColumn(rows[start:], column, values)
-		if err != nil {
-			return nil, err
+		encoding, first := reader.ReadInt(), reader.ReadInt()
+		switch {
+		case encoding < encodingLinear || encoding > encodingDeltaOfDelta:
+			reader.Fail()
+		case columns&(1<<column) != 0:
+			readColumn(&reader, rows[start:], column, encoding, first)
+		case encoding == encodingLinear:
+			reader.ReadInt()
+		default:
+			skipVarints(&reader, int(rowCount)-1)
+		}
+		if reader.HasFailed {
+			return nil, fmt.Errorf("%w: chunk column %d is truncated, or has no valid encoding", errMalformed, column)
 		}
 	}
 	return rows, nil
 }
 
-// parseColumn fills one column of rows from values and returns the remaining values.
-func parseColumn(rows []row, column int, values []int64) ([]int64, error) {
-	if len(values) < 2 || values[0] < encodingLinear || values[0] > encodingDeltaOfDelta {
-		return nil, fmt.Errorf("%w: chunk column %d has no valid header", errMalformed, column)
-	}
-	encoding, residuals, residualCount := values[0], values[2:], len(rows)-1
-	if encoding == encodingLinear {
-		residualCount = 1
-	}
-	if len(residuals) < residualCount {
-		return nil, fmt.Errorf(
-			"%w: chunk column %d has %d residuals, expected %d",
-			errMalformed,
-			column,
-			len(residuals),
-			residualCount,
-		)
-	}
-	rows[0][column] = values[1]
+// readColumn fills one column of rows from its first value and the residuals in reader.
+func readColumn(reader *codec.Reader, rows []row, column int, encoding, value int64) {
 	var delta int64
-	for index := range len(rows) - 1 {
-		switch encoding {
-		case encodingLinear:
-			delta = residuals[0]
-		case encodingDelta:
-			delta = residuals[index]
-		default:
-			delta += residuals[index]
+	if encoding == encodingLinear {
+		delta = reader.ReadInt()
+		for index := range rows {
+			rows[index][column], value = value, value+delta
 		}
-		rows[index+1][column] = rows[index][column] + delta
+		return
 	}
-	return residuals[residualCount:], nil
+	rows[0][column] = value
+	data, offset := reader.Data, 0
+	for index := 1; index < len(rows); index++ {
+		var residual int64
+		if offset < len(data) && data[offset] < 0x80 { // Most residuals take one byte.
+			residual, offset = int64(data[offset]>>1)^-int64(data[offset]&1), offset+1
+		} else {
+			var size int
+			if residual, size = binary.Varint(data[offset:]); size <= 0 {
+				reader.Fail()
+				return
+			}
+			offset += size
+		}
+		if encoding == encodingDelta {
+			delta = 0
+		}
+		delta += residual
+		value += delta
+		rows[index][column] = value
+	}
+	reader.Data = data[offset:]
+}
+
+// skipVarints counts the bytes that end a varint, 8 at a time while possible.
+func skipVarints(reader *codec.Reader, count int) {
+	const wordSize, highBits = 8, 0x8080808080808080
+	data := reader.Data
+	for ; count >= wordSize && len(data) >= wordSize; data = data[wordSize:] {
+		count -= bits.OnesCount64(^binary.LittleEndian.Uint64(data) & highBits)
+	}
+	for ; count > 0 && len(data) > 0; data = data[1:] {
+		count -= int(^data[0] >> 7)
+	}
+	if reader.Data = data; count > 0 {
+		reader.Fail()
+	}
 }

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"context"
 	"testing"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -35,4 +36,21 @@ func (m TestMeters) OpenRangeReader(context.Context) (RangeReader, error) {
 
 func (m TestMeters) ListFleetUsage(_ context.Context, timeRange TimeRange) ([]IntervalUsage, error) {
 	return m.store.listUsage(fleetIndex, timeRange, nil)
+}
+
+// OpenFleetMeters returns a store on disk with a partition for each minute, and its last complete interval.
+func OpenFleetMeters(b *testing.B, siteCount int, isResting bool) (TestMeters, TimeRange) {
+	const minuteCount = 32
+	load := newFleetLoad(b, siteCount, Retention{})
+	load.applyEntry(encodeAdjustmentStart(1))
+	for range minuteCount {
+		load.applyReports(time.Minute)
+		load.generation.byteCount, load.checkpointAt = fullGenerationBytes, load.now
+		load.writeCheckpoint()
+		for _, generator := range load.generators {
+			generator.isResting = isResting
+		}
+	}
+	end := startUnixMilli + minuteCount*time.Minute.Milliseconds()
+	return TestMeters{load.testStore}, getIntervalRange(computePeriod(end, TotalInterval) - 1)
 }

@@ -128,6 +128,7 @@ func computeExpectedTotals(histories ...[]Reading) (totals []IntervalTotal, life
 
 // testStore is a store with a manual clock.
 type testStore struct {
+	workerCount int
 	*store
 	t   tester
 	now units.Instant
@@ -162,7 +163,7 @@ func openMemoryStore(t tester) *testStore {
 func (s *testStore) applyEntry(data []byte) (unmatched []int64) {
 	entry, err := parseBatch(data)
 	require.NoError(s.t, err)
-	return s.applyBatch(s.appliedIndex+1, &entry).unmatched
+	return s.applyBatch(s.appliedIndex+1, &entry, s.workerCount).unmatched
 }
 
 func (s *testStore) applyReadings(site units.SiteIndex, priority Priority, readings ...Reading) {

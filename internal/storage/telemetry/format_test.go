@@ -49,9 +49,9 @@ func FuzzApplyBatch(f *testing.F) {
 		}
 		s := &store{sites: siteTable[residentSite]{}, open: buffer{}}
 		entry.priority = Backlog
-		s.applyBatch(1, &entry)
+		s.applyBatch(1, &entry, 1)
 		expected := s.getSiteSummary(0)
-		s.applyBatch(2, &entry)
+		s.applyBatch(2, &entry, 1)
 		requireEqual(t, "summary after a repeated entry", expected, s.getSiteSummary(0))
 	})
 }

@@ -1,6 +1,10 @@
 package telemetry
 
 import (
+	"time"
+
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/parallel"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -10,19 +14,44 @@ type stateMachine struct {
 	*store
 	confirmBatch func(header batchHeader, result batchResult)
 	proposals    *proposalSet
+	backlog      *backlogDetector
+}
+
+const (
+	// A state machine is behind after minBacklogTime without a pause of minPause.
+	minBacklogTime = 50 * time.Millisecond
+	minPause       = time.Millisecond
+	// maxApplyWorkerCount bounds the shards of an entry, each of which decodes all of it.
+	maxApplyWorkerCount = 4
+)
+
+// backlogDetector lets a state machine that is behind use half of the processors. One keeps up with about 1.5 million
+// sites, and takes less CPU time. See journal/million-sites.md.
+type backlogDetector struct{ busySince, appliedAt units.Instant }
+
+func (d *backlogDetector) selectWorkerCount(now units.Instant) int {
+	if now.Sub(d.appliedAt) >= minPause {
+		d.busySince = now
+	}
+	if now.Sub(d.busySince) < minBacklogTime {
+		return 1
+	}
+	return min(parallel.CountHalfOfProcessors(), maxApplyWorkerCount)
 }
 
 // Apply implements consensus.StateMachine.
 func (m stateMachine) Apply(entry consensus.Entry) error {
 	if len(entry.Data) == 0 {
-		m.applyBatch(entry.Index, &batch{})
+		m.applyBatch(entry.Index, &batch{}, 1)
 		return nil
 	}
+	workerCount := m.backlog.selectWorkerCount(clock.Now())
 	parsed, err := parseBatch(entry.Data)
 	if err != nil {
 		return err
 	}
-	result := m.applyBatch(entry.Index, &parsed)
+	result := m.applyBatch(entry.Index, &parsed, workerCount)
+	m.backlog.appliedAt = clock.Now()
 	m.proposals.removeEntry(entry.Data) // If the confirmation is lost, only a second entry repeats it.
 	m.confirmBatch(parsed.batchHeader, result)
 	return nil

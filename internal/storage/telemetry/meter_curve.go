@@ -40,45 +40,54 @@ type meterCurve struct {
 	points []curvePoint
 	// passes has one element, and another for each step back of the readings' times.
 	passes        []meterPass
+	spare         []curvePoint
 	rows          []row
 	totals        totalList
 	times         []int64
 	states        []pointState
 	neighborhoods []neighborhood
+	cache         chunkCache
 }
 
 var meterCurvePool = sync.Pool{New: func() any { return new(meterCurve) }}
 
+// pointColumns are those that a curvePoint needs.
+const pointColumns = allColumns &^ (1<<columnClockOffset | 1<<columnCharge | 1<<columnLoad | 1<<columnSampledAt)
+
 // loadPoints appends the points of site in window to curve.
 func (s *store) loadPoints(curve *meterCurve, site units.SiteIndex, window TimeRange, buffered []siteChanges) error {
-	addRows := func() {
-		for index := range curve.rows {
-			r := &curve.rows[index]
-			if window.contains(r[columnTime]) && wire.Flags(r[columnFlags])&wire.FlagMeterInvalid == 0 {
-				point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
-				point.bootID, point.sequence = lease.BootID(r[columnBootID]), uint64(r[columnSequence])
-				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
-				point.batteryPower = point.power
-				point.isTimeEstimated = wire.Flags(r[columnFlags])&wire.FlagTimeEstimated != 0
-				if wire.Flags(r[columnFlags])&wire.FlagIslanded != 0 {
-					point.isIslanded, point.power = true, 0
-				}
-				curve.points = append(curve.points, point)
-			}
-		}
-	}
-	err := s.scanChunkPartitions(window, func(source partition) error {
-		return s.scanChunks(source, site, window, func(chunk []byte) (err error) {
-			curve.rows, err = parseChunk(curve.rows[:0], chunk)
-			addRows()
-			return err
-		})
+	err := curve.cache.scanChunks(s, site, window, func(chunk []byte) (err error) {
+		curve.rows, err = parseColumns(curve.rows[:0], chunk, pointColumns)
+		curve.addRows(window)
+		return err
 	})
 	for index := 0; err == nil && index < len(buffered); index++ {
 		curve.rows, err = parseRows(curve.rows[:0], buffered[index].rows)
-		addRows()
+		curve.addRows(window)
 	}
 	return err
+}
+
+// addRows appends a point for each of c.rows that is valid and in window.
+func (c *meterCurve) addRows(window TimeRange) {
+	points := slices.Grow(c.points, len(c.rows))
+	for index := range c.rows {
+		r := &c.rows[index]
+		flags := wire.Flags(r[columnFlags])
+		if !window.contains(r[columnTime]) || flags&wire.FlagMeterInvalid != 0 {
+			continue
+		}
+		points = append(points, curvePoint{})
+		point := &points[len(points)-1]
+		point.time, point.epoch = r[columnTime], uint64(r[columnMeterEpoch])
+		point.bootID, point.sequence = lease.BootID(r[columnBootID]), uint64(r[columnSequence])
+		point.registers, point.batteryPower = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
+		point.isTimeEstimated, point.isIslanded = flags&wire.FlagTimeEstimated != 0, flags&wire.FlagIslanded != 0
+		if !point.isIslanded {
+			point.power = point.batteryPower
+		}
+	}
+	c.points = points
 }
 
 // sortPoints puts the points in the order in which the site took them, and removes those that were loaded twice.

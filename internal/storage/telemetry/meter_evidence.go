@@ -25,6 +25,8 @@ type meterEvidence struct {
 	hasStart bool
 	// isHeadFinal and isTailFinal are set if no reading can arrive that precedes, or follows, all points.
 	isHeadFinal, isTailFinal bool
+	// hasUndated is set if a reading with an estimated time was left out.
+	hasUndated bool
 	// copied is the storage of copyWithoutOffsets.
 	copied meterPass
 	// lastEstimate is that of the end of the newest exact period, at which the next one often starts.
@@ -98,7 +100,7 @@ func (l *evidenceLoader) loadSurroundings(from, to int64) error {
 	if err == nil && !l.hasChange(TimeRange{window.FromUnixMilli, earliest}) {
 		earliest -= (lagSearchMargin + MaxMeterGap).Milliseconds()
 		history := TimeRange{earliest - margin, window.FromUnixMilli}
-		window.FromUnixMilli, err = history.FromUnixMilli, l.store.loadPoints(l.curve, l.site, history, l.buffered)
+		window.FromUnixMilli, err = history.FromUnixMilli, l.prependPoints(history)
 	}
 	for count := 0; err == nil && window.FromUnixMilli > l.extent.FromUnixMilli &&
 		l.findDatedTime(TimeRange{window.FromUnixMilli, earliest}) == math.MaxInt64; count++ {
@@ -128,6 +130,15 @@ func (l *evidenceLoader) loadSurroundings(from, to int64) error {
 		err = l.store.loadPoints(l.curve, l.site, whole, l.buffered)
 	}
 	l.loaded = append(l.loaded, window)
+	return err
+}
+
+// prependPoints loads the points of window, and puts them before the others. That usually saves sorting them.
+func (l *evidenceLoader) prependPoints(window TimeRange) error {
+	curve := l.curve
+	curve.spare, curve.points = curve.points, curve.spare[:0]
+	err := l.store.loadPoints(curve, l.site, window, l.buffered)
+	curve.points = append(curve.points, curve.spare...)
 	return err
 }
 
@@ -193,8 +204,13 @@ func (l *evidenceLoader) buildEvidence() *meterEvidence {
 	e := &meterEvidence{isTailFinal: l.isCutLater, isHeadFinal: l.isCutEarlier || l.extent.HasStart}
 	e.hasStart = l.extent.HasStart && l.loaded[0].FromUnixMilli <= l.extent.FromUnixMilli &&
 		len(curve.points) > 0 && !curve.points[0].isTimeEstimated
-	curve.points = slices.DeleteFunc(curve.points, func(point curvePoint) bool { return point.isTimeEstimated })
-	curve.sortPoints() // An estimated time must not decide the order of two boots.
+	for index := range curve.points {
+		e.hasUndated = e.hasUndated || curve.points[index].isTimeEstimated
+	}
+	if e.hasUndated {
+		curve.points = slices.DeleteFunc(curve.points, func(point curvePoint) bool { return point.isTimeEstimated })
+		curve.sortPoints() // An estimated time must not decide the order of two boots.
+	}
 	l.orderBootsAroundStep()
 	count := len(curve.points)
 	curve.states = append(curve.states[:0], make([]pointState, count)...)

@@ -26,7 +26,7 @@ type neighborhood struct {
 
 // findNeighborhoods needs the states of all points.
 func (e *meterEvidence) findNeighborhoods() {
-	var earliest, lookback, powerRefresh int
+	var earliest, lookback, powerRefresh, lookahead int
 	for index := range e.states {
 		state := &e.states[index]
 		advance := func(cursor *int, offset time.Duration) {
@@ -37,15 +37,17 @@ func (e *meterEvidence) findNeighborhoods() {
 		advance(&earliest, -lagSearchMargin)
 		advance(&lookback, -MeterLookahead)
 		advance(&powerRefresh, maxPowerAge)
+		lookahead = e.findLookahead(index, lookahead)
 		e.neighborhoods[index] = neighborhood{
-			lookahead: e.findLookahead(index), history: max(max(state.changeIndex, earliest)-1, 0),
+			lookahead: lookahead, history: max(max(state.changeIndex, earliest)-1, 0),
 			lookback: lookback, powerRefresh: powerRefresh,
 		}
 	}
 }
 
-func (e *meterEvidence) findLookahead(index int) int {
-	last := index
+// findLookahead continues from previous, the result for the point before index.
+func (e *meterEvidence) findLookahead(index, previous int) int {
+	last := max(index, previous)
 	for last+1 < len(e.points) && e.states[last].changeIndex <= index && (last == index || !e.isReset(last)) &&
 		e.states[last].elapsed-e.states[index].elapsed < changeSearchTime {
 		last++

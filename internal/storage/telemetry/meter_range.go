@@ -58,6 +58,9 @@ type EnergyRange struct {
 	LacksReadings bool
 	// LacksLookahead is set if the site's readings end after the period, but within MeterLookahead.
 	LacksLookahead bool
+	// IsAtRest is set if every part of the period has this same range, which is exactly zero. Only a query of one period
+	// sets it.
+	IsAtRest bool
 }
 
 // RangeReader returns an EnergyRange for each of query.Periods. It is safe for concurrent use.
@@ -111,6 +114,9 @@ func (s *store) readRanges(query RangeQuery) (ranges []EnergyRange, err error) {
 		ranges = make([]EnergyRange, len(query.Periods))
 		for index, period := range query.Periods {
 			ranges[index] = evidence.boundPeriod(&query, period)
+		}
+		if len(ranges) == 1 && ranges[0] == (EnergyRange{IsExact: true}) {
+			ranges[0].IsAtRest = evidence.isAtRest(query.Periods[0])
 		}
 		return nil
 	})
@@ -405,13 +411,8 @@ func (e *meterEvidence) estimateNet(index int, at int64) units.WattHours {
 // estimatePairLags returns the net lags of the points before and at index. It uses only the points that also bound the
 // registers between the two, and takes a power below minLaggingPower for an offset.
 func (e *meterEvidence) estimatePairLags(index int) (lags [2]units.WattHours) {
-	first, last := min(
-		e.neighborhoods[index-1].history,
-		e.neighborhoods[index].lookback,
-	), e.neighborhoods[index].lookahead
-	// The points after the last running one cannot show a slow register, and a resting site has hundreds of them.
-	runningEnd := min(e.states[last].runningIndex+1, last)
-	if e.states[last].runningIndex <= first || !e.copyWithoutOffsets(first, runningEnd).hasSlowRegister() {
+	first, last, mayLag := e.findLagEvidence(index)
+	if !mayLag {
 		return lags
 	}
 	nearby := e.copyWithoutOffsets(first, last)
@@ -421,6 +422,36 @@ func (e *meterEvidence) estimatePairLags(index int) (lags [2]units.WattHours) {
 	}
 	nearby.estimateLags(math.MinInt64)
 	return [...]units.WattHours{nearby[index-1-first].lag.GetNet(), nearby[index-first].lag.GetNet()}
+}
+
+// findLagEvidence returns the points that estimatePairLags uses for index, and whether they show a slow register.
+func (e *meterEvidence) findLagEvidence(index int) (first, last int, mayLag bool) {
+	first = min(e.neighborhoods[index-1].history, e.neighborhoods[index].lookback)
+	last = e.neighborhoods[index].lookahead
+	// The points after the last running one cannot show a slow register, and a resting site has hundreds of them.
+	running := e.states[last].runningIndex
+	return first, last, running > first && e.copyWithoutOffsets(first, min(running+1, last)).hasSlowRegister()
+}
+
+// isAtRest takes a period whose range is exactly zero. It reports whether the readings from before its start through its
+// lookahead are successive, and show neither power nor a change. What earlier readings leave pending then only falls
+// with time, so no later boundary has a wider range than the first.
+func (e *meterEvidence) isAtRest(period TimeRange) bool {
+	first := e.points.findPoint(period.FromUnixMilli-maxDatingError.Milliseconds()+1) - 1
+	end := e.points.findPoint(period.ToUnixMilli)
+	if len(e.passStarts) != 1 || e.hasUndated || first < 0 || end == len(e.points) {
+		return false
+	}
+	for index := first + 1; index <= e.neighborhoods[end].lookahead; index++ {
+		before, after := &e.points[index-1], &e.points[index]
+		if before.bootID != after.bootID || before.sequence+1 != after.sequence || before.epoch != after.epoch ||
+			before.registers != after.registers || before.batteryPower != 0 || after.batteryPower != 0 ||
+			before.isIslanded || after.isIslanded || e.points.getDuration(index) > MaxMeterGap {
+			return false
+		}
+	}
+	_, _, mayLag := e.findLagEvidence(first + 1)
+	return !mayLag
 }
 
 // copyWithoutOffsets returns the points from first to last, with zero for each power below minLaggingPower. The result

@@ -67,6 +67,8 @@ type leadership struct {
 type batchQueue struct {
 	batches      []*pendingBatch
 	readingCount int
+	// lastSubmissionCount and lastDataSize are those of the newest removed batch, and size the storage of the next.
+	lastSubmissionCount, lastDataSize int
 }
 
 type pendingBatch struct {
@@ -102,7 +104,11 @@ func (o *outbox) addSubmission(
 		queue.batches[last].readingCount >= fullBatchSize {
 		o.lastBatchID++
 		writer := newBatchWriter(batchHeader{o.origin, o.lastBatchID, priority}, o.allowsCompact)
-		queue.batches = append(queue.batches, &pendingBatch{batchWriter: writer, id: o.lastBatchID, createdAt: now})
+		writer.data = slices.Grow(writer.data, queue.lastDataSize*9/8)
+		queue.batches = append(queue.batches, &pendingBatch{
+			batchWriter: writer, id: o.lastBatchID, createdAt: now,
+			submissions: make([]submission, 0, queue.lastSubmissionCount*9/8),
+		})
 		last++
 	}
 	pending := queue.batches[last]
@@ -213,7 +219,12 @@ func (o *outbox) removeBatches(isSelected func(*pendingBatch) bool) []submission
 				return false
 			}
 			queue.readingCount -= pending.readingCount
-			submissions = append(submissions, pending.submissions...)
+			queue.lastSubmissionCount, queue.lastDataSize = len(pending.submissions), len(pending.data)
+			if submissions == nil {
+				submissions = pending.submissions
+			} else {
+				submissions = append(submissions, pending.submissions...)
+			}
 			return true
 		})
 	}

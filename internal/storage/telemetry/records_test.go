@@ -118,7 +118,7 @@ func TestRecordScanShowsTheNewestValueDuringACheckpoint(t *testing.T) {
 	s, key := openMemoryStore(t), buildStoreKey(recordstore.Standby, recordstore.Key{})
 	for _, expected := range []string{"first", "second", "third"} {
 		s.PrepareCheckpoint() // The buffer stays sealed, because the checkpoint is not written.
-		s.applyBatch(s.appliedIndex+1, &batch{records: []storedRecord{{key, []byte(expected)}}})
+		s.applyBatch(s.appliedIndex+1, &batch{records: []storedRecord{{key, []byte(expected)}}}, 1)
 		var actual []string
 		require.NoError(
 			t,

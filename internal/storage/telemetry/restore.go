@@ -69,7 +69,7 @@ func StageVoter(workDirectory string, retention Retention) (*StagedStore, error)
 		if err := errors.Join(checkCorruptionMarker(opened.directory), opened.verifyTables()); err != nil {
 			return err
 		}
-		machine := stateMachine{opened, func(batchHeader, batchResult) {}, &proposalSet{}}
+		machine := stateMachine{opened, func(batchHeader, batchResult) {}, &proposalSet{}, &backlogDetector{}}
 		if _, err := consensus.ReplayDirectory(workDirectory, machine); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -26,20 +25,13 @@ func appendVarints(data []byte, values ...int64) []byte {
 }
 
 // parseVarints is the inverse of appendVarints.
-func parseVarints(data []byte) ([]int64, error) { return parseVarintsInto(nil, data) }
-
-// parseVarintsInto is parseVarints with a result in storage, if it fits.
-func parseVarintsInto(storage []int64, data []byte) ([]int64, error) {
+func parseVarints(data []byte) ([]int64, error) {
 	valueCount := 0
 	for _, octet := range data {
 		valueCount += int(^octet >> 7)
 	}
-	values := slices.Grow(storage[:0], valueCount)
+	values := make([]int64, 0, valueCount)
 	for offset := 0; offset < len(data); {
-		if octet := int64(data[offset]); octet < 0x80 { // Most residuals of a chunk take one byte.
-			values, offset = append(values, octet>>1^-(octet&1)), offset+1
-			continue
-		}
 		value, size := binary.Varint(data[offset:])
 		if size <= 0 {
 			return nil, fmt.Errorf("%w: invalid varint at offset %d", errMalformed, offset)

@@ -117,7 +117,7 @@ func (s *Service) openReplica() (err error) {
 		Members:            config.Members,
 		Transport:          config.Transport,
 		Channel:            config.ReplicationChannel,
-		StateMachine:       stateMachine{s.store, s.confirmBatch, &s.proposals},
+		StateMachine:       stateMachine{s.store, s.confirmBatch, &s.proposals, &backlogDetector{}},
 		CheckpointInterval: config.Retention.computeCheckpointInterval(),
 		CheckpointBytes:    cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
 		IsCheckpointDue:    s.store.isCheckpointDue,

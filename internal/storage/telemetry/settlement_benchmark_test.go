@@ -1,45 +1,55 @@
-package telemetry
+package telemetry_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/telemetry"
 )
 
-// BenchmarkMeterOrders reads what settlement needs of one site for an interval with an order in each second. A resting
-// site ran before that interval, and an active one changes its power every 5 s.
-func BenchmarkMeterOrders(b *testing.B) {
-	const siteCount, historyLength = 200, 20 * time.Minute
-	for _, name := range []string{"resting", "active"} {
-		b.Run(name, func(b *testing.B) {
-			load := newFleetLoad(b, siteCount, Retention{})
-			load.applyReports(historyLength - TotalInterval)
-			for _, generator := range load.generators {
-				generator.isResting = name == "resting"
-			}
-			load.applyReports(3 * TotalInterval)
-			start := computePeriod(
-				startUnixMilli+historyLength.Milliseconds(),
-				TotalInterval,
-			) * TotalInterval.Milliseconds()
-			query := RangeQuery{RatedPower: 250 * units.Kilowatt, Times: []int64{start}}
-			for at := start; at < start+TotalInterval.Milliseconds(); at += 1000 {
-				query.Times, query.Periods = append(
-					query.Times,
-					at+1000,
-				), append(
-					query.Periods,
-					TimeRange{at, at + 1000},
-				)
-			}
-			for b.Loop() {
-				query.Site = (query.Site + 1) % siteCount
-				ranges, err := load.readRanges(query)
-				requireEqual(b, "completeness", true, err == nil && !ranges[0].LacksReadings)
-				values, err := load.readMeter(query.Site, query.Times)
-				requireEqual(b, "finality", true, err == nil && values[1].IsFinal)
-			}
+// listOrders returns an order for each step of period.
+func listOrders(period settlement.Period, step time.Duration) (orders []settlement.Trade) {
+	for at := period.Start; at < period.End; at = at.Add(step) {
+		span := settlement.Span{Period: settlement.Period{Start: at, End: at.Add(step)}, Power: ratedPower}
+		orders = append(orders, settlement.Trade{
+			Kind: settlement.KindOrder, ID: uint64(len(orders) + 1), Scope: dispatch.FleetRegion,
+			Spans: []settlement.Span{span},
 		})
+	}
+	return orders
+}
+
+// BenchmarkSettleInterval settles one interval from a store with a checkpoint in each minute, as that of a million
+// sites has. Run it with -cpu 1. A resting site last ran 20 minutes before, and an active one changes its power every 5 s.
+func BenchmarkSettleInterval(b *testing.B) {
+	const siteCount = 2000
+	for _, name := range []string{"resting", "active"} {
+		meters, interval := telemetry.OpenFleetMeters(b, siteCount, name == "resting")
+		period := settlement.Period{
+			Start: fleet.UnixMilli(interval.FromUnixMilli), End: fleet.UnixMilli(interval.ToUnixMilli),
+		}
+		inputs := &settlement.Inputs{Regions: []string{"north"}, Horizon: period.End.Add(time.Minute)}
+		for range siteCount {
+			inputs.Sites = append(inputs.Sites, settlement.Site{RatedPower: 250 * units.Kilowatt})
+		}
+		for _, step := range []time.Duration{time.Second, telemetry.TotalInterval} {
+			inputs.Trades = listOrders(period, step)
+			b.Run(fmt.Sprint(name, "/orders=", len(inputs.Trades)), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					lines, err := settlement.NewService(meters, memoryRecords{}).ListLines(b.Context(), inputs, period)
+					require.NoError(b, err)
+					require.Zero(b, lines[0].MissingSiteCount)
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*siteCount), "µs/site")
+			})
+		}
 	}
 }

@@ -94,6 +94,7 @@ func (s *store) Restore(index uint64, source io.Reader) error {
 	}
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
+	s.diskVersion = diskVersions.Add(1)
 	if _, err := s.db.IngestAndExcise(context.Background(), paths, nil, nil, allKeys); err != nil {
 		return fmt.Errorf("ingest telemetry snapshot at index %d: %w", index, err)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/replication/logstore"
 )
 
@@ -38,6 +37,8 @@ type store struct {
 	diskMutex sync.RWMutex
 	db        *pebble.DB
 	isClosed  bool
+	// diskVersion changes with each ingestion.
+	diskVersion uint64
 
 	// usageGeneration increases after a snapshot has replaced totals, or retention has deleted some.
 	usageGeneration atomic.Uint64
@@ -51,9 +52,7 @@ type store struct {
 	runIndex       runIndex
 	// openByteCount is the size of the rows and records in open.
 	openByteCount int
-	// prefetchSum keeps the compiler from removing the loads of prefetchSites.
-	prefetchSum int64
-	sealed      []*sealedBuffer
+	sealed        []*sealedBuffer
 	// createdAt is such that the clock's distance from it is the store's age: its running time summed
 	// over restarts. Retention uses only this age.
 	createdAt units.Instant
@@ -110,7 +109,7 @@ func openStore(
 	if err != nil {
 		return nil, fmt.Errorf("open telemetry store %s: %w", directory, err)
 	}
-	s.db = db
+	s.db, s.diskVersion = db, diskVersions.Add(1)
 	return s, nil
 }
 
@@ -176,77 +175,6 @@ func (s *store) getHasAdjustments() bool {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	return s.hasAdjustments
-}
-
-// applyBatch applies the log entry at index. It returns the indexes of the submissions that it skipped, because
-// their base is not their site's newest reading.
-func (s *store) applyBatch(index uint64, entry *batch) (result batchResult) {
-	s.memoryMutex.Lock()
-	defer s.memoryMutex.Unlock()
-	s.appliedIndex, s.hasAdjustments = index, s.hasAdjustments || entry.startsAdjustments
-
-	var changes *siteChanges
-	var state *residentSite
-	fleet := s.open.getOrCreate(fleetIndex)
-	fleet.records = append(fleet.records, entry.records...)
-	for _, stored := range entry.records {
-		s.openByteCount += len(stored.Key) + len(stored.Value)
-	}
-	var isUpdate bool
-	record := func(interval int64, change Energy) {
-		isUpdate = true
-		changes.totals.addEnergy(interval, change)
-		fleet.totals.addEnergy(interval, change)
-		state.usageVersion.RecordChange(interval)
-	}
-	recordGap := func(interval int64, change Energy) {
-		if s.hasAdjustments && change != (Energy{}) {
-			changes.adjustments.addEnergy(interval, change)
-		}
-	}
-	successorCount := 0
-	loadBase := func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool {
-		if successorCount%prefetchCount == 0 {
-			remaining := entry.successorSites[successorCount:]
-			s.prefetchSites(remaining[:min(len(remaining), prefetchCount)])
-		}
-		successorCount++
-		*base = newRow(&s.sites.getOrCreate(site).Newest)
-		// Sequence 0 means that the site has no reading, and -1 has no successor.
-		isMatched := base.computeChecksum() == checksum && base[columnSequence] != 0 && base[columnSequence] != -1
-		if !isMatched {
-			result.unmatched = append(result.unmatched, int64(submissionIndex))
-		}
-		return isMatched
-	}
-	// parseBatch has found no error in this entry.
-	_ = entry.visitRows(loadBase, func(submissionIndex int, site units.SiteIndex, r *row) {
-		reading := r.toReading()
-		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
-		changes.isChanged, isUpdate = true, false
-		isNew := state.addReading(&reading, entry.priority, record, recordGap)
-		state.limitRuns(s.hasAdjustments)
-		if entry.priority == Backlog {
-			result.updateSavedRun(submissionIndex, &reading, isNew, state.runs)
-		}
-		if !isNew {
-			return
-		}
-		s.openByteCount += changes.appendRow(&state.lastBuffered, r)
-		if reading.Flags&wire.FlagMeterInvalid == 0 {
-			interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
-			changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
-			if s.hasAdjustments && reading.Flags&wire.FlagIslanded != 0 {
-				changes.adjustments.addUsage(interval, Energy{}, LoadSamples{reading.Power, 1})
-			}
-			if s.hasAdjustments {
-				changes.powerSamples.addPowerSample(interval, reading.Power, isUpdate)
-			}
-			fleet.totals.countReading(reading.CorrectedUnixMilli)
-			state.usageVersion.RecordChange(interval)
-		}
-	})
-	return result
 }
 
 // rowGrowthBytes is the least step by which a site's rows grow. Doubling would leave a third of their memory unused.

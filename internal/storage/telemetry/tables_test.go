@@ -60,7 +60,7 @@ func TestChunksOfFullGenerationsNeedNoCompaction(t *testing.T) {
 
 func TestRecordsCountTowardsACheckpoint(t *testing.T) {
 	s, record := openMemoryStore(t), storedRecord{Value: make([]byte, maxRecordSize)}
-	s.applyBatch(1, &batch{records: slices.Repeat([]storedRecord{record}, fullGenerationBytes/maxRecordSize)})
+	s.applyBatch(1, &batch{records: slices.Repeat([]storedRecord{record}, fullGenerationBytes/maxRecordSize)}, 1)
 	require.True(t, s.isCheckpointDue())
 }
 

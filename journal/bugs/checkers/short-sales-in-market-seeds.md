@@ -3,7 +3,7 @@
 ID: a-m-1
 
 **Found.** The simulation. At 3c86fe0, 10 of 20,000 `market` seeds had a short or unnamed sale. Seeds drift, so each
-cause has its own test. The seeds below are those of 64e66bf1.
+cause has its own test and mutant. A test of five seeds was deleted once it passed without both fixes. The seeds below are those of 64e66bf1.
 
 | Cause | Seeds | Fix | Test |
 | --- | --- | --- | --- |
@@ -13,7 +13,7 @@ cause has its own test. The seeds below are those of 64e66bf1.
 **Measured.** Of 1,631 seeds at 64e66bf1, two had a short sale and five missed a target. The first 408 from 30,000 and
 from 32,000 had four missed targets before and three after, and no short sale. That is too few to show a lower rate. In
 31111, 32269 and 32296 a call began beside silent sites ([n-z 2](../calls/call-beside-frozen-controllers.md)), and
-[issue 27's seeds](seeds-that-miss-a-target.md#traced-at-1a182a5c) has 30050, 30360 and 32384.
+[the list of seeds](seeds-that-miss-a-target.md#traced-at-1a182a5c) has 30050, 30360 and 32384.
 
 **Failed attempt.** I took the first cause for an artifact of the check's samples. With exact power the three seeds still
 failed, so the check is unchanged.

@@ -2,7 +2,8 @@
 
 ID: n-z-41
 
-Listed by a review (n-z 41). `TestSingleFaultRegressionSeeds` runs both.
+Listed by a review (n-z 41). Each cause has its own test. A test of the two seeds was deleted once it passed without the
+first fix, and a mutant now shows that the scripted test detects it.
 
 ## 2734: a site without its envelope stayed responsive
 

@@ -4,7 +4,7 @@ ID: a-m-23
 
 A model's review of the documents listed these as broken promises.
 
-- **A call in a split gets no share by default (open).** Releasing a share lowers a reserve, which the brief forbids in a
+- **A call in a split gets no share by default (open).** Releasing a share lowers a reserve, which P4 forbids in a
   split, so no default meets both. `standby_call_in_split` lets the operator choose.
   `TestKnownIssueCallInASplitGetsNoShare`.
 - **A sale's recharge imports against an order.** `TestOrdersAndSignalsYieldToTheRechargeOfASale` has an accepted sale

@@ -65,6 +65,8 @@ type Cluster struct {
 	AlarmRecorders []*alarming.Recorder
 	// KeyFile is the path of every node's secret.key.
 	KeyFile string
+	// Authority is the one that the API describes and replaces. No connection uses it.
+	Authority *auth.Authority
 
 	mutex   sync.Mutex
 	view    round.View
@@ -93,6 +95,11 @@ func StartCluster(t testing.TB) *Cluster {
 	if err := os.WriteFile(c.KeyFile, make([]byte, len(auth.SecretKey{})), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	root, err := auth.NewAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Authority = root
 	tokens := make([]config.Token, 2)
 	c.Profile.Token, tokens[0] = config.GenerateToken("dispatcher", config.RoleOperator)
 	c.ReadOnlyToken, tokens[1] = config.GenerateToken("analyst", config.RoleReadOnly)
@@ -114,12 +121,13 @@ func StartCluster(t testing.TB) *Cluster {
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
-			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
+			ServerTLS:    &tls.Config{Certificates: certificateSource.TLS.Certificates},
+			NewClientTLS: c.ClientTLS.Clone, Authority: newDistributor(t, c.Authority, member.ID),
 			Dial: c.dialNode, OpenStream: c.openStream,
 			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}, settlements),
 			Settlement: settlements, AuditQueue: auditQueue, Logger: logger, GetCalendarTime: c.getCalendarTime,
 			GetCertificateExpiry: func() time.Time { return StartTime.AddDate(1, 0, 0) },
-			AuthorityExpiry:      StartTime.AddDate(20, 0, 0),
+			GetAuthorityExpiry:   func() time.Time { return StartTime.AddDate(20, 0, 0) },
 		})
 		c.servers = append(c.servers, server)
 		c.samplers = append(c.samplers, sampler)

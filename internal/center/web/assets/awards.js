@@ -159,6 +159,8 @@ export function createReportTable(rows) {
     ["Down", (row) => formatPower(row.down_w ?? 0), "number"],
     ["Available down", (row) => formatObserved(row, row.available_down_w), "number"],
     ["Precision", (row) => row.precision?.toFixed(3), "number"],
+    ["Lowest possible", (row) => row.precision_low?.toFixed(3), "number"],
+    ["Highest possible", (row) => row.precision_high?.toFixed(3), "number"],
     ["Mileage", (row) => formatObserved(row, row.mileage_w), "number"],
     ["Payment", (row) => (row.payment === undefined ? undefined : formatMoney(row.payment)), "number"],
     ["Unobserved", (row) => (row.unobserved_ms > 0 ? formatDuration(row.unobserved_ms) : undefined), "number"],

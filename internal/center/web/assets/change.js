@@ -9,7 +9,7 @@ import { createBadge, createButton, createGroup } from "./widgets.js";
 
 const EXPLANATIONS = {
   saved: "A majority of replicas has the change. Sites have yet to apply it.",
-  pending: "The change is saved. Batteries must still charge or stop, or shares must still move.",
+  pending: "The change is saved. Batteries must still charge or stop, or shares or sites must still move.",
   enforced: "The change is in effect.",
   partly_superseded: "Later changes overwrote a part of the change. The rest is in effect.",
   superseded: "The change is no longer in effect. A later change replaced it.",

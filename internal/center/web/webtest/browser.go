@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -25,17 +24,44 @@ type Browser struct {
 	ctx context.Context
 }
 
-// StartBrowser starts a browser that ends with the test. It skips the test if PATH has none.
-func StartBrowser(t testing.TB) *Browser {
-	t.Helper()
-	names := []string{"chromium", "chromium-browser", "google-chrome"}
-	index := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
-	if index < 0 {
-		t.Skipf("this test needs a browser, and PATH has none of %v", names)
+// sharedProcess is the context of the browser process that all tests use, or nil if each starts its own.
+var sharedProcess context.Context
+
+// RunInOneProcess runs the tests of m in one browser process, which saves a start for each. They share no storage,
+// cache or connection.
+func RunInOneProcess(m *testing.M) {
+	if path := findBrowser(); path != "" {
+		ctx, stop := newProcess(path)
+		defer stop()
+		if err := chromedp.Do(ctx); err != nil {
+			panic(err)
+		}
+		sharedProcess = ctx
 	}
+	m.Run()
+}
+
+var browserNames = []string{"chromium", "chromium-browser", "google-chrome"}
+
+// findBrowser returns the path of a browser, or "" if PATH has none.
+func findBrowser() string {
+	for _, name := range browserNames {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	return ""
+}
+
+// newProcess returns a context whose first action starts the browser at path.
+func newProcess(path string) (_ context.Context, stop func()) {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(names[index]), chromedp.DisableGPU, chromedp.IgnoreCertErrors,
+		chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.IgnoreCertErrors,
 		chromedp.StartTimeout(actionTimeout),
+		// The first two are the defaults. The others render the window's controls as pages, which costs more CPU time
+		// than most tests.
+		chromedp.Flag("disable-features", "Translate,BlinkGenPropertyTrees,"+
+			"InitialWebUI,WebUIReloadButton,WebUIOmniboxPopup,WebUIOmniboxAimPopup,PreloadTopChromeWebUI"),
 		// The browser can reach loopback only.
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 		chromedp.Flag("no-proxy-server", true),
@@ -44,10 +70,31 @@ func StartBrowser(t testing.TB) *Browser {
 	)
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, stopBrowser := chromedp.NewContext(allocator)
-	var listener sync.WaitGroup
-	t.Cleanup(func() {
+	return ctx, func() {
 		stopBrowser()
 		stopAllocator()
+	}
+}
+
+func newTab(t testing.TB) (_ context.Context, stop func()) {
+	t.Helper()
+	if sharedProcess != nil {
+		return chromedp.NewContext(sharedProcess, chromedp.WithNewBrowserContext())
+	}
+	path := findBrowser()
+	if path == "" {
+		t.Skipf("this test needs a browser, and PATH has none of %v", browserNames)
+	}
+	return newProcess(path)
+}
+
+// StartBrowser opens a tab that closes with the test. It skips the test if PATH has no browser.
+func StartBrowser(t testing.TB) *Browser {
+	t.Helper()
+	ctx, stop := newTab(t)
+	var listener sync.WaitGroup
+	t.Cleanup(func() {
+		stop()
 		listener.Wait()
 	})
 	browser := &Browser{t: t, ctx: ctx}
@@ -141,7 +188,9 @@ func (b *Browser) DownloadFile(text string) string {
 	_, err := chromedp.CallBrowser(
 		b.ctx,
 		cdpbrowser.SetDownloadBehavior,
-		cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory},
+		cdpbrowser.SetDownloadBehaviorParams{
+			Behavior: "allow", DownloadPath: directory, BrowserContextID: chromedp.FromContext(b.ctx).BrowserContextID,
+		},
 	)
 	require.NoError(b.t, err)
 	b.ClickText(text)

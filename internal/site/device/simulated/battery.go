@@ -79,6 +79,7 @@ func (b *Battery) GetNameplate() device.Nameplate {
 		SelfDischarge:    units.Watts(math.Ceil(b.physics.computeDrain(0))),
 		MeasurementError: 1, MeterError: 1,
 		ResponseDelay: b.physics.getResponseDelay(), MeterDelay: b.physics.getMeterDelay(),
+		StartDelay: time.Duration(b.physics.ResponseDelayMillis) * time.Millisecond,
 		IsRampless: b.physics.RampPercentPerSecond == 0, RampPercent: b.physics.RampPercentPerSecond,
 	}
 }

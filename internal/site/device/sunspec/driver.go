@@ -80,6 +80,8 @@ func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Lo
 	d.link = newLink(ctx, settings.GetEndpoint(), logger.With("device", "inverter"), d.checkIdentity)
 	d.connection, d.cancel = opened, cancel
 	d.nameplate = d.ratings.computeNameplate(settings.Efficiency, *settings.SoCErrorPercent)
+	d.nameplate.StartDelay = time.Duration(settings.StartDelayMillis) * time.Millisecond
+	d.nameplate.ResponseDelay += d.nameplate.StartDelay
 	d.nameplate.InverterID = computeInverterID(d.blocks[modelCommon])
 	d.nameplate.IsUnmetered = settings.Meter == nil
 	if settings.Meter != nil {

@@ -1,6 +1,7 @@
 // The fleet overview.
 
 import { buildPath, describeCause, requestRender, Resource } from "../api.js";
+import { createAuthorityRenderer } from "../authority.js";
 import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from "../chart.js";
 import { createClaimTable, formatClaimName } from "../claims.js";
 import { createHtml, updateChildren } from "../dom.js";
@@ -166,6 +167,7 @@ export function createFleetPage({ fleet, cluster, signal }) {
   ];
   const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
   const stops = createStopPanel({ fleet, signal });
+  const renderAuthority = createAuthorityRenderer(signal);
   return {
     title: "Fleet",
     element: createGroup("stack", heading, stops.element, metrics,
@@ -182,7 +184,8 @@ export function createFleetPage({ fleet, cluster, signal }) {
         createCard("Claims on power now", createHtml("a", { href: "#/trading" }, "Position"),
           createClaimTable(status.claims ?? [], "No call, schedule, order or signal")),
         createCard("Active orders", createHtml("a", { href: "#/dispatch" }, "All orders"),
-          createOrderTable(status.orders.filter((order) => order.state === "active"), fleet)));
+          createOrderTable(status.orders.filter((order) => order.state === "active"), fleet)),
+        renderAuthority());
     },
   };
 }

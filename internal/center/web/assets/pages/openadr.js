@@ -92,8 +92,10 @@ function proposeSettings(fields, saved) {
       targets: splitList(fields.targets),
       poll_seconds: saved?.poll_seconds, ca_certificate: saved?.ca_certificate,
     },
-    details: mappings.map((mapping) =>
-      `${mapping.payload_type}: ${mapping.action}${mapping.scale ? `, scale ${mapping.scale}` : ""}`),
+    details: mappings.map((mapping) => [
+      `${mapping.payload_type}: ${mapping.action}`, mapping.scale && `scale ${mapping.scale}`,
+      mapping.scope && `scope ${mapping.scope}`, mapping.default_w !== undefined && `default ${mapping.default_w} W`,
+    ].filter(Boolean).join(", ")),
     warnings: [
       "The fleet follows this server's events without confirmation.",
       fields.standby_call && describeOfflineRisk(offlineMs),

@@ -6,7 +6,7 @@ import { createChart, createWindowSelector, getTimeWindow } from "../chart.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { createEquipmentBanners, createEquipmentMetrics, getValidLoad } from "../equipment.js";
 import { FloorHistory } from "../floor-history.js";
-import { formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
+import { formatDateTime, formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
 import { createMaintenanceCard } from "../maintenance.js";
 import { isPermitted } from "../permissions.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
@@ -63,6 +63,12 @@ function createMetrics(site, source) {
     createMetric("Lease", undefined, formatName(lease), LEASE_EXPLANATIONS[lease],
       reading && `Last reported mode: ${reading.mode}`),
   ];
+}
+
+/** @param {Site} site @returns {HTMLElement} */
+function createControllerNote({ controller }) {
+  return createNote(`Software: ${controller?.software_version ?? "unknown"} · Certificate expiry: `
+    + (controller ? formatDateTime(controller.certificate_expires_at) : "unknown"));
 }
 
 /** @param {Site} site @param {import("../readings.js").Source} source @returns {HTMLElement} */
@@ -142,12 +148,13 @@ export function createSitePage({ clock, fleet, signal, query }) {
       { label: "Site load", className: "series-2", getValue: getValidLoad },
     ]),
   ];
-  const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"]
+  const [heading, banners, metrics, floors, controller] = ["heading", "stack", "metrics", "stack", "stack"]
     .map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
     createGroup("columns", createCard("Floors", undefined, floors),
       isPermitted("set-client-reserves")
         && createCard("Change the client reserve", undefined, createReserveForm(site))),
+    createCard("Controller", undefined, controller),
     isPermitted("get-site-plan") && plan.element, isPermitted("edit-site") && maintenance.element);
   return {
     title: siteId,
@@ -172,6 +179,7 @@ export function createSitePage({ clock, fleet, signal, query }) {
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
         createEarningsMetric(earnings));
       updateChildren(floors, createFloorTable(value, site));
+      updateChildren(controller, createControllerNote(value));
     },
   };
 }

@@ -65,6 +65,7 @@ export function createSitesPage(context) {
           ["Limit", ({ reading }) => reading && formatName(reading.limit), "secondary"],
           ["Conditions", ({ conditions }) => conditions && createGroup("scope", ...conditions.map(createBadge))],
           ["Reading", (site) => createFreshness(site.reading, pager.page)],
+          ["Software", ({ controller }) => controller?.software_version ?? "Unknown", "secondary"],
         ])));
     },
   };

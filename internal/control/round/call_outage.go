@@ -1,0 +1,64 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// returnedParts holds, by site, how a site followed its offline part when this leader first renewed its lease. Nothing
+// shows when a site has left its part in an outage, so it counts for the whole outage at that fraction (F1).
+type returnedParts []returnedPart
+
+type returnedPart struct {
+	isRenewed bool
+	// fraction is the part of its offline power that the site delivered.
+	fraction float64
+}
+
+// addRenewals must precede the application of command, whose envelopes replace the offline parts.
+func (p *returnedParts) addRenewals(view *View, command *fleet.Command) {
+	if view.State.Offline.SiteCount == 0 {
+		return
+	}
+	*p = append(*p, make(returnedParts, len(view.Records)-len(*p))...)
+	for index := range command.Renewals.ListSites() {
+		if part := &(*p)[index]; !part.isRenewed {
+			part.isRenewed = true
+			if power := view.getSavedOfflineSetpoints(index, command.Time.GetOffset()).Initial; power > 0 {
+				part.fraction = min(max(float64(view.GetStatedPower(index, 0).Expected)/float64(power), 0), 1)
+			}
+		}
+	}
+}
+
+// callOutage is an outage that neither a sample nor a checkpoint covers. Its energies are in watt-seconds.
+type callOutage struct {
+	// partEnergies holds, by site, the energy of its offline part in the outage.
+	partEnergies []float64
+	calledEnergy float64
+}
+
+// recordOutage notes the time before the first sample, at now, unless that sample stands for it.
+func (m *callMeters) recordOutage(view *View, now fleet.UnixMilli) {
+	calls := view.State.Calls
+	if _, isObserved := calls.GetActive().GetSampleGap(now); isObserved || view.State.Offline.SiteCount == 0 {
+		return
+	}
+	m.samples.AddPower(0, calls.GetActivePower(), m.gap)
+	m.outage = callOutage{partEnergies: make([]float64, len(m.sites)), calledEnergy: float64(m.samples.Shortfall)}
+	for index := range units.SiteIndex(len(m.sites)) {
+		setpoints := view.getSavedOfflineSetpoints(index, now.Add(-m.gap).GetOffset())
+		m.outage.partEnergies[index] = float64(sumMagnitude(&setpoints, 0, m.gap)) * time.Hour.Seconds()
+	}
+}
+
+// estimateEnergy returns what the calls got in the outage from the sites that have returned. It never falls, because
+// the calls would make up the difference with power.
+func (o *callOutage) estimateEnergy(returned returnedParts) (energy float64) {
+	for index := range min(len(o.partEnergies), len(returned)) {
+		energy += o.partEnergies[index] * returned[index].fraction
+	}
+	return min(energy, o.calledEnergy)
+}

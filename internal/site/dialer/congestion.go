@@ -1,0 +1,54 @@
+package dialer
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// The sites of a large fleet can dial faster than the center and its network can even refuse them. So once a search has
+// had a TCP connection, the time between its attempts grows with the time since. A gateway's 12,000 sites then offer
+// about the 600 handshakes a second that it can do. See journal/reconnect-storms.md.
+const (
+	maxCongestedInterval = 24 * time.Second
+	// The limit of that time is intervalPerGateway for each configured node beyond maxVoterCount. It is at least the part
+	// of the newest Welcome.SpareDelay above smallNodeSpareDelay, which is that of 5,000 sites.
+	intervalPerGateway  = 1250 * time.Millisecond
+	maxVoterCount       = 7
+	smallNodeSpareDelay = 12500 * time.Millisecond
+	// congestionTimeout is the time without a TCP connection from which the site's own link is taken to have failed.
+	congestionTimeout = 2 * maxCongestedInterval
+)
+
+// congestion is the evidence that a search fails although the site's link works. Each Welcome resets it.
+type congestion struct {
+	// firstConnectAt and lastConnectAt are the times of the search's TCP connections, or 0.
+	firstConnectAt, lastConnectAt units.Instant
+	// earliestAttemptAt overrides an earlier Dialer.nextAttemptAt.
+	earliestAttemptAt units.Instant
+}
+
+func (c *congestion) recordConnect(now units.Instant) {
+	if !c.isRecent(now) {
+		c.firstConnectAt = now
+	}
+	c.lastConnectAt = now
+}
+
+func (c *congestion) isRecent(now units.Instant) bool {
+	return c.lastConnectAt != 0 && now.Sub(c.lastConnectAt) < congestionTimeout
+}
+
+// delayNextAttempt follows each attempt that a search starts by its schedule.
+func (d *Dialer) delayNextAttempt(now units.Instant) {
+	limit := max(
+		intervalPerGateway*time.Duration(d.config.NodeCount-maxVoterCount), d.previous.spareDelay-smallNodeSpareDelay)
+	interval := min(2*now.Sub(d.congestion.firstConnectAt), limit, maxCongestedInterval)
+	if d.congestion.isRecent(now) && interval > DialInterval {
+		d.congestion.earliestAttemptAt = now.Add(d.schedule.drawDelay(interval))
+	}
+}
+
+func (d *Dialer) getNextAttemptTime() units.Instant {
+	return max(d.nextAttemptAt, d.congestion.earliestAttemptAt)
+}

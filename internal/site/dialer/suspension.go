@@ -1,0 +1,146 @@
+package dialer
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
+)
+
+// resumptionTimeout is the time for which a site whose link has returned waits for its node, before any handshake.
+const resumptionTimeout = 2 * DialInterval
+
+// maxSearchDelay bounds the time from a suspension to its search. The watcher has reported no loss, so the node is late
+// or the site's own link is down, and dials would only add to the load. The lease then has 10 s left, in which
+// the search tries about ten nodes.
+const maxSearchDelay = 4 * time.Second
+
+// suspension is a session whose node is silent. The search runs as without it, and whichever succeeds first continues.
+// Only a site of a large fleet suspends a session. See journal/returning-sites.md.
+type suspension struct {
+	// link is nil without a suspended session.
+	link      *Link
+	startedAt units.Instant
+	// Until searchAt, the site asks for a resumption once in each report interval, next at requestAt.
+	searchAt, requestAt units.Instant
+	// hasWaited is set once the search has paused for resumptionTimeout.
+	hasWaited bool
+}
+
+// Suspend implements controller.Connection.
+func (l *Link) Suspend(reason error) bool {
+	if l.isWatched {
+		l.suspendReason = reason
+	}
+	return l.isWatched
+}
+
+// suspendSession starts a search if the controller has just suspended the session. The watch's socket is closed, so
+// that the first attempt needs no further descriptor.
+func (d *Dialer) suspendSession(now units.Instant) {
+	link := d.session
+	if link == nil || link.suspendReason == nil {
+		return
+	}
+	link.path.channel.SetDown()
+	link.path.probeAt = 0
+	link.flushPath(now)
+	d.session, d.previous.lostAt, d.suspension = nil, now, suspension{link: link, startedAt: now}
+	d.endMove(false)
+	d.closeWatchSocket()
+	d.config.Network.ReportFailure(link.NodeIndex, link.suspendReason)
+	d.nextAttemptAt = now.Add(d.schedule.endAttempt(now))
+	if len(d.attempts) == 0 {
+		d.nextAttemptAt = now.Add(d.schedule.drawDelay(maxSearchDelay))
+		d.previous.lostAt, d.suspension.searchAt = d.nextAttemptAt, d.nextAttemptAt
+		d.suspension.requestAt = now.Add(lease.ReportInterval / 2)
+	}
+}
+
+// continueSuspension runs its timers. The site's tick calls it often enough.
+func (d *Dialer) continueSuspension(now units.Instant) {
+	switch state := &d.suspension; {
+	case state.link == nil:
+	case now.Sub(state.startedAt) >= wire.MaxSuspension:
+		d.endSuspension(state.link.suspendReason)
+	case state.requestAt <= now && now < state.searchAt:
+		state.requestAt = now.Add(lease.ReportInterval / 2)
+		d.config.Site.RequestResumption()
+	}
+}
+
+// requestResumption follows each TCP connection of the search, which shows that the site's own link works. After an
+// outage of that link, it cancels the attempts once, and returns true.
+func (d *Dialer) requestResumption(now units.Instant) (isWaiting bool) {
+	state := &d.suspension
+	if state.link == nil {
+		return false
+	}
+	d.config.Site.RequestResumption()
+	if state.hasWaited || d.previous.lostAt == 0 || now.Sub(d.previous.lostAt) < linkOutageTime {
+		return false
+	}
+	d.cancelAttempts(func(*Link) bool { return true })
+	state.hasWaited, d.nextAttemptAt = true, now.Add(resumptionTimeout)
+	return true
+}
+
+// handleSuspendedMessage processes a message on the stream of the suspended session.
+func (d *Dialer) handleSuspendedMessage(now controller.Time, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Refusal:
+		reason := controller.ConvertRefusal(message)
+		d.config.Site.HandleFailure(now, reason)
+		d.endSuspension(reason)
+	case *wire.Move:
+	case *wire.Watch:
+		d.handleWatch(now.Instant, message)
+	default:
+		d.resumeSession(now, message)
+		d.handleSessionMessage(now, message)
+	}
+}
+
+// resumeSession ends the search. After a long silence, TCP may wait as long again before it repeats the stream's data,
+// so the site later replaces the connection. newest is that of controller.Site.ResumeSession.
+func (d *Dialer) resumeSession(now controller.Time, newest wire.Message) {
+	link, isStreamLate := d.suspension.link, now.Instant.Sub(d.suspension.startedAt) >= linkOutageTime
+	d.cancelAttempts(func(*Link) bool { return true })
+	d.session, d.suspension, d.previous.lostAt, d.previous.link = link, suspension{}, 0, nil
+	d.congestion = congestion{}
+	d.schedule.setAttempt(link.startedAt, link.NodeIndex)
+	link.suspendReason, link.path.probeAt, link.path.probeInterval = nil, now.Instant, 0
+	if isStreamLate {
+		link.replaceAt = now.Instant.Add(d.drawReplacementDelay())
+	}
+	d.config.Site.ResumeSession(now, newest, link.replaceAt == 0)
+}
+
+// drawReplacementDelay spreads the handshakes of a node's sites over half of its Welcome.SpareDelay.
+func (d *Dialer) drawReplacementDelay() time.Duration {
+	return resumptionTimeout + time.Duration(d.schedule.random.Int64N(int64(d.previous.spareDelay/2+1)))
+}
+
+// replaceLateStream moves the session to a new connection to its own node, once that is due.
+func (d *Dialer) replaceLateStream(now units.Instant) {
+	if link := d.session; link.replaceAt != 0 && now >= link.replaceAt {
+		link.replaceAt = now.Add(HandshakeTimeout + d.drawReplacementDelay())
+		d.startMove(now, link.NodeIndex)
+	}
+}
+
+// endSuspension closes the suspended session, if there is one.
+func (d *Dialer) endSuspension(reason error) {
+	if link := d.suspension.link; link != nil {
+		link.Send(&wire.CloseNotice{})
+		link.Abort(reason)
+		if d.nextAttemptAt == d.suspension.searchAt { // The search need not wait any more.
+			d.nextAttemptAt = d.suspension.startedAt
+		}
+		d.suspension = suspension{}
+		d.closeWatch()
+		d.config.Site.HandleDisconnect()
+	}
+}
