@@ -15,7 +15,7 @@ import (
 
 func TestGroupsAreRefusedUntilEveryVoterIsUpgraded(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
-	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion - 1})
+	cluster.ApplyCommand(fleet.Command{ClusterVersion: 5})
 	_, hash := client.GenerateSecret()
 	_, setErr := operator.SetGroups(t.Context(), []client.GroupAssignment{{SiteID: "site-0", Group: "a"}})
 	_, importErr := operator.ImportGroups(t.Context(), []byte("site_id,group\nsite-0,a"))

@@ -63,6 +63,9 @@ func (r *AwardRecord) Add(other AwardRecord) {
 // GetPrecision returns 1 less the mean absolute error over the mean absolute signal (C1). It needs a signal.
 func (r *AwardRecord) GetPrecision() float64 { return r.convertError(r.Error) }
 
+// SavesPrecisionRanges reports whether an entry may hold AwardRecord.ErrorBelow and ErrorAbove.
+func (s *State) SavesPrecisionRanges() bool { return s.hasVersion7() }
+
 // GetPrecisionRange returns the bounds of the true precision in the observed time. It needs a signal.
 func (r *AwardRecord) GetPrecisionRange() (low, high float64) {
 	return r.convertError(r.Error + r.ErrorAbove), r.convertError(r.Error - r.ErrorBelow)

@@ -71,7 +71,7 @@ type AwardBook struct {
 }
 
 // AcceptsAwards reports whether every voter can apply the changes and the updates of awards.
-func (s *State) AcceptsAwards() bool { return s.HasCurrentVersion() }
+func (s *State) AcceptsAwards() bool { return s.isNewOrHasVersion6() }
 
 // GetEnd returns the end of the last interval, or 0 for an award that was withdrawn before its start.
 func (a *Award) GetEnd() UnixMilli {

@@ -36,7 +36,7 @@ func (s *State) ListRevokedSites(previous *State) (sites []units.SiteIndex) {
 }
 
 // ExpiresTokens reports whether an API token may have a lifetime.
-func (s *State) ExpiresTokens() bool { return s.HasCurrentVersion() }
+func (s *State) ExpiresTokens() bool { return s.isNewOrHasVersion6() }
 
 func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *Refusal) {
 	operation := OperationRevokeToken

@@ -3,7 +3,7 @@ package fleet
 import "slices"
 
 // ChecksExpectedValues reports whether a change may name the values that it replaces.
-func (s *State) ChecksExpectedValues() bool { return s.HasCurrentVersion() }
+func (s *State) ChecksExpectedValues() bool { return s.isNewOrHasVersion6() }
 
 // HasExpectedValue reports whether the change names a value that it replaces.
 func (c *Change) HasExpectedValue() bool {

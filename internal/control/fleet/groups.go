@@ -40,7 +40,7 @@ type groupIndex struct {
 }
 
 // HasGroups reports whether a site may have a group.
-func (s *State) HasGroups() bool { return s.HasCurrentVersion() }
+func (s *State) HasGroups() bool { return s.isNewOrHasVersion6() }
 
 // ResolveGroupPath returns the whole path of GroupUpdate.Group for a site of region, or region for no group. regions
 // lists all regions.

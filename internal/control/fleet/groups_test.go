@@ -151,7 +151,7 @@ func TestNumberOfGroupsWithOpenTradesIsLimited(t *testing.T) {
 func TestUnknownPathIsRefusedAsARegionBeforeGroupsExist(t *testing.T) {
 	s := tradingState{NewState(), t}
 	order := Change{PlaceOrder: &OrderRequest{Region: "north/a", Power: 1}}
-	s.ClusterVersion = SupportedVersion - 1
+	s.ClusterVersion = 5
 	assert.Equal(t, `region "north/a" does not exist`, s.applyChange(1, order).Refusal.Reason)
 	s.ClusterVersion = SupportedVersion
 	assert.Equal(t, `group "north/a" does not exist`, s.applyChange(2, order).Refusal.Reason)

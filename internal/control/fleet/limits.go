@@ -22,7 +22,7 @@ const (
 )
 
 // AcceptsLimits reports whether a change may set a limit, and a command may have allowances.
-func (s *State) AcceptsLimits() bool { return s.HasCurrentVersion() }
+func (s *State) AcceptsLimits() bool { return s.isNewOrHasVersion6() }
 
 // FindLimit returns nil unless a limit has the given name.
 func (s *State) FindLimit(name string) *allowance.SavedLimit {

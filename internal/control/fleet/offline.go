@@ -62,7 +62,7 @@ func (b *OfflineBook) shiftParts(step time.Duration) {
 }
 
 // DeliversOffline reports whether a trade may have an offline duration, and a command offline parts.
-func (s *State) DeliversOffline() bool { return s.HasCurrentVersion() }
+func (s *State) DeliversOffline() bool { return s.isNewOrHasVersion6() }
 
 // HasOfflineTrades reports whether an open schedule or call has an offline duration.
 func (s *State) HasOfflineTrades() bool {

@@ -60,7 +60,7 @@ func (b *StopBook) Find(id StopID) *Stop {
 }
 
 // AcceptsStops reports whether a change may stop or resume a scope.
-func (s *State) AcceptsStops() bool { return s.HasCurrentVersion() }
+func (s *State) AcceptsStops() bool { return s.isNewOrHasVersion6() }
 
 // HasStop reports whether the site's newest envelope is the stop of a site that is out of service (S5).
 func (s *Site) HasStop() bool { return s.StopVersion != lease.Version{} }

@@ -55,11 +55,23 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 	if token.MaxPower == 0 || len(trade.claims) == 0 {
 		return "", nil
 	}
+	if !t.CountsOffsetsInTokenPower() {
+		replaced := trade.claims[0]
+		claims := t.listActorClaims(func(actor string) bool { return actor == token.Name })
+		others := slices.DeleteFunc(claims, func(claim position.Claim) bool {
+			return claim.Kind == replaced.Kind && claim.ID == replaced.ID && claim.Scope == scope
+		})
+		return trade.operation, checkTotalPower(token, append(others, trade.claims...), t.command.Time)
+	}
 	for index := range trade.claims {
 		trade.claims[index].Scope = scope
 	}
 	return trade.operation, t.checkTokenPower(token, trade.claims)
 }
+
+// CountsOffsetsInTokenPower reports whether a token's maximum power includes the power with which its orders offset the
+// trades inside their scopes.
+func (s *State) CountsOffsetsInTokenPower() bool { return s.HasCurrentVersion() }
 
 // checkTokenPower checks the trades of token, in which added replace those with their Kind, ID and Scope.
 func (t *transaction) checkTokenPower(token *credential.Token, added []position.Claim) *Refusal {
@@ -135,7 +147,7 @@ func listOrderExtremes(token *credential.Token, scope int, interval position.Int
 // refusal of change would let a restricted token block the trades of others.
 func (t *transaction) cancelOffsettingOrders(change *Change, result *Result) {
 	hasMaxPower := func(token credential.Token) bool { return token.MaxPower != 0 }
-	if result.Refusal != nil || !slices.ContainsFunc(t.Tokens, hasMaxPower) {
+	if result.Refusal != nil || !t.CountsOffsetsInTokenPower() || !slices.ContainsFunc(t.Tokens, hasMaxPower) {
 		return
 	}
 	trade := t.describeTradeChange(change)

@@ -13,7 +13,7 @@ const (
 	// MinWritableVersion is the lowest version for which this program can write entries.
 	MinWritableVersion ClusterVersion = 2
 	// SupportedVersion is the highest version that this program can apply.
-	SupportedVersion ClusterVersion = 6
+	SupportedVersion ClusterVersion = 7
 )
 
 // hasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
@@ -29,8 +29,14 @@ func (s *State) hasVersion5() bool { return s.ClusterVersion >= 5 }
 // hasVersion6 is hasVersion3 for cluster version 6.
 func (s *State) hasVersion6() bool { return s.ClusterVersion >= 6 }
 
+// isNewOrHasVersion6 is hasVersion6 for a rule that the API checks, possibly before a new cluster's first entry.
+func (s *State) isNewOrHasVersion6() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
+
+// hasVersion7 is hasVersion3 for cluster version 7.
+func (s *State) hasVersion7() bool { return s.ClusterVersion >= 7 }
+
 // HasCurrentVersion reports whether every voter applies the rules of SupportedVersion. A new cluster starts there.
-func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion6() }
+func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.hasVersion7() }
 
 // IsUpgrading reports whether a voter may still run a version before 4. A new cluster starts at SupportedVersion.
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.hasVersion4() }

@@ -233,6 +233,11 @@ func (l *leader) planAwards(view *View) *fleet.Command {
 		update := fleet.AwardUpdate{ID: id}
 		if meter := state.meters[id]; meter != nil {
 			update.AwardLog, meter.unsaved = meter.unsaved, fleet.AwardLog{}
+			if !l.State.SavesPrecisionRanges() {
+				for index := range update.Records {
+					update.Records[index].ErrorBelow, update.Records[index].ErrorAbove = 0, 0
+				}
+			}
 			if meter.newest.at == 0 && len(meter.uncorrected) == 0 && !l.State.Awards.IsOpen(id) {
 				delete(state.meters, id)
 			}
