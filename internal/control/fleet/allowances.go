@@ -54,22 +54,6 @@ func (s *State) addAllowance(index units.SiteIndex, envelope *lease.Envelope) {
 	}
 }
 
-// rebuildLimitIndex calls allowance.Book.Rebuild.
-func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
-	return s.Limits.Rebuild(len(s.Sites), func(site units.SiteIndex) allowance.Member {
-		row := &s.Ledger.Rows[site]
-		return allowance.Member{
-			ID:              s.Sites[site].ID,
-			Path:            s.GetPath(site),
-			RatedPower:      s.Sites[site].RatedPower,
-			IsRetired:       row.State == escrow.Retired,
-			MayHoldEnvelope: row.State != escrow.NeverLeased || row.AwaitsFloors,
-			IsDisconnected:  s.Sites[site].IsDisconnected,
-			FormerPaths:     s.Sites[site].FormerPaths,
-		}
-	}, s.Version, now)
-}
-
 func (t *transaction) issueAllowance(site units.SiteIndex) {
 	if t.Ledger.Rows[site].State != escrow.Retired {
 		t.issueEnvelope(site)
