@@ -25,6 +25,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [streams-and-exports](streams-and-exports.md): Events that survive a failover, and a cursor for late readings.
 - [voter-memory-over-hours](voter-memory-over-hours.md): Where a voter's memory levels off.
 - [stated-disks](stated-disks.md): Serving after a power loss without a voter that cannot start.
+- [separate-random-streams](separate-random-streams.md): Seeds whose faults survive a change of the product.
 - [authority-replacement](authority-replacement.md): A new root for a running fleet.
 - [expiring-credentials](expiring-credentials.md): Alarms for certificates, and a lifetime for tokens.
 - [false-alarms-and-reports](false-alarms-and-reports.md): Alarms and reports that stated more than was known.

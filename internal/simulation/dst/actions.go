@@ -62,11 +62,14 @@ func (s *simulation) drawActions(candidates []action, enabled ...func(*simulatio
 
 // scheduleBurst schedules actions in bursts until faultsEnd, so that faults hit changes that are in flight.
 func (s *simulation) scheduleBurst(enabled []func(*simulation)) {
+	defer s.useStream(s.forkStream())()
 	s.scheduleAfter(nil, s.drawDuration(2*s.profile.FaultPeriod/time.Duration(s.profile.BurstCount)), func() {
 		for range 1 + s.random.IntN(4) {
 			delay := s.drawDuration(10*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 			if at := s.now.Add(delay); at < s.faultsEnd {
+				restoreStream := s.useStream(s.forkStream())
 				s.scheduleAt(nil, at, func() { drawElement(s.random, enabled...)(s) })
+				restoreStream()
 			}
 		}
 		if s.now < s.faultsEnd {

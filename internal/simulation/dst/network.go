@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -19,6 +20,8 @@ type host struct {
 	// cutUntil holds, by destination address, the end of the cut of outgoing traffic.
 	cutUntil    [maxHostCount]units.Instant
 	degradation degradation
+	// linkStreams holds, by destination address, the stream for the delays and losses of outgoing traffic.
+	linkStreams [maxHostCount]*rand.Rand
 }
 
 // degradation describes an unreliable link. It applies to both directions of a host's traffic.
@@ -47,8 +50,20 @@ func (s *simulation) findDegradation(from, to *host) *degradation {
 	}
 }
 
+// getLinkStream returns the stream of the traffic from one host to another.
+func (s *simulation) getLinkStream(from, to *host) *rand.Rand {
+	if !s.hasSeparateStreams {
+		return s.random
+	}
+	if from.linkStreams[to.address] == nil {
+		from.linkStreams[to.address] = rand.New(rand.NewPCG(s.linkSeed, uint64(from.address*maxHostCount+to.address)))
+	}
+	return from.linkStreams[to.address]
+}
+
 // drawArrival returns the arrival time of a message that is retransmitted until any cut has ended.
 func (s *simulation) drawArrival(from, to *host) units.Instant {
+	defer s.useStream(s.getLinkStream(from, to))()
 	latency := max(from.latency, to.latency)
 	if !from.hasFixedLatency && !to.hasFixedLatency {
 		latency += s.drawDuration(latency)
@@ -62,6 +77,7 @@ func (s *simulation) drawArrival(from, to *host) units.Instant {
 
 // sendDatagram calls deliver any number of times, in no order with other messages. It returns false for a loss.
 func (s *simulation) sendDatagram(from, to *host, receiver *process, deliver func()) bool {
+	defer s.useStream(s.getLinkStream(from, to))()
 	if s.isCut(from, to) && (from.cutUntil[to.address].Sub(s.now) > maxRetransmissionDelay || s.drawBool(0.9)) {
 		return false
 	}

@@ -31,6 +31,7 @@ func (s *simulation) submitChange(change fleet.Change) {
 		s.writeTrace("request %s", encoded)
 	}
 	s.requests = append(s.requests, &request{change: change})
+	defer s.useStream(s.forkStream())()
 	s.sendRequest(s.findRequest(change.Key))
 }
 

@@ -42,10 +42,10 @@ func (n *node) startPlacement(voters []units.NodeID) {
 	n.balancer.SetVoters(voters, nil)
 	var runTick func()
 	runTick = func() {
-		output, shared := n.balancer.RunTick(n.readClock(), load), s.random
-		s.random = random
+		output := n.balancer.RunTick(n.readClock(), load)
+		restoreStream := s.useStream(random)
 		n.sendPlacementOutput(output)
-		s.random = shared
+		restoreStream()
 		if n.isGateway {
 			n.gateway.unreachableVoters = output.UnreachableVoters
 			n.gateway.updateStatus()

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -16,6 +17,7 @@ var calendarOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // process is one run of a node or a site controller. Each has a monotonic clock with its own origin and rate.
 type process struct {
 	scheduler *scheduler
+	random    *rand.Rand
 	origin    units.Instant
 	drift     float64
 
@@ -26,7 +28,8 @@ type process struct {
 
 func (s *scheduler) newProcess() *process {
 	drift := drawElement(s.random, -maxDrift, maxDrift, s.drawFloat(-maxDrift, maxDrift))
-	return &process{scheduler: s, origin: units.Instant(time.Minute + s.drawDuration(1000*time.Hour)), drift: drift}
+	origin := units.Instant(time.Minute + s.drawDuration(1000*time.Hour))
+	return &process{scheduler: s, random: s.forkStream(), origin: origin, drift: drift}
 }
 
 func (p *process) isRunning() bool { return !p.isStopped && !p.isPaused }
@@ -41,6 +44,7 @@ func (p *process) convertToTrue(local units.Instant) units.Instant {
 }
 
 func (p *process) resumeEvents() {
+	defer p.scheduler.useStream(p.random)()
 	deferred := p.deferred
 	p.deferred = nil
 	for _, run := range deferred {

@@ -12,26 +12,53 @@ import (
 type event struct {
 	at    units.Instant
 	owner *process
-	run   func()
+	// random is the stream from which run draws.
+	random *rand.Rand
+	run    func()
 }
 
 // scheduler holds the true time, the event queue and the only source of randomness.
 type scheduler struct {
+	// random is the stream of the running event, or else of the script.
 	random *rand.Rand
-	now    units.Instant
+	// hasSeparateStreams gives the bursts, and each action, request, process and link, a stream of its own. A change of
+	// the product then moves no fault or request of a seed.
+	hasSeparateStreams bool
+	now                units.Instant
 	// events is sorted by descending time. Most new events are due soon, so insertion scans from the end.
 	events     []event
 	eventCount int
 }
 
-// scheduleAt queues run. Events with equal times run in the order in which they were queued.
+// forkStream returns a new stream that costs the present one a single draw. Without hasSeparateStreams, it returns the
+// present one.
+func (s *scheduler) forkStream() *rand.Rand {
+	if !s.hasSeparateStreams {
+		return s.random
+	}
+	return rand.New(rand.NewPCG(s.random.Uint64(), 0))
+}
+
+// useStream makes random the present stream, and returns a function that restores the previous one.
+func (s *scheduler) useStream(random *rand.Rand) (restore func()) {
+	previous := s.random
+	s.random = random
+	return func() { s.random = previous }
+}
+
+// scheduleAt queues run. Events with equal times run in the order in which they were queued. run draws from the stream
+// of owner, or else from the present one.
 func (s *scheduler) scheduleAt(owner *process, at units.Instant, run func()) {
 	at = max(at, s.now)
 	index := len(s.events)
 	for index > 0 && s.events[index-1].at <= at {
 		index--
 	}
-	s.events = slices.Insert(s.events, index, event{at: at, owner: owner, run: run})
+	random := s.random
+	if owner != nil {
+		random = owner.random
+	}
+	s.events = slices.Insert(s.events, index, event{at: at, owner: owner, random: random, run: run})
 }
 
 func (s *scheduler) scheduleAfter(owner *process, delay time.Duration, run func()) {
@@ -39,6 +66,7 @@ func (s *scheduler) scheduleAfter(owner *process, delay time.Duration, run func(
 }
 
 func (s *scheduler) runUntil(end units.Instant) {
+	defer s.useStream(s.random)()
 	for len(s.events) > 0 && s.events[len(s.events)-1].at <= end {
 		next := s.events[len(s.events)-1]
 		s.now, s.events = next.at, s.events[:len(s.events)-1]
@@ -48,6 +76,7 @@ func (s *scheduler) runUntil(end units.Instant) {
 			owner.deferred = append(owner.deferred, next.run)
 		default:
 			s.eventCount++
+			s.random = next.random
 			next.run()
 		}
 	}

@@ -40,6 +40,9 @@ type Profile struct {
 	// HasAwards adds capacity awards to the actions of IsMarket.
 	HasAwards bool
 
+	// HasSeparateStreams sets scheduler.hasSeparateStreams. A script that was written for one seed omits it.
+	HasSeparateStreams bool
+
 	scanLimits round.ScanLimits
 	// hasWatches gives all sites the watches of a large fleet.
 	hasWatches bool
@@ -123,6 +126,7 @@ type simulation struct {
 	scheduler
 	profile   Profile
 	faultsEnd units.Instant
+	linkSeed  uint64
 	trace     io.Writer
 	counts    map[string]int
 	// latestFaultEnd is the maximum of the results of limitFaultEnd.
@@ -219,7 +223,12 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 // runScript passes a new cluster without sites to script.
 func runScript(profile Profile, seed uint64, trace io.Writer, script func(*simulation)) (summary Summary, err error) {
 	s := &simulation{
-		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, uint64(profile.FaultPeriod))), now: 1},
+		scheduler: scheduler{
+			random:             rand.New(rand.NewPCG(seed, uint64(profile.FaultPeriod))),
+			hasSeparateStreams: profile.HasSeparateStreams,
+			now:                1,
+		},
+		linkSeed:  seed,
 		profile:   profile,
 		faultsEnd: units.Instant(profile.FaultPeriod),
 		trace:     trace,

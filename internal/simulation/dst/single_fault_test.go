@@ -69,7 +69,9 @@ func TestSingleFaultTracking(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*singleFaultSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			_, err := runScript(singleFault, seed, trace, (*simulation).runSingleFault)
+			profile := singleFault
+			profile.HasSeparateStreams = *hasSeparateStreams
+			_, err := runScript(profile, seed, trace, (*simulation).runSingleFault)
 			require.NoError(
 				t,
 				err,
