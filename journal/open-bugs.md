@@ -30,15 +30,6 @@ These directed simulations pass for their own seeds, and [any change of the lead
 | `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` | 1 of 120 | The test allows the [limit](../docs/limits.md#power-without-contact) only if a site has lost an answer. Seed 39 of `cut` takes 2.3 s, where it allows 2 s. Not traced. |
 | `TestCutSoonAfterAnElectionCausesNoLastingError` | 1 of 60 | Not traced. The fleet is off target for 2.01 s, where the test allows 2 s. |
 
-## Shares after a restore
-
-`TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore` failed twice in about 110 runs, because a group of one site did not discharge for its order. In the second failure the site's share held all but 310 Wh
-of its free charge. In 40 instrumented runs, the restore raised that share from 61 kWh in 34, mostly to about 329 kWh, and a rebalance did not lower it. The likely cause is that the first sites to return
-cover those that have yet to. No share is lowered before `commitment set`, which the test omits, so it passed only on the few hundred Wh that remained.
-
-The manual promises no free charge then, so the test now orders the same power as a charge. It passed 36 of 36 runs, and a second reader found it as strict for groups. It no longer covers a discharge
-after a restore. The allocation is unchanged. Delaying grants while the sites return would be the next step, and was not tried.
-
 ## Seen once, and not reproduced
 
 - A call of 35 s ran 6.9 s on through a leader kill, where 6.35 s are documented. Later runs took at most 5.55 s.

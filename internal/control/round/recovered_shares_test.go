@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -19,14 +18,12 @@ func recoverWithoutARegion(t *testing.T) *testFleet {
 	return f
 }
 
-func TestKnownIssueFirstSitesAfterARestoreKeepTheirShares(t *testing.T) {
+func TestFirstSitesAfterARestoreKeepTheirShares(t *testing.T) {
 	expected := newTestFleet(t).sumGranted()
 	f := recoverWithoutARegion(t)
 	f.setCut(testRegionSize, false)
 	f.advanceTime(2 * lease.Duration)
-	expectedfailure.Run(t, "the shares must not grow", func(t require.TestingT) {
-		require.Equal(t, expected, f.sumGranted(), "the shares must not grow")
-	})
+	require.Equal(t, expected, f.sumGranted())
 	require.GreaterOrEqual(t, f.State.Ledger.Confirmed, testCommitment)
 }
 

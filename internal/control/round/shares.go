@@ -57,7 +57,7 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		}
 		if site.State == allocator.Excluded && awaitsSites {
 			// The site still enforces its share, so the first sites to return need not replace it.
-			site.State, site.Granted, site.Confirmed = allocator.Frozen, site.Confirmed, 0
+			site.State, site.Granted, site.Confirmed = allocator.Frozen, view.getAwaitedShare(index, &site), 0
 		}
 		return site
 	}
@@ -69,6 +69,17 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	l.allocation.sites, l.tasks.shareBuffer = sites, l.allocation.sites
 	l.addClaims(view, sites, isSplit)
 	return sites
+}
+
+// getAwaitedShare returns the share that an uncounted site is taken to enforce until it returns. A recovery discards
+// every confirmation and acknowledgement, so only the grant shows that share.
+func (v *View) getAwaitedShare(index units.SiteIndex, site *allocator.Site) units.WattHours {
+	row := &v.State.Ledger.Rows[index]
+	isRecovered := v.State.Version.Epoch > lease.FirstEpoch && row.Acknowledged == escrow.Acknowledgement{}
+	if isRecovered && row.State != escrow.Retired && !row.IsBlocked {
+		return min(site.Granted, site.Limit)
+	}
+	return site.Confirmed
 }
 
 // getRequirement returns the policy's bounds for the allocator, without IsSplit.

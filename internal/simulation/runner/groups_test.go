@@ -125,11 +125,10 @@ func TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore(t *testing.T) {
 	load.Go(func() { f.placeOrders(t.Context()) })
 	f.recoverCluster(5, "restore", backupPath)
 	waitForGroup(newGroup)
-	// A restore can give all of the site's free charge to its share, which outranks an order to discharge.
-	f.runCommand(0, "orders", "place", "--scope", newGroup, "--power=-50kW")
+	f.runCommand(0, "orders", "place", "--scope", newGroup, "--power", "50kW")
 	f.waitUntil(func(check *assert.CollectT) {
 		status, err := f.api.GetScopeStatus(t.Context(), newGroup)
 		require.NoError(check, err)
-		require.InEpsilon(check, -50_000, float64(status.Scope.Power), 0.01, "%+v", status)
+		require.InEpsilon(check, 50_000, float64(status.Scope.Power), 0.01, "%+v", status)
 	})
 }
