@@ -57,8 +57,7 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 	}
 	if !t.CountsOffsetsInTokenPower() {
 		replaced := trade.claims[0]
-		claims := t.listActorClaims(func(actor string) bool { return actor == token.Name })
-		others := slices.DeleteFunc(claims, func(claim position.Claim) bool {
+		others := slices.DeleteFunc(t.listActorClaims(matchName(token)), func(claim position.Claim) bool {
 			return claim.Kind == replaced.Kind && claim.ID == replaced.ID && claim.Scope == scope
 		})
 		return trade.operation, checkTotalPower(token, append(others, trade.claims...), t.command.Time)
@@ -73,6 +72,11 @@ func (t *transaction) checkTokenLimits(change *Change) (Operation, *Refusal) {
 // trades inside their scopes.
 func (s *State) CountsOffsetsInTokenPower() bool { return s.HasCurrentVersion() }
 
+// matchName returns a function that reports whether an actor is token.
+func matchName(token *credential.Token) func(string) bool {
+	return func(actor string) bool { return actor == token.Name }
+}
+
 // checkTokenPower checks the trades of token, in which added replace those with their Kind, ID and Scope.
 func (t *transaction) checkTokenPower(token *credential.Token, added []position.Claim) *Refusal {
 	listClaims := func(matchesActor func(string) bool) []position.Claim {
@@ -83,7 +87,7 @@ func (t *transaction) checkTokenPower(token *credential.Token, added []position.
 	}
 	var counted []position.Claim
 	ordersByScope := map[int][]position.Claim{}
-	for _, claim := range listClaims(func(actor string) bool { return actor == token.Name }) {
+	for _, claim := range listClaims(matchName(token)) {
 		if claim.Kind == position.KindOrder {
 			ordersByScope[claim.Scope] = append(ordersByScope[claim.Scope], claim)
 		} else {
