@@ -45,6 +45,22 @@ func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, 
 
 func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }
 
+// selectRestFirst is selectLargest, but brings every member that runs against the shortfall to rest before it reverses
+// or starts one. Otherwise one battery would charge from the others, or from the grid until their envelopes arrive.
+func selectRestFirst(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
+	sign, toRest, toRestSum := s.shortfall/s.shortfall.Abs(), make([]units.Watts, len(headrooms)), units.Watts(0)
+	for position, index := range s.members {
+		toRest[position] = min(headrooms[position], max(-sign*s.setpoints[index], 0))
+		toRestSum += toRest[position]
+		headrooms[position] -= toRest[position]
+	}
+	selectLargest(s, toRest, toRestSum, min(amount, toRestSum))
+	selectLargest(s, headrooms, headroomSum-toRestSum, max(amount-toRestSum, 0))
+	for position, power := range toRest {
+		headrooms[position] += power
+	}
+}
+
 // selectLargest takes amount from the largest headrooms. It groups them by bit length instead of sorting,
 // so it runs in linear time and uses at most twice the least possible number of headrooms.
 func selectLargest(_ *scope, headrooms []units.Watts, _, amount units.Watts) {

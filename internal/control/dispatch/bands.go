@@ -101,12 +101,12 @@ func (s *Site) getQuickRange() lease.PowerRange {
 	return lease.PowerRange{Min: current - step, Max: current + step}.ClampRange(s.getSpare())
 }
 
-// selectQuickest is selectLargest, but gives no site more than its getQuickStep. The sites that are furthest from the
+// selectQuickest is selectRestFirst, but gives no site more than its getQuickStep. The sites that are furthest from the
 // end of their range go first, so that successive corrections do not add up at a few. If those steps do not suffice,
 // all sites ramp together.
 func selectQuickest(s *scope, headrooms []units.Watts, headroomSum, amount units.Watts) {
 	if !s.hasBands {
-		selectLargest(s, headrooms, headroomSum, amount)
+		selectRestFirst(s, headrooms, headroomSum, amount)
 		return
 	}
 	steps, classes := slices.Clone(headrooms), make([]uint8, len(headrooms))

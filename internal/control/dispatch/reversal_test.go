@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -25,11 +24,9 @@ func adjustUnequalSites(sign, target units.Watts) []units.Watts {
 	return setpoints
 }
 
-func TestKnownIssueCorrectionReversesNoSiteWhileAnotherCanBeLowered(t *testing.T) {
-	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-		for _, sign := range []units.Watts{1, -1} {
-			require.Equal(t, []units.Watts{0, 0, 50_000, 100_000}, adjustUnequalSites(sign, 150_000))
-			require.Equal(t, []units.Watts{-300_000, 0, 0, 0}, adjustUnequalSites(sign, -300_000))
-		}
-	})
+func TestCorrectionReversesNoSiteWhileAnotherCanBeLowered(t *testing.T) {
+	for _, sign := range []units.Watts{1, -1} {
+		require.Equal(t, []units.Watts{0, 0, 50_000, 100_000}, adjustUnequalSites(sign, 150_000))
+		require.Equal(t, []units.Watts{-300_000, 0, 0, 0}, adjustUnequalSites(sign, -300_000))
+	}
 }
