@@ -35,7 +35,9 @@ func readReleasedLogs(t *testing.T, release string) (logs [][]releasedEntry) {
 // Replicas have checkpoints at different indexes. They agree after an upgrade only if a replay of old entries gives
 // exactly the state of the old snapshot, so a released entry must leave every newer field zero.
 func TestReleasedEntriesReplayToTheReleasedSnapshots(t *testing.T) {
-	releases := []string{"74a05a9", "b11ac84", "3c86fe0", "3c86fe0-processes", "a6bdb883", "a6bdb883-processes"}
+	releases := []string{
+		"74a05a9", "b11ac84", "3c86fe0", "3c86fe0-processes", "a6bdb883", "a6bdb883-processes", "aedc7887",
+	}
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) { replayReleasedLogs(t, readReleasedLogs(t, release)) })
 	}
