@@ -64,7 +64,7 @@ type siteProcess struct {
 func (h *siteHost) startController() {
 	s := h.sim
 	c := &siteProcess{siteHost: h, process: s.newProcess(), bootID: lease.BootID(s.random.Uint64() | 1)}
-	defer s.useStream(c.process.random)()
+	defer s.useStream(c.random)()
 	h.controller, h.boots[c.bootID] = c, c
 	c.stepTimer = timer{owner: c.process, run: func() { c.callSite(c.dialer.HandleTimer) }}
 	c.callSite(func(now controller.Time) {

@@ -60,7 +60,7 @@ type node struct {
 
 func (s *simulation) startNode(v *voter) {
 	n := &node{voter: v, process: s.newProcess(), sim: s, indexAtStart: s.log.getLastIndex()}
-	defer s.useStream(n.process.random)()
+	defer s.useStream(n.random)()
 	v.node = n
 	n.control = controlplane.New(
 		clusterID,
