@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X zephra.example/zephra/internal/platform/buildinfo.Version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build build-synthetic test test-virtual-time test-real-time test-sweeps test-fault-load test-long-profiles seeds demo lint lint-console lint-peers
+.PHONY: mutations install release lint-deploy bench timings build build-synthetic test test-virtual-time test-packages test-real-time test-sweeps test-fault-load test-long-profiles seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -50,8 +50,7 @@ VIRTUAL_TIME_PACKAGES := ./internal/control/... $(SWEEP_PACKAGES)
 TEST_VIRTUAL_TIME = GOGC=800 GOMEMLIMIT=1GiB nice -n 19 go test -vet=off -timeout $(TEST_TIMEOUT)
 
 # These tests mostly wait, and check the product's deadlines in real time. A live cluster uses a fifth of a core, so six
-# fit on two cores, but a restart of all its nodes needs both. On a small machine, no other package therefore builds or
-# runs beside these tests at their priority.
+# fit on two cores, but a restart of all its nodes needs both. No other test therefore runs beside them.
 CORE_COUNT := $(shell nproc)
 REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 6 + $(CORE_COUNT) / 8)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
@@ -59,15 +58,21 @@ REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/
 # The build comes first, so that the two parts do not both compile each package.
 test:
 	go build ./...
-	@$(MAKE) --no-print-directory --jobs 2 --keep-going test-virtual-time test-real-time
+	@$(MAKE) --no-print-directory --jobs 2 --keep-going test-virtual-time test-packages
+	@$(MAKE) --no-print-directory test-real-time
 
 test-virtual-time:
 	$(TEST_VIRTUAL_TIME) -skip '$(SWEEPS)' $(VIRTUAL_TIME_PACKAGES)
 
-test-real-time:
+test-packages:
 	@go test -vet=off -p $(shell expr 2 + $(CORE_COUNT)) -timeout $(TEST_TIMEOUT) \
 	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES) $(VIRTUAL_TIME_PACKAGES)),$(shell go list ./...))
-	go test -vet=off $(REAL_TIME_FLAGS) -timeout $(TEST_TIMEOUT) $(REAL_TIME_PACKAGES)
+
+# After a failure, out/test keeps the histories and the logs of the processes.
+test-real-time:
+	mkdir -p out/test
+	go test -vet=off $(REAL_TIME_FLAGS) -timeout $(TEST_TIMEOUT) -artifacts -outputdir "$(CURDIR)/out/test" $(REAL_TIME_PACKAGES)
+	rm -r out/test
 
 test-sweeps:
 	$(TEST_VIRTUAL_TIME) -run '$(SWEEPS)' $(SWEEP_PACKAGES)

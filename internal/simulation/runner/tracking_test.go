@@ -122,7 +122,8 @@ func TestFleetTracksOrders(t *testing.T) {
 				directory = filepath.Join(directory, "small")
 			}
 			path, outputDirectory := filepath.Join(directory, name+".yaml"), t.ArtifactDir()
-			t.Log(runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory))
+			output := runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory)
+			defer t.Log(output) // A failed assertion is printed first.
 			report, err := verify.CheckDirectory(outputDirectory)
 			require.NoError(t, err)
 			require.NotZero(t, report.Tracking.Settling.Count)
