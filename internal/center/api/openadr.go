@@ -141,12 +141,22 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeConflict, "%v", err)
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &openadrstate.Settings{
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &openadrstate.Settings{
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
 		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
 		Mappings:    presenter.ConvertAll(body.Mappings, parseMapping),
 	}})
+	for _, mapping := range body.Mappings {
+		if mapping.Action == client.OpenADRChargeLimit && mapping.PayloadType == "IMPORT_CAPACITY_LIMIT" {
+			change.Warnings = append(
+				change.Warnings,
+				"IMPORT_CAPACITY_LIMIT bounds only the charging of the batteries of "+
+					mapping.Scope+", so the load of the buildings is not counted",
+			)
+		}
+	}
+	return change, err
 }
 
 func (s *Server) disableOpenADR(ctx context.Context, input *ChangeHeaders) (client.Change, error) {

@@ -50,6 +50,12 @@ type connection struct {
 	scan             endedEventScan
 	// confirmationCount selects the event that confirmEndedEvent requests.
 	confirmationCount int
+	refusedLimits     [2]refusedLimit
+	// reportDeliveries holds the pending requests for reports, by event ID. A poll waits for them until reportDeadline.
+	reportDeliveries map[string]*reportDelivery
+	// reportFailures holds the error of each event's last completed delivery.
+	reportFailures map[string]error
+	reportDeadline time.Time
 }
 
 func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKey, error)) *connection {
@@ -58,11 +64,15 @@ func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKe
 		config.RootCAs = x509.NewCertPool()
 		config.RootCAs.AppendCertsFromPEM([]byte(settings.CACertificate))
 	}
-	return &connection{settings: settings, loadKey: loadKey, httpClient: &http.Client{
+	httpClient := &http.Client{
 		Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}, Timeout: requestTimeout,
 		// A redirect could send the secret to another host, or without TLS.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	}
+	return &connection{
+		settings: settings, loadKey: loadKey, httpClient: httpClient,
+		reportDeliveries: map[string]*reportDelivery{}, reportFailures: map[string]error{},
+	}
 }
 
 // openSecret returns the client secret. Settings that cluster version 2 saved hold it as plain text.
@@ -82,7 +92,7 @@ func (c *connection) openSecret() (string, error) {
 }
 
 func (c *connection) describeFailure(failure error) string {
-	cause := failure.Error()
+	cause := strings.ReplaceAll(failure.Error(), "\n", "; ")
 	if c.secret != "" {
 		// A short secret can occur in the server's address, where a replacement would disclose it.
 		host, _, _ := strings.Cut(strings.TrimPrefix(c.settings.URL, "https://"), "/")

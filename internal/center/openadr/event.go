@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	maxCallWatts   = 1e11
 	maxPricePerMWh = 1e6
 )
+
+var errLooping = errors.New("duration exceeds the intervals, and looping is not supported")
 
 type period struct {
 	Start    string `json:"start"`
@@ -62,6 +65,8 @@ type parsedEvent struct {
 	startsOnReceipt bool
 	// omissions say which parts of a valid event are not followed.
 	omissions []error
+	// failures holds, by action, the first error in its payloads.
+	failures map[string]error
 }
 
 // segment is a time range with one scaled value. intervalID is that of its first interval.
@@ -119,12 +124,14 @@ func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, err
 	return fleet.UnixMilli(start.UnixMilli()), nil
 }
 
-// parseEvent returns an event without segments together with any error.
+// parseEvent returns the valid parts of an event together with any error. An action with an error has no segments, except
+// that a limit keeps its valid values.
 func parseEvent(
 	saved openadrstate.Event, mappings []openadrstate.Mapping, programUnits ...openadrstate.PayloadUnits,
 ) (parsedEvent, error) {
 	parsed := parsedEvent{
 		Priority: math.MaxUint32, segments: map[string][]segment{}, valueEnds: map[string][]fleet.UnixMilli{},
+		failures: map[string]error{},
 	}
 	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
 		return parsedEvent{}, err
@@ -134,10 +141,16 @@ func parseEvent(
 	if err != nil {
 		return parsedEvent{}, err
 	}
-	if err := cmp.Or(parsed.checkUnits(mappings), parsed.addIntervals(periods, mappings)); err != nil {
-		return parsedEvent{end: parsed.end, startsOnReceipt: parsed.startsOnReceipt}, err
+	parsed.addIntervals(periods, mappings)
+	for _, action := range slices.Sorted(maps.Keys(parsed.failures)) {
+		if !errors.Is(err, parsed.failures[action]) {
+			err = errors.Join(err, parsed.failures[action])
+		}
+		if !slices.Contains(limitActions[:], action) {
+			delete(parsed.segments, action)
+		}
 	}
-	return parsed, nil
+	return parsed, err
 }
 
 // isCancelled reports whether the event's period has a zero duration that means a cancellation. Zero is also the
@@ -180,9 +193,10 @@ func (e *parsedEvent) parsePeriods(receivedAt fleet.UnixMilli) (periods []segmen
 	return periods, err
 }
 
-func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Mapping) error {
+func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Mapping) {
 	var lastEnd fleet.UnixMilli
 	var unmappedType string
+	refusedTypes := e.checkUnits(mappings)
 	for index, whole := range periods {
 		lastEnd = max(lastEnd, whole.end)
 		for _, current := range e.Intervals[index].Payloads {
@@ -190,13 +204,18 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 			if mapping.Action == "" && whole.start < whole.end {
 				unmappedType = cmp.Or(unmappedType, current.Type)
 			}
-			if err := e.addPayload(current, mapping, whole); err != nil {
-				return fmt.Errorf("interval %d: %w", whole.intervalID, err)
+			if slices.Contains(refusedTypes, current.Type) {
+				continue
+			}
+			if err := e.addPayload(current, mapping, whole); err != nil && e.failures[mapping.Action] == nil {
+				e.failures[mapping.Action] = fmt.Errorf("interval %d: %w", whole.intervalID, err)
 			}
 		}
 	}
-	if len(e.segments) > 0 && lastEnd < e.end {
-		return errors.New("duration exceeds the intervals, and looping is not supported")
+	if lastEnd < e.end {
+		for action := range e.segments {
+			e.failures[action] = cmp.Or(e.failures[action], errLooping)
+		}
 	}
 	hasPayload := slices.ContainsFunc(e.Intervals, func(current interval) bool { return len(current.Payloads) > 0 })
 	hasDuration := slices.ContainsFunc(periods, func(whole segment) bool { return whole.start < whole.end })
@@ -214,7 +233,6 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 		e.omissions = append(e.omissions,
 			errors.New("a value asks for charging, which no standby call does; check the sign of the mapping's scale"))
 	}
-	return nil
 }
 
 // hasExpired reports whether the event can be forgotten. One that starts "now" would then start again.

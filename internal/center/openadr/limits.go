@@ -3,7 +3,9 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -15,8 +17,12 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// endedStepRetention keeps an ended step for longer than its guard lasts.
-const endedStepRetention = time.Minute
+const (
+	// endedStepRetention keeps an ended step for longer than its guard lasts.
+	endedStepRetention = time.Minute
+	// limitRetryDelay spaces the repetitions of a refused limit, each of which adds an audit record.
+	limitRetryDelay = time.Minute
+)
 
 // limitActions holds the action for each direction.
 var limitActions = [2]string{
@@ -26,8 +32,44 @@ var limitActions = [2]string{
 
 func formatLimitName(direction int) string { return "openadr-" + allowance.DirectionNames[direction] }
 
-// deriveLimit returns the limit that events set in a direction, or nil if nothing bounds it from now on.
-func (s *snapshot) deriveLimit(events []*savedEvent, direction int) *allowance.Limit {
+// findDoubtEnd returns the time until which events may lack a value of action that the utility has set.
+func findDoubtEnd(events []*savedEvent, action string, isListed bool) (end fleet.UnixMilli) {
+	if !isListed {
+		return endOfTime
+	}
+	for _, event := range events {
+		// Without failures, the error concerns the whole event.
+		if !event.IsDeleted && event.parseErr != nil && (len(event.failures) == 0 || event.failures[action] != nil) {
+			end = max(end, cmp.Or(event.end, endOfTime))
+		}
+	}
+	return end
+}
+
+// keepSavedSteps returns spans with the steps of saved up to end. The lower value prevails.
+func keepSavedSteps(spans []span, saved *allowance.Limit, direction int, end fleet.UnixMilli) []span {
+	var claims []claim
+	source := new(savedEvent) // All claims have one priority.
+	for _, current := range spans {
+		claims = append(
+			claims,
+			claim{segment{start: current.start, end: current.end, value: current.selected.value}, source},
+		)
+	}
+	for _, step := range saved.Steps {
+		if step.Start < end {
+			part := segment{start: step.Start, end: min(step.End, end), value: float64(step.Power[direction])}
+			claims = append(claims, claim{part, source})
+		}
+	}
+	return resolveOverlaps(claims, preferLowerValue)
+}
+
+func preferLowerValue(a, b claim) int { return cmp.Compare(b.value, a.value) }
+
+// deriveLimit returns the limit that events set in a direction, or nil if nothing bounds it from now on. A failed list
+// or an invalid event neither ends nor raises a saved step.
+func (s *snapshot) deriveLimit(events []*savedEvent, direction int, isListed bool) *allowance.Limit {
 	action := limitActions[direction]
 	index := slices.IndexFunc(s.Settings.Mappings, func(m openadrstate.Mapping) bool { return m.Action == action })
 	if index < 0 {
@@ -48,7 +90,11 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int) *allowance.L
 			}
 		}
 	}
-	for _, span := range resolveOverlaps(claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) }) {
+	spans := resolveOverlaps(claims, preferLowerValue)
+	if saved := s.limits[direction]; saved != nil && saved.Actor == actor && saved.Scope == limit.Scope {
+		spans = keepSavedSteps(spans, &saved.Limit, direction, findDoubtEnd(events, action, isListed))
+	}
+	for _, span := range spans {
 		if s.now < span.end.Add(endedStepRetention) && len(limit.Steps) < allowance.MaxStepCount {
 			step := allowance.Step{Start: span.start, End: span.end, Power: allowance.UnlimitedPowers}
 			step.Power[direction] = units.Watts(span.selected.value)
@@ -61,21 +107,36 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int) *allowance.L
 	return limit
 }
 
-// saveLimits makes the limits of the client match the events. A repetition changes nothing.
-func (c *Client) saveLimits(ctx context.Context, state *snapshot, events []*savedEvent) error {
-	for direction, saved := range state.limits {
-		change := fleet.Change{
-			Key:      fmt.Sprintf("openadr-limit-%d-%d-%d", direction, state.Progress.Revision, int64(state.now)),
-			SetLimit: state.deriveLimit(events, direction),
-		}
-		if change.SetLimit == nil && saved != nil && saved.Actor == actor {
-			change.RemoveLimit = saved.Name
-		} else if change.SetLimit == nil || saved != nil && saved.IsEqualFrom(change.SetLimit, state.now) {
-			continue
-		}
-		if err := c.submitChange(ctx, change); err != nil {
-			return fmt.Errorf("save the limit %s: %w", formatLimitName(direction), err)
-		}
+// refusedLimit is the newest refusal of a direction's limit.
+type refusedLimit struct {
+	limit   *allowance.Limit
+	err     error
+	retryAt fleet.UnixMilli
+}
+
+// saveLimit makes the client's limit in a direction match the events. A repetition changes nothing.
+func (c *Client) saveLimit(
+	ctx context.Context, state *snapshot, events []*savedEvent, direction int, isListed bool,
+) error {
+	saved, refused := state.limits[direction], &c.connection.refusedLimits[direction]
+	change := fleet.Change{
+		Key:      fmt.Sprintf("openadr-limit-%d-%d-%d", direction, state.Progress.Revision, int64(state.now)),
+		SetLimit: state.deriveLimit(events, direction, isListed),
 	}
-	return nil
+	switch {
+	case change.SetLimit == nil && saved != nil && saved.Actor == actor:
+		change.RemoveLimit = saved.Name
+	case change.SetLimit == nil || saved != nil && saved.IsEqualFrom(change.SetLimit, state.now):
+		return nil
+	case state.now < refused.retryAt && reflect.DeepEqual(refused.limit, change.SetLimit):
+		return refused.err
+	}
+	err := c.submitChange(ctx, change)
+	if err != nil {
+		err = fmt.Errorf("save the limit %s: %w", formatLimitName(direction), err)
+	}
+	if _, isRefused := errors.AsType[refusalError](err); isRefused {
+		*refused = refusedLimit{change.SetLimit, err, state.now.Add(limitRetryDelay)}
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 )
@@ -51,18 +52,23 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return err
 	}
 	events := state.parseEvents()
-	for _, save := range []func(context.Context, *snapshot, []*savedEvent) error{c.saveLimits, c.savePrices} {
-		err = save(ctx, state, events)
+	for _, save := range []func() error{
+		func() error { return c.saveLimit(ctx, state, events, allowance.Discharge, isListed != nil) },
+		func() error { return c.saveLimit(ctx, state, events, allowance.Charge, isListed != nil) },
+		func() error { return c.savePrices(ctx, state, events) },
+	} {
+		err = save()
 		if _, isRefused := errors.AsType[refusalError](err); err != nil && !isRefused {
 			return err
 		}
-		failure = cmp.Or(failure, err)
+		failure = errors.Join(failure, err)
 	}
 	progress = openadrstate.Progress{
 		HasPolled: true, ProgramUnits: state.Progress.ProgramUnits, ListedEpoch: state.Progress.ListedEpoch,
 	}
 	callProblems := state.findCallProblems(events, *c.refusals.Load())
 	deletedByteCount := 0
+	c.connection.resumeReports(state.Progress.Events)
 	for index, current := range events {
 		if findLatestVersion(state.Progress.Events, current.ID) != index {
 			continue
@@ -122,7 +128,7 @@ func (s *snapshot) parseEvents() (events []*savedEvent) {
 	for _, saved := range s.Progress.Events {
 		parsed, err := parseEvent(saved, s.Settings.Mappings, s.Progress.ProgramUnits...)
 		if saved.AwaitsProgram && hasUnknownUnits(saved, s.Settings.Mappings, s.Progress.ProgramUnits) {
-			parsed.segments, err = nil, cmp.Or(err, errUnknownUnits)
+			parsed.segments, parsed.failures, err = nil, nil, cmp.Or(err, errUnknownUnits)
 		}
 		events = append(events, &savedEvent{Event: saved, parsedEvent: parsed, parseErr: err})
 	}

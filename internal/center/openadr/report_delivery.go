@@ -35,6 +35,10 @@ func (c *Client) reportEvent(
 	if outgoing != nil {
 		err = c.deliverReport(ctx, state, outgoing, saved)
 		saved.IsReported, isPending = err == nil, err != nil
+		if errors.Is(err, errReportPending) {
+			err = c.connection.reportFailures[saved.ID] // The alarm lasts until a request succeeds.
+		}
+		c.connection.reportFailures[saved.ID] = err
 		status, _ := errors.AsType[statusError](err)
 		finalStatuses := []statusError{
 			http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusConflict, http.StatusGone,
@@ -47,27 +51,47 @@ func (c *Client) reportEvent(
 	return isPending, err
 }
 
-// deliverReport sends the intervals that the server lacks, because a server stores a repeated report twice.
+// deliverReport sends the intervals that the server lacks, because a server stores a repeated report twice. It returns
+// errReportPending while a request has no answer, and a later poll continues there.
 func (c *Client) deliverReport(
 	ctx context.Context,
 	state *snapshot,
 	outgoing *report,
 	saved *openadrstate.Event,
 ) error {
-	if err := c.connection.removeStoredIntervals(ctx, outgoing); err != nil {
-		return err
+	delivery := c.connection.getReportDelivery(ctx, outgoing)
+	if !delivery.isPosted {
+		if err := c.connection.waitForReport(delivery); err != nil {
+			return err
+		}
+		if len(delivery.missing.Resources[0].Intervals) == 0 {
+			saved.ReportSentAt = 0
+			return nil
+		}
+		if err := c.postReport(ctx, state, delivery, saved); err != nil {
+			return err
+		}
 	}
-	intervals := outgoing.Resources[0].Intervals
-	if len(intervals) == 0 {
+	err := c.connection.waitForReport(delivery)
+	status, isAnswered := errors.AsType[statusError](err)
+	if err == nil || isAnswered && status != http.StatusBadGateway && status != http.StatusGatewayTimeout {
 		saved.ReportSentAt = 0
-		return nil
 	}
+	return err
+}
+
+// postReport starts the request that sends the missing intervals of delivery.
+func (c *Client) postReport(
+	ctx context.Context, state *snapshot, delivery *reportDelivery, saved *openadrstate.Event,
+) error {
 	if retryAt := saved.ReportSentAt.Add(reportRetryDelay); state.now < retryAt {
 		return fmt.Errorf("the report of event %q had no answer, and is not repeated before %s",
 			saved.ID, retryAt.FormatRFC3339())
 	}
 	// Some servers require a name that no other report has.
-	digest := sha256.Sum256(fmt.Append(nil, outgoing.EventID, "/", outgoing.ClientName, "/", intervals[0].Period.Start))
+	outgoing := &delivery.missing
+	start := outgoing.Resources[0].Intervals[0].Period.Start
+	digest := sha256.Sum256(fmt.Append(nil, outgoing.EventID, "/", outgoing.ClientName, "/", start))
 	outgoing.ReportName = fmt.Sprintf("%s-%x", reportNamePrefix, digest[:8])
 	body, err := json.Marshal(outgoing)
 	if err != nil {
@@ -76,12 +100,11 @@ func (c *Client) deliverReport(
 	if c.saveReportAttempt(ctx, state, saved) != nil {
 		return errSuperseded
 	}
-	err = c.connection.sendRequest(ctx, http.MethodPost, "/reports", body, decodeInto(&struct{}{}))
-	status, isAnswered := errors.AsType[statusError](err)
-	if err == nil || isAnswered && status != http.StatusBadGateway && status != http.StatusGatewayTimeout {
-		saved.ReportSentAt = 0
-	}
-	return err
+	delivery.isPosted = true
+	c.connection.startReportRequest(delivery, func(copied *connection) error {
+		return copied.sendRequest(ctx, http.MethodPost, "/reports", body, decodeInto(&struct{}{}))
+	})
+	return nil
 }
 
 // saveReportAttempt lets the next leader wait for a request that is about to be sent, and keeps a deposed leader from

@@ -79,15 +79,15 @@ func (e *parsedEvent) inheritUnits(programUnits []openadrstate.PayloadUnits) {
 	}
 }
 
-// checkUnits refuses an event that states a unit which contradicts the action or the scale of its mapping.
-func (e *parsedEvent) checkUnits(mappings []openadrstate.Mapping) error {
+// checkUnits fails the action of each payload type whose stated unit contradicts its mapping, and returns those types.
+func (e *parsedEvent) checkUnits(mappings []openadrstate.Mapping) (refusedTypes []string) {
 	for _, descriptor := range e.PayloadDescriptors {
 		mapping := findMapping(mappings, descriptor.PayloadType)
 		if err := checkScale(mapping, descriptor.Units, scalesByAction[mapping.Action]); err != nil {
-			return err
+			e.failures[mapping.Action], refusedTypes = err, append(refusedTypes, descriptor.PayloadType)
 		}
 	}
-	return nil
+	return refusedTypes
 }
 
 // checkScale compares the mapping's scale with the one that scales holds for the stated units, if any.
