@@ -58,7 +58,6 @@ func (t *transaction) applyRequest(request *Request) {
 		t.Audit.AddChange(change, result, nil)
 	case change.SetSignal != nil:
 		t.applySignalValue(change, result)
-		t.cancelOffsettingOrders(change, result)
 		if t.DeduplicatesSignals() {
 			t.Results.addSignalResult(result)
 		}
@@ -74,7 +73,6 @@ func (t *transaction) applyRequest(request *Request) {
 		previous := t.readPreviousValues(change)
 		result.Operation, result.Refusal = t.executeChange(request, result)
 		t.warnOfStops(change, result)
-		t.cancelOffsettingOrders(change, result)
 		outranksSales := change.PlaceCall != nil || change.StartRaise != nil || change.SetService != nil ||
 			result.Stop != 0
 		if outranksSales && result.Refusal == nil && t.InvalidatesScheduleVerdicts() {

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -81,8 +80,7 @@ func matchName(token *credential.Token) func(string) bool {
 func (t *transaction) checkTokenPower(token *credential.Token, added []position.Claim) *Refusal {
 	listClaims := func(matchesActor func(string) bool) []position.Claim {
 		return append(slices.DeleteFunc(t.listActorClaims(matchesActor), func(claim position.Claim) bool {
-			return len(added) > 0 && claim.Kind == added[0].Kind && claim.ID == added[0].ID &&
-				claim.Scope == added[0].Scope
+			return claim.Kind == added[0].Kind && claim.ID == added[0].ID && claim.Scope == added[0].Scope
 		}), added...)
 	}
 	var counted []position.Claim
@@ -121,13 +119,21 @@ func (t *transaction) checkTokenPower(token *credential.Token, added []position.
 func listOrderExtremes(token *credential.Token, scope int, interval position.Interval) ([]position.Claim, *Refusal) {
 	var inner lease.PowerRange
 	var powers []units.Watts
-	hasAward := false
+	hasAward, innerOrders := false, map[int]lease.PowerRange{}
 	for _, claim := range interval.Claims {
 		if claim.Scope == scope {
 			powers = append(powers, claim.Power)
 			continue
 		}
-		inner.Min, inner.Max = inner.Min+min(claim.Power, 0), inner.Max+max(claim.Power, 0)
+		added := lease.PowerRange{Min: min(claim.Power, 0), Max: max(claim.Power, 0)}
+		if counted := innerOrders[claim.Scope]; claim.Kind == position.KindOrder { // A scope runs one order at a time.
+			innerOrders[claim.Scope] = lease.PowerRange{
+				Min: min(counted.Min, added.Min),
+				Max: max(counted.Max, added.Max),
+			}
+			added = lease.PowerRange{Min: min(added.Min-counted.Min, 0), Max: max(added.Max-counted.Max, 0)}
+		}
+		inner.Min, inner.Max = inner.Min+added.Min, inner.Max+added.Max
 		hasAward = hasAward || claim.Kind == position.KindCapacity
 	}
 	if len(powers) == 0 {
@@ -145,42 +151,6 @@ func listOrderExtremes(token *credential.Token, scope int, interval position.Int
 		{Start: interval.Start, End: interval.End, Power: max(slices.Max(powers)-inner.Min, 0)},
 		{Start: interval.Start, End: interval.End, Power: min(slices.Min(powers)-inner.Max, 0)},
 	}, nil
-}
-
-// cancelOffsettingOrders cancels the orders that a saved change takes beyond the maximum power of their tokens. A
-// refusal of change would let a restricted token block the trades of others.
-func (t *transaction) cancelOffsettingOrders(change *Change, result *Result) {
-	hasMaxPower := func(token credential.Token) bool { return token.MaxPower != 0 }
-	if result.Refusal != nil || !t.CountsOffsetsInTokenPower() || !slices.ContainsFunc(t.Tokens, hasMaxPower) {
-		return
-	}
-	trade := t.describeTradeChange(change)
-	scope, refusal := t.FindScope(trade.path)
-	if refusal != nil || len(trade.claims) == 0 {
-		return
-	}
-	for _, order := range slices.Backward(slices.Clone(t.Orders.Open)) {
-		index, requested := t.Tokens.FindName(order.Actor), order.getRequestedClaim()
-		overlaps := func(claim position.Claim) bool { return claim.Start < requested.End && requested.Start < claim.End }
-		if index < 0 || !hasMaxPower(t.Tokens[index]) || order.Scope == scope ||
-			!scopetree.Contains(order.Scope, scope) || !slices.ContainsFunc(trade.claims, overlaps) {
-			continue
-		}
-		if refusal := t.checkTokenPower(&t.Tokens[index], nil); refusal != nil {
-			warning := fmt.Sprintf(
-				"order %d is cancelled, because it would offset this trade: %s",
-				order.ID,
-				refusal.Reason,
-			)
-			result.Warnings = append(result.Warnings, warning)
-			cancellation := &Result{
-				Key: change.Key, Actor: change.Actor, Version: result.Version, Time: result.Time,
-				Operation: OperationCancelOrder, Warnings: []string{warning},
-			}
-			cancellation.Refusal = t.cancelOrder(order.ID, cancellation)
-			t.Audit.AddChange(&Change{Key: change.Key, Actor: change.Actor, CancelOrder: order.ID}, cancellation, nil)
-		}
-	}
 }
 
 // CheckTokenLimits returns the refusal of checkTokenLimits for a change that would be saved now.

@@ -53,8 +53,8 @@ var groupMutants = []mutant{
 		},
 	},
 	{
-		"restricted token's order offsets a later trade beyond its power",
-		detector{"control/fleet", "TestLaterInnerTradeCancelsARestrictedOrderOnlyBeyondItsMaximum", "Not equal"},
+		"restricted token's order offsets a trade beyond its power",
+		detector{"control/fleet", "TestRestrictedOrderCountsTheInnerTradesThatItOffsets", "would offset"},
 		[]replacement{{"control/fleet/token_limits.go", "slices.Min(powers)-inner.Max", "slices.Min(powers)"}},
 	},
 }
