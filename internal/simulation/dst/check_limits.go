@@ -35,6 +35,17 @@ func (s *simulation) listLimitedSites(state *fleet.State, limit *allowance.Limit
 	return sites
 }
 
+// listArrivingSites returns the sites with a pending move into the scope of limit, which must count them too.
+func (s *simulation) listArrivingSites(state *fleet.State, limit *allowance.Limit) (sites []*siteHost) {
+	for _, h := range s.registered {
+		if !limit.Scope.ContainsPath(state.GetPath(h.index)) &&
+			limit.Scope.ContainsPath(state.GetGroupPath(state.Sites[h.index].NextGroup)) {
+			sites = append(sites, h)
+		}
+	}
+	return sites
+}
+
 // checkLimitTransition takes the limits that are enforced after the entry that has led to state. An excess must not
 // return.
 func (s *simulation) checkLimitTransition(state *fleet.State) {
@@ -48,6 +59,7 @@ func (s *simulation) checkLimitTransition(state *fleet.State) {
 	counter := state.Limits.NewCounter(state.Calendar.Time)
 	for index, limit := range state.Limits.Limits {
 		sites, old := s.listLimitedSites(state, &limit.Limit), previous[limit.Name]
+		sites = append(sites, s.listArrivingSites(state, &limit.Limit)...)
 		if excess := counter.GetUsage(index).Excess; excess == (allowance.Powers{}) {
 			truth.enforced[limit.Name] = &enforcedLimit{limit, sites}
 			s.counts["limit enforced"]++
@@ -172,7 +184,7 @@ func (s *simulation) compareAllowances(state *fleet.State) error {
 		sites, bound := s.listLimitedSites(state, &limit.Limit), limit.GetPower(state.Calendar.Time)
 		hasRetiredSite := slices.ContainsFunc(state.Limits.ListCountedPositions(index), func(position int) bool {
 			return s.registered[state.Limits.Rows[position].Site].isRetired
-		})
+		}) || slices.ContainsFunc(s.listArrivingSites(state, &limit.Limit), func(h *siteHost) bool { return h.isRetired })
 		if s.limits.enforced[limit.Name] == nil && !hasRetiredSite {
 			return fmt.Errorf("%s is not enforced", limit.Name)
 		}
