@@ -28,27 +28,30 @@ type LimitStep struct {
 type LimitRequest struct {
 	Scope string `json:"scope" minLength:"1" maxLength:"300" doc:"fleet, a region, a group or site:ID."`
 	LimitPowers
-	Steps   []LimitStep `json:"steps,omitempty" maxItems:"4032" doc:"Ascending, without overlap. Absent in a list."`
-	Default LimitPowers `json:"default,omitzero" doc:"Bounds the sum of the sites without contact, and all sites outside the steps. Required for a direction with steps. Otherwise the constant by default."`
+	Steps      []LimitStep `json:"steps,omitempty" maxItems:"4032" doc:"Ascending, without overlap. Absent in a list."`
+	Default    LimitPowers `json:"default,omitzero" doc:"Bounds the sum of the sites without contact, and all sites outside the steps. Required for a direction with steps. Otherwise the constant by default."`
+	FreesSites bool        `json:"free_sites,omitempty" doc:"Permits a replacement that drops a direction, or a part of the scope. Absent in a response."`
 }
 
 // Limit is a limit that is in force.
 type Limit struct {
 	Name string `json:"name"`
 	LimitRequest
-	Actor         string      `json:"actor"`
-	SavedAt       time.Time   `json:"saved_at"`
-	State         ChangeState `json:"state" enum:"saved,pending,enforced" doc:"enforced once the excess is zero. pending while sites that the center cannot move cause it."`
-	StepCount     int         `json:"step_count"`
-	StepsEnd      time.Time   `json:"steps_end,omitzero" doc:"The end of the last step."`
-	SiteCount     int         `json:"site_count"`
-	Present       LimitPowers `json:"present" doc:"The limit now."`
-	Counted       LimitPowers `json:"counted" doc:"The sum of the allowances that the sites may hold now."`
-	Excess        LimitPowers `json:"excess" doc:"The most by which the allowances may exceed the limit or its default, now or later."`
-	Deadline      time.Time   `json:"deadline,omitzero" doc:"The time at which expiring leases end the excess of a pending limit. Absent if they do not."`
-	Power         Watts       `json:"power_w" doc:"The measured power of the sites in contact, without those in a blackout."`
-	HeldCount     int         `json:"held_count" doc:"Sites whose allowances the center cannot move."`
-	Undeliverable WattHours   `json:"undeliverable_reserve_wh" doc:"The enforced reserve in the scope that limits and stops keep from a standby call."`
+	Actor           string      `json:"actor"`
+	SavedAt         time.Time   `json:"saved_at"`
+	State           ChangeState `json:"state" enum:"saved,pending,enforced" doc:"enforced once the excess is zero. pending while sites that the center cannot move cause it, or a lost site may be in the scope."`
+	StepCount       int         `json:"step_count"`
+	StepsEnd        time.Time   `json:"steps_end,omitzero" doc:"The end of the last step."`
+	SiteCount       int         `json:"site_count"`
+	Present         LimitPowers `json:"present" doc:"The limit now."`
+	Counted         LimitPowers `json:"counted" doc:"The sum of the allowances that the sites may hold now."`
+	Excess          LimitPowers `json:"excess" doc:"The most by which the allowances may exceed the limit or its default, now or later."`
+	Deadline        time.Time   `json:"deadline,omitzero" doc:"The time at which expiring leases end the excess of a pending limit. Absent if they do not."`
+	Power           Watts       `json:"power_w" doc:"The measured power of the sites in contact, without those in a blackout. It omits the sites of unmeasured_count."`
+	UnmeasuredCount int         `json:"unmeasured_count" doc:"Sites whose power is unknown, because they have no present measurement."`
+	UnmeasuredSince time.Time   `json:"unmeasured_since,omitzero" doc:"The oldest last contact of those sites. Absent if one has had none with this leader."`
+	HeldCount       int         `json:"held_count" doc:"Sites whose allowances the center cannot move."`
+	Undeliverable   WattHours   `json:"undeliverable_reserve_wh" doc:"The enforced reserve in the scope that limits and stops keep from a standby call."`
 }
 
 // LimitList holds the limits by name.
@@ -66,8 +69,8 @@ type LimitReport struct {
 // HeldSite is a site that counts at all the power that it may use.
 type HeldSite struct {
 	SiteID   string      `json:"site_id"`
-	Cause    string      `json:"cause" enum:"no_contact,old_release,not_confirmed,retired"`
-	Counted  LimitPowers `json:"counted"`
+	Cause    string      `json:"cause" enum:"no_contact,old_release,not_confirmed,retired,arriving,lost"`
+	Counted  LimitPowers `json:"counted" doc:"Empty for a lost site, whose power is unknown."`
 	Fallback LimitPowers `json:"fallback" doc:"What stays counted after its lease."`
 }
 
@@ -109,6 +112,7 @@ func (c *Client) RemoveLimit(ctx context.Context, name string) (Change, error) {
 }
 
 // ReleaseAllowance states that a site without a lease is disconnected from the grid, so that no limit counts it.
+// A retired or departed site also leaves the lists of the stops.
 func (c *Client) ReleaseAllowance(ctx context.Context, siteID string) (Change, error) {
 	return c.submitChange(ctx, http.MethodDelete, "/v1/sites/"+url.PathEscape(siteID)+"/allowance", nil)
 }

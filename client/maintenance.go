@@ -36,6 +36,7 @@ type SiteEdit struct {
 	Capacity   WattHours `json:"capacity_wh,omitempty" minimum:"1000" maximum:"1000000000000"`
 	RatedPower Watts     `json:"rated_power_w,omitempty" minimum:"1" maximum:"1000000000000"`
 	Group      *string   `json:"group,omitempty" maxLength:"259" doc:"Empty for no group. A new region without it also ends the group."`
+	FreesSites bool      `json:"free_sites,omitempty" doc:"Permits a move that ends a stop or a limit for a site."`
 }
 
 // ServiceRequest is the body of Client.SetSiteService.

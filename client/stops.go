@@ -43,8 +43,8 @@ type StopReport struct {
 type RunningSite struct {
 	SiteID     string `json:"site_id"`
 	Region     string `json:"region"`
-	Cause      string `json:"cause" enum:"unacknowledged,no_contact,old_release,not_at_rest,blackout,retired"`
-	RatedPower Watts  `json:"rated_power_w"`
+	Cause      string `json:"cause" enum:"unacknowledged,no_contact,old_release,not_at_rest,blackout,retired,lost"`
+	RatedPower Watts  `json:"rated_power_w,omitempty" doc:"Absent for a lost site."`
 	// LastContact is nil if the leader has heard nothing from the site.
 	LastContact *Contact  `json:"last_contact,omitempty"`
 	TradesUntil time.Time `json:"trades_until,omitzero" doc:"Latest end of the setpoints that it may follow. Absent once passed."`

@@ -161,6 +161,9 @@ func newShowChangeCommand() *cobra.Command {
 func writeChange(output io.Writer, change client.Change) {
 	table := newTable(output)
 	defer table.Flush()
+	if change.Stop != nil && change.Stop.SiteCount == 0 {
+		table.addRow("Effect", "none; this stop stops nothing")
+	}
 	if change.OrderID != 0 {
 		table.addRow("Order", change.OrderID)
 	}

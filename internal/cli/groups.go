@@ -72,6 +72,8 @@ func newSetGroupCommand() *cobra.Command {
 		Use: "set GROUP SITE...", Short: "Move sites to a group, or with - out of any group; they stay in service",
 		Args: cobra.MinimumNArgs(2), Example: "  zephra groups set north/node-11/feeder-17 clinic-7 clinic-8",
 	}
+	var freesSites bool
+	addFreeSitesFlag(command, &freesSites)
 	return bindChange(
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
@@ -83,7 +85,7 @@ func newSetGroupCommand() *cobra.Command {
 			for _, siteID := range arguments[1:] {
 				sites = append(sites, client.GroupAssignment{SiteID: siteID, Group: group})
 			}
-			return api.SetGroups(ctx, sites)
+			return api.SubmitGroupAssignments(ctx, client.GroupAssignmentsRequest{Sites: sites, FreesSites: freesSites})
 		},
 	)
 }
@@ -108,13 +110,19 @@ func newImportGroupsCommand() *cobra.Command {
 		Long: "Move the sites of a CSV file to their groups, all or none. An empty group removes a site from its group.\n\n" +
 			"  site_id,group\n  clinic-7,node-11/feeder-17",
 	}
-	return bindChange(command, func(ctx context.Context, api *client.Client, paths []string) (client.Change, error) {
-		csv, err := readSiteFile(paths[0])
-		if err != nil {
+	var request client.GroupImportRequest
+	addFreeSitesFlag(command, &request.FreesSites)
+	submit := func(ctx context.Context, api *client.Client, paths []string) (_ client.Change, err error) {
+		if request.CSV, err = readSiteFile(paths[0]); err != nil {
 			return client.Change{}, err
 		}
-		return api.ImportGroups(ctx, csv)
-	})
+		return api.SubmitGroupImport(ctx, request)
+	}
+	return bindChange(command, submit)
+}
+
+func addFreeSitesFlag(command *cobra.Command, freesSites *bool) {
+	command.Flags().BoolVar(freesSites, "free-sites", false, "permit the change to end a stop or a limit for sites")
 }
 
 // readSiteFile reads one byte more than the limit, for which the node refuses the file.

@@ -24,7 +24,8 @@ func newLimitsCommand() *cobra.Command {
 	}
 	remove := &cobra.Command{Use: "remove NAME", Short: "End a limit", Args: cobra.ExactArgs(1)}
 	release := &cobra.Command{
-		Use: "release SITE", Short: "Stop counting a site that is disconnected from the grid", Args: cobra.ExactArgs(1),
+		Use: "release SITE", Short: "Drop a site that is disconnected from the grid from limits and stops",
+		Args: cobra.ExactArgs(1),
 	}
 	listLimits := func(ctx context.Context, api *client.Client, _ []string) (client.LimitList, error) {
 		return api.ListLimits(ctx)
@@ -56,6 +57,7 @@ func newSetLimitCommand() *cobra.Command {
 	addScopeFlag(command, &scope)
 	command.Flags().Lookup("scope").Usage = "`scope`: fleet, REGION, REGION/GROUP or site:ID"
 	requireFlags(command, "scope")
+	addFreeSitesFlag(command, &request.FreesSites)
 	addOptionalFlag(command, &request.Discharge, parsePower, "discharge", "constant `power`; no limit by default")
 	addOptionalFlag(command, &request.Charge, parsePower, "charge", "constant `power`; no limit by default")
 	const defaultUsage = "`power` for sites without contact, and outside the steps; the constant by default"
@@ -119,6 +121,21 @@ func formatLimitPowers(powers client.LimitPowers) string {
 	return strings.Join(texts, " / ")
 }
 
+// formatLimitedPower returns the measured power under limit, and says which part is unknown.
+func formatLimitedPower(limit client.Limit) string {
+	if limit.UnmeasuredCount == 0 {
+		return formatValue(limit.Power)
+	}
+	text := "unknown"
+	if limit.UnmeasuredCount < limit.SiteCount || limit.Power != 0 {
+		text = fmt.Sprintf("%s, and unknown at %d sites", formatValue(limit.Power), limit.UnmeasuredCount)
+	}
+	if !limit.UnmeasuredSince.IsZero() {
+		text += " since " + formatValue(limit.UnmeasuredSince)
+	}
+	return text
+}
+
 func writeLimits(output io.Writer, list client.LimitList) {
 	table := newTable(output)
 	defer table.Flush()
@@ -129,7 +146,7 @@ func writeLimits(output io.Writer, list client.LimitList) {
 	table.addRow("LIMIT", "SCOPE", "STATE", "DISCHARGE / CHARGE", "EXCESS", "POWER", "SITES", "HELD", "UNDELIVERABLE")
 	for _, limit := range list.Limits {
 		table.addRow(limit.Name, limit.Scope, limit.State, formatLimitPowers(limit.Present),
-			formatLimitPowers(limit.Excess), limit.Power, limit.SiteCount, limit.HeldCount, limit.Undeliverable)
+			formatLimitPowers(limit.Excess), formatLimitedPower(limit), limit.SiteCount, limit.HeldCount, limit.Undeliverable)
 	}
 }
 

@@ -21,6 +21,7 @@ func newEditSiteCommand() *cobra.Command {
 	addFlag(command, &edit.Capacity, parseEnergy, "capacity", "new capacity, an `energy` such as 800kWh")
 	addFlag(command, &edit.RatedPower, parsePower, "power", "new rated `power` such as 300kW")
 	addOptionalFlag(command, &edit.Group, parseGroup, "group", "new `group`, such as node-11/feeder-17, or - for none")
+	addFreeSitesFlag(command, &edit.FreesSites)
 	command.MarkFlagsOneRequired("region", "group", "capacity", "power")
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		if flags.Changed("capacity") && edit.Capacity == 0 || flags.Changed("power") && edit.RatedPower == 0 {

@@ -53,6 +53,9 @@ func newStopCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("the stop is saved, but its state is unknown: %w", err)
 		}
+		if report.SiteCount == 0 {
+			return fmt.Errorf("the stop is saved, but stops nothing: the scope %s has no site", report.Scope)
+		}
 		if report.RunningCount > 0 {
 			return fmt.Errorf("the stop is saved, but after --wait %d sites may still run", report.RunningCount)
 		}
@@ -159,6 +162,10 @@ func writeStopReport(output io.Writer, report client.StopReport) {
 		table.addRow("SITE", "CAUSE", "RATED POWER", "WHAT IT MAY STILL DO")
 	}
 	for _, site := range report.RunningSites {
-		table.addRow(site.SiteID, site.Cause, site.RatedPower, site.Activity)
+		var ratedPower any = "unknown"
+		if site.RatedPower != 0 {
+			ratedPower = site.RatedPower
+		}
+		table.addRow(site.SiteID, site.Cause, ratedPower, site.Activity)
 	}
 }

@@ -35,7 +35,7 @@ class FeatureRun(TradeRun):
         self.upgraded_groups = REGIONS
 
     def move_sites(self, groups: dict[str, str]) -> None:
-        body = {"sites": [{"site_id": site, "group": group} for site, group in groups.items()]}
+        body = {"sites": [{"site_id": site, "group": group} for site, group in groups.items()], "free_sites": True}
         if not self.submit_change("move", "POST", "/v1/group-assignments", body):
             return
         self.site_groups.update(groups)

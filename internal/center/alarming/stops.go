@@ -45,7 +45,7 @@ func collectStoppedSites(view *round.View, isAffected func(units.SiteIndex) bool
 		return scope
 	}
 	for site := range units.SiteIndex(len(view.Records)) {
-		if view.State.Ledger.Rows[site].IsBlocked && isAffected(site) {
+		if view.State.IsUnderStop(site) && isAffected(site) {
 			addSiteToScope(&scope, view, site)
 		}
 	}
@@ -66,7 +66,7 @@ func findDelayedCharging(view *round.View, _ []replica.MemberProgress) (string, 
 	isCommitmentPending := ledger.ActiveCommitment < ledger.Policy.GetCommitment()
 	scope := collectStoppedSites(view, func(site units.SiteIndex) bool {
 		row := &ledger.Rows[site]
-		return row.State != escrow.Retired &&
+		return row.IsBlocked && row.State != escrow.Retired &&
 			(isCommitmentPending || row.HasPendingBase() || view.Records[site].Status.Flags&wire.FlagRefilling != 0)
 	})
 	if scope.SiteCount == 0 {

@@ -67,10 +67,12 @@ func (s *Server) setGroups(
 	updates := presenter.ConvertAll(input.Body.Sites, func(site client.GroupAssignment) fleet.GroupUpdate {
 		return fleet.GroupUpdate{Site: site.SiteID, Group: site.Group}
 	})
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetGroups: updates})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetGroups: updates, FreesSites: input.Body.FreesSites})
 }
 
-func (s *Server) importGroups(ctx context.Context, input *changeInput[client.ImportRequest]) (client.Change, error) {
+func (s *Server) importGroups(
+	ctx context.Context, input *changeInput[client.GroupImportRequest],
+) (client.Change, error) {
 	file, err := siteimport.ParseGroupFile(input.Body.CSV)
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
@@ -87,7 +89,8 @@ func (s *Server) importGroups(ctx context.Context, input *changeInput[client.Imp
 	if err != nil {
 		return client.Change{}, err
 	}
-	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetGroups: updates})
+	change, err := s.submitChange(ctx,
+		fleet.Change{Key: input.Key, SetGroups: updates, FreesSites: input.Body.FreesSites})
 	change.Warnings = append(change.Warnings, file.Warnings...)
 	return change, err
 }

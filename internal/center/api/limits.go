@@ -176,7 +176,7 @@ func (s *Server) setLimit(ctx context.Context, input *setLimitInput) (client.Cha
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
-	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetLimit: limit})
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetLimit: limit, FreesSites: input.Body.FreesSites})
 	if err == nil {
 		result := &fleet.Result{
 			Operation: fleet.OperationSetLimit,

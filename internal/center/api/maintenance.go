@@ -30,10 +30,10 @@ func (s *Server) registerMaintenance(api huma.API) {
 
 func (s *Server) editSite(ctx context.Context, input *siteChangeInput[client.SiteEdit]) (client.Change, error) {
 	body := input.Body
-	if body == (client.SiteEdit{}) {
+	if body == (client.SiteEdit{FreesSites: body.FreesSites}) {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the edit sets no region, group, capacity or power")
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, EditSite: &fleet.SiteEdit{
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, FreesSites: body.FreesSites, EditSite: &fleet.SiteEdit{
 		Site: input.SiteID, Region: body.Region, Capacity: body.Capacity, RatedPower: body.RatedPower,
 		Group: body.Group,
 	}})

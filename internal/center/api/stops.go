@@ -2,7 +2,9 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -67,10 +69,17 @@ func (s *Server) startStop(ctx context.Context, input *changeInput[client.StopRe
 func setReport(view *round.View, result *fleet.Result, change *client.Change) {
 	switch result.Operation {
 	case fleet.OperationStop:
-		change.Stop = presenter.ReportStop(view, result.Stop)
+		if change.Stop = presenter.ReportStop(view, result.Stop); change.Stop != nil && change.Stop.SiteCount == 0 {
+			change.Warnings = slices.Insert(change.Warnings, 0,
+				fmt.Sprintf("the stop stops nothing, because its scope %s has no site", change.Stop.Scope))
+		}
 	case fleet.OperationSetLimit:
 		if change.Limit = presenter.ReportLimit(view, result.Limit); change.Limit != nil {
 			change.Limit.Steps = nil // The sender has them.
+			if change.Limit.SiteCount+change.Limit.HeldCount == 0 {
+				change.Warnings = slices.Insert(change.Warnings, 0,
+					fmt.Sprintf("the limit bounds nothing, because its scope %s has no site", change.Limit.Scope))
+			}
 		}
 	default:
 	}

@@ -122,6 +122,8 @@ func (c *Client) saveLimit(
 	change := fleet.Change{
 		Key:      fmt.Sprintf("openadr-limit-%d-%d-%d", direction, state.Progress.Revision, int64(state.now)),
 		SetLimit: state.deriveLimit(events, direction, isListed),
+		// An operator may have given the mapping another scope.
+		FreesSites: true,
 	}
 	switch {
 	case change.SetLimit == nil && saved != nil && saved.Actor == actor:

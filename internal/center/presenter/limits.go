@@ -63,6 +63,7 @@ func convertLimit(view *round.View, counter *allowance.Counter, index int) clien
 	if len(limit.Steps) > 0 {
 		converted.StepsEnd = limit.Steps[len(limit.Steps)-1].End.Time()
 	}
+	converted.UnmeasuredCount, converted.UnmeasuredSince = view.CountUnmeasuredSites(index)
 	if status.Deadline != 0 {
 		converted.Deadline = status.Deadline.Time()
 	}
@@ -95,8 +96,11 @@ func ReportLimit(view *round.View, name string) *client.LimitReport {
 			Start: step.Start.Time(), End: step.End.Time(), LimitPowers: convertLimitPowers(step.Power, hasSteps),
 		})
 	}
-	isLimited := limit.ListLimitedDirections()
 	for held := range view.ListHeldSites(counter, index) {
+		var isLimited [2]bool
+		if held.Cause != round.HoldingLost {
+			isLimited = limit.ListLimitedDirections()
+		}
 		report.HeldSites = append(report.HeldSites, client.HeldSite{
 			SiteID: view.State.Sites[held.Site].ID,
 			Cause:  string(held.Cause),

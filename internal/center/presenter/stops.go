@@ -28,15 +28,16 @@ func convertStop(view *round.View, stop *fleet.Stop) client.Stop {
 		StopRequest: client.StopRequest{Scope: stop.Scope.String(), Reason: stop.Reason},
 		ID:          uint64(stop.ID), Actor: stop.Actor, SavedAt: stop.SavedAt.Time(),
 	}
-	for site := range view.State.ListSitesIn(stop.Scope) {
+	for site := range view.State.ListPossibleSites(stop.Scope) {
 		row, mayRun := &view.State.Ledger.Rows[site], view.GetRunningCause(site) != ""
+		isStopped := row.State != escrow.Retired && view.State.GetPresence(site, stop.Scope) != fleet.PresenceDeparted
 		if mayRun {
 			converted.RunningCount++
 		}
-		if row.State != escrow.Retired {
+		if isStopped {
 			converted.Undeliverable += row.GetReserve()
 		}
-		if row.State != escrow.Retired || mayRun {
+		if isStopped || mayRun {
 			converted.SiteCount++
 		}
 	}
@@ -58,7 +59,7 @@ func ReportStop(view *round.View, id fleet.StopID) *client.StopReport {
 		Trades: listStopTrades(view, stop),
 	}
 	report.RunningSites = make([]client.RunningSite, 0, report.RunningCount)
-	for site := range view.State.ListSitesIn(stop.Scope) {
+	for site := range view.State.ListPossibleSites(stop.Scope) {
 		if cause := view.GetRunningCause(site); cause != "" {
 			report.RunningSites = append(report.RunningSites, convertRunningSite(view, stop, site, cause))
 		}
@@ -80,6 +81,10 @@ func convertRunningSite(
 			view.Time, view.Now.Sub(record.ContactAt))
 	}
 	switch cause {
+	case round.RunningLost:
+		converted.RatedPower, converted.ShavesPeaks = 0, true
+		converted.Activity = "stands for a site that the recovered data lacks, which may run in any scope; " +
+			"add that site again, and then release this one"
 	case round.RunningNotAtRest:
 		converted.Activity = "has the stop, but has confirmed no rest; may run until its inverter obeys"
 	case round.RunningBlackout:
@@ -97,9 +102,12 @@ func convertRunningSite(
 		if converted.ShavesPeaks {
 			converted.Activity = "may shave peaks and recharge to its floors"
 		}
-		if cause == round.RunningRetired {
-			converted.Activity += ", because no stop reaches a retired site"
-		} else {
+		switch {
+		case cause == round.RunningRetired:
+			converted.Activity += ", because no stop reaches a retired site; release it once it is disconnected"
+		case view.State.GetPresence(site, stop.Scope) == fleet.PresenceDeparted:
+			converted.Activity += " until it confirms its move out of the scope"
+		default:
 			converted.Activity += " until the stop arrives"
 		}
 		if end := view.GetLatestTradeEnd(site, stop); end.Time().After(view.Time) {

@@ -3,6 +3,9 @@ package web_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 )
 
@@ -19,4 +22,23 @@ func TestLimitIsSetAndRemoved(t *testing.T) {
 	f.WaitForText(`Limit feeder-7 as of .* Held site`)
 	f.saveChange("Remove", "Remove the limit feeder-7")
 	f.WaitForText("No limits")
+}
+
+func TestReplacementThatFreesSitesNeedsASecondConfirmation(t *testing.T) {
+	f := startFixture(t)
+	powers := client.LimitPowers{Discharge: new(client.Watts(1000)), Charge: new(client.Watts(2000))}
+	_, err := f.operator.SetLimit(t.Context(), "feeder-7", client.LimitRequest{Scope: "fleet", LimitPowers: powers})
+	require.NoError(t, err)
+	f.signIn(apitest.GatewayID, "/limits", f.cluster.Profile.Token)
+	f.WaitForText(`feeder-7 fleet \w+ 1 kW / 2 kW`)
+	f.typeField("name", "feeder-7")
+	f.typeField("scope", "fleet")
+	f.typeField("discharge", "5")
+	f.ClickText("Set limit")
+	f.WaitForText("It is now 1 kW / 2 kW")
+	f.ClickText("Confirm")
+	f.WaitForText("Nothing was changed.* bounds the charge of fleet, and the request omits that direction")
+	f.ClickText("Free the sites")
+	f.ClickText("Close")
+	f.WaitForText(`feeder-7 fleet \w+ 5 kW / –`)
 }

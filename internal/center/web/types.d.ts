@@ -39,6 +39,7 @@ interface LimitStep extends LimitPowers { start: string; end: string }
 interface Limit {
   name: string; scope: string; state: string; present: LimitPowers; excess: LimitPowers; deadline?: string;
   power_w: number; site_count: number; held_count: number; undeliverable_reserve_wh: number;
+  default?: LimitPowers; unmeasured_count: number; unmeasured_since?: string;
 }
 
 interface LimitReport extends Limit {

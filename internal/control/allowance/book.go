@@ -46,15 +46,18 @@ type index struct {
 
 type rowIndex struct {
 	// limits lists those that contain the site, innermost first.
-	limits     []int
-	group      int
-	ratedPower units.Watts
-	isRetired  bool
+	limits []int
+	// boundingLimits adds those into whose scope the site has a pending move. They bound a raise of its grant too.
+	boundingLimits []int
+	group          int
+	ratedPower     units.Watts
+	isRetired      bool
 }
 
 type limitIndex struct {
 	// positions lists the sites in the limit's scope, and departed those that may have a Departure from it.
 	positions, departed []int
+	arrivals            arrivals
 	// ratedPower is that of the sites that are not retired.
 	ratedPower units.Watts
 }
@@ -74,7 +77,9 @@ type Member struct {
 	IsRetired, MayHoldEnvelope bool
 	// IsDisconnected marks a retired site that cannot have any power. It gets no new row.
 	IsDisconnected bool
-	// FormerPaths lists those that the site has left without contact. A new row has a Departure from each (G1).
+	// NextPath is empty unless the site has a pending move.
+	NextPath string
+	// FormerPaths lists those whose departure the site has not confirmed. A new row has a Departure from each (G1).
 	FormerPaths []string
 }
 
@@ -172,6 +177,9 @@ func (b *Book) Rebuild(
 		if hasRow {
 			previous = previous[1:]
 		}
+		if member.NextPath != "" {
+			b.addArrival(site, member, limits, finder)
+		}
 	}
 	b.buildGroups()
 	return changed
@@ -181,7 +189,7 @@ func (b *Book) addRow(row Row, member Member, limits []int, finder *limitFinder)
 	position := len(b.Rows)
 	b.Rows = append(b.Rows, row)
 	b.index.rows = append(b.index.rows, rowIndex{
-		limits: limits, ratedPower: member.RatedPower, isRetired: member.IsRetired,
+		limits: limits, boundingLimits: limits, ratedPower: member.RatedPower, isRetired: member.IsRetired,
 	})
 	b.index.positions = append(b.index.positions, make([]int32, int(row.Site)-len(b.index.positions))...)
 	b.index.positions = append(b.index.positions, int32(position+1))

@@ -68,11 +68,16 @@ func (c *Counter) newAccount(index int) *account {
 // addRows adds the rows of the limit at index, as editRow returns them, to the sums of a.
 func (c *Counter) addRows(index int, a *account, editRow func(position int) *Row) {
 	entry, scope := &c.book.index.limits[index], c.book.Limits[index].Scope
-	for _, position := range entry.positions {
-		row := editRow(position)
-		for slot, start := range a.starts {
-			a.sums[slot] = a.sums[slot].Add(c.countRow(position, row, start))
+	for _, positions := range [...][]int{entry.positions, entry.arrivals.positions} {
+		for _, position := range positions {
+			row := editRow(position)
+			for slot, start := range a.starts {
+				a.sums[slot] = a.sums[slot].Add(c.countRow(position, row, start))
+			}
 		}
+	}
+	for slot := range a.sums {
+		a.sums[slot] = a.sums[slot].Add(Powers{entry.arrivals.ratedPower, entry.arrivals.ratedPower})
 	}
 	for _, position := range entry.departed {
 		var grants []Grant
@@ -99,7 +104,7 @@ func (c *Counter) getAccount(index int) *account {
 
 // fitGrant lowers next until it raises no counted sum above its budget. row is that of position, or a copy.
 func (c *Counter) fitGrant(position int, row *Row, next Grant) Grant {
-	for _, limit := range c.book.ListLimits(position) {
+	for _, limit := range c.book.index.rows[position].boundingLimits {
 		a := c.getAccount(limit)
 		for slot, start := range a.starts {
 			highest := c.countRow(position, row, start).Add(a.budgets[slot].Subtract(a.sums[slot]))
@@ -117,12 +122,12 @@ func (c *Counter) fitGrant(position int, row *Row, next Grant) Grant {
 
 // editRow applies edit to row, which is that of position or a copy, and keeps the sums consistent with it.
 func (c *Counter) editRow(position int, row *Row, edit func()) {
-	for _, limit := range c.book.ListLimits(position) {
+	for _, limit := range c.book.index.rows[position].boundingLimits {
 		c.getAccount(limit)
 	}
 	before := *row
 	edit()
-	for _, limit := range c.book.ListLimits(position) {
+	for _, limit := range c.book.index.rows[position].boundingLimits {
 		a := c.accounts[limit]
 		for slot, start := range a.starts {
 			a.sums[slot] = a.sums[slot].Add(c.countRow(position, row, start)).

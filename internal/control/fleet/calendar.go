@@ -105,7 +105,7 @@ func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
 // CheckStepBack refuses a new change that accepts a step back before the time that the previous one repeated is settled.
 // Settlement needs NewestStepBack until then. It changes nothing.
 func (s *State) CheckStepBack(change *Change, now UnixMilli) *Refusal {
-	previous, isPending := s.Calendar.NewestStepBack.At, s.Calendar.AcceptedSteps != s.Calendar.Steps.Accepted
+	previous, isPending := s.Calendar.NewestStepBack.At, s.Calendar.IsStepPending()
 	settledAt := previous.Add(commercial.PriceInterval + maxStepDelay)
 	if *change.AcceptClockStep >= 0 || previous == 0 || now >= settledAt || isPending || s.FindResult(change) != nil {
 		return nil
@@ -139,23 +139,11 @@ func (t *transaction) advanceCalendar() {
 		return
 	}
 	for index := range t.Sites {
-		site := &t.Sites[index]
-		site.AnchorTime = site.AnchorTime.Add(step)
-		if site.InverterSince != 0 {
-			site.InverterSince = site.InverterSince.Add(step)
-		}
-		if site.ReleasedOfflineEnd != 0 {
-			site.ReleasedOfflineEnd = site.ReleasedOfflineEnd.Add(step)
-		}
-		if site.Statement != nil && t.RecordsClockSteps() {
-			site.Statement = site.Statement.shiftChanges(step)
-		}
+		t.shiftSiteTimes(&t.Sites[index], step)
 	}
 	t.Offline.shiftParts(step)
 	t.Limits.ShiftTimes(step)
-	if t.RecoveredAt != 0 {
-		t.RecoveredAt = t.RecoveredAt.Add(step)
-	}
+	shiftTimes(step, &t.RecoveredAt)
 	steppedAt := t.command.Time.Add(-step)
 	t.shiftCalls(steppedAt, step)
 	t.Orders.shiftActive(steppedAt, step, t.RecordsClockSteps())
@@ -169,6 +157,33 @@ func (t *transaction) advanceCalendar() {
 		t.Calendar.StepCount++
 		if step < 0 {
 			t.Calendar.NewestStepBack = StepBack{steppedAt, t.Orders.LastID, t.Schedules.LastID, t.Calls.getLastID()}
+		}
+	}
+}
+
+// ShiftsSiteDeadlines reports whether an accepted step moves Site.Doubt and Site.Lapse.
+func (s *State) ShiftsSiteDeadlines() bool { return s.hasVersion7() }
+
+// IsStepPending reports whether calendar time includes an accepted step by which no entry has moved the saved times.
+func (c *Calendar) IsStepPending() bool { return c.AcceptedSteps != c.Steps.Accepted }
+
+// shiftSiteTimes moves the times that site measures by its own clock.
+func (s *State) shiftSiteTimes(site *Site, step time.Duration) {
+	site.AnchorTime = site.AnchorTime.Add(step)
+	shiftTimes(step, &site.InverterSince, &site.ReleasedOfflineEnd, &site.RestAnchorTime)
+	if s.ShiftsSiteDeadlines() {
+		shiftTimes(step, &site.Doubt.Until, &site.Lapse.StepTime)
+	}
+	if site.Statement != nil && s.RecordsClockSteps() {
+		site.Statement = site.Statement.shiftChanges(step)
+	}
+}
+
+// shiftTimes adds step to each of times that is not zero.
+func shiftTimes(step time.Duration, times ...*UnixMilli) {
+	for _, at := range times {
+		if *at != 0 {
+			*at = at.Add(step)
 		}
 	}
 }

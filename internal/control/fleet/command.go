@@ -83,6 +83,9 @@ type Command struct {
 	OfflineParts                          SiteValues[lease.OfflineTimetable]
 	OfflineConfirmations, OfflineReleases []units.SiteIndex
 	Allowances                            AllowanceRound
+	// MoveConfirmations name the index of the Site.MoveVersion that each site has applied. They need
+	// State.TracksPresence.
+	MoveConfirmations SiteValues[int64]
 	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
 	Adoptions SiteValues[lease.Floors]
 	// HeldBases are the parts of the bases in Adoptions that count as active.
@@ -152,7 +155,7 @@ type Command struct {
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
-		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) + len(c.Awards) +
+		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) + len(c.Awards) + len(c.MoveConfirmations) +
 		len(c.OfflineParts) + len(c.OfflineConfirmations) + len(c.OfflineReleases) + c.Allowances.CountItems()
 	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 && c.EarlierRefill.Deadline == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&

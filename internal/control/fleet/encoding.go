@@ -114,6 +114,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 81, &c.OfflineConfirmations, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 82, &c.OfflineReleases, MaxSiteCount, codeSiteIndex)
 	codec.PackedList(coder, 90, &c.AdoptedOperatorStops, MaxSiteCount, codeSiteIndex)
+	codeSiteInts(coder, 91, &c.MoveConfirmations)
 	codec.Struct(coder, 100, &c.Allowances, codeAllowanceRound)
 	codec.List(coder, 110, &c.GroupPower, scopetree.MaxGroupCount, codeGroupPower)
 	codec.List(coder, 125, &c.Awards, 2*maxOpenAwardCount, codeAwardUpdate)

@@ -15,6 +15,9 @@ type Equipment struct {
 	IsUnmetered bool            `json:",omitempty"`
 	// MissingReserve is the part of the site's share capacity that its installed battery lacks.
 	MissingReserve units.WattHours `json:",omitempty"`
+	// IsStopped is set, for a retirement, if the site has confirmed that it is out of service (S5). It needs
+	// State.TracksPresence.
+	IsStopped bool `json:",omitempty"`
 }
 
 // SiteEquipment holds the Equipment that can affect one request.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -33,8 +34,9 @@ type groupIndex struct {
 	numbers map[string]scopetree.GroupNumber
 	// sites is indexed like State.Groups. Each element ascends, and includes the groups inside it and the retired sites.
 	sites [][]units.SiteIndex
-	// moving lists the sites with a pending move, in ascending order.
-	moving []units.SiteIndex
+	// moving lists the sites with a pending move or Site.FormerPaths, and may still list one that has confirmed its
+	// move. lost lists those with Site.IsLost. Both ascend.
+	moving, lost []units.SiteIndex
 	// isOutdated is set from a move until updateGroupIndex.
 	isOutdated bool
 }
@@ -111,7 +113,7 @@ func (s *State) rebuildGroupIndex() {
 	for _, group := range groups {
 		s.appendGroup(group)
 	}
-	s.groups.isOutdated = len(groups) > 0
+	s.groups.isOutdated = true
 	s.updateGroupIndex()
 }
 
@@ -120,7 +122,7 @@ func (s *State) updateGroupIndex() {
 	if !s.groups.isOutdated {
 		return
 	}
-	s.groups.isOutdated, s.groups.moving = false, nil
+	s.groups.isOutdated, s.groups.moving, s.groups.lost = false, nil, nil
 	for index, sites := range s.groups.sites {
 		s.groups.sites[index] = sites[:0]
 	}
@@ -128,14 +130,18 @@ func (s *State) updateGroupIndex() {
 		if s.Sites[site].Group != 0 {
 			s.indexSite(site)
 		}
-		if s.Sites[site].IsChangingGroup() {
+		if s.Sites[site].IsChangingGroup() || len(s.Sites[site].FormerPaths) > 0 {
 			s.groups.moving = append(s.groups.moving, site)
+		}
+		if s.Sites[site].IsLost {
+			s.groups.lost = append(s.groups.lost, site)
 		}
 	}
 }
 
-// setGroups moves all sites of updates, or none.
-func (t *transaction) setGroups(updates []GroupUpdate, result *Result) *Refusal {
+// setGroups moves all sites of change.SetGroups, or none.
+func (t *transaction) setGroups(change *Change, result *Result) *Refusal {
+	updates := change.SetGroups
 	if refusal := checkUniqueSites(updates, func(u GroupUpdate) string { return u.Site }); refusal != nil {
 		return refusal
 	}
@@ -151,7 +157,7 @@ func (t *transaction) setGroups(updates []GroupUpdate, result *Result) *Refusal 
 			return newRefusal(refusal.Code, "site %q: %s", update.Site, refusal.Reason)
 		}
 	}
-	if refusal := t.checkGroupCount(paths...); refusal != nil {
+	if refusal := cmp.Or(t.checkGroupCount(paths...), t.checkFreedSites(change, sites, paths)); refusal != nil {
 		return refusal
 	}
 	for position, site := range sites {
@@ -165,6 +171,7 @@ func (t *transaction) setGroups(updates []GroupUpdate, result *Result) *Refusal 
 // applyStartedGroupMoves follows startGroupMove for registered sites. The stops of a site's next group apply at once.
 func (t *transaction) applyStartedGroupMoves(sites []units.SiteIndex) {
 	t.groups.isOutdated = len(t.Groups) > 0
+	t.changesLimitedSites = t.changesLimitedSites || t.TracksPresence()
 	t.finishGroupMoves(slices.Values(sites), false)
 	t.updateGroupIndex()
 	t.applyStops(slices.Values(sites))
@@ -178,15 +185,8 @@ func (s *State) getNextScope(site units.SiteIndex) int {
 	return s.Ledger.Rows[site].Region
 }
 
-// listArrivingSites returns the sites outside scope that have a pending move into it, in ascending order.
-func (s *State) listArrivingSites(scope int) (sites []units.SiteIndex) {
-	for _, site := range s.groups.moving {
-		if scopetree.Contains(scope, s.getNextScope(site)) && !scopetree.Contains(scope, s.GetSiteScope(site)) {
-			sites = append(sites, site)
-		}
-	}
-	return sites
-}
+// getNextPath returns the path of getNextScope.
+func (s *State) getNextPath(site units.SiteIndex) string { return s.GetScopePath(s.getNextScope(site)) }
 
 // startGroupMove sets the NextGroup of a site to a checked path of its region.
 func (t *transaction) startGroupMove(site units.SiteIndex, path string) {
@@ -198,11 +198,11 @@ func (s *Site) IsChangingGroup() bool { return s.NextGroup != s.Group }
 
 // canChangeGroup reports whether a site follows no timetable for its group that the leader cannot replace at once.
 // A silent site stays in its group until its lease has surely expired, or until it is renewed (G1). A site
-// stays for as long as it has a part of an offline trade of either group, because that part would count in the other.
+// stays for as long as it has an offline part, which would count in the other group, and can outlast its trade.
 func (t *transaction) canChangeGroup(site units.SiteIndex, isRenewed bool) bool {
 	if t.Offline.FindPart(site) != nil {
 		from, to := t.GetSiteScope(site), t.getNextScope(site)
-		if slices.ContainsFunc(t.Schedules.Open, func(open Schedule) bool {
+		if t.TracksPresence() || slices.ContainsFunc(t.Schedules.Open, func(open Schedule) bool {
 			return open.OfflineDuration != 0 &&
 				scopetree.Contains(open.Scope, from) != scopetree.Contains(open.Scope, to)
 		}) {
@@ -234,7 +234,7 @@ func (t *transaction) finishGroupMoves(sites iter.Seq[units.SiteIndex], isRenewe
 
 // finishGroupMove is the only function that changes the group of a registered site.
 func (t *transaction) finishGroupMove(site units.SiteIndex) {
-	t.groups.isOutdated = t.groups.isOutdated || t.Sites[site].IsChangingGroup()
+	t.groups.isOutdated = true
 	t.Sites[site].Group, t.effect.Moved = t.Sites[site].NextGroup, append(t.effect.Moved, site)
 	t.issueEnvelope(site)
 }

@@ -83,7 +83,9 @@ func TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt(t *testing.T) {
 	edit := Change{EditSite: &SiteEdit{Site: "a", Group: new("other")}}
 	stop := Change{Stop: &StopRequest{Scope: scope}}
 	for _, changes := range [][]Change{{move, stop}, {stop, move}, {stop, edit}} {
-		for _, release := range []Change{{Resume: 1}, {SetGroups: []GroupUpdate{{"a", "node/feeder-1"}}}} {
+		for _, release := range []Change{
+			{Resume: 1}, {SetGroups: []GroupUpdate{{"a", "node/feeder-1"}}, FreesSites: true},
+		} {
 			s := newGroupedState(t)
 			for _, change := range slices.Concat([]Change{{SetGroups: []GroupUpdate{{"c", "other"}}}}, changes) {
 				require.Nil(t, s.applyChange(3, change).Refusal)
@@ -103,7 +105,7 @@ func TestStopOfAGroupCoversASiteWithAPendingMoveIntoIt(t *testing.T) {
 func TestStopOfTheFormerGroupCoversASiteUntilItsMoveEnds(t *testing.T) {
 	s := newGroupedState(t)
 	require.Nil(t, s.applyChange(3, Change{Stop: &StopRequest{Scope: scopetree.Scope{Path: "north/node"}}}).Refusal)
-	require.Nil(t, s.applyChange(4, Change{SetGroups: []GroupUpdate{{"a", "other"}}}).Refusal)
+	require.Nil(t, s.applyChange(4, Change{SetGroups: []GroupUpdate{{"a", "other"}}, FreesSites: true}).Refusal)
 	require.True(t, s.Ledger.Rows[0].IsBlocked, "during the move")
 	s.applyLeaseRound(9, &Command{Renewals: SiteValues[lease.Anchor]{{0, lease.Anchor{BootID: 1, Sequence: 2}}}})
 	require.Equal(t, "north/other", s.GetPath(0))

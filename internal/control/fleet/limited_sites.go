@@ -6,18 +6,22 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// rebuildLimitIndex calls allowance.Book.Rebuild.
+// rebuildLimitIndex calls allowance.Book.Rebuild with the paths in which each site has a Presence.
 func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
 	return s.Limits.Rebuild(len(s.Sites), func(site units.SiteIndex) allowance.Member {
 		row := &s.Ledger.Rows[site]
-		return allowance.Member{
+		member := allowance.Member{
 			ID:              s.Sites[site].ID,
 			Path:            s.GetPath(site),
 			RatedPower:      s.Sites[site].RatedPower,
 			IsRetired:       row.State == escrow.Retired,
-			MayHoldEnvelope: row.State != escrow.NeverLeased || row.AwaitsFloors,
+			MayHoldEnvelope: s.MayHavePower(site),
 			IsDisconnected:  s.Sites[site].IsDisconnected,
 			FormerPaths:     s.Sites[site].FormerPaths,
 		}
+		if s.TracksPresence() && s.Sites[site].IsChangingGroup() && member.MayHoldEnvelope {
+			member.NextPath = s.getNextPath(site)
+		}
+		return member
 	}, s.Version, now)
 }

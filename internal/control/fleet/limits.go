@@ -39,6 +39,11 @@ func (t *transaction) setLimit(change *Change, result *Result) *Refusal {
 		return refusal
 	}
 	index, exists := book.FindLimit(limit.Name)
+	if exists {
+		if refusal := t.checkLimitReplacement(change, &book.Limits[index].Limit); refusal != nil {
+			return refusal
+		}
+	}
 	stepCount := len(limit.Steps)
 	for other := range book.Limits {
 		if !exists || other != index {
@@ -72,31 +77,41 @@ func (t *transaction) removeLimit(name string, result *Result) *Refusal {
 	if !exists {
 		return newRefusal(RefusedNotFound, "limit %q does not exist", name)
 	}
+	t.recordFreedScope(t.Limits.Limits[index].Scope, result)
 	t.Limits.Limits = slices.Delete(t.Limits.Limits, index, index+1)
 	result.Limit, t.changesLimitedSites = name, true
 	t.recordLimitChange()
 	return nil
 }
 
-// releaseAllowance takes an operator's statement that a site is disconnected from the grid (G1).
+// releaseAllowance takes an operator's statement that a site is disconnected from the grid. No limit counts
+// it then, and no stop lists it as retired or departed (G1).
 func (t *transaction) releaseAllowance(id string) *Refusal {
 	site, exists := t.FindSite(id)
 	row := t.Limits.FindRow(site)
 	switch {
 	case !exists:
 		return newRefusal(RefusedNotFound, "site %q does not exist", id)
-	case row == nil:
+	case row == nil && (!t.TracksPresence() ||
+		t.Ledger.Rows[site].State != escrow.Retired && len(t.Sites[site].FormerPaths) == 0):
 		return newRefusal(RefusedNotFound, "site %q has no allowance", id)
 	case t.Ledger.Rows[site].State == escrow.Leased:
 		return newRefusal(RefusedConflict, "site %q has a lease; release its allowance once that has expired", id)
 	}
-	row.Current = allowance.Grant{}
-	row.Confirm()
+	releaseRow(row)
 	t.Sites[site].FormerPaths, t.Sites[site].IsDisconnected = nil, t.Ledger.Rows[site].State == escrow.Retired
 	t.changesLimitedSites = true
 	t.issueAllowance(site)
 	t.recordLimitChange()
 	return nil
+}
+
+// releaseRow counts no power for row, which may be nil.
+func releaseRow(row *allowance.Row) {
+	if row != nil {
+		row.Current = allowance.Grant{}
+		row.Confirm()
+	}
 }
 
 func (t *transaction) recordLimitChange() {

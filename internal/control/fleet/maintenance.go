@@ -45,10 +45,7 @@ func (t *transaction) recordFormerScope(index units.SiteIndex) {
 	if row.State == escrow.NeverLeased || !t.SavesFormerRegistrations() {
 		return
 	}
-	if path := t.GetPath(index); t.AcceptsLimits() && row.State != escrow.Leased &&
-		!slices.Contains(site.FormerPaths, path) {
-		site.FormerPaths = append(slices.Clip(site.FormerPaths), path)
-	}
+	t.recordDeparture(index)
 	left := FormerRegion{Region: row.Region, Until: t.command.Time}
 	if site.Group != 0 {
 		left.GroupScope = t.GetSiteScope(index)
@@ -75,7 +72,8 @@ func (s *State) readRegistration(id string) *SiteEdit {
 }
 
 // editSite lowers no floor and no total: an edit that could reduce a counted share needs a site that has none.
-func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
+func (t *transaction) editSite(change *Change, result *Result) *Refusal {
+	edit := change.EditSite
 	index, refusal := t.findActiveSite(edit.Site)
 	if refusal != nil {
 		return refusal
@@ -108,13 +106,17 @@ func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
 	if refusal := t.checkGroupCount(path); refusal != nil {
 		return refusal
 	}
+	isMove := edit.Group != nil || region != previous.Region
+	if refusal := t.checkFreedSites(change, []units.SiteIndex{index}, []string{path}); isMove && refusal != nil {
+		return refusal
+	}
 	if !slices.Contains(t.Regions, region) {
 		if len(t.Regions) >= MaxRegionCount {
 			return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", region, MaxRegionCount)
 		}
 		t.Regions = append(slices.Clip(t.Regions), region)
 	}
-	if edit.Group != nil || region != previous.Region {
+	if isMove {
 		t.startGroupMove(index, path)
 	}
 	if region != previous.Region { // The site is at rest, so its group changes at once.

@@ -230,6 +230,9 @@ func (s *State) ReserveIdentifiers(used UsedIdentifiers) {
 		t := transaction{State: s, command: &Command{}}
 		if t.addSites([]SiteDefinition{definition}, &Result{}) == nil {
 			t.retireSite(definition.ID, nil)
+			s.Sites[len(s.Sites)-1].IsLost = true
 		}
 	}
+	s.rebuildGroupIndex()
+	s.rebuildLimitIndex(s.Calendar.Time)
 }

@@ -11,11 +11,11 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// ComputeDigest returns the hash that Result.Digest holds for this change. It omits Fingerprint, so that an attempt
-// from before cluster version 4 has the same digest.
+// ComputeDigest returns the hash that Result.Digest holds for this change. It omits Fingerprint and FreesSites, so
+// that an attempt from before the cluster version that added them has the same digest.
 func (c *Change) ComputeDigest() (uint64, error) {
 	content := *c
-	content.Fingerprint = 0
+	content.Fingerprint, content.FreesSites = 0, false
 	encoded, err := json.Marshal(&content)
 	if err != nil {
 		return 0, err
@@ -139,9 +139,9 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 	case change.RetireSite != "":
 		return OperationRetireSite, t.retireSite(change.RetireSite, evidence)
 	case change.EditSite != nil:
-		return OperationEditSite, t.editSite(change.EditSite, result)
+		return OperationEditSite, t.editSite(change, result)
 	case len(change.SetGroups) > 0:
-		return OperationSetGroups, t.setGroups(change.SetGroups, result)
+		return OperationSetGroups, t.setGroups(change, result)
 	case change.SetService != nil:
 		return OperationSetService, t.setService(change.SetService, evidence, result)
 	case change.Stop != nil:

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/refusal"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -91,6 +92,8 @@ type Result struct {
 	Stop StopID `json:",omitempty"`
 	// Limit is the name of the limit that the change set or removed.
 	Limit string `json:",omitempty"`
+	// FreedScope is that of the stop or the limit that the change ended. See State.ListFreedSites.
+	FreedScope scopetree.Scope `json:",omitzero"`
 	// Award is the award that the change saved or withdrew.
 	Award AwardID `json:",omitempty"`
 	// LoweredCount is the number of sites at which SetReserves lowered a floor.

@@ -52,13 +52,6 @@ func (c *Call) GetExtent() RunPeriod {
 // shiftCalls moves the active calls and the refill with a step of calendar time, as both last an elapsed time (R6).
 // steppedAt is the last calendar time before the step.
 func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
-	shift := func(times ...*UnixMilli) {
-		for _, at := range times {
-			if *at != 0 {
-				*at = at.Add(step)
-			}
-		}
-	}
 	active := s.Calls.ListActive()
 	for index := range active {
 		call := &active[index]
@@ -66,15 +59,15 @@ func (s *State) shiftCalls(steppedAt UnixMilli, step time.Duration) {
 		if s.RecordsClockSteps() {
 			call.StepCount++
 		}
-		shift(&call.Start, &call.End, &call.Run.SampledUntil)
+		shiftTimes(step, &call.Start, &call.End, &call.Run.SampledUntil)
 	}
 	for index := range s.Calls {
-		shift(&s.Calls[index].RefillDeadline)
+		shiftTimes(step, &s.Calls[index].RefillDeadline)
 	}
-	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)
-	shift(&s.PendingCommitment.OverridesAt)
+	shiftTimes(step, &s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline, &s.Refill.DefersUntil)
+	shiftTimes(step, &s.PendingCommitment.OverridesAt)
 	for index := range s.Refill.Earlier {
 		part := &s.Refill.Earlier[index]
-		shift(&part.OverridesAt, &part.FullPowerAt, &part.Deadline)
+		shiftTimes(step, &part.OverridesAt, &part.FullPowerAt, &part.Deadline)
 	}
 }

@@ -113,33 +113,6 @@ func (t *transaction) checkScope(scope scopetree.Scope) *Refusal {
 	return newRefusal(RefusedNotFound, "no region is named %q", scope.Path)
 }
 
-// ListSitesIn returns the sites that a stop of scope covers, in ascending order. They include the retired ones, and
-// those with a pending move into scope, which may already be connected there.
-func (s *State) ListSitesIn(scope scopetree.Scope) iter.Seq[units.SiteIndex] {
-	if scope.IsAdopted {
-		return slices.Values(s.Stops.AdoptedSites)
-	}
-	return func(yield func(units.SiteIndex) bool) {
-		if scope.SiteID != "" {
-			if site, exists := s.FindSite(scope.SiteID); exists {
-				yield(site)
-			}
-			return
-		}
-		index, refusal := s.FindScope(scope.Path)
-		if refusal != nil {
-			return
-		}
-		sites := s.ListScopeSites(index)
-		if arriving := s.listArrivingSites(index); len(arriving) > 0 {
-			all := slices.AppendSeq(arriving, sites)
-			slices.Sort(all)
-			sites = slices.Values(all)
-		}
-		sites(yield)
-	}
-}
-
 // ListScopeSites returns the present sites of scope in ascending order, including the retired ones. For a group it
 // visits no other site.
 func (s *State) ListScopeSites(scope int) iter.Seq[units.SiteIndex] {
@@ -168,8 +141,7 @@ func (s *State) Overlaps(scope scopetree.Scope, path string) bool {
 	if scope.ContainsPath(path) || scopetree.ContainsPath(path, scope.Path) {
 		return true
 	}
-	index, refusal := s.FindScope(scope.Path)
-	return refusal == nil && slices.ContainsFunc(s.listArrivingSites(index), func(site units.SiteIndex) bool {
-		return scopetree.ContainsPath(path, s.GetPath(site))
+	return slices.ContainsFunc(s.groups.moving, func(site units.SiteIndex) bool {
+		return s.GetPresence(site, scope) == PresenceArriving && scopetree.ContainsPath(path, s.GetPath(site))
 	})
 }

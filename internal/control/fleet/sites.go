@@ -132,7 +132,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	hasNoEnvelope := t.Ledger.Rows[index].State == escrow.NeverLeased && !t.Ledger.Rows[index].AwaitsFloors
+	staysAtRest := !t.MayHavePower(index) || t.equipment[index].IsStopped && t.Sites[index].HasStop()
 	err := t.Ledger.ValidateRemoval(index)
 	if err == nil && t.ChecksContingency() {
 		err = t.Ledger.ValidateContingency(index)
@@ -151,7 +151,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	if t.DatesRetirements() {
 		t.Sites[index].RetiredAt = t.command.Time
 	}
-	t.Sites[index].IsDisconnected = hasNoEnvelope && t.AcceptsLimits()
+	t.Sites[index].IsDisconnected = staysAtRest && t.AcceptsLimits()
 	t.effect.Revoked = append(t.effect.Revoked, index)
 	return nil
 }

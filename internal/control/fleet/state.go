@@ -27,12 +27,16 @@ type Site struct {
 	FormerRegions []FormerRegion
 	// Group is the innermost group that has the site, and NextGroup the one that an operator has set. They need HasGroups.
 	Group, NextGroup scopetree.GroupNumber
-	// FormerPaths lists the paths that the site has left without a lease, which a new limit counts (G1). Its next
-	// renewal, or the confirmation or release of its allowance, clears it. It is never modified in place.
+	// FormerPaths lists the paths that the site has left, until it confirms an envelope from MoveVersion on, or an
+	// operator releases it (G1). It is never modified in place. It needs AcceptsLimits, and MoveVersion TracksPresence.
 	FormerPaths []string
-	// IsDisconnected is set for a retired site that never had a lease, or whose allowance an operator has released.
-	// Both fields need AcceptsLimits.
+	MoveVersion lease.Version
+	// IsDisconnected is set for a retired site that never had a lease, that had confirmed being out of service, or that
+	// an operator has released. It needs AcceptsLimits.
 	IsDisconnected bool
+	// IsLost marks a retired site that stands for one that the data of a recovery lacks. Its scope and its rated power
+	// are unknown. It is false before cluster version 7.
+	IsLost bool
 	// RetiredAt is zero unless the site was retired while DatesRetirements held.
 	RetiredAt UnixMilli
 	Weight    float64
@@ -73,6 +77,9 @@ type Site struct {
 	// StopVersion is that of the first of the present run of envelopes with lease.StopOutOfService (S5), or else zero.
 	// RestVersion is the same for a stop of either kind (G3).
 	StopVersion, RestVersion lease.Version
+	// RestAnchorTime is the AnchorTime of the last envelope before RestVersion. It is zero without that, and may be
+	// zero for a stop from before TracksPresence.
+	RestAnchorTime UnixMilli
 	// ReleasedOfflineEnd is the latest end of the offline parts that entries have released, or zero. The site may still
 	// follow one, if the evidence that its controller had stopped was false.
 	ReleasedOfflineEnd UnixMilli

@@ -87,6 +87,11 @@ func (t *transaction) updateStop(index units.SiteIndex) {
 	if site.GetStopKind() == previous {
 		return
 	}
+	if site.GetStopKind() == lease.StopNone {
+		site.RestAnchorTime = 0
+	} else if previous == lease.StopNone && t.TracksPresence() {
+		site.RestAnchorTime = site.AnchorTime
+	}
 	if site.GetStopKind() == lease.StopByOperator { // That spares the leader a second envelope for each site.
 		site.Setpoint, site.Changes, site.Lapse = 0, nil, SavedLapse{}
 	}
@@ -157,22 +162,30 @@ func (t *transaction) openStop(request StopRequest, actor string) StopID {
 	return t.Stops.LastID
 }
 
-// adoptOperatorStops keeps the sites stopped that enforce a stop that the data of a recovery lacks. They know neither
-// its scope nor its reason, so all of them join one stop.
+// AdoptsEveryReportedStop reports whether a recovery also adopts the stop of a site that a saved stop blocks. A lost
+// entry may have ended that one, and added another.
+func (s *State) AdoptsEveryReportedStop() bool { return s.hasVersion7() }
+
+// adoptOperatorStops keeps the sites stopped that enforce a stop at a recovery. They know neither its scope nor its
+// reason, so all of them join one stop.
 func (t *transaction) adoptOperatorStops() {
 	sites := slices.DeleteFunc(slices.Clone(t.command.AdoptedOperatorStops), func(site units.SiteIndex) bool {
 		row := &t.Ledger.Rows[site]
-		return !row.AwaitsFloors || row.IsBlocked || row.State == escrow.Retired
+		return !row.AwaitsFloors || row.IsBlocked && !t.AdoptsEveryReportedStop() || row.State == escrow.Retired
 	})
 	if len(sites) == 0 {
 		return
 	}
-	t.openStop(StopRequest{
-		Scope:  scopetree.Scope{IsAdopted: true},
-		Reason: "these sites enforced a stop that the recovered data lacks",
-	}, "recovery")
+	reason := "these sites enforced a stop that the recovered data lacks"
+	if t.AdoptsEveryReportedStop() {
+		reason = "these sites enforced a stop that the recovered data may lack"
+	}
+	if len(t.Stops.AdoptedSites) == 0 {
+		t.openStop(StopRequest{Scope: scopetree.Scope{IsAdopted: true}, Reason: reason}, "recovery")
+	}
 	t.Stops.AdoptedSites = slices.Concat(t.Stops.AdoptedSites, sites)
 	slices.Sort(t.Stops.AdoptedSites)
+	t.Stops.AdoptedSites = slices.Compact(t.Stops.AdoptedSites)
 	t.applyStops(slices.Values(sites))
 	t.Schedules.Revision++ // A verdict that is in flight has not seen this stop (D4).
 }
@@ -185,6 +198,7 @@ func (t *transaction) endStop(id StopID, result *Result) *Refusal {
 	scope, sites := stop.Scope, slices.Collect(t.ListSitesIn(stop.Scope))
 	t.Stops.Open = slices.DeleteFunc(t.Stops.Open, func(stop Stop) bool { return stop.ID == id })
 	result.Stop, result.Warnings = id, t.describeStopsOf(scope)
+	t.recordFreedScope(scope, result)
 	if scope.IsAdopted {
 		t.Stops.AdoptedSites = nil
 	}

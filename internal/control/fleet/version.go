@@ -42,7 +42,11 @@ func (s *State) HasCurrentVersion() bool { return s.ClusterVersion == 0 || s.has
 func (s *State) IsUpgrading() bool { return s.ClusterVersion != 0 && !s.hasVersion4() }
 
 func (s *State) advanceClusterVersion(command *Command) {
+	trackedPresence := s.TracksPresence()
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
+	if s.TracksPresence() && !trackedPresence {
+		s.startTrackingPresence()
+	}
 	if command.IsFormat1 {
 		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
 	}

@@ -123,6 +123,12 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 			v.addEquipment(equipment, site, accounting)
 		}
 	}
+	if site, exists := v.State.FindSite(change.RetireSite); exists && v.State.TracksPresence() &&
+		v.hasConfirmedServiceStop(site) {
+		entry := equipment[site]
+		entry.IsStopped = true
+		equipment[site] = entry
+	}
 	if len(equipment) == 0 {
 		return nil
 	}

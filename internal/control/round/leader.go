@@ -245,6 +245,9 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)
 		l.requests[index].Equipment = l.missingReserves.describeEquipment(view, &l.requests[index].Change)
+		if !l.State.RefusesFreeingSites() { // An older voter could not decode it, and does not need it.
+			l.requests[index].Change.FreesSites = false
+		}
 		command.Requests = l.requests[index : index+1]
 		propose(command)
 	}

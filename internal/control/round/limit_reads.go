@@ -2,12 +2,15 @@ package round
 
 import (
 	"iter"
+	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // HoldingCause says why the center cannot lower the allowance at which a site counts.
@@ -19,6 +22,8 @@ const (
 	HoldingOldRelease   HoldingCause = "old_release"
 	HoldingNotConfirmed HoldingCause = "not_confirmed"
 	HoldingRetired      HoldingCause = "retired"
+	HoldingArriving     HoldingCause = "arriving"
+	HoldingLost         HoldingCause = "lost"
 )
 
 // GetHoldingCause returns "" for a site that takes part in the division of its limits.
@@ -41,7 +46,7 @@ func (v *View) GetHoldingCause(row *allowance.Row) HoldingCause {
 type LimitStatus struct {
 	allowance.Usage
 	// Progress is ProgressEnforced without an excess, ProgressSaved if the sites in contact can end the excess, and
-	// otherwise ProgressPending.
+	// otherwise ProgressPending. It is ProgressPending while a lost site may be in the scope.
 	Progress Progress
 	// Deadline is the time at which the expiry of leases ends the excess of a pending limit, or zero if it does not.
 	Deadline fleet.UnixMilli
@@ -50,6 +55,10 @@ type LimitStatus struct {
 // GetLimitStatus returns the status of the limit at index. counter must be one of v's state and time.
 func (v *View) GetLimitStatus(counter *allowance.Counter, index int) LimitStatus {
 	status := LimitStatus{Usage: counter.GetUsage(index), Progress: ProgressEnforced}
+	if len(v.listLostSites(index)) > 0 {
+		status.Progress = ProgressPending
+		return status
+	}
 	if status.Excess == (allowance.Powers{}) {
 		return status
 	}
@@ -78,13 +87,20 @@ func (v *View) GetLimitStatus(counter *allowance.Counter, index int) LimitStatus
 	return status
 }
 
+// listLostSites returns the sites that may be under the limit at index, and whose power is unknown.
+func (v *View) listLostSites(index int) []units.SiteIndex {
+	return slices.DeleteFunc(v.State.ListLostSites(), func(site units.SiteIndex) bool {
+		return v.State.GetPresence(site, v.State.Limits.Limits[index].Scope) == fleet.PresenceNone
+	})
+}
+
 // getLimitProgress returns the stage of a change that set or removed a limit.
 func (v *View) getLimitProgress(result *fleet.Result) Progress {
 	book := &v.State.Limits
 	index, exists := book.FindLimit(result.Limit)
 	switch isRemoval := result.Operation == fleet.OperationRemoveLimit; {
 	case isRemoval && !exists:
-		return ProgressEnforced
+		return v.getFreeingProgress(result)
 	case isRemoval || !exists || book.Limits[index].Version != result.Version:
 		return ProgressSuperseded
 	default:
@@ -96,7 +112,7 @@ func (v *View) getLimitProgress(result *fleet.Result) Progress {
 type HeldSite struct {
 	Site  units.SiteIndex
 	Cause HoldingCause
-	// Counted is the most that the site may use now, and Fallback after its lease.
+	// Counted is the most that the site may use now, and Fallback after its lease. HoldingLost has neither.
 	Counted, Fallback allowance.Powers
 }
 
@@ -106,11 +122,22 @@ func (v *View) ListHeldSites(counter *allowance.Counter, index int) iter.Seq[Hel
 		for _, position := range v.State.Limits.ListCountedPositions(index) {
 			row := &v.State.Limits.Rows[position]
 			held := HeldSite{Site: row.Site, Cause: v.GetHoldingCause(row)}
-			if held.Cause == "" {
+			if held.Cause == "" || v.State.Sites[row.Site].IsLost {
 				continue
 			}
 			held.Counted, held.Fallback = counter.GetCounted(position)
 			if (held.Cause != HoldingRetired || held.Counted != allowance.Powers{}) && !visit(held) {
+				return
+			}
+		}
+		for _, site := range v.State.Limits.ListArrivingSites(index) {
+			held := HeldSite{Site: site, Cause: HoldingArriving}
+			if held.Counted, held.Fallback = counter.GetArrivingPowers(site, v.State.Sites[site].RatedPower); !visit(held) {
+				return
+			}
+		}
+		for _, site := range v.listLostSites(index) {
+			if !visit(HeldSite{Site: site, Cause: HoldingLost}) {
 				return
 			}
 		}
@@ -125,6 +152,26 @@ func (v *View) MeasureLimitedPower(index int) (power units.Watts) {
 		}
 	}
 	return power
+}
+
+// CountUnmeasuredSites returns the number of sites that may run under the limit at index, and have no present
+// measurement. lastContact is the oldest of theirs, or zero if one has had none.
+func (v *View) CountUnmeasuredSites(index int) (siteCount int, lastContact time.Time) {
+	book, oldest := &v.State.Limits, v.Now
+	siteCount = len(v.listLostSites(index))
+	areKnown := siteCount == 0
+	for _, position := range book.ListPositions(index) {
+		site := book.Rows[position].Site
+		record := &v.Records[site]
+		isMeasured := record.IsReachable(v.Now) && record.Status.Faults&(wire.FaultUnreachable|wire.FaultPowerUnknown) == 0
+		if !isMeasured && v.State.MayHavePower(site) && !v.State.Sites[site].IsLost {
+			siteCount, oldest, areKnown = siteCount+1, min(oldest, record.ContactAt), areKnown && record.IsKnown()
+		}
+	}
+	if siteCount > 0 && areKnown {
+		lastContact = v.Time.Add(oldest.Sub(v.Now)).Truncate(time.Millisecond).UTC()
+	}
+	return siteCount, lastContact
 }
 
 // MeasureLimitExcess returns the amount by which MeasureLimitedPower exceeds the limit at index, unless that counts as

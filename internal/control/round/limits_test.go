@@ -106,7 +106,7 @@ func TestSilentSiteStaysCountedInTheScopeThatItLeaves(t *testing.T) {
 	f.assertOutcome(limit, "")
 	f.advanceTime(2 * lease.RenewalInterval)
 	f.setCut(1, true)
-	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "b"}}}, "")
+	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "b"}}, FreesSites: true}, "")
 	f.advanceTime(2 * lease.Duration)
 	require.Equal(t, "region-0/b", f.State.GetPath(0))
 	require.Equal(t, testRatedPower/2, f.State.Limits.Rows[1].Current.Leased[allowance.Discharge])

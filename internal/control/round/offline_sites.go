@@ -91,7 +91,7 @@ func (v *View) describeOfflineSite(index units.SiteIndex) offline.Site {
 		v.delayOfflineEnd(index, &site.Previous)
 	}
 	if site.IsSilent || !status.FollowsOfflineTimetables() || row.Service != escrow.InService || row.IsBlocked ||
-		isHeldAtZero(status) {
+		isHeldAtZero(status) || v.State.Sites[index].IsChangingGroup() {
 		return site
 	}
 	site.Power = v.getMeteredRange(index)

@@ -9,7 +9,6 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -79,7 +78,7 @@ func (f *testFleet) dropEnvelopesFromMove() {
 	require.Equal(f.t, groupB.Path, f.State.GetPath(0))
 }
 
-func TestKnownIssueRecoveryAdoptsAStopBehindAStopThatHasEndedSince(t *testing.T) {
+func TestRecoveryAdoptsAStopBehindAStopThatHasEndedSince(t *testing.T) {
 	f := newTestFleet(t)
 	ended := f.assertOutcome(newStop(scopetree.Scope{}, "drill"), "").Stop
 	backup := f.State.Clone()
@@ -87,35 +86,29 @@ func TestKnownIssueRecoveryAdoptsAStopBehindAStopThatHasEndedSince(t *testing.T)
 	f.stopAndConfirm(scopetree.Scope{SiteID: "site-0"})
 	f.restoreBackup(backup, fleet.UsedIdentifiers{})
 	f.assertOutcome(fleet.Change{Resume: ended}, "")
-	expectedfailure.Run(t, "stopped sites", func(t require.TestingT) {
-		require.Equal(t, 1, f.countStoppedEnvelopes(), "stopped sites")
-	})
+	require.Equal(t, 1, f.countStoppedEnvelopes(), "stopped sites")
 }
 
-func TestKnownIssueStopStatesTheLeaseOfASiteThatArrivesLater(t *testing.T) {
+func TestStopStatesTheLeaseOfASiteThatArrivesLater(t *testing.T) {
 	f := newGroupedFleet(t)
 	f.stopAndConfirm(groupB)
 	f.advanceTime(time.Minute)
 	f.setCut(1, true)
 	f.assertOutcome(newMoveToGroupB(), "")
-	expectedfailure.Run(t, "remaining time", func(t require.TestingT) {
-		require.InDelta(t, 26, f.getRemainingTradeTime().Seconds(), 4, "remaining time")
-	})
+	require.InDelta(t, 26, f.getRemainingTradeTime().Seconds(), 4, "remaining time")
 }
 
-func TestKnownIssueStopStatesTheLeaseOfASilentSiteAfterAClockStep(t *testing.T) {
+func TestStopStatesTheLeaseOfASilentSiteAfterAClockStep(t *testing.T) {
 	f := newTestFleet(t)
 	f.setCut(1, true)
 	f.stopAndConfirm(scopetree.Scope{})
 	expected := f.getRemainingTradeTime()
 	f.stepClock(time.Hour, true)
 	f.advanceTime(time.Second)
-	expectedfailure.Run(t, "remaining time", func(t require.TestingT) {
-		require.InDelta(t, expected.Seconds()-2, f.getRemainingTradeTime().Seconds(), 0.2, "remaining time")
-	})
+	require.InDelta(t, expected.Seconds()-2, f.getRemainingTradeTime().Seconds(), 0.2, "remaining time")
 }
 
-func TestKnownIssueClockStepKeepsTheEndOfADoubt(t *testing.T) {
+func TestClockStepKeepsTheEndOfADoubt(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		f := newTestFleet(t)
 		f.setCut(1, true)
@@ -125,60 +118,64 @@ func TestKnownIssueClockStepKeepsTheEndOfADoubt(t *testing.T) {
 		require.NotZero(t, until)
 		f.stepClock(step, true)
 		f.advanceTime(2 * time.Second)
-		expectedfailure.Run(t, "end of the doubt", func(t require.TestingT) {
-			require.Equal(t, until.Add(step), f.State.Sites[0].Doubt.Until, "end of the doubt")
-		})
+		require.Equal(t, until.Add(step), f.State.Sites[0].Doubt.Until, "end of the doubt")
 	}
 }
 
-func TestKnownIssueClockStepReleasesNoOfflinePartOfASilentSite(t *testing.T) {
+func TestClockStepReleasesNoOfflinePartOfASilentSite(t *testing.T) {
 	f := newTestFleet(t)
 	f.startOfflineCall(0)
 	f.setCut(1, true)
 	f.advanceTime(time.Minute)
 	f.stepClock(time.Hour, true)
 	f.advanceTime(5 * time.Second)
-	expectedfailure.Run(t, "offline part", func(t require.TestingT) {
-		require.NotNil(t, f.State.Offline.FindPart(0), "offline part")
-	})
+	require.NotNil(t, f.State.Offline.FindPart(0), "offline part")
 }
 
-func TestKnownIssueStopListsARetiredSiteUntilItIsReleased(t *testing.T) {
+func TestStopListsARetiredSiteUntilItIsReleased(t *testing.T) {
 	f := newTestFleet(t)
 	f.retireSilentSite()
 	stop := f.stopAndConfirm(scopetree.Scope{})
-	expectedfailure.Run(t, "before the release", func(t require.TestingT) {
-		require.Equal(t, ProgressPending, f.getResultProgress(stop), "before the release")
-	})
+	require.Equal(t, ProgressPending, f.getResultProgress(stop), "before the release")
+	f.assertOutcome(fleet.Change{ReleaseAllowance: "site-0"}, "")
+	require.Equal(t, ProgressEnforced, f.getResultProgress(stop))
 }
 
-func TestKnownIssueNewLimitCountsASiteUntilItConfirmsItsDeparture(t *testing.T) {
+func TestSiteThatIsRetiredOutOfServiceDelaysNoStopOrLimit(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0"}}, "")
+	f.advanceTime(20 * time.Second)
+	f.retireSilentSite()
+	f.restartCenter()
+	f.advanceTime(10 * time.Second)
+	f.setLimit(testRatedPower/2, testRatedPower/2)
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+	require.Equal(t, ProgressEnforced, f.getResultProgress(f.stopAndConfirm(scopetree.Scope{})))
+}
+
+func TestNewLimitCountsASiteUntilItConfirmsItsDeparture(t *testing.T) {
 	f := newGroupedFleet(t)
 	f.dropEnvelopesFromMove()
 	f.assertOutcome(newScopeLimit(groupA, testRatedPower/2), "")
 	f.advanceTime(time.Second)
-	expectedfailure.Run(t, "before the confirmation", func(t require.TestingT) {
-		require.Equal(t, ProgressPending, f.getLimitStatus().Progress, "before the confirmation")
-	})
+	require.Equal(t, ProgressPending, f.getLimitStatus().Progress, "before the confirmation")
 	f.setCut(1, false)
 	f.advanceTime(10 * time.Second)
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
 }
 
-func TestKnownIssueStopListsASiteUntilItConfirmsItsDeparture(t *testing.T) {
+func TestStopListsASiteUntilItConfirmsItsDeparture(t *testing.T) {
 	f := newGroupedFleet(t)
 	f.dropEnvelopesFromMove()
 	stop := f.stopAndConfirm(groupA)
-	expectedfailure.Run(t, "before the confirmation", func(t require.TestingT) {
-		require.Equal(t, ProgressPending, f.getResultProgress(stop), "before the confirmation")
-	})
+	require.Equal(t, ProgressPending, f.getResultProgress(stop), "before the confirmation")
 	f.setCut(1, false)
 	f.advanceTime(10 * time.Second)
 	require.Equal(t, ProgressEnforced, f.getResultProgress(stop))
 	require.False(t, f.State.Ledger.Rows[0].IsBlocked)
 }
 
-func TestKnownIssueLimitCountsAnArrivingSite(t *testing.T) {
+func TestLimitCountsAnArrivingSite(t *testing.T) {
 	for _, hasAllowance := range []bool{false, true} {
 		f := newGroupedFleet(t)
 		f.assertOutcome(newScopeLimit(groupB, testRatedPower/2), "")
@@ -191,27 +188,27 @@ func TestKnownIssueLimitCountsAnArrivingSite(t *testing.T) {
 		f.setCut(1, true)
 		f.advanceTime(8 * time.Second)
 		move := newMoveToGroupB()
+		move.FreesSites = true
 		f.assertOutcome(move, "")
 		f.advanceTime(10 * time.Second)
 		require.True(t, f.State.Sites[0].IsChangingGroup())
-		expectedfailure.Run(t, "counted power", func(t require.TestingT) {
-			require.Equal(t, testRatedPower, f.getLimitStatus().Counted[allowance.Discharge], "counted power")
-			require.Equal(t, ProgressPending, f.getLimitStatus().Progress)
-		})
+		require.Equal(t, testRatedPower, f.getLimitStatus().Counted[allowance.Discharge], "counted power")
+		require.Equal(t, ProgressPending, f.getLimitStatus().Progress)
 	}
 }
 
-func TestKnownIssueLostSiteKeepsEveryStopAndLimitPendingUntilItIsReleased(t *testing.T) {
+func TestLostSiteKeepsEveryStopAndLimitPendingUntilItIsReleased(t *testing.T) {
 	f := newTestFleet(t)
 	f.restoreBackup(f.State.Clone(), fleet.UsedIdentifiers{SiteCount: len(f.sites) + 1})
 	scope := scopetree.Scope{Path: "region-1"}
 	f.assertOutcome(newScopeLimit(scope, testRatedPower), "")
 	f.advanceTime(time.Second)
 	stop := f.stopAndConfirm(scope)
-	expectedfailure.Run(t, "before the release", func(t require.TestingT) {
-		require.Equal(t, ProgressPending, f.getLimitStatus().Progress, "before the release")
-		require.Equal(t, ProgressPending, f.getResultProgress(stop))
-	})
+	require.Equal(t, ProgressPending, f.getLimitStatus().Progress, "before the release")
+	require.Equal(t, ProgressPending, f.getResultProgress(stop))
+	f.assertOutcome(fleet.Change{ReleaseAllowance: f.State.Sites[len(f.sites)].ID}, "")
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+	require.Equal(t, ProgressEnforced, f.getResultProgress(stop))
 }
 
 // startOfflineSale sells the power of one site in groupA, with an offline duration of 10 minutes.
@@ -228,32 +225,28 @@ func (f *testFleet) startOfflineSale() fleet.ScheduleID {
 	return id
 }
 
-func TestKnownIssueMoveWaitsForTheOfflinePartOfAWithdrawnSchedule(t *testing.T) {
+func TestMoveWaitsForTheOfflinePartOfAWithdrawnSchedule(t *testing.T) {
 	f := newGroupedFleet(t)
 	id := f.startOfflineSale()
 	f.setCut(1, true)
 	f.advanceTime(time.Minute)
 	f.assertOutcome(fleet.Change{WithdrawSchedule: id}, "")
 	f.assertOutcome(newMoveToGroupB(), "")
-	expectedfailure.Run(t, "path with a part", func(t require.TestingT) {
-		require.Equal(t, groupA.Path, f.State.GetPath(0), "path with a part")
-	})
+	require.Equal(t, groupA.Path, f.State.GetPath(0), "path with a part")
 	f.advanceTime(10 * time.Minute)
 	require.Equal(t, groupB.Path, f.State.GetPath(0))
 }
 
-func TestKnownIssueSiteInContactGivesUpItsOfflinePartForAMove(t *testing.T) {
+func TestSiteInContactGivesUpItsOfflinePartForAMove(t *testing.T) {
 	f := newGroupedFleet(t)
 	f.startOfflineSale()
 	f.assertOutcome(newMoveToGroupB(), "")
 	f.advanceTime(20 * time.Second)
-	expectedfailure.Run(t, "path after the move", func(t require.TestingT) {
-		require.Equal(t, groupB.Path, f.State.GetPath(0), "path after the move")
-		require.InEpsilon(t, testRatedPower.KW()/2, f.sumOfflinePower(1, 2).KW(), 0.01)
-	})
+	require.Equal(t, groupB.Path, f.State.GetPath(0), "path after the move")
+	require.InEpsilon(t, testRatedPower.KW()/2, f.sumOfflinePower(1, 2).KW(), 0.01)
 }
 
-func TestKnownIssueEndOfARestrictionIsEnforcedOnlyOnceItsSitesHaveIt(t *testing.T) {
+func TestEndOfARestrictionIsEnforcedOnlyOnceItsSitesHaveIt(t *testing.T) {
 	for name, restrictSite := range map[string]func(*testFleet) (end fleet.Change){
 		"stop": func(f *testFleet) fleet.Change { return fleet.Change{Resume: f.stopAndConfirm(groupA).Stop} },
 		"limit": func(f *testFleet) fleet.Change {
@@ -272,9 +265,7 @@ func TestKnownIssueEndOfARestrictionIsEnforcedOnlyOnceItsSitesHaveIt(t *testing.
 			f.advanceTime(time.Minute)
 			result := f.assertOutcome(end, "")
 			f.advanceTime(time.Second)
-			expectedfailure.Run(t, "during the cut", func(t require.TestingT) {
-				require.Equal(t, ProgressSaved, f.getResultProgress(result), "during the cut")
-			})
+			require.Equal(t, ProgressSaved, f.getResultProgress(result), "during the cut")
 			f.setCut(1, false)
 			f.advanceTime(5 * time.Second)
 			require.Equal(t, ProgressEnforced, f.getResultProgress(result), "site-2 is outside the scope")
@@ -282,12 +273,10 @@ func TestKnownIssueEndOfARestrictionIsEnforcedOnlyOnceItsSitesHaveIt(t *testing.
 	}
 }
 
-func TestKnownIssueStopOfAScopeWithoutSitesIsNotEnforced(t *testing.T) {
+func TestStopOfAScopeWithoutSitesIsNotEnforced(t *testing.T) {
 	f := newGroupedFleet(t)
 	f.assertOutcome(fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-2"}}}, "")
 	f.advanceTime(3 * lease.RenewalInterval)
 	stop := f.stopAndConfirm(groupB)
-	expectedfailure.Run(t, "without sites", func(t require.TestingT) {
-		require.Equal(t, ProgressPending, f.getResultProgress(stop), "without sites")
-	})
+	require.Equal(t, ProgressPending, f.getResultProgress(stop), "without sites")
 }

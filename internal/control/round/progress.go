@@ -49,6 +49,31 @@ func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Prog
 	}
 }
 
+// hasAppliedInEpoch reports whether the newest status of a site has an envelope from version on, of the present recovery
+// epoch.
+func (v *View) hasAppliedInEpoch(site units.SiteIndex, version lease.Version) bool {
+	applied := v.Records[site].Status.Version
+	return !applied.Before(version) && applied.Epoch == v.State.Version.Epoch
+}
+
+// awaitsEnvelope reports whether a site may still keep to a stop or an allowance that ended at version.
+func (v *View) awaitsEnvelope(site units.SiteIndex, version lease.Version) bool {
+	newestChange := lease.Version{Epoch: v.State.Version.Epoch, Index: v.State.Sites[site].ChangeIndex}
+	return v.State.MayHavePower(site) && v.State.Ledger.Rows[site].State != escrow.Retired &&
+		v.GetSiteProgress(site, version) == ProgressSaved &&
+		(!v.canTakeEnvelope(site) || !v.hasAppliedInEpoch(site, newestChange))
+}
+
+// getFreeingProgress returns the stage of a change that ended a stop or a limit. It concerns no site with another stop.
+func (v *View) getFreeingProgress(result *fleet.Result) Progress {
+	for site := range v.State.ListFreedSites(result) {
+		if v.State.Sites[site].GetStopKind() == lease.StopNone && v.awaitsEnvelope(site, result.Version) {
+			return ProgressSaved
+		}
+	}
+	return ProgressEnforced
+}
+
 // GetProgress returns the stage of a saved change.
 func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Order != 0 {
@@ -96,7 +121,14 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 			ledger.ActiveAccounting != ledger.Policy.Accounting ||
 			v.State.Standby.CallDuration != 0 && v.State.Standby.HasPendingCallDuration()
 	case fleet.OperationSetService:
-		isPending = result.Refusal == nil && v.GetService(result.Sites[0]) == escrow.Draining
+		if result.Refusal != nil {
+			break
+		}
+		service := v.GetService(result.Sites[0])
+		if service == escrow.InService && v.awaitsEnvelope(result.Sites[0], result.Version) {
+			return ProgressSaved
+		}
+		isPending = service == escrow.Draining
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running && !v.State.Rebalance.IsResumed
 	case fleet.OperationSetGroups:

@@ -10,9 +10,9 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// planTradeCancellation proposes the first entry of a recovery epoch. Nothing else is planned until it is applied,
-// so no recovered trade is dispatched.
-func (l *leader) planTradeCancellation(view *View) Proposal {
+// planFirstEntry proposes the first entry of a recovery epoch, or after an accepted clock step. Nothing else is planned
+// until it is applied, so no recovered trade is dispatched, and no saved time is compared before the step has moved it.
+func (l *leader) planFirstEntry(view *View) Proposal {
 	if l.isInFlight[fleet.KindOperator] {
 		return Proposal{}
 	}

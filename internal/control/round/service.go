@@ -47,3 +47,10 @@ func (v *View) GetService(site units.SiteIndex) escrow.ServiceState {
 	}
 	return v.State.Ledger.Rows[site].Service
 }
+
+// hasConfirmedServiceStop reports whether the newest status of a site, of any age, shows a lasting rest under its present
+// stop for being out of service.
+func (v *View) hasConfirmedServiceStop(site units.SiteIndex) bool {
+	return v.State.Sites[site].HasStop() && v.Records[site].Status.Limit == wire.LimitStopped &&
+		v.hasAppliedInEpoch(site, v.State.Sites[site].StopVersion)
+}

@@ -19,25 +19,24 @@ const (
 	RunningNotAtRest      RunningCause = "not_at_rest"
 	RunningBlackout       RunningCause = "blackout"
 	RunningRetired        RunningCause = "retired"
+	RunningLost           RunningCause = "lost"
 )
 
 // faultsWithoutRest mean that the power is not measured, or that the controller is not alone in setting it.
 const faultsWithoutRest = wire.FaultUnreachable | wire.FaultPowerUnknown | wire.FaultUncontrolled |
 	wire.FaultConflict | wire.FaultLocalControl
 
-// GetRunningCause returns "" for a blocked site whose newest status shows a rest under its present stops, for one that
-// has never had an envelope, and for a retired one whose setpoints have ended (G3).
+// GetRunningCause returns "" for a site whose newest status shows a rest under its present stops, and for one that
+// cannot have power (G3).
 func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 	row, record := &v.State.Ledger.Rows[site], &v.Records[site]
 	status, hasStop := &record.Status, v.hasAcknowledgedStop(site)
 	switch {
-	case row.State == escrow.NeverLeased && !row.AwaitsFloors:
+	case !v.State.MayHavePower(site), row.State == escrow.Retired && hasStop:
 		return ""
-	case row.State == escrow.Retired:
-		// A site confirms no dismissal, so contact.ClosureRevoked does not prove that its setpoints have ended.
-		if hasStop || !v.getLatestSetpointEnd(site, v.State.Sites[site].AnchorTime).Time().After(v.Time) {
-			return ""
-		}
+	case v.State.Sites[site].IsLost:
+		return RunningLost
+	case row.State == escrow.Retired: // It shaves peaks and recharges, also after its dismissal.
 		return RunningRetired
 	case !hasStop && record.IsReachable(v.Now) && !record.Disconnected && !record.IsOverdue:
 		return RunningUnacknowledged
@@ -58,54 +57,39 @@ func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 // hasAcknowledgedStop reports whether the newest status of a site has an envelope of its present stops. That of an
 // earlier stop proves nothing, and neither does one from before a recovery, because a resumption may lie between.
 func (v *View) hasAcknowledgedStop(site units.SiteIndex) bool {
-	applied, stopped := v.Records[site].Status.Version, v.State.Sites[site].RestVersion
-	return stopped != lease.Version{} && !applied.Before(stopped) && applied.Epoch == v.State.Version.Epoch
+	stopped := v.State.Sites[site].RestVersion
+	return stopped != lease.Version{} && v.hasAppliedInEpoch(site, stopped)
 }
 
-// GetLatestTradeEnd returns the time from which a site that has missed stop follows no setpoint.
-func (v *View) GetLatestTradeEnd(site units.SiteIndex, stop *fleet.Stop) fleet.UnixMilli {
-	return v.getLatestSetpointEnd(site, min(stop.SavedAt, v.State.Sites[site].AnchorTime))
-}
-
-// getLatestSetpointEnd returns the end of the offline timetables of a site, and of a lease from anchorTime.
+// GetLatestTradeEnd returns the time from which a site that has missed its stops follows no setpoint.
 // It ignores evidence that the controller has stopped, because a proxy can close the connection of a running one.
-func (v *View) getLatestSetpointEnd(site units.SiteIndex, anchorTime fleet.UnixMilli) fleet.UnixMilli {
-	end := max(anchorTime.Add(lease.Duration), v.State.BoundOfflineEnd(site).Add(offlineEndGuard))
+func (v *View) GetLatestTradeEnd(site units.SiteIndex, _ *fleet.Stop) fleet.UnixMilli {
+	end, calendar := v.State.BoundSetpointEnd(site), &v.State.Calendar
 	if v.mayHoldLostEnvelope(site) {
-		return max(end, v.getLostTimetableEnd())
+		end = max(end, v.getLostTimetableEnd())
 	}
-	return end
+	return end.Add(calendar.AcceptedSteps - calendar.Steps.Accepted)
 }
 
-// getStopProgress returns the stage of a change that started or ended a stop.
+// getStopProgress returns the stage of a change that started or ended a stop. One without sites is not in effect.
 func (v *View) getStopProgress(result *fleet.Result) Progress {
 	if result.Operation == fleet.OperationResume {
-		return v.getResumptionProgress(result.Version)
+		return v.getFreeingProgress(result)
 	}
-	stop, progress := v.State.Stops.Find(result.Stop), ProgressEnforced
+	stop, hasSites, hasRunningSites := v.State.Stops.Find(result.Stop), false, false
 	if stop == nil {
 		return ProgressSuperseded
 	}
-	for site := range v.State.ListSitesIn(stop.Scope) {
-		if cause := v.GetRunningCause(site); cause == RunningUnacknowledged {
+	for site := range v.State.ListPossibleSites(stop.Scope) {
+		cause := v.GetRunningCause(site)
+		if cause == RunningUnacknowledged {
 			return ProgressSaved
-		} else if cause != "" {
-			progress = ProgressPending
 		}
+		hasSites = hasSites || v.State.Ledger.Rows[site].IsBlocked && v.State.Ledger.Rows[site].State != escrow.Retired
+		hasRunningSites = hasRunningSites || cause != ""
 	}
-	return progress
-}
-
-// getResumptionProgress waits only for the sites in contact.
-func (v *View) getResumptionProgress(version lease.Version) Progress {
-	for site := range v.Records {
-		record := &v.Records[site]
-		if record.Status.Limit == wire.LimitOperatorStop && !v.State.Ledger.Rows[site].IsBlocked &&
-			record.Status.Version.Before(version) &&
-			record.IsReachable(v.Now) &&
-			!record.Disconnected {
-			return ProgressSaved
-		}
+	if hasRunningSites || !hasSites {
+		return ProgressPending
 	}
 	return ProgressEnforced
 }

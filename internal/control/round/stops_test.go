@@ -69,7 +69,7 @@ func TestStopFollowsTheSitesThatEnterAndLeaveItsScope(t *testing.T) {
 	}}, "")
 	require.Equal(t, testRegionSize+1, f.countStoppedEnvelopes(), "stopped sites")
 	for region, expected := range map[string]int{"region-1": testRegionSize, "region-0": testRegionSize + 1} {
-		f.assertOutcome(fleet.Change{EditSite: &fleet.SiteEdit{Site: "new", Region: region}}, "")
+		f.assertOutcome(fleet.Change{EditSite: &fleet.SiteEdit{Site: "new", Region: region}, FreesSites: true}, "")
 		require.Equal(t, expected, f.countStoppedEnvelopes(), "stopped sites")
 	}
 }
@@ -118,13 +118,14 @@ func TestRecoveryAdoptsTheStopsThatItsDataLacks(t *testing.T) {
 	f.advanceTime(10 * time.Second)
 	require.Equal(t, testRegionSize-1, f.countStoppedEnvelopes(), "stopped sites after a recovery")
 	require.Len(t, f.State.Stops.Open, 2)
-	require.Len(t, f.State.Stops.AdoptedSites, testRegionSize-2, "the saved stop explains site-1")
+	require.Len(t, f.State.Stops.AdoptedSites, testRegionSize-1, "a lost entry may have replaced the stop of site-1")
 	require.NoError(t, f.State.CheckInvariants())
 	adopted := f.State.Stops.Open[1]
 	require.True(t, f.State.Overlaps(adopted.Scope, "region-0"))
 	require.False(t, f.State.Overlaps(adopted.Scope, "region-1"))
 
-	require.Empty(t, f.assertOutcome(fleet.Change{Resume: saved}, "").Warnings)
+	require.Equal(t, []string{"stop 2 (recovered sites) holds sites of this scope at 0 W"},
+		f.assertOutcome(fleet.Change{Resume: saved}, "").Warnings)
 	overlapping := f.assertOutcome(newStop(scopetree.Scope{SiteID: "site-2"}, "smoke"), "").Stop
 	require.Equal(t, []string{"stop 3 (site:site-2) holds sites of this scope at 0 W"},
 		f.assertOutcome(fleet.Change{Resume: adopted.ID}, "").Warnings)
@@ -194,7 +195,8 @@ func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	require.Equal(t, RunningNoContact, view.GetRunningCause(2))
 	require.WithinDuration(t, recoveredAt.Add(lease.MaxOfflineDuration),
 		view.GetLatestTradeEnd(2, view.State.Stops.Find(id)).Time(), time.Second, "latest end after a recovery")
-	require.Empty(t, view.GetRunningCause(1), "a site that the backup has as retired")
+	require.True(t, view.GetLatestTradeEnd(1, view.State.Stops.Find(id)).Time().Before(view.Time),
+		"a site that the backup has as retired")
 	unknown, _ := view.ListUnknownTimetables()
 	require.Equal(t, []units.SiteIndex{0, 2}, unknown)
 }
@@ -267,5 +269,5 @@ func TestStopListsARetiredSiteWhoseDismissalMayBeLost(t *testing.T) {
 	require.Equal(t, RunningRetired, view.GetRunningCause(0), "cause after a dismissal")
 	require.WithinDuration(t, retiredAt.Add(10*time.Minute), view.GetLatestTradeEnd(0, stop).Time(), 10*time.Second)
 	f.advanceTime(10 * time.Minute)
-	require.Empty(t, f.GetView(f.getTime()).GetRunningCause(0))
+	require.Equal(t, RunningRetired, f.GetView(f.getTime()).GetRunningCause(0), "it still shaves peaks and recharges")
 }

@@ -25,8 +25,8 @@ func (l *leader) planWithVersion(view *View) Proposal {
 	if !l.CanWriteEntries() {
 		return Proposal{}
 	}
-	if l.State.AwaitsTradeCancellation {
-		return l.planTradeCancellation(view)
+	if l.State.AwaitsTradeCancellation || l.State.Calendar.IsStepPending() {
+		return l.planFirstEntry(view)
 	}
 	plan := l.plan(view)
 	if l.State.ClusterVersion == fleet.SupportedVersion || len(l.ListOutdatedVoters()) > 0 {

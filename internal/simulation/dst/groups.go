@@ -52,7 +52,7 @@ func (s *simulation) moveSites() {
 		site := &s.drawSite().definition
 		updates = append(updates, fleet.GroupUpdate{Site: site.ID, Group: s.drawGroup(site.Region)})
 	}
-	s.submitChange(fleet.Change{SetGroups: updates})
+	s.submitChange(fleet.Change{SetGroups: updates, FreesSites: true})
 }
 
 // getPath returns the path with which the site was added.

@@ -44,7 +44,7 @@ func (s *simulation) setLimit() {
 		end := start.Add(10*time.Second + s.drawDuration(time.Minute))
 		limit.Steps = append(limit.Steps, allowance.Step{Start: start, End: end, Power: drawPowers()})
 	}
-	s.submitChange(fleet.Change{SetLimit: limit})
+	s.submitChange(fleet.Change{SetLimit: limit, FreesSites: true})
 }
 
 func (s *simulation) removeLimit() { s.submitChange(fleet.Change{RemoveLimit: s.drawLimitName()}) }

@@ -14,7 +14,7 @@ var offlineMutants = []mutant{
 			"TestStopEndsTheOfflinePartsThatItReachesAndListsTheOthers",
 			"G3: .* holds its timetable",
 		},
-		[]replacement{{"control/round/stops.go", "v.State.BoundOfflineEnd(site).Add(offlineEndGuard)", "0"}},
+		[]replacement{{"control/fleet/presence.go", "s.BoundOfflineEnd(site).Add(lease.AnchorTimeGuard)", "0"}},
 	},
 	{
 		"F1 part rises before another is confirmed lower",

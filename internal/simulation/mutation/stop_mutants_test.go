@@ -95,7 +95,17 @@ var stopMutants = []mutant{
 	{
 		"G3 stop trusts a dismissal",
 		detector{"control/round", "TestStopListsARetiredSiteWhoseDismissalMayBeLost", "cause after a dismissal"},
-		[]replacement{{"control/round/stops.go", "if hasStop || !v.", "if hasStop || record.Closure != 0 || !v."}},
+		[]replacement{{"control/round/stops.go", "Retired && hasStop:", "Retired && (hasStop || record.Closure != 0):"}},
+	},
+	{
+		"G3 recovery trusts a saved stop to explain a reported one",
+		detector{"control/round", "TestRecoveryAdoptsAStopBehindAStopThatHasEndedSince", "stopped sites"},
+		[]replacement{{"control/fleet/stops.go", "row.IsBlocked && !t.AdoptsEveryReportedStop()", "row.IsBlocked"}},
+	},
+	{
+		"G1 renewal ends a departure",
+		detector{"control/round", "TestNewLimitCountsASiteUntilItConfirmsItsDeparture", "before the confirmation"},
+		[]replacement{{"control/round/moves.go", " && v.hasAppliedInEpoch(site, saved.MoveVersion)", ""}},
 	},
 	{
 		"G3 stop trusts a measurement from before a start",

@@ -20,6 +20,9 @@ const EXPLANATIONS = {
 /** The states of a saved change that a repetition of its request would not put back into effect. */
 const ENDED_STATES = ["partly_superseded", "superseded", "cancelled", "completed"];
 
+/** Marks the refusal of a change that would end a stop or a limit for sites. */
+const FREE_SITES_HINT = "with free_sites";
+
 /**
  * @typedef {object} Proposal
  * @property {string} title
@@ -92,7 +95,10 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     actions.disabled = true;
   }
 
-  /** Shows the buttons, and enables them after a delay. @param {string} closeLabel @param {string} [sendLabel] */
+  /**
+   * Shows the buttons, and enables them after a delay.
+   * @param {string} closeLabel @param {string} [sendLabel] @returns {void}
+   */
   function enableButtons(closeLabel, sendLabel) {
     updateChildren(actions, createButton(closeLabel, () => dialog.close(), { id: "close-change" }),
       sendLabel && createButton(sendLabel, sendChange, { id: "send-change", class: "primary" }));
@@ -146,11 +152,20 @@ export function proposeChange({ title, method, path, body, numbering, details = 
       const { code, reason, outcome, final } = describeError(error);
       // A refusal that is not final does not cover an earlier attempt.
       mayBeSaved = !final && (mayBeSaved || outcome === "unknown");
+      if (!mayBeSaved && code === "conflict" && reason.includes(FREE_SITES_HINT)) return proposeFreeingSites(reason);
       const advice = mayBeSaved ? ". The change may be saved. A retry cannot apply it twice." : "";
       showState(mayBeSaved ? "unknown" : "refused", `${code}: ${reason}${advice}`);
     }
     if (!mayBeSaved) sessionStorage.removeItem(storageKey);
     enableButtons("Close", mayBeSaved ? "Retry" : undefined);
+  }
+
+  /** Asks for the intent that the center's refusal requires. @param {string} reason @returns {void} */
+  function proposeFreeingSites(reason) {
+    sessionStorage.removeItem(storageKey);
+    request = { key: crypto.randomUUID(), body: { ...request.body, free_sites: true } };
+    showState("refused", "Nothing was changed. The freed batteries could start at once.", [reason.split(";")[0]]);
+    enableButtons("Back", "Free the sites");
   }
 
   /** @param {Child} [repetition] What Confirm does about an equal change. @returns {void} */

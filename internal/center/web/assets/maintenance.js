@@ -43,6 +43,8 @@ async function proposeEdit(fields, site, path, regions) {
       describeEdit("power", site.rated_power_w, power, "W"),
       fields.region && `The region changes from ${site.region} to ${fields.region}.`,
       group !== undefined && `The group changes from ${site.group ?? "none"} to ${group || "none"}.`,
+      group === undefined && site.group && fields.region && fields.region !== site.region
+        && `The site leaves its group ${site.group}.`,
     ],
     warnings: [
       describeDeviation("capacity", capacity,

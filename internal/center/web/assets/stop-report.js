@@ -7,7 +7,8 @@ import { createGroup, createNote, createSiteLink, createTable } from "./widgets.
 const MAX_LISTED_SITE_COUNT = 100;
 
 /** @param {StopReport} report @returns {HTMLElement} */
-export function createStopReport({ id, time, running_sites: sites, trades }) {
+export function createStopReport({ id, time, site_count: siteCount, running_sites: sites, trades }) {
+  if (siteCount === 0) return createNote(`Stop #${id} stops nothing, because its scope has no site`);
   return createGroup("stack", createNote(`Stop #${id} as of ${formatDateTime(time)} UTC`),
     createTable(trades, "No open trade uses these sites", [
       ["Trade", formatClaimName],

@@ -27,7 +27,8 @@ function proposeResumption({ id, scope, actor, reason }) {
   proposeChange({
     title: `Resume ${scope}`, method: "DELETE", path: `${PATH}/${id}`,
     details: [`This ends stop #${id} by ${actor}: ${reason}`],
-    warnings: ["Open trades, standby calls and pending charging continue at once, at full power."],
+    warnings: ["Open trades, standby calls and pending charging continue at once, at full power, "
+      + "except at the sites that another stop contains."],
   });
 }
 

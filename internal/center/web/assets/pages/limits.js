@@ -46,7 +46,8 @@ async function proposeLimit(fields, file, limits) {
       `Constant discharge / charge: ${formatExactly(body)}.`, `Default: ${formatExactly(body.default)}.`, ...formatNotes(notes),
     ],
     warnings: [
-      previous && `This replaces the limit ${previous.name} on ${previous.scope}, with all of its steps.`,
+      previous && `This replaces the limit ${previous.name} on ${previous.scope}, with all of its steps. It is now `
+        + `${formatExactly(previous.present)}, and its default is ${formatExactly(previous.default ?? {})}.`,
       "A limit outranks peak shaving, recharges, trades and standby calls.",
     ],
   });
@@ -74,6 +75,13 @@ function describeDeadline({ state, deadline }) {
   return state === "pending" ? "None" : "–";
 }
 
+/** @param {Limit} limit @returns {string} */
+function describePower({ power_w: power, site_count: siteCount, unmeasured_count: count, unmeasured_since: since }) {
+  if (!count) return formatPower(power);
+  const text = count < siteCount || power ? `${formatPower(power)}, and unknown at ${formatInteger(count)} sites` : "Unknown";
+  return since ? `${text} since ${formatDateTime(since)}` : text;
+}
+
 /** @param {LimitReport} report @returns {HTMLElement} */
 function createReportCard({ name, time, held_sites: heldSites, steps = [] }) {
   return createCard(`Limit ${name}`, createNote(`as of ${formatDateTime(time)}`),
@@ -82,7 +90,7 @@ function createReportCard({ name, time, held_sites: heldSites, steps = [] }) {
       ["Cause", (site) => formatName(site.cause)],
       ["Discharge / charge", (site) => formatPowers(site.counted), "number"],
       ["After its lease", (site) => formatPowers(site.fallback), "number"],
-      ["", (site) => ["no_contact", "retired"].includes(site.cause) && isPermitted("release-allowance")
+      ["", (site) => ["no_contact", "retired", "lost"].includes(site.cause) && isPermitted("release-allowance")
         && createButton("Release", () => proposeRelease(site.site_id)), "number"],
     ]),
     steps.length > 0 && createTable(steps.filter(({ end }) => Date.parse(end) > Date.parse(time)), "All steps have ended", [
@@ -134,7 +142,7 @@ export function createLimitsPage({ signal }) {
           ["Discharge / charge", (limit) => formatPowers(limit.present), "number"],
           ["Excess", (limit) => formatPowers(limit.excess), "number"],
           ["Deadline", describeDeadline],
-          ["Power", (limit) => formatPower(limit.power_w), "number"],
+          ["Power", describePower, "number"],
           ["Held sites", (limit) => `${formatInteger(limit.held_count)} of ${formatInteger(limit.site_count)}`, "number"],
           ["Undeliverable", (limit) => formatEnergy(limit.undeliverable_reserve_wh), "number"],
           ["", ({ name }) => isPermitted("get-limit")
