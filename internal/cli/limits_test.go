@@ -37,10 +37,11 @@ func TestLimitWorkflow(t *testing.T) {
 	command += " --file-time-zone UTC"
 	assertError(t, command, "no default")
 	assertOutput(t, command+" --default-charge 5kW --dry-run", `- / 250.0 kW\n.*- / 0`)
-	assertOutput(t, "limits list", `feeder +north`)
-	assertOutput(t, command+" --default-charge 5kW", `feeder +site:clinic +pending +- / 250.0 kW`)
+	assertOutput(t, "limits list", `feeder +north .* unknown since \d+`)
+	assertError(t, command+" --default-charge 5kW", "the scope site:clinic frees sites from it")
+	assertOutput(t, command+" --default-charge 5kW --free-sites", `feeder +site:clinic +pending +- / 250.0 kW`)
 	assertOutput(t, "limits show feeder", `Default +- / 5.0 kW.*Steps +2.*START +END`)
-	assertOutput(t, "limits remove feeder", `State +enforced`)
+	assertOutput(t, "limits remove feeder --wait 0s", `State +saved`)
 	assertError(t, "limits show feeder", "does not exist")
 	assertOutput(t, "limits list", "No limit is in force")
 	assertOutput(t, "audit", `remove_limit .*name=feeder.*min_charge_w=0 max_charge_w=250000 default_charge_w=5000`+

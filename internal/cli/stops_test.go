@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestStopWorkflow(t *testing.T) {
@@ -28,4 +32,20 @@ func TestStopWorkflow(t *testing.T) {
 	assertOutput(t, "resume --scope north --idempotency-key once", `Stop +2`)
 	assertOutput(t, "stops list", "3 +north .* flood")
 	assertOutput(t, "audit", `resume .*stop_id=2.*stop .*stop_id=1 scope=north reason=fire`)
+}
+
+func TestMoveOutOfAStopNeedsTheFlagAndLeavesAStopOfNothing(t *testing.T) {
+	startCluster(t)
+	assertOutput(t, "sites add clinic --region north --group a --capacity 600kWh --power 200kW "+
+		"--maker-minimum 5% --client-reserve 10% --wait 0s", `State +saved`)
+	assertOutput(t, "stop --scope north/a --reason fire --wait 1s", `State +enforced`)
+	path := filepath.Join(t.TempDir(), "groups.csv")
+	require.NoError(t, os.WriteFile(path, []byte("site_id,group\nclinic,b"), 0o600))
+	for _, command := range []string{"groups set b clinic", "groups import " + path, "sites edit clinic --group b"} {
+		assertError(t, command, `frees site "clinic" from stop 1 (north/a)`)
+		assertOutput(t, command+" --free-sites --wait 0s", `stop 1 \(north/a\) ends for the sites that leave it`)
+		assertOutput(t, "groups set a clinic", `State +enforced`)
+	}
+	assertOutput(t, "stop --scope north/b --reason fire", `^Effect +none; this stop stops nothing.*State +pending`)
+	assertError(t, "stop --scope north/b --reason fire --wait 100ms", "the scope north/b has no site")
 }

@@ -151,7 +151,8 @@ func TestMoveWarnsOfTheStopsThatASiteLeavesOrJoins(t *testing.T) {
 		{client.GroupAssignment{SiteID: "site-2", Group: "ab"}, []string{"stop 1 (north/a) ends for the sites that leave it"}},
 		{client.GroupAssignment{SiteID: "site-4", Group: "a/f"}, []string{"stop 1 (north/a) sets the sites that join it to 0 W"}},
 	} {
-		change := requireValue(operator.SetGroups(t.Context(), []client.GroupAssignment{test.move}))(t)
+		request := client.GroupAssignmentsRequest{Sites: []client.GroupAssignment{test.move}, FreesSites: true}
+		change := requireValue(operator.SubmitGroupAssignments(t.Context(), request))(t)
 		require.Equal(t, test.expected, change.Warnings)
 	}
 }
