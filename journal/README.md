@@ -224,6 +224,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [market-seeds](market-seeds.md): Defects of sales and settlement that the seeds found.
 - [mutants-and-reported-failures](mutants-and-reported-failures.md): Broken rules, and other systems' bugs as tests.
 - [maintenance-and-storms](maintenance-and-storms.md): Sites out of service, and temporary raises.
+- [site-presence](site-presence.md): One rule for the sites that stops, limits and moves account for.
 - [promise-check](promise-check.md): An independent check of the promises.
 - [code-review](code-review.md): Defects found by rereading the center.
 - [package-layout](package-layout.md): One job for `fleet` and for `api`.

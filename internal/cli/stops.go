@@ -88,7 +88,11 @@ func newResumeCommand() *cobra.Command {
 // resumeScope ends no stop if scope has several, because each has its own reason.
 func resumeScope(ctx context.Context, api *client.Client, scope scopetree.Scope) (client.Change, error) {
 	key, _ := ctx.Value(changeKeyContextKey{}).(string)
-	if earlier, err := api.GetChange(ctx, key); err == nil && earlier.StopID != 0 {
+	earlier, err := api.GetChange(ctx, key)
+	if failure, _ := errors.AsType[*client.Error](err); err != nil && (failure == nil || failure.Code != client.CodeNotFound) {
+		return client.Change{}, err // The list cannot show whether an earlier attempt has ended the stop.
+	}
+	if earlier.StopID != 0 {
 		return api.Resume(ctx, earlier.StopID) // A repetition must not end a later stop.
 	}
 	list, err := api.ListStops(ctx)

@@ -49,3 +49,15 @@ func TestMoveOutOfAStopNeedsTheFlagAndLeavesAStopOfNothing(t *testing.T) {
 	assertOutput(t, "stop --scope north/b --reason fire", `^Effect +none; this stop stops nothing.*State +pending`)
 	assertError(t, "stop --scope north/b --reason fire --wait 100ms", "the scope north/b has no site")
 }
+
+func TestRepeatedResumptionWithoutAQuorumHasAnUnknownOutcome(t *testing.T) {
+	cluster := startCluster(t)
+	assertOutput(t, "stop --reason fire", `Stop +1`)
+	const command = "resume --idempotency-key resume-1 --timeout 1s"
+	assertOutput(t, command, `Stop +1`)
+	cluster.SetLeader(0)
+	// Only the read of the earlier result fails. The list of stops would then be empty.
+	defer time.AfterFunc(1500*time.Millisecond, func() { cluster.SetLeader(1) }).Stop()
+	_, err := runCommand(t, command)
+	require.ErrorIs(t, err, ErrUnknownOutcome)
+}

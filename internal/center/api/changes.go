@@ -47,12 +47,23 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ clien
 		return client.Change{}, err
 	}
 	warnings, err := s.checkPlausibility(&change)
-	if err != nil {
+	if err != nil && !s.isRepetition(ctx, change) {
 		return client.Change{}, err
 	}
 	saved, err := s.saveChange(ctx, change)
 	saved.Warnings = append(warnings, saved.Warnings...)
 	return saved, err
+}
+
+// isRepetition reports whether change has a saved result, which outranks any check against the present state (R3).
+func (s *Server) isRepetition(ctx context.Context, change fleet.Change) (hasResult bool) {
+	change.Actor, _ = ctx.Value(actorKey{}).(string)
+	digest, err := change.ComputeDigest()
+	s.backend.ReadApplied(func(view *round.View) {
+		saved := view.State.FindResult(&change)
+		hasResult = err == nil && saved != nil && saved.Digest == digest
+	})
+	return hasResult
 }
 
 // checkLargeSiteList keeps a large change that unknown sites refuse in full out of the log, which every voter decodes.

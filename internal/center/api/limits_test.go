@@ -93,3 +93,17 @@ func TestLimitNamesTheSaleThatItEndangers(t *testing.T) {
 	require.Empty(t, setLimit(100_000))
 	require.Contains(t, fmt.Sprint(setLimit(30_000)), "schedule 1")
 }
+
+func TestRepeatedLimitReturnsItsFirstResultAfterItsLastStep(t *testing.T) {
+	f := startDeliveryFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	request := client.LimitRequest{
+		Scope: "north", Default: newDischarge(0), Steps: []client.LimitStep{newLimitStep(0, time.Hour, newDischarge(1))},
+	}
+	ctx := client.WithIdempotencyKey(t.Context(), "limit-1")
+	first := requireValue(f.operator.SetLimit(ctx, "feeder", request))(t)
+	f.cluster.AdvanceTime(2 * time.Hour)
+	require.Equal(t, first.Version, requireValue(f.operator.SetLimit(ctx, "feeder", request))(t).Version)
+	_, err := f.operator.SetLimit(t.Context(), "feeder", request)
+	require.ErrorContains(t, err, "the last step ended")
+}

@@ -141,3 +141,17 @@ func FuzzLoadNode(f *testing.F) {
 		}
 	})
 }
+
+func TestIssuedNodesInheritNoZone(t *testing.T) {
+	directory, spec := t.TempDir(), newTestSpec()
+	spec.Zones = []string{"a", "b", "c"}
+	require.NoError(t, InitCluster(directory, spec))
+	issuer, err := OpenNodeIssuer(directory)
+	require.NoError(t, err)
+	defer issuer.Close()
+	require.NotEmpty(t, issuer.Template.Zone)
+	require.Empty(t, issuer.buildNode(nil, Addresses{}).Zone)
+	nodes, err := issuer.IssueCluster(newTestSpec(), nil, func(*Node) error { return nil })
+	require.NoError(t, err)
+	require.Empty(t, nodes[0].Zone)
+}

@@ -136,10 +136,17 @@ func (i *NodeIssuer) IssueGateway(members []Member, addresses Addresses) (units.
 	return node.ID, i.issueNode(node)
 }
 
+// copyTemplate returns the template without the settings that belong to its machine.
+func (i *NodeIssuer) copyTemplate() Node {
+	node := i.Template
+	node.PublicSiteAddress, node.Zone = "", ""
+	return node
+}
+
 // buildNode returns a copy of the template under an unused ID.
 func (i *NodeIssuer) buildNode(members []Member, addresses Addresses) Node {
-	node := i.Template
-	node.ID, node.Listen, node.PublicSiteAddress, node.Members = i.issued.LastNodeID+1, addresses, "", members
+	node := i.copyTemplate()
+	node.ID, node.Listen, node.Members = i.issued.LastNodeID+1, addresses, members
 	for _, member := range members {
 		node.ID = max(node.ID, member.ID+1)
 	}
@@ -169,8 +176,7 @@ func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
 // directories concurrently.
 func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
 	i.authority.RecoveryEpoch = i.issued.RecoveryEpoch
-	template := i.Template
-	template.PublicSiteAddress = ""
+	template := i.copyTemplate()
 	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
 	isDropped := func(token Token) bool { return !slices.Contains(keptTokens, token.Name) }
 	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), isDropped)...)

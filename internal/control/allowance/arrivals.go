@@ -18,6 +18,10 @@ type arrivals struct {
 // addArrival adds site to the limits that contain member.NextPath, other than its present limits. It follows addRow.
 func (b *Book) addArrival(site units.SiteIndex, member Member, limits []int, finder *limitFinder) {
 	position, hasRow := b.FindPosition(site)
+	if b.index.nextLimits == nil {
+		b.index.nextLimits = map[units.SiteIndex][]int{}
+	}
+	b.index.nextLimits[site] = finder.listSiteLimits(Member{ID: member.ID, Path: member.NextPath})
 	for _, limit := range finder.listPathLimits(member.NextPath) {
 		if slices.Contains(limits, limit) {
 			continue
@@ -31,6 +35,15 @@ func (b *Book) addArrival(site units.SiteIndex, member Member, limits []int, fin
 			entry.ratedPower += member.RatedPower
 		}
 	}
+}
+
+// ListNextLimits is ListLimits for a site after its pending move, if it has one. The site needs no row.
+func (b *Book) ListNextLimits(site units.SiteIndex) []int {
+	limits, isMoving := b.index.nextLimits[site]
+	if position, hasRow := b.FindPosition(site); hasRow && !isMoving {
+		return b.ListLimits(position)
+	}
+	return limits
 }
 
 // ListArrivingSites returns the sites with a pending move into the scope of the limit at index.

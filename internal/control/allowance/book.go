@@ -42,6 +42,8 @@ type index struct {
 	// limits is indexed like Book.Limits.
 	limits []limitIndex
 	groups []Group
+	// nextLimits holds the limits of each site with a pending move, after that move.
+	nextLimits map[units.SiteIndex][]int
 }
 
 type rowIndex struct {

@@ -110,7 +110,7 @@ func TestUnconfirmedShareIsNotRemovedInADeficit(t *testing.T) {
 	l.Expire(0, l.Rows[0].Anchor, l.advanceVersion())
 	l.assertError(l.ValidateRemoval(0), ErrCommitment)
 	l.assertError(l.StartDraining(0), nil)
-	if l.FinishDraining(0) {
+	if l.FinishDraining(0, true) {
 		t.Fatal("site 0 is out of service, although the commitment needs its share")
 	}
 	l.assertError(l.SetShare(1, 300, l.advanceVersion()), nil)

@@ -45,9 +45,11 @@ func (l *Ledger) StartDraining(site units.SiteIndex) error {
 
 // FinishDraining takes a draining site out of service once its share has moved, and reports whether it did.
 // A site without a lease keeps its share as a floor. That leaves the totals once the others hold the commitment (E3).
-func (l *Ledger) FinishDraining(site units.SiteIndex) bool {
+// With keepsBlockedShare, the same holds for a site whose share a stop blocks.
+func (l *Ledger) FinishDraining(site units.SiteIndex, keepsBlockedShare bool) bool {
 	row := &l.Rows[site]
-	if row.State == Leased && row.Granted > 0 || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil ||
+	canMoveShare := row.State == Leased && (!row.IsBlocked || !keepsBlockedShare)
+	if canMoveShare && row.Granted > 0 || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil ||
 		l.ValidateRemoval(site) != nil {
 		return false
 	}

@@ -87,6 +87,13 @@ func (c *Change) IsDispatch() bool {
 		c.SetSchedule != nil || c.WithdrawSchedule != 0 || c.SetSignal != nil || c.SetAward != nil || c.WithdrawAward != ""
 }
 
+// mayReduceSupply reports whether the change can take energy or power from a scope without being a claim, a stop or a
+// limit.
+func (c *Change) mayReduceSupply() bool {
+	return c.SetReserves != nil || c.SetSettings != nil || c.RetireSite != "" || c.RevokeCertificate != "" ||
+		c.EditSite != nil || c.SetGroups != nil || c.Economics != nil && c.Economics.SetTerms != nil
+}
+
 // NeedsAdmission reports whether the change is saved only with the leader's verdict on it.
 func (c *Change) NeedsAdmission() bool { return c.SetSchedule != nil || c.SetAward != nil }
 

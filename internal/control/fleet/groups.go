@@ -177,16 +177,16 @@ func (t *transaction) applyStartedGroupMoves(sites []units.SiteIndex) {
 	t.applyStops(slices.Values(sites))
 }
 
-// getNextScope returns the result of GetSiteScope after the site's pending move, if it has one.
-func (s *State) getNextScope(site units.SiteIndex) int {
+// GetNextScope returns the result of GetSiteScope after the site's pending move, if it has one.
+func (s *State) GetNextScope(site units.SiteIndex) int {
 	if len(s.Groups) > 0 && s.Sites[site].NextGroup != 0 {
 		return s.Groups[s.Sites[site].NextGroup-1].Scope
 	}
 	return s.Ledger.Rows[site].Region
 }
 
-// getNextPath returns the path of getNextScope.
-func (s *State) getNextPath(site units.SiteIndex) string { return s.GetScopePath(s.getNextScope(site)) }
+// getNextPath returns the path of GetNextScope.
+func (s *State) getNextPath(site units.SiteIndex) string { return s.GetScopePath(s.GetNextScope(site)) }
 
 // startGroupMove sets the NextGroup of a site to a checked path of its region.
 func (t *transaction) startGroupMove(site units.SiteIndex, path string) {
@@ -201,7 +201,7 @@ func (s *Site) IsChangingGroup() bool { return s.NextGroup != s.Group }
 // stays for as long as it has an offline part, which would count in the other group, and can outlast its trade.
 func (t *transaction) canChangeGroup(site units.SiteIndex, isRenewed bool) bool {
 	if t.Offline.FindPart(site) != nil {
-		from, to := t.GetSiteScope(site), t.getNextScope(site)
+		from, to := t.GetSiteScope(site), t.GetNextScope(site)
 		if t.TracksPresence() || slices.ContainsFunc(t.Schedules.Open, func(open Schedule) bool {
 			return open.OfflineDuration != 0 &&
 				scopetree.Contains(open.Scope, from) != scopetree.Contains(open.Scope, to)

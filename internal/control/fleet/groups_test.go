@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -157,4 +158,15 @@ func TestUnknownPathIsRefusedAsARegionBeforeGroupsExist(t *testing.T) {
 	assert.Equal(t, `region "north/a" does not exist`, s.applyChange(1, order).Refusal.Reason)
 	s.ClusterVersion = SupportedVersion
 	assert.Equal(t, `group "north/a" does not exist`, s.applyChange(2, order).Refusal.Reason)
+}
+
+func TestOfflineScheduleOfAnUnknownScopeIsNotFound(t *testing.T) {
+	s := newGroupedState(t)
+	submitSchedule := func(path string) *Refusal {
+		change := newSchedule(path, ScheduleInterval{0, 60_000, 5})
+		change.SetSchedule.Region, change.SetSchedule.OfflineDuration = path, new(time.Minute)
+		return s.applyChange(3, change).Refusal
+	}
+	require.Nil(t, submitSchedule("north/node"))
+	require.Equal(t, RefusedNotFound, submitSchedule("typo").Code)
 }

@@ -187,12 +187,15 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 // there (D5). It reports whether it did.
 func (t *transaction) finishDraining(site units.SiteIndex) bool {
 	holdsRelease := t.KeepsReleaseDeliverable() && t.getMaxSiteRelease(site) > 0
-	if holdsRelease || !t.Ledger.FinishDraining(site) {
+	if holdsRelease || !t.Ledger.FinishDraining(site, t.DrainsStoppedSites()) {
 		return false
 	}
 	t.updateStop(site)
 	return true
 }
+
+// DrainsStoppedSites reports whether a site leaves service with a share that a stop blocks.
+func (s *State) DrainsStoppedSites() bool { return s.hasVersion7() }
 
 // StopsSitesOutOfService reports whether the envelope of a site that is out of service is a stop (S5).
 func (s *State) StopsSitesOutOfService() bool { return s.hasVersion6() }

@@ -147,12 +147,17 @@ func (t *transaction) applyOfflineParts() {
 	}
 }
 
+// ResolvesOfflineScopesFirst reports whether an unknown scope or schedule is refused as such beside an offline schedule.
+func (s *State) ResolvesOfflineScopesFirst() bool { return s.hasVersion7() }
+
 // checkOfflineScope refuses an offline duration beside an offline schedule inside or around the request's, unless one of
 // them is the fleet's. A site's timetable holds a part of one such scope and of the fleet.
 func (s *State) checkOfflineScope(request *ScheduleRequest) *Refusal {
-	scope, _ := s.FindScope(request.Region)
+	scope, refusal := s.FindScope(request.Region)
 	if amended := s.Schedules.Find(request.ID); amended != nil {
 		scope = amended.Scope
+	} else if (refusal != nil || request.ID != 0) && s.ResolvesOfflineScopesFirst() {
+		return nil // The caller refuses the unknown scope or schedule.
 	}
 	for index := range s.Schedules.Open {
 		other := &s.Schedules.Open[index]

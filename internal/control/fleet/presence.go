@@ -56,7 +56,13 @@ func (s *State) MayHavePower(site units.SiteIndex) bool {
 	if row.State == escrow.Retired {
 		return !s.Sites[site].IsDisconnected
 	}
-	return row.State != escrow.NeverLeased || row.AwaitsFloors
+	return row.State != escrow.NeverLeased || row.AwaitsFloors && !s.Sites[site].IsNew
+}
+
+// hasFinishedRecovery reports whether operators have repeated the changes that a recovery has lost. Setting the
+// commitment is their last step.
+func (s *State) hasFinishedRecovery() bool {
+	return s.TracksPresence() && s.Version.Epoch > lease.FirstEpoch && !s.AwaitsCommitment && len(s.ListLostSites()) == 0
 }
 
 // ListPossibleSites returns each site that has any Presence in scope, in ascending order.

@@ -23,7 +23,7 @@ func (s *State) StartEpoch(epoch uint64) {
 	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.
 	for index := range s.Sites {
 		s.Sites[index].Setpoint, s.Sites[index].Changes, s.Sites[index].Lapse = 0, nil, SavedLapse{}
-		s.Sites[index].ResumesRebalance = false
+		s.Sites[index].ResumesRebalance, s.Sites[index].IsNew = false, false
 	}
 }
 

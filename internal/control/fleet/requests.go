@@ -78,6 +78,9 @@ func (t *transaction) applyRequest(request *Request) {
 		if outranksSales && result.Refusal == nil && t.InvalidatesScheduleVerdicts() {
 			t.Schedules.Revision++ // A verdict that is in flight has not seen this change (D4).
 		}
+		if result.Refusal == nil && change.mayReduceSupply() && t.CountsSupplyChanges() {
+			t.Schedules.SupplyRevision++
+		}
 		result.Writes = t.listWrites(change, result)
 		t.Results.add(result)
 		t.Audit.AddChange(change, result, previous)

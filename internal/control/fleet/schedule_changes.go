@@ -53,8 +53,10 @@ func (r *ScheduleRequest) CheckVersion(schedule *Schedule) *Refusal {
 type Admission struct {
 	// Revision is the ScheduleBook.Revision that the leader checked against. Under any other the verdict is void.
 	Revision uint64
-	Refusal  *Refusal `json:",omitempty"`
-	Warnings []string `json:",omitempty"`
+	// SupplyRevision, unless it is nil, must equal that of the ScheduleBook too. It needs State.CountsSupplyChanges.
+	SupplyRevision *uint64  `json:",omitempty"`
+	Refusal        *Refusal `json:",omitempty"`
+	Warnings       []string `json:",omitempty"`
 	// Bases are those of an award before StatedUntil.
 	Bases       []AwardBase `json:",omitempty"`
 	StatedUntil UnixMilli   `json:",omitempty"`
@@ -71,9 +73,13 @@ type ScheduleFit struct {
 
 // lacksAdmission reports whether request needs a new verdict, so that two requests never get the same energy.
 func (t *transaction) lacksAdmission(request *Request) bool {
-	return request.Change.NeedsAdmission() &&
-		(request.Admission == nil || request.Admission.Revision != t.Schedules.Revision)
+	admission := request.Admission
+	return request.Change.NeedsAdmission() && (admission == nil || admission.Revision != t.Schedules.Revision ||
+		admission.SupplyRevision != nil && *admission.SupplyRevision != t.Schedules.SupplyRevision)
 }
+
+// CountsSupplyChanges reports whether a change of floors, settings or sites voids a verdict that is in flight.
+func (s *State) CountsSupplyChanges() bool { return s.hasVersion7() }
 
 // CheckSchedule returns the scope of request, or the refusal that it would get whatever the fleet can deliver.
 func (s *State) CheckSchedule(request *ScheduleRequest, now UnixMilli) (scope int, refusal *Refusal) {

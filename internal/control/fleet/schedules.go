@@ -107,6 +107,8 @@ type ScheduleBook struct {
 	LastID       ScheduleID
 	// Revision counts the saved changes of schedules, and the placed calls. An Admission is valid for one revision.
 	Revision uint64
+	// SupplyRevision counts the other changes that may reduce the supply. It needs State.CountsSupplyChanges.
+	SupplyRevision uint64
 	// AdvancedTo is the time of the newest dispatch entry that found or left a schedule open.
 	AdvancedTo UnixMilli
 	// Risks lists the open schedules that the leader expects to fall short, by ID.

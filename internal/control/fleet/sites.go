@@ -90,12 +90,13 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 		return refusal
 	}
 	t.Regions = regions
+	isNew := t.hasFinishedRecovery()
 	t.Sites = largeslice.Grow(t.Sites, len(definitions))
 	t.Ledger.Rows = largeslice.Grow(t.Ledger.Rows, len(definitions))
 	for position, definition := range definitions {
 		index := units.SiteIndex(len(t.Sites))
 		t.siteIndexes[definition.ID] = index
-		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1})
+		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1, IsNew: isNew})
 		t.ratedPowers = append(t.ratedPowers, definition.RatedPower)
 		t.Ledger.AddSite(
 			slices.Index(regions, definition.Region),

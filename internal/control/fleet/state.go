@@ -37,6 +37,9 @@ type Site struct {
 	// IsLost marks a retired site that stands for one that the data of a recovery lacks. Its scope and its rated power
 	// are unknown. It is false before cluster version 7.
 	IsLost bool
+	// IsNew marks a site that was added after the newest recovery was finished, and so was no member of the lost
+	// cluster. It needs TracksPresence.
+	IsNew bool
 	// RetiredAt is zero unless the site was retired while DatesRetirements held.
 	RetiredAt UnixMilli
 	Weight    float64

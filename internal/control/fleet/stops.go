@@ -122,7 +122,7 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	}
 	for site := range sites {
 		isBlocked := stoppedScopes[scopetree.Fleet] || isSiteStopped[t.Sites[site].ID]
-		for _, scope := range [...]int{t.GetSiteScope(site), t.getNextScope(site)} {
+		for _, scope := range [...]int{t.GetSiteScope(site), t.GetNextScope(site)} {
 			for ; scope != scopetree.Fleet && !isBlocked; scope = scopetree.GetParent(scope) {
 				isBlocked = stoppedScopes[scope]
 			}

@@ -92,7 +92,7 @@ func readCapability(
 			if !isUnanswered {
 				sites = view.appendSupply(sites, index, yield)
 			}
-			if len(view.State.Limits.Rows) > 0 {
+			if len(view.State.Limits.Limits) > 0 {
 				ceilings.addSite(view, index, isUnanswered, sites[previousCount:])
 			}
 			if row := &view.State.Ledger.Rows[index]; row.Counted && !isUnanswered &&
@@ -145,7 +145,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 	delivery := v.getInstalledDelivery(index)
 	site := capability.Site{
 		Index:         index,
-		Region:        v.State.GetSiteScope(index),
+		Region:        v.State.GetNextScope(index), // In contact, a move takes only seconds.
 		Charge:        v.estimateCharge(index),
 		Capacity:      v.GetCapacity(index),
 		Floor:         floor + guard,

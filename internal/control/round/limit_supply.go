@@ -20,15 +20,15 @@ type ceilingBuilder struct {
 func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered bool, supplied []capability.Site) {
 	book := &view.State.Limits
 	position, exists := book.FindPosition(index)
-	if !exists {
+	limits := book.ListNextLimits(index)
+	if !exists && len(limits) == 0 {
 		return
 	}
 	if b.limits == nil {
 		b.limits, b.ceilings = map[string]*capability.SharedLimit{}, map[string]*capability.Ceiling{}
 	}
-	row := &book.Rows[position]
 	b.now = view.getCalendarTime()
-	if isUnanswered || view.getLimitedSiteState(row) != allowance.Movable {
+	if exists && (isUnanswered || view.getLimitedSiteState(&book.Rows[position]) != allowance.Movable) {
 		held, _ := book.NewCounter(b.now).GetCounted(position)
 		for _, limit := range book.ListCountingLimits(position) {
 			shared := b.getLimit(&book.Limits[limit].Limit)
@@ -39,7 +39,6 @@ func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered
 		}
 		return
 	}
-	limits := book.ListLimits(position)
 	if len(supplied) == 0 || len(limits) == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -30,18 +30,25 @@ func (f *testFleet) saveChangeAtOnce(change fleet.Change) {
 	require.Nil(f.t, f.State.Results.Find(change.Key).Refusal)
 }
 
-func TestKnownIssueAdmissionCountsAMovingSiteInItsNextGroup(t *testing.T) {
+func TestAdmissionCountsAMovingSiteInItsNextGroup(t *testing.T) {
 	const power = testRatedPower * 3 / 2
 	f := newGroupedFleet(t)
 	require.Nil(t, f.admitGroupSale(groupA, power))
 	f.saveChangeAtOnce(newMoveToGroupB())
-	expectedfailure.Run(t, "the former group", func(t require.TestingT) {
-		require.NotNil(t, f.admitGroupSale(groupA, power), "the former group")
-		require.Nil(t, f.admitGroupSale(groupB, power), "the next group")
-	})
+	require.NotNil(t, f.admitGroupSale(groupA, power), "the former group")
+	require.Nil(t, f.admitGroupSale(groupB, power), "the next group")
 }
 
-func TestKnownIssueVerdictInFlightIsVoidAfterAChangeOfTheSupply(t *testing.T) {
+func TestAdmissionCountsAMovingSiteUnderItsNextLimits(t *testing.T) {
+	f := newGroupedFleet(t)
+	f.assertOutcome(newScopeLimit(groupB, testRatedPower), "")
+	f.advanceTime(5 * time.Second)
+	f.saveChangeAtOnce(newMoveToGroupB())
+	require.NotNil(t, f.admitGroupSale(groupB, testRatedPower*3/2))
+	require.Nil(t, f.admitGroupSale(groupB, testRatedPower*9/10))
+}
+
+func TestVerdictInFlightIsVoidAfterAChangeOfTheSupply(t *testing.T) {
 	for name, change := range map[string]fleet.Change{
 		"reserve":    newReserveChange(50, "site-0"),
 		"commitment": {SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment + units.MegawattHour)}},
@@ -57,28 +64,38 @@ func TestKnownIssueVerdictInFlightIsVoidAfterAChangeOfTheSupply(t *testing.T) {
 				}
 			}
 			f.assertOutcome(newBlockSale("sale", f.getTime().Wall.Add(time.Minute), time.Minute, testRatedPower), "")
-			expectedfailure.Run(t, "verdicts", func(t require.TestingT) {
-				require.GreaterOrEqual(t, verdictCount, 2, "verdicts")
-			})
+			require.GreaterOrEqual(t, verdictCount, 2, "verdicts")
 		})
 	}
 }
 
-func TestKnownIssueStoppedSiteLeavesServiceWithItsShare(t *testing.T) {
+func TestSteadyReserveChangesDelayNoScheduleForever(t *testing.T) {
+	f, percent := newTestFleet(t), 20.0
+	f.beforeCommit = func(command *fleet.Command) {
+		if len(command.Requests) > 0 && command.Requests[0].Admission != nil {
+			percent++
+			change := newReserveChange(percent, "site-0")
+			change.Key = fmt.Sprint("reserve-", percent)
+			command.Requests = append([]fleet.Request{{Change: change}}, command.Requests...)
+		}
+	}
+	f.assertOutcome(newBlockSale("sale", f.getTime().Wall.Add(time.Minute), time.Minute, testRatedPower), "")
+	require.InDelta(t, 21+maxVoidVerdictCount, percent, 0)
+}
+
+func TestStoppedSiteLeavesServiceWithItsShare(t *testing.T) {
 	f := newTestFleet(t)
 	f.stopAndConfirm(scopetree.Scope{SiteID: "site-0"})
 	share := f.State.Ledger.Rows[0].Granted
 	require.Positive(t, share)
 	f.assertOutcome(fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0"}}, "")
 	f.advanceTime(30 * time.Second)
-	expectedfailure.Run(t, "service state", func(t require.TestingT) {
-		require.Equal(t, escrow.OutOfService, f.GetView(f.getTime()).GetService(0), "service state")
-	})
+	require.Equal(t, escrow.OutOfService, f.GetView(f.getTime()).GetService(0), "service state")
 	require.Equal(t, share, f.State.GetFloors(0).Share)
 	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
 }
 
-func TestKnownIssueSiteThatIsAddedAfterAFinishedRecoveryHasNoPower(t *testing.T) {
+func TestSiteThatIsAddedAfterAFinishedRecoveryHasNoPower(t *testing.T) {
 	f := newTestFleet(t)
 	f.restoreBackup(f.State.Clone(), fleet.UsedIdentifiers{})
 	addSite := func(id string) RunningCause {
@@ -91,14 +108,12 @@ func TestKnownIssueSiteThatIsAddedAfterAFinishedRecoveryHasNoPower(t *testing.T)
 	require.Equal(t, RunningNoContact, addSite("lost"), "a site that may have been a member")
 	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment)}}, "")
 	cause := addSite("new")
-	expectedfailure.Run(t, "a new site", func(t require.TestingT) {
-		require.Empty(t, cause, "a new site")
-	})
+	require.Empty(t, cause, "a new site")
 	f.State.StartEpoch(3)
 	require.True(t, f.State.MayHavePower(units.SiteIndex(len(f.State.Sites)-1)), "after another recovery")
 }
 
-func TestKnownIssueRecoveryAdoptsAStopBehindALostServiceState(t *testing.T) {
+func TestRecoveryAdoptsAStopBehindALostServiceState(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
 	f.advanceTime(20 * time.Second)
@@ -109,7 +124,5 @@ func TestKnownIssueRecoveryAdoptsAStopBehindALostServiceState(t *testing.T) {
 	require.True(t, f.sites[0].status.HasStop())
 	f.restoreBackup(backup, fleet.UsedIdentifiers{})
 	f.assertOutcome(fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0", IsInService: true}}, "")
-	expectedfailure.Run(t, "stopped sites", func(t require.TestingT) {
-		require.Equal(t, 1, f.countStoppedEnvelopes(), "stopped sites")
-	})
+	require.Equal(t, 1, f.countStoppedEnvelopes(), "stopped sites")
 }

@@ -70,7 +70,8 @@ func (v *View) mayHoldLostEnvelope(index units.SiteIndex) bool {
 	// A cut can lose the envelope that follows the adoption.
 	appliedEpoch := max(v.Records[index].Status.Version.Epoch, row.Acknowledged.Version.Epoch, lease.FirstEpoch)
 	isUnreached := row.AwaitsFloors || appliedEpoch < v.State.Version.Epoch
-	return isUnreached && (row.State != escrow.Retired || site.RetiredAt >= v.getRecoveryTime())
+	return isUnreached && v.State.MayHavePower(index) &&
+		(row.State != escrow.Retired || site.RetiredAt >= v.getRecoveryTime())
 }
 
 // getLostTimetableEnd returns the latest end of the setpoints of such an envelope, which may have any offline duration.

@@ -33,7 +33,9 @@ func (l *leader) addAdoption(site units.SiteIndex, status *wire.Status, command 
 	if status.HasStop() && l.State.StopsSitesOutOfService() {
 		command.AdoptedStops = append(command.AdoptedStops, site)
 	}
-	if status.Limit == wire.LimitOperatorStop && l.State.AcceptsStops() {
+	// A status has one kind of stop, so a lost change of the service state may hide a stop that was saved before it.
+	mayHideStop := status.HasStop() && row.Service != escrow.OutOfService && l.State.AdoptsEveryReportedStop()
+	if (status.Limit == wire.LimitOperatorStop || mayHideStop) && l.State.AcceptsStops() {
 		command.AdoptedOperatorStops = append(command.AdoptedOperatorStops, site)
 	}
 	// A share precedes a pending base (E1), but follows an active one. Only the data can show that a share came first,

@@ -24,6 +24,9 @@ const (
 	maxReservationInterval = time.Minute
 	// maxExpiryDelay exceeds the time until the share of a silent site expires.
 	maxExpiryDelay = 2 * lease.Duration
+	// maxVoidVerdictCount bounds the consecutive verdicts that changes of the supply void, so that a stream of those
+	// starves no request. A further one has the effect that it would have had just after the request.
+	maxVoidVerdictCount = 3
 )
 
 var powerKinds = []position.Kind{
@@ -39,6 +42,8 @@ type salesState struct {
 	scan   supplyScan
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
+	// voidVerdictCount is the number of void verdicts since the last valid one.
+	voidVerdictCount int
 	// reservation is nil while no claim on power is open, and until a new leader has computed it.
 	reservation *capability.Reservation
 	// isUnsold is that of the newest task for a reservation, which then has no allowances.
@@ -59,8 +64,10 @@ type salesState struct {
 type SalesTask struct {
 	leader *leader
 	// revision is the ScheduleBook.Revision at the start of the task.
-	revision  uint64
-	startedAt units.Instant
+	revision uint64
+	// supplyRevision is the Admission.SupplyRevision of request.
+	supplyRevision *uint64
+	startedAt      units.Instant
 	// released is what the active calls had released at startedAt.
 	released units.WattHours
 	// isUnsold is set if no energy was sold at startedAt.
@@ -166,6 +173,9 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		task.request, task.unanswered = &fleet.Request{Change: state.unadmitted[0]}, r.leader.listUnansweredSites(view)
 		state.unadmitted, state.checks, state.awaitsEntry = state.unadmitted[1:], state.checks[1:], true
 		state.scan = supplyScan{}
+		if r.State.CountsSupplyChanges() && state.voidVerdictCount < maxVoidVerdictCount {
+			task.supplyRevision = new(r.State.Schedules.SupplyRevision)
+		}
 		return task
 	case !hasClaims:
 		state.reservation, state.reading, state.nextReservationAt = nil, supplyReading{}, 0
@@ -190,6 +200,7 @@ func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {
 func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l := task.leader
 	if task.request != nil {
+		task.request.Admission.SupplyRevision = task.supplyRevision
 		l.orders = append(l.orders, *task.request)
 		l.sales.replacesSilentShares = l.sales.replacesSilentShares || task.replacesSilentShares
 		return
@@ -209,8 +220,14 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 }
 
 func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) {
-	if slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return request.Admission != nil }) {
-		s.awaitsEntry = false
+	for _, request := range command.Requests {
+		if request.Admission == nil {
+			continue
+		}
+		s.awaitsEntry, s.voidVerdictCount = false, s.voidVerdictCount+1
+		if !slices.ContainsFunc(effect.Unadmitted, func(void fleet.Change) bool { return void.Key == request.Change.Key }) {
+			s.voidVerdictCount = 0
+		}
 	}
 	s.isOutdated = s.isOutdated || len(command.Requests)+len(command.ReleasedReserves) > 0 || command.Call.Spends
 	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
