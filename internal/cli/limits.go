@@ -146,7 +146,8 @@ func writeLimits(output io.Writer, list client.LimitList) {
 	table.addRow("LIMIT", "SCOPE", "STATE", "DISCHARGE / CHARGE", "EXCESS", "POWER", "SITES", "HELD", "UNDELIVERABLE")
 	for _, limit := range list.Limits {
 		table.addRow(limit.Name, limit.Scope, limit.State, formatLimitPowers(limit.Present),
-			formatLimitPowers(limit.Excess), formatLimitedPower(limit), limit.SiteCount, limit.HeldCount, limit.Undeliverable)
+			formatLimitPowers(limit.Excess), formatLimitedPower(limit),
+			limit.SiteCount, limit.HeldCount, limit.Undeliverable)
 	}
 }
 

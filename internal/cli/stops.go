@@ -89,7 +89,8 @@ func newResumeCommand() *cobra.Command {
 func resumeScope(ctx context.Context, api *client.Client, scope scopetree.Scope) (client.Change, error) {
 	key, _ := ctx.Value(changeKeyContextKey{}).(string)
 	earlier, err := api.GetChange(ctx, key)
-	if failure, _ := errors.AsType[*client.Error](err); err != nil && (failure == nil || failure.Code != client.CodeNotFound) {
+	failure, isAPIError := errors.AsType[*client.Error](err)
+	if err != nil && (!isAPIError || failure.Code != client.CodeNotFound) {
 		return client.Change{}, err // The list cannot show whether an earlier attempt has ended the stop.
 	}
 	if earlier.StopID != 0 {

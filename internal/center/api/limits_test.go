@@ -98,7 +98,8 @@ func TestRepeatedLimitReturnsItsFirstResultAfterItsLastStep(t *testing.T) {
 	f := startDeliveryFixture(t)
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
 	request := client.LimitRequest{
-		Scope: "north", Default: newDischarge(0), Steps: []client.LimitStep{newLimitStep(0, time.Hour, newDischarge(1))},
+		Scope: "north", Default: newDischarge(0),
+		Steps: []client.LimitStep{newLimitStep(0, time.Hour, newDischarge(1))},
 	}
 	ctx := client.WithIdempotencyKey(t.Context(), "limit-1")
 	first := requireValue(f.operator.SetLimit(ctx, "feeder", request))(t)

@@ -62,7 +62,8 @@ func (s *State) MayHavePower(site units.SiteIndex) bool {
 // hasFinishedRecovery reports whether operators have repeated the changes that a recovery has lost. Setting the
 // commitment is their last step.
 func (s *State) hasFinishedRecovery() bool {
-	return s.TracksPresence() && s.Version.Epoch > lease.FirstEpoch && !s.AwaitsCommitment && len(s.ListLostSites()) == 0
+	return s.TracksPresence() && s.Version.Epoch > lease.FirstEpoch && !s.AwaitsCommitment &&
+		len(s.ListLostSites()) == 0
 }
 
 // ListPossibleSites returns each site that has any Presence in scope, in ascending order.
@@ -100,6 +101,9 @@ func (s *State) listSitesWith(scope scopetree.Scope, presences ...Presence) iter
 	slices.Sort(sites)
 	return slices.Values(slices.Compact(sites))
 }
+
+// MayHaveMovingSites is false if no site has a pending move or Site.FormerPaths. It reads no Site, which is large.
+func (s *State) MayHaveMovingSites() bool { return len(s.groups.moving) > 0 }
 
 // ListLostSites returns the sites with Site.IsLost that no operator has released.
 func (s *State) ListLostSites() []units.SiteIndex {

@@ -104,7 +104,7 @@ func TestEverySavedTimeHasARuleForAClockStep(t *testing.T) {
 	countByRule := map[stepRule]int{}
 	visitSavedTimes(reflect.ValueOf(state), "", func(path string, at *UnixMilli) {
 		rule, exists := findStepRule(path)
-		if !assert.True(t, exists, "stepRules lacks %s; list it, and shift it in advanceCalendar if it must follow", path) {
+		if !assert.True(t, exists, "stepRules lacks %s; see advanceCalendar", path) {
 			return
 		}
 		countByRule[rule]++

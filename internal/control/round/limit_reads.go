@@ -132,7 +132,8 @@ func (v *View) ListHeldSites(counter *allowance.Counter, index int) iter.Seq[Hel
 		}
 		for _, site := range v.State.Limits.ListArrivingSites(index) {
 			held := HeldSite{Site: site, Cause: HoldingArriving}
-			if held.Counted, held.Fallback = counter.GetArrivingPowers(site, v.State.Sites[site].RatedPower); !visit(held) {
+			held.Counted, held.Fallback = counter.GetArrivingPowers(site, v.State.Sites[site].RatedPower)
+			if !visit(held) {
 				return
 			}
 		}

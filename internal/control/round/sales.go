@@ -225,7 +225,8 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 			continue
 		}
 		s.awaitsEntry, s.voidVerdictCount = false, s.voidVerdictCount+1
-		if !slices.ContainsFunc(effect.Unadmitted, func(void fleet.Change) bool { return void.Key == request.Change.Key }) {
+		isRequest := func(change fleet.Change) bool { return change.Key == request.Change.Key }
+		if !slices.ContainsFunc(effect.Unadmitted, isRequest) {
 			s.voidVerdictCount = 0
 		}
 	}

@@ -95,7 +95,9 @@ var stopMutants = []mutant{
 	{
 		"G3 stop trusts a dismissal",
 		detector{"control/round", "TestStopListsARetiredSiteWhoseDismissalMayBeLost", "cause after a dismissal"},
-		[]replacement{{"control/round/stops.go", "Retired && hasStop:", "Retired && (hasStop || record.Closure != 0):"}},
+		[]replacement{
+			{"control/round/stops.go", "Retired && hasStop:", "Retired && (hasStop || record.Closure != 0):"},
+		},
 	},
 	{
 		"G3 recovery trusts a saved stop to explain a reported one",
