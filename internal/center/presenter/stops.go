@@ -110,7 +110,7 @@ func convertRunningSite(
 		default:
 			converted.Activity += " until the stop arrives"
 		}
-		if end := view.GetLatestTradeEnd(site, stop); end.Time().After(view.Time) {
+		if end := view.GetLatestTradeEnd(site); end.Time().After(view.Time) {
 			converted.TradesUntil = end.Time()
 			converted.Activity = fmt.Sprintf("may follow its setpoints until %s, and %s",
 				end.Add(maxRounding).FormatRFC3339(), converted.Activity)

@@ -55,7 +55,7 @@ func (f *testFleet) getResultProgress(result *fleet.Result) Progress {
 // getRemainingTradeTime returns the time for which the oldest stop states that site-0 may follow its setpoints.
 func (f *testFleet) getRemainingTradeTime() time.Duration {
 	view := f.GetView(f.getTime())
-	return view.GetLatestTradeEnd(0, &f.State.Stops.Open[0]).Time().Sub(view.Time)
+	return view.GetLatestTradeEnd(0).Time().Sub(view.Time)
 }
 
 func (f *testFleet) restoreBackup(backup *fleet.State, used fleet.UsedIdentifiers) {

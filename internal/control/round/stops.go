@@ -63,7 +63,7 @@ func (v *View) hasAcknowledgedStop(site units.SiteIndex) bool {
 
 // GetLatestTradeEnd returns the time from which a site that has missed its stops follows no setpoint.
 // It ignores evidence that the controller has stopped, because a proxy can close the connection of a running one.
-func (v *View) GetLatestTradeEnd(site units.SiteIndex, _ *fleet.Stop) fleet.UnixMilli {
+func (v *View) GetLatestTradeEnd(site units.SiteIndex) fleet.UnixMilli {
 	end, calendar := v.State.BoundSetpointEnd(site), &v.State.Calendar
 	if v.mayHoldLostEnvelope(site) {
 		end = max(end, v.getLostTimetableEnd())

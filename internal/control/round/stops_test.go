@@ -194,8 +194,8 @@ func TestStopListsASiteForEveryTimetableThatARecoveryMayHaveLost(t *testing.T) {
 	view := f.GetView(f.getTime())
 	require.Equal(t, RunningNoContact, view.GetRunningCause(2))
 	require.WithinDuration(t, recoveredAt.Add(lease.MaxOfflineDuration),
-		view.GetLatestTradeEnd(2, view.State.Stops.Find(id)).Time(), time.Second, "latest end after a recovery")
-	require.True(t, view.GetLatestTradeEnd(1, view.State.Stops.Find(id)).Time().Before(view.Time),
+		view.GetLatestTradeEnd(2).Time(), time.Second, "latest end after a recovery")
+	require.True(t, view.GetLatestTradeEnd(1).Time().Before(view.Time),
 		"a site that the backup has as retired")
 	unknown, _ := view.ListUnknownTimetables()
 	require.Equal(t, []units.SiteIndex{0, 2}, unknown)
@@ -247,8 +247,8 @@ func TestStopStatesTheEndOfATimetableThatEvidenceHasReleased(t *testing.T) {
 	f.outbox.publishRecord(f.Contacts, record)
 	f.advanceTime(time.Minute)
 	require.Nil(t, f.State.Offline.FindPart(0))
-	stop := f.State.Stops.Find(f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "").Stop)
-	end := f.GetView(f.getTime()).GetLatestTradeEnd(0, stop).Time()
+	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")
+	end := f.GetView(f.getTime()).GetLatestTradeEnd(0).Time()
 	require.WithinDuration(t, closedAt.Add(10*time.Minute), end, 10*time.Second, "end of a released timetable")
 }
 
@@ -263,11 +263,11 @@ func TestStopListsARetiredSiteWhoseDismissalMayBeLost(t *testing.T) {
 	record.RecordDisconnect(contact.ClosureRevoked, f.now)
 	f.outbox.publishRecord(f.Contacts, record)
 	f.advanceTime(time.Minute)
-	stop := f.State.Stops.Find(f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "").Stop)
+	f.assertOutcome(newStop(scopetree.Scope{}, "fire"), "")
 	view := f.GetView(f.getTime())
 	require.Equal(t, contact.ClosureRevoked, view.Records[0].Closure)
 	require.Equal(t, RunningRetired, view.GetRunningCause(0), "cause after a dismissal")
-	require.WithinDuration(t, retiredAt.Add(10*time.Minute), view.GetLatestTradeEnd(0, stop).Time(), 10*time.Second)
+	require.WithinDuration(t, retiredAt.Add(10*time.Minute), view.GetLatestTradeEnd(0).Time(), 10*time.Second)
 	f.advanceTime(10 * time.Minute)
 	require.Equal(t, RunningRetired, f.GetView(f.getTime()).GetRunningCause(0), "it still shaves peaks and recharges")
 }

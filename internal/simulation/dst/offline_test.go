@@ -364,7 +364,7 @@ func TestStopEndsTheOfflinePartsThatItReachesAndListsTheOthers(t *testing.T) {
 		require.ElementsMatch(t, r.affected, r.listRunningSites(&stop))
 		require.Equal(t, len(r.affected), view.State.Offline.SiteCount, "sites with a part")
 		for _, h := range r.affected {
-			latestEnd = max(latestEnd, r.now.Add(view.GetLatestTradeEnd(h.index, &stop).Time().Sub(view.Time)))
+			latestEnd = max(latestEnd, r.now.Add(view.GetLatestTradeEnd(h.index).Time().Sub(view.Time)))
 		}
 		r.scheduleOutage(0)
 		r.runUntil(latestEnd.Add(-30 * time.Second))

@@ -129,7 +129,7 @@ func (h *siteHost) checkShownTimetableEnd(view *round.View) {
 	remaining := h.leaseDeadline.Sub(h.sim.now) - leaseDuration + setpoints.GetLastChange()
 	var stated time.Duration
 	if view.GetRunningCause(h.index) != "" {
-		stated = view.GetLatestTradeEnd(h.index, &view.State.Stops.Open[0]).Time().Sub(view.Time)
+		stated = view.GetLatestTradeEnd(h.index).Time().Sub(view.Time)
 	}
 	if remaining > max(stated, 0) {
 		reportViolation("G3", "%s holds its timetable for %v, and a stop states %v", h.definition.ID, remaining, stated)

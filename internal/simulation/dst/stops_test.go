@@ -56,7 +56,7 @@ func TestStopIsSavedInASplitAndOutlastsEveryRestart(t *testing.T) {
 		var latestEnd time.Duration
 		for _, h := range r.affected {
 			require.Equal(t, round.RunningNoContact, view.GetRunningCause(h.index))
-			latestEnd = max(latestEnd, view.GetLatestTradeEnd(h.index, &stop).Time().Sub(view.Time))
+			latestEnd = max(latestEnd, view.GetLatestTradeEnd(h.index).Time().Sub(view.Time))
 		}
 		s.runFor(latestEnd)
 		require.Zero(t, r.sumPower(), "power after the stated end")
