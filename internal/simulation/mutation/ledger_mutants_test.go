@@ -142,7 +142,7 @@ var ledgerMutants = []mutant{
 		}},
 	{"D4 an outdated admission is valid",
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
-			{"control/fleet/schedule_changes.go", " || request.Admission.Revision != t.Schedules.Revision", ""},
+			{"control/fleet/schedule_changes.go", " || admission.Revision != t.Schedules.Revision", ""},
 		}},
 	{"D4 signal never returns to zero",
 		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{

@@ -57,8 +57,13 @@ func checkStopAcrossRestore(t *testing.T, isStopInBackup bool, expectedScope str
 		require.Contains(t, f.runCommand(0, "alarms"), "stop 1 of "+expectedScope)
 	})
 
-	_, err := f.api.Resume(t.Context(), 1)
+	change, err := f.api.Resume(t.Context(), 1)
 	require.NoError(t, err)
+	if isStopInBackup { // The lost changes may have replaced the saved stop.
+		require.Equal(t, []string{"stop 2 (recovered sites) holds sites of this scope at 0 W"}, change.Warnings)
+		_, err = f.api.Resume(t.Context(), 2)
+		require.NoError(t, err)
+	}
 	f.waitUntil(func(t *assert.CollectT) {
 		sites, err := f.api.ListSites(f.t.Context(), client.SiteQuery{Region: "north"})
 		require.NoError(t, err)
