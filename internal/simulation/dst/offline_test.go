@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -387,7 +388,7 @@ func TestOtherSitesTakeTheOfflinePartsOfAStoppedRegion(t *testing.T) {
 	})
 }
 
-func TestStopListsARetiredSiteUntilItsOfflineTimetableEnds(t *testing.T) {
+func TestStopListsARetiredSiteWithTheEndOfItsOfflineTimetable(t *testing.T) {
 	runOffline(t, 0, func(r *offlineRun) {
 		r.removePlans()
 		affectedPower := r.startConstantSale(t, 3*time.Minute)
@@ -400,10 +401,15 @@ func TestStopListsARetiredSiteUntilItsOfflineTimetableEnds(t *testing.T) {
 		r.requireMeanPower(t, "under the stop", affectedPower)
 		stop := *r.getView().State.Stops.Find(id)
 		require.ElementsMatch(t, r.affected, r.listRunningSites(&stop), "retired sites that run")
-		for deadline := r.now.Add(3 * time.Minute); len(r.listRunningSites(&stop)) > 0; r.runFor(time.Second) {
+		mayTrade := func(h *siteHost) bool {
+			return r.getView().GetLatestTradeEnd(h.index).Time().After(r.getView().Time)
+		}
+		deadline := r.now.Add(3 * time.Minute)
+		for ; slices.ContainsFunc(r.listRunningSites(&stop), mayTrade); r.runFor(time.Second) {
 			require.Less(t, r.now, deadline)
 		}
-		require.Zero(t, r.meterFor(10*time.Second), "energy once no site is listed")
+		require.Zero(t, r.meterFor(10*time.Second), "energy after the stated ends")
+		require.ElementsMatch(t, r.affected, r.listRunningSites(&stop), "retired sites that may shave peaks")
 	})
 }
 

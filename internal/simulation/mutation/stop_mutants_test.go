@@ -67,7 +67,7 @@ var stopMutants = []mutant{
 		"G3 retired site is shown as stopped",
 		detector{
 			"simulation/dst",
-			"TestStopListsARetiredSiteUntilItsOfflineTimetableEnds",
+			"TestStopListsARetiredSiteWithTheEndOfItsOfflineTimetable",
 			"G3: .* holds its timetable",
 		},
 		[]replacement{{"control/round/stops.go", "return RunningRetired", `return ""`}},
