@@ -164,7 +164,8 @@ func (v *View) CountUnmeasuredSites(index int) (siteCount int, lastContact time.
 	for _, position := range book.ListPositions(index) {
 		site := book.Rows[position].Site
 		record := &v.Records[site]
-		isMeasured := record.IsReachable(v.Now) && record.Status.Faults&(wire.FaultUnreachable|wire.FaultPowerUnknown) == 0
+		isMeasured := record.IsReachable(v.Now) &&
+			record.Status.Faults&(wire.FaultUnreachable|wire.FaultPowerUnknown) == 0
 		if !isMeasured && v.State.MayHavePower(site) && !v.State.Sites[site].IsLost {
 			siteCount, oldest, areKnown = siteCount+1, min(oldest, record.ContactAt), areKnown && record.IsKnown()
 		}
