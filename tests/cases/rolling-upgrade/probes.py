@@ -81,6 +81,10 @@ class Prober:
         body = {"name": award, "scope": scope, "duration_ms": 60_000, "intervals": build_intervals(60, up_w=power_w, down_w=power_w)}
         return award if self.send(name, "POST", "/v1/awards", body, **options) else None
 
+    def send_signal(self, name: str, power_w: int, token: str | None = None) -> None:
+        self.send(name, "POST", "/v1/signals", {"region": INNER, "power_w": power_w, "timeout_ms": 1000, "source": "probe",
+                                                "sequence": next(self.numbers)}, token)
+
     def probe_restricted_token(self) -> None:
         token_name, token = self.create_token("create a restricted token", scope=OUTER, max_power_w=TOKEN_POWER_W, lifetime_ms=3_600_000)
         self.place_order("order outside the token's scope", OTHER, 1000, token=token)
@@ -93,14 +97,17 @@ class Prober:
         order = self.place_order("token's order around a sale", OUTER, 1000, token=token, is_questionable=True)
         self.delete("cancel the second order around a sale", "orders", order, is_questionable=True)
         self.delete("withdraw the sale", "schedules", sale)
+        order = self.place_order("token's order before a signal", OUTER, 1000, token=token)
+        self.send_signal("signal inside the token's order", 3 * TOKEN_POWER_W)
+        self.delete("cancel the order around a signal", "orders", order, is_questionable=True)
+        self.send_signal("end of that signal", 0)
         award = self.submit_award("award of the token", INNER, TOKEN_POWER_W // 3, token=token)
         order = self.place_order("token's order around an award", OUTER, 1000, token=token, is_questionable=True)
         self.delete("cancel the order around an award", "orders", order, is_questionable=True)
         self.send("amend the award", "PUT", f"/v1/awards/{award}", {"intervals": build_intervals(90, up_w=5000, down_w=5000)}, token)
         self.delete("withdraw the award", "awards", award, token=token)
-        for name, power_w in (("signal of the token", 1000), ("signal above the token's power", 2 * TOKEN_POWER_W)):
-            self.send(name, "POST", "/v1/signals", {"region": INNER, "power_w": power_w, "timeout_ms": 1000, "source": "probe",
-                                                    "sequence": next(self.numbers)}, token)
+        self.send_signal("signal of the token", 1000, token)
+        self.send_signal("signal above the token's power", 2 * TOKEN_POWER_W, token)
         self.send("limit by a trader", "PUT", "/v1/limits/forbidden", {"scope": INNER, "discharge_w": 1}, token)
         self.delete("revoke the token", "tokens", token_name)
 

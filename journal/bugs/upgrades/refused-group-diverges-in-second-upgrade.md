@@ -1,0 +1,9 @@
+# A refusal of cluster version 5 replays differently from aedc7887
+
+- **Found by** an independent tester (a model), by reading the changes since aedc7887.
+- **How it showed.** a6bdb883 refuses an order for `north/feeder-7`. All voters then run aedc7887, and one is upgraded again before the
+  next checkpoint. The voters log `replicas have diverged`, which breaks R4.
+- **Cause.** At version 5, `FindScope` saves the reason of a6bdb883 again, `region "..." does not exist`. aedc7887 replays the same
+  entry with `group "..." does not exist`. No text agrees with both releases.
+- **Test.** `tests/cases/refused-group-diverges-in-second-upgrade`.
+- **Open.**
