@@ -172,6 +172,24 @@ A second model read these changes. It ran none of them, and tightened none.
 | G2 ignores a charge of up to 0.5% of the rated power | Sound: `docs/power-limits.md` exempts it. It is bounded for each site, and excuses no discharge. |
 | `07e12036`: G1 allows a discharge under a charge order | Justified, but wider than its cause. It allows any discharge throughout an order of the site's scope, and not only after a move. A discharge for another scope still fails while the site's own scopes have no order. |
 
+## The load of `scenarios/small/authority.yaml`
+
+Its load was changed after it failed. An independent tester (a model) found **no sign that this hid a bug of the product**.
+Neither the earlier load nor its failure is in the history, so 12 other loads ran at `255aa4f9`. They had orders of up to 6 MW, four a second, reads,
+reserve changes, a larger or longer call, a near raise and a doubled commitment. The present load and 11 of those passed.
+
+The other failed P2, "shares rose by an unexplained 0.132 MWh", in every run. It has orders of `[-1, 2]` MW, `reads: {per_second: 20, zipf: 1.1}`
+and `reserve_changes: {per_second: 2, percent: [10, 90], zipf: 1.1}`.
+
+| That load | Result |
+| --- | --- |
+| Without `replace_authority` | The same violation, so the replacement is not the cause. |
+| Also without the cut | The shares rise by 1.12 MWh instead of 0.96 MWh at the same instant, so they replace no silent site. |
+| Without the first `kill_sites` | It passes. |
+
+That is a false alarm of the checker, and it is open. A site's reserve rose while its controller was dead, and its share moved when it returned.
+By reading, `getDisplacedShare` looks only at the time of the request, when that site was surely silent, and so explains none of that move.
+
 ## Limits that remain
 
 - An award's stated base is taken as given. A needed curtailment may take all of the lower trades, and one before the award's start is not judged.
