@@ -67,26 +67,29 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 			s.readings.SetVoters(peers)
 			operatorAPI.SetMembers(control.Members)
 		}
-		needsDrain := isStalled || s.isSlow.Load()
+		mustResign, isSlow := isStalled, s.isSlow.Load()
 		if s.log.group != nil {
 			if control.IsRemoved(s.nodeID) && replica.FindMember(readings.Members, s.nodeID) == nil {
 				return ErrRemoved
 			}
-			s.constrainMemberships(control)
 			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
-			isDiskSlow := s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall()
-			needsDrain = needsDrain || control.IsRemoved(s.nodeID) || isDiskSlow
+			isSlow = isSlow || s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall()
+			mustResign = mustResign || control.IsRemoved(s.nodeID)
+			s.constrainMemberships(control, mustResign || isSlow)
 		}
-		if needsDrain {
-			s.drainNode()
-		} else {
+		switch {
+		case mustResign:
+			s.drainNode((*consensus.Group).ResignLeadership)
+		case isSlow:
+			s.drainNode((*consensus.Group).ResignToReadyVoter)
+		default:
 			s.admission.setDraining(false)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-shutdown:
-			s.drainNode()
+			s.drainNode((*consensus.Group).ResignLeadership)
 			return nil
 		case <-ticks:
 		}
@@ -95,14 +98,16 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 
 // constrainMemberships keeps a change in step in both logs. The control log waits until the new node has caught up on
 // both, so the change can be cancelled until then. The telemetry log repeats only steps that the control log has taken.
-func (s *supervisor) constrainMemberships(control consensus.Membership) {
+func (s *supervisor) constrainMemberships(control consensus.Membership, isDraining bool) {
 	ready, _ := s.readyNodes.Load().([]units.NodeID)
 	s.log.group.SetConstraints(replica.Constraints{
-		Ready: ready, Removable: replica.ListIDs(control.Members), IsUnready: !s.readings.IsCaughtUp(),
+		Ready: ready, Successors: ready, Removable: replica.ListIDs(control.Members),
+		IsUnready: isDraining || !s.readings.IsCaughtUp(),
 	})
-	s.readings.Group().SetConstraints(
-		replica.Constraints{Ready: replica.ListIDs(control.ListVoters()), Removable: control.Removed},
-	)
+	s.readings.Group().SetConstraints(replica.Constraints{
+		Ready: replica.ListIDs(control.ListVoters()), Successors: ready, Removable: control.Removed,
+		IsUnready: isDraining,
+	})
 }
 
 // resignIfUnready hands over the control log if another voter would lead it better. The leader answers all reads, so it
@@ -191,8 +196,8 @@ func (s *supervisor) adjustsTelemetry() bool {
 	return s.exchange.plane.State.AdjustsTelemetry()
 }
 
-// drainNode sends this node's sites to other nodes, and transfers its leadership of either log.
-func (s *supervisor) drainNode() {
+// drainNode sends this node's sites to other nodes, and transfers its leadership of either log with resign.
+func (s *supervisor) drainNode(resign func(*consensus.Group, context.Context) error) {
 	if s.admission.setDraining(true) {
 		s.logger.Warn("handing over sites and leadership")
 	}
@@ -202,8 +207,8 @@ func (s *supervisor) drainNode() {
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	var transfers errgroup.Group
-	transfers.Go(func() error { return s.log.group.ResignLeadership(ctx) })
-	transfers.Go(func() error { return s.readings.Group().ResignLeadership(ctx) })
+	transfers.Go(func() error { return resign(s.log.group, ctx) })
+	transfers.Go(func() error { return resign(s.readings.Group(), ctx) })
 	if err := transfers.Wait(); err != nil {
 		s.logger.Warn("leadership not transferred", "error", err)
 	}

@@ -66,7 +66,7 @@ func TestVoterThatHasLongLackedTelemetryResignsAtOnce(t *testing.T) {
 	leaderIndex := waitForLeader(t, groups)
 	index := (leaderIndex + 1) % len(groups)
 	group := groups[index]
-	group.SetConstraints(replica.Constraints{Ready: []units.NodeID{1, 2, 3}})
+	group.SetConstraints(replica.Constraints{Successors: []units.NodeID{1, 2, 3}})
 	s := &supervisor{
 		log: &controlLog{logReader: group, group: group}, readings: &telemetry.Service{},
 		logger: slog.New(slog.DiscardHandler),

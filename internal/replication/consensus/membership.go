@@ -65,17 +65,27 @@ func (g *Group) SetConstraints(constraints replica.Constraints) {
 	g.runReplica(func() { g.replica.SetConstraints(constraints) })
 }
 
-// HasReadySuccessor reports whether ResignLeadership would select one of replica.Constraints.Ready.
+// HasReadySuccessor reports whether ResignLeadership would select one of replica.Constraints.Successors.
 func (g *Group) HasReadySuccessor() (exists bool) {
 	g.runReplica(func() { exists = g.replica.SelectReadySuccessor() != 0 })
 	return exists
 }
 
-// ResignLeadership transfers leadership to the most advanced follower. It does nothing unless this
-// voter leads and has an active follower.
+// ResignLeadership transfers leadership to the most advanced follower, and prefers a ready one. It does nothing unless
+// this voter leads and has an active follower.
 func (g *Group) ResignLeadership(ctx context.Context) error {
+	return g.transferToSelected(ctx, (*replica.Replica).SelectSuccessor)
+}
+
+// ResignToReadyVoter is ResignLeadership for a leader that can still work. It does nothing without a ready follower,
+// because any other would hand the leadership back.
+func (g *Group) ResignToReadyVoter(ctx context.Context) error {
+	return g.transferToSelected(ctx, (*replica.Replica).SelectReadySuccessor)
+}
+
+func (g *Group) transferToSelected(ctx context.Context, selectSuccessor func(*replica.Replica) units.NodeID) error {
 	var successor units.NodeID
-	g.runReplica(func() { successor = g.replica.SelectSuccessor() })
+	g.runReplica(func() { successor = selectSuccessor(g.replica) })
 	if successor == 0 {
 		return nil
 	}

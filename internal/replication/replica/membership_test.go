@@ -153,7 +153,7 @@ func TestConstraintsDelayEachStepAndSelectSuccessor(t *testing.T) {
 	leader, followers := c.waitForConvergence(5 * time.Second)
 	require.Zero(t, leader.replica.SelectReadySuccessor())
 	require.Equal(t, followers[0].id, leader.replica.SelectSuccessor())
-	leader.replica.SetConstraints(Constraints{Ready: []units.NodeID{followers[1].id}})
+	leader.replica.SetConstraints(Constraints{Successors: []units.NodeID{followers[1].id}})
 	require.Equal(t, followers[1].id, leader.replica.SelectSuccessor())
 
 	c.requestMembers([]Member{c.members[0], c.members[1], c.startSpareNode()})

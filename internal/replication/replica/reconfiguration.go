@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -16,8 +15,10 @@ const maxLearnerLag = 256
 
 // Constraints lets a driver with several logs change their memberships in step. Its slices are never modified.
 type Constraints struct {
-	// Ready lists the learners that a leader may promote, and the voters that it prefers as its successor.
+	// Ready lists the learners that a leader may promote.
 	Ready []units.NodeID
+	// Successors lists the voters that are ready to lead, and would not resign at once.
+	Successors []units.NodeID
 	// Removable lists the members that a leader may remove once they are leaving.
 	Removable []units.NodeID
 	// IsUnready makes this replica campaign after the other followers of a failed leader, because it would resign.
@@ -135,7 +136,7 @@ func (r *Replica) removeMember(id units.NodeID) {
 		return
 	}
 	if id == r.config.ID {
-		r.resignLeadership()
+		r.transferTo(r.SelectSuccessor())
 		return
 	}
 	members := slices.DeleteFunc(
@@ -150,32 +151,6 @@ func (r *Replica) removeMember(id units.NodeID) {
 			id,
 		)
 	}
-}
-
-func (r *Replica) resignLeadership() {
-	if successor := r.SelectSuccessor(); successor != 0 {
-		r.node.TransferLeader(uint64(successor))
-	}
-}
-
-// SelectSuccessor returns, on the leader, the active and remaining follower with the longest log, or zero.
-// It returns one that is not ready only if none is.
-func (r *Replica) SelectSuccessor() units.NodeID {
-	return cmp.Or(r.SelectReadySuccessor(), r.selectSuccessorAmong(func(units.NodeID) bool { return true }))
-}
-
-// SelectReadySuccessor is SelectSuccessor among Constraints.Ready.
-func (r *Replica) SelectReadySuccessor() units.NodeID { return r.selectSuccessorAmong(r.isReady) }
-
-func (r *Replica) selectSuccessorAmong(isEligible func(units.NodeID) bool) units.NodeID {
-	var best MemberProgress
-	for _, member := range r.GetProgress().Members {
-		if member.ID != r.config.ID && member.IsActive && !member.IsLearner && !member.IsLeaving &&
-			member.MatchIndex > best.MatchIndex && isEligible(member.ID) {
-			best = member
-		}
-	}
-	return best.ID
 }
 
 // applyConfChanges activates the memberships in committed entries, which follow an entry of previousTerm.

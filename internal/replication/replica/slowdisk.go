@@ -39,7 +39,7 @@ func (r *Replica) resignIfDiskLags() {
 	lag.commitIndex = r.node.BasicStatus().GetCommit()
 	if lag.total >= LeaderTimeout {
 		lag.total = 0
-		r.resignLeadership()
+		r.transferTo(r.SelectReadySuccessor())
 	}
 }
 

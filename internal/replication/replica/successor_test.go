@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -31,12 +30,12 @@ func startClusterWithSlowZone(t *testing.T) (c *simulatedCluster, leader, peer *
 	}
 	for _, node := range c.nodes {
 		node.replica.SetConstraints(
-			Constraints{Ready: []units.NodeID{followers[1].id, followers[2].id, followers[3].id}})
+			Constraints{Successors: []units.NodeID{followers[1].id, followers[2].id, followers[3].id}})
 	}
 	return c, leader, peer
 }
 
-func TestKnownIssueUnreadyVotersHandOverToAReadyOne(t *testing.T) {
+func TestUnreadyVotersHandOverToAReadyOne(t *testing.T) {
 	c, leader, peer := startClusterWithSlowZone(t)
 	initialTerm := leader.status.Term
 	c.runInput(leader, func() { require.NoError(t, leader.replica.TransferLeadership(peer.id)) })
@@ -48,25 +47,28 @@ func TestKnownIssueUnreadyVotersHandOverToAReadyOne(t *testing.T) {
 			}
 		}
 	}
-	expectedfailure.Run(t, "term after two transfers", func(t require.TestingT) {
-		require.Equal(t, initialTerm+2, peer.status.Term, "term after two transfers")
-	})
+	require.Equal(t, initialTerm+2, peer.status.Term, "term after two transfers")
 }
 
-func TestKnownIssueLeaderWithSlowDiskWaitsForAReadySuccessor(t *testing.T) {
+func TestLeaderWithSlowDiskWaitsForAReadySuccessor(t *testing.T) {
 	c := newSimulatedCluster(t, 1, 3)
 	c.hasConstraints = true
 	for _, node := range c.nodes {
 		c.startProcess(node)
 	}
-	slow, _ := c.waitForConvergence(5 * time.Second)
+	slow, followers := c.waitForConvergence(5 * time.Second)
 	slow.writeDelay = slowWriteDelay
 	expected := slow.status
 	for range 60 {
 		_ = c.proposeEntry(slow) // It refuses once it has resigned.
 		c.runFor(50 * time.Millisecond)
 	}
-	expectedfailure.Run(t, "status without a ready successor", func(t require.TestingT) {
-		require.Equal(t, expected, slow.status, "status without a ready successor")
-	})
+	require.Equal(t, expected, slow.status, "status without a ready successor")
+
+	slow.replica.SetConstraints(Constraints{Successors: []units.NodeID{followers[1].id}})
+	for range 30 {
+		_ = c.proposeEntry(slow)
+		c.runFor(50 * time.Millisecond)
+	}
+	require.True(t, followers[1].status.IsLeader)
 }
