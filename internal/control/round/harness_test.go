@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -26,6 +27,8 @@ type idealSite struct {
 	status              wire.Status
 	reportedAt          units.Instant
 	isCut, isRecharging bool
+	// downlinkCutAt, if nonzero, is the time from which the site receives nothing.
+	downlinkCutAt units.Instant
 	// freeEnergy, if nonzero, is the site's charge above its floors.
 	freeEnergy units.WattHours
 	// isEmpty keeps the site from discharging.
@@ -131,7 +134,8 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	}
 	record := contact.StatusRecord{
 		Site: index, Status: *status, Node: 1,
-		SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now,
+		SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: cmp.Or(f.sites[index].downlinkCutAt, f.now),
+		ReceivedAt: f.now,
 	}
 	f.outbox.publishRecord(f.Contacts, record)
 }
@@ -172,6 +176,9 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 	for _, site := range f.Apply(f.index, f.term, command, f.now).Updated {
 		if envelope, exists := f.State.GetEnvelope(1, site); exists {
 			f.outbox.RecordEnvelope(site, envelope.Version, f.now)
+			if f.sites[site].downlinkCutAt != 0 {
+				continue
+			}
 			f.sendStatus(site, func(status *wire.Status) {
 				status.Version, status.LeaseSequence = envelope.Version, envelope.Anchor.Sequence
 				status.Held = envelope.Floors.Total()
