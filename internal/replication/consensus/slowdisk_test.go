@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 // newFileSystem returns the real file system, with each sync of a file's data delayed by syncDelay and by syncMutex.
@@ -36,6 +39,7 @@ func TestVoterAppliesEntriesWhileItsDiskIsBlocked(t *testing.T) {
 func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
 	c := startCluster(t, 0)
 	slow, _ := c.waitForLeader()
+	slow.group.SetConstraints(replica.Constraints{Successors: []units.NodeID{1, 2, 3}})
 	slow.syncDelay.Store(int64(300 * time.Millisecond))
 	defer slow.syncDelay.Store(0)
 	for startedAt := time.Now(); slow.group.Status().IsLeader; time.Sleep(20 * time.Millisecond) {
