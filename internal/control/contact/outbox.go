@@ -50,13 +50,16 @@ func (e sentEnvelope) isAcknowledgedBy(record *StatusRecord) bool {
 	return !record.Status.Version.Before(e.version) && record.ContactAt >= e.sentAt
 }
 
+// GetAnswerTimeout returns the time in which the site must answer an envelope, or send a report that is due.
+func (r *StatusRecord) GetAnswerTimeout() time.Duration { return minAnswerTimeout + 2*r.GetRoundTrip() }
+
 // updateDeadline discards the envelopes that the record answers, and returns the time at which the site is overdue.
 func (e *outboxEntry) updateDeadline() units.Instant {
 	record := &e.record
 	if record.Status.Sequence == 0 || record.Disconnected || record.IsOverdue {
 		return noDeadline
 	}
-	timeout := minAnswerTimeout + 2*record.GetRoundTrip()
+	timeout := record.GetAnswerTimeout()
 	deadline := record.ReceivedAt.Add(lease.ReportInterval + timeout)
 	// Later contact ends the wait for an envelope that the site ignored or never got. The site is not on its setpoints,
 	// so this record is overdue.

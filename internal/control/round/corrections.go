@@ -102,13 +102,19 @@ func (l *leader) correctPower(view *View, position int, at time.Duration, option
 		siteCount := max(len(state.inputs), 1)
 		return (candidateCount*len(zone.sites) + siteCount - 1) / siteCount
 	}
-	for {
+	hasOnTop := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.OnTop != 0 })
+	for avoidsRegions := state.hasSuspectDownlink(view.Now); ; {
 		isAll := l.selectSites(view, position, at, countCandidates)
-		options.UsesFirstTierOnly = !isAll
+		if avoidsRegions {
+			state.holdSuspectMembers(view.Now)
+		}
+		// A mere suspicion justifies no later tier, but a target with OnTop is never corrected within the first alone.
+		options.UsesFirstTierOnly = !isAll || avoidsRegions && !hasOnTop
 		isComplete = dispatch.AdjustWithOptions(state.sites, targets, state.setpoints, options)
-		if isComplete || isAll {
+		if isComplete || isAll && !options.UsesFirstTierOnly {
 			break
 		}
+		avoidsRegions = avoidsRegions && !isAll
 		candidateCount = max(candidateCount*candidateGrowthFactor, minCandidateCount)
 	}
 	state.applySetpoints(position, at)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -44,16 +43,12 @@ func runDownlinkCut(t *testing.T, initial, power units.Watts, orderDelay time.Du
 	return offTargetTime
 }
 
-func TestKnownIssueCorrectionsAvoidARegionThatLostAnEnvelope(t *testing.T) {
+func TestCorrectionsAvoidARegionThatLostAnEnvelope(t *testing.T) {
 	offTargetTime := runDownlinkCut(t, 0, 4*units.Megawatt, 500*time.Millisecond)
-	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-		require.Less(t, offTargetTime, time.Second, "time off target")
-	})
+	require.Less(t, offTargetTime, time.Second, "time off target")
 }
 
-func TestKnownIssueEnvelopeAfterADownlinkCutIsNotCounted(t *testing.T) {
+func TestEnvelopeAfterADownlinkCutIsNotCounted(t *testing.T) {
 	offTargetTime := runDownlinkCut(t, 12*units.Megawatt, 11*units.Megawatt, downlinkReportTime-400*time.Millisecond)
-	expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-		require.Less(t, offTargetTime, time.Second, "time off target")
-	})
+	require.Less(t, offTargetTime, time.Second, "time off target")
 }

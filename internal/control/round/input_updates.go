@@ -103,6 +103,9 @@ func (l *leader) applyInputUpdate(view *View, index units.SiteIndex, update *inp
 		}
 	} else {
 		delete(state.ramps, index)
+		if previous.isResponsive {
+			l.recordLostEnvelope(view, index)
+		}
 	}
 	state.setTimetable(index, timetable)
 	if !previous.isResponsive {

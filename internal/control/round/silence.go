@@ -32,6 +32,7 @@ type regionContact struct {
 	cutAt units.Instant
 	// delivered holds the envelopes whose acknowledgements that cut has lost.
 	delivered map[units.SiteIndex]deliveredEnvelope
+	downlink  downlinkEvidence
 }
 
 // recordArrivals takes the statuses of sites into account, also of those that stay in a backlog. It marks all sites of a
@@ -43,6 +44,7 @@ func (s *dispatchState) recordArrivals(view *View, sites []units.SiteIndex) {
 			prefetch.Value(&view.Records[sites[ahead]].ReceivedAt)
 		}
 		region := &s.regions[view.State.Ledger.Rows[index].Region]
+		region.contact.downlink.recordEcho(&view.Records[index])
 		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.lastStatusAt {
 			if region.contact.isCut {
 				s.changed.addAll(region.sites)

@@ -84,14 +84,16 @@ func (r recentRounds) findDeliveredEnvelope(
 }
 
 // findDeliveredEnvelopes returns the delivered envelopes of a region that has just been cut off. It leaves out the
-// sites that were silent before the cut, and those whose power depends on more than their setpoints.
+// sites that were silent before the cut or had lost their downlink, and those whose power depends on more than their
+// setpoints.
 func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[units.SiteIndex]deliveredEnvelope {
 	delivered, cutAt := map[units.SiteIndex]deliveredEnvelope{}, region.contact.cutAt
 	for _, index := range region.sites {
 		record := &view.Records[index]
 		// Most sites have acknowledged their newest envelope, and need no search of the rounds.
 		if cutAt.Sub(record.ReceivedAt) > lease.ReportInterval || l.isProlonged(index) ||
-			!record.Status.Version.Before(l.State.Sites[index].Version) {
+			!record.Status.Version.Before(l.State.Sites[index].Version) ||
+			region.contact.downlink.hasFailedBefore(cutAt, record.GetAnswerTimeout()) {
 			continue
 		}
 		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, cutAt)
