@@ -17,8 +17,13 @@ import (
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
-// maxWaiterCount bounds the changes that a leader has accepted and not yet decided.
-const maxWaiterCount = 1_000
+// A leader refuses a change while this many others are accepted and not yet decided. Lowerings wait for seconds, and
+// must leave room for the changes that protect a reserve. Neither may refuse an order.
+const (
+	maxWaiterCount         = 1_000
+	maxUrgentWaiterCount   = maxWaiterCount * 3 / 2
+	maxDispatchWaiterCount = maxWaiterCount * 2
+)
 
 var errLeadershipLost = errors.New("the leader changed before the change was committed")
 
@@ -116,7 +121,7 @@ func (q *changeQueue) admitChange(submitted *submission) (*waiter, error) {
 	case q.waiters[identity] != nil:
 	case backlogErr != nil:
 		return nil, backlogErr
-	case change.Stop == nil && (len(q.waiters) >= maxWaiterCount && !change.IsDispatch() || len(q.waiters) >= 2*maxWaiterCount):
+	case !q.hasRoomFor(&change):
 		return nil, consensus.ErrOverloaded
 	case !q.plane.CanWriteEntries():
 		return nil, fmt.Errorf("%w: nodes %d are down or run an older version",
@@ -130,6 +135,18 @@ func (q *changeQueue) admitChange(submitted *submission) (*waiter, error) {
 		q.waitingByteCount += submitted.byteCount
 	}
 	return q.waiters[identity], nil
+}
+
+// hasRoomFor reports whether change may join the waiting ones. The caller holds the replica's lock.
+func (q *changeQueue) hasRoomFor(change *fleet.Change) bool {
+	switch count := len(q.waiters); {
+	case change.Stop != nil || count < maxWaiterCount:
+		return true
+	case change.IsDispatch():
+		return count < maxDispatchWaiterCount
+	default:
+		return count < maxUrgentWaiterCount && (isUrgent(change) || q.plane.State.IsReserveRaise(change))
+	}
 }
 
 // deliverResults completes the changes that an entry has decided. The caller holds the replica's lock.

@@ -6,12 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
-func TestKnownIssueWaitingLoweringsRefuseNoRaise(t *testing.T) {
+func TestWaitingLoweringsRefuseNoRaise(t *testing.T) {
 	queue := newLeadingQueue()
 	site := fleet.SiteDefinition{
 		ID: "site", Region: "north", Capacity: 100 * units.KilowattHour, ClientReserve: 20 * units.KilowattHour,
@@ -30,9 +29,7 @@ func TestKnownIssueWaitingLoweringsRefuseNoRaise(t *testing.T) {
 		return err
 	}
 	require.ErrorIs(t, setReserve("lowering", 10), consensus.ErrOverloaded)
-	expectedfailure.Run(t, "temporary raise", func(t require.TestingT) {
-		_, err := queue.queueChange(fleet.Change{Key: "temporary", StartRaise: &fleet.RaiseRequest{}})
-		require.NoError(t, err, "temporary raise")
-		require.NoError(t, setReserve("raise", 30), "raise of a regular reserve")
-	})
+	_, err := queue.queueChange(fleet.Change{Key: "temporary", StartRaise: &fleet.RaiseRequest{}})
+	require.NoError(t, err, "temporary raise")
+	require.NoError(t, setReserve("raise", 30), "raise of a regular reserve")
 }

@@ -200,6 +200,14 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 	return floors
 }
 
+// IsReserveRaise reports whether change sets sites' reserves, and lowers none of them in the present state.
+func (s *State) IsReserveRaise(change *Change) bool {
+	return len(change.SetReserves) > 0 && !slices.ContainsFunc(change.SetReserves, func(update ReserveUpdate) bool {
+		index, exists := s.FindSite(update.Site)
+		return !exists || s.resolveFloors(update, index).isLowering
+	})
+}
+
 // setReserves decides each site by itself, because a lowering needs contact with that site (E5).
 // It returns a refusal only if every site was refused.
 func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, result *Result) *Refusal {

@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-func TestKnownIssueRestartedCenterRenewsLeasesThatAreAboutToEnd(t *testing.T) {
+func TestRestartedCenterRenewsLeasesThatAreAboutToEnd(t *testing.T) {
 	f := newTestFleet(t)
 	f.now = f.now.Add(18 * time.Second)
 	f.Restore(f.State, f.now)
@@ -22,10 +21,8 @@ func TestKnownIssueRestartedCenterRenewsLeasesThatAreAboutToEnd(t *testing.T) {
 	}
 	f.electLeader()
 	f.advanceTime(200 * time.Millisecond)
-	expectedfailure.Run(t, "remaining lease", func(t require.TestingT) {
-		for index := range f.sites {
-			remaining := f.sites[index].status.LeaseEnd.Sub(f.now)
-			require.Greater(t, remaining, lease.ContactDuration, "remaining lease of site %d", index)
-		}
-	})
+	for index := range f.sites {
+		remaining := f.sites[index].status.LeaseEnd.Sub(f.now)
+		require.Greater(t, remaining, lease.ContactDuration, "remaining lease of site %d", index)
+	}
 }
