@@ -18,8 +18,8 @@ A backup that a revocation followed and one that none followed are the same file
   cluster directory, and compares the keys. That needs no flag and no new record, so it covers a6bdb883's data and every client.
   A file of revocations on each voter would have added a write to the apply path, and been lost with the same disks.
 
-Without a log or a disk of any voter, the inputs are the same bytes with and without the revocation. That is in the limits, and
-`TestRestoreWithoutEvidenceAdmitsARevokedKeyAndWarns` asserts the admission and the warning.
+Without a log or a disk of any voter, the inputs are the same bytes with and without the revocation. So
+[every recovery now needs a flag](bugs/credentials/recovery-admits-revoked-key-by-default.md), also in a script.
 The log's index alone was not enough: after a recovery the indexes of the lost entries are used again, so lines now
 state the epoch.
 

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/backup"
@@ -119,8 +117,7 @@ func bindRestore(
 		if err := parseNodeFlags(); err != nil {
 			return err
 		}
-		hasChoice := *trustsSiteKeys || command.Flags().Changed("revoke-site") || len(options.NodeLogs) > 0
-		if !hasChoice && isTerminal(command.ErrOrStderr()) { // A script cannot choose, and must not fail in an outage.
+		if !*trustsSiteKeys && !command.Flags().Changed("revoke-site") && len(options.NodeLogs) == 0 {
 			return errors.New("the data admits site keys that may have been revoked after it was saved: " +
 				"pass --node-log FILE, --revoke-site SITES or --trust-site-keys")
 		}
@@ -152,11 +149,6 @@ func bindRestore(
 		return table.Flush()
 	}
 	return command
-}
-
-func isTerminal(output io.Writer) bool {
-	file, isFile := output.(*os.File)
-	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 // recordKeyChange returns submit, followed by backup.RecordKeyChange beside the profile. Its argument is a site's ID.

@@ -12,7 +12,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestNodeCommandsRefuseTheDirectoryOfAnotherCluster(t *testing.T) {
@@ -29,7 +28,7 @@ func TestNodeCommandsRefuseTheDirectoryOfAnotherCluster(t *testing.T) {
 	require.NoFileExists(t, config.GetNodeFile(directory, 4))
 }
 
-func TestKnownIssueRecoveryNeedsAChoiceOfSiteKeys(t *testing.T) {
+func TestRecoveryNeedsAChoiceOfSiteKeys(t *testing.T) {
 	runRestore := func(flags ...string) error {
 		command := newRestoreCommand()
 		command.SilenceErrors, command.SilenceUsage = true, true
@@ -37,9 +36,7 @@ func TestKnownIssueRecoveryNeedsAChoiceOfSiteKeys(t *testing.T) {
 		command.SetArgs(append(flags, "absent.zip", "--cluster", t.TempDir(), "--voter", "a.example:7410"))
 		return command.Execute()
 	}
-	expectedfailure.Run(t, "--trust-site-keys", func(t require.TestingT) {
-		require.ErrorContains(t, runRestore(), "--trust-site-keys")
-	})
+	require.ErrorContains(t, runRestore(), "--trust-site-keys")
 	for _, flag := range []string{"--trust-site-keys", "--revoke-site=", "--node-log=nodes.log"} {
 		require.ErrorIs(t, runRestore(flag), os.ErrNotExist, flag)
 	}

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"io"
+	"os"
+
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // newProgressBar returns a bar of stepCount steps, which is visible only at a terminal.
@@ -16,4 +20,9 @@ func newProgressBar(command *cobra.Command, stepCount int, description string) *
 		progressbar.OptionShowCount(),
 		progressbar.OptionClearOnFinish(),
 	)
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
 }

@@ -156,10 +156,10 @@ func revokeAfterBackup(t *testing.T) (c *cluster, backupPath string, revoked, ke
 	return c, backupPath, revoked, kept
 }
 
-// restoreWithoutFlags returns all output of a script's command. That command cannot express the test's addresses, so the
+// restoreWithTrustedKeys returns all output of the command. That cannot express the test's addresses, so the
 // nodes that start are those of a second recovery.
-func (c *cluster) restoreWithoutFlags(backupPath string) string {
-	arguments := []string{"cluster", "restore", backupPath, "--cluster", c.directory,
+func (c *cluster) restoreWithTrustedKeys(backupPath string) string {
+	arguments := []string{"cluster", "restore", backupPath, "--cluster", c.directory, "--trust-site-keys",
 		"--voter", "a.example:7410,b.example:7410,c.example:7410"}
 	var output strings.Builder
 	root := &cobra.Command{}
@@ -189,21 +189,21 @@ func TestRestoreRefusesASiteKeyThatWasRevokedThroughTheAPI(t *testing.T) {
 	for _, name := range []string{"node-2", "node-3"} {
 		require.NoError(t, os.Rename(filepath.Join(c.directory, name), filepath.Join(c.directory, name+".old")))
 	}
-	output := c.restoreWithoutFlags(backupPath)
+	output := c.restoreWithTrustedKeys(backupPath)
 	require.Regexp(t, `Revoked by a log +revoked\n`, output)
 	require.Regexp(t, `the log of \S+/node-1/node.yaml is in use or corrupt`, output)
 	c.waitForWelcome(kept, 0)
 	c.requireRevocation(c.dialNode(revoked, 0, wire.NewHello("revoked")))
 }
 
-// docs/limits.md states this limit: without any voter's disk or log, the inputs are the same as without a revocation.
-func TestRestoreWithoutEvidenceAdmitsARevokedKeyAndWarns(t *testing.T) {
+// Without any voter's disk or log, nothing contradicts the operator's statement.
+func TestRestoreWithTrustedKeysAdmitsARevokedKeyAndWarns(t *testing.T) {
 	t.Parallel()
 	c, backupPath, revoked, _ := revokeAfterBackup(t)
 	for index := range voterCount {
 		require.NoError(t, os.RemoveAll(c.loadNode(index).DataDirectory))
 	}
-	output := c.restoreWithoutFlags(backupPath)
+	output := c.restoreWithTrustedKeys(backupPath)
 	require.NotContains(t, output, "Revoked by a log")
 	require.Regexp(t, `admitted with their keys as of control index \d+, even if you revoked`, output)
 	connection := c.waitForWelcome(revoked, 0)

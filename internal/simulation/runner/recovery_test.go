@@ -115,6 +115,7 @@ func (f *recoveryFixture) runRecoveryCommand(expectedCode int, command, path str
 		f.reserveAddress(),
 		"--keep-token",
 		"operator",
+		"--trust-site-keys",
 	)
 }
 

@@ -60,7 +60,7 @@ func measureRecovery(r *timingRun, o *clusterOperator) {
 			for _, name := range []string{"ca.pem", "ca-key.pem", "issued.yaml", "node-1/node.yaml"} {
 				require.NoError(r.t, os.Link(filepath.Join(o.directory, name), filepath.Join(copyDirectory, name)))
 			}
-			r.measureCommand("`cluster "+command+"` for five voters", "cluster "+command+
+			r.measureCommand("`cluster "+command+"` for five voters", "cluster "+command+" --trust-site-keys"+
 				" --cluster recovered --voter a.example:7410,b.example:7410,c.example:7410,d.example:7410,e.example:7410", "Recovery epoch")
 			require.NoError(r.t, os.RemoveAll(copyDirectory))
 		}
