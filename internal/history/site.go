@@ -52,6 +52,8 @@ type Apply struct {
 	Share         units.WattHours `json:"share"`
 	Overlapping   bool            `json:"overlapping,omitempty"`
 	Setpoint      units.Watts     `json:"w,omitempty"`
+	// Saved is nil unless the site keeps earlier floors. The floors above are then higher than those of the envelope.
+	Saved *SavedFloors `json:"saved,omitempty"`
 	// HasMeterLimits is true if the site holds a limit at its grid connection in fallback.
 	HasMeterLimits bool `json:"meter_limits,omitempty"`
 	// HasImportLimit is true if the site holds its import under ImportLimit in fallback.
@@ -69,6 +71,12 @@ type Apply struct {
 	Offline *OfflineTimetable `json:"offline,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
+}
+
+// SavedFloors are the floors of an envelope that its site does not enforce yet (E5).
+type SavedFloors struct {
+	MakerMinimum  units.WattHours `json:"maker"`
+	ClientReserve units.WattHours `json:"client"`
 }
 
 // Fallback is the change from a live lease to the fallback envelope.

@@ -180,6 +180,7 @@ class Checker:
         self.anchor_times = {}
         for site, records in self.history.items():
             version, boot, is_new_boot, anchor_time, anchors = [0, 0], None, True, 0, []
+            previous_reserve = 0
             for record in records:
                 if "boot" in record:
                     boot, is_new_boot, anchor_time = record["boot"]["id"], True, 0
@@ -190,8 +191,13 @@ class Checker:
                     version, is_new_boot = envelope["v"], False
                     writes = self.reserve_writes[site]
                     expected = writes[bisect.bisect_left(writes, (version[1] + 1,)) - 1][1]
+                    # A site that keeps its previous reserve (E5) states the envelope's beside it.
+                    reserve = envelope.get("saved", envelope)["client"]
                     self.require("L1 envelope has the saved reserve",
-                                 envelope["client"] == expected or site in raised and envelope["client"] > expected or
+                                 envelope["client"] in (reserve, max(reserve, previous_reserve)), site, record, previous_reserve)
+                    previous_reserve = envelope["client"]
+                    self.require("L1 envelope has the saved reserve",
+                                 reserve == expected or site in raised and reserve > expected or
                                  any(0 < record["t"] - c["sent_at"] < 30 for c in self.changes if c["kind"] == "call"),
                                  site, record, expected)
                     anchor_time = max(anchor_time, self.readings[site][boot, envelope["anchor"]]["t"])

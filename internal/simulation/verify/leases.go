@@ -43,7 +43,7 @@ func (a *analysis) checkEnvelopes(s *site) {
 		case current.anchoredAt == 0:
 			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot",
 				s.id, current.anchorSequence)
-		case current.MakerMinimum != s.MakerMinimum || !s.allowsClientReserve(saved, current):
+		case !s.hasSavedFloors(saved, previous, *current):
 			a.addViolation(
 				SavedAndOrdered,
 				t,
@@ -260,4 +260,17 @@ func (a *analysis) measureReconnects() {
 			updateWorst(&a.report.Reconnect.BacklogMS, savedAt)
 		}
 	}
+}
+
+// hasSavedFloors reports whether current has the floors of its version. A site that keeps earlier floors must state the
+// saved ones, and enforce exactly the higher of each and the previous one (E5).
+func (s *site) hasSavedFloors(saved []access, previous *state, current state) bool {
+	if stated := current.Saved; stated != nil {
+		if current.MakerMinimum != max(previous.MakerMinimum, stated.MakerMinimum) ||
+			current.ClientReserve != max(previous.ClientReserve, stated.ClientReserve) {
+			return false
+		}
+		current.MakerMinimum, current.ClientReserve = stated.MakerMinimum, stated.ClientReserve
+	}
+	return current.MakerMinimum == s.MakerMinimum && s.allowsClientReserve(saved, &current)
 }

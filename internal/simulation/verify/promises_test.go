@@ -248,6 +248,9 @@ func TestSavedAndOrdered(t *testing.T) {
 			s.envelope.ClientReserve = initialReserve
 			f.advanceTo(5)
 		}},
+		{"previous reserve kept beside a lower one", "", keepReserve(300*kWh, 250*kWh)},
+		{"another reserve kept than the previous one", "P3: not the floors saved", keepReserve(290*kWh, 250*kWh)},
+		{"previous reserve kept beside an unsaved one", "P3: not the floors saved", keepReserve(300*kWh, 240*kWh)},
 		{"saved reserve absent from a read", "P3: not linearizable", func(_ *scriptedFleet, s *scriptedSite) {
 			s.requestReserve(history.Saved, 300*kWh)
 			s.readSite(history.Read{ClientReserve: new(initialReserve)})
@@ -631,5 +634,21 @@ func TestSampleLiesWithinItsStep(t *testing.T) {
 		}
 		actual := new(site).getSampleTimes(packReadings([]reading{produced}).unpack().findReading(1, 1))
 		require.Equal(t, interval{expectedStart, recordedAt}, actual)
+	}
+}
+
+// keepReserve lowers a reserve from 300 to 250 kWh. For 5 s the site enforces kept, and names stated as the saved reserve.
+func keepReserve(kept, stated units.WattHours) func(*scriptedFleet, *scriptedSite) {
+	return func(f *scriptedFleet, s *scriptedSite) {
+		s.requestReserve(history.Saved, 300*kWh)
+		f.advanceTo(5)
+		s.envelope.Saved = &history.SavedFloors{MakerMinimum: s.envelope.MakerMinimum, ClientReserve: stated}
+		f.sendRequest(history.Saved,
+			history.Request{Reserve: &history.ReserveChange{Site: s.id, ClientReserve: 250 * kWh}})
+		s.envelope.ClientReserve = kept
+		s.applyEnvelope()
+		f.advanceTo(10)
+		s.envelope.ClientReserve, s.envelope.Saved = 250*kWh, nil
+		f.advanceTo(20)
 	}
 }

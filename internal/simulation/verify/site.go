@@ -31,6 +31,7 @@ type state struct {
 	Version                            history.Version
 	MakerMinimum, ClientReserve, Share units.WattHours
 	Setpoint, ImportLimit              units.Watts
+	Saved                              *history.SavedFloors
 	// anchorSequence serves only the text of a violation.
 	anchorSequence                                 uint32
 	Overlapping, HasImportLimit, IsIslandLossSaved bool
@@ -44,7 +45,7 @@ func newLeasedState(t units.Instant, apply *history.Apply) state {
 		MakerMinimum: apply.MakerMinimum, ClientReserve: apply.ClientReserve, Share: apply.Share,
 		Overlapping: apply.Overlapping, Setpoint: apply.Setpoint, IsIslandLossSaved: apply.IsIslandLossSaved,
 		HasImportLimit: apply.HasImportLimit, ImportLimit: apply.ImportLimit, IsStop: apply.IsStop,
-		IsOperatorStop: apply.IsOperatorStop,
+		IsOperatorStop: apply.IsOperatorStop, Saved: apply.Saved,
 	}
 }
 
