@@ -39,6 +39,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [escrow-form](escrow-form.md): Why there is one ledger, and why a share outlasts its lease.
 - [ledger-rules](ledger-rules.md): Where the ledger is stricter than the rules.
 - [lowering-evidence](lowering-evidence.md): Proving contact before a reserve is lowered.
+- [lowering-in-flight](lowering-in-flight.md): A lowering that a later term commits in a split.
 - [lowerings-by-effect](lowerings-by-effect.md): Treating any change that weakens a reserve as a lowering.
 - [share-placement](share-placement.md): Choosing the sites that hold the reserve.
 - [deliverable-reserve](deliverable-reserve.md): Counting only energy that reaches the grid.

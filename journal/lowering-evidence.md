@@ -37,7 +37,7 @@ higher token would then pass a new check. Each leader starts from a random value
 - Raising a split threshold is a lowering. Otherwise an operator could define a split away while it lasts.
 - Sites that never connected do not count as silent. Otherwise importing 500 sites would block all lowerings.
 - The 5 s age of evidence is enforced up to the proposal (4 s). Raft cannot bound the time from proposal to commit;
-  the client of such an entry sees `unknown`.
+  the client of such an entry sees `unknown`, and [its sites keep their floors](lowering-in-flight.md).
 
 ## The probe interval in large fleets
 

@@ -32,6 +32,7 @@ func (n *Node) ApplyEntries(entries []Entry) (remaining []Entry, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.recordEvidence(commands)
 	effects := make([]fleet.Effect, len(commands))
 	decodedAt := n.host.ReadClocks().Now
 	n.Lock()

@@ -65,6 +65,10 @@ func (r feedReceiver) DeliverChanges(updated, revoked []units.SiteIndex) {
 	r.gateway.deliverChanges(updated, revoked, r.gateway.GetEnvelope)
 }
 
+func (r feedReceiver) SetKeepsFloors(keepsFloors bool) {
+	r.gateway.Sessions.SetKeepsFloors(keepsFloors)
+}
+
 func (r feedReceiver) RetryAdmissions() { r.gateway.Sessions.RetryAdmissions() }
 
 func (r feedReceiver) GetConnections(site units.SiteIndex) (hasSession, hasSpare bool) {

@@ -124,6 +124,7 @@ func (n *Node) RestoreState(state *fleet.State) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	n.setLeaderTerm(0)
+	n.recordSnapshot(state)
 	n.deliverChanges(nil, state.ListRevokedSites(n.State), nil)
 	n.recordsMutex.Lock()
 	n.Restore(state, n.host.ReadClocks().Now)

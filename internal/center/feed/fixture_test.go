@@ -211,6 +211,7 @@ func (g *testGateway) SendRequest(to units.NodeID, payload []byte) {
 
 func (*testGateway) RequestFlush()       {}
 func (*testGateway) RetryAdmissions()    {}
+func (*testGateway) SetKeepsFloors(bool) {}
 func (g *testGateway) SetView(view View) { g.view = view }
 
 func (g *testGateway) DeliverChanges(updated, revoked []units.SiteIndex) {

@@ -69,6 +69,8 @@ type Header struct {
 	Status    replica.Status
 	Calendar  contact.SavedCalendar
 	SiteCount int
+	// KeepsFloors is the wire.Grant.KeepsFloors of the voter's envelopes.
+	KeepsFloors bool
 }
 
 // Settings is the part of a voter's state that is sent, as JSON, only after it has changed.
@@ -121,6 +123,7 @@ func codeHeader(c *codec.Codec, header *Header) {
 	codec.Int(c, 8, &header.Calendar.HeldStep)
 	codec.Int(c, 9, &header.SiteCount)
 	codec.List(c, 12, &header.Calendar.RecentSteps, contact.MaxRecentStepCount, codeAcceptedStep)
+	codec.Bool(c, 13, &header.KeepsFloors)
 }
 
 func codeAcceptedStep(c *codec.Codec, step *contact.AcceptedStep) {

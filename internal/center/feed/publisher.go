@@ -62,6 +62,20 @@ func (p *Publisher) SetStatus(status replica.Status) {
 	}
 }
 
+// IsCaughtUp returns CaughtUp of the newest status.
+func (p *Publisher) IsCaughtUp() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.header.Status.CaughtUp
+}
+
+// SetKeepsFloors sets Header.KeepsFloors of the following updates.
+func (p *Publisher) SetKeepsFloors(keepsFloors bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.header.KeepsFloors = keepsFloors
+}
+
 // RestoreState ends all streams, because the changes between the previous state and state are unknown.
 func (p *Publisher) RestoreState(state *fleet.State) {
 	p.mutex.Lock()

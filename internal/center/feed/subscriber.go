@@ -36,6 +36,8 @@ type Gateway interface {
 	RequestFlush()
 	// DeliverChanges receives the sites that have a new envelope, and those whose connections must close.
 	DeliverChanges(updated, revoked []units.SiteIndex)
+	// SetKeepsFloors receives Header.KeepsFloors before the envelopes of the same update can be read.
+	SetKeepsFloors(keepsFloors bool)
 	RetryAdmissions()
 	GetConnections(site units.SiteIndex) (hasSession, hasSpare bool)
 	SetView(view View)
@@ -200,6 +202,7 @@ func (s *Subscriber) applyUpdate(now units.Instant, received *update) error {
 	}
 	current.activeAt, s.updatedAt = now, now
 	s.voters.markAvailable(current.voter, received.header.Status, now)
+	s.gateway.SetKeepsFloors(received.header.KeepsFloors)
 	updated, revoked, err := s.Sites.applyUpdate(received)
 	s.gateway.DeliverChanges(updated, revoked)
 	if len(current.settings.Membership.Members) == 0 {

@@ -142,6 +142,7 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 	o, envelope := &s.outbox, &s.outbox.grant.Envelope
 	o.grant.CancelsLapse = s.table.isMajorityStopped.Load()
+	o.grant.KeepsFloors = s.table.keepsFloors.Load()
 	mode := s.selectRenewalMode()
 	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && (s.isReportUnanswered || mode == renewalUnanswered)
 	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || mode == renewalAnswered) {

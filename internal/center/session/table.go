@@ -132,6 +132,8 @@ type Table struct {
 	overloadedUntil atomic.Int64
 	// isMajorityStopped is the value of wire.Grant.CancelsLapse.
 	isMajorityStopped atomic.Bool
+	// keepsFloors is the value of wire.Grant.KeepsFloors.
+	keepsFloors atomic.Bool
 
 	// mutex protects the fields below.
 	mutex             sync.RWMutex
@@ -161,6 +163,9 @@ func (t *Table) getServing() bool {
 	defer t.mutex.RUnlock()
 	return t.isServing
 }
+
+// SetKeepsFloors sets whether the following Grants forbid their sites to lower a floor (E5).
+func (t *Table) SetKeepsFloors(keepsFloors bool) { t.keepsFloors.Store(keepsFloors) }
 
 // SetMajorityStopped makes the following Grants cancel their lapses. No leader then counts on those, and the fleet
 // should stay on its last saved order (D2).

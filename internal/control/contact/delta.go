@@ -155,11 +155,11 @@ func (c *recordCoder) codeEnvelope(record, base *StatusRecord) {
 	codeValue(r, &status.Setpoint, previous.Setpoint)
 }
 
-func (r *StatusRecord) listFlags() [13]*bool {
+func (r *StatusRecord) listFlags() [14]*bool {
 	return [...]*bool{
 		&r.Status.Statement.IsInDoubt, &r.IsOverdue, &r.Disconnected, &r.IsUndated, &r.Meter.IsValid,
 		&r.Status.IsUnmetered, &r.Status.HasSolar, &r.isSpareClosed, &r.Status.TogglesDemandLimit, &r.Status.IsRampless,
-		&r.Status.MayPredateStart, &r.Status.HasAllowance, &r.Status.KeepsAllowance,
+		&r.Status.MayPredateStart, &r.Status.HasAllowance, &r.Status.KeepsAllowance, &r.Status.KeepsFloors,
 	}
 }
 

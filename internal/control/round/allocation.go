@@ -36,6 +36,8 @@ type allocationState struct {
 	sites     []allocator.Site
 	charging  chargingState
 	call      callState
+	// sitesWithKeptFloors is the newest result of listSitesWithKeptFloors.
+	sitesWithKeptFloors []units.SiteIndex
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -48,6 +50,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		return command
 	}
 	state.nextAt = view.Now.Add(allocationInterval)
+	state.sitesWithKeptFloors = l.listSitesWithKeptFloors(view)
 	requirement := view.getRequirement()
 	// During a call, as in a split, the allocator lowers nothing: only the called energy is released (D5).
 	requirement.IsSplit = call != nil || view.FindSplit() != ""
@@ -84,7 +87,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	case needsGoals:
 		state.check = l.startUrgentCheck(view.Now) // The rebalance has requested its lowerings.
 	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0,
-		l.State.HasPendingRecount() && !isRebalancing:
+		l.State.HasPendingRecount() && !isRebalancing, len(state.sitesWithKeptFloors) > 0:
 		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
 		state.check = contactCheck{}
@@ -123,7 +126,8 @@ func (l *leader) planLowerings(
 	switch {
 	case l.State.AwaitsCommitment || requirement.IsSplit:
 		state.check = contactCheck{}
-	case len(l.waitingIncreases) > 0 && (view.Now > state.check.deadline || state.check.probedAt == 0 && l.canProbeOften()),
+	case (len(l.waitingIncreases) > 0 || len(state.sitesWithKeptFloors) > 0) &&
+		(view.Now > state.check.deadline || state.check.probedAt == 0 && l.canProbeOften()),
 		view.Now > state.check.deadline && (isRebalancing || view.Now.Sub(state.checkedAt) > isolatedCheckInterval):
 		state.check, state.checkedAt = l.startUrgentCheck(view.Now), view.Now
 	case view.Now > state.check.deadline:

@@ -74,7 +74,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		round.SuspendsOrders = !tradable.canServeOrders(checkInterval+suspensionTime) ||
 			tradable.sumReadyPower() < min(supply.power, supply.sumReadyPower())
 	}
-	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
+	if command.EvidenceTerm != 0 || round.SuspendsOrders != call.SuspendsOrders {
 		command.Call = round
 	}
 	state.call.sustainedPowers, state.call.suspendedRegions = supply.listSustainedPowers(), nil
@@ -93,19 +93,24 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 }
 
 // planRelease adds the lowerings for the call to command, or works on their contact check (E5).
-// It reports whether the check has passed.
+// It reports whether the check has passed for a release.
 func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Command) bool {
 	state, allowsSplit := &l.allocation, l.State.Standby.AllowsCallInSplit
 	isSplit := view.FindSplit() != ""
 	// The setting lets a call spend shares in a split, and a grant that the site does not hold is none to spend (P4).
 	supply.withdrawsGrants = (supply.call.HasSpent || l.State.Ledger.GetDeficit() > 0) && !isSplit
+	needsRelease := supply.needsRelease()
 	switch age := state.check.getProbeAge(view.Now); {
-	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && isSplit:
+	case !needsRelease && len(state.sitesWithKeptFloors) == 0 || l.State.AwaitsCommitment || !allowsSplit && isSplit:
 		state.check = contactCheck{}
 		return false
 	case view.Now > state.check.deadline:
 		state.check, l.checks.isProbeRequested = l.checks.startCheck(view.Now), true
 	case allowsSplit && age >= splitAnswerTime || l.checks.findSplit(state.check, view) == "":
+		if !needsRelease { // An earlier release is saved, and its sites wait for this evidence.
+			command.EvidenceTerm, state.check = l.term, contactCheck{}
+			break
+		}
 		for index := range supply.sites {
 			if !l.checks.hasAnswered(state.check, &view.Records[index], view.Now) {
 				supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -29,6 +30,8 @@ type Engine struct {
 	recentRounds    recentRounds
 	// previousTermEnd is the time of the last entry before the newest term, if this replica has applied it.
 	previousTermEnd fleet.UnixMilli
+	// evidenceVersion is that of the newest applied entry with the evidence of a contact check.
+	evidenceVersion lease.Version
 	// leader is nil unless this node leads.
 	leader *leader
 	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
@@ -79,6 +82,12 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	for _, site := range effect.Renewed {
 		r.anchorAppliedAt[site] = now
 		r.outages.recordRenewal(now)
+	}
+	if command.HasEvidence() {
+		r.evidenceVersion = r.State.Version
+		if r.leader != nil {
+			r.leader.markChanged(r.leader.allocation.sitesWithKeptFloors...)
+		}
 	}
 	if r.leader != nil {
 		r.leader.handleApplied(command, effect, now)

@@ -75,6 +75,7 @@ func (l *leader) describeInput(view *View, index units.SiteIndex, update *inputU
 		(!input.isResponsive || !isHeldAtZero(&record.Status))
 	if input.isResponsive {
 		l.describeSite(view, index, update)
+		input.hasLapsed = input.hasLapsed || l.needsEnvelopeAfterEvidence(view, index)
 		update.timetable, update.roundTrip = l.restrictSetpoints(index, !previous.isResponsive), record.GetRoundTrip()
 	} else {
 		update.timetable, update.wakeAt = l.countStatement(view, index, input)

@@ -42,7 +42,7 @@ func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Prog
 	switch {
 	case v.Records[site].Status.Version.Before(version) && row.Acknowledged.Version.Before(version):
 		return ProgressSaved
-	case row.HasPendingBase() || row.Acknowledged.Held < row.GetBase():
+	case row.HasPendingBase() || row.Acknowledged.Held < row.GetBase() || v.Records[site].Status.KeepsFloors:
 		return ProgressPending
 	default:
 		return ProgressEnforced

@@ -216,6 +216,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 62, &status.HasAllowance)
 	codec.Bool(c, 63, &status.KeepsAllowance)
 	codec.Uint(c, 64, &status.RampPercent)
+	codec.Bool(c, 70, &status.KeepsFloors)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
@@ -282,6 +283,7 @@ func (m *Grant) code(c *codec.Codec) {
 	codec.Struct(c, 2, &m.Envelope, CodeEnvelope)
 	codec.Bool(c, 3, &m.IsRenewal)
 	codec.Bool(c, 4, &m.CancelsLapse)
+	codec.Bool(c, 5, &m.KeepsFloors)
 }
 
 func (m *Probe) code(c *codec.Codec) {

@@ -163,6 +163,8 @@ type Status struct {
 	// HasAllowance is true if the applied envelope has a lease.Allowance. KeepsAllowance adds that the measured power and
 	// every command that may be running are within it, and that it would outlast a restart (G2).
 	HasAllowance, KeepsAllowance bool
+	// KeepsFloors is true if the site enforces a higher floor than its envelope has, because of Grant.KeepsFloors.
+	KeepsFloors bool
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.
@@ -264,6 +266,8 @@ type Grant struct {
 	IsRenewal bool
 	// CancelsLapse makes the site's newest envelope final, even after its lapse. The node knows that no leader exists.
 	CancelsLapse bool
+	// KeepsFloors lets Envelope lower no floor. The node has no recent evidence that the fleet is not split (E5).
+	KeepsFloors bool
 }
 
 // Probe asks for a Status at once, as evidence of two-way contact (E5).

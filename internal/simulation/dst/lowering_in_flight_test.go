@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/history"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -57,7 +56,7 @@ func (r *deliveryRun) separateVotersAtProposal(change fleet.Change, proposalCoun
 	}
 }
 
-func TestKnownIssueLoweringInFlightWaitsForTheEndOfASplit(t *testing.T) {
+func TestLoweringInFlightWaitsForTheEndOfASplit(t *testing.T) {
 	const outageDuration = 12 * time.Second
 	for _, test := range []struct {
 		name string
@@ -103,9 +102,7 @@ func TestKnownIssueLoweringInFlightWaitsForTheEndOfASplit(t *testing.T) {
 				})
 				require.NoError(t, err, "seed %d", seed)
 			}
-			expectedfailure.Run(t, "floors fell in the split", func(t require.TestingT) {
-				require.Empty(t, violations, "seeds whose floors fell in the split")
-			})
+			require.Empty(t, violations, "seeds whose floors fell in the split")
 		})
 	}
 }

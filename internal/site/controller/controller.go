@@ -53,6 +53,8 @@ type controller struct {
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
+	// floors are those of envelope, unless its Grant has kept higher ones.
+	floors lease.Floors
 	// appliedAt is the time at which envelope was applied.
 	appliedAt units.Instant
 
@@ -109,10 +111,10 @@ func (c *controller) getLeaseGoal(now units.Instant) goal {
 		meter.Demand = lease.NewMeterLimit(c.timetable.getDemands(now).Initial)
 	}
 	return goal{
-		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
+		hasFloor: c.mode != wire.ModeHold, floor: c.floors.Total(),
 		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: meter,
-		floors: c.envelope.Floors, appliedAt: c.appliedAt,
+		floors: c.floors, appliedAt: c.appliedAt,
 		isStop: c.stop == lease.StopOutOfService || c.isStopInDoubt, isStopInDoubt: c.isStopInDoubt,
 		isOperatorStop: c.stop == lease.StopByOperator || c.awaitsAllowance,
 		allowance:      c.envelope.Allowance, allowanceEnd: min(c.allowanceEnd, c.leaseEnd),
@@ -164,7 +166,8 @@ func (c *controller) endLease(now Time) {
 }
 
 // acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
-func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWait time.Duration) {
+func (c *controller) acceptEnvelope(now Time, grant *wire.Grant, receiptWait time.Duration) {
+	envelope := grant.Envelope
 	if envelope.Version == c.envelope.Version {
 		c.timetable.prolongStep(now.Instant, receiptWait)
 	}
@@ -177,7 +180,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		return
 	}
 	// The running command must obey the new floor and lease end before they count as applied.
-	floors, transition, running := envelope.Floors, c.getCommandGoal(now.Instant), c.regulator.command
+	floors, transition, running := c.selectFloors(grant), c.getCommandGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor = max(transition.floor, floors.Total())
 		transition.leaseEnd = min(transition.leaseEnd, leaseEnd)
@@ -192,7 +195,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 	}
 	c.startAllowance(now.Instant, c.reports[index].sentAt, envelope.Allowance)
 	c.mode, c.envelope, c.appliedAt, c.stop = wire.ModeLeased, envelope, now.Instant, envelope.GetStopKind()
-	c.isStopInDoubt = false
+	c.floors, c.isStopInDoubt = floors, false
 	if envelope.IsIslandLossSaved {
 		c.regulator.island.recordSavedLoss(c.reports[index].sentAt)
 	}
@@ -207,6 +210,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 		ClientReserve:     floors.ClientReserve,
 		Share:             floors.Share,
 		Overlapping:       floors.Accounting == lease.Overlapping,
+		Saved:             c.describeSavedFloors(),
 		Setpoint:          envelope.Setpoint,
 		AnchorSequence:    envelope.Anchor.Sequence,
 		Offline:           c.offline.describeTimetable(),
@@ -296,6 +300,7 @@ func (c *controller) getStatus() wire.Status {
 		AwaitsConfirmation: c.timetable.awaitsConfirmation(now), TogglesDemandLimit: true,
 		MayPredateStart: c.stop == lease.StopByOperator && now < r.startMeasuredAt,
 		HasAllowance:    c.envelope.Allowance != nil, KeepsAllowance: c.keepsAllowance,
+		KeepsFloors: c.keepsFloors(),
 	}
 	r.describeDevice(&status)
 	return status

@@ -123,9 +123,9 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Grant:
 		s.session.recordStamp(now, message.Stamp)
-		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope)
+		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope) || s.controller.keepsFloors()
 		if message.Envelope.ClusterID == s.session.clusterID {
-			s.controller.acceptEnvelope(now, message.Envelope, s.session.receiptWait)
+			s.controller.acceptEnvelope(now, message, s.session.receiptWait)
 			if message.CancelsLapse {
 				s.controller.timetable.cancelLapse()
 			}
@@ -271,7 +271,7 @@ func (s *Site) createStatus() wire.Status {
 	status := s.controller.getStatus()
 	status.Sequence, status.Echo, status.ProbeToken = s.statusSequence, s.session.echo, s.session.probeToken
 	if status.Version == s.session.inheritedVersion {
-		status.InheritedFloors = s.controller.envelope.Floors
+		status.InheritedFloors = s.controller.floors
 	}
 	status.Flags |= s.getSpoolFlags()
 	if s.config.IsRenewalOverdue != nil && s.config.IsRenewalOverdue() {
