@@ -259,7 +259,7 @@ doubt is unavoidable, so the threshold rose to 12 steps, and the burst ends belo
 still failed, because no order was saved until 6 s after the pause.
 
 That failure was five split votes in a row, with replicas 200 ms apart: the first campaigns are repeated sooner than an election
-then takes. It is not fixed.
+then takes. It was [fixed later](bugs/replication/split-votes-on-slow-network.md).
 
 The three thresholds then ran the same ten seeds of `three-failures-link`, each seed on a machine of its own.
 

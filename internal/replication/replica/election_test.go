@@ -41,6 +41,23 @@ func TestElectionOnSlowNetwork(t *testing.T) {
 	}
 }
 
+func TestElectionAfterAPauseOfAllDistantVoters(t *testing.T) {
+	const delay = 200 * time.Millisecond
+	for seed := range uint64(40) {
+		c := newSimulatedCluster(t, seed, 3+2*int(seed%2))
+		leader, _ := c.waitForConvergence(2 * time.Second)
+		c.getDelays = func(Message) []time.Duration {
+			return []time.Duration{delay + c.drawDuration(5*time.Millisecond)}
+		}
+		c.runFor(2 * time.Second)
+		c.now = c.now.Add(5 * time.Second)
+		for index := range c.events {
+			c.events[index].at = c.now
+		}
+		c.waitForLeader(leader.status.Term, LeaderTimeout+11*delay)
+	}
+}
+
 func TestUnreadyVoterLeadsOnlyIfTheOtherCannot(t *testing.T) {
 	for seed := range uint64(20) {
 		c := newSimulatedCluster(t, seed, 3)

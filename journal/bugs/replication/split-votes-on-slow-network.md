@@ -6,5 +6,6 @@ ID: n-z-13
 - **Cause.** Campaigns started 40 ms apart and repeated after 150 ms, both less than a message's delay.
 - **Fix.** That of [members-3](slow-disk-prevents-election.md), which also has the cost: a candidate waits for its
   votes, and simultaneous pre-candidates defer to one of them.
-- **Test.** `TestElectionOnSlowNetwork`: all 40 seeds have a serving leader within 3 s of a crash. The original run on real
+- **Test.** `TestElectionOnSlowNetwork`: all 40 seeds have a serving leader within 3 s of a crash, and
+  `TestElectionAfterAPauseOfAllDistantVoters` within 3 s of a pause (at most 2.5 s in 200 seeds). The original run on real
   processes was not repeated.
