@@ -1,0 +1,61 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// runWithSlowSites runs script for a fleet with a commitment, whose affected sites have a round trip of 2.4 s.
+func runWithSlowSites(t *testing.T, script func(*deliveryRun)) {
+	for seed := range uint64(4) {
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+			r := startDeliveryRun(s)
+			s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
+				Commitment: new(r.order.For(time.Hour / 4)), SplitFleetPercent: new(10.0), AllowsCallInSplit: new(false),
+			}})
+			s.runFor(15 * time.Second)
+			for _, h := range r.affected {
+				h.latency = 1200 * time.Millisecond
+			}
+			s.runFor(20 * time.Second)
+			script(r)
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestKnownIssueSlowSitesPassTheContactCheckOfACall(t *testing.T) {
+	var hasSpent []bool
+	runWithSlowSites(t, func(r *deliveryRun) {
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: r.order, Duration: 10 * time.Minute}})
+		r.runFor(15 * time.Second)
+		hasSpent = append(hasSpent, r.findLeader().control.State.Calls.GetActive().HasSpent)
+	})
+	expectedfailure.Run(t, "released shares", func(t require.TestingT) {
+		require.NotContains(t, hasSpent, false, "whether the call has released shares, by seed")
+	})
+}
+
+func TestKnownIssueSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
+	var refusals []string
+	runWithSlowSites(t, func(r *deliveryRun) {
+		update := fleet.ReserveUpdate{Site: r.affected[0].definition.ID, ClientReserve: &fleet.Amount{Percent: 60}}
+		r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{update}})
+		r.runFor(5 * time.Second)
+		update.ClientReserve = &fleet.Amount{Energy: units.KilowattHour}
+		r.submitChange(fleet.Change{SetReserves: []fleet.ReserveUpdate{update}})
+		r.runFor(10 * time.Second)
+		if refusal := r.requests[len(r.requests)-1].result.Refusal; refusal != nil {
+			refusals = append(refusals, refusal.Reason)
+		}
+	})
+	expectedfailure.Run(t, "the fleet is split", func(t require.TestingT) {
+		require.Empty(t, refusals)
+	})
+}
