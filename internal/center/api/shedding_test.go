@@ -3,12 +3,15 @@ package api
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
@@ -69,4 +72,25 @@ func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
 			require.EqualValues(t, requestCount, servedCount.Load(), "%s after the overload", test.path)
 		})
 	}
+}
+
+func TestKnownIssueOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
+	const requestCount = 200
+	const body = `{"reserves": [{"site_id": "a", "expected_reserve_wh": 1000, "client_reserve_wh": 2000}]}`
+	var refusedCount atomic.Int64
+	synctest.Test(t, func(*testing.T) {
+		shedder := newLoadShedder(func() bool { return true })
+		for range requestCount {
+			go func() {
+				request := httptest.NewRequest(http.MethodPost, clientReservesPath, strings.NewReader(body))
+				if shedder.admitRequest(request) != nil {
+					refusedCount.Add(1)
+				}
+			}()
+		}
+		time.Sleep(requestTimeout)
+	})
+	expectedfailure.Run(t, "refused raises", func(t require.TestingT) {
+		require.Zero(t, refusedCount.Load(), "refused raises")
+	})
 }
