@@ -13,6 +13,7 @@ import (
 
 const (
 	// probeTimeout is the time for which a check waits for answers after its first probe, if probes can be repeated.
+	// A site on a slow link has two of its round trips.
 	probeTimeout = 2 * time.Second
 	// reportCycle is the time in which a site gets a Receipt, and echoes it in its next report.
 	reportCycle = 2 * lease.ReportInterval
@@ -113,7 +114,8 @@ func (c *contactChecks) hasFailed(check contactCheck, record *contact.StatusReco
 	if watermark.Sub(check.startedAt) >= staleEvidenceTimeout {
 		return !c.hasAnswered(check, record, watermark)
 	}
-	return watermark >= check.deadline && !c.hasEchoed(check, record)
+	slowLinkMargin := max(2*record.GetRoundTrip()-probeTimeout, 0)
+	return watermark >= check.deadline.Add(slowLinkMargin) && !c.hasEchoed(check, record)
 }
 
 // findSplit describes the split among the sites that have yet to answer check. Only "" permits a lowering.
@@ -172,7 +174,8 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	if l.canProbeOften() {
 		timeout = probeTimeout
 	}
-	l.allocation.check.recordProbe(checks.token, view.Now, timeout)
+	// This check refuses nothing at its deadline. It starts again, and then ignores the answers that are on their way.
+	l.allocation.check.recordProbe(checks.token, view.Now, contact.Timeout)
 	for index := range checks.lowerings {
 		checks.lowerings[index].check.recordProbe(checks.token, view.Now, timeout)
 	}

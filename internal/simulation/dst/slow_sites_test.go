@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -21,7 +20,7 @@ func runWithSlowSites(t *testing.T, script func(*deliveryRun)) {
 			}})
 			s.runFor(15 * time.Second)
 			for _, h := range r.affected {
-				h.latency = 1200 * time.Millisecond
+				h.latency, h.hasFixedLatency = 1200*time.Millisecond, true
 			}
 			s.runFor(20 * time.Second)
 			script(r)
@@ -30,19 +29,17 @@ func runWithSlowSites(t *testing.T, script func(*deliveryRun)) {
 	}
 }
 
-func TestKnownIssueSlowSitesPassTheContactCheckOfACall(t *testing.T) {
+func TestSlowSitesPassTheContactCheckOfACall(t *testing.T) {
 	var hasSpent []bool
 	runWithSlowSites(t, func(r *deliveryRun) {
 		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: r.order, Duration: 10 * time.Minute}})
 		r.runFor(15 * time.Second)
 		hasSpent = append(hasSpent, r.findLeader().control.State.Calls.GetActive().HasSpent)
 	})
-	expectedfailure.Run(t, "released shares", func(t require.TestingT) {
-		require.NotContains(t, hasSpent, false, "whether the call has released shares, by seed")
-	})
+	require.NotContains(t, hasSpent, false, "whether the call has released shares, by seed")
 }
 
-func TestKnownIssueSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
+func TestSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
 	var refusals []string
 	runWithSlowSites(t, func(r *deliveryRun) {
 		update := fleet.ReserveUpdate{Site: r.affected[0].definition.ID, ClientReserve: &fleet.Amount{Percent: 60}}
@@ -55,7 +52,5 @@ func TestKnownIssueSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
 			refusals = append(refusals, refusal.Reason)
 		}
 	})
-	expectedfailure.Run(t, "the fleet is split", func(t require.TestingT) {
-		require.Empty(t, refusals)
-	})
+	require.Empty(t, refusals)
 }
