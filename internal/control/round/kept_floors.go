@@ -9,7 +9,8 @@ import "zephra.example/zephra/internal/protocol/units"
 func (l *leader) listSitesWithKeptFloors(view *View) (sites []units.SiteIndex) {
 	for index := range view.Records {
 		record := &view.Records[index]
-		if record.Status.KeepsFloors && record.IsReachable(view.Now) && !record.Status.Version.Before(l.evidenceVersion) {
+		if record.Status.KeepsFloors && record.IsReachable(view.Now) &&
+			!record.Status.Version.Before(l.evidenceVersion) {
 			sites = append(sites, units.SiteIndex(index))
 		}
 	}

@@ -76,9 +76,14 @@ func (l *leader) copyFor(state *fleet.State) *leader {
 		Engine: &Engine{
 			State: state, outages: l.outages, MinProbeInterval: l.MinProbeInterval, evidenceVersion: l.evidenceVersion,
 		},
-		term: l.term, checks: l.checks, allocation: l.allocation, raises: l.raises, waitingIncreases: l.waitingIncreases,
-		sales: salesState{reservation: l.sales.reservation}, sitePlans: sitePlanState{bySite: l.sitePlans.bySite},
-		callMeters: callMeters{doubt: l.callMeters.doubt},
+		term:             l.term,
+		checks:           l.checks,
+		allocation:       l.allocation,
+		raises:           l.raises,
+		waitingIncreases: l.waitingIncreases,
+		sales:            salesState{reservation: l.sales.reservation},
+		sitePlans:        sitePlanState{bySite: l.sitePlans.bySite},
+		callMeters:       callMeters{doubt: l.callMeters.doubt},
 	}
 	copied.checks.lowerings, copied.checks.isProbeRequested = nil, false
 	return copied

@@ -51,7 +51,11 @@ func (r *deliveryRun) separateVotersAtProposal(change fleet.Change, proposalCoun
 	}
 	for _, h := range r.affected {
 		for _, machine := range r.machines {
-			h.cutUntil[machine.address], machine.cutUntil[h.address] = r.now.Add(deliveryPeriod), r.now.Add(deliveryPeriod)
+			h.cutUntil[machine.address], machine.cutUntil[h.address] = r.now.Add(
+				deliveryPeriod,
+			), r.now.Add(
+				deliveryPeriod,
+			)
 		}
 	}
 }

@@ -16,7 +16,11 @@ func runWithSlowSites(t *testing.T, script func(*deliveryRun)) {
 		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
 			r := startDeliveryRun(s)
 			s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
-				Commitment: new(r.order.For(time.Hour / 4)), SplitFleetPercent: new(10.0), AllowsCallInSplit: new(false),
+				Commitment: new(
+					r.order.For(time.Hour / 4),
+				),
+				SplitFleetPercent: new(10.0),
+				AllowsCallInSplit: new(false),
 			}})
 			s.runFor(15 * time.Second)
 			for _, h := range r.affected {

@@ -123,7 +123,8 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Grant:
 		s.session.recordStamp(now, message.Stamp)
-		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope) || s.controller.keepsFloors()
+		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope) ||
+			s.controller.keepsFloors()
 		if message.Envelope.ClusterID == s.session.clusterID {
 			s.controller.acceptEnvelope(now, message, s.session.receiptWait)
 			if message.CancelsLapse {
