@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -87,6 +88,9 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 	claims := f.Position.GetPlanned()
 	firmOffers := f.sumOffers(f.solveClaims(claims, firm, boundaries...), window.Scope, all)
 	safeOffers := f.sumOffers(f.solveClaims(claims, peakSafe, boundaries...), window.Scope, all)
+	if alone, isOpposed := claims.RemoveOuter(window.Scope, lease.PowerRange{Min: -1, Max: 1}); isOpposed {
+		limitOffers(firmOffers, f.sumOffers(f.solveClaims(alone, firm, boundaries...), window.Scope, all))
+	}
 	for _, side := range []direction{discharge, charge} {
 		f.refineBlock(window, side, firmOffers)
 		for index := range all {
@@ -99,6 +103,17 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 		all[index].Up, all[index].Down = firmOffers[index][discharge], firmOffers[index][charge]
 	}
 	return all[:len(intervals)], all[len(intervals)]
+}
+
+// limitOffers replaces each of offers with its element of limits, if that has less power.
+func limitOffers(offers, limits [][2]Offer) {
+	for index := range offers {
+		for side, limit := range limits[index] {
+			if limit.Power.Abs() < offers[index][side].Power.Abs() {
+				offers[index][side] = limit
+			}
+		}
+	}
 }
 
 // refineBlock replaces the power of the last of offers with the most that AdmitSchedule accepts. The sum over sites

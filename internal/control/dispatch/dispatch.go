@@ -35,8 +35,8 @@ type Site struct {
 	MergedWidth units.Watts
 	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that SplitPooled could add to its pool.
 	IdleHeadroom [2]units.Watts
-	// IsRegionFailed is set if no battery of the region works. Available cannot tell that from silent or empty ones.
-	IsRegionFailed bool
+	// SilentHeadroom is the power by which a silent site that follows its timetable could depart from that.
+	SilentHeadroom lease.PowerRange
 	Pooling        Pooling
 }
 
@@ -68,15 +68,15 @@ type scope struct {
 	ratedPower units.Watts
 	// reach bounds the power that the members can deliver together.
 	reach lease.PowerRange
-	// nettedPower is the power that children cannot reach, and that an opposite OnTop cancels there.
+	// nettedPower is the part of an opposite OnTop that the silent sites of the children deliver.
 	nettedPower units.Watts
 	// hasOffers is set if any member has an Offer, hasPooling if any is in the pool, and hasBands if any has a band.
 	hasOffers, hasPooling, hasBands bool
 	// idleHeadroom sums the IdleHeadroom of the members. needsIdleSites is set once the members lack power without it.
 	idleHeadroom   [2]units.Watts
 	needsIdleSites bool
-	// hasWorkingSite is false if every site of the scope has IsRegionFailed, and hasSite if it has none.
-	hasSite, hasWorkingSite bool
+	// silentHeadroom sums that of the sites, also under the inner targets.
+	silentHeadroom lease.PowerRange
 	// parent is the innermost scope with a target around this one, or nil.
 	parent *scope
 	// children lists the solved scopes that have this one as their parent, if those may deliver for it or its ancestors.
@@ -130,7 +130,7 @@ func solveScopes(
 		s.hasBands = s.hasBands || site.Pooling.Band > 0
 		s.idleHeadroom[Discharge] += site.IdleHeadroom[Discharge]
 		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
-		s.hasSite, s.hasWorkingSite = true, s.hasWorkingSite || !site.IsRegionFailed
+		s.silentHeadroom = s.silentHeadroom.Add(site.SilentHeadroom)
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 		s.reach.Min += site.getPhysical().Min - site.MergedWidth
 		s.reach.Max += site.Available.Max + site.MergedWidth
@@ -252,7 +252,6 @@ func getHeadroom(limits lease.PowerRange, setpoint, sign units.Watts) units.Watt
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
-	s.restoreSustainedRanges(selectHeadrooms)
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
@@ -261,6 +260,10 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	ranges, hasOffers := tiers, s.canUseOffers()
 	if hasOffers {
 		ranges = offerTiers
+	}
+	if hasOffers && len(s.children) > 0 { // The cost of a member's plan is no reason for an inner target to carry.
+		s.useTier((*Site).getSpare, headrooms, selectHeadrooms)
+		s.useTier((*Site).getSustained, headrooms, selectHeadrooms)
 	}
 	for _, getRange := range ranges {
 		useTier(getRange, selectHeadrooms)

@@ -42,12 +42,12 @@ func TestNestedTargetsFollowTheRulesOfTheFleetAndItsRegions(t *testing.T) {
 			},
 			[]units.Watts{100, 20, 15, 15},
 		},
-		"an opposite sale cancels what a feeder lacks, through the sale of its node": {
+		"the other sites deliver an opposite sale in full beside a feeder that lacks power": {
 			[]Target{
 				{Region: feeder, Power: 150}, {Region: node, Power: 170, OnTop: 20, AddsToRegions: true},
 				{Region: -1, Power: 90, OnTop: -80, AddsToRegions: true},
 			},
-			[]units.Watts{100, 20, -15, -15},
+			[]units.Watts{100, 20, -40, -40},
 		},
 		"the fleet's sale reaches a feeder through two orders": {
 			[]Target{

@@ -66,7 +66,7 @@ func (s *scope) addChild(child *scope) {
 	}
 	addReach(&s.reach, lease.PowerRange{}.Extend(s.target.OnTop))
 	addReach(&s.fullReach, bound)
-	s.hasSite, s.hasWorkingSite = s.hasSite || child.hasSite, s.hasWorkingSite || child.hasWorkingSite
+	s.silentHeadroom = s.silentHeadroom.Add(child.silentHeadroom)
 	s.width += child.width
 }
 
@@ -76,9 +76,8 @@ func (s *scope) getCarriedPart(onTop units.Watts) units.Watts {
 	return units.LimitAmount(s.target.Power-s.shortfall-s.reach.Clamp(s.target.Power), onTop)
 }
 
-// getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Its sold power is
-// replaced as far as an opposite OnTop cancels it, because the child then delivers both without that power. A failed
-// child delivers neither.
+// getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Silent sites that are
+// able to deliver its sold power lack it only because they deliver an opposite OnTop, so that part is netted.
 func (s *scope) getUnreachablePower(child *scope) units.Watts {
 	target := &child.target
 	unreachable := target.Power - child.reach.Clamp(target.Power)
@@ -87,10 +86,7 @@ func (s *scope) getUnreachablePower(child *scope) units.Watts {
 	if target.Power < 0 && child.reach.Min > 0 {
 		lapsed = 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
 	}
-	sold := unreachable - lapsed
-	if child.hasSite && !child.hasWorkingSite {
-		sold = 0
-	}
+	sold := child.silentHeadroom.Clamp(unreachable - lapsed)
 	netted := s.netSoldPower(sold)
 	excused := units.LimitAmount(unreachable-netted, missing)
 	s.excusedSales += units.LimitAmount(sold-netted, excused)
@@ -184,16 +180,4 @@ func (s *scope) moveShortfall(child *scope, amount units.Watts, solve func()) {
 	solve()
 	s.shortfall -= amount - child.shortfall
 	child.shortfall, child.carried = child.shortfall+remainder, 0
-}
-
-// restoreSustainedRanges gives OnTop first to those sites of the children that it returns toward their sustained
-// ranges. A child's sale may count on that charge.
-func (s *scope) restoreSustainedRanges(selectHeadrooms selectFunc) {
-	s.useChildren(func(site *Site) lease.PowerRange {
-		limit := site.getSustained().Min
-		if s.shortfall < 0 {
-			limit = site.getSustained().Max
-		}
-		return lease.PowerRange{Min: limit, Max: limit}
-	}, selectHeadrooms)
 }

@@ -30,7 +30,7 @@ func TestRegionsDeliverOnTopOnlyWhatOthersCannot(t *testing.T) {
 	require.Equal(t, []units.Watts{300, 800}, setpoints, "the region returns to its target first")
 }
 
-func TestOnTopFirstRelievesARegionThatCannotSustainItsTarget(t *testing.T) {
+func TestRegionThatCannotSustainItsTargetCarriesNothingThatOthersCan(t *testing.T) {
 	rated := lease.PowerRange{Min: -1000, Max: 1000}
 	sites := []Site{
 		{Region: 0, Available: rated, Sustained: lease.PowerRange{Min: -1000, Max: 100}},
@@ -38,7 +38,7 @@ func TestOnTopFirstRelievesARegionThatCannotSustainItsTarget(t *testing.T) {
 	}
 	setpoints := make([]units.Watts, len(sites))
 	Split(sites, []Target{{Region: 0, Power: 300}, {Region: FleetRegion, Power: -500, OnTop: -800}}, setpoints)
-	require.Equal(t, []units.Watts{100, -600}, setpoints)
+	require.Equal(t, []units.Watts{300, -800}, setpoints)
 }
 
 func TestSlicesMoveOnTopBetweenScopes(t *testing.T) {
@@ -52,13 +52,19 @@ func TestSlicesMoveOnTopBetweenScopes(t *testing.T) {
 	require.EqualValues(t, -300, sites[0].Current)
 }
 
-// Region 0 is empty. At rest it delivers its sale and as much of the fleet's charge, whereas its order lapses.
-func TestRegionNetsItsSaleWithAnOppositeClaimOfTheFleet(t *testing.T) {
-	empty, rated := lease.PowerRange{}, lease.PowerRange{Min: -1000, Max: 1000}
-	sites := []Site{{Region: 0, Available: empty}, {Region: 1, Available: rated, Sustained: rated}}
-	for _, c := range []struct{ optional, onTop, expected units.Watts }{
-		{0, -800, -500}, {0, -200, 0}, {0, 200, 200}, {300, -800, -800}, {100, -800, -600},
+// Region 0 is at rest. Only if it is silent and able to discharge does it deliver its sale and as much of the fleet's
+// charge.
+func TestOtherRegionsDeliverAnOppositeClaimUnlessASilentRegionCarriesIt(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	for _, c := range []struct{ silentHeadroom, optional, onTop, expected units.Watts }{
+		{0, 0, -800, -800}, {0, 0, -200, -200}, {0, 0, 200, 200}, {0, 300, -800, -800}, {0, 100, -800, -800},
+		{500, 0, -800, -500}, {500, 0, -200, 0}, {500, 0, 200, 200}, {500, 300, -800, -800}, {500, 100, -800, -600},
+		{50, 0, -800, -750},
 	} {
+		sites := []Site{
+			{Region: 0, SilentHeadroom: lease.PowerRange{Max: c.silentHeadroom}},
+			{Region: 1, Available: rated, Sustained: rated},
+		}
 		setpoints := make([]units.Watts, len(sites))
 		Split(sites, []Target{
 			{Region: 0, Power: 300, Optional: c.optional},
@@ -68,11 +74,27 @@ func TestRegionNetsItsSaleWithAnOppositeClaimOfTheFleet(t *testing.T) {
 	}
 }
 
+// The plan of region 1 would rather keep its charge.
+func TestRegionKeepsItsOrderWhileOtherSitesCanDepartFromTheirPlans(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{
+		{Region: 0, Available: rated, Sustained: rated, Offer: &Offer{}},
+		{Region: 1, Available: rated, Sustained: rated, Offer: &Offer{}},
+	}
+	setpoints := make([]units.Watts, len(sites))
+	Split(sites, []Target{
+		{Region: 0, Power: -300, Optional: -300},
+		{Region: FleetRegion, Power: 500, OnTop: 800, Optional: -300, AddsToRegions: true},
+	}, setpoints)
+	require.Equal(t, []units.Watts{-300, 800}, setpoints)
+}
+
 // Region 0 is silent at 400, which is its charge order of 100 and 500 of the fleet's sale.
 func TestSilentRegionThatCarriesASaleKeepsItsChargeOrder(t *testing.T) {
 	stated, rated := lease.PowerRange{Min: 400, Max: 400}, lease.PowerRange{Min: -1000, Max: 1000}
 	sites := []Site{
-		{Region: 0, Available: stated, Current: 400}, {Region: 1, Available: rated, Sustained: rated, Current: 300},
+		{Region: 0, Available: stated, Current: 400, SilentHeadroom: lease.PowerRange{Min: -1400, Max: 600}},
+		{Region: 1, Available: rated, Sustained: rated, Current: 300},
 	}
 	setpoints := make([]units.Watts, len(sites))
 	AdjustWithOptions(sites, []Target{

@@ -153,6 +153,7 @@ func (t *transaction) advanceCalendar() {
 	}
 	if t.RecordsClockSteps() {
 		t.splitSignals(steppedAt, step)
+		t.ReachBounds.splitAtStep(steppedAt, t.command.Time)
 		t.shiftEvents(step)
 		t.Calendar.StepCount++
 		if step < 0 {

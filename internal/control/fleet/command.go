@@ -137,6 +137,8 @@ type Command struct {
 	RegionPower []units.Watts
 	// GroupPower holds the parts of RegionPower in the groups with a target, by ascending scope. It needs State.HasGroups.
 	GroupPower []GroupPower
+	// ReachUpdates need State.SavesReachBounds.
+	ReachUpdates []ReachUpdate
 	// SilentCharging is the magnitude of the part of RegionPower with which silent sites charge during a standby call.
 	SilentCharging units.Watts
 	// CallCorrection is the energy, in watt-seconds, that the registers add to the samples of the active calls.
@@ -156,6 +158,7 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
 		len(c.Setpoints) + len(c.Plans) + len(c.Doubts) + len(c.Awards) + len(c.MoveConfirmations) +
+		len(c.ReachUpdates) +
 		len(c.OfflineParts) + len(c.OfflineConfirmations) + len(c.OfflineReleases) + c.Allowances.CountItems()
 	return itemCount == 0 && c.EvidenceTerm == 0 && c.RefillFullPowerTime == 0 && c.EarlierRefill.Deadline == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&

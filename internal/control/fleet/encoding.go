@@ -117,6 +117,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteInts(coder, 91, &c.MoveConfirmations)
 	codec.Struct(coder, 100, &c.Allowances, codeAllowanceRound)
 	codec.List(coder, 110, &c.GroupPower, scopetree.MaxGroupCount, codeGroupPower)
+	codec.List(coder, 111, &c.ReachUpdates, scopetree.MaxRegionCount+scopetree.MaxGroupCount, codeReachUpdate)
 	codec.List(coder, 125, &c.Awards, 2*maxOpenAwardCount, codeAwardUpdate)
 }
 

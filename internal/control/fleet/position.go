@@ -78,7 +78,11 @@ func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
 			claims = append(claims, order.GetClaim())
 		}
 	}
-	return s.Signals.appendClaims(s.appendAwardClaims(claims, at))
+	claims = s.Signals.appendClaims(s.appendAwardClaims(claims, at))
+	for index := range claims {
+		claims[index].Reach = s.ReachBounds.GetReach(claims[index].Scope)
+	}
+	return claims
 }
 
 // ListDisplacements returns what orders and calls have displaced of a schedule, and will, as far as they are kept.

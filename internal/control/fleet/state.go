@@ -182,6 +182,7 @@ type State struct {
 	// SignalHistory holds the values of all signals up to SignalsRecordedUntil, which is zero before cluster version 3.
 	SignalHistory        SignalHistory
 	SignalsRecordedUntil UnixMilli
+	ReachBounds          ReachBounds
 
 	// UnusedRelease is the energy that standby calls have released and left when they ended early, less the raises of
 	// shares since. It is zero once the whole commitment's requirement is met, and before cluster version 4.

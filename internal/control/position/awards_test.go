@@ -36,7 +36,9 @@ func TestAwardAnswersForEachErrorOfItsScopeOnce(t *testing.T) {
 		{"power beyond the carried sale", 0, 10, 50, 65, 0, 5},
 		{"region at its limit", scopetree.Fleet, -500, 50, -100, 50, 0},
 		{"missed value beside a region at its limit", scopetree.Fleet, -500, 50, -100, 0, -50},
-		{"sale that the value cancels", scopetree.Fleet, 150, -50, 100, 0, 0},
+		{"missed value beside a sale beyond the reach", scopetree.Fleet, 150, -50, 100, 0, 50},
+		{"followed value beside a sale beyond the reach", scopetree.Fleet, 150, -50, 100, -50, 0},
+		{"own target beyond the reach", 0, 150, -50, 100, 0, -50},
 		{"region that lacks energy", scopetree.Fleet, -80, 50, 0, 50, 0},
 		{"region that carries the value", scopetree.Fleet, -80, 50, -30, 0, 0},
 		{"region that charges against its sale", scopetree.Fleet, 20, 50, -70, 50, -70},
@@ -51,4 +53,23 @@ func TestBackdatedStepOfCarriedPowerLeavesNoError(t *testing.T) {
 	deviation := measureDeviation(0, 10, -50, 40, 20)
 	assert.EqualValues(t, 30, deviation.ComputeError(0, 0))
 	assert.Zero(t, deviation.ComputeError(-60, -40))
+}
+
+// Region 0 reaches 100 W, and its target is the signal of its award.
+func TestSignalThatCarriedPowerAbsorbsIsAnError(t *testing.T) {
+	for _, test := range []struct {
+		name                                               string
+		signal, onTop, regionalPower, otherPower, expected units.Watts
+	}{
+		{"discharge at the limit", 30, 500, 100, 200, -30},
+		{"charge at the limit", -30, 500, 100, 200, 30},
+		{"discharge that reaches the limit", 30, 280, 100, 200, -10},
+		{"discharge below the limit", 30, 250, 80, 200, 0},
+		{"charge below the limit", -30, 250, 20, 200, 0},
+		{"outer claim that dispatch withholds", 30, 500, 30, 0, 0},
+	} {
+		deviation := measureDeviation(0, test.signal, test.onTop, test.regionalPower, test.otherPower)
+		deviation.AbsorbedSignal = deviation.ComputeAbsorbedSignal(test.signal)
+		assert.Equal(t, test.expected, deviation.ComputeError(0, 0), test.name)
+	}
 }

@@ -35,8 +35,8 @@ func ComputeSettledPowers(active []Claim, delivered Powers) Powers {
 }
 
 // ComputeOwnParts returns, for each zone, the part of the delivered power or energy that serves the claims of exactly
-// its scope. The rest is the fleet's. getDue returns what an element of active asks for, in the same unit. A claim
-// whose scope has no zone gets nothing.
+// its scope. The rest is the fleet's. getDue returns what an element of active asks for, in the same unit, which is also
+// that of each Reach. A claim whose scope has no zone gets nothing.
 //
 // A scope's claims can land on any of its sites. As far as they lack it, they get what an inner scope delivers beyond
 // its claims. Calls and schedules then also get that of the inner orders and signals, which they outrank (D1).
@@ -60,6 +60,7 @@ type claimNode[T ~int64] struct {
 	own, total claimSum[T]
 	order      T
 	hasOrder   bool
+	reach      Reach
 	// delivered includes the children, which ascend by scope.
 	delivered T
 	children  []*claimNode[T]
@@ -81,7 +82,7 @@ func buildClaimTree[T ~int64](served []Claim, delivered scopetree.Amounts[T]) ma
 		} else if claim.Kind == KindOrder {
 			node.order, node.hasOrder = sum.due, true
 		}
-		node.own, node.total = node.own.add(sum), node.total.add(sum)
+		node.own, node.total, node.reach = node.own.add(sum), node.total.add(sum), claim.Reach
 	}
 	for zone, amount := range delivered.ByZone {
 		node, _ := scopetree.FindEnclosing(nodes, delivered.GetScope(zone))
@@ -177,14 +178,30 @@ func (n *claimNode[T]) listChildParts(claims claimSum[T], rules divisionRules) [
 	return kept
 }
 
+// getReachableDue returns the part of total.due that the node's batteries are able to deliver. Only an order makes up
+// for what the children cannot.
+func (n *claimNode[T]) getReachableDue() T {
+	due := n.total.due
+	if !n.hasOrder {
+		for _, child := range n.children {
+			due -= child.total.due - child.getReachableDue()
+		}
+	}
+	return T(n.reach.LimitPower(units.Watts(due)))
+}
+
 // takeFromChildren moves each element of kept toward getMinimum, until the rest of the delivery reaches due in the
-// direction of sign.
+// direction of sign. No child gets power against sign that its batteries are unable to deliver.
 func (n *claimNode[T]) takeFromChildren(kept []T, getMinimum func(*claimNode[T]) T, due, sign T) {
 	surpluses := make([]T, len(kept))
 	due -= n.delivered
 	for index, child := range n.children {
 		due += kept[index]
-		surpluses[index] = max(sign*(kept[index]-getMinimum(child)), 0)
+		minimum := getMinimum(child)
+		if reachable := child.getReachableDue(); sign*minimum < 0 && reachable != child.total.due {
+			minimum = units.LimitAmount(minimum, reachable)
+		}
+		surpluses[index] = max(sign*(kept[index]-minimum), 0)
 	}
 	units.ReduceProportionally(surpluses, sign*due)
 	for index, surplus := range surpluses {

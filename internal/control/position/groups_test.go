@@ -45,3 +45,15 @@ func TestNestedScopesGetTheirOwnPower(t *testing.T) {
 		assert.Equal(t, test.expected, ComputeSettledPowers(append(orders, test.other), delivered).ByZone, name)
 	}
 }
+
+// The feeder is stopped, and the rest of its node delivers the node's sale. The fleet's order makes up for the feeder.
+func TestNoScopeGetsThePowerThatAnInnerOneCannotDeliver(t *testing.T) {
+	claims := []Claim{
+		{Kind: KindSchedule, ID: 1, Scope: feeder, Power: 180, Reach: Reach{IsBounded: true}},
+		{Kind: KindSchedule, ID: 2, Scope: node, Power: 100},
+		{Kind: KindOrder, Scope: scopetree.Fleet, Power: 400}, {Kind: KindSignal, Scope: scopetree.Fleet, Power: -200},
+	}
+	partition := scopetree.Partition{RegionCount: 1}.Add(node, feeder)
+	delivered := Powers{Partition: partition, ByZone: []units.Watts{100, 100, 0}}
+	assert.Equal(t, []units.Watts{0, 100, 0}, ComputeSettledPowers(claims, delivered).ByZone)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -66,6 +67,23 @@ type Claim struct {
 	// OverridesAt, unless zero, is the time from which a refill or a raised commitment charges against every trade.
 	OverridesAt units.UnixMilli
 	Capacity    Capacity
+	Reach       Reach
+}
+
+// Reach bounds what dispatch could have had the batteries of a claim's scope deliver for its target. Opposite power
+// that they carry for an outer claim counts for their own trades only up to that bound (G1). It includes zero.
+type Reach struct {
+	lease.PowerRange
+	// IsBounded is false if the batteries can deliver their target.
+	IsBounded bool
+}
+
+// LimitPower returns the part of power that is within r.
+func (r Reach) LimitPower(power units.Watts) units.Watts {
+	if !r.IsBounded {
+		return power
+	}
+	return r.Clamp(power)
 }
 
 // IsFirm reports whether the claim may spend the energy that schedules have sold (D4).

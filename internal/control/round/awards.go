@@ -134,6 +134,10 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	displacer := position.FindDisplacer(served, claim)
 	if displacer == nil && dispatch.FindTarget(interval.Targets, claim.Scope) != nil {
 		sample.deviation = l.dispatch.measureAwardDeviation(claim.Scope, l.dispatch.sumPower)
+		counted := l.dispatch.measureAwardDeviation(claim.Scope, func(scope int) units.Watts {
+			return l.dispatch.sumCountedPower(scope, l.dispatch.getNow())
+		})
+		sample.deviation.AbsorbedSignal = counted.ComputeAbsorbedSignal(held.Signal)
 		sample.silentDoubt = l.dispatch.sumSilentDoubt(claim.Scope)
 		sample.errorFraction = float64(own.Up+own.Down) / float64(held.Up+held.Down)
 		sample.error, sample.moved = sample.computeError(0, 0), own.Signal+own.Restoration

@@ -104,6 +104,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	}
 	l.correctTimetables(view, dispatch.Options{IsExact: isSmallChange, ReturnsOnTop: hasMovedSite})
 	l.updateBandedPowers(view.Now)
+	l.planReachBounds(filter, command)
 	unsaved := l.saveTimetables(view, state.listMembers(state.unsaved), hasNewRequest, command)
 	l.saveLapses(view, unsaved, hasNewRequest, command)
 	clear(state.unsaved)

@@ -71,14 +71,13 @@ func (l *leader) describeInput(view *View, index units.SiteIndex, update *inputU
 		isResponsive: row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased &&
 			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
 	}
-	input.mayWork = row.State != escrow.Retired && row.Service != escrow.OutOfService && !row.IsBlocked &&
-		(!input.isResponsive || !isHeldAtZero(&record.Status))
 	if input.isResponsive {
 		l.describeSite(view, index, update)
 		input.hasLapsed = input.hasLapsed || l.needsEnvelopeAfterEvidence(view, index)
 		update.timetable, update.roundTrip = l.restrictSetpoints(index, !previous.isResponsive), record.GetRoundTrip()
 	} else {
 		update.timetable, update.wakeAt = l.countStatement(view, index, input)
+		input.SilentHeadroom = l.computeSilentHeadroom(view, index, input.power)
 	}
 	update.isTimeDependent = !input.isResponsive || input.forcedPower != 0 || isContactEnding(record, view.Now)
 }

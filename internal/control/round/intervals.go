@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -60,12 +61,17 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 		position, previousPosition := findInterval(state.intervals, at), findInterval(previous, at)
 		interval := &state.intervals[position]
 		isChanged := !slices.Equal(previous[previousPosition].Targets, interval.Targets)
+		var isCarrying []bool
+		if isChanged && at == interval.Start.GetOffset() {
+			isCarrying = state.markCarryingZones(interval.Targets, at)
+		}
 		for index, zone := range state.zones {
-			isFirst := isChanged && !isReplanned[index] &&
-				dispatch.IsScopeAffected(zone.scope, previous[previousPosition].Targets, interval.Targets)
+			returnsOnTop := isCarrying != nil && isCarrying[index]
+			isFirst := isChanged && !isReplanned[index] && (returnsOnTop ||
+				dispatch.IsScopeAffected(zone.scope, previous[previousPosition].Targets, interval.Targets))
 			isReplanned[index] = isReplanned[index] || isFirst
 			needsSplit[index] = isReplanned[index] && at == interval.Start.GetOffset() &&
-				state.startsTarget(zone.scope, position)
+				(returnsOnTop || state.startsTarget(zone.scope, position))
 			if isFirst && !needsSplit[index] { // A change that the timetables hold has been withdrawn.
 				for _, site := range zone.sites {
 					state.setPower(site, at, state.inputs[site].timetable.GetPower(at-1))
@@ -90,6 +96,33 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 		at = min(getIntervalEnd(state.intervals, position), getIntervalEnd(previous, previousPosition))
 	}
 	return isComplete
+}
+
+// markCarryingZones marks the zones whose inner target departs, at the offset at, in the direction of an OnTop around
+// it. They return to their targets as far as the other sites can take a changed OnTop. It returns nil if there is none.
+func (s *dispatchState) markCarryingZones(targets []dispatch.Target, at time.Duration) (isCarrying []bool) {
+	parents := dispatch.ListParents(targets)
+	for position := range targets {
+		var onTop lease.PowerRange
+		for outer := parents[position]; outer != dispatch.NoParent; outer = parents[outer] {
+			onTop = onTop.Extend(targets[outer].OnTop)
+		}
+		own := &targets[position]
+		if onTop == (lease.PowerRange{}) {
+			continue
+		}
+		carried := s.sumCountedPower(own.Region, at) - s.sumReach(own.Region).Clamp(own.Power)
+		if onTop.Clamp(carried).Abs() <= units.Watts(dispatch.ComputeTolerance(own.Power, s.sumRatedPower(own.Region))) {
+			continue
+		}
+		if isCarrying == nil {
+			isCarrying = make([]bool, len(s.zones))
+		}
+		for index, zone := range s.zones {
+			isCarrying[index] = isCarrying[index] || scopetree.Contains(own.Region, zone.scope)
+		}
+	}
+	return isCarrying
 }
 
 // removeSteps removes the steps of a zone's sites at the offset at, where no interval starts any longer. They made up

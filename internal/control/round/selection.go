@@ -23,6 +23,8 @@ type selection struct {
 // unsoldRanges holds, by site, the ranges that withholdSoldEnergy has left in one interval.
 type unsoldRanges struct {
 	ranges []lease.PowerRange
+	// reachChanges holds, by the scope of each zone, its summed ranges less the sum before the withholding.
+	reachChanges map[int]lease.PowerRange
 	// The ranges hold for these targets and this reservation, until the end of a whole second.
 	targets     []dispatch.Target
 	reservation *capability.Reservation
@@ -76,18 +78,35 @@ func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
 	state, intervals := &l.dispatch, l.dispatch.intervals
 	state.selectFleet()
 	l.describeMembers(position, at)
+	before := state.sumAvailableByZone()
 	l.withholdSoldEnergy(view, intervals[position])
+	reachChanges := map[int]lease.PowerRange{}
+	for zone, after := range state.sumAvailableByZone() {
+		change := lease.PowerRange{Min: after.Min - before[zone].Min, Max: after.Max - before[zone].Max}
+		reachChanges[state.zones[zone].scope] = change
+	}
 	ranges := state.unsold[position].ranges[:0]
 	for index := range state.sites {
 		ranges = append(ranges, state.sites[index].Available)
 	}
 	state.unsold[position] = unsoldRanges{
-		ranges:      ranges,
-		targets:     intervals[position].Targets,
-		reservation: l.sales.reservation,
-		second:      view.Time.Unix(),
+		ranges:       ranges,
+		reachChanges: reachChanges,
+		targets:      intervals[position].Targets,
+		reservation:  l.sales.reservation,
+		second:       view.Time.Unix(),
 	}
 	state.resizeSetpoints()
+}
+
+// sumAvailableByZone needs a selection of the whole fleet.
+func (s *dispatchState) sumAvailableByZone() []lease.PowerRange {
+	sums := make([]lease.PowerRange, len(s.zones))
+	for index := range s.sites {
+		sum := &sums[s.inputs[index].zone.index]
+		*sum = sum.Add(s.sites[index].Available)
+	}
+	return sums
 }
 
 func (s *selection) resizeSetpoints() {
@@ -112,7 +131,6 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 			index, site := state.members[member], &state.sites[member]
 			l.describeSiteAt(index, position, at, site)
 			state.rotation.describePooling(index, &site.Pooling)
-			site.IsRegionFailed = state.inputs[index].zone.workingCount == 0
 		}
 	})
 }
@@ -120,18 +138,21 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 // appendOtherSites appends one fixed element for each zone's sites that are no members.
 func (s *dispatchState) appendOtherSites(at time.Duration) {
 	for _, zone := range s.zones {
-		s.sites = append(s.sites, dispatch.Site{Current: zone.timetable.getPower(at), MergedWidth: zone.width})
+		s.sites = append(s.sites, dispatch.Site{
+			Current: zone.timetable.getPower(at), MergedWidth: zone.width, SilentHeadroom: zone.silentHeadroom,
+		})
 	}
 	others := s.sites[len(s.members):]
 	for member, index := range s.members {
 		site, input := &s.sites[member], &s.inputs[index]
 		others[input.zone.index].Current -= input.timetable.GetPower(at)
+		others[input.zone.index].SilentHeadroom.Min -= input.SilentHeadroom.Min
+		others[input.zone.index].SilentHeadroom.Max -= input.SilentHeadroom.Max
 		others[input.zone.index].MergedWidth -= site.Available.Max - site.Available.Min
 	}
 	for index, other := range others {
 		others[index] = newFixedSite(s.zones[index].scope, other.Current)
-		others[index].MergedWidth = other.MergedWidth
-		others[index].IsRegionFailed = s.zones[index].workingCount == 0
+		others[index].MergedWidth, others[index].SilentHeadroom = other.MergedWidth, other.SilentHeadroom
 	}
 }
 

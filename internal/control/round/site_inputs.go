@@ -51,8 +51,6 @@ type siteInput struct {
 	isResponsive, isSlow, hasLapsed, isRamping bool
 	// togglesDemandLimit is set if an envelope can tell the site when to suspend or restore its demand limit.
 	togglesDemandLimit bool
-	// mayWork is false for a site that is not in service, and for a responsive one whose battery is held at zero.
-	mayWork bool
 }
 
 // sitePolicy holds the conditions of all inputs that a new order must not find outdated.
@@ -62,6 +60,8 @@ type sitePolicy struct {
 	chargesUnderFleetOrder bool
 	// ignoresUnprovenPower is set if the active calls would otherwise depend on siteInput.unprovenPower.
 	ignoresUnprovenPower bool
+	// hasOfflineFleetSchedule is set while an open schedule of the fleet continues without contact.
+	hasOfflineFleetSchedule bool
 }
 
 func (s *dispatchState) growRegions(count int) {
@@ -81,6 +81,9 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 		chargesUnderFleetOrder: dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion) != nil &&
 			slices.ContainsFunc(l.allocation.charging.effects, hasEffect),
 		ignoresUnprovenPower: l.needsUnprovenPower(view),
+		hasOfflineFleetSchedule: slices.ContainsFunc(l.State.Schedules.Open, func(schedule fleet.Schedule) bool {
+			return schedule.Scope == dispatch.FleetRegion && schedule.OfflineDuration > 0
+		}),
 	}
 	if policy != state.policy {
 		state.policy = policy
@@ -205,6 +208,7 @@ func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Dur
 	current := input.timetable.GetPower(at)
 	if !input.isResponsive || at >= input.fixedFrom {
 		*site = newFixedSite(input.Region, current)
+		site.SilentHeadroom = input.SilentHeadroom
 		return
 	}
 	*site = input.Site

@@ -27,8 +27,8 @@ type zoneState struct {
 	step units.Watts
 	// rotatedPower is the power under a target at the newest rotation.
 	rotatedPower units.Watts
-	// workingCount is the number of sites with mayWork.
-	workingCount int
+	// silentHeadroom sums that of the inputs.
+	silentHeadroom lease.PowerRange
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
@@ -42,10 +42,9 @@ func (z *zoneState) add(input *siteInput, sign units.Watts) {
 	z.ratedPower += sign * input.ratedPower
 	z.unprovenPower += sign * input.unprovenPower
 	z.width += sign * (input.Available.Max - input.Available.Min)
-	if input.mayWork {
-		z.workingCount += int(sign)
-	}
 	if !input.isResponsive {
+		z.silentHeadroom.Min += sign * input.SilentHeadroom.Min
+		z.silentHeadroom.Max += sign * input.SilentHeadroom.Max
 		z.silentCharging += sign * max(-input.power, 0)
 		z.silentDischarging += sign * max(input.power, 0)
 	}

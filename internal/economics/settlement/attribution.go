@@ -130,6 +130,9 @@ func separateScopes(calls []claim, scopes map[int][]claim, segment Period, meter
 	claims := slices.Concat(calls, slices.Concat(slices.Collect(maps.Values(scopes))...))
 	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
 	active := convertClaims(claims)
+	for index := range active {
+		active[index].Reach = claims[index].span.getReachEnergy(segment)
+	}
 	own = position.ComputeOwnParts(active, getDue, metered)
 	carried := slices.DeleteFunc(slices.Concat(calls, scopes[dispatch.FleetRegion]), claim.isOrder)
 	position.LimitCarriedParts(

@@ -84,7 +84,7 @@ func unpackSpans(data []byte) (spans []Span, _ error) {
 		}
 		start := end + fleet.UnixMilli(distance)
 		end = start + fleet.UnixMilli(max(length, -length))
-		spans = append(spans, Span{Period{start, end}, units.Watts(power), length < 0})
+		spans = append(spans, Span{Period: Period{start, end}, Power: units.Watts(power), IsOverrun: length < 0})
 	}
 	return spans, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -105,7 +106,7 @@ type intervalLines map[fleet.UnixMilli][]Line
 
 // addTrades adds a line that is not metered for each trade and interval of period that has none.
 // After a clock step back, it adds the later passes of a trade to its line.
-func (l intervalLines) addTrades(trades []Trade, period Period) {
+func (l intervalLines) addTrades(inputs *Inputs, period Period) {
 	type lineKey struct {
 		start fleet.UnixMilli
 		kind  Kind
@@ -119,8 +120,8 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 			indexes[key], storedRuns[key] = index, storedRun{lines[index].Pass, lines[index].RunNumber}
 		}
 	}
-	for index := range trades {
-		trade := &trades[index]
+	for index := range inputs.Trades {
+		trade := &inputs.Trades[index]
 		extent := trade.getExtent().intersect(period)
 		if extent.isEmpty() {
 			continue
@@ -137,6 +138,7 @@ func (l intervalLines) addTrades(trades []Trade, period Period) {
 				line.Spans[index].Period = span.intersect(interval)
 				line.Requested += span.getRequested(line.Spans[index].Period)
 			}
+			line.Spans = inputs.AddReach(&line.Trade)
 			switch lineIndex, exists := indexes[key]; {
 			case len(line.Spans) == 0:
 			case exists:
@@ -164,6 +166,12 @@ func sumPasses(earlier, later Line) Line {
 			if span.IsOverrun == total.IsOverrun {
 				total.Power += span.Power
 			}
+			reachable := span.Reach.LimitPower(span.Power)
+			total.Reach.PowerRange = total.Reach.Add(span.Reach.Extend(reachable))
+			total.Reach.IsBounded = total.Reach.IsBounded || span.Reach.IsBounded
+		}
+		if !total.Reach.IsBounded {
+			total.Reach = position.Reach{}
 		}
 		sum.Spans = append(sum.Spans, total)
 	}
@@ -197,7 +205,7 @@ func (s *Service) loadLines(ctx context.Context, inputs *Inputs, period Period) 
 	if err := cmp.Or(scanErr, err); err != nil {
 		return nil, err
 	}
-	lines.addTrades(inputs.Trades, Period{period.Start, min(period.End, inputs.Horizon)})
+	lines.addTrades(inputs, Period{period.Start, min(period.End, inputs.Horizon)})
 	return lines, nil
 }
 

@@ -244,7 +244,8 @@ func TestLargestLinesOfAnUpgradeFitInOneRecord(t *testing.T) {
 	signal := Line{Version: formatVersion, Trade: Trade{Kind: KindSignal}}
 	for index := range fleet.UnixMilli(4_400) {
 		period := Period{tradeStart + 68*index, tradeStart + 68*index + 67}
-		signal.Spans = append(signal.Spans, Span{period, -50_000_000 + units.Watts(index), index == 1})
+		power := -50_000_000 + units.Watts(index)
+		signal.Spans = append(signal.Spans, Span{Period: period, Power: power, IsOverrun: index == 1})
 		if index%2 == 0 {
 			signal.Applied = append(signal.Applied, period)
 		}

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -46,6 +47,8 @@ type Span struct {
 	Power units.Watts
 	// IsOverrun marks the time for which a call runs past its duration. It requests no further energy.
 	IsOverrun bool `json:",omitempty"`
+	// Reach is that of the trade's scope. A Line has it, so that metering it again gives the same result.
+	Reach position.Reach `json:",omitzero"`
 }
 
 // getEnergy returns the energy of the span's power in period. The results for adjacent periods add up exactly.
@@ -118,6 +121,8 @@ type Inputs struct {
 	Repeated Period
 	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
+	// reachBounds holds the bounds of each scope, by ascending start.
+	reachBounds map[int][]fleet.ReachBound
 	// Sites is indexed like the ledger.
 	Sites        []Site
 	Regions      []string
@@ -142,6 +147,7 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		ClosedMonths:   state.ClosedMonths,
 		IsUpgrading:    state.IsUpgrading(),
 		Trades:         make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
+		reachBounds:    groupReachBounds(state.ReachBounds.ListUntil(now)),
 		RepeatedUntil:  state.Calendar.RepeatedUntil,
 		NewestStepBack: state.Calendar.NewestStepBack,
 	}

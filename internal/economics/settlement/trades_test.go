@@ -21,12 +21,12 @@ func sumRuns(runs []Trade) []Span {
 }
 
 // repeatedSpan is the time that a trade of 1 W passes twice after a step of -10 s at 120 s.
-var repeatedSpan = Span{Period{110_000, 120_000}, 2, false}
+var repeatedSpan = Span{Period: Period{110_000, 120_000}, Power: 2}
 
 // The call runs for 61 s from 100 s on, and calendar time steps at 120 s.
 func TestCallIsSettledOnBothSidesOfAClockStep(t *testing.T) {
 	newSpan := func(startSeconds, endSeconds fleet.UnixMilli, isOverrun bool) Span {
-		return Span{Period{startSeconds * 1000, endSeconds * 1000}, 1, isOverrun}
+		return Span{Period: Period{startSeconds * 1000, endSeconds * 1000}, Power: 1, IsOverrun: isOverrun}
 	}
 	for step, expected := range map[time.Duration][]Span{
 		time.Hour:         {newSpan(100, 120, false), newSpan(3720, 3760, false), newSpan(3760, 3761, true)},
@@ -45,8 +45,10 @@ func TestCallIsSettledOnBothSidesOfAClockStep(t *testing.T) {
 // The order runs for 60 s from 100 s on, and calendar time steps at 120 s.
 func TestOrderIsSettledOnBothSidesOfAStepBack(t *testing.T) {
 	for step, expected := range map[time.Duration][]Span{
-		-10 * time.Second: {{Period{100_000, 110_000}, 1, false}, repeatedSpan, {Period{120_000, 150_000}, 1, false}},
-		-90 * time.Second: {{Period{30_000, 70_000}, 1, false}, {Period{100_000, 120_000}, 1, false}},
+		-10 * time.Second: {
+			{Period: Period{100_000, 110_000}, Power: 1}, repeatedSpan, {Period: Period{120_000, 150_000}, Power: 1},
+		},
+		-90 * time.Second: {{Period: Period{30_000, 70_000}, Power: 1}, {Period: Period{100_000, 120_000}, Power: 1}},
 	} {
 		order := fleet.Order{
 			OrderRequest: fleet.OrderRequest{

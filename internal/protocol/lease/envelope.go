@@ -65,6 +65,11 @@ func (r PowerRange) Extend(power units.Watts) PowerRange {
 	return PowerRange{Min: min(r.Min, power), Max: max(r.Max, power)}
 }
 
+// Add returns the range of the sums of a power in r and one in other.
+func (r PowerRange) Add(other PowerRange) PowerRange {
+	return PowerRange{Min: r.Min + other.Min, Max: r.Max + other.Max}
+}
+
 // Join returns the smallest range that contains r and other.
 func (r PowerRange) Join(other PowerRange) PowerRange { return r.Extend(other.Min).Extend(other.Max) }
 

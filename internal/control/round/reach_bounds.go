@@ -1,0 +1,118 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minReachBoundAge is the time before which a saved bound is not replaced, so that their number stays small.
+const minReachBoundAge = 500 * time.Millisecond
+
+// planReachBounds ends a dispatch round. It saves the reach of each scope that cannot deliver its target beside an
+// opposite claim around it, so that no reader takes that shortfall for carried power (G1). filter may be nil.
+func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
+	bounds, served := &l.State.ReachBounds, l.dispatch.intervals[0].Targets
+	if !l.State.SavesReachBounds() || len(bounds.Open) == 0 && len(served) < 2 && filter == nil {
+		return
+	}
+	claims, targets := l.State.ListActiveClaims(command.Time), served
+	if filter != nil {
+		claims, targets = filter.saved, position.ComputeTargets(filter.saved)
+	}
+	for _, open := range bounds.Open {
+		if dispatch.FindTarget(targets, open.Scope) == nil {
+			command.ReachUpdates = append(command.ReachUpdates, fleet.ReachUpdate{Scope: open.Scope})
+		}
+	}
+	for index, parent := range dispatch.ListParents(targets) {
+		target := &targets[index]
+		open, isOpposed := bounds.FindOpen(target.Region), isOpposedByOuterClaim(targets, index, parent, claims)
+		if open == nil && !isOpposed || open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
+			continue
+		}
+		reach := l.computeOwnReach(target, claims)
+		tolerance := units.Watts(dispatch.ComputeTolerance(target.Power, l.dispatch.sumRatedPower(target.Region)))
+		if (bounds.GetReach(target.Region).LimitPower(target.Power) - reach.Clamp(target.Power)).Abs() <= tolerance {
+			continue
+		}
+		update := fleet.ReachUpdate{Scope: target.Region}
+		if isOpposed && (target.Power-reach.Clamp(target.Power)).Abs() > tolerance {
+			update.Reach = position.Reach{PowerRange: reach, IsBounded: true}
+		}
+		command.ReachUpdates = append(command.ReachUpdates, update)
+	}
+}
+
+// isOpposedByOuterClaim reports whether a claim that inner targets may carry runs against the target at index.
+func isOpposedByOuterClaim(targets []dispatch.Target, index, parent int, claims []position.Claim) bool {
+	if parent == dispatch.NoParent {
+		return false
+	}
+	target, outer := &targets[index], targets[parent].Region
+	// The round's own requests are missing from claims, but not from OnTop.
+	return units.LimitAmount(-targets[parent].OnTop, target.Power) != 0 ||
+		slices.ContainsFunc(claims, func(claim position.Claim) bool {
+			return claim.Kind != position.KindOrder && units.LimitAmount(-claim.Power, target.Power) != 0 &&
+				scopetree.Contains(claim.Scope, outer)
+		})
+}
+
+// computeOwnReach returns what dispatch could have the sites of target deliver for it if they carried nothing. It leaves
+// out what the bands withhold, and what is curtailed of the target.
+func (l *leader) computeOwnReach(target *dispatch.Target, claims []position.Claim) lease.PowerRange {
+	state, scope := &l.dispatch, target.Region
+	var reach, silentHeadroom lease.PowerRange
+	hasBands := len(state.unsold) > 0 && l.competesWithSales(state.intervals[0])
+	for _, zone := range state.zones {
+		if scopetree.Contains(scope, zone.scope) {
+			reach, silentHeadroom = reach.Add(zone.reach), silentHeadroom.Add(zone.silentHeadroom)
+			if hasBands {
+				reach = reach.Add(state.unsold[0].reachChanges[zone.scope])
+			}
+		}
+	}
+	// As in dispatch, silent sites carry against a schedule, or against a charge that they answer with a discharge.
+	var netted units.Watts
+	for _, claim := range claims {
+		if claim.Kind == position.KindSchedule && scopetree.Contains(scope, claim.Scope) {
+			netted += claim.Power
+		}
+	}
+	if target.Power < 0 && reach.Min > 0 {
+		netted = target.Power
+	}
+	reach = reach.Extend(reach.Clamp(netted) + silentHeadroom.Clamp(netted-reach.Clamp(netted))).Extend(0)
+	var servedPower units.Watts
+	if served := dispatch.FindTarget(state.intervals[0].Targets, scope); served != nil {
+		servedPower = served.Power
+	}
+	if curtailed := units.LimitAmount(servedPower, target.Power); curtailed != target.Power {
+		reach = lease.PowerRange{}.Extend(reach.Clamp(curtailed))
+	}
+	return reach
+}
+
+// computeSilentHeadroom returns the dispatch.Site.SilentHeadroom of an unresponsive site with the given stated power.
+// After its lease, a site carries only a part of an offline schedule of the fleet.
+func (l *leader) computeSilentHeadroom(view *View, index units.SiteIndex, power units.Watts) lease.PowerRange {
+	row, record, rated := &l.State.Ledger.Rows[index], &view.Records[index], l.State.Sites[index].RatedPower
+	hasLease := record.HasLease(view.Now) || !record.IsKnown() && row.State == escrow.Leased && power != 0
+	carriesOffline := l.dispatch.policy.hasOfflineFleetSchedule && view.getLatestOfflineEnd(index) != 0
+	if !hasLease && !carriesOffline || row.State == escrow.Retired || row.Service == escrow.OutOfService || row.IsBlocked {
+		return lease.PowerRange{}
+	}
+	site := dispatch.Site{Available: lease.PowerRange{Min: -rated, Max: rated}}
+	if record.IsKnown() {
+		site.Available = site.Available.ClampRange(record.Status.Available)
+	}
+	l.restrictLimitedSite(index, &site)
+	return lease.PowerRange{Min: min(site.Available.Min-power, 0), Max: max(site.Available.Max-power, 0)}
+}
