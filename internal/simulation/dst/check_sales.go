@@ -108,7 +108,9 @@ func (o *saleObserver) settleSales(
 	now := fleet.UnixMilli(leader.control.GetPresentView().Time.UnixMilli())
 	inputs := settlement.CopyInputs(leader.control.State, now)
 	times := []fleet.UnixMilli{}
-	for _, trade := range inputs.Trades {
+	for index := range inputs.Trades {
+		trade := &inputs.Trades[index]
+		trade.Spans = inputs.AddReach(trade)
 		for _, span := range trade.Spans {
 			times = append(times, min(span.Start, now), min(span.End, now))
 		}
