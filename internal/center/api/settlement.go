@@ -42,7 +42,7 @@ func (s *Server) copySettlementInputs(ctx context.Context) (*settlement.Inputs, 
 type settlementInput struct {
 	Period
 	Month string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"In UTC, instead of from and to."`
-	Trade string `query:"trade" maxLength:"280" pattern:"^(order-|schedule-|call-|signal)" patternDescription:"a name such as order-12"`
+	Trade string `query:"trade" maxLength:"280" pattern:"^(order-|schedule-|call-|award-|signal)" patternDescription:"a name such as order-12"`
 
 	Scope string `query:"scope" maxLength:"259" doc:"Only the trades in this region or group."`
 

@@ -56,6 +56,7 @@ func TestSettlementRefusalsNameTheirCause(t *testing.T) {
 	for expected, query := range map[string]client.SettlementQuery{
 		"needs a trade":                {By: client.BySite},
 		`trade "order-9" did not run`:  {Trade: "order-9"},
+		`trade "award-1" did not run`:  {Trade: "award-1"},
 		"a name such as order-12":      {Trade: "9"},
 		"either month, or from and to": {Month: "2027-07", From: apitest.StartTime},
 		"the limit is 768h":            {From: apitest.StartTime.AddDate(0, -2, 0)},

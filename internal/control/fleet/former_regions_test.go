@@ -8,11 +8,10 @@ import (
 
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestKnownIssueSiteKeepsItsMovesUntilTheirMonthIsClosed(t *testing.T) {
+func TestSiteKeepsItsMovesUntilTheirMonthIsClosed(t *testing.T) {
 	countMoves := func(version ClusterVersion, closedMonths ...string) int {
 		f := newHistoryFixture(version)
 		site := SiteDefinition{ID: "a", Region: "north", Capacity: units.KilowattHour, RatedPower: 300}
@@ -28,8 +27,6 @@ func TestKnownIssueSiteKeepsItsMovesUntilTheirMonthIsClosed(t *testing.T) {
 	}
 	require.Equal(t, maxFormerRegionCount, countMoves(6))
 	require.Equal(t, maxFormerRegionCount, countMoves(7, "1969-12", "1970-01"))
-	expectedfailure.Run(t, "moves of an open month", func(t require.TestingT) {
-		require.Equal(t, maxFormerRegionCount+20, countMoves(7), "moves of an open month")
-		require.Equal(t, maxFormerRegionCount+20, countMoves(7, "1970-01"), "moves of a month that is open in another zone")
-	})
+	require.Equal(t, maxFormerRegionCount+20, countMoves(7), "moves of an open month")
+	require.Equal(t, maxFormerRegionCount+20, countMoves(7, "1970-01"), "moves of a month that is open in another zone")
 }

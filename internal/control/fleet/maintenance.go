@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -25,8 +26,12 @@ type SiteEdit struct {
 	Group *string `json:",omitempty"`
 }
 
-// maxFormerRegionCount bounds Site.FormerRegions.
-const maxFormerRegionCount = 100
+const (
+	// maxFormerRegionCount bounds Site.FormerRegions, apart from the moves that an open month needs.
+	maxFormerRegionCount = 100
+	// maxOpenMonthAge is the default retention of totals, and so of what a month that is never closed can report.
+	maxOpenMonthAge = 5 * 366 * 24 * time.Hour
+)
 
 // FormerRegion is the index of the region in which settlement counts a site's energy before Until.
 type FormerRegion struct {
@@ -50,8 +55,22 @@ func (t *transaction) recordFormerScope(index units.SiteIndex) {
 	if site.Group != 0 {
 		left.GroupScope = t.GetSiteScope(index)
 	}
-	kept := site.FormerRegions[max(len(site.FormerRegions)+1-maxFormerRegionCount, 0):]
-	site.FormerRegions = append(slices.Clip(kept), left)
+	kept := site.FormerRegions
+	for len(kept) >= maxFormerRegionCount && !(t.KeepsMovesOfOpenMonths() && t.isInOpenMonth(kept[0].Until)) {
+		kept = kept[1:]
+	}
+	site.FormerRegions = append(kept, left) //nolint:gocritic // This changes no element that a reader has.
+}
+
+// KeepsMovesOfOpenMonths reports whether Site.FormerRegions may exceed maxFormerRegionCount.
+func (s *State) KeepsMovesOfOpenMonths() bool { return s.hasVersion7() }
+
+// isInOpenMonth reports whether, in any time zone, at lies in a month that is not closed and has not expired.
+func (t *transaction) isInOpenMonth(at UnixMilli) bool {
+	isOpen := func(offset time.Duration) bool {
+		return t.ClosedMonths.Find(at.Add(offset).Time().Format("2006-01")) == nil
+	}
+	return at.Add(maxOpenMonthAge) > t.command.Time && (isOpen(minZoneOffset) || isOpen(maxZoneOffset))
 }
 
 // ServiceUpdate takes a site out of service, or returns it.

@@ -18,6 +18,7 @@ import (
 func (s *State) StartEpoch(epoch uint64) {
 	s.advanceClusterVersion(&Command{ClusterVersion: SupportedVersion})
 	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
+	s.LostPeriods = append(s.LostPeriods, RunPeriod{Start: s.Calendar.Time})
 	s.Ledger.StartEpoch(s.Version)
 	s.Limits.StartEpoch(s.Version)
 	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.
@@ -40,6 +41,9 @@ func (t *transaction) cancelRecoveredTrades() {
 	t.AwaitsTradeCancellation, t.TelemetryDiscardedUntil = false, min(t.TelemetryDiscardedUntil, now)
 	if t.DatesRecoveries() {
 		t.RecoveredAt = now
+	}
+	for index := range t.LostPeriods {
+		t.LostPeriods[index].End = cmp.Or(t.LostPeriods[index].End, now.Add(lease.Duration))
 	}
 	t.SignalHistory = t.CopySignalHistory(now) // Settlement needs the last value of each signal too.
 	t.advanceTargets(t.command)

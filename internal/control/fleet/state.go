@@ -158,6 +158,9 @@ type State struct {
 	AwaitsTradeCancellation bool
 	// RecoveredAt is the time of that entry in the newest recovery. It is zero unless DatesRecoveries held then.
 	RecoveredAt UnixMilli
+	// LostPeriods holds, for each recovery since cluster version 7, the time in which sites may have followed entries
+	// that it has lost. An End is zero until the first entry of that epoch.
+	LostPeriods []RunPeriod
 	// LastLostCallID is the highest ID of a standby call that only the telemetry of a recovery has held.
 	LastLostCallID CallID
 	// TelemetryDiscardedUntil is the time up to which a recovery has discarded the stored readings, or 0.

@@ -9,13 +9,12 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
 
 // Site a has sent the first 22 minutes when the month is closed. Site c is in another region.
-func TestKnownIssueSiteWithReadingsKeepsItsEnergyInAMonthThatIsClosedWithAGap(t *testing.T) {
+func TestSiteWithReadingsKeepsItsEnergyInAMonthThatIsClosedWithAGap(t *testing.T) {
 	for otherScope, expected := range map[int]units.WattHours{1: 3_600, 0: 1_800} {
 		f, cutAt := newFixture(t), tradeStart.Add(22*time.Minute)
 		f.inputs.Regions, f.inputs.Sites = []string{"north", "south"}, append(f.inputs.Sites, Site{ID: "c", Region: 1})
@@ -34,13 +33,11 @@ func TestKnownIssueSiteWithReadingsKeepsItsEnergyInAMonthThatIsClosedWithAGap(t 
 		require.NoError(t, err)
 		f.inputs.ClosedMonths = commercial.ClosedMonths{{MonthClosure: closure}}
 		actual := f.buildReport(client.BySite).Sites[1].Metered
-		expectedfailure.Run(t, "energy of site b", func(t require.TestingT) {
-			require.InDelta(t, float64(expected), float64(actual), 6, "energy of site b")
-		})
+		require.InDelta(t, float64(expected), float64(actual), 6, "energy of site b")
 	}
 }
 
-func TestKnownIssueAwardIsInProgressBetweenItsIntervals(t *testing.T) {
+func TestAwardIsInProgressBetweenItsIntervals(t *testing.T) {
 	f, state := newFixture(t), fleet.NewState()
 	state.Regions = f.inputs.Regions
 	state.Awards.Open = []fleet.Award{{ID: 1, Scope: fleetScope, Intervals: []fleet.AwardInterval{
@@ -57,10 +54,8 @@ func TestKnownIssueAwardIsInProgressBetweenItsIntervals(t *testing.T) {
 		return []client.SettlementStatus{report.Rows[0].Status, report.Sites[0].Status}
 	}
 	require.Equal(t, []client.SettlementStatus{"complete", "complete"}, listStatuses(3*time.Hour))
-	expectedfailure.Run(t, "statuses in the gap", func(t require.TestingT) {
-		expected := []client.SettlementStatus{"in_progress", "in_progress"}
-		require.Equal(t, expected, listStatuses(8*time.Minute), "statuses in the gap")
-	})
+	expected := []client.SettlementStatus{"in_progress", "in_progress"}
+	require.Equal(t, expected, listStatuses(8*time.Minute), "statuses in the gap")
 }
 
 // restoreSites sets the inputs to those of a cluster that is restored, after an hour, from a backup of tradeStart.
@@ -84,7 +79,7 @@ func (f fixture) restoreSites(backupIDs, addedIDs []string) {
 	*f.inputs = *inputs
 }
 
-func TestKnownIssueSiteThatRanOnlyAfterTheBackupIsSettled(t *testing.T) {
+func TestSiteThatRanOnlyAfterTheBackupIsSettled(t *testing.T) {
 	f := newFixture(t)
 	f.restoreSites([]string{"a"}, nil)
 	f.recordIntervals()
@@ -92,12 +87,10 @@ func TestKnownIssueSiteThatRanOnlyAfterTheBackupIsSettled(t *testing.T) {
 	f.restoreSites([]string{"a"}, []string{"b"})
 	f.inputs.Sites[1].IsInactive, f.backlogCount = false, 150
 	f.recordIntervals()
-	expectedfailure.Run(t, "energy with the added site", func(t require.TestingT) {
-		require.EqualValues(t, 7_200, f.buildReport(client.ByTrade).Metered, "energy with the added site")
-	})
+	require.EqualValues(t, 7_200, f.buildReport(client.ByTrade).Metered, "energy with the added site")
 }
 
-func TestKnownIssueSiteWithoutALeaseInTheBackupIsAwaited(t *testing.T) {
+func TestSiteWithoutALeaseInTheBackupIsAwaited(t *testing.T) {
 	f := newFixture(t)
 	f.restoreSites([]string{"a", "b"}, nil)
 	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
@@ -106,10 +99,8 @@ func TestKnownIssueSiteWithoutALeaseInTheBackupIsAwaited(t *testing.T) {
 		}
 	}
 	progress := f.recordIntervals()
-	expectedfailure.Run(t, "status without the site", func(t require.TestingT) {
-		require.Equal(t, client.SettlementIncomplete, f.buildReport(client.ByTrade).Rows[0].Status, "status without the site")
-		require.Equal(t, Period{tradeStart, tradeStart.Add(time.Hour)}, progress.Awaited)
-	})
+	require.Equal(t, client.SettlementIncomplete, f.buildReport(client.ByTrade).Rows[0].Status, "status without the site")
+	require.Equal(t, Period{tradeStart, tradeStart.Add(time.Hour)}, progress.Awaited)
 	later := Span{Period: Period{tradeStart.Add(70 * time.Minute), tradeStart.Add(80 * time.Minute)}, Power: 1}
 	f.inputs.Trades = append(f.inputs.Trades, Trade{Kind: KindOrder, ID: 2, Scope: fleetScope, Spans: []Span{later}})
 	require.Equal(t, client.SettlementComplete, f.listRows()["order-2"].Status)

@@ -19,7 +19,7 @@ type placement struct {
 func (i *Inputs) listPlacements(period Period) []placement {
 	placements := make([]placement, 0, len(i.Sites))
 	for index := range i.Sites {
-		site, start := &i.Sites[index], fleet.UnixMilli(math.MinInt64)
+		site, start := i.getSite(index, period), fleet.UnixMilli(math.MinInt64)
 		addPlacement := func(scope int, end fleet.UnixMilli) {
 			if next := (placement{site, Period{start, end}, index, scope}); next.overlaps(period) {
 				placements = append(placements, next)
@@ -32,6 +32,16 @@ func (i *Inputs) listPlacements(period Period) []placement {
 		addPlacement(site.Region, math.MaxInt64)
 	}
 	return placements
+}
+
+// getSite returns the site at index for reading period. One that may have run then under a lost lease is active.
+func (i *Inputs) getSite(index int, period Period) *Site {
+	site := &i.Sites[index]
+	if site.mayHaveLostLease && period.overlapsAny(i.lostPeriods) {
+		site = new(*site)
+		site.IsInactive = false
+	}
+	return site
 }
 
 func (p *placement) overlaps(period Period) bool { return !p.intersect(period).isEmpty() }

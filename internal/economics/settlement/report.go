@@ -50,8 +50,7 @@ func (s *Service) BuildReport(ctx context.Context, inputs *Inputs, query Query) 
 	if query.By == client.BySite && len(lines) > 0 {
 		report.Sites, err = s.divideAmongSites(ctx, inputs, lines, all, report.Rows[0].Status)
 		if slices.ContainsFunc(inputs.Trades, func(trade Trade) bool {
-			return trade.Kind == lines[0].Kind && trade.ID == lines[0].ID &&
-				trade.continuesIn(query.Period, inputs.Horizon)
+			return trade.isSameTrade(&lines[0].Trade) && inputs.continuesIn(&trade, query.Period)
 		}) {
 			for index := range report.Sites {
 				report.Sites[index].Status = selectWorseStatus(report.Sites[index].Status, client.SettlementInProgress)
@@ -61,9 +60,9 @@ func (s *Service) BuildReport(ctx context.Context, inputs *Inputs, query Query) 
 	return report, err
 }
 
-// continuesIn reports whether t and period both last beyond horizon.
-func (t *Trade) continuesIn(period Period, horizon fleet.UnixMilli) bool {
-	return min(t.getExtent().End, period.End) > horizon
+// continuesIn reports whether trade and period both last beyond the horizon.
+func (i *Inputs) continuesIn(trade *Trade, period Period) bool {
+	return min(i.getEnd(trade), period.End) > i.Horizon
 }
 
 // groupLines returns one row for each trade, or for each trade and step.
@@ -97,7 +96,7 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 	for index := range inputs.Trades {
 		trade := &inputs.Trades[index]
 		rowIndex, exists := indexes[buildKey(trade, inputs.Horizon)]
-		if exists && trade.continuesIn(query.Period, inputs.Horizon) {
+		if exists && inputs.continuesIn(trade, query.Period) {
 			rows[rowIndex].Status = selectWorseStatus(rows[rowIndex].Status, client.SettlementInProgress)
 		}
 	}

@@ -137,7 +137,9 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 		if awaited.Site >= len(inputs.Sites) {
 			return false
 		}
-		site := placement{Site: &inputs.Sites[awaited.Site], Period: awaited.Period, siteIndex: awaited.Site}
+		site := placement{
+			Site: inputs.getSite(awaited.Site, awaited.Period.Align()), Period: awaited.Period, siteIndex: awaited.Site,
+		}
 		meter, err := d.readers.readSite(&site, newMeterRequest([]Period{awaited.Period}), inputs)
 		return err != nil || meter.measurements[0].quality != qualityAwaited
 	})
@@ -148,7 +150,9 @@ func (d changeDetector) isOutdated(inputs *Inputs, start fleet.UnixMilli, lines 
 	return slices.ContainsFunc(lines, func(line Line) bool {
 		// In repeated time, the readings of one pass hide that a site has yet to send those of another.
 		mayLackPass := line.Pass > 0 && start < inputs.RepeatedUntil
-		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap || mayLackPass
+		// A site that a recovery has lost sends its readings once it is added again.
+		mayLackSite := line.getExtent().overlapsAny(inputs.lostPeriods)
+		isInexact := line.MissingSiteCount > 0 || line.Uncertainty > 0 || line.HasGap || mayLackPass || mayLackSite
 		isUnclassified := line.MissingSiteCount > 0 && line.Awaited == nil && !line.IsFinal
 		return line.Version == 0 || line.IsProvisional || isInexact && line.Fingerprint != d.fingerprints[start] ||
 			isUnclassified && start >= d.reclassifyFrom

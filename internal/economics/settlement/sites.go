@@ -57,8 +57,12 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	if isCoupled || !explainsStatus { // The readings of other sites or times then affect every part.
 		minStatus = selectWorseStatus(minStatus, tradeStatus)
 	}
-	if err := s.subtractOverlaps(ctx, inputs, sites, lines, all, energies); err != nil {
+	isSeparated, err := s.subtractOverlaps(ctx, inputs, sites, lines, all, energies)
+	if err != nil {
 		return nil, err
+	}
+	for index := range sites { // The lines include what such a site had sent at the closing, and its energy does not.
+		isInexact[index] = isInexact[index] || isSeparated && extent.overlapsAny(sites[index].closedGaps)
 	}
 	var rows []client.SiteSettlement
 	for index, part := range divideByRegion(sites, lines[0].Scope, regionEnergy, energies, isInexact) {
@@ -93,13 +97,14 @@ func (m *measurement) getStatus() client.SettlementStatus {
 	return getStatus(m.quality > qualityEstimated, m.isProvisional, m.quality == qualityEstimated)
 }
 
-// hasCoupledLine reports whether, in the time of one trade's lines, all has a line of another trade. The division
-// between them then depends on the readings of every site.
+// hasCoupledLine reports whether, in the time of one trade's lines, all has a line of another trade on the same
+// sites. The division between them then depends on the readings of every site.
 func hasCoupledLine(lines, all []Line) bool {
 	own, start, end := &lines[0], lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End
 	return slices.ContainsFunc(all, func(other Line) bool {
 		extent := other.getExtent()
-		return extent.Start < end && start < extent.End && !own.isSameTrade(&other.Trade)
+		return extent.Start < end && start < extent.End && !own.isSameTrade(&other.Trade) &&
+			scopetree.Overlaps(own.Scope, other.Scope)
 	})
 }
 
@@ -208,17 +213,21 @@ func divideByRegion(sites []placement, scope int, totals, bases []units.WattHour
 }
 
 // subtractOverlaps subtracts from the energies of sites what the other trades of all took while own applied.
+// isComplete is false if maxOverlapReadCount has ended that.
 func (s *Service) subtractOverlaps(
 	ctx context.Context, inputs *Inputs, sites []placement, own, all []Line, energies []units.WattHours,
-) error {
+) (isComplete bool, _ error) {
 	intervals, readCount := intervalLines{}, 0
 	for _, line := range all {
 		intervals[line.getIntervalStart()] = append(intervals[line.getIntervalStart()], line)
 	}
 	for _, line := range own {
 		lines := intervals[line.getIntervalStart()]
-		if len(energies) == 0 || readCount >= maxOverlapReadCount || !slices.ContainsFunc(lines, line.overlaps) {
+		if len(energies) == 0 || !slices.ContainsFunc(lines, line.overlaps) {
 			continue
+		}
+		if readCount >= maxOverlapReadCount {
+			return false, nil
 		}
 		readCount += len(inputs.Sites)
 		_, segments := listSegments(lines)
@@ -230,7 +239,7 @@ func (s *Service) subtractOverlaps(
 		}
 		getRequest := newMeterRequest(segments).getForSite
 		if err := s.readMeters(ctx, inputs, sites, dispatch.FleetRegion, getRequest, addSite); err != nil {
-			return err
+			return false, err
 		}
 		for index, segment := range segments {
 			if line.appliesIn(segment) {
@@ -240,7 +249,7 @@ func (s *Service) subtractOverlaps(
 			}
 		}
 	}
-	return nil
+	return true, nil
 }
 
 func (l *Line) appliesIn(period Period) bool { return period.overlapsAny(l.Applied) }
@@ -250,7 +259,8 @@ func (p Period) overlapsAny(periods []Period) bool {
 }
 
 func (l *Line) overlaps(other Line) bool {
-	return !l.isSameTrade(&other.Trade) && slices.ContainsFunc(other.Applied, l.appliesIn)
+	return !l.isSameTrade(&other.Trade) && scopetree.Overlaps(l.Scope, other.Scope) &&
+		slices.ContainsFunc(other.Applied, l.appliesIn)
 }
 
 // computeSiteParts returns the part of each site's energy in segment that belongs to trade. The lines take their

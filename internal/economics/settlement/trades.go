@@ -99,6 +99,8 @@ type Site struct {
 	FormerPower units.Watts
 	// IsInactive is set for a site that is retired, or has never had a lease.
 	IsInactive bool
+	// mayHaveLostLease is set for a site without a lease that may have had one in Inputs.lostPeriods.
+	mayHaveLostLease bool
 	// InactiveFrom is the time up to which an inactive site may have run without sending its readings.
 	InactiveFrom  fleet.UnixMilli
 	FormerRegions []fleet.FormerRegion
@@ -121,6 +123,10 @@ type Inputs struct {
 	Repeated Period
 	// Trades holds those that have a span. A trade has an element for each of its runs between clock steps.
 	Trades []Trade
+	// awardEnds holds the end of each open award by ID, because its spans end at the present.
+	awardEnds map[uint64]fleet.UnixMilli
+	// lostPeriods is fleet.State.LostPeriods.
+	lostPeriods []Period
 	// reachBounds holds the bounds of each scope, by ascending start.
 	reachBounds map[int][]fleet.ReachBound
 	// Sites is indexed like the ledger.
@@ -148,6 +154,7 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		IsUpgrading:    state.IsUpgrading(),
 		Trades:         make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
 		reachBounds:    groupReachBounds(state.ReachBounds.ListUntil(now)),
+		awardEnds:      map[uint64]fleet.UnixMilli{},
 		RepeatedUntil:  state.Calendar.RepeatedUntil,
 		NewestStepBack: state.Calendar.NewestStepBack,
 	}
@@ -167,9 +174,13 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		if row.State != escrow.NeverLeased {
 			inputs.Sites[index].DiscardedUntil = state.TelemetryDiscardedUntil
 		}
+		inputs.Sites[index].mayHaveLostLease = row.State == escrow.NeverLeased && row.AwaitsFloors
 		if site := &state.Sites[index]; site.AnchorTime != 0 { // An undated retirement counts from the end of the last lease.
 			inputs.Sites[index].InactiveFrom = cmp.Or(site.RetiredAt, site.AnchorTime.Add(lease.Duration))
 		}
+	}
+	for _, lost := range state.LostPeriods {
+		inputs.lostPeriods = append(inputs.lostPeriods, Period{lost.Start, cmp.Or(lost.End, now)})
 	}
 	for _, closed := range state.ClosedMonths {
 		// A closed month stays ended if calendar time steps back.
@@ -182,6 +193,9 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 	inputs.Trades = append(inputs.Trades, convertSignals(history)...)
 	convertAwardOf := func(award *fleet.Award) []Trade { return convertAward(award, history, now) }
 	addTrades(inputs, convertAwardOf, state.Awards.Closed, state.Awards.Open)
+	for index := range state.Awards.Open {
+		inputs.awardEnds[uint64(state.Awards.Open[index].ID)] = state.Awards.Open[index].GetEnd()
+	}
 	inputs.Trades = slices.DeleteFunc(inputs.Trades, func(trade Trade) bool { return len(trade.Spans) == 0 })
 	return inputs
 }
@@ -320,12 +334,20 @@ func (i *Inputs) formatName(trade *Trade) string {
 	}
 }
 
+// getEnd returns the end of the last span that trade has or will get.
+func (i *Inputs) getEnd(trade *Trade) fleet.UnixMilli {
+	if end, isOpen := i.awardEnds[trade.ID]; isOpen && trade.Kind == KindAward {
+		return end
+	}
+	return trade.getExtent().End
+}
+
 // FindExtent returns the time from the start to the end of the named trade, if the control state still holds it.
 func (i *Inputs) FindExtent(name string) (Period, bool) {
 	extent := Period{math.MaxInt64, math.MinInt64}
 	for index := range i.Trades {
 		if trade := &i.Trades[index]; i.formatName(trade) == name {
-			extent = Period{min(extent.Start, trade.getExtent().Start), max(extent.End, trade.getExtent().End)}
+			extent = Period{min(extent.Start, trade.getExtent().Start), max(extent.End, i.getEnd(trade))}
 		}
 	}
 	return extent, !extent.isEmpty()
