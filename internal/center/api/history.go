@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/center/reporting"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
@@ -179,11 +180,18 @@ func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history cli
 	if err := s.reports.SetStoredStaleness(ctx, &history.Coverage, reachableSites); err != nil {
 		return history, convertBackendError(err)
 	}
+	copiedSites := s.reports.ListCopiedSites()
 	totals, err := s.telemetry.ListFleetTotals(ctx, period)
 	if err != nil {
 		return history, convertBackendError(err)
 	}
 	history.Intervals = presenter.ConvertAll(totals, convertInterval)
+	for _, site := range copiedSites {
+		if totals, err = s.telemetry.ListSiteTotals(ctx, site, period); err != nil {
+			return history, convertBackendError(err)
+		}
+		reporting.SubtractTotals(&history, totals)
+	}
 	s.reports.AddFleetRestarts(&history, period)
 	return history, nil
 }

@@ -123,6 +123,12 @@ func (s *Service) newSettleFunc(ctx context.Context, inputs *economics.Inputs, m
 		if err != nil {
 			return result, ReadError{err}
 		}
+		if copiedSites := s.ListCopiedSites(); len(copiedSites) > 0 {
+			inputs.Sites = slices.DeleteFunc(slices.Clone(inputs.Sites), func(site economics.Site) bool {
+				_, isCopied := slices.BinarySearch(copiedSites, site.Index)
+				return isCopied
+			})
+		}
 		readUntilCancelled := func(
 			site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage,
 		) ([]telemetry.IntervalUsage, error) {

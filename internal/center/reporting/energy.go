@@ -58,6 +58,21 @@ func (s *Service) AddFleetRestarts(history *client.EnergyHistory, period telemet
 	}
 }
 
+// ListCopiedSites returns the ascending sites that the fleet's sums must omit. See telemetry.Service.ListCopiedSites.
+func (s *Service) ListCopiedSites() []units.SiteIndex {
+	var lostSites []units.SiteIndex
+	s.backend.ReadApplied(func(view *round.View) { lostSites = view.State.ListLostSites() })
+	return s.telemetry.ListCopiedSites(lostSites)
+}
+
+// SubtractTotals removes totals from history.
+func SubtractTotals(history *client.EnergyHistory, totals []telemetry.IntervalTotal) {
+	for _, total := range totals {
+		negated := client.Energy{Charged: -total.Charged, Discharged: -total.Discharged}
+		addEnergy(&getOrInsertInterval(history, total.StartUnixMilli).Energy, negated)
+	}
+}
+
 // visitRestartEnergy calls visit with the start of the interval and the energy of each restart of site that has any.
 func (s *Service) visitRestartEnergy(site units.SiteIndex, visit func(start int64, energy client.Energy)) {
 	gaps := s.telemetry.ListEpochGaps(site)

@@ -57,6 +57,8 @@ func (*slowCenter) OpenRangeReader(context.Context) (telemetry.RangeReader, erro
 	}, nil
 }
 
+func (*slowCenter) ListCopiedSites([]units.SiteIndex) []units.SiteIndex { return nil }
+
 func (*slowCenter) ListFleetUsage(context.Context, telemetry.TimeRange) ([]telemetry.IntervalUsage, error) {
 	return nil, nil
 }

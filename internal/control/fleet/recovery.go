@@ -226,7 +226,7 @@ func (s *State) ReserveIdentifiers(used UsedIdentifiers) {
 		s.appendGroup(Group{Path: fmt.Sprintf("lost group %d", number), Scope: scopetree.NewGroup(0, number)})
 	}
 	for range max(used.SiteCount-len(s.Sites), used.RegionCount-len(s.Regions)) {
-		id := fmt.Sprintf("lost-%v-%d", s.Version, len(s.Sites))
+		id := fmt.Sprintf("%s%v-%d", lostSitePrefix, s.Version, len(s.Sites))
 		definition := SiteDefinition{ID: id, Region: id, Capacity: units.KilowattHour, RatedPower: 1}
 		if len(s.Regions) >= max(used.RegionCount, 1) {
 			definition.Region = s.Regions[0]

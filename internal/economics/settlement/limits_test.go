@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
@@ -25,7 +27,7 @@ func TestTradeIsSettledOnTheNetEnergyOfItsScope(t *testing.T) {
 	require.EqualValues(t, -3_600-36_000, row.Metered)
 }
 
-func TestBacklogAfterTheRetentionLeavesTheRowIncomplete(t *testing.T) {
+func settleBacklogAfterTheRetention(t *testing.T) client.SettlementRow {
 	f := newFixture(t)
 	f.silentCount = 1
 	f.recordIntervals()
@@ -36,9 +38,20 @@ func TestBacklogAfterTheRetentionLeavesTheRowIncomplete(t *testing.T) {
 		}
 	}
 	f.recordIntervals()
-	row := f.listRows()["order-1"]
+	return f.listRows()["order-1"]
+}
+
+func TestBacklogAfterTheRetentionLeavesTheRowIncomplete(t *testing.T) {
+	row := settleBacklogAfterTheRetention(t)
 	require.Equal(t, client.SettlementIncomplete, row.Status)
 	require.EqualValues(t, 3_600, row.Metered, "energy of the site that was in contact")
+}
+
+func TestKnownIssueBacklogAfterTheRetentionIsNotSettled(t *testing.T) {
+	row := settleBacklogAfterTheRetention(t)
+	expectedfailure.Run(t, "energy of both sites", func(t require.TestingT) {
+		require.EqualValues(t, 7_200, row.Metered, "energy of both sites")
+	})
 }
 
 func TestRowsBySiteAreIncompleteAfterTheRetention(t *testing.T) {
@@ -65,4 +78,35 @@ func TestCallOutranksARegionalSaleBesideAnOrderAndAnOppositeSignal(t *testing.T)
 	}, period, scopetree.ByRegion([]units.WattHours{200, 0}))
 	require.EqualValues(t, 140, sumEnergy(meterings[0].RegionEnergy), "energy of the sale")
 	require.EqualValues(t, 60, sumEnergy(meterings[2].RegionEnergy), "energy of the call")
+}
+
+// edgeErrorStore adds the energy of 5 s to both ends of each range, like the start and the end of a real one.
+type edgeErrorStore struct{ *fakeStore }
+
+func (s edgeErrorStore) OpenRangeReader(ctx context.Context) (telemetry.RangeReader, error) {
+	readRanges, err := s.fakeStore.OpenRangeReader(ctx)
+	return func(query telemetry.RangeQuery) ([]telemetry.EnergyRange, error) {
+		ranges, err := readRanges(query)
+		for index := range ranges {
+			ranges[index].Low, ranges[index].High = ranges[index].Low-5, ranges[index].High+5
+		}
+		return ranges, err
+	}, err
+}
+
+func TestKnownIssueRangeOfACallGrowsWithEachMeanOfASignal(t *testing.T) {
+	f, period := newFixture(t), Period{tradeStart, tradeStart + intervalLength}
+	f.service = NewService(edgeErrorStore{f.fakeStore}, f.fakeStore)
+	signal := Trade{Kind: KindSignal, Scope: fleetScope}
+	for start := period.Start; start < period.End; start = start.Add(10 * time.Second) {
+		signal.Spans = append(signal.Spans, Span{Period: Period{start, start.Add(10 * time.Second)}, Power: 1_800})
+	}
+	f.inputs.Trades = []Trade{
+		signal, {Kind: KindCall, ID: 1, Scope: fleetScope, Spans: []Span{{Period: period, Power: 5_400}}},
+	}
+	row := f.listRows()["call-1"]
+	require.EqualValues(t, 450, row.Metered)
+	expectedfailure.Run(t, "width of the range", func(t require.TestingT) {
+		require.Less(t, *row.MeteredHigh-*row.MeteredLow, row.Metered/5, "width of the range")
+	})
 }

@@ -34,3 +34,11 @@ func TestTradeWithDiscardedReadingsIsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingsOfALostSiteThatAreSavedAgainCountOnce(t *testing.T) {
+	f, state := newFixture(t), fleet.NewState()
+	state.ReserveIdentifiers(fleet.UsedIdentifiers{SiteCount: 1})
+	f.inputs.lostSites = CopyInputs(state, f.inputs.Horizon).lostSites
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 3_600)
+}

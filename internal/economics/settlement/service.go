@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
@@ -37,6 +38,7 @@ type Meters interface {
 	OpenMeterReader(ctx context.Context) (telemetry.MeterReader, error)
 	OpenRangeReader(ctx context.Context) (telemetry.RangeReader, error)
 	ListFleetUsage(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalUsage, error)
+	ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex
 }
 
 // Records stores lines and month records.

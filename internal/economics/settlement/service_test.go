@@ -101,6 +101,9 @@ func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]tele
 	return intervals, nil
 }
 
+// ListCopiedSites takes every lost site for a copy.
+func (*fakeStore) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex { return lostSites }
+
 func (f *fakeStore) SaveRecords(_ context.Context, kind recordstore.Kind, items []recordstore.Item) error {
 	for _, item := range items {
 		if len(item.Value) > recordstore.MaxValueSize || item.Key == f.refusedKey {

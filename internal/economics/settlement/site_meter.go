@@ -135,6 +135,7 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 	if err != nil {
 		return err
 	}
+	copiedSites := s.meters.ListCopiedSites(inputs.lostSites)
 	var mutex sync.Mutex
 	tasks, ctx := errgroup.WithContext(ctx)
 	for first := 0; first < len(sites); first += economics.SitesPerTask {
@@ -147,7 +148,8 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 			readers := readers
 			for index := first; index < min(first+economics.SitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
 				site := &sites[index]
-				if !site.isInScope(scope) {
+				_, isCopied := slices.BinarySearch(copiedSites, units.SiteIndex(site.siteIndex))
+				if isCopied || !site.isInScope(scope) {
 					continue
 				}
 				meter, err := readers.readSite(site, getRequest(site), inputs)

@@ -38,6 +38,10 @@ func (m TestMeters) ListFleetUsage(_ context.Context, timeRange TimeRange) ([]In
 	return m.store.listUsage(fleetIndex, timeRange, nil)
 }
 
+func (m TestMeters) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex {
+	return m.store.listCopiedSites(lostSites)
+}
+
 // OpenFleetMeters returns a store on disk with a partition for each minute, and its last complete interval.
 func OpenFleetMeters(b *testing.B, siteCount int, isResting bool) (TestMeters, TimeRange) {
 	const minuteCount = 32

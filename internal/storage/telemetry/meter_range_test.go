@@ -32,7 +32,7 @@ func TestRunBetweenTwoReadingsIsWithinItsRange(t *testing.T) {
 	s.requireRange(24_000, 40_000, 0, 0, true)
 }
 
-func TestReadingOfAnEvictedRunIsListedTwiceWithOneIdentity(t *testing.T) {
+func TestReadingOfAnEvictedRunIsListedOnce(t *testing.T) {
 	s, readings := openMemoryStore(t), newScriptedSite().takeReadings(2*maxRunCount+2, 360_000)
 	s.applyEntry(encodeAdjustmentStart(1))
 	for index := 0; index < len(readings); index += 2 {
@@ -40,9 +40,15 @@ func TestReadingOfAnEvictedRunIsListedTwiceWithOneIdentity(t *testing.T) {
 	}
 	expected := s.getSiteSummary(0).Lifetime
 	s.applyReadings(0, Backlog, readings[0])
-	stored := s.readAllPages(ReadingQuery{Range: allTime, Limit: MaxPageSize})
-	require.Len(t, stored, maxRunCount+2)
-	require.Equal(t, []Reading{readings[0], readings[0]}, stored[:2])
+	redated := readings[2]
+	redated.CorrectedUnixMilli += 60_000
+	s.applyReadings(0, Backlog, redated)
+	require.EqualValues(t, maxRunCount+3, s.getSiteSummary(0).ReadingCount, "saved rows")
+	for _, limit := range []int{1, 7, MaxPageSize} {
+		stored := s.readAllPages(ReadingQuery{Range: allTime, Limit: limit})
+		require.Equal(t, maxRunCount+1, len(stored), "limit %d", limit)
+		require.Equal(t, []Reading{readings[0], readings[2], readings[4]}, stored[:3])
+	}
 	require.Equal(t, expected, s.getSiteSummary(0).Lifetime)
 }
 

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -90,18 +91,11 @@ func (s *store) listReadings(query ReadingQuery) (ReadingPage, error) {
 	if err != nil {
 		return ReadingPage{}, err
 	}
-	err = s.readSite(query.Site, query.Range, func(buffered []siteChanges) error {
-		if err := s.collectChunks(collector); err != nil {
-			return err
+	err = s.readSite(query.Site, query.Range, func(buffered []siteChanges) (err error) {
+		if s.mayHaveEvictedRun(query.Site) {
+			collector.earlier, err = s.listEarlierReadings(collector, buffered)
 		}
-		for _, changes := range buffered {
-			rows, err := parseRows(nil, changes.rows)
-			if err != nil {
-				return err
-			}
-			collector.addRows(rows)
-		}
-		return nil
+		return cmp.Or(err, s.collectRows(collector, buffered))
 	})
 	if err != nil {
 		return ReadingPage{}, err
@@ -109,11 +103,28 @@ func (s *store) listReadings(query ReadingQuery) (ReadingPage, error) {
 	return collector.buildPage(), nil
 }
 
+func (s *store) collectRows(collector *pageCollector, buffered []siteChanges) error {
+	if err := s.collectChunks(collector); err != nil {
+		return err
+	}
+	for _, changes := range buffered {
+		rows, err := parseRows(nil, changes.rows)
+		if err != nil {
+			return err
+		}
+		collector.addRows(rows)
+	}
+	return nil
+}
+
 // collectChunks passes whole hours of stored rows to collector until it has more than one page.
 func (s *store) collectChunks(collector *pageCollector) error {
 	var rows []row
 	var previous partition
 	return s.scanChunkPartitions(collector.Range, func(current partition) error {
+		if collector.earlier != nil {
+			collector.discardSurplus()
+		}
 		if len(collector.rows) > collector.Limit && !current.hasSamePeriod(previous) {
 			return errStopScan
 		}
@@ -202,6 +213,8 @@ type pageCollector struct {
 	// start is the lowest sort key of the page.
 	start row
 	rows  []row
+	// earlier is nil, unless the site may have saved a reading twice. It then holds the readings just before start.
+	earlier map[readingID]bool
 }
 
 // cursorColumnCount is the number of leading columns that a cursor holds: the sort key of the next row.
@@ -242,6 +255,9 @@ func (c *pageCollector) addRows(rows []row) {
 // discardSurplus sorts the rows and keeps the page and the row after it.
 func (c *pageCollector) discardSurplus() {
 	slices.SortFunc(c.rows, compareRows)
+	if c.earlier != nil {
+		c.rows = removeRepetitions(c.rows, c.earlier)
+	}
 	c.rows = c.rows[:min(len(c.rows), c.Limit+1)]
 }
 

@@ -148,3 +148,5 @@ func (f fixedTelemetry) ListFleetUsage(ctx context.Context, period telemetry.Tim
 }
 
 func (fixedTelemetry) ListEpochGaps(units.SiteIndex) []telemetry.EpochGap { return nil }
+
+func (fixedTelemetry) ListCopiedSites([]units.SiteIndex) []units.SiteIndex { return nil }

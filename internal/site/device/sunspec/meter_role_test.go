@@ -8,6 +8,7 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/device/sunspec"
@@ -105,4 +106,13 @@ func TestSecondaryDriverTakesOverOnceWritesAreAccepted(t *testing.T) {
 	f.driver = secondary
 	require.True(t, f.runSteps(25*time.Second).IsMeterReportedElsewhere)
 	require.False(t, f.runSteps(6*time.Second).IsMeterReportedElsewhere)
+}
+
+// The primary driver has stopped.
+func TestKnownIssueSecondaryDriverDoesNotTakeOverWhileWritesAreRefused(t *testing.T) {
+	f, secondary := startSharedReadOnlyInverter(t)
+	reportingCount := f.countReportingDrivers(secondary)
+	expectedfailure.Run(t, "reporting drivers", func(t require.TestingT) {
+		require.Equal(t, 1, reportingCount, "reporting drivers")
+	})
 }
