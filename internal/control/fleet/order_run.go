@@ -124,6 +124,9 @@ func (l CallLog) getTradedPower(scope int, powers position.Powers) units.Watts {
 // RecordsSettledOrderPower reports whether a region's order leaves a fleet signal its power, as in settlement.
 func (s *State) RecordsSettledOrderPower() bool { return s.hasVersion6() }
 
+// RanksInnerSchedules reports whether an opposite outer claim explains what inner schedules lack before what orders do.
+func (s *State) RanksInnerSchedules() bool { return s.hasVersion7() }
+
 // recordOrderPower adds the command's power to the run of each active order. A sample is the power before its
 // command changes any setpoint, so it stands for the time since the previous sample.
 func (t *transaction) recordOrderPower() {
@@ -131,8 +134,10 @@ func (t *transaction) recordOrderPower() {
 		return
 	}
 	computeOwnPowers := position.ComputeOwnPowers
-	if t.RecordsSettledOrderPower() {
+	if t.RanksInnerSchedules() {
 		computeOwnPowers = position.ComputeSettledPowers
+	} else if t.RecordsSettledOrderPower() {
+		computeOwnPowers = position.ComputeUnrankedPowers
 	}
 	claims, powers := t.ListActiveClaims(t.GetAdvancedTime()), t.command.getPowers()
 	own := computeOwnPowers(claims, powers)

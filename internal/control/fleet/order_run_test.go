@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -58,5 +59,35 @@ func TestRunOfARegionalOrderLeavesOutAnOpposedFleetSignalFromVersion6(t *testing
 		sample := &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{300_000, -700_000}}
 		s.Apply(s.Version.Index+1, 1, sample)
 		require.Equal(t, expected, s.Orders.Find(1).Run.GetMeanPower(), "cluster version %d", version)
+	}
+}
+
+// One scope delivers its sale and the purchase around it, while the order of the other yields.
+func TestRunOfAnOrderYieldsToAnotherScopesSaleFromVersion7(t *testing.T) {
+	for _, isInGroups := range []bool{false, true} {
+		for version, expected := range map[ClusterVersion]units.Watts{6: 546_000, 7: 0} {
+			s := tradingState{NewState(), t}
+			s.Regions, s.ClusterVersion = []string{"north", "south"}, version
+			outer, seller, ordered := "", "north", "south"
+			sample := &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{-980_000, 0}}
+			if isInGroups {
+				outer, seller, ordered = "north", "north/a", "north/b"
+				s.appendGroup(Group{Path: seller, Scope: scopetree.NewGroup(0, 1)})
+				s.appendGroup(Group{Path: ordered, Scope: scopetree.NewGroup(0, 2)})
+				sample.GroupPower = []GroupPower{{s.Groups[0].Scope, -980_000}, {s.Groups[1].Scope, 0}}
+			}
+			for _, sale := range []struct {
+				scope string
+				power units.Watts
+			}{{outer, -1_000_000}, {seller, 20_000}} {
+				change := newSchedule("in "+sale.scope, ScheduleInterval{1_000, 60_000, sale.power})
+				change.SetSchedule.Region = sale.scope
+				s.applyChange(1, change)
+			}
+			s.applyChange(1, Change{PlaceOrder: &OrderRequest{Region: ordered, Power: 1_200_000}})
+			s.Apply(s.Version.Index+1, 1, sample)
+			actual := s.Orders.Open[0].Run.GetMeanPower()
+			require.InDelta(t, expected.KW(), actual.KW(), 1, "cluster version %d, in groups: %t", version, isInGroups)
+		}
 	}
 }

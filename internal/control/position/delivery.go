@@ -21,6 +21,11 @@ func ComputeOwnPowers(active []Claim, delivered Powers) Powers {
 	)
 }
 
+// ComputeUnrankedPowers is ComputeSettledPowers with the rules that log entries of cluster version 6 are applied with.
+func ComputeUnrankedPowers(active []Claim, delivered Powers) Powers {
+	return computeOwnParts(listServed(active), delivered, divisionRules{ignoresInnerRanks: true})
+}
+
 // divisionRules holds the departures from the rules of settlement.
 type divisionRules struct {
 	// keepsOpposedSignal leaves a region the fleet's signal while the regions without a claim run against that.
@@ -119,7 +124,7 @@ func (n *claimNode[T]) divide(own scopetree.Amounts[T], taken claimSum[T], rules
 			given.due = units.LimitAmount(given.due, n.getMaxCarried(claims))
 		}
 		given.sold = units.LimitAmount(given.due, claims.sold)
-		child.divide(own, given, divisionRules{})
+		child.divide(own, given, divisionRules{ignoresInnerRanks: rules.ignoresInnerRanks})
 		rest -= child.delivered - given.due
 	}
 	if n.scope != scopetree.Fleet {
