@@ -177,6 +177,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [planning-on-followers](planning-on-followers.md): Load histories that outlast a failover, and a smaller leader.
 - [earnings-reports](earnings-reports.md): Reporting a month's earnings quickly.
 - [settlement](settlement.md): Settling trades against the meters.
+- [crediting-a-scope](crediting-a-scope.md): Telling a scope that carries an opposite trade from one that cannot deliver its own.
 - [exact-settlement](exact-settlement.md): Dividing metered energy among signals, schedules and calls.
 
 ## Operators and access

@@ -222,3 +222,9 @@ of an island in between. A list of the islanded sites in each line could exceed 
 site in each such interval would refuse a report for one site's long blackout. A line now has one bit for each of 64
 groups of sites, and the report reads only those groups in that interval. In a real run of 11 minutes, with one of 6 sites
 islanded for 3 minutes of the middle interval, the batteries' rows added up to the order's metered energy.
+
+## Rows by site in a schedule's gap (`f4d733b4`)
+
+Sound for schedules and orders, by a second reader (a model). `TestRowsBySiteAreInProgressBetweenTheSpansOfATrade` fails
+with `complete` when the fix is removed, and rows by site now use the same condition as the trade's row. It missed awards,
+whose spans end at the present. [That is fixed too](bugs/settlement/award-row-complete-in-a-gap.md).

@@ -35,8 +35,6 @@ Forty sites ran under orders for 21 minutes, with a backup after 11. After its r
 
 ## What is left
 
-- A site that only the telemetry log knows has its readings under `lost-...`. It sends them again when it is added, so the
-  fleet's totals count them twice. That needs a site that was added within the lag between the two logs.
 - The deterministic simulation has no recovery, so only tests of the spool and on real processes cover this.
 
 ## Review

@@ -12,3 +12,6 @@ ID: a-m-14
 - **Failed attempt:** The listing dropped a reading that followed itself. That passed
   `TestKnownIssueReadingOfAnEvictedRunIsListedTwice`, but not a repetition that was dated a minute later. `zephra verify` also
   finds duplicates through that listing, so it would no longer see a store that saves readings twice. It was not kept.
+- **Second fix:** The listing of a site with an evicted run now has only the first copy of each reading, also across pages if
+  the copies are dated within 10 minutes. Other sites are listed as stored, so the history checker still sees a store that
+  saves readings twice. `TestReadingOfAnEvictedRunIsListedOnce` shows it. The site's count of readings includes the copy.

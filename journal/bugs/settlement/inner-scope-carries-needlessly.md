@@ -1,0 +1,14 @@
+# An inner scope carried an outer trade that other sites could deliver
+
+- **Found:** An independent tester (a model), on real processes.
+- **Symptom:** Under a fleet sale, a region that was ordered to charge stayed at 0 W and was shown as delivering. After
+  a peak of a regional signal, a group stayed at 220 kW under an order of 20 kW.
+- **Cause:** Inner scopes were used before the other sites left their plans, and first of all if they were nearly empty.
+  The energy plan divided an outer trade among all batteries alike. A new signal value did not divide a carrying scope
+  anew.
+- **Fix:** The other sites use their sustained ranges first. The plan's initial flow runs a battery against its own
+  target last. A changed target divides each carrying scope anew.
+- **Tests:** `TestRegionKeepsItsOrderWhileOtherSitesCanDepartFromTheirPlans`,
+  `TestRegionChargesForItsSaleAlthoughTheFleetBuysAtThatTime`, `TestRegionReturnsToItsOrderAfterAPeakOfTheFleetsSignal`.
+- **Cost:** The other sites depart further from their plans. If they regain power under a constant target, the inner
+  scope returns only with the division of each minute.
