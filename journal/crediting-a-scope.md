@@ -25,7 +25,8 @@ Lines that a release has stored have no bound, and keep their amounts.
   batteries, so an empty region did not charge for its sale, and ran at -20 kW while the other region had room. Its initial flow now
   uses such batteries last. The maximum flow can still use them, so what fitted before still fits.
 - Dispatch gave an opposite trade first to a region that could not sustain its own. An empty region would have charged for a second,
-  become able, and been credited again. That step is gone.
+  become able, and been credited again. Removing that step failed `TestGroupMakesRoomForItsPurchaseWithAnOuterSale`, because the plan
+  may count on an earlier outer trade to fill or empty a scope. It now applies only to a site that must prepare for a later claim.
 - A silent site's range is its stated power, so it looks unable. An [earlier attempt](bugs/settlement/failed-region-is-settled-as-delivering.md)
   failed on that. Such a site now counts with its last reported range while its lease lasts, but not for an order that it may never have received.
 

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -39,16 +38,6 @@ func (s Sale) addTo(claims position.Position) position.Position {
 	schedule := fleet.Schedule{ID: cmp.Or(s.ID, requestedID), Scope: s.Scope}
 	isReplaced := func(claim position.Claim) bool { return claim.IsSale() && claim.ID == uint64(s.ID) }
 	return claims.Remove(isReplaced).Add(schedule.ListClaims(s.Intervals)...)
-}
-
-// getPowerRange returns the range that covers zero and each power that the request may ask for.
-func (s Sale) getPowerRange() (powers lease.PowerRange) {
-	for _, interval := range s.Intervals {
-		if powers = powers.Extend(interval.Power); s.award != nil {
-			powers = powers.Extend(-interval.Power)
-		}
-	}
-	return powers
 }
 
 // AdmitSchedule decides whether the fleet can deliver request with its margin, and at no cost to an earlier claim.
@@ -127,16 +116,15 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 		isCall := func(claim position.Claim) bool { return claim.Kind == position.KindCall }
 		failures = append(failures, f.findNewShortfall(before.Remove(isCall), after.Remove(isCall), variant))
 	}
+	if isOpposed := after.SelectOpposedOuter(request.Scope); isOpposed != nil {
+		failures = append(failures, f.findNewShortfall(before.Remove(isOpposed), after.Remove(isOpposed), variant))
+	}
 	if after.Has(position.KindOrder, position.KindSignal) || len(after.ListDisplacements()) > 0 {
 		isOrder := func(claim position.Claim) bool {
 			return claim.Kind == position.KindOrder || claim.Kind == position.KindSignal
 		}
 		before, after = before.Remove(isOrder), after.Remove(isOrder)
 		failures = append(failures, f.findNewShortfall(before, after, variant), findNewDisplacement(before, after))
-	}
-	// An opposite claim around the scope lends it neither power nor energy (G1).
-	if alone, isOpposed := f.Position.GetPlanned().RemoveOuter(request.Scope, request.getPowerRange()); isOpposed {
-		failures = append(failures, f.findNewShortfall(alone, request.addTo(alone), variant))
 	}
 	failures = slices.DeleteFunc(failures, func(failure *shortfall) bool { return failure == nil })
 	if len(failures) == 0 {

@@ -9,7 +9,6 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -88,10 +87,12 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 	claims := f.Position.GetPlanned()
 	firmOffers := f.sumOffers(f.solveClaims(claims, firm, boundaries...), window.Scope, all)
 	safeOffers := f.sumOffers(f.solveClaims(claims, peakSafe, boundaries...), window.Scope, all)
-	if alone, isOpposed := claims.RemoveOuter(window.Scope, lease.PowerRange{Min: -1, Max: 1}); isOpposed {
-		limitOffers(firmOffers, f.sumOffers(f.solveClaims(alone, firm, boundaries...), window.Scope, all))
-	}
 	for _, side := range []direction{discharge, charge} {
+		request := window.newBlock(units.Watts(side.getSign()), window.End)
+		if isOpposed := request.addTo(claims).SelectOpposedOuter(window.Scope); isOpposed != nil {
+			alone := f.solveClaims(claims.Remove(isOpposed), firm, boundaries...)
+			limitOffers(firmOffers, f.sumOffers(alone, window.Scope, all), side)
+		}
 		f.refineBlock(window, side, firmOffers)
 		for index := range all {
 			offer, safePower := &firmOffers[index][side], safeOffers[index][side].Power
@@ -105,13 +106,11 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 	return all[:len(intervals)], all[len(intervals)]
 }
 
-// limitOffers replaces each of offers with its element of limits, if that has less power.
-func limitOffers(offers, limits [][2]Offer) {
+// limitOffers replaces one side of each of offers with that of limits, if it has less power.
+func limitOffers(offers, limits [][2]Offer, side direction) {
 	for index := range offers {
-		for side, limit := range limits[index] {
-			if limit.Power.Abs() < offers[index][side].Power.Abs() {
-				offers[index][side] = limit
-			}
+		if limit := limits[index][side]; limit.Power.Abs() < offers[index][side].Power.Abs() {
+			offers[index][side] = limit
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Site struct {
 	MergedWidth units.Watts
 	// IdleHeadroom is, by Direction, the summed Sustained power of those among them that SplitPooled could add to its pool.
 	IdleHeadroom [2]units.Watts
+	// IsPreparing is set if Sustained excludes zero because the site must charge, or make room, for a later claim.
+	IsPreparing bool
 	// SilentHeadroom is the power by which a silent site that follows its timetable could depart from that.
 	SilentHeadroom lease.PowerRange
 	Pooling        Pooling
@@ -252,6 +254,7 @@ func getHeadroom(limits lease.PowerRange, setpoint, sign units.Watts) units.Watt
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
+	s.prepareChildren(selectHeadrooms)
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)

@@ -181,3 +181,19 @@ func (s *scope) moveShortfall(child *scope, amount units.Watts, solve func()) {
 	s.shortfall -= amount - child.shortfall
 	child.shortfall, child.carried = child.shortfall+remainder, 0
 }
+
+// prepareChildren gives OnTop first to those sites of the children that it prepares for a later claim, which may count
+// on that. It does not relieve a site of a target that it cannot sustain.
+func (s *scope) prepareChildren(selectHeadrooms selectFunc) {
+	s.useChildren(func(site *Site) lease.PowerRange {
+		limits := site.getPhysical()
+		if site.IsPreparing {
+			limits = site.getSustained()
+		}
+		limit := limits.Min
+		if s.shortfall < 0 {
+			limit = limits.Max
+		}
+		return lease.PowerRange{Min: limit, Max: limit}
+	}, selectHeadrooms)
+}

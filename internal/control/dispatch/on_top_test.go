@@ -41,6 +41,17 @@ func TestRegionThatCannotSustainItsTargetCarriesNothingThatOthersCan(t *testing.
 	require.Equal(t, []units.Watts{300, -800}, setpoints)
 }
 
+func TestOnTopFirstPreparesARegionForALaterClaim(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{
+		{Region: 0, Available: rated, Sustained: lease.PowerRange{Min: -1000, Max: -100}, IsPreparing: true},
+		{Region: 1, Available: rated, Sustained: rated},
+	}
+	setpoints := make([]units.Watts, len(sites))
+	Split(sites, []Target{{Region: 0, Power: 300}, {Region: FleetRegion, Power: -500, OnTop: -800}}, setpoints)
+	require.Equal(t, []units.Watts{-100, -400}, setpoints)
+}
+
 func TestSlicesMoveOnTopBetweenScopes(t *testing.T) {
 	rated := lease.PowerRange{Min: -1000, Max: 1000}
 	sites := []Site{{Region: 0, Available: rated, Current: 0}, {Region: 1, Available: rated, Current: 500}}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -150,17 +148,6 @@ func (p Position) GetFirm(neededAt units.UnixMilli) Position {
 // RemoveOptional returns the position without the orders and signals that yield to schedules (D4).
 func (p Position) RemoveOptional() Position {
 	return p.Remove(func(claim Claim) bool { return claim.Kind.HasPower() && !claim.IsFirm() })
-}
-
-// RemoveOuter returns the position without the power of the claims around scope. isOpposed is false if none of them
-// runs against a power in powers, so that they only add to what such a trade of scope asks of its batteries.
-func (p Position) RemoveOuter(scope int, powers lease.PowerRange) (_ Position, isOpposed bool) {
-	p = p.Remove(func(claim Claim) bool {
-		isOuter := claim.Kind.HasPower() && claim.Scope != scope && scopetree.Contains(claim.Scope, scope)
-		isOpposed = isOpposed || isOuter && powers.Clamp(-claim.Power) != 0
-		return isOuter
-	})
-	return p, isOpposed
 }
 
 // IsSale reports whether the claim is a part of an accepted or a requested schedule.

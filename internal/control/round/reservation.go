@@ -165,7 +165,7 @@ func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispa
 	} else if allowance.Duty < 0 {
 		site.Sustained.Min = min(site.Sustained.Min, allowance.Duty)
 	}
-	site.Sustained = power.ClampRange(site.Sustained)
+	site.Sustained, site.IsPreparing = power.ClampRange(site.Sustained), power.Clamp(0) != 0
 	if site.Offer != nil && l.sales.reservation.OverridesDemandLimits {
 		site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 	}
