@@ -56,7 +56,7 @@ func (t *transaction) recordFormerScope(index units.SiteIndex) {
 		left.GroupScope = t.GetSiteScope(index)
 	}
 	kept := site.FormerRegions
-	for len(kept) >= maxFormerRegionCount && !(t.KeepsMovesOfOpenMonths() && t.isInOpenMonth(kept[0].Until)) {
+	for len(kept) >= maxFormerRegionCount && (!t.KeepsMovesOfOpenMonths() || !t.isInOpenMonth(kept[0].Until)) {
 		kept = kept[1:]
 	}
 	site.FormerRegions = append(kept, left) //nolint:gocritic // This changes no element that a reader has.

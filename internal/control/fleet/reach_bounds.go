@@ -64,7 +64,7 @@ func (b *ReachBounds) GetReach(scope int) position.Reach {
 func (b *ReachBounds) applyUpdate(update ReachUpdate, now UnixMilli) {
 	if open := b.FindOpen(update.Scope); open != nil {
 		if len(b.Closed) >= maxClosedReachBoundCount {
-			open.Range = lease.PowerRange{Min: update.LimitPower(open.Range.Min), Max: update.LimitPower(open.Range.Max)}
+			open.Range.Min, open.Range.Max = update.LimitPower(open.Range.Min), update.LimitPower(open.Range.Max)
 			return
 		}
 		b.addClosed(*open, now)

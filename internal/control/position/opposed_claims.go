@@ -1,8 +1,8 @@
 package position
 
 import (
+	"cmp"
 	"slices"
-	"sort"
 
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
@@ -51,6 +51,8 @@ func (l *periodList) addClaim(claim *Claim) {
 }
 
 func (l *periodList) overlaps(claim *Claim) bool {
-	next := sort.Search(len(*l), func(index int) bool { return (*l)[index].end > claim.Start })
+	next, _ := slices.BinarySearchFunc(*l, claim.Start+1, func(element period, end units.UnixMilli) int {
+		return cmp.Compare(element.end, end)
+	})
 	return next < len(*l) && (*l)[next].start < claim.End
 }

@@ -112,7 +112,8 @@ func (s *dispatchState) markCarryingZones(targets []dispatch.Target, at time.Dur
 			continue
 		}
 		carried := s.sumCountedPower(own.Region, at) - s.sumReach(own.Region).Clamp(own.Power)
-		if onTop.Clamp(carried).Abs() <= units.Watts(dispatch.ComputeTolerance(own.Power, s.sumRatedPower(own.Region))) {
+		tolerance := dispatch.ComputeTolerance(own.Power, s.sumRatedPower(own.Region))
+		if onTop.Clamp(carried).Abs() <= units.Watts(tolerance) {
 			continue
 		}
 		if isCarrying == nil {

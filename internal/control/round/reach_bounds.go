@@ -106,7 +106,8 @@ func (l *leader) computeSilentHeadroom(view *View, index units.SiteIndex, power 
 	row, record, rated := &l.State.Ledger.Rows[index], &view.Records[index], l.State.Sites[index].RatedPower
 	hasLease := record.HasLease(view.Now) || !record.IsKnown() && row.State == escrow.Leased && power != 0
 	carriesOffline := l.dispatch.policy.hasOfflineFleetSchedule && view.getLatestOfflineEnd(index) != 0
-	if !hasLease && !carriesOffline || row.State == escrow.Retired || row.Service == escrow.OutOfService || row.IsBlocked {
+	isStopped := row.State == escrow.Retired || row.Service == escrow.OutOfService || row.IsBlocked
+	if isStopped || !hasLease && !carriesOffline {
 		return lease.PowerRange{}
 	}
 	site := dispatch.Site{Available: lease.PowerRange{Min: -rated, Max: rated}}

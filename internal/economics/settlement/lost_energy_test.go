@@ -99,7 +99,7 @@ func TestSiteWithoutALeaseInTheBackupIsAwaited(t *testing.T) {
 		}
 	}
 	progress := f.recordIntervals()
-	require.Equal(t, client.SettlementIncomplete, f.buildReport(client.ByTrade).Rows[0].Status, "status without the site")
+	require.Equal(t, client.SettlementIncomplete, f.buildReport(client.ByTrade).Rows[0].Status)
 	require.Equal(t, Period{tradeStart, tradeStart.Add(time.Hour)}, progress.Awaited)
 	later := Span{Period: Period{tradeStart.Add(70 * time.Minute), tradeStart.Add(80 * time.Minute)}, Power: 1}
 	f.inputs.Trades = append(f.inputs.Trades, Trade{Kind: KindOrder, ID: 2, Scope: fleetScope, Spans: []Span{later}})

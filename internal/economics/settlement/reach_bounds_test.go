@@ -22,7 +22,8 @@ func TestSaleGetsNoEnergyWhileItsScopeCannotDeliverIt(t *testing.T) {
 		{Kind: KindSignal, Scope: fleetScope, Spans: []Span{{Period: hour, Power: -6_000}}},
 		{Kind: KindSchedule, ID: 1, Scope: 0, Spans: []Span{{Period: hour, Power: 6_000}}},
 	}
-	f.inputs.reachBounds = groupReachBounds([]fleet.ReachBound{{Start: hour.Start, End: hour.Start.Add(22 * time.Minute)}})
+	stop := fleet.ReachBound{Start: hour.Start, End: hour.Start.Add(22 * time.Minute)}
+	f.inputs.reachBounds = groupReachBounds([]fleet.ReachBound{stop})
 	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
 		value.Net *= units.WattHours(site)
 	}

@@ -140,7 +140,7 @@ func (d changeDetector) hasArrived(inputs *Inputs, list []AwaitedReadings) bool 
 			return false
 		}
 		site := placement{
-			Site: inputs.getSite(awaited.Site, awaited.Period.Align()), Period: awaited.Period, siteIndex: awaited.Site,
+			Site: inputs.getSite(awaited.Site, awaited.Align()), Period: awaited.Period, siteIndex: awaited.Site,
 		}
 		meter, err := d.readers.readSite(&site, newMeterRequest([]Period{awaited.Period}), inputs)
 		return err != nil || meter.measurements[0].quality != qualityAwaited
