@@ -22,8 +22,10 @@ Lines that a release has stored have no bound, and keep their amounts.
 ## What else had to change
 
 - Removing the netting from dispatch alone would have made accepted sales short. The energy plan divided a fleet purchase among all
-  batteries, so an empty region did not charge for its sale, and ran at -20 kW while the other region had room. Its initial flow now
-  uses such batteries last. The maximum flow can still use them, so what fitted before still fits.
+  batteries, so an empty region did not charge for its sale, and ran at -20 kW while the other region had room. The first fix used such
+  batteries last in the initial flow. That failed `market` seed 0: the network cannot reverse a battery, so a fleet sale stayed on the
+  sites that an order needed, and the order got 0.4 of 22.8 MW. The plan is now unchanged, and a reservation also solves it without
+  the opposite carrying. The batteries of such a sale keep what either solution needs.
 - Dispatch gave an opposite trade first to a region that could not sustain its own. An empty region would have charged for a second,
   become able, and been credited again. Removing that step failed `TestGroupMakesRoomForItsPurchaseWithAnOuterSale`, because the plan
   may count on an earlier outer trade to fill or empty a scope. It now applies only to a site that must prepare for a later claim.

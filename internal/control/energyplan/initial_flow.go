@@ -182,45 +182,22 @@ func (d *divider) divideTarget(slotIndex, targetIndex int, precedesDischarge boo
 		reachable.Low,
 		reachable.High,
 	) - outcome.base
-	outcome.power, outcome.hasBatteries = outcome.base, len(bids) > 0
-	// As in dispatch, a battery runs against its own target only as far as the others cannot deliver the amount.
-	isOpposed := func(offered bid) bool {
-		steering := slot.TargetByScope[d.Batteries[offered.battery].Scope]
-		return steering != targetIndex && slot.Targets[steering].GetPower()*amount < 0
-	}
-	if slices.ContainsFunc(bids, isOpposed) {
-		outcome.power += d.divideAmount(bids, amount, precedesDischarge, isOpposed)
-	}
-	if rest := amount - (outcome.power - outcome.base); rest*amount > 0 {
-		outcome.power += d.divideAmount(bids, rest, precedesDischarge, nil)
-	}
+	d.portions = d.portions[:0]
 	for index := range bids {
+		d.portions = append(d.portions, d.getPortion(&bids[index], amount, precedesDischarge))
+	}
+	level := findLevel(d.portions, math.Abs(amount))
+	outcome.power, outcome.hasBatteries = outcome.base, len(bids) > 0
+	for index := range bids {
+		change := math.Copysign(d.portions[index].getAmount(level), amount)
+		bids[index].power += change
+		outcome.power += change
 		result.powers[bids[index].battery] = bids[index].power
 	}
 	outcome.peak = d.findRechargePeak(bids, slot.Hours)
 	if outer := slot.findCarriedTarget(targetIndex); outer != NoTarget {
 		d.bids[outer] = append(d.bids[outer], bids...)
 	}
-}
-
-// divideAmount adds up to amount to the powers of bids, and returns what it has added. isExcluded may be nil.
-func (d *divider) divideAmount(
-	bids []bid, amount float64, precedesDischarge bool, isExcluded func(bid) bool,
-) (added float64) {
-	d.portions = d.portions[:0]
-	for index := range bids {
-		d.portions = append(d.portions, d.getPortion(&bids[index], amount, precedesDischarge))
-		if isExcluded != nil && isExcluded(bids[index]) {
-			d.portions[index].limit = 0
-		}
-	}
-	level := findLevel(d.portions, math.Abs(amount))
-	for index := range bids {
-		change := math.Copysign(d.portions[index].getAmount(level), amount)
-		bids[index].power += change
-		added += change
-	}
-	return added
 }
 
 // getPortion returns what a bid can add in the direction of sign. Weighing batteries by their rating draws on those that

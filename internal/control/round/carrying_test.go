@@ -131,3 +131,18 @@ func TestRegionThatCarriesAnOppositeTradeDeliversItsOwn(t *testing.T) {
 	require.InEpsilon(t, innerTradePower.KW(), m.State.Orders.Open[0].Run.GetMeanPower().KW(), 0.03)
 	require.Empty(t, m.State.Schedules.Risks)
 }
+
+func TestOrderLeavesARegionTheEnergyOfASaleThatTheFleetsPurchaseWouldCancel(t *testing.T) {
+	m := newTwoRegionModel()
+	m.setSiteFreeEnergy(20*units.KilowattHour, 0, 1, 2)
+	m.runStep()
+	require.Nil(t, m.submitScopeSale("", 20*time.Minute, outerTradePower))
+	require.Nil(t, m.submitScopeSale("region-0", 20*time.Minute, innerTradePower))
+	order := fleet.OrderRequest{Region: "region-0", Power: 2 * innerTradePower, Duration: 20*time.Minute - 2*modelStep}
+	m.submitChange(fleet.Change{PlaceOrder: &order})
+	m.runFor(20 * time.Minute)
+	for range 9 {
+		m.runFor(time.Minute)
+		require.InEpsilon(t, innerTradePower.KW(), m.sumRegionPower(0, (*modelSite).getPower).KW(), 0.01)
+	}
+}

@@ -6,9 +6,10 @@
 - **Cause:** Inner scopes were used before the other sites left their plans, and first of all if they were nearly empty.
   The energy plan divided an outer trade among all batteries alike. A new signal value did not divide a carrying scope
   anew.
-- **Fix:** The other sites use their sustained ranges first. The plan's initial flow runs a battery against its own
-  target last. A changed target divides each carrying scope anew.
+- **Fix:** The other sites use their sustained ranges first. A scope's batteries prepare for all of their own sale. A
+  changed target divides each carrying scope anew.
 - **Tests:** `TestRegionKeepsItsOrderWhileOtherSitesCanDepartFromTheirPlans`,
   `TestRegionChargesForItsSaleAlthoughTheFleetBuysAtThatTime`, `TestRegionReturnsToItsOrderAfterAPeakOfTheFleetsSignal`.
 - **Cost:** The other sites depart further from their plans. If they regain power under a constant target, the inner
   scope returns only with the division of each minute.
+  A reservation with an opposed sale takes up to two more solutions.
