@@ -61,7 +61,7 @@ func (s *Service) AddFleetRestarts(history *client.EnergyHistory, period telemet
 // ListCopiedSites returns the ascending sites that the fleet's sums must omit. See telemetry.Service.ListCopiedSites.
 func (s *Service) ListCopiedSites() []units.SiteIndex {
 	var lostSites []units.SiteIndex
-	s.backend.ReadApplied(func(view *round.View) { lostSites = view.State.ListLostSites() })
+	s.backend.ReadApplied(func(view *round.View) { lostSites = view.State.ListPlaceholderSites() })
 	return s.telemetry.ListCopiedSites(lostSites)
 }
 

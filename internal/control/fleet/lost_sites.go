@@ -10,8 +10,9 @@ import (
 // lostSitePrefix starts the ID of each retired site that ReserveIdentifiers adds.
 const lostSitePrefix = "lost-"
 
-// ListLostSites returns the ascending sites that may hold the readings of a site that a recovery has lost.
-func (s *State) ListLostSites() (sites []units.SiteIndex) {
+// ListPlaceholderSites returns the ascending sites that may hold the readings of a site that a recovery has lost.
+// Those of a recovery before cluster version 7 lack Site.IsLost.
+func (s *State) ListPlaceholderSites() (sites []units.SiteIndex) {
 	for index := range units.SiteIndex(len(s.Sites)) {
 		if s.Ledger.Rows[index].State == escrow.Retired && strings.HasPrefix(s.Sites[index].ID, lostSitePrefix) {
 			sites = append(sites, index)

@@ -127,7 +127,7 @@ type Inputs struct {
 	awardEnds map[uint64]fleet.UnixMilli
 	// lostPeriods is fleet.State.LostPeriods.
 	lostPeriods []Period
-	// lostSites is the result of fleet.State.ListLostSites.
+	// lostSites is the result of fleet.State.ListPlaceholderSites.
 	lostSites []units.SiteIndex
 	// reachBounds holds the bounds of each scope, by ascending start.
 	reachBounds map[int][]fleet.ReachBound
@@ -157,7 +157,7 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		Trades:         make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
 		reachBounds:    groupReachBounds(state.ReachBounds.ListUntil(now)),
 		awardEnds:      map[uint64]fleet.UnixMilli{},
-		lostSites:      state.ListLostSites(),
+		lostSites:      state.ListPlaceholderSites(),
 		RepeatedUntil:  state.Calendar.RepeatedUntil,
 		NewestStepBack: state.Calendar.NewestStepBack,
 	}
