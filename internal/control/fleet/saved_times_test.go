@@ -31,10 +31,10 @@ var stepRules = map[stepRule]string{
 		Raises.Open.ReadyBy Raises.Open.Until Stops.Open.SavedAt Limits.Limits.Steps. Limits.Limits.SavedAt
 		Rebalance.StartedAt Rebalance.FinishedAt Results. Audit. Alarms. Economics.PastLoads. TelemetryDiscardedUntil
 		Credentials.TokenExpiresAt Tokens.ExpiresAt Orders.Closed. Schedules.Closed. Awards.Closed. Settlement.
-		ClosedMonths.ClosedAt Calendar.RepeatedUntil Calendar.RecentSteps.Time`,
+		ClosedMonths.ClosedAt Calendar.RepeatedUntil Calendar.RecentSteps.Time LostPeriods. ReachBounds.Closed.`,
 	stepDepends: `Orders.Open. Calls.Start Calls.End Calls.SuspensionChanges Calls.Run. Calls.EarlierRuns. Calls.Metering.
 		Schedules.Open. Schedules.AdvancedTo Schedules.Risks. Awards.Open. Awards.AdvancedTo Signals. SignalHistory.
-		SignalsRecordedUntil OpenADR.Progress.Events. Limits.ReviewAt Calendar.NewestStepBack.At`,
+		SignalsRecordedUntil OpenADR.Progress.Events. Limits.ReviewAt Calendar.NewestStepBack.At ReachBounds.Open.`,
 }
 
 func findStepRule(path string) (_ stepRule, exists bool) {
