@@ -129,8 +129,15 @@ func TestSlowReportsDelayNoCall(t *testing.T) {
 
 func TestKnownIssueImportLimitOfOneSiteBoundsItsMeter(t *testing.T) {
 	f := startFixture(t)
-	f.Settings.Mappings = append(f.Settings.Mappings,
-		client.OpenADRMapping{PayloadType: importLimit, Action: client.OpenADRChargeLimit, Scale: 1000, Scope: "site:a"})
+	f.Settings.Mappings = append(
+		f.Settings.Mappings,
+		client.OpenADRMapping{
+			PayloadType: importLimit,
+			Action:      client.OpenADRChargeLimit,
+			Scale:       1000,
+			Scope:       "site:a",
+		},
+	)
 	change, err := f.operator.SetOpenADR(t.Context(), f.Settings)
 	require.NoError(t, err)
 	require.Contains(t, strings.Join(change.Warnings, "\n"), "the load of the buildings is not counted")
