@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,10 +43,37 @@ var recoveryChanges = regexp.MustCompile(`^GET /v1/(fleet|sites|tokens|orders\?.
 func TestBackupOfEachReleaseRestores(t *testing.T) {
 	runForEachArchiveWith(t, backupName, func(f *fixture, expected manifest) {
 		f.restoreBackup(filepath.Join(f.dataDirectory, backupName))
+		for index, saved := range expected.Exchanges {
+			expected.Exchanges[index].Response = removeRecoveryFields(f.t, saved)
+		}
 		f.assertResponses(slices.DeleteFunc(expected.Exchanges, func(saved exchange) bool {
 			return recoveryChanges.MatchString(saved.Request.Operation)
 		}))
 	})
+}
+
+// removeRecoveryFields returns the saved response without the fields that a restore changes. Until a site reports, a
+// limit counts its rated power, a stop lists it, and a call warns of its offline timetable. The orders are cancelled.
+func removeRecoveryFields(t *testing.T, saved exchange) json.RawMessage {
+	var response map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(saved.Response))
+	decoder.UseNumber()
+	require.NoError(t, decoder.Decode(&response))
+	reports, _ := cmp.Or(response["limits"], response["stops"]).([]any)
+	if report := cmp.Or(response["limit"], response["stop"]); report != nil {
+		reports = append(reports, report, response)
+	}
+	for _, report := range reports {
+		for _, name := range strings.Fields("state counted excess held_sites running_count running_sites trades") {
+			delete(report.(map[string]any), name)
+		}
+	}
+	if saved.Request.Operation == "POST /v1/standby-calls" {
+		delete(response, "warnings")
+	}
+	encoded, err := json.Marshal(response)
+	require.NoError(t, err)
+	return encoded
 }
 
 // restoreBackup forms three voters from the backup at path, and starts them.

@@ -50,8 +50,11 @@ type exchange struct {
 var volatileFields = []string{
 	"staleness_ms", "GET /v1/fleet.time", "GET /v1/fleet.version", "GET /v1/sites.sites[0].version",
 	"GET /v1/sites.sites[0].setpoint_w", "POST /v1/orders.estimate", "POST /v1/orders.warnings",
-	"GET /v1/standby-calls.time", "metered_until",
+	"GET /v1/standby-calls.time", "metered_until", "PUT /v1/limits/feeder.limit.time", "POST /v1/stops.stop.time",
 }
+
+// accruingPath matches the uncertainty of the time since a site's newest reading.
+var accruingPath = regexp.MustCompile(`^GET /v1/earnings\?.*\.uncertainty_wh$`)
 
 // explanationPath matches sentences about present contact with the sites. They are not stored, and may be reworded.
 var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
@@ -77,7 +80,7 @@ func dropLaterRecords(records []any, newest any) []any {
 
 // assertJSONSubset compares decoded JSON values. actual may have additional fields.
 func assertJSONSubset(t *testing.T, path string, expected, actual any) {
-	if explanationPath.MatchString(path) {
+	if explanationPath.MatchString(path) || accruingPath.MatchString(path) {
 		assert.NotEmpty(t, actual, path)
 		return
 	}
@@ -93,6 +96,10 @@ func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 		if expected["name"] == "leader_outage" { // It is raised at the start, and lasts from the archive's newest entry.
 			delete(expected, "end")
 			delete(expected, "message")
+		}
+		if expected["name"] == "stop_in_force" &&
+			expected["end"] == nil { // The start revises it for the last resumption.
+			delete(expected, "revisions")
 		}
 		for name, value := range expected {
 			if !slices.Contains(volatileFields, name) && !slices.Contains(volatileFields, path+"."+name) {
@@ -266,11 +273,13 @@ func TestWriteReleaseArchive(t *testing.T) {
 		)
 	}
 	stopSite := f.startSite()
+	saveChange("POST /v1/group-assignments", `{"sites":[{"site_id":"clinic","group":"north/feeder"}]}`)
 	saveChange("DELETE /v1/sites/depot", "")
 	saveChange("DELETE /v1/sites/school/certificate", "")
 	saveChange("PUT /v1/tariffs/office", string(tariff))
 	saveChange("PATCH /v1/terms", `{"region":"north","tariff":"office","time_zone":"UTC","import_limit_w":800000}`)
-	for index, pause := range []time.Duration{630 * time.Second, 40 * time.Second} {
+	const awardDelay = 30 * time.Second // The call has ended by then.
+	for index, pause := range []time.Duration{630 * time.Second, 55 * time.Second} {
 		saveChange(
 			"PATCH /v1/settings",
 			fmt.Sprintf(`{"commitment_wh":%d,"contingency":{"mode":"fixed","energy_wh":5000}}`, 100_000+index),
@@ -292,8 +301,11 @@ func TestWriteReleaseArchive(t *testing.T) {
 		formatTime := func(delay time.Duration) string { return time.Now().Add(delay).UTC().Format(time.RFC3339) }
 		time.Sleep(10 * time.Second) // Only a site with a lease can be sold.
 		saveChange("POST /v1/schedules", fmt.Sprintf(
-			`{"reference":"sale-%d","price_per_mwh":80,"intervals":[{"start":%q,"end":%q,"power_w":30000}]}`,
-			index, formatTime(5*time.Second), formatTime(15*time.Second)))
+			`{"reference":"sale-%d","price_per_mwh":80,"offline_duration_ms":60000,"intervals":[{"start":%q,"end":%q,"power_w":30000}]}`,
+			index,
+			formatTime(5*time.Second),
+			formatTime(15*time.Second),
+		))
 		f.sendRequest(t, request{Operation: "POST /v1/signals", Body: `{"power_w":5000}`}) // It has no saved result.
 		saveChange("POST /v1/standby-calls", fmt.Sprintf(
 			`{"power_w":20000,"start":%q,"duration_ms":10000,"price_per_mwh":300}`, formatTime(16*time.Second)))
@@ -302,8 +314,19 @@ func TestWriteReleaseArchive(t *testing.T) {
 			formatTime(0),
 			formatTime(10*time.Second),
 		))
-		time.Sleep(pause)
+		time.Sleep(awardDelay)
+		saveChange("PUT /v1/limits/feeder", fmt.Sprintf(
+			`{"scope":"north/feeder","discharge_w":%d,"charge_w":180000}`, 190_000+index))
+		saveChange("POST /v1/awards", fmt.Sprintf(
+			`{"name":"award-%c","duration_ms":60000,"intervals":[{"start":%q,"end":%q,"up_w":20000,"price_per_mwh":9}]}`,
+			'a'+index,
+			formatTime(2*time.Second),
+			formatTime(12*time.Second),
+		))
+		saveChange("POST /v1/stops", fmt.Sprintf(`{"scope":"site:school","reason":"inspection %d"}`, index))
+		time.Sleep(pause - awardDelay)
 	}
+	saveChange("DELETE /v1/stops/1", "")
 	lastMonth := startedAt.AddDate(0, 0, -startedAt.Day()-1).Format("2006-01")
 	saveChange("POST /v1/closed-months", `{"month":"`+lastMonth+`","allow_incomplete":true}`)
 	stopCenter()
@@ -321,6 +344,7 @@ func TestWriteReleaseArchive(t *testing.T) {
 		"schedules?ended_count=10", "standby-calls", "closed-months", "settlement?month=" + lastMonth,
 		"settlement" + period + "&trade=order-1", "settlement" + period + "&trade=signal",
 		"settlement" + period + "&trade=schedule-2", "settlement" + period + "&trade=call-2", "alarm-history" + period,
+		"stops", "limits", "groups", "awards?ended_count=10", "awards/award-a",
 		"standby-report?interval_minutes=1&from=" + from + "&to=" + stoppedAt.Truncate(time.Minute).Format(time.RFC3339),
 	} {
 		requests = append(requests, request{Operation: "GET /v1/" + path})
