@@ -1,0 +1,274 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	testGroupSize = testRegionSize / 2
+	groupPathA    = "region-0/a"
+	groupPathB    = "region-0/b"
+)
+
+// newLimitedGroups divides the first region into groupPathA and groupPathB, and sets testLimit on it.
+func newLimitedGroups(t *testing.T) *testFleet {
+	f := newTestFleet(t)
+	var updates []fleet.GroupUpdate
+	for index := range testRegionSize {
+		updates = append(updates, fleet.GroupUpdate{
+			Site: fmt.Sprint("site-", index), Group: []string{"a", "b"}[index/testGroupSize],
+		})
+	}
+	f.assertOutcome(fleet.Change{SetGroups: updates}, "")
+	f.advanceTime(2 * lease.RenewalInterval)
+	f.setLimit(testLimit, testLimit)
+	return f
+}
+
+func (f *testFleet) placeScopeOrder(scope string, power units.Watts) {
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: scope, Power: power}}, "")
+	f.advanceTime(3 * time.Second)
+}
+
+// startScopeSale returns the sale's end.
+func (f *testFleet) startScopeSale(scope string, power units.Watts, delay time.Duration) time.Time {
+	start := f.getTime().Wall.Add(delay)
+	sale := newBlockSale("sale", start, time.Minute, power)
+	sale.SetSchedule.Region = scope
+	f.assertOutcome(sale, "")
+	return start.Add(time.Minute)
+}
+
+// setPlans gives each site of plans one step. The others have no plan.
+func (f *testFleet) setPlans(plans map[int]commercial.SavedPlan) {
+	sitePlans := make([]SitePlan, len(f.sites))
+	for index, plan := range plans {
+		sitePlans[index].Steps = []Step{{End: fleet.UnixMilli(f.getTime().Wall.Add(time.Hour).UnixMilli()), Plan: plan}}
+	}
+	f.SetSitePlans(f.term, sitePlans)
+	f.advanceTime(3 * time.Second)
+}
+
+func createGroupPlans(first int, plan commercial.SavedPlan) map[int]commercial.SavedPlan {
+	plans := map[int]commercial.SavedPlan{}
+	for index := range testGroupSize {
+		plans[first+index] = plan
+	}
+	return plans
+}
+
+// requireGroupPowers compares the powers of groupPathA and groupPathB, in kW.
+func (f *testFleet) requireGroupPowers(t require.TestingT, expected ...float64) {
+	actual := make([]float64, 2)
+	for index, site := range f.sites[:testRegionSize] {
+		actual[index/testGroupSize] += site.status.Power.KW()
+	}
+	require.InDeltaSlice(t, expected, actual, 2, "powers of the groups in kW: %v", actual)
+}
+
+func (f *testFleet) getAllowance(site units.SiteIndex) allowance.Powers {
+	return f.State.Limits.FindRow(site).Current.Leased
+}
+
+func TestKnownIssueImportLimitGetsItsAllowanceBeforeAnOrder(t *testing.T) {
+	f := newLimitedGroups(t)
+	importLimit := &lease.MeterLimit{IsSet: true, Power: 200 * units.Kilowatt}
+	f.assertOutcome(newTermsChange(commercial.TermsUpdate{Sites: []string{"site-0"}, Import: importLimit}), "")
+	f.sites[0].status.Load = 350 * units.Kilowatt
+	f.placeScopeOrder(groupPathB, testLimit)
+	expectedfailure.Run(t, "Max difference", func(t require.TestingT) {
+		require.InDelta(t, 150, f.getAllowance(0)[allowance.Discharge].KW(), 1)
+	})
+}
+
+func TestKnownIssueTimerTestsGetWholeAllowancesInTurn(t *testing.T) {
+	const needed = testRatedPower / lease.TimerTestDivisor
+	f := newTestFleet(t)
+	for index := range testRegionSize {
+		f.sites[index].status.Faults = wire.FaultTimerUntested
+	}
+	f.setLimit(5*needed/2, 0)
+	passedCount := 0
+	for range testRegionSize / 2 {
+		f.advanceTime(4 * time.Second)
+		for index := range units.SiteIndex(testRegionSize) {
+			if status := &f.sites[index].status; status.Faults != 0 && f.getAllowance(index)[allowance.Charge] >= needed {
+				status.Faults = 0
+				passedCount++
+			}
+		}
+	}
+	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
+		require.Equal(t, testRegionSize, passedCount)
+	})
+}
+
+func TestKnownIssueSaleGetsItsAllowanceBeforeAnOrderOfAnotherGroup(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathB, 800*units.Kilowatt)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 220, 280)
+	})
+}
+
+func TestKnownIssueSaleHasItsAllowanceWhenItStartsBesideAnOrder(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.startScopeSale(groupPathA, 220*units.Kilowatt, 20*time.Second)
+	f.advanceTime(15 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 0, 500)
+		f.advanceTime(5 * time.Second)
+		f.requireGroupPowers(t, 220, 280)
+	})
+}
+
+func TestKnownIssueAwardHoldsItsAllowanceBesideAnOrderOfAnotherGroup(t *testing.T) {
+	f := newLimitedGroups(t)
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Region: groupPathA, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: 200 * units.Kilowatt}},
+	}}, "")
+	f.placeScopeOrder(groupPathB, 800*units.Kilowatt)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 0, 300)
+		f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+			Award: testAwardName, Power: 200 * units.Kilowatt, Timeout: 10 * time.Second,
+		}}, "")
+		f.requireGroupPowers(t, 200, 300)
+	})
+}
+
+func TestKnownIssueRunningSaleKeepsItsAllowanceBeforeALaterOrder(t *testing.T) {
+	f := newLimitedGroups(t)
+	end := f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+		Region: groupPathB, Power: testLimit, Start: fleet.UnixMilli(end.Add(time.Second).UnixMilli()), Duration: time.Minute,
+	}}, "")
+	f.advanceTime(end.Sub(f.getTime().Wall) - 100*time.Millisecond)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 220, 0)
+		f.advanceTime(1200 * time.Millisecond)
+		f.requireGroupPowers(t, 0, 500)
+	})
+}
+
+func TestKnownIssueOuterOrderGetsTheAllowanceThatAnInnerOrderLeaves(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder("region-0", 480*units.Kilowatt)
+	f.placeScopeOrder(groupPathA, 20*units.Kilowatt)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 20, 460)
+	})
+}
+
+func TestOrdersOfTwoGroupsShareALimitInProportion(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder(groupPathA, 450*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, 300*units.Kilowatt)
+	f.requireGroupPowers(t, 300, 200)
+}
+
+func TestOrderThatFitsTheProportionalAllowancesMovesNone(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.beforeCommit = func(command *fleet.Command) { require.Empty(t, command.Allowances.Grants) }
+	for _, power := range []units.Watts{testLimit / 3, -testLimit, 2 * testLimit} {
+		f.placeScopeOrder("region-0", power)
+	}
+	f.requireGroupPowers(t, 250, 250)
+}
+
+// planBlockedCharging gives the sites of groupPathA a plan to charge, and no room for it under their demand limits.
+func (f *testFleet) planBlockedCharging() {
+	limit := lease.MeterLimit{IsSet: true, Power: 100 * units.Kilowatt}
+	for index := range testGroupSize {
+		f.sites[index].status.Load = limit.Power
+	}
+	f.setPlans(createGroupPlans(0, commercial.SavedPlan{Setpoint: -testRatedPower, Demand: limit}))
+}
+
+func TestKnownIssueOrderChargesUnderTheDemandLimitsOfALimitedScope(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.planBlockedCharging()
+	f.placeScopeOrder("region-0", -450*units.Kilowatt)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 0, -450)
+	})
+}
+
+func TestKnownIssuePlanWithoutRoomLeavesItsAllowanceToTheCommitment(t *testing.T) {
+	f := newLimitedGroups(t)
+	change := newLimit(testLimit, testLimit)
+	change.SetLimit.Base[allowance.Discharge] = allowance.Unlimited // Otherwise it would bound the shares.
+	change.SetLimit.Default = change.SetLimit.Base
+	f.assertOutcome(change, "")
+	f.planBlockedCharging()
+	for index := range f.sites {
+		f.sites[index].freeEnergy = units.KilowattHour
+	}
+	f.advanceTime(3 * time.Second)
+	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(3 * testCommitment / 2)}), "")
+	f.advanceTime(5 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
+		f.requireGroupPowers(t, 0, -500)
+	})
+}
+
+func TestKnownIssueChargingForASaleGetsItsAllowanceBeforePlans(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.setPlans(createGroupPlans(testGroupSize, commercial.SavedPlan{Setpoint: -testRatedPower}))
+	for index := range testGroupSize {
+		f.sites[index].freeEnergy = 100
+	}
+	f.advanceTime(3 * time.Second)
+	f.startScopeSale(groupPathA, 200*units.Kilowatt, 80*time.Second)
+	f.advanceTime(30 * time.Second)
+	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
+		require.Less(t, f.sites[0].status.Power, -10*units.Kilowatt)
+	})
+}
+
+func TestKnownIssueRefillLeavesTheAllowanceThatItDoesNotUse(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.sites[0].freeEnergy, f.sites[0].status.Flags = -10*units.KilowattHour, wire.FlagRefilling
+	f.placeScopeOrder(groupPathB, -testLimit)
+	expectedfailure.Run(t, "Max difference", func(t require.TestingT) {
+		require.InDelta(t, testRatedPower.KW()/4, f.getAllowance(0)[allowance.Charge].KW(), 1)
+	})
+}
+
+func TestKnownIssueNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
+	f := newPooledFleet(t)
+	order := units.Watts(len(f.sites)) * testRatedPower / 50
+	f.reachOrder(order)
+	lowest := order
+	f.beforeCommit = func(*fleet.Command) {
+		var power units.Watts
+		for index := range f.sites {
+			power += f.sites[index].status.Power
+		}
+		lowest = min(lowest, power)
+	}
+	change := newLimit(order*4/3, order*4/3)
+	change.SetLimit.Scope.Path = ""
+	f.assertOutcome(change, "")
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+	expectedfailure.Run(t, "Relative error", func(t require.TestingT) {
+		require.InEpsilon(t, order.KW(), lowest.KW(), 0.001)
+	})
+}
