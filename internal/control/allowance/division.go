@@ -11,114 +11,107 @@ import (
 const (
 	// RenewalLead is the time before the end of a grant at which the one for the next step replaces it.
 	RenewalLead = 2 * time.Second
-	// A lowering interrupts power until the raise that follows it. So allowances move only if that serves over
-	// 1/gainDivisor of them better, or if over 1/deviationDivisor of them are out of proportion.
+	// A lowering interrupts power until the raise that follows it. So allowances move only if a site is short, if that
+	// serves one of summedTiers better by over 1/gainDivisor of them, or if over 1/deviationDivisor are out of proportion.
 	gainDivisor      = 100
 	deviationDivisor = 10
 	// minIncreaseDivisor is the ratio of an allowance to the least raise that is worth an envelope.
 	minIncreaseDivisor = 200
 )
 
-// The tiers of a Demand, in the order in which they get allowances (D1). What they leave goes to the sites in
-// proportion to their unused rated power.
-const (
-	// TierFloor is the recharge to a floor.
-	TierFloor = iota
-	// TierInnerTrade is the site's part of a trade for a scope inside its innermost limit, and TierOuterTrade that of
-	// another trade which not all sites of its group can take.
-	TierInnerTrade
-	TierOuterTrade
-	// TierPlan is the power for the site's plan and its meter limits.
-	TierPlan
-	// TierUsable is all that the battery can deliver now.
-	TierUsable
-	tierCount
-)
-
-// SiteState says how a site takes part in a division.
-type SiteState uint8
-
-// Values of SiteState.
-const (
-	// Movable is a site in contact that confirms its allowances.
-	Movable SiteState = iota
-	// Silent is a site that counts at all that it may hold. Its envelope is lowered only during an excess.
-	Silent
-	// Uncontrolled is a Silent site in contact that does not keep its allowance.
-	Uncontrolled
-	// Retired is a Silent site that gets no envelope.
-	Retired
-)
-
-// Demand is the input of a division for one site.
-type Demand struct {
-	State SiteState
-	// IsConfirmed is set if the entry of the division confirms the site's row, and IsLost if it counts it as unlimited.
-	IsConfirmed, IsLost bool
-	// Tiers holds the total power that the site asks for in each tier.
-	Tiers [tierCount]Powers
-}
+// summedTiers are those below every trade. No single site moves allowances for them.
+var summedTiers = [...]Tier{TierDemandLimit, TierReserve, TierPlan, TierUsable}
 
 // Divider plans the grants of one group at a time. The zero value is ready, and reuses its memory.
 type Divider struct {
 	counter *Counter
 	group   *Group
-	// sites is indexed like Book.Rows, and valid for the positions of group.
+	// sites and rows are indexed like Book.Rows, and valid for the positions of group. A row is a copy, as the planned
+	// entry will leave it.
 	sites []dividedSite
-	// budgets holds what each limit of group leaves its movable sites.
-	budgets map[int]*budget
+	rows  []Row
+	// movable lists the positions of the movable sites, and depth is the most limits that contain one of them.
+	movable [1][]int
+	depth   int
+	// budgets is indexed like Book.Limits, and holds what each limit of group leaves its movable sites.
+	budgets []budget
+	// requested holds the highest power that a movable site has in each tier.
+	requested [tierCount]Powers
 }
 
 type dividedSite struct {
-	Demand
-	// row is a copy, as the planned entry will leave it.
-	row Row
-	// kept is what the site can use of row.Current, and desired its proportion. increase is what a tier adds to that.
+	*Demand
+	limits []int
+	rated  units.Watts
+	// kept is what the site can use of row.Current, and desired what it should have. increase is what a step adds to that.
 	kept, desired Grant
 	increase      Powers
-	// mayLower is set, by direction, if the site is to give up what exceeds desired.
-	mayLower [2]bool
+	// proportional is the leased allowance that the site would get if no site had a claim.
+	proportional Powers
+	// isShort is set, by direction, if a claim lacks a part of desired, and mayLower if the site is to give up what
+	// exceeds desired.
+	isShort, mayLower [2]bool
 }
 
 type budget struct {
 	leased, fallback Powers
 	until            units.UnixMilli
 	excess           Powers
+	// left is the part of leased or fallback that no site has in desired, and sum that of the increases of a step.
+	left, sum Powers
 }
 
 // Divide passes the next grant of each site of group that needs one to addGrant. demands is indexed like Book.Rows.
+// The first of intervals holds the present trades.
 //
 // The allowances are escrow: one rises only by what the counted ones leave. So a move takes two divisions, with the
 // confirmation of the lowering between them.
 func (d *Divider) Divide(
-	book *Book, group *Group, now units.UnixMilli, demands []Demand, addGrant func(units.SiteIndex, Grant),
+	book *Book, group *Group, now units.UnixMilli, demands []Demand, intervals []Interval,
+	addGrant func(units.SiteIndex, Grant),
 ) {
-	d.counter, d.group, d.budgets = book.NewCounter(now), group, map[int]*budget{}
+	d.counter, d.group = book.NewCounter(now), group
 	d.sites = slices.Grow(d.sites[:0], len(book.Rows))[:len(book.Rows)]
+	d.rows = slices.Grow(d.rows[:0], len(book.Rows))[:len(book.Rows)]
+	d.budgets = slices.Grow(d.budgets[:0], len(book.Limits))[:len(book.Limits)]
+	d.movable[0], d.depth, d.requested = d.movable[0][:0], 0, [tierCount]Powers{}
 	for _, position := range group.Positions {
-		site := &d.sites[position]
-		*site = dividedSite{Demand: demands[position], row: book.Rows[position], desired: Grant{Until: Never}}
-		rated := book.index.rows[position].ratedPower
-		site.kept.Leased = site.row.Current.GetUsable(now).Min(Powers{rated, rated})
-		site.kept.Fallback = site.row.Current.Fallback.Min(site.kept.Leased)
-		if site.IsConfirmed {
-			d.counter.editRow(position, &site.row, site.row.Confirm)
-		} else if site.IsLost {
-			d.counter.editRow(position, &site.row, func() { site.row.SetLost(now) })
-		}
+		d.addSite(position, &demands[position])
 	}
 	for _, limit := range group.limits {
 		d.budgets[limit] = d.computeBudget(limit)
 	}
-	d.computeDesired()
+	d.computeDesired(intervals)
 	for _, limit := range group.limits {
 		d.permitLowerings(limit)
 	}
 	for _, position := range group.Positions {
-		site := &d.sites[position]
+		row := &d.rows[position]
 		if next, isDue := d.selectGrant(position); isDue {
-			d.counter.editRow(position, &site.row, func() { site.row.SetGrant(next, lease.Version{}, now) })
-			addGrant(site.row.Site, next)
+			d.counter.editRow(position, row, func() { row.SetGrant(next, lease.Version{}, now) })
+			addGrant(row.Site, next)
+		}
+	}
+}
+
+func (d *Divider) addSite(position int, demand *Demand) {
+	book, now, site, row := d.counter.book, d.counter.now, &d.sites[position], &d.rows[position]
+	*row = book.Rows[position]
+	*site = dividedSite{
+		Demand: demand, limits: book.ListLimits(position), rated: book.index.rows[position].ratedPower,
+		desired: Grant{Until: Never},
+	}
+	site.kept.Leased = row.Current.GetUsable(now).Min(Powers{site.rated, site.rated})
+	site.kept.Fallback = row.Current.Fallback.Min(site.kept.Leased)
+	if site.IsConfirmed {
+		d.counter.editRow(position, row, row.Confirm)
+	} else if site.IsLost {
+		d.counter.editRow(position, row, func() { row.SetLost(now) })
+	}
+	if site.State == Movable {
+		d.movable[0], d.depth = append(d.movable[0], position), max(d.depth, len(site.limits))
+		for tier := range demand.Tiers {
+			d.requested[tier] = d.requested[tier].Max(demand.Tiers[tier])
 		}
 	}
 }
@@ -136,17 +129,17 @@ func (d *Divider) listMovable(positions []int) func(func(*dividedSite) bool) {
 
 // computeBudget subtracts the sites that are not movable from the limit at index. Near a drop, the result holds on
 // both sides of it.
-func (d *Divider) computeBudget(index int) *budget {
+func (d *Divider) computeBudget(index int) budget {
 	c, a := d.counter, d.counter.getAccount(index)
 	fixed := a.sums
 	for _, position := range c.book.ListPositions(index) {
-		for slot, start := range a.starts {
-			if site := &d.sites[position]; site.State == Movable {
-				fixed[slot] = fixed[slot].Subtract(c.countRow(position, &site.row, start))
+		if d.sites[position].State == Movable {
+			for slot, start := range a.starts {
+				fixed[slot] = fixed[slot].Subtract(c.countRow(position, &d.rows[position], start))
 			}
 		}
 	}
-	result := &budget{
+	result := budget{
 		leased: a.budgets[0].Subtract(fixed[0]), fallback: a.budgets[fallbackSlot].Subtract(fixed[fallbackSlot]),
 		excess: a.getUsage().Excess,
 	}
@@ -161,70 +154,38 @@ func (d *Divider) computeBudget(index int) *budget {
 	return result
 }
 
-// computeDesired gives each tier what the earlier ones leave, and scales the fallback allowances from the result.
-func (d *Divider) computeDesired() {
-	getLeased := func(site *dividedSite) *Powers { return &site.desired.Leased }
-	for tier := range tierCount + 1 {
-		for _, position := range d.group.Positions {
-			site, rated := &d.sites[position], d.counter.book.index.rows[position].ratedPower
-			demand := Powers{rated, rated}
-			if tier < tierCount {
-				demand = demand.Min(site.Tiers[tier])
-			}
-			site.increase = demand.Subtract(site.desired.Leased)
-		}
-		d.addIncreases(getLeased, func(b *budget) Powers { return b.leased })
-	}
-	for site := range d.listMovable(d.group.Positions) {
-		site.increase = site.desired.Leased
-	}
-	getFallback := func(site *dividedSite) *Powers { return &site.desired.Fallback }
-	d.addIncreases(getFallback, func(b *budget) Powers { return b.fallback })
-}
-
-// addIncreases scales the increases to fit each limit, from the innermost on, and adds them to the results of getPower.
-func (d *Divider) addIncreases(getPower func(*dividedSite) *Powers, getBudget func(*budget) Powers) {
-	for _, limit := range d.group.limits {
-		sites, left := d.listMovable(d.counter.book.ListPositions(limit)), getBudget(d.budgets[limit])
-		var sum Powers
-		for site := range sites {
-			left, sum = left.Subtract(*getPower(site)), sum.Add(site.increase)
-		}
-		for site := range sites {
-			site.increase = site.increase.Scale(left, sum)
-		}
-	}
-	for site := range d.listMovable(d.group.Positions) {
-		*getPower(site) = getPower(site).Add(site.increase)
-	}
-}
-
 // permitLowerings marks the sites of the limit at index in each direction in which their allowances must move.
 func (d *Divider) permitLowerings(index int) {
-	sites, available := d.listMovable(d.counter.book.ListPositions(index)), d.budgets[index]
+	sites, available := d.listMovable(d.counter.book.ListPositions(index)), &d.budgets[index]
 	var granted, desired, surplus Grant
-	var servedAfter, servedBefore [tierCount]Powers
+	var gains [len(summedTiers)]Powers
+	var isShort [2]bool
 	for site := range sites {
 		leased, fallback := site.kept.Leased, site.kept.Fallback
 		granted.addPowers(leased, fallback)
 		desired.addPowers(site.desired.Leased, site.desired.Fallback)
 		surplus.addPowers(leased.Subtract(site.desired.Leased), fallback.Subtract(site.desired.Fallback))
-		for tier, demand := range site.Tiers {
-			servedAfter[tier] = servedAfter[tier].Add(demand.Min(site.desired.Leased))
-			servedBefore[tier] = servedBefore[tier].Add(demand.Min(leased))
+		for direction := range leased {
+			isShort[direction] = isShort[direction] || site.isShort[direction]
+			for element, tier := range summedTiers {
+				demand := site.Tiers[tier][direction]
+				gains[element][direction] += min(demand, site.desired.Leased[direction]) - min(demand, leased[direction])
+			}
 		}
 	}
 	for direction := range available.leased {
 		mustMove := granted.Leased[direction] > available.leased[direction] ||
 			granted.Fallback[direction] > available.fallback[direction] ||
 			surplus.Leased[direction]*deviationDivisor > desired.Leased[direction] ||
-			surplus.Fallback[direction]*deviationDivisor > desired.Fallback[direction]
-		for tier := range servedAfter {
-			gain := servedAfter[tier][direction] - servedBefore[tier][direction]
-			mustMove = mustMove || gain*gainDivisor > desired.Leased[direction]
+			surplus.Fallback[direction]*deviationDivisor > desired.Fallback[direction] ||
+			isShort[direction] && desired.Leased[direction]+surplus.Leased[direction] > available.leased[direction]
+		for _, gain := range gains {
+			mustMove = mustMove || gain[direction]*gainDivisor > desired.Leased[direction]
 		}
-		for site := range sites {
-			site.mayLower[direction] = site.mayLower[direction] || mustMove
+		if mustMove {
+			for site := range sites {
+				site.mayLower[direction] = true
+			}
 		}
 	}
 }
@@ -235,7 +196,8 @@ func (g *Grant) addPowers(leased, fallback Powers) {
 
 // selectGrant returns the next grant of the site at position, and false if its present one stays.
 func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
-	site, current := &d.sites[position], d.sites[position].row.Current
+	site, row := &d.sites[position], &d.rows[position]
+	current := row.Current
 	switch site.State {
 	case Retired:
 		return current, false
@@ -252,8 +214,9 @@ func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
 		}
 	}
 	next.Leased, next.Fallback = next.Leased.Max(kept.Leased), next.Fallback.Max(kept.Fallback)
-	next, kept = d.counter.fitGrant(position, &site.row, next), d.counter.fitGrant(position, &site.row, kept)
-	isIncrease := false
+	next, kept = d.counter.fitGrant(position, row, next), d.counter.fitGrant(position, row, kept)
+	test := site.Tiers[TierTest]
+	isIncrease := test.IsWithin(next.Leased) && !test.IsWithin(kept.Leased)
 	for direction, power := range next.Leased {
 		isIncrease = isIncrease || (power-kept.Leased[direction])*minIncreaseDivisor > power ||
 			(next.Fallback[direction]-kept.Fallback[direction])*minIncreaseDivisor > next.Fallback[direction]
@@ -267,9 +230,9 @@ func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
 // selectFixedGrant returns no power in each direction in which a limit of the site at position has an excess.
 func (d *Divider) selectFixedGrant(position int) Grant {
 	site := &d.sites[position]
-	next := site.row.Current
+	next := d.rows[position].Current
 	if site.State == Uncontrolled {
-		next = site.row.GetHeld(d.counter.now) // It counts at that anyway.
+		next = d.rows[position].GetHeld(d.counter.now) // It counts at that anyway.
 	}
 	for _, limit := range d.counter.book.ListLimits(position) {
 		for direction, excess := range d.budgets[limit].excess {

@@ -89,7 +89,7 @@ func (f *fixture) planRound() (commitRound func() (grantCount int)) {
 	var sites []units.SiteIndex
 	var grants []Grant
 	for _, group := range f.ListGroups() {
-		f.divider.Divide(&f.Book, &group, f.now, demands, func(site units.SiteIndex, grant Grant) {
+		f.divider.Divide(&f.Book, &group, f.now, demands, nil, func(site units.SiteIndex, grant Grant) {
 			sites, grants = append(sites, site), append(grants, grant)
 		})
 	}
@@ -204,7 +204,7 @@ func TestRechargePrecedesATrade(t *testing.T) {
 	f := newFixture("north", "north")
 	f.setLimit(createConstantLimit("north", 100_000, 0))
 	f.sites[0].demand.Tiers[TierFloor][Charge] = 80_000
-	f.sites[1].demand.Tiers[TierInnerTrade][Charge] = 80_000
+	f.sites[1].demand.Tiers[TierPromise][Charge] = 80_000
 	f.runRounds(3)
 	require.EqualValues(t, 80_000, f.sites[0].held.Leased[Charge])
 	require.EqualValues(t, 20_000, f.sites[1].held.Leased[Charge])
@@ -242,7 +242,7 @@ func TestEnforcedLimitHoldsUnderRandomFaults(t *testing.T) {
 			case action < 15:
 				site.demand.State = SiteState(random.IntN(4) / 3)
 			case action < 40:
-				site.demand.Tiers[random.IntN(tierCount)][random.IntN(2)] = units.Watts(random.IntN(3)) * 50_000
+				site.demand.Tiers[random.IntN(int(tierCount))][random.IntN(2)] = units.Watts(random.IntN(3)) * 50_000
 			case action < 70:
 				f.now = f.now.Add(time.Duration(random.IntN(20_000)) * time.Millisecond)
 			}
@@ -276,6 +276,6 @@ func BenchmarkDivide(b *testing.B) {
 	f.runRounds(3)
 	demands := make([]Demand, len(f.Rows))
 	for b.Loop() {
-		f.divider.Divide(&f.Book, &f.ListGroups()[0], f.now, demands, func(units.SiteIndex, Grant) {})
+		f.divider.Divide(&f.Book, &f.ListGroups()[0], f.now, demands, nil, func(units.SiteIndex, Grant) {})
 	}
 }

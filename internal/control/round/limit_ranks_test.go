@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -82,18 +81,16 @@ func (f *testFleet) getAllowance(site units.SiteIndex) allowance.Powers {
 	return f.State.Limits.FindRow(site).Current.Leased
 }
 
-func TestKnownIssueImportLimitGetsItsAllowanceBeforeAnOrder(t *testing.T) {
+func TestImportLimitGetsItsAllowanceBeforeAnOrder(t *testing.T) {
 	f := newLimitedGroups(t)
 	importLimit := &lease.MeterLimit{IsSet: true, Power: 200 * units.Kilowatt}
 	f.assertOutcome(newTermsChange(commercial.TermsUpdate{Sites: []string{"site-0"}, Import: importLimit}), "")
 	f.sites[0].status.Load = 350 * units.Kilowatt
 	f.placeScopeOrder(groupPathB, testLimit)
-	expectedfailure.Run(t, "Max difference", func(t require.TestingT) {
-		require.InDelta(t, 150, f.getAllowance(0)[allowance.Discharge].KW(), 1)
-	})
+	require.InDelta(t, 150, f.getAllowance(0)[allowance.Discharge].KW(), 1)
 }
 
-func TestKnownIssueTimerTestsGetWholeAllowancesInTurn(t *testing.T) {
+func TestTimerTestsGetWholeAllowancesInTurn(t *testing.T) {
 	const needed = testRatedPower / lease.TimerTestDivisor
 	f := newTestFleet(t)
 	for index := range testRegionSize {
@@ -110,33 +107,27 @@ func TestKnownIssueTimerTestsGetWholeAllowancesInTurn(t *testing.T) {
 			}
 		}
 	}
-	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-		require.Equal(t, testRegionSize, passedCount)
-	})
+	require.Equal(t, testRegionSize, passedCount)
 }
 
-func TestKnownIssueSaleGetsItsAllowanceBeforeAnOrderOfAnotherGroup(t *testing.T) {
+func TestSaleGetsItsAllowanceBeforeAnOrderOfAnotherGroup(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
 	f.placeScopeOrder(groupPathB, 800*units.Kilowatt)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 220, 280)
-	})
+	f.requireGroupPowers(t, 220, 280)
 }
 
-func TestKnownIssueSaleHasItsAllowanceWhenItStartsBesideAnOrder(t *testing.T) {
+func TestSaleHasItsAllowanceWhenItStartsBesideAnOrder(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.placeScopeOrder(groupPathB, testLimit)
 	f.startScopeSale(groupPathA, 220*units.Kilowatt, 20*time.Second)
 	f.advanceTime(15 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 0, 500)
-		f.advanceTime(5 * time.Second)
-		f.requireGroupPowers(t, 220, 280)
-	})
+	f.requireGroupPowers(t, 0, 500)
+	f.advanceTime(5 * time.Second)
+	f.requireGroupPowers(t, 220, 280)
 }
 
-func TestKnownIssueAwardHoldsItsAllowanceBesideAnOrderOfAnotherGroup(t *testing.T) {
+func TestAwardHoldsItsAllowanceBesideAnOrderOfAnotherGroup(t *testing.T) {
 	f := newLimitedGroups(t)
 	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
 	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
@@ -144,36 +135,30 @@ func TestKnownIssueAwardHoldsItsAllowanceBesideAnOrderOfAnotherGroup(t *testing.
 		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: 200 * units.Kilowatt}},
 	}}, "")
 	f.placeScopeOrder(groupPathB, 800*units.Kilowatt)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 0, 300)
-		f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
-			Award: testAwardName, Power: 200 * units.Kilowatt, Timeout: 10 * time.Second,
-		}}, "")
-		f.requireGroupPowers(t, 200, 300)
-	})
+	f.requireGroupPowers(t, 0, 300)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: 200 * units.Kilowatt, Timeout: 10 * time.Second,
+	}}, "")
+	f.requireGroupPowers(t, 200, 300)
 }
 
-func TestKnownIssueRunningSaleKeepsItsAllowanceBeforeALaterOrder(t *testing.T) {
+func TestRunningSaleKeepsItsAllowanceBeforeALaterOrder(t *testing.T) {
 	f := newLimitedGroups(t)
 	end := f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{
 		Region: groupPathB, Power: testLimit, Start: fleet.UnixMilli(end.Add(time.Second).UnixMilli()), Duration: time.Minute,
 	}}, "")
 	f.advanceTime(end.Sub(f.getTime().Wall) - 100*time.Millisecond)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 220, 0)
-		f.advanceTime(1200 * time.Millisecond)
-		f.requireGroupPowers(t, 0, 500)
-	})
+	f.requireGroupPowers(t, 220, 0)
+	f.advanceTime(1200 * time.Millisecond)
+	f.requireGroupPowers(t, 0, 500)
 }
 
-func TestKnownIssueOuterOrderGetsTheAllowanceThatAnInnerOrderLeaves(t *testing.T) {
+func TestOuterOrderGetsTheAllowanceThatAnInnerOrderLeaves(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.placeScopeOrder("region-0", 480*units.Kilowatt)
 	f.placeScopeOrder(groupPathA, 20*units.Kilowatt)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 20, 460)
-	})
+	f.requireGroupPowers(t, 20, 460)
 }
 
 func TestOrdersOfTwoGroupsShareALimitInProportion(t *testing.T) {
@@ -201,16 +186,14 @@ func (f *testFleet) planBlockedCharging() {
 	f.setPlans(createGroupPlans(0, commercial.SavedPlan{Setpoint: -testRatedPower, Demand: limit}))
 }
 
-func TestKnownIssueOrderChargesUnderTheDemandLimitsOfALimitedScope(t *testing.T) {
+func TestOrderChargesUnderTheDemandLimitsOfALimitedScope(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.planBlockedCharging()
 	f.placeScopeOrder("region-0", -450*units.Kilowatt)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 0, -450)
-	})
+	f.requireGroupPowers(t, 0, -450)
 }
 
-func TestKnownIssuePlanWithoutRoomLeavesItsAllowanceToTheCommitment(t *testing.T) {
+func TestPlanWithoutRoomLeavesItsAllowanceToTheCommitment(t *testing.T) {
 	f := newLimitedGroups(t)
 	change := newLimit(testLimit, testLimit)
 	change.SetLimit.Base[allowance.Discharge] = allowance.Unlimited // Otherwise it would bound the shares.
@@ -223,12 +206,10 @@ func TestKnownIssuePlanWithoutRoomLeavesItsAllowanceToTheCommitment(t *testing.T
 	f.advanceTime(3 * time.Second)
 	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(3 * testCommitment / 2)}), "")
 	f.advanceTime(5 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) {
-		f.requireGroupPowers(t, 0, -500)
-	})
+	f.requireGroupPowers(t, 0, -500)
 }
 
-func TestKnownIssueChargingForASaleGetsItsAllowanceBeforePlans(t *testing.T) {
+func TestChargingForASaleGetsItsAllowanceBeforePlans(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.setPlans(createGroupPlans(testGroupSize, commercial.SavedPlan{Setpoint: -testRatedPower}))
 	for index := range testGroupSize {
@@ -237,21 +218,17 @@ func TestKnownIssueChargingForASaleGetsItsAllowanceBeforePlans(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	f.startScopeSale(groupPathA, 200*units.Kilowatt, 80*time.Second)
 	f.advanceTime(30 * time.Second)
-	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
-		require.Less(t, f.sites[0].status.Power, -10*units.Kilowatt)
-	})
+	require.Less(t, f.sites[0].status.Power, -10*units.Kilowatt)
 }
 
-func TestKnownIssueRefillLeavesTheAllowanceThatItDoesNotUse(t *testing.T) {
+func TestRefillLeavesTheAllowanceThatItDoesNotUse(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.sites[0].freeEnergy, f.sites[0].status.Flags = -10*units.KilowattHour, wire.FlagRefilling
 	f.placeScopeOrder(groupPathB, -testLimit)
-	expectedfailure.Run(t, "Max difference", func(t require.TestingT) {
-		require.InDelta(t, testRatedPower.KW()/4, f.getAllowance(0)[allowance.Charge].KW(), 1)
-	})
+	require.InDelta(t, testRatedPower.KW()/4, f.getAllowance(0)[allowance.Charge].KW(), 1)
 }
 
-func TestKnownIssueNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
+func TestNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
 	f := newPooledFleet(t)
 	order := units.Watts(len(f.sites)) * testRatedPower / 50
 	f.reachOrder(order)
@@ -268,7 +245,5 @@ func TestKnownIssueNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
 	f.assertOutcome(change, "")
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
-	expectedfailure.Run(t, "Relative error", func(t require.TestingT) {
-		require.InEpsilon(t, order.KW(), lowest.KW(), 0.001)
-	})
+	require.InEpsilon(t, order.KW(), lowest.KW(), 0.001)
 }

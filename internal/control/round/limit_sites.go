@@ -52,15 +52,8 @@ func (v *View) getLimitedSiteState(row *allowance.Row) allowance.SiteState {
 
 // getMeteredRange returns the power that a site's inverter and its connection permit at its present load. It includes zero.
 func (v *View) getMeteredRange(index units.SiteIndex) lease.PowerRange {
-	load, terms := v.Records[index].Status.Load, v.State.Economics.GetTerms(index)
 	power := lease.PowerRange{Min: -v.getRatedPower(index), Max: v.getDischargePower(index)}
-	if terms.Import.IsSet {
-		power.Min = power.Clamp(min(load-terms.Import.Power, 0))
-	}
-	if terms.Export.IsSet {
-		power.Max = power.Clamp(max(load+terms.Export.Power, 0))
-	}
-	return power
+	return power.ClampRange(v.getConnectionRange(index).Extend(0))
 }
 
 // RestrictToAllowance returns what the saved allowance of a leased site leaves of powers.

@@ -9,8 +9,6 @@ const (
 	// shareReleaseDelay is the time after its last envelope from which a site knows that the center has stopped
 	// counting on its lease. The center may have saved later renewals that never arrived (L3).
 	shareReleaseDelay = lease.ExpiryWait + 3*lease.RenewalInterval
-	// refillDivisor is the ratio of rated power to the recharge after an island, at a site without a demand limit.
-	refillDivisor = 4
 )
 
 // island decides which floors apply while the grid has failed (S4).
@@ -92,5 +90,5 @@ func (r *regulator) getRechargePower(now units.Instant, target goal) units.Watts
 	case demand.IsSet:
 		return min(power, max(demand.Power-r.load, 0))
 	}
-	return min(power, r.nameplate.RatedPower/refillDivisor)
+	return min(power, r.nameplate.RatedPower/lease.RefillDivisor)
 }

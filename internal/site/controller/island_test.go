@@ -153,7 +153,7 @@ func TestRefillWaitsForContactWhileTheLeaseLasts(t *testing.T) {
 		} else {
 			f.advanceTime(lease.ContactDuration - 12*time.Second)
 		}
-		assertEqual(t, "power of the refill", f.getTruePower(), -testPower/refillDivisor)
+		assertEqual(t, "power of the refill", f.getTruePower(), -testPower/lease.RefillDivisor)
 	}
 }
 

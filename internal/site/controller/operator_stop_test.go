@@ -93,7 +93,7 @@ func TestOperatorStopKeepsTheBackupAndPostponesItsRefill(t *testing.T) {
 	f.advanceTime(12 * time.Hour)
 	require.InDelta(t, float64(remaining), float64(f.getTrueCharge()), 20)
 	f.renewLease(testFloor, 0, lease.RenewalInterval)
-	assertEqual(t, "true power", f.getTruePower(), -testPower/refillDivisor)
+	assertEqual(t, "true power", f.getTruePower(), -testPower/lease.RefillDivisor)
 }
 
 func TestOperatorStopDoubtsOnlyAMeasurementThatMayPredateAStart(t *testing.T) {

@@ -1,0 +1,301 @@
+package allowance
+
+import "zephra.example/zephra/internal/protocol/units"
+
+const (
+	// A site is short if it lacks over 1/shortSiteDivisor of its rated power for a tier above the orders.
+	shortSiteDivisor = 200
+	// The sites of a trade are short if it lacks over 1/shortTradeDivisor of its power. For TierSustained, which falls
+	// steadily at a site that runs empty, that is 1/shortSustainedDivisor.
+	shortTradeDivisor     = 200
+	shortSustainedDivisor = 20
+)
+
+// getBound returns the total power that a step of a division would give a site.
+type getBound func(*dividedSite) Powers
+
+func getTierBound(tier Tier) getBound {
+	return func(site *dividedSite) Powers { return site.Tiers[tier] }
+}
+
+// computeDesired gives each claim, in the order of D1, what the higher ones leave. It scales the fallback allowances from
+// the result.
+//
+// A site whose claims fit into its proportional allowance keeps exactly that, so most trades move none.
+func (d *Divider) computeDesired(intervals []Interval) {
+	d.clearDesired()
+	d.grantRest()
+	for site := range d.listSites(d.movable[:]) {
+		site.proportional = site.desired.Leased
+	}
+	d.clearDesired()
+	d.grantTests()
+	for _, tier := range [...]Tier{TierFloor, TierConnection, TierCommitment} {
+		d.grantTier(tier)
+	}
+	for rank := range RankCount {
+		if rank == RankOrder {
+			d.grantTier(TierPromise)
+		}
+		for index := range intervals {
+			if intervals[index].IsNear {
+				d.grantInterval(&intervals[index], rank)
+			}
+		}
+	}
+	for tier := TierDemandLimit; tier <= TierRunning; tier++ {
+		d.grantTier(tier)
+	}
+	for index := range intervals {
+		if !intervals[index].IsNear {
+			d.grantInterval(&intervals[index], RankOrder)
+		}
+	}
+	d.grantAll(func(site *dividedSite) Powers { return site.proportional })
+	d.grantRest()
+	d.computeFallbacks()
+}
+
+func (d *Divider) clearDesired() {
+	for _, limit := range d.group.limits {
+		d.budgets[limit].left = d.budgets[limit].leased
+	}
+	for site := range d.listSites(d.movable[:]) {
+		site.desired.Leased = Powers{}
+	}
+}
+
+// grantRest places the allowances that no claim needs where a new order can use them.
+func (d *Divider) grantRest() {
+	d.grantTier(TierAvailable)
+	d.grantTier(TierUsable)
+	d.grantAll(func(site *dividedSite) Powers { return Powers{site.rated, site.rated} })
+}
+
+func (d *Divider) computeFallbacks() {
+	for _, limit := range d.group.limits {
+		d.budgets[limit].left = d.budgets[limit].fallback
+	}
+	for site := range d.listSites(d.movable[:]) {
+		site.increase = site.desired.Leased
+	}
+	d.fitIncreases(d.movable[:])
+	for site := range d.listSites(d.movable[:]) {
+		site.desired.Fallback = site.increase
+	}
+}
+
+// grantTests grants as many tests as fit, and first those that may be running.
+func (d *Divider) grantTests() {
+	if d.requested[TierTest] == (Powers{}) {
+		return
+	}
+	for _, mayRun := range [...]bool{true, false} {
+		for site := range d.listSites(d.movable[:]) {
+			test := site.Tiers[TierTest]
+			fits := test != Powers{} && test.IsWithin(site.kept.Leased) == mayRun
+			for _, limit := range site.limits {
+				fits = fits && test.IsWithin(d.budgets[limit].left)
+			}
+			if fits {
+				site.increase, site.isShort[Charge] = test, !mayRun
+				d.addIncrease(site)
+			}
+		}
+	}
+}
+
+func (d *Divider) grantTier(tier Tier) {
+	if d.requested[tier] == (Powers{}) {
+		return
+	}
+	d.grantAll(getTierBound(tier))
+	if tier > TierPromise {
+		return
+	}
+	for site := range d.listSites(d.movable[:]) {
+		for direction, missing := range site.Tiers[tier].Min(site.desired.Leased).Subtract(site.kept.Leased) {
+			site.isShort[direction] = site.isShort[direction] || missing*shortSiteDivisor > site.rated
+		}
+	}
+}
+
+// grantAll raises every site toward its bound, in proportion to what it lacks.
+func (d *Divider) grantAll(bound getBound) {
+	if d.setIncreases(d.movable[:], bound) != (Powers{}) {
+		d.fitIncreases(d.movable[:])
+		d.addIncreases(d.movable[:])
+	}
+}
+
+// grantInterval grants the trades of interval their power for rank. Like dispatch, it begins with the inner ones.
+func (d *Divider) grantInterval(interval *Interval, rank Rank) {
+	for _, stage := range interval.Stages {
+		var trades []pendingTrade
+		for index := range stage {
+			trade := &stage[index]
+			if power := trade.Power[rank]; power != (Powers{}) && (rank == 0 || power != trade.Power[rank-1] ||
+				!interval.IsNear) {
+				trades = append(trades, pendingTrade{Trade: trade, power: power, highest: UnlimitedPowers})
+			}
+		}
+		d.grantTrades(trades)
+	}
+}
+
+// pendingTrade is a trade while its sites are raised for power.
+type pendingTrade struct {
+	*Trade
+	power Powers
+	// highest is the sum of allowances that the other trades of its stage leave its sites.
+	highest Powers
+}
+
+// getNeeded returns the sum of allowances that the sites of the group need, if the others deliver up to tier.
+func (t *pendingTrade) getNeeded(tier Tier) (needed Powers) {
+	for direction, power := range t.power {
+		if power > 0 {
+			needed[direction] = max(power-t.Others[tier-TierSustained][direction], 0)
+		}
+	}
+	return needed.Min(t.highest)
+}
+
+// grantTrades raises the sites of trades in the order in which dispatch uses their power. It begins with the power that
+// they already run, and with their proportional allowances. Trades that do not all fit share in proportion to their needs.
+func (d *Divider) grantTrades(trades []pendingTrade) {
+	if len(trades) > 1 {
+		d.setTradeIncreases(trades, TierSustained, getTierBound(TierUsable))
+		for index := range trades {
+			var sum Powers
+			for site := range d.listSites(trades[index].Positions) {
+				sum = sum.Add(site.desired.Leased).Add(site.increase).Add(Powers{1, 1}) // Each increase is rounded down.
+			}
+			trades[index].highest = sum
+		}
+	}
+	grantStep := func(tier Tier, bound getBound) {
+		if lists := d.setTradeIncreases(trades, tier, bound); len(lists) > 0 {
+			d.addIncreases(lists)
+		}
+	}
+	grantStep(TierSustained, func(site *dividedSite) Powers { return site.Tiers[TierDemandLimit] })
+	grantStep(TierSustained, func(site *dividedSite) Powers {
+		return site.Tiers[TierRunning].Min(site.Tiers[TierSustained])
+	})
+	grantStep(TierSustained, func(site *dividedSite) Powers { return site.proportional.Min(site.Tiers[TierSustained]) })
+	for tier := TierSustained; tier <= TierUsable; tier++ {
+		grantStep(tier, getTierBound(tier))
+		for index := range trades {
+			d.markShortTrade(&trades[index], tier)
+		}
+	}
+}
+
+// setTradeIncreases sets the increases toward bound that trades need beside the other sites' supply of tier, and that
+// fit. It returns the sites whose increases may not be zero.
+func (d *Divider) setTradeIncreases(trades []pendingTrade, tier Tier, bound getBound) (lists [][]int) {
+	for index := range trades {
+		trade := &trades[index]
+		missing := trade.getNeeded(tier)
+		for site := range d.listSites(trade.Positions) {
+			missing, site.increase = missing.Subtract(site.desired.Leased), Powers{}
+		}
+		if missing == (Powers{}) || d.setIncreases(trade.Positions, bound) == (Powers{}) {
+			continue
+		}
+		sum := d.fitIncreases(trade.Positions) // Its other sites make up for those that an inner limit holds back.
+		for site := range d.listSites(trade.Positions) {
+			site.increase = site.increase.Scale(missing, sum)
+		}
+		lists = append(lists, trade.Positions...)
+	}
+	if len(trades) > 1 {
+		d.fitIncreases(lists)
+	}
+	return lists
+}
+
+// markShortTrade marks the sites that a trade needs raised, if their present allowances do not cover it within tier.
+func (d *Divider) markShortTrade(trade *pendingTrade, tier Tier) {
+	var desired, kept Powers
+	for site := range d.listSites(trade.Positions) {
+		desired = desired.Add(site.desired.Leased)
+		kept = kept.Add(site.kept.Leased.Min(site.Tiers[tier].Max(site.desired.Leased)))
+	}
+	divisor := units.Watts(shortTradeDivisor)
+	if tier == TierSustained {
+		divisor = shortSustainedDivisor
+	}
+	for direction, missing := range desired.Min(trade.getNeeded(tier)).Subtract(kept) {
+		if missing*divisor > trade.power[direction] {
+			for site := range d.listSites(trade.Positions) {
+				site.isShort[direction] = site.isShort[direction] ||
+					site.desired.Leased[direction] > site.kept.Leased[direction]
+			}
+		}
+	}
+}
+
+// listSites returns the sites at the positions of lists.
+func (d *Divider) listSites(lists [][]int) func(func(*dividedSite) bool) {
+	return func(visit func(*dividedSite) bool) {
+		for _, positions := range lists {
+			for _, position := range positions {
+				if !visit(&d.sites[position]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// setIncreases sets each increase to what its site lacks of bound, and returns their sum.
+func (d *Divider) setIncreases(lists [][]int, bound getBound) (sum Powers) {
+	for site := range d.listSites(lists) {
+		site.increase = bound(site).Min(Powers{site.rated, site.rated}).Subtract(site.desired.Leased)
+		sum = sum.Add(site.increase)
+	}
+	return sum
+}
+
+// fitIncreases scales the increases of lists to what each limit has left, from the innermost on. It returns their sum.
+func (d *Divider) fitIncreases(lists [][]int) (total Powers) {
+	for depth := d.depth; depth > 0; depth-- {
+		var used []*budget
+		for site := range d.listSites(lists) {
+			if len(site.limits) >= depth && site.increase != (Powers{}) {
+				b := &d.budgets[site.limits[len(site.limits)-depth]]
+				if b.sum == (Powers{}) {
+					used = append(used, b)
+				}
+				b.sum = b.sum.Add(site.increase)
+			}
+		}
+		total = Powers{}
+		for site := range d.listSites(lists) {
+			if len(site.limits) >= depth {
+				b := &d.budgets[site.limits[len(site.limits)-depth]]
+				site.increase = site.increase.Scale(b.left, b.sum)
+			}
+			total = total.Add(site.increase)
+		}
+		for _, b := range used {
+			b.sum = Powers{}
+		}
+	}
+	return total
+}
+
+func (d *Divider) addIncreases(lists [][]int) {
+	for site := range d.listSites(lists) {
+		d.addIncrease(site)
+	}
+}
+
+func (d *Divider) addIncrease(site *dividedSite) {
+	site.desired.Leased = site.desired.Leased.Add(site.increase)
+	for _, limit := range site.limits {
+		d.budgets[limit].left = d.budgets[limit].left.Subtract(site.increase)
+	}
+}

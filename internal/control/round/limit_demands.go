@@ -1,0 +1,131 @@
+package round
+
+import (
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// convertPower returns the magnitude of power in its direction.
+func convertPower(power units.Watts) allowance.Powers {
+	return allowance.ConvertRange(lease.PowerRange{}.Extend(power))
+}
+
+// getForcedPower returns the magnitude that a site needs in order to stay within powers.
+func getForcedPower(powers lease.PowerRange) allowance.Powers { return convertPower(powers.Clamp(0)) }
+
+// getMagnitudes returns the most that powers permits in each direction.
+func getMagnitudes(powers lease.PowerRange) allowance.Powers {
+	return allowance.ConvertRange(powers.Extend(0))
+}
+
+// describeLimitedSite sets the tiers of demand. It takes the steps of describeSite from the range that the site would
+// report without an allowance. What each step forces or prefers has the rank of that step.
+func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *allowance.Demand) {
+	row, status, tiers := &l.State.Ledger.Rows[index], &view.Records[index].Status, &demand.Tiers
+	if row.Service == escrow.OutOfService || row.IsBlocked {
+		return
+	}
+	if isHeldAtZero(status) {
+		if awaitsTimerTest(status) {
+			tiers[allowance.TierTest][allowance.Charge] = view.getTestAllowance(index)
+		}
+		return
+	}
+	usable := view.estimateUsableRange(index)
+	highest := allowance.ConvertRange(usable)
+	tiers[allowance.TierUsable] = highest
+	tiers[allowance.TierFloor][allowance.Charge] = min(view.estimateRechargePower(index), highest[allowance.Charge])
+	connection := view.getConnectionRange(index)
+	tiers[allowance.TierConnection] = getForcedPower(connection).Min(highest)
+
+	site, now := describeResponsiveSite(view, index, usable), view.getCalendarTime()
+	site.Region = l.State.GetSiteScope(index)
+	var offer dispatch.Offer
+	if int(index) < len(l.sitePlans.steps) && l.sitePlans.steps[index] != (Step{}) {
+		plan := &l.sitePlans.steps[index].Plan
+		site.Preferred, site.Offer = plan.Setpoint, &offer
+		if plan.Demand.IsSet {
+			site.Available.Min = site.Available.Clamp(status.Load - plan.Demand.Power)
+			offer.PeakHeadroom = site.Available.Min - usable.Min
+		}
+	}
+	tiers[allowance.TierDemandLimit] = getForcedPower(site.Available)
+	planned := site.Preferred
+	if !dispatch.HasTarget(l.dispatch.intervals[0].Targets, site.Region) {
+		tiers[allowance.TierPlan] = convertPower(site.Available.Clamp(planned))
+	}
+
+	site.Preferred = 0
+	l.preferRaiseCharging(index, &site)
+	l.preferCharging(view, index, l.dispatch.policy.chargesUnderFleetOrder, &site)
+	tiers[allowance.TierCommitment][allowance.Charge] = max(-site.Available.Max, 0)
+	tiers[allowance.TierReserve][allowance.Charge] = max(-site.Available.Clamp(site.Preferred), 0)
+
+	if reserved, exists := l.dispatch.allowances.find(index, 0); exists && l.sales.reservation != nil {
+		l.exceedDemandLimitForSales(index, &site)
+		l.applyAllowance(index, 0, &site)
+		tier := allowance.TierReserve
+		if l.sales.reservation.HasPromises {
+			tier = allowance.TierPromise
+		}
+		tiers[tier] = tiers[tier].Max(getForcedPower(reserved.Power).Min(getMagnitudes(site.Available)))
+		tiers[allowance.TierPlan] = tiers[allowance.TierPlan].Min(convertPower(reserved.Power.Clamp(planned)))
+	}
+	tiers[allowance.TierAvailable] = getMagnitudes(site.Available)
+	tiers[allowance.TierSustained] = getMagnitudes(site.Available.ClampRange(site.Sustained))
+	tiers[allowance.TierRunning] = convertPower(site.Available.Clamp(l.State.Sites[index].GetSetpoint(now)))
+}
+
+// awaitsTimerTest reports whether only the test of its inverter's timer keeps a site from running.
+func awaitsTimerTest(status *wire.Status) bool {
+	return status.Faults&wire.FaultsWithoutPower == wire.FaultTimerUntested && status.Flags&wire.FlagIslanded == 0
+}
+
+// getTestAllowance returns the charge allowance with which a site tests its inverter's timer.
+func (v *View) getTestAllowance(index units.SiteIndex) units.Watts {
+	needed := max(v.State.Sites[index].RatedPower, v.Records[index].Status.RatedPower) / lease.TimerTestDivisor
+	return min(needed+1, v.State.Sites[index].RatedPower)
+}
+
+// estimateUsableRange returns the power that a site could deliver without its allowance and its demand limit.
+func (v *View) estimateUsableRange(index units.SiteIndex) lease.PowerRange {
+	usable, charge, power := v.getMeteredRange(index), v.estimateCharge(index), v.Records[index].Status.Power
+	free, room := charge-v.predictRestLevel(index), v.GetCapacity(index)-charge
+	// As at the site, a running power may continue up to its level.
+	usable.Max = min(usable.Max, max(free.Over(commandHorizon), power, 0))
+	usable.Min = max(usable.Min, min(-room.Over(commandHorizon), power, 0))
+	return usable
+}
+
+// getConnectionRange returns the power that keeps a site within its import limit and its export limit.
+func (v *View) getConnectionRange(index units.SiteIndex) lease.PowerRange {
+	load, terms := v.Records[index].Status.Load, v.State.Economics.GetTerms(index)
+	power := allowance.UnlimitedPowers.GetRange()
+	if terms.Import.IsSet {
+		power.Min = load - terms.Import.Power
+	}
+	if terms.Export.IsSet {
+		power.Max = max(load+terms.Export.Power, power.Min)
+	}
+	return power
+}
+
+// estimateRechargePower returns the magnitude of the recharge that a site would run without an allowance. After an
+// island it sets no demand peak (S4).
+func (v *View) estimateRechargePower(index units.SiteIndex) units.Watts {
+	status, rated, limit := &v.Records[index].Status, v.getRatedPower(index), v.State.GetPlan(index).Demand
+	switch {
+	case v.predictRestLevel(index)-v.estimateCharge(index) <= v.State.Ledger.Rows[index].Capacity/restMarginDivisor:
+		return 0
+	case status.Flags&wire.FlagRefilling == 0:
+		return rated
+	case limit.IsSet:
+		return max(limit.Power-status.Load, 0)
+	default:
+		return rated / lease.RefillDivisor
+	}
+}

@@ -1,0 +1,357 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// maxLimitedIntervalCount bounds the times for which a division prepares.
+	maxLimitedIntervalCount = 4
+	// An allowance moves within allowanceMoveTime, or within inverterMoveTime from an inverter with late measurements.
+	allowanceMoveTime = 1500 * time.Millisecond
+	inverterMoveTime  = 8 * time.Second
+)
+
+// limitedTrades holds the saved claims on power, for the division of the limits. Dispatch's targets would not do, because
+// they are curtailed to the allowances that are already there.
+type limitedTrades struct {
+	// intervals hold until refreshAt, while Engine.requestCount is requestCount.
+	intervals    []claimInterval
+	refreshAt    fleet.UnixMilli
+	requestCount uint64
+	withheld     position.Withholdings
+	// hasSupplies is set once this round has summed the supplies of the intervals' scopes.
+	hasSupplies bool
+}
+
+// claimInterval holds the scopes with a target from start on.
+type claimInterval struct {
+	start fleet.UnixMilli
+	// scopes lists each before its parent.
+	scopes  []*claimedScope
+	byScope map[int]*claimedScope
+}
+
+// claimedScope is a scope with a target. Its own sites are those under no inner target. Its powers have a sign for each
+// direction, so they are negative for a claim in the opposite one.
+type claimedScope struct {
+	target dispatch.Target
+	parent *claimedScope
+	// height is 0 without inner targets, and otherwise one more than the highest of them.
+	height int
+	// added holds, by rank, what the scope's own claims add. An award counts with all the power that it holds.
+	added    [allowance.RankCount]allowance.Powers
+	hasOrder bool
+	// ownSupply is that of the own sites, and supply that of all sites in the scope.
+	ownSupply, supply allowance.Supply
+	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
+	innerPower     [allowance.RankCount]allowance.Powers
+	innerShortfall units.Watts
+}
+
+// splitDirections returns power with the sign of each direction.
+func splitDirections(power units.Watts) allowance.Powers { return allowance.Powers{power, -power} }
+
+// Apply implements fleet.ClaimFilter. It records the claims of each time.
+func (t *limitedTrades) Apply(active []position.Claim, at fleet.UnixMilli) []position.Claim {
+	t.intervals = append(t.intervals, newClaimInterval(t.withheld.RemoveFrom(active, at), at))
+	return nil
+}
+
+// MergeNextChange implements fleet.ClaimFilter.
+func (t *limitedTrades) MergeNextChange(next, after fleet.UnixMilli) fleet.UnixMilli {
+	next = t.withheld.MergeNextChange(next, after)
+	if len(t.intervals) == maxLimitedIntervalCount || next > t.intervals[0].start.Add(fleet.TargetHorizon) {
+		return 0
+	}
+	return next
+}
+
+func newClaimInterval(active []position.Claim, start fleet.UnixMilli) claimInterval {
+	targets := position.ComputeTargets(active)
+	interval := claimInterval{start: start, byScope: make(map[int]*claimedScope, len(targets))}
+	for _, target := range targets {
+		scope := &claimedScope{target: target}
+		scope.added[allowance.RankOrder] = splitDirections(target.Power)
+		interval.scopes, interval.byScope[target.Region] = append(interval.scopes, scope), scope
+	}
+	for index, parentIndex := range dispatch.ListParents(targets) {
+		if scope := interval.scopes[index]; parentIndex != dispatch.NoParent {
+			scope.parent = interval.scopes[parentIndex]
+			scope.parent.height = max(scope.parent.height, scope.height+1)
+			scope.parent.addPower(allowance.RankOrder, -scope.target.Power)
+		}
+	}
+	ranks := map[position.Kind]allowance.Rank{
+		position.KindCall: allowance.RankCall, position.KindAward: allowance.RankAward,
+		position.KindSchedule: allowance.RankSchedule,
+	}
+	for index := range active {
+		claim := &active[index]
+		scope := interval.byScope[claim.Scope]
+		if scope == nil {
+			continue
+		}
+		scope.hasOrder = scope.hasOrder || claim.Kind == position.KindOrder
+		if rank, isRanked := ranks[claim.Kind]; isRanked && position.FindDisplacer(active, claim) == nil {
+			held := claim.Capacity
+			scope.addPower(allowance.RankOrder, -claim.Power)
+			scope.addPower(rank, claim.Power-held.Signal)
+			scope.added[rank] = scope.added[rank].Add(allowance.Powers{held.Up, held.Down})
+		}
+	}
+	return interval
+}
+
+func (s *claimedScope) addPower(rank allowance.Rank, power units.Watts) {
+	s.added[rank] = s.added[rank].Add(splitDirections(power))
+}
+
+// getOwnPower returns, by rank, what the own sites must deliver for the claims of that rank and above. An opposite claim
+// cancels the lowest rank first, and an order includes what the inner targets lack (D4).
+func (s *claimedScope) getOwnPower() (power [allowance.RankCount]allowance.Powers) {
+	var total, sum allowance.Powers
+	for _, added := range s.added {
+		total = total.Add(added)
+	}
+	if s.hasOrder {
+		total = total.Add(splitDirections(s.innerShortfall))
+	}
+	for rank, added := range s.added {
+		sum = sum.Add(added.Max(allowance.Powers{}))
+		power[rank] = sum.Min(total)
+	}
+	power[allowance.RankOrder] = total
+	return power
+}
+
+// getWholePower is getOwnPower for all sites in the scope.
+func (s *claimedScope) getWholePower() [allowance.RankCount]allowance.Powers {
+	power := s.getOwnPower()
+	for rank := range power {
+		power[rank] = power[rank].Add(s.innerPower[rank])
+	}
+	return power
+}
+
+// getCarriedPower is getWholePower in the directions in which the inner targets deliver what the own sites cannot.
+func (s *claimedScope) getCarriedPower() (power [allowance.RankCount]allowance.Powers) {
+	own, whole := s.getOwnPower(), s.getWholePower()
+	for direction, onTop := range splitDirections(s.target.OnTop) {
+		for rank := range power {
+			if own[rank][direction] > 0 && (onTop > 0 || rank < int(allowance.RankOrder)) {
+				power[rank][direction] = whole[rank][direction]
+			}
+		}
+	}
+	return power
+}
+
+// updateLimitedTrades projects the claims if they may have changed, and makes the divisions due whose trades have.
+func (l *leader) updateLimitedTrades(now fleet.UnixMilli) {
+	trades := &l.limits.trades
+	previous := trades.intervals
+	if trades.hasSupplies = false; len(previous) > 0 && trades.requestCount == l.requestCount &&
+		previous[0].start <= now && now < trades.refreshAt {
+		return
+	}
+	*trades = limitedTrades{
+		refreshAt: now.Add(limitDivisionInterval), requestCount: l.requestCount, withheld: l.getWithholdings(),
+	}
+	l.State.ProjectRequests(&fleet.Command{Time: now}, trades)
+	if len(trades.intervals) > 1 {
+		trades.refreshAt = min(trades.refreshAt, trades.intervals[1].start)
+	}
+	if len(previous) > 0 {
+		l.markChangedScopes(&previous[0], &trades.intervals[0])
+		l.markChangedScopes(&trades.intervals[0], &previous[0])
+	}
+}
+
+// markChangedScopes makes the division due of each scope of interval whose claims differ in other.
+func (l *leader) markChangedScopes(interval, other *claimInterval) {
+	book := &l.State.Limits
+	for _, scope := range interval.scopes {
+		if same := other.byScope[scope.target.Region]; same != nil && same.added == scope.added {
+			continue
+		}
+		// A limit around the whole scope contains its first site too. The groups inside the scope follow at their interval.
+		for site := range l.State.ListScopeSites(scope.target.Region) {
+			if book.FindRow(site) != nil || l.State.Ledger.Rows[site].State != escrow.Retired {
+				l.limits.markSites(book, site)
+				break
+			}
+		}
+	}
+}
+
+// sumSupplies sets the fields of each scope that depend on the dispatcher's inputs.
+func (c *claimInterval) sumSupplies(zones []*zoneState) {
+	for _, scope := range c.scopes {
+		scope.ownSupply, scope.supply, scope.innerShortfall = allowance.Supply{}, allowance.Supply{}, 0
+		clear(scope.innerPower[:])
+	}
+	for _, zone := range zones {
+		if scope, exists := scopetree.FindEnclosing(c.byScope, zone.scope); exists {
+			addSupply(&scope.ownSupply, zone.supply, 1)
+		}
+	}
+	for _, scope := range c.scopes {
+		if addSupply(&scope.supply, scope.ownSupply, 1); scope.parent == nil {
+			continue
+		}
+		reach := scope.supply[len(scope.supply)-1]
+		addSupply(&scope.parent.supply, scope.supply, 1)
+		scope.parent.innerShortfall += scope.target.Power - reach.GetRange().Clamp(scope.target.Power)
+		for rank, power := range scope.getWholePower() {
+			scope.parent.innerPower[rank] = scope.parent.innerPower[rank].Add(power.Min(reach))
+		}
+	}
+}
+
+func addSupply(sum *allowance.Supply, added allowance.Supply, sign units.Watts) {
+	for tier := range sum {
+		sum[tier] = sum[tier].Add(allowance.Powers{sign * added[tier][0], sign * added[tier][1]})
+	}
+}
+
+// getSupply returns the power that dispatch can use of a site in each tier. A silent site counts at its statement.
+func (i *siteInput) getSupply() allowance.Supply {
+	ranges := [...]lease.PowerRange{i.Available.ClampRange(i.Sustained), i.Available, i.reach}
+	if !i.isResponsive {
+		ranges[0], ranges[1] = i.reach, i.reach
+	}
+	return allowance.Supply{
+		allowance.ConvertRange(ranges[0]), allowance.ConvertRange(ranges[1]), allowance.ConvertRange(ranges[2]),
+	}
+}
+
+// limitedZone holds the movable sites of one group in one zone.
+type limitedZone struct {
+	scope     int
+	positions []int
+	// supply is the part of the zone's supply that their allowances decide.
+	supply allowance.Supply
+}
+
+// listLimitedZones also returns the time in which an allowance of group moves.
+func (l *leader) listLimitedZones(view *View, group *allowance.Group) (zones []limitedZone, moveTime time.Duration) {
+	indexes, newest := map[*zoneState]int{}, struct {
+		zone  *zoneState
+		index int
+	}{}
+	moveTime = allowanceMoveTime
+	for _, position := range group.Positions {
+		site := l.State.Limits.Rows[position].Site
+		if l.limits.demands[position].State != allowance.Movable || int(site) >= len(l.dispatch.inputs) {
+			continue
+		}
+		input := &l.dispatch.inputs[site]
+		if input.zone != newest.zone {
+			index, exists := indexes[input.zone]
+			if !exists {
+				index, indexes[input.zone] = len(zones), len(zones)
+				zones = append(zones, limitedZone{scope: input.zone.scope})
+			}
+			newest.zone, newest.index = input.zone, index
+		}
+		zone := &zones[newest.index]
+		zone.positions = append(zone.positions, position)
+		for tier, power := range input.getSupply() {
+			zone.supply[tier] = zone.supply[tier].Add(power.Max(allowance.Powers{}))
+		}
+		if view.Records[site].Status.InverterID != 0 {
+			moveTime = inverterMoveTime
+		}
+	}
+	return zones, moveTime
+}
+
+// listLimitedIntervals returns the trades that the sites of group take part in. It follows describeLimitedSite.
+func (l *leader) listLimitedIntervals(
+	view *View, group *allowance.Group, now fleet.UnixMilli,
+) (intervals []allowance.Interval) {
+	trades := &l.limits.trades
+	if !slices.ContainsFunc(trades.intervals, func(interval claimInterval) bool { return len(interval.scopes) > 0 }) {
+		return nil
+	}
+	zones, moveTime := l.listLimitedZones(view, group)
+	for index := range trades.intervals {
+		interval := &trades.intervals[index]
+		if !trades.hasSupplies {
+			interval.sumSupplies(l.dispatch.zones)
+		}
+		intervals = append(intervals, allowance.Interval{
+			Stages: interval.listStages(zones), IsNear: interval.start <= now.Add(moveTime),
+		})
+	}
+	trades.hasSupplies = true
+	l.addDuties(&trades.intervals[0], zones)
+	return intervals
+}
+
+// listStages returns two trades for each target around zones: one for its own sites, and then one for all of its sites.
+func (c *claimInterval) listStages(zones []limitedZone) (stages [][]allowance.Trade) {
+	indexes := map[*claimedScope]*[2]int{} // Each is one more than the position in its stage.
+	addZone := func(scope *claimedScope, isWhole int, zone *limitedZone) {
+		stage := 2*scope.height + isWhole
+		stages = append(stages, make([][]allowance.Trade, max(stage+1-len(stages), 0))...)
+		if indexes[scope] == nil {
+			indexes[scope] = new([2]int)
+		}
+		if indexes[scope][isWhole] == 0 {
+			trade := allowance.Trade{Others: scope.ownSupply, Power: scope.getOwnPower()}
+			if isWhole == 1 {
+				trade = allowance.Trade{Others: scope.supply, Power: scope.getCarriedPower()}
+			}
+			stages[stage] = append(stages[stage], trade)
+			indexes[scope][isWhole] = len(stages[stage])
+		}
+		trade := &stages[stage][indexes[scope][isWhole]-1]
+		trade.Positions = append(trade.Positions, zone.positions)
+		addSupply(&trade.Others, zone.supply, -1)
+	}
+	for index := range zones {
+		scope, exists := scopetree.FindEnclosing(c.byScope, zones[index].scope)
+		if exists {
+			addZone(scope, 0, &zones[index])
+		}
+		for ; scope != nil; scope = scope.parent {
+			if scope.height > 0 {
+				addZone(scope, 1, &zones[index])
+			}
+		}
+	}
+	return stages
+}
+
+// addDuties asks for each site's part of the energy plan under a promise whose scope is wider than the site's limits. The
+// other sites may have the power for all of it now, but not the energy.
+func (l *leader) addDuties(interval *claimInterval, zones []limitedZone) {
+	book := &l.State.Limits
+	for _, zone := range zones {
+		scope, exists := scopetree.FindEnclosing(interval.byScope, zone.scope)
+		limits := book.ListLimits(zone.positions[0])
+		if !exists || scope.added[allowance.RankOrder] != (allowance.Powers{}) || len(limits) == 0 ||
+			book.Limits[limits[len(limits)-1]].Scope.ContainsPath(l.State.GetScopePath(scope.target.Region)) {
+			continue
+		}
+		for _, position := range zone.positions {
+			if reserved, exists := l.dispatch.allowances.find(book.Rows[position].Site, 0); exists {
+				tiers := &l.limits.demands[position].Tiers
+				duty := convertPower(reserved.Duty).Min(tiers[allowance.TierAvailable])
+				tiers[allowance.TierPromise] = tiers[allowance.TierPromise].Max(duty)
+			}
+		}
+	}
+}
