@@ -1,0 +1,100 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// newTightlyLimitedFleet has no contingency, and a limit on the fleet that passes 2% more than its commitment.
+func newTightlyLimitedFleet(t *testing.T) (f *testFleet, limit units.Watts) {
+	f = newTestFleet(t)
+	contingency := &escrow.Contingency{Kind: escrow.ContingencyNone}
+	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Contingency: contingency}), "")
+	f.advanceTime(time.Minute)
+	limit = testCommitment.Over(f.State.Standby.GetCallDuration()) * 102 / 100
+	change := newLimit(limit, limit)
+	change.SetLimit.Scope.Path = ""
+	f.assertOutcome(change, "")
+	f.advanceTime(20 * time.Second)
+	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
+	return f, limit
+}
+
+func TestKnownIssueDeliverableReserveLeavesOutTheAllowancesOfSilentSites(t *testing.T) {
+	f, limit := newTightlyLimitedFleet(t)
+	f.placeScopeOrder("region-0", limit)
+	f.setCut(testRegionSize, true)
+	f.advanceTime(2 * lease.Duration)
+	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
+		require.Less(t, f.State.Ledger.GetDeliverable(), testCommitment/100)
+	})
+}
+
+func TestKnownIssueDeliverableReserveLeavesOutTheAllowanceOfARetiredSite(t *testing.T) {
+	f, limit := newTightlyLimitedFleet(t)
+	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}), "")
+	f.advanceTime(20 * time.Second)
+	f.assertOutcome(fleet.Change{RetireSite: "site-0"}, "")
+	f.setCut(1, true)
+	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(testCommitment)}), "")
+	f.advanceTime(2 * lease.Duration)
+	passable := (limit - f.State.Limits.Rows[0].Current.Fallback[allowance.Discharge]).For(f.State.Standby.GetCallDuration())
+	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
+		require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), passable)
+	})
+	require.Greater(t, f.State.Ledger.GetDeliverable(), passable*99/100)
+}
+
+func TestKnownIssueSitesDrainUnderALimitThatTheOthersCanFill(t *testing.T) {
+	f, limit := newTightlyLimitedFleet(t)
+	const drainedCount = 4
+	for index := range drainedCount {
+		f.assertOutcome(newServiceChange(index, false), "")
+	}
+	f.advanceTime(time.Minute)
+	expectedfailure.Run(t, "Should be empty", func(t require.TestingT) {
+		require.Empty(t, f.State.DrainingSites)
+	})
+	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
+	require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), limit.For(f.State.Standby.GetCallDuration()))
+}
+
+func TestKnownIssueOtherSitesOfALimitReplaceTheSharesOfStoppedSites(t *testing.T) {
+	f, _ := newTightlyLimitedFleet(t)
+	for index := range 4 {
+		f.assertOutcome(newStop(scopetree.Scope{SiteID: fmt.Sprint("site-", index)}, "inspection"), "")
+	}
+	f.advanceTime(time.Minute)
+	expectedfailure.Run(t, "is not greater", func(t require.TestingT) {
+		require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
+	})
+}
+
+func TestLimitAboveTheRatedPowerKeepsNoReserveFromTheGrid(t *testing.T) {
+	f := newTestFleet(t)
+	f.setLimit(testRegionSize*testRatedPower, 0)
+	f.setCut(testRegionSize/2, true)
+	f.advanceTime(2 * lease.Duration)
+	require.Zero(t, f.State.GetUndeliverableReserve(0))
+}
+
+func TestKnownIssueRaiseUnderAConstantLimitIsForecastAtThatLimit(t *testing.T) {
+	f := newTestFleet(t)
+	f.setLimit(testRegionSize*units.Kilowatt, 0)
+	f.assertOutcome(newRaiseChange(98, f.getTime().Wall.Add(6*time.Hour), time.Hour), "")
+	forecast := f.GetView(f.getTime()).ForecastRaise(&f.State.Raises.Open[0])
+	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
+		require.Equal(t, testRegionSize, forecast.LateCount)
+	})
+}
