@@ -18,6 +18,7 @@ type SavedLimit struct {
 	Actor   string
 	SavedAt units.UnixMilli
 	Version lease.Version
+	Sharing Sharing
 }
 
 // Book holds the limits and the allowances. It is zero until the first limit.
@@ -27,7 +28,7 @@ type Book struct {
 	Rows   []Row
 	// Revision counts the changes of the limits and of their sites.
 	Revision uint64
-	// ReviewAt is the time at which the deliverable reserve under limits with steps is computed again.
+	// ReviewAt is the time at which the deliverable reserve under the limits is computed again.
 	ReviewAt units.UnixMilli
 
 	// index is derived by Rebuild. Its slices are replaced, and never modified.
@@ -294,26 +295,17 @@ func (b *Book) StartEpoch(version lease.Version) {
 	}
 }
 
-// GetProportionalPower returns the part of its limits that the site at position has in proportion to its rated power.
-// getPower returns the value of a limit that is divided.
-func (b *Book) GetProportionalPower(position int, getPower func(limitIndex int) Powers) Powers {
-	row := &b.index.rows[position]
-	rated := Powers{row.ratedPower, row.ratedPower}
-	result := rated
-	for _, limit := range row.limits {
-		sum := b.index.limits[limit].ratedPower
-		result = result.Min(rated.Scale(getPower(limit), Powers{sum, sum}))
-	}
-	return result
-}
-
 // GetMeanPower returns the mean of the limit at index from start up to end, as far as its sites can use it.
 func (b *Book) GetMeanPower(index int, start, end units.UnixMilli) (mean Powers) {
-	rated := b.index.limits[index].ratedPower
-	lowest := b.Limits[index].GetLowest(start, end).Min(Powers{rated, rated})
+	rated, sharing := b.index.limits[index].ratedPower, &b.Limits[index].Sharing
+	usable := Powers{rated, rated}
+	if sharing.IsSet {
+		usable = sharing.Held.Add(sharing.OtherPower).Add(Powers{sharing.RatedPower, sharing.RatedPower})
+	}
+	lowest := b.Limits[index].GetLowest(start, end).Min(usable)
 	for step := range b.Limits[index].ListSteps(start, end) {
 		for direction, power := range step.Power {
-			above := min(power, rated) - lowest[direction]
+			above := min(power, usable[direction]) - lowest[direction]
 			mean[direction] += scalePower(above, units.Watts(step.End-step.Start), units.Watts(end-start))
 		}
 	}

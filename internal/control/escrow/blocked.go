@@ -30,7 +30,9 @@ func (l *Ledger) SetMaxDeliverable(site units.SiteIndex, isLimited bool, energy 
 	if !isLimited {
 		energy = 0
 	}
-	l.updateRow(site, func(row *Row) { row.IsLimited, row.MaxDeliverable = isLimited, energy })
+	if row := &l.Rows[site]; row.IsLimited != isLimited || row.MaxDeliverable != energy {
+		l.updateRow(site, func(row *Row) { row.IsLimited, row.MaxDeliverable = isLimited, energy })
+	}
 }
 
 // LimitReserve returns the part of reserve, which is after losses, that the row's limits let reach the grid.

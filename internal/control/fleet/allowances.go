@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"iter"
 	"slices"
 
 	"zephra.example/zephra/internal/control/allowance"
@@ -10,9 +9,6 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
-
-// reserveReviewInterval is the period at which the deliverable reserve follows the steps of the limits.
-const reserveReviewInterval = allowance.MinStepDuration
 
 // AllowanceRound holds the leader's changes of allowances (G2). It needs State.AcceptsLimits.
 type AllowanceRound struct {
@@ -129,30 +125,5 @@ func (t *transaction) followLimitedSites() {
 		!hasOperation(OperationSetSettings) {
 		return
 	}
-	book.ReviewAt = now.Add(reserveReviewInterval)
-	t.updateDeliverableReserves(func(visit func(int) bool) {
-		for position := 0; position < len(book.Rows) && visit(position); position++ {
-		}
-	})
-}
-
-// updateDeliverableReserves gives each site of positions its part, by rated power, of the energy that its limits let
-// pass within the call duration (G3). The result holds for a call that starts by the next review.
-func (t *transaction) updateDeliverableReserves(positions iter.Seq[int]) {
-	book, duration := &t.Limits, t.Standby.GetCallDuration()
-	means := map[int]allowance.Powers{}
-	getMean := func(limit int) allowance.Powers {
-		mean, exists := means[limit]
-		if !exists {
-			first, last := t.command.Time, t.command.Time.Add(reserveReviewInterval)
-			mean = book.GetMeanPower(limit, first, first.Add(duration)).
-				Min(book.GetMeanPower(limit, last, last.Add(duration)))
-			means[limit] = mean
-		}
-		return mean
-	}
-	for position := range positions {
-		site, power := book.Rows[position].Site, book.GetProportionalPower(position, getMean)[allowance.Discharge]
-		t.Ledger.SetMaxDeliverable(site, power < t.Sites[site].RatedPower, power.For(duration))
-	}
+	t.reviewDeliverableReserves()
 }

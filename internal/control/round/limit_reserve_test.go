@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -31,17 +30,15 @@ func newTightlyLimitedFleet(t *testing.T) (f *testFleet, limit units.Watts) {
 	return f, limit
 }
 
-func TestKnownIssueDeliverableReserveLeavesOutTheAllowancesOfSilentSites(t *testing.T) {
+func TestDeliverableReserveLeavesOutTheAllowancesOfSilentSites(t *testing.T) {
 	f, limit := newTightlyLimitedFleet(t)
 	f.placeScopeOrder("region-0", limit)
 	f.setCut(testRegionSize, true)
 	f.advanceTime(2 * lease.Duration)
-	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
-		require.Less(t, f.State.Ledger.GetDeliverable(), testCommitment/100)
-	})
+	require.Less(t, f.State.Ledger.GetDeliverable(), testCommitment/100)
 }
 
-func TestKnownIssueDeliverableReserveLeavesOutTheAllowanceOfARetiredSite(t *testing.T) {
+func TestDeliverableReserveLeavesOutTheAllowanceOfARetiredSite(t *testing.T) {
 	f, limit := newTightlyLimitedFleet(t)
 	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}), "")
 	f.advanceTime(20 * time.Second)
@@ -50,35 +47,29 @@ func TestKnownIssueDeliverableReserveLeavesOutTheAllowanceOfARetiredSite(t *test
 	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(testCommitment)}), "")
 	f.advanceTime(2 * lease.Duration)
 	passable := (limit - f.State.Limits.Rows[0].Current.Fallback[allowance.Discharge]).For(f.State.Standby.GetCallDuration())
-	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
-		require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), passable)
-	})
+	require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), passable)
 	require.Greater(t, f.State.Ledger.GetDeliverable(), passable*99/100)
 }
 
-func TestKnownIssueSitesDrainUnderALimitThatTheOthersCanFill(t *testing.T) {
+func TestSitesDrainUnderALimitThatTheOthersCanFill(t *testing.T) {
 	f, limit := newTightlyLimitedFleet(t)
 	const drainedCount = 4
 	for index := range drainedCount {
 		f.assertOutcome(newServiceChange(index, false), "")
 	}
 	f.advanceTime(time.Minute)
-	expectedfailure.Run(t, "Should be empty", func(t require.TestingT) {
-		require.Empty(t, f.State.DrainingSites)
-	})
+	require.Empty(t, f.State.DrainingSites)
 	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
 	require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), limit.For(f.State.Standby.GetCallDuration()))
 }
 
-func TestKnownIssueOtherSitesOfALimitReplaceTheSharesOfStoppedSites(t *testing.T) {
+func TestOtherSitesOfALimitReplaceTheSharesOfStoppedSites(t *testing.T) {
 	f, _ := newTightlyLimitedFleet(t)
 	for index := range 4 {
 		f.assertOutcome(newStop(scopetree.Scope{SiteID: fmt.Sprint("site-", index)}, "inspection"), "")
 	}
 	f.advanceTime(time.Minute)
-	expectedfailure.Run(t, "is not greater", func(t require.TestingT) {
-		require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
-	})
+	require.GreaterOrEqual(t, f.State.Ledger.GetDeliverable(), testCommitment)
 }
 
 func TestLimitAboveTheRatedPowerKeepsNoReserveFromTheGrid(t *testing.T) {
@@ -89,12 +80,10 @@ func TestLimitAboveTheRatedPowerKeepsNoReserveFromTheGrid(t *testing.T) {
 	require.Zero(t, f.State.GetUndeliverableReserve(0))
 }
 
-func TestKnownIssueRaiseUnderAConstantLimitIsForecastAtThatLimit(t *testing.T) {
+func TestRaiseUnderAConstantLimitIsForecastAtThatLimit(t *testing.T) {
 	f := newTestFleet(t)
 	f.setLimit(testRegionSize*units.Kilowatt, 0)
 	f.assertOutcome(newRaiseChange(98, f.getTime().Wall.Add(6*time.Hour), time.Hour), "")
 	forecast := f.GetView(f.getTime()).ForecastRaise(&f.State.Raises.Open[0])
-	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-		require.Equal(t, testRegionSize, forecast.LateCount)
-	})
+	require.Equal(t, testRegionSize, forecast.LateCount)
 }

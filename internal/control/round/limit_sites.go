@@ -83,15 +83,20 @@ func (l *leader) restrictLimitedSite(index units.SiteIndex, site *dispatch.Site)
 	}
 }
 
-// getLimitedPower returns what a site can count on for duration: its rated power, or its part by rated power of the
-// lowest values of its limits.
-func (v *View) getLimitedPower(index units.SiteIndex, duration time.Duration) allowance.Powers {
-	book, now := &v.State.Limits, v.getCalendarTime()
-	position, exists := book.FindPosition(index)
-	if !exists {
+// getLimitedPower returns the part of the present values of its limits that a site can count on.
+func (v *View) getLimitedPower(index units.SiteIndex) allowance.Powers {
+	now := v.getCalendarTime()
+	return v.State.GetLimitedPower(index, now, func(limit int) allowance.Powers {
+		return v.State.Limits.Limits[limit].GetPower(now)
+	})
+}
+
+// getHighestLimitedPower is getLimitedPower for the highest values of the limits.
+func (v *View) getHighestLimitedPower(index units.SiteIndex) allowance.Powers {
+	return v.State.GetLimitedPower(index, v.getCalendarTime(), func(limit int) allowance.Powers {
+		if sharing := &v.State.Limits.Limits[limit].Sharing; sharing.IsSet {
+			return sharing.Highest
+		}
 		return allowance.UnlimitedPowers
-	}
-	return book.GetProportionalPower(position, func(limit int) allowance.Powers {
-		return book.Limits[limit].GetLowest(now, now.Add(duration)+1)
 	})
 }

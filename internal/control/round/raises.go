@@ -162,8 +162,11 @@ func (v *View) getMaxChargePower(site units.SiteIndex) units.Watts {
 		// A load that is at the limit now is unlikely to stay there, so it does not force the floor days ahead.
 		power = min(power, max(limit.Power-status.Load, limit.Power/10))
 	}
-	// The same holds for the present step of a limit.
-	return min(power, max(v.getLimitedPower(site, 0)[allowance.Charge], power/10))
+	limited := v.getLimitedPower(site)[allowance.Charge]
+	if limited < power/10 { // The same holds for the present step of a limit, as far as another step is higher.
+		limited = min(power/10, v.getHighestLimitedPower(site)[allowance.Charge])
+	}
+	return min(power, limited)
 }
 
 // preferRaiseCharging makes a site without a tariff or a plan charge evenly for its raises. Plans do so for the others.
