@@ -36,6 +36,8 @@ type idealSite struct {
 	roundTrip time.Duration
 	// localPower, if nonzero, is the power of an inverter under local control, which follows no setpoint.
 	localPower units.Watts
+	// maxChargePower, if nonzero, is a setting of the inverter.
+	maxChargePower units.Watts
 	// ignoresAllowance is set for a controller of an earlier release.
 	ignoresAllowance bool
 }
@@ -112,6 +114,7 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	if freeEnergy := f.sites[index].freeEnergy; freeEnergy != 0 {
 		status.Charge = status.RestLevel + freeEnergy
 	}
+	status.Available.Min = max(status.Available.Min, -cmp.Or(f.sites[index].maxChargePower, testRatedPower))
 	if f.sites[index].isRecharging {
 		status.Available.Max = -testRatedPower
 	} else if f.sites[index].isEmpty {

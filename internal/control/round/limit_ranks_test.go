@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -246,4 +247,14 @@ func TestNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
 	require.InEpsilon(t, order.KW(), lowest.KW(), 0.001)
+}
+
+func TestKnownIssueAllowanceThatAChargeSettingBlocksMoves(t *testing.T) {
+	f := newLimitedGroups(t)
+	for index := range testGroupSize {
+		f.sites[index].maxChargePower = 10 * units.Kilowatt
+	}
+	f.placeScopeOrder("region-0", -480*units.Kilowatt)
+	f.advanceTime(3 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, -50, -430) })
 }
