@@ -442,8 +442,8 @@ func (n *node) openControlLog() (err error) {
 	n.log.group, err = consensus.Open(consensus.Config{
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
 		StateMachine: consensus.NewFileStateMachine(directory, n.machine), OnStatus: n.machine.handleStatus,
-		Logger: logger, CheckpointBytes: controlCheckpointBytes, TracesWrites: true,
-		WitnessPath: n.Node.GetWitnessPath(config.ControlDirectory),
+		Logger: logger, CheckpointBytes: controlCheckpointBytes, IsCheckpointDue: n.machine.isCheckpointDue,
+		TracesWrites: true, WitnessPath: n.Node.GetWitnessPath(config.ControlDirectory),
 	})
 	n.log.logReader = n.log.group
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/readreplica"
@@ -25,7 +26,15 @@ type stateMachine struct {
 	tokens *atomic.Value
 	// deferred holds the entries that Apply has yet to pass to plane.
 	deferred []controlplane.Entry
+	// limitTime is the time that the changes of limits since the newest checkpoint have taken to apply.
+	limitTime time.Duration
 }
+
+// maxLimitReplayTime bounds what those changes add to a restart. Their entries are small, but each indexes all sites.
+const maxLimitReplayTime = 500 * time.Millisecond
+
+// isCheckpointDue implements consensus.Config.IsCheckpointDue.
+func (m *stateMachine) isCheckpointDue() bool { return m.limitTime >= maxLimitReplayTime }
 
 // Apply collects the entries that were committed together, and applies them with the last one.
 func (m *stateMachine) Apply(entry consensus.Entry) (err error) {
@@ -44,14 +53,20 @@ func (m *stateMachine) Apply(entry consensus.Entry) (err error) {
 func (m *stateMachine) applyDeferred() (err error) {
 	for len(m.deferred) > 0 && err == nil {
 		m.monitor.startStep()
-		m.deferred, err = m.plane.ApplyEntries(m.deferred)
+		start, revision := time.Now(), m.plane.State.Limits.Revision
+		if m.deferred, err = m.plane.ApplyEntries(m.deferred); m.plane.State.Limits.Revision != revision {
+			m.limitTime += time.Since(start)
+		}
 		m.monitor.endStep()
 	}
 	return err
 }
 
 // PrepareSnapshot leaves all work to the function that it returns.
-func (m *stateMachine) PrepareSnapshot() func() []byte { return m.reads.PrepareSnapshot() }
+func (m *stateMachine) PrepareSnapshot() func() []byte {
+	m.limitTime = 0
+	return m.reads.PrepareSnapshot()
+}
 
 // RestoreState replaces the state with a snapshot.
 func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
