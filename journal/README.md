@@ -184,6 +184,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 
 - [operator-stop](operator-stop.md): Stopping a scope without lowering a reserve.
 - [power-limits](power-limits.md): Dividing a limit into allowances that hold without contact.
+- [allowance-ranks](allowance-ranks.md): Giving allowances in the order of the claims, and the reserve that can pass a limit.
 - [operator-request-outcomes](operator-request-outcomes.md): Saved, refused or unknown, across retries.
 - [operator-reads](operator-reads.md): Site lists and totals without indexes.
   **Partly superseded** by read-replica.

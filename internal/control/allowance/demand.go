@@ -54,6 +54,8 @@ type Demand struct {
 	State SiteState
 	// IsConfirmed is set if the entry of the division confirms the site's row, and IsLost if it counts it as unlimited.
 	IsConfirmed, IsLost bool
+	// IsSlow is set if the site may measure its power late, and so take seconds to confirm a lowering.
+	IsSlow bool
 	// Tiers holds the total power of the site in each tier.
 	Tiers [tierCount]Powers
 }

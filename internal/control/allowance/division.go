@@ -214,7 +214,15 @@ func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
 		}
 	}
 	next.Leased, next.Fallback = next.Leased.Max(kept.Leased), next.Fallback.Max(kept.Fallback)
+	if !d.isChange(site, current, kept.normalize(), next) { // It would be none after fitGrant either.
+		return current, false
+	}
 	next, kept = d.counter.fitGrant(position, row, next), d.counter.fitGrant(position, row, kept)
+	return next, d.isChange(site, current, kept, next)
+}
+
+// isChange reports whether kept differs from current, or the raise from kept to next is worth an envelope.
+func (d *Divider) isChange(site *dividedSite, current, kept, next Grant) bool {
 	test := site.Tiers[TierTest]
 	isIncrease := test.IsWithin(next.Leased) && !test.IsWithin(kept.Leased)
 	for direction, power := range next.Leased {
@@ -223,8 +231,7 @@ func (d *Divider) selectGrant(position int) (next Grant, isDue bool) {
 	}
 	// After Until, a grant and its fallback are the same to the site.
 	keepsEnd := kept.Until == current.Until || kept.Until == 0 && current.Until <= d.counter.now
-	isUnchanged := kept.Leased == current.GetUsable(d.counter.now) && kept.Fallback == current.Fallback && keepsEnd
-	return next, isIncrease || !isUnchanged
+	return isIncrease || kept.Leased != current.GetUsable(d.counter.now) || kept.Fallback != current.Fallback || !keepsEnd
 }
 
 // selectFixedGrant returns no power in each direction in which a limit of the site at position has an excess.

@@ -9,6 +9,13 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
+const (
+	// chargeDoubtDivisor is the ratio of rated power to the error of an estimated range, as from a changing load.
+	chargeDoubtDivisor = 10
+	// chargeBoundMarginDivisor is the ratio of rated power to the margin of updateChargeBound.
+	chargeBoundMarginDivisor = 200
+)
+
 // convertPower returns the magnitude of power in its direction.
 func convertPower(power units.Watts) allowance.Powers {
 	return allowance.ConvertRange(lease.PowerRange{}.Extend(power))
@@ -35,7 +42,11 @@ func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *
 		}
 		return
 	}
+	demand.IsSlow = status.InverterID != 0 // Only a SunSpec inverter has one.
 	usable := view.estimateUsableRange(index)
+	if bound := l.updateChargeBound(view, index, -usable.Min); bound > 0 {
+		usable.Min = max(usable.Min, -bound)
+	}
 	highest := allowance.ConvertRange(usable)
 	tiers[allowance.TierUsable] = highest
 	tiers[allowance.TierFloor][allowance.Charge] = min(view.estimateRechargePower(index), highest[allowance.Charge])
@@ -80,15 +91,45 @@ func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *
 	tiers[allowance.TierRunning] = convertPower(site.Available.Clamp(l.State.Sites[index].GetSetpoint(now)))
 }
 
+// updateChargeBound returns the most charge allowance that a site can use, if its statuses have shown that to be less than
+// expected, as for an inverter's setting. It is otherwise 0. The result has a margin, within which a status shows the
+// end of that bound.
+func (l *leader) updateChargeBound(view *View, index units.SiteIndex, expected units.Watts) units.Watts {
+	bound, site, status := &l.limits.chargeBounds[index], &l.State.Sites[index], &view.Records[index].Status
+	if status.Version.Before(site.Version) || status.Mode != wire.ModeLeased {
+		return *bound
+	}
+	if plan := l.State.GetPlan(index); plan.Demand.IsSet {
+		expected = min(expected, plan.Demand.Power-status.Load)
+	}
+	allowed := l.State.Limits.FindRow(index).Current.GetUsable(view.getCalendarTime())[allowance.Charge]
+	reported, margin := max(-status.Available.Min, 0), site.RatedPower/chargeBoundMarginDivisor+1
+	switch {
+	case reported < allowed && expected-reported > site.RatedPower/chargeDoubtDivisor:
+		*bound = reported + margin
+	case reported < allowed, reported > *bound-margin:
+		*bound = 0
+	}
+	return *bound
+}
+
 // awaitsTimerTest reports whether only the test of its inverter's timer keeps a site from running.
 func awaitsTimerTest(status *wire.Status) bool {
 	return status.Faults&wire.FaultsWithoutPower == wire.FaultTimerUntested && status.Flags&wire.FlagIslanded == 0
 }
 
+// IsTestLimited reports whether a site in service cannot run, because its allowance is too low for the test of its timer.
+func (v *View) IsTestLimited(index units.SiteIndex) bool {
+	row := v.State.Limits.FindRow(index)
+	return row != nil && awaitsTimerTest(&v.Records[index].Status) &&
+		v.State.Sites[index].GetStopKind() == lease.StopNone &&
+		row.Current.GetUsable(v.getCalendarTime())[allowance.Charge] < v.getTestAllowance(index)
+}
+
 // getTestAllowance returns the charge allowance with which a site tests its inverter's timer.
 func (v *View) getTestAllowance(index units.SiteIndex) units.Watts {
 	needed := max(v.State.Sites[index].RatedPower, v.Records[index].Status.RatedPower) / lease.TimerTestDivisor
-	return min(needed+1, v.State.Sites[index].RatedPower)
+	return min(needed, v.State.Sites[index].RatedPower)
 }
 
 // estimateUsableRange returns the power that a site could deliver without its allowance and its demand limit.

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -249,12 +248,42 @@ func TestNewLimitAboveAPooledOrderChangesNoPower(t *testing.T) {
 	require.InEpsilon(t, order.KW(), lowest.KW(), 0.001)
 }
 
-func TestKnownIssueAllowanceThatAChargeSettingBlocksMoves(t *testing.T) {
+func TestAllowanceThatAChargeSettingBlocksMovesAndReturns(t *testing.T) {
 	f := newLimitedGroups(t)
 	for index := range testGroupSize {
 		f.sites[index].maxChargePower = 10 * units.Kilowatt
 	}
 	f.placeScopeOrder("region-0", -480*units.Kilowatt)
 	f.advanceTime(3 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, -50, -430) })
+	f.assertPower(testRegionSize, -480*units.Kilowatt)
+	for index := range testGroupSize {
+		f.sites[index].maxChargePower = 0
+	}
+	f.placeScopeOrder(groupPathA, -400*units.Kilowatt)
+	f.advanceTime(3 * time.Second)
+	f.requireGroupPowers(t, -400, -80)
+}
+
+func TestTimerTestThatNoAllowanceCanCoverIsReported(t *testing.T) {
+	f := newTestFleet(t)
+	f.sites[0].status.Faults = wire.FaultTimerUntested
+	for _, limit := range []units.Watts{0, testRatedPower / lease.TimerTestDivisor} {
+		f.setLimit(limit, 0)
+		f.advanceTime(3 * time.Second)
+		require.Equal(t, limit == 0, f.GetView(f.getTime()).IsTestLimited(0), "under a limit of %d W", limit)
+	}
+}
+
+func TestLargeGroupIsDividedOutsideTheRound(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.ScanLimits = ScanLimits{SiteCount: 2, RoutineInterval: defaultScanLimits.RoutineInterval}
+	f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathB, 800*units.Kilowatt)
+	f.requireGroupPowers(t, 220, 280)
+
+	f.assertOutcome(newLimit(testLimit/2, 0), "")
+	f.advanceTime(time.Second)
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+	f.requireGroupPowers(t, 220, 30)
+	require.NotEmpty(t, f.leader.limits.background.book.Rows)
 }

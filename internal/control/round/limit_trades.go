@@ -244,16 +244,16 @@ type limitedZone struct {
 	supply allowance.Supply
 }
 
-// listLimitedZones also returns the time in which an allowance of group moves.
-func (l *leader) listLimitedZones(view *View, group *allowance.Group) (zones []limitedZone, moveTime time.Duration) {
+// listLimitedZones also returns the time in which an allowance of the divided group moves.
+func (l *leader) listLimitedZones(division *limitDivision) (zones []limitedZone, moveTime time.Duration) {
 	indexes, newest := map[*zoneState]int{}, struct {
 		zone  *zoneState
 		index int
 	}{}
 	moveTime = allowanceMoveTime
-	for _, position := range group.Positions {
+	for _, position := range division.group.Positions {
 		site := l.State.Limits.Rows[position].Site
-		if l.limits.demands[position].State != allowance.Movable || int(site) >= len(l.dispatch.inputs) {
+		if division.demands[position].State != allowance.Movable || int(site) >= len(l.dispatch.inputs) {
 			continue
 		}
 		input := &l.dispatch.inputs[site]
@@ -270,33 +270,31 @@ func (l *leader) listLimitedZones(view *View, group *allowance.Group) (zones []l
 		for tier, power := range input.getSupply() {
 			zone.supply[tier] = zone.supply[tier].Add(power.Max(allowance.Powers{}))
 		}
-		if view.Records[site].Status.InverterID != 0 {
+		if division.demands[position].IsSlow {
 			moveTime = inverterMoveTime
 		}
 	}
 	return zones, moveTime
 }
 
-// listLimitedIntervals returns the trades that the sites of group take part in. It follows describeLimitedSite.
-func (l *leader) listLimitedIntervals(
-	view *View, group *allowance.Group, now fleet.UnixMilli,
-) (intervals []allowance.Interval) {
+// listLimitedIntervals returns the trades that the sites of division take part in. It follows describeLimitedSite.
+func (l *leader) listLimitedIntervals(division *limitDivision) (intervals []allowance.Interval) {
 	trades := &l.limits.trades
 	if !slices.ContainsFunc(trades.intervals, func(interval claimInterval) bool { return len(interval.scopes) > 0 }) {
 		return nil
 	}
-	zones, moveTime := l.listLimitedZones(view, group)
+	zones, moveTime := l.listLimitedZones(division)
 	for index := range trades.intervals {
 		interval := &trades.intervals[index]
 		if !trades.hasSupplies {
 			interval.sumSupplies(l.dispatch.zones)
 		}
 		intervals = append(intervals, allowance.Interval{
-			Stages: interval.listStages(zones), IsNear: interval.start <= now.Add(moveTime),
+			Stages: interval.listStages(zones), IsNear: interval.start <= division.now.Add(moveTime),
 		})
 	}
 	trades.hasSupplies = true
-	l.addDuties(&trades.intervals[0], zones)
+	l.addDuties(division, &trades.intervals[0], zones)
 	return intervals
 }
 
@@ -337,7 +335,7 @@ func (c *claimInterval) listStages(zones []limitedZone) (stages [][]allowance.Tr
 
 // addDuties asks for each site's part of the energy plan under a promise whose scope is wider than the site's limits. The
 // other sites may have the power for all of it now, but not the energy.
-func (l *leader) addDuties(interval *claimInterval, zones []limitedZone) {
+func (l *leader) addDuties(division *limitDivision, interval *claimInterval, zones []limitedZone) {
 	book := &l.State.Limits
 	for _, zone := range zones {
 		scope, exists := scopetree.FindEnclosing(interval.byScope, zone.scope)
@@ -348,7 +346,7 @@ func (l *leader) addDuties(interval *claimInterval, zones []limitedZone) {
 		}
 		for _, position := range zone.positions {
 			if reserved, exists := l.dispatch.allowances.find(book.Rows[position].Site, 0); exists {
-				tiers := &l.limits.demands[position].Tiers
+				tiers := &division.demands[position].Tiers
 				duty := convertPower(reserved.Duty).Min(tiers[allowance.TierAvailable])
 				tiers[allowance.TierPromise] = tiers[allowance.TierPromise].Max(duty)
 			}

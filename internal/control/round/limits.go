@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
@@ -12,6 +13,8 @@ import (
 const (
 	// limitVisitCount is the number of sites after which a round starts no further division, so that no order waits.
 	limitVisitCount = 2048
+	// A group of over backgroundPartCount parts of a pass is divided without the lock.
+	backgroundPartCount = 4
 	// A group of limited sites is divided at each significant status or trade, and otherwise each limitDivisionInterval.
 	// limitPausePerSite gives the least time between two divisions, which bounds their part of a core.
 	limitDivisionInterval = time.Second
@@ -20,15 +23,16 @@ const (
 
 // limitState is the leader's memory of the division of the limits (G2).
 type limitState struct {
-	divider allowance.Divider
+	division   limitDivision
+	background backgroundDivision
 	// groups is indexed like allowance.Book.ListGroups, as of revision. nextGroup is the first that a round considers.
 	groups    []limitGroupState
 	revision  uint64
 	nextGroup int
 	trades    limitedTrades
-	// demands is indexed like allowance.Book.Rows.
-	demands []allowance.Demand
-	wakeAt  units.Instant
+	// chargeBounds holds, by site, the result of updateChargeBound, or 0.
+	chargeBounds []units.Watts
+	wakeAt       units.Instant
 }
 
 // limitGroupState holds the time of the next division of a group. An event moves dueAt back to earliestAt.
@@ -50,51 +54,72 @@ func (s *limitState) markSites(book *allowance.Book, sites ...units.SiteIndex) {
 // planLimits adds the confirmations and the grants of the groups that are due to command.
 func (l *leader) planLimits(view *View, command *fleet.Command) {
 	state, book := &l.limits, &l.State.Limits
+	// A large group waits for the next round, which knows the grants of this one.
+	isBackgroundFree := !state.background.isRunning()
+	state.background.collectGrants(view.Now, &command.Allowances)
 	groups := book.ListGroups()
 	if state.wakeAt = 0; len(groups) == 0 || len(l.dispatch.intervals) == 0 {
 		return
 	}
 	if state.revision != book.Revision || len(state.groups) != len(groups) {
 		state.groups, state.revision = make([]limitGroupState, len(groups)), book.Revision
-		state.demands = append(state.demands, make([]allowance.Demand, max(len(book.Rows)-len(state.demands), 0))...)
 	}
 	l.updateLimitedTrades(command.Time)
 	first, visitCount := state.nextGroup, 0
 	for offset := range groups {
 		index := (first + offset) % len(groups)
-		timing := &state.groups[index]
-		if view.Now >= timing.dueAt && visitCount < limitVisitCount {
-			*timing = l.divideLimits(view, &groups[index], command)
-			state.nextGroup, visitCount = index+1, visitCount+len(groups[index].Positions)
+		timing, group := &state.groups[index], &groups[index]
+		isLarge := len(group.Positions) > backgroundPartCount*l.getPartSize()
+		if view.Now >= timing.dueAt && visitCount < limitVisitCount && (!isLarge || isBackgroundFree) {
+			if isLarge {
+				*timing, isBackgroundFree = l.describeDivision(view, group, &state.background.division, command), false
+				state.background.start(book, timing.earliestAt)
+			} else {
+				*timing = l.describeDivision(view, group, &state.division, command)
+				state.division.run(book, command.Allowances.Grants.Add)
+			}
+			state.nextGroup, visitCount = index+1, visitCount+len(group.Positions)
 		}
 		dueAt := max(timing.dueAt, l.nextScanAt)
 		state.wakeAt = min(cmp.Or(state.wakeAt, dueAt), dueAt)
 	}
+	if state.background.isRunning() {
+		state.wakeAt = l.nextScanAt
+	}
 }
 
-// divideLimits plans one group, and returns the time of its next division.
-func (l *leader) divideLimits(view *View, group *allowance.Group, command *fleet.Command) limitGroupState {
-	state, book, round := &l.limits, &l.State.Limits, &command.Allowances
+// describeDivision sets the inputs of division for group, and adds its confirmations and losses to command. It returns
+// the time of the group's next division.
+func (l *leader) describeDivision(
+	view *View, group *allowance.Group, division *limitDivision, command *fleet.Command,
+) limitGroupState {
+	state, book := &l.limits, &l.State.Limits
+	division.group, division.now = group, command.Time
+	division.demands = slices.Grow(division.demands[:0], len(book.Rows))[:len(book.Rows)]
+	state.chargeBounds = append(state.chargeBounds, make([]units.Watts, len(view.Records)-len(state.chargeBounds))...)
+	l.runParts(len(group.Positions), func(first, end int) {
+		for _, position := range group.Positions[first:end] {
+			row, demand := &book.Rows[position], &division.demands[position]
+			*demand = allowance.Demand{State: view.getLimitedSiteState(row), IsConfirmed: view.confirmsAllowance(row)}
+			demand.IsLost = !demand.IsConfirmed && view.ignoresAllowance(row) && !row.IsLost()
+			if demand.State == allowance.Movable {
+				l.describeLimitedSite(view, row.Site, demand)
+			}
+		}
+	})
 	delay := limitDivisionInterval
 	for _, position := range group.Positions {
-		row, demand := &book.Rows[position], &state.demands[position]
-		*demand = allowance.Demand{State: view.getLimitedSiteState(row), IsConfirmed: view.confirmsAllowance(row)}
-		switch {
-		case demand.IsConfirmed:
-			round.Confirmations.Add(row.Site, int64(row.Version.Index))
-		case view.ignoresAllowance(row) && !row.IsLost():
-			round.Losses = append(round.Losses, row.Site)
-			demand.IsLost = true
-		}
-		if demand.State == allowance.Movable {
-			l.describeLimitedSite(view, row.Site, demand)
+		row, demand := &book.Rows[position], &division.demands[position]
+		if demand.IsConfirmed {
+			command.Allowances.Confirmations.Add(row.Site, int64(row.Version.Index))
+		} else if demand.IsLost {
+			command.Allowances.Losses = append(command.Allowances.Losses, row.Site)
 		}
 		if renewalAt := row.Current.Until.Add(-allowance.RenewalLead); command.Time < renewalAt {
 			delay = min(delay, min(renewalAt-command.Time, fleet.UnixMilli(delay.Milliseconds())).GetOffset())
 		}
 	}
-	intervals := l.listLimitedIntervals(view, group, command.Time)
-	state.divider.Divide(book, group, command.Time, state.demands, intervals, round.Grants.Add)
+	division.intervals = l.listLimitedIntervals(division)
 	earliestAt := view.Now.Add(limitPausePerSite * time.Duration(len(group.Positions)))
 	return limitGroupState{dueAt: max(view.Now.Add(delay), earliestAt), earliestAt: earliestAt}
 }
