@@ -124,9 +124,14 @@ var alarmRules = []alarmRule{
 		affectsSite:   (*round.View).IsRechargeLimited,
 		siteCondition: "a limit slows the recharge to a floor",
 	},
-	{name: "limit_blocks_test", severity: "critical", delay: 30 * time.Second, affectsSite: (*round.View).IsTestLimited,
+	{
+		name:        "limit_blocks_test",
+		severity:    "critical",
+		delay:       30 * time.Second,
+		affectsSite: (*round.View).IsTestLimited,
 		siteCondition: "the battery cannot run, because a limit leaves less than 4% of its rated power for the charge " +
-			"that tests its inverter's timer"},
+			"that tests its inverter's timer",
+	},
 	{name: "reserve_undeliverable", severity: "warning", describeFleet: describeUndeliverableReserve},
 	{name: "commitment_undeliverable", severity: "critical", describeFleet: describeUndeliverableCommitment},
 	{name: "offline_uncovered", severity: "warning", delay: 30 * time.Second, describeFleet: describeOfflineCoverage},

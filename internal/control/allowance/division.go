@@ -169,7 +169,8 @@ func (d *Divider) permitLowerings(index int) {
 			isShort[direction] = isShort[direction] || site.isShort[direction]
 			for element, tier := range summedTiers {
 				demand := site.Tiers[tier][direction]
-				gains[element][direction] += min(demand, site.desired.Leased[direction]) - min(demand, leased[direction])
+				gains[element][direction] += min(demand, site.desired.Leased[direction])
+				gains[element][direction] -= min(demand, leased[direction])
 			}
 		}
 	}
@@ -231,7 +232,8 @@ func (d *Divider) isChange(site *dividedSite, current, kept, next Grant) bool {
 	}
 	// After Until, a grant and its fallback are the same to the site.
 	keepsEnd := kept.Until == current.Until || kept.Until == 0 && current.Until <= d.counter.now
-	return isIncrease || kept.Leased != current.GetUsable(d.counter.now) || kept.Fallback != current.Fallback || !keepsEnd
+	return isIncrease || kept.Leased != current.GetUsable(d.counter.now) || kept.Fallback != current.Fallback ||
+		!keepsEnd
 }
 
 // selectFixedGrant returns no power in each direction in which a limit of the site at position has an excess.

@@ -169,7 +169,7 @@ func (d *Divider) grantTrades(trades []pendingTrade) {
 		for index := range trades {
 			var sum Powers
 			for site := range d.listSites(trades[index].Positions) {
-				sum = sum.Add(site.desired.Leased).Add(site.increase).Add(Powers{1, 1}) // Each increase is rounded down.
+				sum = sum.Add(site.desired.Leased).Add(site.increase).Add(Powers{1, 1}) // It is rounded down.
 			}
 			trades[index].highest = sum
 		}

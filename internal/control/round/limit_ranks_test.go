@@ -101,7 +101,8 @@ func TestTimerTestsGetWholeAllowancesInTurn(t *testing.T) {
 	for range testRegionSize / 2 {
 		f.advanceTime(4 * time.Second)
 		for index := range units.SiteIndex(testRegionSize) {
-			if status := &f.sites[index].status; status.Faults != 0 && f.getAllowance(index)[allowance.Charge] >= needed {
+			status := &f.sites[index].status
+			if status.Faults != 0 && f.getAllowance(index)[allowance.Charge] >= needed {
 				status.Faults = 0
 				passedCount++
 			}
@@ -146,7 +147,10 @@ func TestRunningSaleKeepsItsAllowanceBeforeALaterOrder(t *testing.T) {
 	f := newLimitedGroups(t)
 	end := f.startScopeSale(groupPathA, 220*units.Kilowatt, time.Second)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{
-		Region: groupPathB, Power: testLimit, Start: fleet.UnixMilli(end.Add(time.Second).UnixMilli()), Duration: time.Minute,
+		Region:   groupPathB,
+		Power:    testLimit,
+		Start:    fleet.UnixMilli(end.Add(time.Second).UnixMilli()),
+		Duration: time.Minute,
 	}}, "")
 	f.advanceTime(end.Sub(f.getTime().Wall) - 100*time.Millisecond)
 	f.requireGroupPowers(t, 220, 0)

@@ -46,7 +46,8 @@ func TestDeliverableReserveLeavesOutTheAllowanceOfARetiredSite(t *testing.T) {
 	f.setCut(1, true)
 	f.assertOutcome(newSettingsChange(fleet.SettingsUpdate{Commitment: new(testCommitment)}), "")
 	f.advanceTime(2 * lease.Duration)
-	passable := (limit - f.State.Limits.Rows[0].Current.Fallback[allowance.Discharge]).For(f.State.Standby.GetCallDuration())
+	held := f.State.Limits.Rows[0].Current.Fallback[allowance.Discharge]
+	passable := (limit - held).For(f.State.Standby.GetCallDuration())
 	require.LessOrEqual(t, f.State.Ledger.GetDeliverable(), passable)
 	require.Greater(t, f.State.Ledger.GetDeliverable(), passable*99/100)
 }
