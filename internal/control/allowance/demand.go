@@ -78,9 +78,11 @@ type Supply [tierCount - TierSustained]Powers
 
 // Trade is the power that a set of sites must deliver together. Only some of them may be in the divided group.
 type Trade struct {
-	// Positions holds disjoint lists of the movable sites that are in the group, and Others is the supply of the rest.
+	// Positions holds disjoint lists of the movable sites that are in the group.
 	Positions [][]int
-	Others    Supply
+	// Limited is the supply that the present allowances of any group decide, and Own the part of it at Positions. Fixed is
+	// all other supply.
+	Fixed, Limited, Own Supply
 	// Power holds, by rank, the power for the claims of that rank and above.
 	Power [RankCount]Powers
 }

@@ -15,6 +15,9 @@ const (
 	// serves one of summedTiers better by over 1/gainDivisor of them, or if over 1/deviationDivisor are out of proportion.
 	gainDivisor      = 100
 	deviationDivisor = 10
+	// A site that has yet to confirm a lowering gets another only for over 1/repeatDivisor of its rated power, or for an
+	// excess. Each starts the wait for its measurement again.
+	repeatDivisor = 20
 	// minIncreaseDivisor is the ratio of an allowance to the least raise that is worth an envelope.
 	minIncreaseDivisor = 200
 )
@@ -51,6 +54,7 @@ type dividedSite struct {
 	// isShort is set, by direction, if a claim lacks a part of desired, and mayLower if the site is to give up what
 	// exceeds desired.
 	isShort, mayLower [2]bool
+	isConfirming      bool
 }
 
 type budget struct {
@@ -108,7 +112,7 @@ func (d *Divider) addSite(position int, demand *Demand) {
 	} else if site.IsLost {
 		d.counter.editRow(position, row, func() { row.SetLost(now) })
 	}
-	if site.State == Movable {
+	if site.isConfirming = !row.IsConfirmed(); site.State == Movable {
 		d.movable[0], d.depth = append(d.movable[0], position), max(d.depth, len(site.limits))
 		for tier := range demand.Tiers {
 			d.requested[tier] = d.requested[tier].Max(demand.Tiers[tier])
@@ -175,8 +179,9 @@ func (d *Divider) permitLowerings(index int) {
 		}
 	}
 	for direction := range available.leased {
-		mustMove := granted.Leased[direction] > available.leased[direction] ||
-			granted.Fallback[direction] > available.fallback[direction] ||
+		isExceeded := granted.Leased[direction] > available.leased[direction] ||
+			granted.Fallback[direction] > available.fallback[direction]
+		mustMove := isExceeded ||
 			surplus.Leased[direction]*deviationDivisor > desired.Leased[direction] ||
 			surplus.Fallback[direction]*deviationDivisor > desired.Fallback[direction] ||
 			isShort[direction] && desired.Leased[direction]+surplus.Leased[direction] > available.leased[direction]
@@ -185,7 +190,8 @@ func (d *Divider) permitLowerings(index int) {
 		}
 		if mustMove {
 			for site := range sites {
-				site.mayLower[direction] = true
+				isSmall := (site.kept.Leased[direction]-site.desired.Leased[direction])*repeatDivisor < site.rated
+				site.mayLower[direction] = site.mayLower[direction] || isExceeded || !isSmall || !site.isConfirming
 			}
 		}
 	}

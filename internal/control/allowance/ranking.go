@@ -152,13 +152,16 @@ type pendingTrade struct {
 }
 
 // getNeeded returns the sum of allowances that the sites of the group need, if the others deliver up to tier.
-func (t *pendingTrade) getNeeded(tier Tier) (needed Powers) {
+// Each group makes up for all of a shortage, but gives up only its part of a surplus, because the others do so too.
+func (t *pendingTrade) getNeeded(tier Tier) Powers {
+	limited, own := t.Limited[tier-TierSustained], t.Own[tier-TierSustained]
+	needed := t.power.Subtract(t.Fixed[tier-TierSustained])
 	for direction, power := range t.power {
-		if power > 0 {
-			needed[direction] = max(power-t.Others[tier-TierSustained][direction], 0)
+		if power <= 0 {
+			needed[direction] = 0
 		}
 	}
-	return needed.Min(t.highest)
+	return needed.Subtract(limited.Subtract(own)).Max(own.Scale(needed, limited)).Min(t.highest)
 }
 
 // grantTrades raises the sites of trades in the order in which dispatch uses their power. It begins with the power that

@@ -291,3 +291,45 @@ func TestLargeGroupIsDividedOutsideTheRound(t *testing.T) {
 	f.requireGroupPowers(t, 220, 30)
 	require.NotEmpty(t, f.leader.limits.background.book.Rows)
 }
+
+func TestAwardOverSeveralLimitsHoldsItsPowerAtAllTimes(t *testing.T) {
+	const held = 900 * units.Kilowatt
+	f := newTestFleet(t)
+	for region := range testRegionCount {
+		var updates []fleet.GroupUpdate
+		for index := range testGroupSize {
+			updates = append(
+				updates,
+				fleet.GroupUpdate{Site: fmt.Sprint("site-", region*testRegionSize+index), Group: "a"},
+			)
+		}
+		f.assertOutcome(fleet.Change{SetGroups: updates}, "")
+		limit := newLimit(testLimit, testLimit)
+		limit.SetLimit.Name, limit.SetLimit.Scope.Path = fmt.Sprint("limit-", region), fmt.Sprint("region-", region)
+		f.assertOutcome(limit, "")
+	}
+	f.advanceTime(2 * lease.RenewalInterval)
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: held}},
+	}}, "")
+	for region := range testRegionCount {
+		f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+			Region: fmt.Sprint("region-", region, "/a"), Power: testLimit,
+		}})
+	}
+	for step := range 500 {
+		f.advanceTime(testStep)
+		var free units.Watts
+		for index := range units.SiteIndex(len(f.sites)) {
+			if index%testRegionSize >= testGroupSize {
+				free += f.getAllowance(index)[allowance.Discharge]
+			}
+		}
+		require.Greater(t, free, held*99/100, "allowances outside the orders at step %d", step)
+		if step > 400 {
+			require.Less(t, free, held*102/100, "allowances outside the orders at step %d", step)
+		}
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -53,7 +52,7 @@ type claimedScope struct {
 	added    [allowance.RankCount]allowance.Powers
 	hasOrder bool
 	// ownSupply is that of the own sites, and supply that of all sites in the scope.
-	ownSupply, supply allowance.Supply
+	ownSupply, supply zoneSupply
 	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
 	innerPower     [allowance.RankCount]allowance.Powers
 	innerShortfall units.Watts
@@ -198,20 +197,21 @@ func (l *leader) markChangedScopes(interval, other *claimInterval) {
 // sumSupplies sets the fields of each scope that depend on the dispatcher's inputs.
 func (c *claimInterval) sumSupplies(zones []*zoneState) {
 	for _, scope := range c.scopes {
-		scope.ownSupply, scope.supply, scope.innerShortfall = allowance.Supply{}, allowance.Supply{}, 0
+		scope.ownSupply, scope.supply, scope.innerShortfall = zoneSupply{}, zoneSupply{}, 0
 		clear(scope.innerPower[:])
 	}
 	for _, zone := range zones {
 		if scope, exists := scopetree.FindEnclosing(c.byScope, zone.scope); exists {
-			addSupply(&scope.ownSupply, zone.supply, 1)
+			scope.ownSupply.add(&zone.supply)
 		}
 	}
 	for _, scope := range c.scopes {
-		if addSupply(&scope.supply, scope.ownSupply, 1); scope.parent == nil {
+		if scope.supply.add(&scope.ownSupply); scope.parent == nil {
 			continue
 		}
-		reach := scope.supply[len(scope.supply)-1]
-		addSupply(&scope.parent.supply, scope.supply, 1)
+		const highestTier = len(allowance.Supply{}) - 1
+		reach := scope.supply.fixed[highestTier].Add(scope.supply.limited[highestTier])
+		scope.parent.supply.add(&scope.supply)
 		scope.parent.innerShortfall += scope.target.Power - reach.GetRange().Clamp(scope.target.Power)
 		for rank, power := range scope.getWholePower() {
 			scope.parent.innerPower[rank] = scope.parent.innerPower[rank].Add(power.Min(reach))
@@ -219,29 +219,12 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 	}
 }
 
-func addSupply(sum *allowance.Supply, added allowance.Supply, sign units.Watts) {
-	for tier := range sum {
-		sum[tier] = sum[tier].Add(allowance.Powers{sign * added[tier][0], sign * added[tier][1]})
-	}
-}
-
-// getSupply returns the power that dispatch can use of a site in each tier. A silent site counts at its statement.
-func (i *siteInput) getSupply() allowance.Supply {
-	ranges := [...]lease.PowerRange{i.Available.ClampRange(i.Sustained), i.Available, i.reach}
-	if !i.isResponsive {
-		ranges[0], ranges[1] = i.reach, i.reach
-	}
-	return allowance.Supply{
-		allowance.ConvertRange(ranges[0]), allowance.ConvertRange(ranges[1]), allowance.ConvertRange(ranges[2]),
-	}
-}
-
 // limitedZone holds the movable sites of one group in one zone.
 type limitedZone struct {
 	scope     int
 	positions []int
-	// supply is the part of the zone's supply that their allowances decide.
-	supply allowance.Supply
+	// supply is their part of the zone's.
+	supply zoneSupply
 }
 
 // listLimitedZones also returns the time in which an allowance of the divided group moves.
@@ -267,9 +250,7 @@ func (l *leader) listLimitedZones(division *limitDivision) (zones []limitedZone,
 		}
 		zone := &zones[newest.index]
 		zone.positions = append(zone.positions, position)
-		for tier, power := range input.getSupply() {
-			zone.supply[tier] = zone.supply[tier].Add(power.Max(allowance.Powers{}))
-		}
+		zone.supply.addMovableInput(input)
 		if division.demands[position].IsSlow {
 			moveTime = inverterMoveTime
 		}
@@ -308,16 +289,20 @@ func (c *claimInterval) listStages(zones []limitedZone) (stages [][]allowance.Tr
 			indexes[scope] = new([2]int)
 		}
 		if indexes[scope][isWhole] == 0 {
-			trade := allowance.Trade{Others: scope.ownSupply, Power: scope.getOwnPower()}
+			supply, power := &scope.ownSupply, scope.getOwnPower()
 			if isWhole == 1 {
-				trade = allowance.Trade{Others: scope.supply, Power: scope.getCarriedPower()}
+				supply, power = &scope.supply, scope.getCarriedPower()
 			}
+			trade := allowance.Trade{Fixed: supply.fixed, Limited: supply.limited, Power: power}
 			stages[stage] = append(stages[stage], trade)
 			indexes[scope][isWhole] = len(stages[stage])
 		}
 		trade := &stages[stage][indexes[scope][isWhole]-1]
 		trade.Positions = append(trade.Positions, zone.positions)
-		addSupply(&trade.Others, zone.supply, -1)
+		addSupply(&trade.Fixed, zone.supply.fixed, -1)
+		addSupply(&trade.Limited, zone.supply.fixed, 1)
+		addSupply(&trade.Own, zone.supply.fixed, 1)
+		addSupply(&trade.Own, zone.supply.limited, 1)
 	}
 	for index := range zones {
 		scope, exists := scopetree.FindEnclosing(c.byScope, zones[index].scope)

@@ -51,6 +51,8 @@ type siteInput struct {
 	isResponsive, isSlow, hasLapsed, isRamping bool
 	// togglesDemandLimit is set if an envelope can tell the site when to suspend or restore its demand limit.
 	togglesDemandLimit bool
+	// isLimited is set for a responsive site with an allowance.
+	isLimited bool
 }
 
 // sitePolicy holds the conditions of all inputs that a new order must not find outdated.
@@ -176,6 +178,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
 	l.restrictLimitedSite(index, site)
+	input.isLimited = l.State.Limits.FindRow(index) != nil
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	if record.Status.IsRampless {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
@@ -24,7 +23,7 @@ type zoneState struct {
 	power, ratedPower, width, silentCharging, unprovenPower units.Watts
 	reach                                                   lease.PowerRange
 	silentDischarging                                       units.Watts
-	supply                                                  allowance.Supply
+	supply                                                  zoneSupply
 	// step is the sum of the changes of present setpoints that the newest round saves.
 	step units.Watts
 	// rotatedPower is the power under a target at the newest rotation.
@@ -41,7 +40,7 @@ type zoneState struct {
 func (z *zoneState) add(input *siteInput, sign units.Watts) {
 	z.power += sign * input.power
 	z.reach = lease.PowerRange{Min: z.reach.Min + sign*input.reach.Min, Max: z.reach.Max + sign*input.reach.Max}
-	addSupply(&z.supply, input.getSupply(), sign)
+	z.supply.addInput(input, sign)
 	z.ratedPower += sign * input.ratedPower
 	z.unprovenPower += sign * input.unprovenPower
 	z.width += sign * (input.Available.Max - input.Available.Min)
