@@ -17,11 +17,33 @@ type SharedLimit struct {
 	Held allowance.Powers
 	// RatedPower is that of the sites that share the rest.
 	RatedPower units.Watts
+	// Until ForcedUntil, some of those need Forced for their import or export limits, which is more than their part.
+	// ForcedRatedPower is their rated power.
+	Forced, ForcedRatedPower allowance.Powers
+	ForcedUntil              fleet.UnixMilli
+}
+
+// limitFractions holds the parts of their rated power that a limit leaves its forced sites, and the others.
+type limitFractions struct{ forced, other directionValues }
+
+// getFractions returns those from start up to end.
+func (l *SharedLimit) getFractions(start, end fleet.UnixMilli) (fractions limitFractions) {
+	for side, power := range l.GetLowest(start, max(end, start+1)).Subtract(l.Held) {
+		part, forcedRating := float64(power)/float64(max(l.RatedPower, 1)), float64(l.ForcedRatedPower[side])
+		fractions.forced[side], fractions.other[side] = part, part
+		if forced := float64(min(l.Forced[side], power)); start < l.ForcedUntil && forced > part*forcedRating {
+			fractions.forced[side] = forced / forcedRating
+			fractions.other[side] = (float64(power) - forced) / max(float64(l.RatedPower)-forcedRating, 1)
+		}
+	}
+	return fractions
 }
 
 // Ceiling lists the limits that contain a site. Sites with the same limits share it.
 type Ceiling struct {
 	Limits []*SharedLimit
+	// IsForced is set, by direction, for sites that count in SharedLimit.Forced.
+	IsForced [2]bool
 	// meanFractions is the mean of getFractions over the next day. It selects the cohorts of the sites.
 	meanFractions directionValues
 }
@@ -37,17 +59,20 @@ type directionValues [2]float64
 
 // getFractions returns the part of their rated power that the sites under c can hold from start up to end. known caches
 // that of each limit.
-func (c *Ceiling) getFractions(start, end fleet.UnixMilli, known map[*SharedLimit]directionValues) directionValues {
+func (c *Ceiling) getFractions(start, end fleet.UnixMilli, known map[*SharedLimit]limitFractions) directionValues {
 	lowest := directionValues{1, 1}
 	for _, limit := range c.Limits {
 		fractions, exists := known[limit]
 		if !exists {
-			for side, power := range limit.GetLowest(start, max(end, start+1)).Subtract(limit.Held) {
-				fractions[side] = float64(power) / float64(max(limit.RatedPower, 1))
-			}
+			fractions = limit.getFractions(start, end)
 			known[limit] = fractions
 		}
-		lowest = directionValues{min(lowest[0], fractions[0]), min(lowest[1], fractions[1])}
+		for side, fraction := range fractions.other {
+			if c.IsForced[side] {
+				fraction = fractions.forced[side]
+			}
+			lowest[side] = min(lowest[side], fraction)
+		}
 	}
 	return lowest
 }
@@ -56,7 +81,7 @@ func (c *Ceiling) getFractions(start, end fleet.UnixMilli, known map[*SharedLimi
 func PrepareCeilings(ceilings []*Ceiling, now fleet.UnixMilli) {
 	const sampleCount, sampleStep = 8, 3 * time.Hour
 	for sample := range time.Duration(sampleCount) {
-		at, known := now.Add(sample*sampleStep), map[*SharedLimit]directionValues{}
+		at, known := now.Add(sample*sampleStep), map[*SharedLimit]limitFractions{}
 		for _, ceiling := range ceilings {
 			for side, fraction := range ceiling.getFractions(at, at, known) {
 				ceiling.meanFractions[side] += fraction / sampleCount
@@ -90,7 +115,7 @@ func (s *Supply) getCeiling(current *slot, cohortIndex int) directionValues {
 	sums, exists := s.ceilings[period]
 	if !exists {
 		sums = make([]directionValues, len(s.cohorts))
-		known := map[*SharedLimit]directionValues{}
+		known := map[*SharedLimit]limitFractions{}
 		for index, part := range s.ceilingParts {
 			for side, fraction := range part.ceiling.getFractions(current.start, current.end, known) {
 				sums[part.cohort][side] += fraction * s.ceilingPowers[index]

@@ -333,3 +333,24 @@ func TestAwardOverSeveralLimitsHoldsItsPowerAtAllTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestAdmissionLeavesTheAllowanceThatAnImportLimitNeeds(t *testing.T) {
+	for _, test := range []struct {
+		scope    string
+		power    units.Watts
+		expected fleet.RefusalCode
+	}{
+		{groupPathB, 220 * units.Kilowatt, fleet.RefusedCapacity}, {groupPathB, 150 * units.Kilowatt, ""},
+		{"region-0", 450 * units.Kilowatt, ""},
+	} {
+		f := newLimitedGroups(t)
+		sites := []string{"site-0", "site-1"}
+		importLimit := &lease.MeterLimit{IsSet: true, Power: 200 * units.Kilowatt}
+		f.assertOutcome(newTermsChange(commercial.TermsUpdate{Sites: sites, Import: importLimit}), "")
+		f.sites[0].status.Load, f.sites[1].status.Load = 320*units.Kilowatt, 320*units.Kilowatt
+		f.advanceTime(3 * time.Second)
+		sale := newBlockSale("sale", f.getTime().Wall.Add(time.Second), time.Minute, test.power)
+		sale.SetSchedule.Region = test.scope
+		f.assertOutcome(sale, test.expected)
+	}
+}

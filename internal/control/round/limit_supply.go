@@ -3,16 +3,26 @@ package round
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// forcedHorizon is the time for which the plan expects a site to need its present power for its import or export limit.
+const forcedHorizon = time.Hour
+
+// ceilingKey identifies a capability.Ceiling. The innermost limit determines the others.
+type ceilingKey struct {
+	innermost string
+	isForced  [2]bool
+}
+
 // ceilingBuilder derives the limits of a supply. It copies them, because the pages of a reading may see different books.
 type ceilingBuilder struct {
 	limits   map[string]*capability.SharedLimit
-	ceilings map[string]*capability.Ceiling
+	ceilings map[ceilingKey]*capability.Ceiling
 	now      units.UnixMilli
 }
 
@@ -25,7 +35,7 @@ func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered
 		return
 	}
 	if b.limits == nil {
-		b.limits, b.ceilings = map[string]*capability.SharedLimit{}, map[string]*capability.Ceiling{}
+		b.limits, b.ceilings = map[string]*capability.SharedLimit{}, map[ceilingKey]*capability.Ceiling{}
 	}
 	b.now = view.getCalendarTime()
 	if exists && (isUnanswered || view.getLimitedSiteState(&book.Rows[position]) != allowance.Movable) {
@@ -42,17 +52,29 @@ func (b *ceilingBuilder) addSite(view *View, index units.SiteIndex, isUnanswered
 	if len(supplied) == 0 || len(limits) == 0 {
 		return
 	}
-	innermost := book.Limits[limits[0]].Name // It determines the others.
-	if b.ceilings[innermost] == nil {
-		ceiling := &capability.Ceiling{}
+	key, forced := ceilingKey{innermost: book.Limits[limits[0]].Name}, getForcedPower(view.getConnectionRange(index))
+	if forced != (allowance.Powers{}) {
+		forced = forced.Min(allowance.ConvertRange(view.estimateUsableRange(index)))
+		for direction, part := range view.getLimitedPower(index) {
+			key.isForced[direction] = forced[direction] > part
+		}
+	}
+	if b.ceilings[key] == nil {
+		ceiling := &capability.Ceiling{IsForced: key.isForced}
 		for _, limit := range limits {
 			ceiling.Limits = append(ceiling.Limits, b.getLimit(&book.Limits[limit].Limit))
 		}
-		b.ceilings[innermost] = ceiling
+		b.ceilings[key] = ceiling
 	}
-	supplied[0].Ceiling = b.ceilings[innermost]
+	supplied[0].Ceiling = b.ceilings[key]
 	for _, limit := range supplied[0].Ceiling.Limits {
 		limit.RatedPower -= supplied[0].Power.Min
+		for direction, isForced := range key.isForced {
+			if isForced {
+				limit.Forced[direction] += forced[direction]
+				limit.ForcedRatedPower[direction] -= supplied[0].Power.Min
+			}
+		}
 	}
 }
 
@@ -63,7 +85,7 @@ func (b *ceilingBuilder) finishCeilings() {
 
 func (b *ceilingBuilder) getLimit(limit *allowance.Limit) *capability.SharedLimit {
 	if b.limits[limit.Name] == nil {
-		b.limits[limit.Name] = &capability.SharedLimit{Limit: *limit}
+		b.limits[limit.Name] = &capability.SharedLimit{Limit: *limit, ForcedUntil: b.now.Add(forcedHorizon)}
 	}
 	return b.limits[limit.Name]
 }

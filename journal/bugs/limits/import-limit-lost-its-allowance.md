@@ -8,4 +8,4 @@
 
 **Tests.** `TestImportLimitGetsItsAllowanceBeforeAnOrder`.
 
-**Cost.** A trade, also a call, lacks what an import limit takes. A load that rises beyond a site's allowance waits for one move.
+**Cost.** A trade, also a call, lacks what an import limit takes. Admission counts that need for the next hour (`TestAdmissionLeavesTheAllowanceThatAnImportLimitNeeds`), so a later sale is put at risk by a load that lasts. A load that rises beyond a site's allowance waits for one move.
