@@ -201,7 +201,7 @@ func TestPlanWithoutRoomLeavesItsAllowanceToTheCommitment(t *testing.T) {
 	f := newLimitedGroups(t)
 	change := newLimit(testLimit, testLimit)
 	change.SetLimit.Base[allowance.Discharge] = allowance.Unlimited // Otherwise it would bound the shares.
-	change.SetLimit.Default = change.SetLimit.Base
+	change.SetLimit.Default, change.FreesSites = change.SetLimit.Base, true
 	f.assertOutcome(change, "")
 	f.planBlockedCharging()
 	for index := range f.sites {
