@@ -21,6 +21,9 @@ divider raises a trade's sites until they and the sites outside the limit cover 
 under the demand limit, and then all. Before those it takes what the sites already run, so a new limit interrupts nothing, and then their proportional allowances.
 So a trade that fits those moves no allowance, and the next order still finds them in place.
 
+The first version let each limit give up the whole surplus of a claim over several limits. They divide at the same time, so an award
+of 900 kW over four limits fell to 600 kW. Each now gives up only its part.
+
 A move starts when a claim down to an order lacks 0.5% of its own power. Before, it needed 1% of the whole limit, which a small sale in a large scope never reached.
 
 ## The reserve
@@ -36,6 +39,9 @@ leave, so its return overstates nothing before the next review.
 the lock, and divided on a copy of the book by a goroutine. Each voter fits every grant to the limits anyway, so a late result is safe.
 Slices of one division over several rounds were rejected: a lease round waits for the previous one's commit, so 30 slices would take seconds.
 
-FIGURES
+| One division, on 4 cores of a shared machine, in three alternating runs | Under the lock | In all |
+| --- | --- | --- |
+| Before | 432, 459 and 463 ms | The same |
+| After | 66, 60 and 60 ms | 466, 457 and 465 ms |
 
 An entry with grants still sums the whole limit when it is applied, and a change of most allowances is still one entry.
