@@ -51,13 +51,13 @@ type siteInput struct {
 	isResponsive, isSlow, hasLapsed, isRamping bool
 	// togglesDemandLimit is set if an envelope can tell the site when to suspend or restore its demand limit.
 	togglesDemandLimit bool
-	// isLimited is set for a responsive site with an allowance.
-	isLimited bool
+	// isLimited is set for a responsive site with an allowance, and hasSupply for any responsive site while one has.
+	isLimited, hasSupply bool
 }
 
 // sitePolicy holds the conditions of all inputs that a new order must not find outdated.
 type sitePolicy struct {
-	hasPlans, hasCall bool
+	hasPlans, hasCall, hasLimits bool
 	// chargesUnderFleetOrder is set if sites should charge for the reserve while the fleet has a target.
 	chargesUnderFleetOrder bool
 	// ignoresUnprovenPower is set if the active calls would otherwise depend on siteInput.unprovenPower.
@@ -79,7 +79,9 @@ func (l *leader) updateInputs(view *View, previous []fleet.TargetInterval, comma
 	l.addInputs(siteCount)
 	hasEffect := func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect }
 	policy := sitePolicy{
-		hasPlans: l.startSitePlans(), hasCall: l.State.Calls.GetActive() != nil,
+		hasPlans:  l.startSitePlans(),
+		hasCall:   l.State.Calls.GetActive() != nil,
+		hasLimits: len(l.State.Limits.Rows) > 0,
 		chargesUnderFleetOrder: dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion) != nil &&
 			slices.ContainsFunc(l.allocation.charging.effects, hasEffect),
 		ignoresUnprovenPower: l.needsUnprovenPower(view),
@@ -178,7 +180,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
 	l.restrictLimitedSite(index, site)
-	input.isLimited = l.State.Limits.FindRow(index) != nil
+	input.isLimited, input.hasSupply = l.State.Limits.FindRow(index) != nil, state.policy.hasLimits
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
 	if record.Status.IsRampless {

@@ -23,6 +23,9 @@ func (s *zoneSupply) add(other *zoneSupply) {
 
 // addInput adds input if sign is 1, and removes it if sign is -1.
 func (s *zoneSupply) addInput(input *siteInput, sign units.Watts) {
+	if input.isResponsive && !input.hasSupply { // A fleet without limits needs no sums.
+		return
+	}
 	supply := input.getSupply()
 	if addSupply(&s.fixed, supply, sign); input.isLimited {
 		addSupply(&s.fixed, removeForcedPower(supply), -sign)
@@ -32,6 +35,9 @@ func (s *zoneSupply) addInput(input *siteInput, sign units.Watts) {
 
 // addMovableInput is addInput without the power that the site must run. It is fixed if input predates the site's limit.
 func (s *zoneSupply) addMovableInput(input *siteInput) {
+	if input.isResponsive && !input.hasSupply {
+		return
+	}
 	sum := &s.fixed
 	if input.isLimited {
 		sum = &s.limited
