@@ -41,6 +41,10 @@ class UpgradeRun(FeatureRun):
     def record_result(self, promise: str, is_met: Any, *detail: Any) -> None:
         self.write_record(kind="result", promise=promise, is_met=bool(is_met), detail=detail)
 
+    def submit_change(self, kind: str, method: str, path: str, body: Any = None) -> Any:
+        """Omits the field free_sites, which the released nodes refuse."""
+        return super().submit_change(kind, method, path, body and {name: value for name, value in body.items() if name != "free_sites"})
+
     def stop_scope(self) -> None:
         """Stops no scope that contains the region of the probes."""
         scope = random.choice([*REGIONS, *LIMIT_SCOPES, f"site:{self.select_site()}"])
