@@ -94,8 +94,13 @@ func (f *Fleet) BoundSettlementError(
 			}
 			own := findByPath(f.scopesByPath, region)
 			ownError := own.getPower(t) - own.FindTarget(t).Power
+			unreachable := f.computeUncarriedShortfall(scope, target, t)
 			for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
 				shortfall := target.getRange().clamp(power) - power
+				shortfall += units.LimitAmount(
+					units.LimitAmount(target.Power-power, unreachable)-shortfall,
+					unreachable,
+				)
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error
 				// of the fleet in that direction.
 				carriable := outerErrors.cover(meanErrors)
@@ -110,6 +115,16 @@ func (f *Fleet) BoundSettlementError(
 		}
 	}
 	return energyWh
+}
+
+// computeUncarriedShortfall returns what the batteries of scope cannot deliver of target at t, if an opposite claim
+// around it would otherwise explain that (G1).
+func (f *Fleet) computeUncarriedShortfall(scope *Scope, target Target, t units.Instant) units.Watts {
+	if scope.index == fleetIndex || target.addition.clamp(-target.Power) == 0 {
+		return 0
+	}
+	permitted := f.computeLimits(scope, t, f.findTargetAge(scope, t, t)).permitted
+	return units.LimitAmount(target.Power-permitted.clamp(target.Power), target.Power)
 }
 
 // getBearableShortfall returns the shortfalls of scope at t that orders and signals bear in place of sales (D1).
