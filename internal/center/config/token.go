@@ -15,7 +15,7 @@ type Role string
 
 // Values of Role.
 const (
-	RoleReadOnly Role = "read-only"
+	RoleReadOnly Role = credential.RoleReadOnly
 	RoleOperator Role = credential.RoleOperator
 	// A node's configuration cannot hold tokens with the restricted roles. The API creates them.
 	RoleTrader Role = "trader"

@@ -36,11 +36,12 @@ type Publisher struct {
 	mutex    sync.Mutex
 	header   Header
 	settings Settings
-	// settingsRevision counts the changes of settings, from 1.
-	settingsRevision int
-	lastStream       uint64
-	streams          map[units.NodeID]*stream
-	watches          watchTable
+	// settingsRevision counts the changes of settings, from 1. encodedSettings belongs to encodedRevision.
+	settingsRevision, encodedRevision int
+	encodedSettings                   string
+	lastStream                        uint64
+	streams                           map[units.NodeID]*stream
+	watches                           watchTable
 }
 
 // NewPublisher returns a Publisher that serves no gateway until SetStatus reports that the voter has caught up.
@@ -172,10 +173,20 @@ func (p *Publisher) answerRequest(now units.Instant, from units.NodeID, received
 		answer.records = p.watches.setInterests(s, received.interests, state, p.config.ClusterID)
 	}
 	if s.settingsRevision != p.settingsRevision {
-		encoded, _ := json.Marshal(p.settings) // Settings holds only strings, numbers and booleans.
-		answer.settings, s.settingsRevision = string(encoded), p.settingsRevision
+		answer.settings, s.settingsRevision = p.encodeSettings(), p.settingsRevision
 	}
 	p.sendUpdate(s, &answer)
+}
+
+// encodeSettings encodes each revision once, for all gateways and subscriptions.
+func (p *Publisher) encodeSettings() string {
+	if p.encodedRevision != p.settingsRevision {
+		sent := p.settings
+		sent.Tokens = selectGatewayTokens(sent.Tokens, units.UnixMilli(p.header.Calendar.NewestTime.UnixMilli()))
+		encoded, _ := json.Marshal(sent) // Settings holds only strings, numbers and booleans.
+		p.encodedSettings, p.encodedRevision = string(encoded), p.settingsRevision
+	}
+	return p.encodedSettings
 }
 
 func (p *Publisher) copyGlobalState(state *fleet.State) {

@@ -11,8 +11,11 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// RoleOperator is the role of a token that may make every change.
-const RoleOperator = "operator"
+// RoleOperator is the role of a token that may make every change, and RoleReadOnly that of one that may read everything.
+const RoleOperator, RoleReadOnly = "operator", "read-only"
+
+// expiredSitesRetention is the time for which an expired token keeps its Sites, in case the calendar steps back.
+const expiredSitesRetention = 24 * time.Hour
 
 // maxTokenCount bounds the valid API tokens.
 const maxTokenCount = 1_000
@@ -37,6 +40,11 @@ func (t *Token) IsRestricted() bool { return t.Scope != "" || t.MaxPower != 0 }
 // IsValid reports whether the token is neither revoked nor expired at the calendar time now.
 func (t *Token) IsValid(now units.UnixMilli) bool {
 	return !t.IsRevoked && (t.ExpiresAt == 0 || now < t.ExpiresAt)
+}
+
+// MayBeConfigured reports whether a node's configuration can hold the token.
+func (t *Token) MayBeConfigured() bool {
+	return t.Lifetime == 0 && (t.Role == RoleOperator || t.Role == RoleReadOnly)
 }
 
 // Tokens is never modified in place, so a reader may retain it. Names and hashes are unique.
@@ -129,6 +137,17 @@ func (t Tokens) revokeToken(name string, now units.UnixMilli) error {
 			"token %q is the last with role %s; create another first", name, RoleOperator)
 	}
 	return nil
+}
+
+// PruneSites returns a copy of t in which the revoked and the long expired tokens have no Sites.
+func (t Tokens) PruneSites(now units.UnixMilli) Tokens {
+	pruned := slices.Clone(t)
+	for index := range pruned {
+		if !pruned[index].IsValid(now.Add(-expiredSitesRetention)) {
+			pruned[index].Sites = nil
+		}
+	}
+	return pruned
 }
 
 // RevokeExcept revokes each saved or configured token whose name is not in keptNames, and returns their names.

@@ -38,6 +38,9 @@ func (s *State) ListRevokedSites(previous *State) (sites []units.SiteIndex) {
 // ExpiresTokens reports whether an API token may have a lifetime.
 func (s *State) ExpiresTokens() bool { return s.isNewOrHasVersion6() }
 
+// PrunesTokenSites reports whether a change of the tokens removes the sites of the invalid ones.
+func (s *State) PrunesTokenSites() bool { return s.hasVersion7() }
+
 func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *Refusal) {
 	operation := OperationRevokeToken
 	if update.Create != nil {
@@ -46,10 +49,14 @@ func (t *transaction) updateTokens(update *credential.TokenUpdate) (Operation, *
 			return operation, refusal
 		}
 	}
-	return operation, convertRefusal(t.Tokens.ApplyUpdate(update, t.command.Time, func(id string) bool {
+	refusal := convertRefusal(t.Tokens.ApplyUpdate(update, t.command.Time, func(id string) bool {
 		_, exists := t.FindSite(id)
 		return exists
 	}, !t.ExemptsRevokedTokens()))
+	if refusal == nil && t.PrunesTokenSites() {
+		t.Tokens = t.Tokens.PruneSites(t.command.Time)
+	}
+	return operation, refusal
 }
 
 // CheckEnrollment returns why enrollment is not allowed, or nil. isSaved is true if it repeats a saved enrollment.
