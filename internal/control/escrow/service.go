@@ -48,8 +48,11 @@ func (l *Ledger) StartDraining(site units.SiteIndex) error {
 // With keepsBlockedShare, the same holds for a site whose share a stop blocks.
 func (l *Ledger) FinishDraining(site units.SiteIndex, keepsBlockedShare bool) bool {
 	row := &l.Rows[site]
-	canMoveShare := row.State == Leased && (!row.IsBlocked || !keepsBlockedShare)
-	if canMoveShare && row.Granted > 0 || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil ||
+	keepsShare := row.IsBlocked && keepsBlockedShare
+	// A blocked share is undeliverable already, so other blocked shares may stand in for it.
+	isCovered := l.checkCommitment(row, 0) == nil ||
+		keepsShare && l.Confirmed-row.GetReserve() >= l.Policy.GetCommitment()
+	if row.State == Leased && row.Granted > 0 && !keepsShare || row.Confirmed > 0 && !isCovered ||
 		l.ValidateRemoval(site) != nil {
 		return false
 	}

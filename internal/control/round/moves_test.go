@@ -126,3 +126,15 @@ func TestRecoveryAdoptsAStopBehindALostServiceState(t *testing.T) {
 	f.assertOutcome(fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0", IsInService: true}}, "")
 	require.Equal(t, 1, f.countStoppedEnvelopes(), "stopped sites")
 }
+
+func TestSitesLeaveServiceUnderAStopOfTheFleetOnlyWhileTheOthersHoldTheCommitment(t *testing.T) {
+	f := newTestFleet(t)
+	f.stopAndConfirm(scopetree.Scope{})
+	for site := range 2 * testRegionSize {
+		f.assertOutcome(fleet.Change{SetService: &fleet.ServiceUpdate{Site: fmt.Sprint("site-", site)}}, "")
+	}
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, escrow.OutOfService, f.GetView(f.getTime()).GetService(0))
+	require.NotEmpty(t, f.State.DrainingSites)
+	require.GreaterOrEqual(t, f.State.Ledger.Confirmed, testCommitment)
+}

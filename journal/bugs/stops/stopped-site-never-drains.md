@@ -5,4 +5,4 @@ Found by the project's own documents, as a known limit. It had to be resumed bef
 A drain waited for the share's release, which a stop forbids. The site now keeps its share as a floor, like one without
 a lease, once the others hold the commitment. Shown by `TestStoppedSiteLeavesServiceWithItsShare`.
 
-Cost: none. Under a stop of the whole fleet, no other site can hold the commitment, so the drain still waits.
+Cost: the contingency can lack that share until the other sites have replaced it.
