@@ -93,7 +93,7 @@ var ledgerMutants = []mutant{
 	{"E3 a dead site leaves service before it is replaced",
 		detector{"control/round", "TestDeadSitesStayInTheEnforcedReserveUntilTheyAreReplaced", "reserve deficit"},
 		[]replacement{
-			{"control/escrow/service.go", " || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil", ""},
+			{"control/escrow/service.go", "row.Confirmed > 0 && !isCovered", "row.Confirmed < 0 && !isCovered"},
 		}},
 	{
 		"E5 evidence of an earlier term counts",
