@@ -37,6 +37,9 @@ const (
 		FaultOppositeSign | FaultUncontrolled | FaultSharedInverter
 	// FaultsWithoutPower make a site command zero power and offer none.
 	FaultsWithoutPower = FaultsWithoutReserve | FaultUnreachable | FaultTimerUntested | FaultConflict
+	// FaultsWithoutRest mean that the power is not measured, or that the controller is not alone in setting it.
+	FaultsWithoutRest = FaultUnreachable | FaultPowerUnknown | FaultUncontrolled | FaultConflict |
+		FaultSharedInverter | FaultLocalControl
 )
 
 // FaultDescription is the text that operators see for one member of Faults.

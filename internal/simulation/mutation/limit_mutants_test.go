@@ -14,7 +14,7 @@ var limitMutants = []mutant{
 	{
 		"G2 site keeps its leased allowance without a lease",
 		detector{"site/controller", "TestAllowanceBoundsEveryCauseOfPower", "Not equal"},
-		[]replacement{{"site/controller/allowance.go", "if at < target.allowanceEnd {", "if true {"}},
+		[]replacement{{"site/controller/allowance.go", "if at < g.allowanceEnd {", "if true {"}},
 	},
 	{
 		"G2 command outlasts its allowance",

@@ -134,7 +134,7 @@ var siteMutants = []mutant{
 		}},
 	{"S4 one islanded sample releases the client's reserve",
 		detector{"site/controller", "TestBriefEvidenceOfAnIslandReleasesNothing", "MinimumReserve is"}, []replacement{
-			{"site/controller/island.go", " || now.Sub(i.since) < confirmationTime", ""},
+			{"site/controller/island.go", " && now.Sub(i.since) >= confirmationTime", ""},
 		}},
 	{
 		"S3 anchor of another boot is accepted",

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/device"
@@ -24,19 +23,17 @@ func (f *fixture) recordReserves() *[]units.WattHours {
 	return &reserves
 }
 
-func TestKnownIssueRestartInAnIslandDoesNotRaiseTheMinimumReserve(t *testing.T) {
+func TestRestartInAnIslandDoesNotRaiseTheMinimumReserve(t *testing.T) {
 	f := newIslandFixture(t, 1)
 	f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
 	reserves := f.recordReserves()
 	f.restartSite()
 	f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
 	expected := []units.WattHours{islandFloors.MakerMinimum + islandFloors.Share + testGuardBand}
-	expectedfailure.Run(t, "MinimumReserve", func(t require.TestingT) {
-		require.Equal(t, expected, *reserves, "MinimumReserve")
-	})
+	require.Equal(t, expected, *reserves, "MinimumReserve")
 }
 
-func TestKnownIssueMinimumReserveFollowsAChargeBelowTheFloor(t *testing.T) {
+func TestMinimumReserveFollowsAChargeBelowTheFloor(t *testing.T) {
 	const floor = 2 * testFloor
 	for name, renew := range map[string]func(*fixture){
 		"limit": func(f *fixture) { f.grantAllowance(floor, 0, testPower) },
@@ -44,16 +41,14 @@ func TestKnownIssueMinimumReserveFollowsAChargeBelowTheFloor(t *testing.T) {
 	} {
 		f := newFixture(t, testFloor)
 		reserves := f.recordReserves()
-		expectedfailure.Run(t, "MinimumReserve", func(t require.TestingT) {
-			for range 120 {
-				renew(f)
-				f.advanceTime(lease.RenewalInterval)
-				require.NotEmpty(t, *reserves, "MinimumReserve under the %s", name)
-				reserve := (*reserves)[len(*reserves)-1]
-				require.LessOrEqual(t, reserve, f.getTrueCharge()+1)
-				require.Greater(t, reserve, f.getTrueCharge()-testCapacity/50)
-			}
-			require.Less(t, len(*reserves), 12, "the count of writes, which may go to flash memory")
-		})
+		for range 120 {
+			renew(f)
+			f.advanceTime(lease.RenewalInterval)
+			require.NotEmpty(t, *reserves, "MinimumReserve under the %s", name)
+			reserve := (*reserves)[len(*reserves)-1]
+			require.LessOrEqual(t, reserve, f.getTrueCharge()+1)
+			require.Greater(t, reserve, f.getTrueCharge()-testCapacity/50)
+		}
+		require.Less(t, len(*reserves), 12, "the count of writes, which may go to flash memory")
 	}
 }

@@ -48,6 +48,10 @@ func (r *regulator) sampleDevice(now Time) {
 		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant), sample.IsStarting)
 	} else {
 		r.tracker.resetDeviation()
+		r.tracker.recordUncommandedPower(now.Instant, r.power)
+	}
+	if sample.IsIslanded { // A later sample may be the first that shows the supply of the building.
+		r.tracker.recordUncommandedPower(now.Instant, r.nameplate.RatedPower)
 	}
 }
 

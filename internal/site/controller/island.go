@@ -25,6 +25,11 @@ type island struct {
 
 func (i *island) isActive() bool { return i.since != 0 }
 
+// isConfirmed reports whether the island has lasted long enough to release any energy.
+func (i *island) isConfirmed(now units.Instant) bool {
+	return i.isActive() && now.Sub(i.since) >= confirmationTime
+}
+
 func (i *island) addSample(now units.Instant, isIslanded bool) {
 	switch {
 	case !isIslanded:
@@ -54,9 +59,9 @@ func (i *island) permitRefill() (wasDeferred bool) {
 	return wasDeferred
 }
 
-// releaseFloors returns the floor that applies under target. Only an island that has lasted releases any energy.
+// releaseFloors returns the floor that applies under target.
 func (i *island) releaseFloors(now units.Instant, target goal) units.WattHours {
-	if !target.hasFloor || !i.isActive() || now.Sub(i.since) < confirmationTime {
+	if !target.hasFloor || !i.isConfirmed(now) {
 		return target.floor
 	}
 	i.isRefilling, i.isRefillDeferred = true, true

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -44,7 +43,7 @@ func (f *fixture) setGain(percent units.Watts) {
 	f.battery.modifyCommand = func(command *device.Command) { command.Power = command.Power * percent / 100 }
 }
 
-func TestKnownIssueAllowanceIsNotConfirmedByAMeasurementFromBeforeAPulse(t *testing.T) {
+func TestAllowanceIsNotConfirmedByAMeasurementFromBeforeAPulse(t *testing.T) {
 	for _, sign := range []units.Watts{1, -1} {
 		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 		f.renewAllowance(testFloor, sign*testLeasedAllowance, testPower, time.Minute)
@@ -55,15 +54,13 @@ func TestKnownIssueAllowanceIsNotConfirmedByAMeasurementFromBeforeAPulse(t *test
 		f.advanceTime(100 * time.Millisecond)
 		status := f.grantAllowance(testFloor, sign*testLeasedAllowance, testLeasedAllowance)
 		f.advanceTime(5800 * time.Millisecond)
-		expectedfailure.Run(t, "after the pulse", func(t require.TestingT) {
-			require.False(t, status.KeepsAllowance || f.getStatus().KeepsAllowance, "KeepsAllowance after the pulse")
-		})
+		require.False(t, status.KeepsAllowance || f.getStatus().KeepsAllowance, "KeepsAllowance after the pulse")
 		f.advanceTime(lease.ReportInterval + time.Second)
 		require.True(t, f.getStatus().KeepsAllowance)
 	}
 }
 
-func TestKnownIssueReversalsWithinAnAllowanceDoNotDelayItsConfirmation(t *testing.T) {
+func TestReversalsWithinAnAllowanceDoNotDelayItsConfirmation(t *testing.T) {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	setpoint := testLeasedAllowance
 	for range 10 {
@@ -71,12 +68,10 @@ func TestKnownIssueReversalsWithinAnAllowanceDoNotDelayItsConfirmation(t *testin
 		f.grantAllowance(testFloor, setpoint, testPower)
 		f.advanceTime(4 * time.Second)
 	}
-	expectedfailure.Run(t, "KeepsAllowance", func(t require.TestingT) {
-		require.True(t, f.grantAllowance(testFloor, setpoint, testLeasedAllowance).KeepsAllowance, "KeepsAllowance")
-	})
+	require.True(t, f.grantAllowance(testFloor, setpoint, testLeasedAllowance).KeepsAllowance, "KeepsAllowance")
 }
 
-func TestKnownIssueHighGainIsCorrectedByTheFirstMeasurementBeyondTheAllowance(t *testing.T) {
+func TestHighGainIsCorrectedByTheFirstMeasurementBeyondTheAllowance(t *testing.T) {
 	const allowed = 200 * units.Kilowatt
 	for _, interval := range []time.Duration{time.Millisecond, 5 * time.Second} {
 		for _, setpoint := range []units.Watts{allowed, -allowed} {
@@ -86,13 +81,11 @@ func TestKnownIssueHighGainIsCorrectedByTheFirstMeasurementBeyondTheAllowance(t 
 			f.renewAllowance(testFloor, 0, allowed, 10*time.Second)
 			f.grantAllowance(testFloor, setpoint, allowed)
 			f.advanceTime(interval + settlingInterval)
-			expectedfailure.Run(t, "true power", func(t require.TestingT) {
-				for range 60 {
-					require.InDelta(t, setpoint.KW(), f.getTruePower().KW(), 1, "true power")
-					require.Zero(t, f.grantAllowance(testFloor, setpoint, allowed).Faults)
-					f.advanceTime(time.Second)
-				}
-			})
+			for range 60 {
+				require.InDelta(t, setpoint.KW(), f.getTruePower().KW(), 1, "true power")
+				require.Zero(t, f.grantAllowance(testFloor, setpoint, allowed).Faults)
+				f.advanceTime(time.Second)
+			}
 		}
 	}
 }
@@ -111,24 +104,22 @@ func TestSlowFallToALowerAllowanceCausesNoTrim(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLowGainUnderAnAllowanceIsNoShortfall(t *testing.T) {
+func TestLowGainUnderAnAllowanceIsNoShortfall(t *testing.T) {
 	const allowed = 150 * units.Kilowatt
 	for _, percent := range []units.Watts{97, 91} {
 		for _, setpoint := range []units.Watts{allowed - 500, allowed, testPower} {
 			f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 			f.setGain(percent)
 			f.renewAllowance(testFloor, setpoint, allowed, time.Minute)
-			expectedfailure.Run(t, "Faults", func(t require.TestingT) {
-				for range 60 {
-					status := f.grantAllowance(testFloor, setpoint, allowed)
-					require.Zero(t, status.Faults, "Faults")
-					require.LessOrEqual(t, status.Derating, testPower/maxTrimDivisor)
-					require.InDelta(t, (allowed * percent / 100).KW(), f.getTruePower().KW(), 0.1)
-					require.InDelta(t, f.getTruePower().KW(), status.Available.Max.KW(), 1)
-					require.True(t, status.KeepsAllowance)
-					f.advanceTime(lease.RenewalInterval)
-				}
-			})
+			for range 60 {
+				status := f.grantAllowance(testFloor, setpoint, allowed)
+				require.Zero(t, status.Faults, "Faults")
+				require.LessOrEqual(t, status.Derating, testPower/maxTrimDivisor)
+				require.InDelta(t, (allowed * percent / 100).KW(), f.getTruePower().KW(), 0.1)
+				require.InDelta(t, f.getTruePower().KW(), status.Available.Max.KW(), 1)
+				require.True(t, status.KeepsAllowance)
+				f.advanceTime(lease.RenewalInterval)
+			}
 		}
 	}
 }
@@ -142,7 +133,7 @@ func TestDeviceLimitBelowAnAllowanceIsAShortfall(t *testing.T) {
 	require.Equal(t, deviceLimit, f.getStatus().Available.Max)
 }
 
-func TestKnownIssueStopKeepsTheChargeThatALimitedRechargeReached(t *testing.T) {
+func TestStopKeepsTheChargeThatALimitedRechargeReached(t *testing.T) {
 	for name, stop := range map[string]func(*fixture){
 		"stop":              func(f *fixture) { f.grantEnvelope(f.createOperatorStop(2 * testFloor)) },
 		"allowance of zero": func(f *fixture) { f.grantAllowance(2*testFloor, 0, 0) },
@@ -155,15 +146,13 @@ func TestKnownIssueStopKeepsTheChargeThatALimitedRechargeReached(t *testing.T) {
 		loss := f.site.controller.regulator.guardBand * 3 / 4
 		f.battery.modifySample = func(s *device.Sample) { s.Charge -= loss }
 		f.advanceTime(30 * time.Second)
-		expectedfailure.Run(t, "true power", func(t require.TestingT) {
-			require.Equal(t, -testPower/minRechargeDivisor, f.getTruePower(), "true power under the %s", name)
-		})
+		require.Equal(t, -testPower/minRechargeDivisor, f.getTruePower(), "true power under the %s", name)
 		f.advanceTime(20 * time.Minute)
 		require.LessOrEqual(t, f.getTrueCharge()-loss, reached)
 	}
 }
 
-func TestKnownIssueMeterTrialEndsWhenTheBatteryMayNotFollowIt(t *testing.T) {
+func TestMeterTrialEndsWhenTheBatteryMayNotFollowIt(t *testing.T) {
 	for name, stop := range map[string]func(*meterFixture){
 		"stop":           func(f *meterFixture) { f.grantEnvelope(f.createOperatorStop(testFloor)) },
 		"out of service": func(f *meterFixture) { f.grantEnvelope(f.createStop(testFloor)) },
@@ -185,21 +174,17 @@ func TestKnownIssueMeterTrialEndsWhenTheBatteryMayNotFollowIt(t *testing.T) {
 			f.advanceTime(lease.RenewalInterval)
 		}
 		_, faults := f.observePower(time.Minute)
-		expectedfailure.Run(t, "Faults", func(t require.TestingT) {
-			require.Zero(t, faults, "Faults after the %s", name)
-			require.InDelta(t, 60, f.getTruePower().KW(), 4)
-		})
+		require.Zero(t, faults, "Faults after the %s", name)
+		require.InDelta(t, 60, f.getTruePower().KW(), 4)
 	}
 }
 
-func TestKnownIssueIdleInverterUnderLocalControlIsNotOutOfService(t *testing.T) {
+func TestIdleInverterUnderLocalControlIsNotOutOfService(t *testing.T) {
 	f := newFixture(t, 2*testFloor)
 	f.battery.modifySample = func(s *device.Sample) { s.Faults = wire.FaultStopped | wire.FaultLocalControl }
 	f.grantEnvelope(f.createStop(testFloor))
 	f.advanceTime(20 * time.Second)
-	expectedfailure.Run(t, "Limit", func(t require.TestingT) {
-		require.Equal(t, wire.LimitStopping, f.getStatus().Limit, "Limit")
-	})
+	require.Equal(t, wire.LimitStopping, f.getStatus().Limit, "Limit")
 	f.battery.modifySample = func(s *device.Sample) { s.Faults = wire.FaultStopped }
 	f.advanceTime(2 * lease.ReportInterval)
 	require.Equal(t, wire.LimitStopped, f.getStatus().Limit, "Limit of an inverter that is off")

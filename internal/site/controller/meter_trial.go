@@ -85,6 +85,14 @@ func (t *responseTrial) recordLimits(now units.Instant, power units.Watts, allow
 	}
 }
 
+// cancelOutside ends a running trial if allowed, the range without the meter limits, excludes its starting power. The
+// stages would then not change the power, and a good meter would fail.
+func (t *responseTrial) cancelOutside(allowed lease.PowerRange) {
+	if start := t.startPowers.Clamp(0); (start - allowed.Clamp(start)).Abs() > t.minStep/4 {
+		t.stage = stageNone
+	}
+}
+
 // changePower returns the power of a running trial. It leaves allowed only toward zero.
 func (t *responseTrial) changePower(power units.Watts, allowed lease.PowerRange) units.Watts {
 	start := t.startPowers.Clamp(0)

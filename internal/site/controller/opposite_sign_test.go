@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
 )
@@ -20,7 +19,7 @@ func (d islandedDevice) ReadSample() (device.Sample, error) {
 	return sample, err
 }
 
-func TestKnownIssuePowerFromBeforeTheGridsReturnOrARestartIsNoOppositeSign(t *testing.T) {
+func TestPowerFromBeforeTheGridsReturnOrARestartIsNoOppositeSign(t *testing.T) {
 	const stalePower = testPower / refillDivisor
 	for name, interrupt := range map[string]func(*fixture, time.Duration){
 		"island": func(f *fixture, duration time.Duration) {
@@ -47,8 +46,6 @@ func TestKnownIssuePowerFromBeforeTheGridsReturnOrARestartIsNoOppositeSign(t *te
 			f.renewLease(0, -stalePower, 10*time.Second)
 			faults |= f.getStatus().Faults
 		}
-		expectedfailure.Run(t, "Faults", func(t require.TestingT) {
-			require.Zero(t, faults, "Faults after the %s", name)
-		})
+		require.Zero(t, faults, "Faults after the %s", name)
 	}
 }

@@ -118,8 +118,9 @@ type regulator struct {
 	riseAt units.Instant
 	// stopLevel is the result of updateStopLevel, or zero.
 	stopLevel units.WattHours
-	// excessMeasuredAt is the time from which every sample is newer than the last command beyond the allowance.
-	excessMeasuredAt units.Instant
+	// chargesWithinAllowance is true if command charges the battery without the exemption for self-discharge.
+	chargesWithinAllowance bool
+	recentCommands         recentCommands
 
 	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
 	restLevel units.WattHours
@@ -134,6 +135,8 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
 	driftEnergy := measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)
 	guardBand := max(nameplate.Capacity/guardBandDivisor, driftEnergy) + nameplate.MeasurementError
+	recent := recentCommands{maxAge: nameplate.ResponseDelay + nameplate.PowerUpdateInterval}
+	recent.addCommand(-nameplate.RatedPower, now)
 	return &regulator{
 		measurements: measured,
 		device:       battery,
@@ -145,11 +148,13 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 		dischargePower:       nameplate.RatedPower,
 		dischargeEnd:         now.Add(CommandTimeout),
 		hasInheritedRecharge: true,
+		recentCommands:       recent,
 	}
 }
 
 // runStep samples the device and commands it. An unchanged command is written only if mustRewrite.
 func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
+	previousPower := r.power
 	r.sampleDevice(now)
 	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not
 	// know.
@@ -166,7 +171,9 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.updateRecharge(target) // A restLevel above capacity keeps the battery full.
 	}
 	r.updateStopLevel(target)
-	r.recordExcess(now.Instant, target)
+	r.recordRunningCommands(now.Instant)
+	r.correctExcess(now.Instant, target, previousPower)
+	r.recentCommands.removeExpired(now.Instant) // The previous sample may not have shown the newest measurement.
 	command, expectedPower := r.planCommand(now.Instant, target)
 	r.updateHeld(command, target)
 	r.isExtendable = false
@@ -175,6 +182,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.isExtendable = r.command.Power > 0 && command.Timeout <
 			min(r.computeTimeout(now.Instant, command.Power, false), target.getMaxTimeout(now.Instant, false))
 	}
+	r.recordAllowanceUse(now.Instant, target)
 	r.updateRest(now.Instant, target.isStop)
 }
 
@@ -186,16 +194,12 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 	}
 	command := device.Command{IssuedAt: now, IsBackup: r.island.isActive()}
 	if target.hasFloor {
-		// The device compares this with its own measurement, and in an island it is the only protection (S4).
-		command.MinimumReserve, command.AllowsHigherReserve = target.floor+r.guardBand, target.floor == 0
+		command.MinimumReserve, command.AllowsHigherReserve = r.selectMinimumReserve(now, target), target.floor == 0
 	}
 	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
 	if target.isOperatorStop &&
 		!command.IsBackup { // It permits no trim, no probe, and no test without a need for power.
 		command.Power, command.IsStop = safeRange.Clamp(power), r.getOperatorStopPower() == 0
-		if command.MinimumReserve > r.getCharge() {
-			command.MinimumReserve = 0 // The device might charge toward it.
-		}
 	} else {
 		command.Power = safeRange.Clamp(
 			cmp.Or(r.tracker.computeCommand(now, power), r.selectRecoveryProbe(now, target)),
@@ -278,6 +282,7 @@ func (r *regulator) appendBatteryLimits(constraints []constraint, now units.Inst
 func (r *regulator) selectPower(now units.Instant, target goal) (power units.Watts, isForced bool) {
 	if target.isStop { // The status of a known stop has the limit of getStopLimit.
 		r.available, r.limit, r.refillLevel = lease.PowerRange{}, wire.LimitNoLease, 0
+		r.loadEstimator.response.trial.cancelOutside(r.available)
 		return 0, false
 	}
 	if r.island.isActive() {
@@ -289,10 +294,11 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 		allowed, _ := solveConstraints(constraints, 0)
 		power = allowed.Clamp(r.getOperatorStopPower())
 		r.available, r.limit, r.refillLevel = lease.PowerRange{Min: power, Max: power}, wire.LimitOperatorStop, 0
+		r.loadEstimator.response.trial.cancelOutside(r.available)
 		return power, false
 	}
 	if target.allowance != nil {
-		constraints = append(constraints, constraint{wire.LimitAllowance, r.getAllowedRange(now, target)})
+		constraints = append(constraints, constraint{wire.LimitAllowance, r.getDeliverableAllowance(now, target)})
 	}
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
 	if r.rechargePower > 0 {
@@ -302,6 +308,10 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 			minRecharge = r.getSelfDischargePower()
 		}
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -minRecharge))
+	}
+	if trial := &r.loadEstimator.response.trial; trial.isRunning() {
+		allowed, _ := solveConstraints(constraints, 0)
+		trial.cancelOutside(allowed)
 	}
 	rechargePower := r.getRechargePower(now, target)
 	if r.meterLostSince != 0 {

@@ -9,9 +9,6 @@ import (
 	"zephra.example/zephra/internal/site/device"
 )
 
-// faultsWithoutRest mean that another client can start the inverter, or that its power is not measured.
-const faultsWithoutRest = wire.FaultConflict | wire.FaultSharedInverter | wire.FaultPowerUnknown
-
 // StopMarker keeps the stop of a site's newest envelope across restarts (S5, G3). Its methods do not block.
 type StopMarker interface {
 	// Load returns the stop of the previous boot. isInDoubt is true if that may have been lease.StopOutOfService,
@@ -24,7 +21,7 @@ type StopMarker interface {
 // updateRest follows a step's command. A rest is a measured power of zero while no command can be running. An islanded
 // inverter may start by itself with the building's load.
 func (r *regulator) updateRest(now units.Instant, isStop bool) {
-	isAtRest := isStop && r.hasSample && r.deviceFaults&faultsWithoutRest == 0 && !r.island.isActive() &&
+	isAtRest := isStop && r.hasSample && r.deviceFaults&wire.FaultsWithoutRest == 0 && !r.island.isActive() &&
 		lease.IsAtRest(r.power, r.nameplate.RatedPower) && now >= max(r.chargeEnd, r.dischargeEnd)
 	r.restSince = updateRunStart(r.restSince, now, isAtRest)
 }
@@ -46,13 +43,16 @@ func (r *regulator) recordStart(command device.Command) {
 }
 
 // updateStopLevel sets the charge that a site keeps under an operator's stop, or an allowance, while it is further below
-// its floor than self-discharge explains. The level follows a blackout or a loss down, because refills wait.
+// its floor than self-discharge explains. The level follows a blackout or a loss down, because refills wait,
+// and a recharge up. It follows no other rise, because noise would then raise the charge in steps.
 func (r *regulator) updateStopLevel(target goal) {
 	switch charge := r.getCharge(); {
 	case !target.isOperatorStop && target.allowance == nil || r.island.isActive() || r.rechargePower == 0:
 		r.stopLevel = 0
 	case r.isChargeValid() && (r.stopLevel == 0 || r.stopLevel-charge > r.guardBand):
 		r.stopLevel = charge
+	case r.isChargeValid() && r.chargesWithinAllowance:
+		r.stopLevel = max(r.stopLevel, charge)
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 const (
 	// relativeToleranceDivisor is the ratio of the expected power to its tolerance, where that is the larger one.
 	relativeToleranceDivisor = 200
+	// maxCappedTrimDivisor is the ratio of the expected power to the highest trim that is accepted without a trial.
+	maxCappedTrimDivisor = 8
 	// limitDuration is the time for which an observed limit outlasts its evidence.
 	limitDuration = 5 * time.Minute
 	// uncontrolledDuration is the same for wire.FaultUncontrolled.
@@ -83,6 +85,8 @@ type powerTracker struct {
 	isSettling      bool
 	uncontrolledEnd units.Instant
 	hasOppositeSign bool
+	// isCapped is true while an allowance keeps a higher trim from raising the command.
+	isCapped bool
 }
 
 func newPowerTracker(nameplate device.Nameplate) powerTracker {
@@ -122,6 +126,29 @@ func (t *powerTracker) getDeliverable(now units.Instant, limits lease.PowerRange
 	return lease.PowerRange{Min: -reduceLimit(-limits.Min, t.charge), Max: reduceLimit(limits.Max, t.discharge)}
 }
 
+// subtractTrims returns the range of the powers whose commands, with a positive trim, are within commands.
+func (t *powerTracker) subtractTrims(commands lease.PowerRange) lease.PowerRange {
+	subtractTrim := func(command units.Watts, observed response) units.Watts {
+		if observed.trim <= 0 {
+			return command
+		}
+		trimmedCommand := observed.trimmedPower + observed.trim
+		return command - observed.trim*min(command, trimmedCommand)/trimmedCommand
+	}
+	return lease.PowerRange{Min: -subtractTrim(-commands.Min, t.charge), Max: subtractTrim(commands.Max, t.discharge)}
+}
+
+// correctOvershoot lowers the trim to the excess of measured over commanded, which has the same sign or is zero. An
+// excess that no trim can remove is left to correctDeviation.
+func (t *powerTracker) correctOvershoot(commanded, measured units.Watts) {
+	observed, magnitude := t.getResponse(measured), commanded.Abs()
+	trim := magnitude - measured.Abs()
+	if trim < min(observed.getTrim(magnitude), 0) && -trim <= min(t.rated/maxTrimDivisor, magnitude/2) {
+		observed.trim, observed.trimmedPower = trim, magnitude
+		t.resetDeviation()
+	}
+}
+
 // computeCommand returns the command under which the device delivers power.
 func (t *powerTracker) computeCommand(now units.Instant, power units.Watts) units.Watts {
 	observed := t.getResponse(power)
@@ -149,6 +176,13 @@ func (r *response) isBlocked(now units.Instant) bool { return now < r.limitEnd &
 func (t *powerTracker) recordCommand(command device.Command) {
 	if command.Power != 0 {
 		t.getResponse(command.Power).commandEnd = command.IssuedAt.Add(min(command.Timeout, CommandTimeout))
+	}
+}
+
+// recordUncommandedPower notes that the device may have run in the direction of power without a known command.
+func (t *powerTracker) recordUncommandedPower(now units.Instant, power units.Watts) {
+	if observed := t.getResponse(power); !lease.IsAtRest(power, t.rated) {
+		observed.commandEnd = max(observed.commandEnd, now)
 	}
 }
 
@@ -237,11 +271,16 @@ func (t *powerTracker) provesOppositeSign(now units.Instant, measured, expected 
 func (t *powerTracker) correctDeviation(now units.Instant, measured, expected units.Watts) {
 	observed, direction, difference := t.getResponse(expected), getSign(expected), t.deviation.least
 	shortfall, failedTrim := direction*difference, t.trialTrim
+	// No trial can raise a capped command. Its trim lowers the expected power instead, through subtractTrims.
+	isCapped, maxTrim := t.isCapped && shortfall > 0, expected.Abs()
+	if isCapped {
+		failedTrim, maxTrim = 0, maxTrim/maxCappedTrimDivisor
+	}
 	observed.trim -= failedTrim
 	t.trialTrim = 0
 	trim, isLarge := observed.getTrim(expected.Abs())+shortfall, difference.Abs() > t.rated/faultDivisor
 	switch {
-	case expected != 0 && failedTrim == 0 && trim.Abs() <= min(t.rated/maxTrimDivisor, expected.Abs()):
+	case expected != 0 && failedTrim == 0 && trim.Abs() <= min(t.rated/maxTrimDivisor, maxTrim):
 		observed.trim, observed.trimmedPower, t.trialTrim = trim, expected.Abs(), shortfall
 	case isLarge && t.provesOppositeSign(now, measured, expected):
 		t.hasOppositeSign = true // A recharge would empty the battery, so this lasts until a restart.

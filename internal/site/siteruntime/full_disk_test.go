@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -16,19 +15,17 @@ var syncedMarkerNames = map[lease.StopKind]string{
 	lease.StopUntilAllowance: limitMarkerName, lease.StopOutOfService: stopMarkerName,
 }
 
-func TestKnownIssueMarkerNeedsNoDataBlock(t *testing.T) {
+func TestMarkerNeedsNoDataBlock(t *testing.T) {
 	for kind, name := range syncedMarkerNames {
 		f := newMarkerFixture(t)
 		f.saveKind(kind)
 		content, err := os.ReadFile(filepath.Join(f.settings.DataDirectory, name))
 		require.NoError(t, err)
-		expectedfailure.Run(t, "the data of", func(t require.TestingT) {
-			require.Empty(t, bytes.Trim(content, "\x00"), "the data of %s outside a hole", name)
-		})
+		require.Empty(t, bytes.Trim(content, "\x00"), "the data of %s outside a hole", name)
 	}
 }
 
-func TestKnownIssueRestartKeepsTheMarkerOfAnEarlierRelease(t *testing.T) {
+func TestRestartKeepsTheMarkerOfAnEarlierRelease(t *testing.T) {
 	for kind, name := range syncedMarkerNames {
 		f := newMarkerFixture(t)
 		path := filepath.Join(f.settings.DataDirectory, name)
@@ -39,9 +36,7 @@ func TestKnownIssueRestartKeepsTheMarkerOfAnEarlierRelease(t *testing.T) {
 		f.saveKind(kind)
 		after, err := os.Stat(path)
 		require.NoError(t, err)
-		expectedfailure.Run(t, "was replaced", func(t require.TestingT) {
-			require.True(t, os.SameFile(before, after), "%s was replaced, which a full disk refuses", name)
-		})
+		require.True(t, os.SameFile(before, after), "%s was replaced, which a full disk refuses", name)
 		f.rebootHost()
 		f.requireLoaded(kind, false)
 	}

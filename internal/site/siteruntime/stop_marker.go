@@ -162,8 +162,7 @@ func (m *stopMarker) writeFiles(kind lease.StopKind) error {
 		)
 	}
 	if kind == lease.StopUntilAllowance {
-		const text = "After a restart, the controller waits for its allowance while this file exists.\n"
-		if err := atomicfile.Replace(limitPath, []byte(text)); err != nil {
+		if err := createDurableMarker(limitPath, 0); err != nil {
 			return err
 		}
 		return errors.Join(removeIfPresent(path), removeIfPresent(operatorPath))
@@ -171,7 +170,20 @@ func (m *stopMarker) writeFiles(kind lease.StopKind) error {
 	if kind == lease.StopByOperator {
 		return errors.Join(os.WriteFile(operatorPath, nil, 0o600), removeIfPresent(path))
 	}
-	return atomicfile.Replace(path, []byte("The controller starts no power while this file exists.\n"))
+	return createDurableMarker(path, 1)
+}
+
+// createDurableMarker makes path a file of at least minSize bytes. It writes no data, so it succeeds on a full disk.
+func createDurableMarker(path string, minSize int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() < minSize {
+		err = file.Truncate(minSize)
+	}
+	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncPath(filepath.Dir(path)))
 }
 
 // recordResult logs the first of each run of failures.

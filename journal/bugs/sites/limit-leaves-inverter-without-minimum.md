@@ -1,7 +1,9 @@
-# Open: under a limit, a battery below its floor gets no `SoCRsvMin`
+# Under a limit, a battery below its floor got no `SoCRsvMin`
 
-- **Found:** By an independent tester (a model), on real processes at `255aa4f9`. A new battery charged under a limit with a `SoCRsvMin`
-  of 0%. With its controller dead, a blackout took the maker's minimum. aedc7887 has it too.
-- **Cause:** `applyAllowance`, like `planCommand` under a stop, omits a `MinimumReserve` above the charge, and writes no lower
-  one.
-- **Test:** `tests/cases/limit-leaves-inverter-without-minimum/cmd.sh`. The bug is open.
+- **Found:** By an independent tester (a model), on real processes. A new battery charged with a `SoCRsvMin` of 0%. With
+  its controller dead, a blackout took the maker's minimum.
+- **Cause:** A stop or an allowance omitted a reserve above the charge, toward which a device might charge, and wrote no
+  lower one.
+- **Fix:** `selectMinimumReserve` writes the charge instead, in steps of 1% of the capacity.
+- **Test:** `TestMinimumReserveFollowsAChargeBelowTheFloor`, `tests/cases/limit-leaves-inverter-without-minimum`.
+- **Cost:** Up to 100 writes of that register for a full charge under a limit.

@@ -1,7 +1,9 @@
-# Open: a controller's restart in a blackout interrupts the backup
+# A controller's restart in a blackout interrupted the backup
 
-- **Found:** By an independent tester (a model), on real processes at `255aa4f9`. A building that ran on its client's reserve had no
-  supply for 3 to 4 s after its controller restarted with contact. aedc7887 has it too.
-- **Cause:** The 3 s of `releaseFloors` start again with the process, and `planCommand` meanwhile writes the whole floor into
+- **Found:** By an independent tester (a model), on real processes. A building on its client's reserve had no supply for
+  3 to 4 s.
+- **Cause:** The 3 s that confirm an island start again with the process, which meanwhile wrote the whole floor into
   `SoCRsvMin`.
-- **Test:** `tests/cases/restart-in-blackout-interrupts-backup/cmd.sh`. The bug is open.
+- **Fix:** An unconfirmed island raises no reserve of the device.
+- **Test:** `TestRestartInAnIslandDoesNotRaiseTheMinimumReserve`, `tests/cases/restart-in-blackout-interrupts-backup`.
+- **Cost:** An inverter that first meets its controller in a blackout gets its reserve 3 s later.
