@@ -1,0 +1,26 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
+)
+
+func TestKnownIssueSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
+	applyRestart := func(version ClusterVersion) Signal {
+		s := tradingState{NewState(), t}
+		s.ClusterVersion = version
+		s.applyChange(1, newSignalChange("", 1, "primary", 5000))
+		s.applyChange(60, newSignalChange("", 2, "primary", 1))
+		require.EqualValues(t, 1, s.Signals[0].Power, "a value that may have been delayed")
+		s.applyChange(61, newSignalChange("", 3, "primary", 2))
+		return s.Signals[0]
+	}
+	require.EqualValues(t, 1, applyRestart(6).Power)
+	signal := applyRestart(7)
+	expectedfailure.Run(t, "after the restart", func(t require.TestingT) {
+		require.EqualValues(t, 3, signal.Power, "the power after the restart")
+	})
+}
