@@ -30,6 +30,9 @@ var errMayRepeat = errors.New(
 	"its call may repeat one from before the recovery, because it starts on receipt and the backup lacks it; " +
 		"if it does, end the call")
 
+var errMayFollowLostCall = errors.New(
+	"the recovery may have lost the first part of its call, so its report is ESTIMATED and omits that energy")
+
 // callRefusal is the reason why a call was not placed while the calls had the given version.
 type callRefusal struct {
 	reason  error
@@ -332,6 +335,11 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 		}
 		if current.MayRepeat && !current.IsDeleted && s.now < current.end {
 			problems[current.ID] = cmp.Or(problems[current.ID], errMayRepeat)
+		}
+		for _, call := range s.calls.ListOpen() {
+			if call.Start >= s.recoveredAt && call.BelongsToEvent(current.ID) && s.mayFollowLostCall(current, &call) {
+				problems[current.ID] = cmp.Or(problems[current.ID], errMayFollowLostCall)
+			}
 		}
 	}
 	return problems

@@ -57,12 +57,14 @@ type snapshot struct {
 	calls     fleet.CallLog
 	economics commercial.Inputs
 	// limits holds the client's limit in each direction, or nil.
-	limits [2]*allowance.SavedLimit
+	limits     [2]*allowance.SavedLimit
+	limitNames [2]string
 	// These flags are the results of fleet.State's version predicates.
 	allowsOverlappingCalls, allowsCallReplacement, allowsPriceOverrides bool
 	savesEventDetails, savesEventHistory                                bool
 	// recoveryEpoch is 0 unless the cluster has been recovered.
 	recoveryEpoch uint64
+	recoveredAt   fleet.UnixMilli
 	// endedCalls holds the client's calls that an operator ended or cancelled.
 	endedCalls fleet.CallLog
 }
@@ -88,12 +90,10 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			savesEventHistory:      view.State.SavesOpenADRHistory(),
 		}
 		for direction := range state.limits {
-			if limit := view.State.FindLimit(formatLimitName(direction)); limit != nil {
-				state.limits[direction] = new(*limit)
-			}
+			state.limitNames[direction], state.limits[direction] = findOwnLimit(view.State, direction)
 		}
 		if view.State.Version.Epoch > lease.FirstEpoch {
-			state.recoveryEpoch = view.State.Version.Epoch
+			state.recoveryEpoch, state.recoveredAt = view.State.Version.Epoch, view.State.RecoveredAt
 		}
 		for _, call := range state.calls {
 			if call.Actor != actor || call.IsOpen() || call.State == fleet.CallCompleted || call.EndedBy == actor {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -30,7 +31,21 @@ var limitActions = [2]string{
 	allowance.Charge:    client.OpenADRChargeLimit,
 }
 
-func formatLimitName(direction int) string { return "openadr-" + allowance.DirectionNames[direction] }
+// findOwnLimit returns the name of the client's limit in a direction, and that limit or nil. It leaves a name that an
+// operator has set to that operator, so that both limits hold (G2).
+func findOwnLimit(state *fleet.State, direction int) (name string, _ *allowance.SavedLimit) {
+	baseName := "openadr-" + allowance.DirectionNames[direction]
+	for _, limit := range state.Limits.Limits {
+		if limit.Actor == actor && strings.HasPrefix(limit.Name, baseName) {
+			return limit.Name, &limit
+		}
+	}
+	name = baseName
+	for number := 2; state.FindLimit(name) != nil; number++ {
+		name = fmt.Sprint(baseName, "-", number)
+	}
+	return name, nil
+}
 
 // findDoubtEnd returns the time until which events may lack a value of action that the utility has set.
 func findDoubtEnd(events []*savedEvent, action string, isListed bool) (end fleet.UnixMilli) {
@@ -76,7 +91,7 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int, isListed boo
 		return nil
 	}
 	mapping := s.Settings.Mappings[index]
-	limit := &allowance.Limit{Name: formatLimitName(direction), Base: allowance.UnlimitedPowers}
+	limit := &allowance.Limit{Name: s.limitNames[direction], Base: allowance.UnlimitedPowers}
 	limit.Scope, _ = scopetree.Parse(mapping.Scope) // The API has checked it.
 	if mapping.HasDefault {
 		limit.Base[direction] = mapping.Default
@@ -91,7 +106,7 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int, isListed boo
 		}
 	}
 	spans := resolveOverlaps(claims, preferLowerValue)
-	if saved := s.limits[direction]; saved != nil && saved.Actor == actor && saved.Scope == limit.Scope {
+	if saved := s.limits[direction]; saved != nil && saved.Scope == limit.Scope {
 		spans = keepSavedSteps(spans, &saved.Limit, direction, findDoubtEnd(events, action, isListed))
 	}
 	for _, span := range spans {
@@ -126,7 +141,7 @@ func (c *Client) saveLimit(
 		FreesSites: true,
 	}
 	switch {
-	case change.SetLimit == nil && saved != nil && saved.Actor == actor:
+	case change.SetLimit == nil && saved != nil:
 		change.RemoveLimit = saved.Name
 	case change.SetLimit == nil || saved != nil && saved.IsEqualFrom(change.SetLimit, state.now):
 		return nil
@@ -135,7 +150,7 @@ func (c *Client) saveLimit(
 	}
 	err := c.submitChange(ctx, change)
 	if err != nil {
-		err = fmt.Errorf("save the limit %s: %w", formatLimitName(direction), err)
+		err = fmt.Errorf("save the limit %s: %w", state.limitNames[direction], err)
 	}
 	if _, isRefused := errors.AsType[refusalError](err); isRefused {
 		*refused = refusedLimit{change.SetLimit, err, state.now.Add(limitRetryDelay)}

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -33,13 +32,11 @@ func recoverDuringCall(t *testing.T, losesEvent bool) (problem, reports string) 
 	return problem, fmt.Sprintf("%s", f.ListReports())
 }
 
-func TestKnownIssueReportIsEstimatedIfARecoveryMayHaveLostAPartOfItsCall(t *testing.T) {
+func TestReportIsEstimatedIfARecoveryMayHaveLostAPartOfItsCall(t *testing.T) {
 	problem, reports := recoverDuringCall(t, false)
 	require.Empty(t, problem)
 	require.NotContains(t, reports, "ESTIMATED")
 	problem, reports = recoverDuringCall(t, true)
-	expectedfailure.Run(t, "ESTIMATED", func(t require.TestingT) {
-		require.Contains(t, reports, "ESTIMATED")
-		require.Contains(t, problem, "the recovery may have lost")
-	})
+	require.Contains(t, reports, "ESTIMATED")
+	require.Contains(t, problem, "the recovery may have lost")
 }

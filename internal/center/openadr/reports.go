@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -96,7 +97,7 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 		if call.IsOpen() || isRequested && !call.IsMetered() && s.now < call.End.Add(maxMeteringWait) {
 			return nil, true
 		}
-		intervals = append(intervals, buildInterval(&call, event.ID, mappings))
+		intervals = append(intervals, buildInterval(&call, event.ID, mappings, s.mayFollowLostCall(event, &call)))
 	}
 	if len(intervals) == 0 || !isRequested {
 		return nil, false
@@ -112,7 +113,25 @@ func (s *snapshot) buildReport(event *savedEvent) (result *report, isPending boo
 	return result, false
 }
 
-func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping) (result interval) {
+// mayFollowLostCall reports whether the interval of call began before a recovery, and before each of its saved calls.
+// The batteries may then have delivered energy for it that no call has.
+func (s *snapshot) mayFollowLostCall(event *savedEvent, call *fleet.Call) bool {
+	if event.startsOnReceipt {
+		return event.MayRepeat
+	}
+	var intervalID int
+	var start fleet.UnixMilli
+	if _, err := fmt.Sscanf(call.Reference, event.ID+"/%d/%d-", &intervalID, &start); err != nil {
+		return false
+	}
+	prefix := fmt.Sprintf("%s/%d/%d-", event.ID, intervalID, start)
+	start = start.Add(event.getCallShift(call))
+	return start < min(s.recoveredAt, call.Start) && !slices.ContainsFunc(s.calls, func(other fleet.Call) bool {
+		return strings.HasPrefix(other.Reference, prefix) && other.Start < call.Start
+	})
+}
+
+func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping, mayBePartial bool) (result interval) {
 	_, _ = fmt.Sscanf(call.Reference, eventID+"/%d/", &result.ID) // formatReference wrote it.
 	seconds := (call.End - call.Start).GetOffset().Seconds()
 	result.Period = period{Start: call.Start.FormatRFC3339(), Duration: fmt.Sprintf("PT%.0fS", seconds)}
@@ -120,7 +139,7 @@ func buildInterval(call *fleet.Call, eventID string, mappings []reportMapping) (
 		value := float64(call.GetDeliveredEnergy()) / mapping.Scale
 		result.Payloads = append(result.Payloads, payload{Type: mapping.PayloadType, Values: []any{value}})
 	}
-	if !call.IsMetered() || call.GetUncertainty() > 0 {
+	if mayBePartial || !call.IsMetered() || call.GetUncertainty() > 0 {
 		result.Payloads = append(result.Payloads, payload{Type: "DATA_QUALITY", Values: []any{"ESTIMATED"}})
 	}
 	return result
