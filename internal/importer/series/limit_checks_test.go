@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func readLimitRows(unit, header, first, second string) (Limits, error) {
@@ -14,7 +12,7 @@ func readLimitRows(unit, header, first, second string) (Limits, error) {
 	return ReadLimits(strings.NewReader(text), LimitOptions{Options: Options{Unit: unit}})
 }
 
-func TestKnownIssueLimitFilePassesTheChecksOfASchedule(t *testing.T) {
+func TestLimitFilePassesTheChecksOfASchedule(t *testing.T) {
 	for _, test := range []struct{ unit, header, first, second, expected string }{
 		{"MW", "export limit kW,import limit", "200,0.15", "80,0.1", `"export limit kW" states another unit`},
 		{"MW", "export limit", "200 kW", "80 kW", "states another unit"},
@@ -26,9 +24,7 @@ func TestKnownIssueLimitFilePassesTheChecksOfASchedule(t *testing.T) {
 		{"", "min export kW", "50", "240", "unknown word"},
 	} {
 		_, err := readLimitRows(test.unit, test.header, test.first, test.second)
-		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-			require.ErrorContains(t, err, test.expected, test.header)
-		})
+		require.ErrorContains(t, err, test.expected, test.header)
 	}
 }
 

@@ -22,6 +22,12 @@ var limitDirections = [2]struct {
 	pattern *regexp.Regexp
 }{{"discharge", salePattern}, {"charge", purchasePattern}}
 
+// limitHeadingWords are those that the heading of a limit may have beside its direction.
+var limitHeadingWords = newWordSet(connectiveWords, wattWords, `limit limits
+	limitation max maximum cap capacity allowed allowance permitted permissible power active ac envelope doe
+	dynamic operating flexible firm to from grid battery batteries bess storage site fleet feeder total net value
+	grenze leistung maximale limite limiet puissance potencia vermogen`)
+
 // LimitOptions say how to read a limit file.
 type LimitOptions struct {
 	Options
@@ -109,6 +115,8 @@ func findLimitColumns(data table.Table, columns layout, names [2]string) (found 
 		case parseLoadUnit(heading) == unit{} && (!isDischarge && !isCharge || !slices.Contains(numericColumns, column)):
 		case isDischarge == isCharge:
 			return found, fmt.Errorf("column %.60q does not name one direction; %s", heading, advice)
+		case !limitHeadingWords.containsAll(listWords(limitDirections[direction].pattern.ReplaceAllString(words, ""))):
+			return found, fmt.Errorf("column %.60q has an unknown word; if it is a limit, %s", heading, advice)
 		case found[direction] >= 0:
 			return found, fmt.Errorf("columns %.60q and %.60q may both be the %s limit; %s",
 				data.Header.GetCell(found[direction]), heading, limitDirections[direction].name, advice)
@@ -126,8 +134,9 @@ func (f *File) readLimitColumn(
 	data table.Table, columns layout, column int, samples []sample, options LimitOptions,
 ) ([]Sale, error) {
 	heading := data.Header.GetCell(column)
-	if text := findMultiplier(data, columns, []int{column}); text != "" && options.Unit == "" {
-		return nil, fmt.Errorf("%.60q may state a multiplier; apply it to the values and remove it", text)
+	multiplier := findMultiplier(data, columns, []int{column})
+	if multiplier != "" && options.Unit == "" {
+		return nil, fmt.Errorf("%.60q may state a multiplier; apply it to the values and remove it", multiplier)
 	}
 	values, stated, err := parseAmounts(data, columns, column, options.Options)
 	if err != nil {
@@ -135,6 +144,18 @@ func (f *File) readLimitColumn(
 	}
 	if stated.quantity == energy {
 		return nil, fmt.Errorf("column %.60q holds energy, expected a power in kW or MW", heading)
+	}
+	withoutUnit := options.Options
+	withoutUnit.Unit = ""
+	statedValues, _, unitErr := parseAmounts(data, columns, column, withoutUnit)
+	isSame := func(a, b float64) bool { return cmp.Compare(a, b) == 0 } // It also holds for two empty cells.
+	if unitErr == nil && multiplier == "" && !slices.EqualFunc(values, statedValues, isSame) {
+		return nil, fmt.Errorf("column %.60q states another unit than %.16q; state each column's unit in its heading, "+
+			"and omit --schedule-unit", heading, options.Unit)
+	}
+	// Unlike a sale of zero, a limit of zero has an effect.
+	if err := checkStatuses(data, column, slices.Repeat([]sample{{value: 1}}, len(samples)), "in force"); err != nil {
+		return nil, err
 	}
 	samples = slices.Clone(samples)
 	for index, value := range values {

@@ -69,7 +69,7 @@ func readSchedule(input io.Reader, options Options) (Schedule, error) {
 		samples[index].value = value
 	}
 	if err := cmp.Or(
-		checkStatuses(data, valueColumns[0], samples),
+		checkStatuses(data, valueColumns[0], samples, "sold"),
 		checkProducts(data, samples),
 		parseDurations(data, columns, samples),
 	); err != nil {

@@ -43,8 +43,8 @@ var (
 )
 
 // checkStatuses refuses a file in which a row with a nonzero value may be a rejected bid or a cancelled trade. An
-// unknown status is accepted only if no row with a value has another one.
-func checkStatuses(data table.Table, valueColumn int, samples []sample) error {
+// unknown status is accepted only if no row with a value has another one. meaning is what a valid row is, such as "sold".
+func checkStatuses(data table.Table, valueColumn int, samples []sample, meaning string) error {
 	isAward := awardNamePattern.MatchString(splitWords(data.Header.GetCell(valueColumn)))
 	for column := range countColumns(data) {
 		if column == valueColumn {
@@ -63,8 +63,8 @@ func checkStatuses(data table.Table, valueColumn int, samples []sample) error {
 			}
 			isOtherContent := hasOtherContent && amountOrStatePattern.MatchString(label)
 			if !isOtherContent && mayBeUnsold(words, label, len(rows) > 1) {
-				return fmt.Errorf("line %d: %.60q in column %d, %.60q, may mean that the row is not sold; remove the "+
-					"row, or else the column", row.Line, row.GetCell(column), column+1, name)
+				return fmt.Errorf("line %d: %.60q in column %d, %.60q, may mean that the row is not %s; remove the "+
+					"row, or else the column", row.Line, row.GetCell(column), column+1, name, meaning)
 			}
 		}
 	}
