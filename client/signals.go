@@ -16,7 +16,7 @@ type SignalValue struct {
 	TimeoutMS int64  `json:"timeout_ms,omitempty" minimum:"0" maximum:"30000" doc:"Lifetime of the value. Zero: 10 s."`
 	// Source and Sequence are set by Client.SendSignal if Source is empty.
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender."`
-	Sequence uint64 `json:"sequence,omitempty" doc:"A value never replaces one of its source with a higher sequence."`
+	Sequence uint64 `json:"sequence,omitempty" doc:"A value never replaces one of its source with a higher sequence from the last minute."`
 
 	TakesSoldEnergy bool `json:"take_sold_energy,omitempty" doc:"Also spend the energy that open schedules need."`
 

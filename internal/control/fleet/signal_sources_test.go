@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
+func TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
 	applyRestart := func(version ClusterVersion) Signal {
 		s := tradingState{NewState(), t}
 		s.ClusterVersion = version
@@ -20,7 +18,5 @@ func TestKnownIssueSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testin
 	}
 	require.EqualValues(t, 1, applyRestart(6).Power)
 	signal := applyRestart(7)
-	expectedfailure.Run(t, "after the restart", func(t require.TestingT) {
-		require.EqualValues(t, 3, signal.Power, "the power after the restart")
-	})
+	require.EqualValues(t, 3, signal.Power, "the power after the restart")
 }

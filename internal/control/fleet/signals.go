@@ -59,15 +59,19 @@ type SignalSource struct {
 }
 
 const (
-	// maxValueDelay is the time for which a replaced source is remembered. It exceeds the lifetime of any request.
+	// maxValueDelay is the time for which a source's sequence is remembered. It exceeds the lifetime of any request.
 	maxValueDelay         = time.Minute
 	maxEarlierSourceCount = 16
 )
 
+// ExpiresSignalSequences reports whether the present source of a signal may restart its sequence after maxValueDelay.
+func (s *State) ExpiresSignalSequences() bool { return s.hasVersion7() }
+
 // isOutdated reports whether the source of value has sent a newer one.
-func (s *Signal) isOutdated(value *SignalValue, now UnixMilli) bool {
+func (s *Signal) isOutdated(value *SignalValue, now UnixMilli, expiresSequences bool) bool {
 	if value.Source == s.Source {
-		return value.Source != "" && value.Sequence < s.Sequence
+		return value.Source != "" && value.Sequence < s.Sequence &&
+			(!expiresSequences || now < s.SavedAt.Add(maxValueDelay))
 	}
 	return slices.ContainsFunc(s.EarlierSources, func(earlier SignalSource) bool {
 		return earlier.Source == value.Source && value.Sequence < earlier.Sequence &&
@@ -143,7 +147,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		t.Signals = append(t.Signals, Signal{Scope: scope, AwardID: awardID, IsExpired: true})
 	}
 	signal := &t.Signals[index]
-	if signal.isOutdated(value, now) ||
+	if signal.isOutdated(value, now, t.ExpiresSignalSequences()) ||
 		change.Key == signal.Key && (change.Actor == signal.Actor || !t.SavesResultActors()) {
 		return
 	}
