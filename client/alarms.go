@@ -20,7 +20,7 @@ type Alarm struct {
 	SiteCount int      `json:"site_count,omitempty"`
 	SiteIDs   []string `json:"site_ids,omitempty" doc:"The first 20 of site_count sites, and up to 20 more that match a search."`
 
-	SubjectIDs []string `json:"subject_ids,omitempty" doc:"The affected schedules, awards, calls, raises or events of an active alarm. Absent in the history."`
+	SubjectIDs []string `json:"subject_ids,omitempty" doc:"The affected schedules, awards, calls, raises, events, limits or scopes of an active alarm. Absent in the history."`
 
 	Start           time.Time        `json:"start,omitzero"`
 	End             time.Time        `json:"end,omitzero"`

@@ -14,8 +14,10 @@ import (
 // maxNamedLimitCount bounds the limits that a message names.
 const maxNamedLimitCount = 5
 
-// describeLimits names the limits for which getExcess is not zero, or returns "".
-func describeLimits(view *round.View, condition string, getExcess func(index int) allowance.Powers) string {
+// describeLimits names the limits for which getExcess is not zero, or returns "". It adds them to scope.
+func describeLimits(
+	view *round.View, scope *alarmlog.Scope, condition string, getExcess func(index int) allowance.Powers,
+) string {
 	var parts []string
 	count := 0
 	for index := range view.State.Limits.Limits {
@@ -23,6 +25,7 @@ func describeLimits(view *round.View, condition string, getExcess func(index int
 		if excess == (allowance.Powers{}) {
 			continue
 		}
+		addSubjectToScope(scope, view, view.State.Limits.Limits[index].Name)
 		if count++; count <= maxNamedLimitCount {
 			parts = append(parts, fmt.Sprintf("%s by %.3f kW", view.State.Limits.Limits[index].Name,
 				max(excess[allowance.Discharge], excess[allowance.Charge]).KW()))
@@ -37,7 +40,7 @@ func describeLimits(view *round.View, condition string, getExcess func(index int
 func findPendingLimits(view *round.View, _ []replica.MemberProgress) (_ string, scope alarmlog.Scope) {
 	counter := view.State.Limits.NewCounter(fleet.UnixMilli(view.Time.UnixMilli()))
 	isListed := map[int]bool{}
-	message := describeLimits(view, "sites may exceed", func(index int) allowance.Powers {
+	message := describeLimits(view, &scope, "sites may exceed", func(index int) allowance.Powers {
 		excess := counter.GetUsage(index).Excess
 		if excess == (allowance.Powers{}) {
 			return excess
@@ -53,6 +56,7 @@ func findPendingLimits(view *round.View, _ []replica.MemberProgress) (_ string, 
 	return message, scope
 }
 
-func describeExceededLimits(view *round.View) string {
-	return describeLimits(view, "the measured power exceeds", view.MeasureLimitExcess)
+func findExceededLimits(view *round.View, _ []replica.MemberProgress) (_ string, scope alarmlog.Scope) {
+	message := describeLimits(view, &scope, "the measured power exceeds", view.MeasureLimitExcess)
+	return message, scope
 }

@@ -232,7 +232,8 @@ func (p *pendingTransition) observeCondition(
 	return &alarmlog.Observation{AlarmCondition: condition, Since: fleet.UnixMilli(view.Time.Add(-elapsed).UnixMilli())}
 }
 
-// restrictToOpenAlarm returns the part of condition that concerns the nodes and regions of open, which may be nil.
+// restrictToOpenAlarm returns the part of condition that concerns the nodes, regions and subjects of open,
+// which may be nil.
 func restrictToOpenAlarm(condition alarmlog.AlarmCondition, open *alarmlog.Alarm) alarmlog.AlarmCondition {
 	if open == nil {
 		return alarmlog.AlarmCondition{Name: condition.Name}
@@ -242,6 +243,11 @@ func restrictToOpenAlarm(condition alarmlog.AlarmCondition, open *alarmlog.Alarm
 	scope.Regions = intersectLists(scope.Regions, open.PresentScope.Regions)
 	if hadScope && len(scope.Nodes)+len(scope.Regions) == 0 {
 		condition.Message = ""
+	}
+	if len(scope.Subjects) > 0 && len(open.PresentScope.Subjects) > 0 {
+		if scope.Subjects = intersectLists(scope.Subjects, open.PresentScope.Subjects); len(scope.Subjects) == 0 {
+			condition.Message = ""
+		}
 	}
 	return condition
 }

@@ -116,7 +116,7 @@ var alarmRules = []alarmRule{
 	{name: "stop_unconfirmed", severity: "critical", delay: 5 * time.Second, findCondition: findRunningSites},
 	{name: "stop_delays_charging", severity: "warning", findCondition: findDelayedCharging},
 	{name: "limit_pending", severity: "critical", delay: 10 * time.Second, findCondition: findPendingLimits},
-	{name: "limit_exceeded", severity: "critical", delay: 10 * time.Second, describeFleet: describeExceededLimits},
+	{name: "limit_exceeded", severity: "critical", delay: 10 * time.Second, findCondition: findExceededLimits},
 	{
 		name:          "limit_delays_charging",
 		severity:      "warning",

@@ -20,9 +20,13 @@ func joinSubjects(view *round.View, subjects []subjectMessage) (_ string, scope 
 	var messages []string
 	for _, subject := range subjects {
 		messages = presenter.AppendText(messages, subject.message)
-		if view.State.SavesAlarmSubjects() {
-			scope.Subjects = append(scope.Subjects, fmt.Sprint(subject.id))
-		}
+		addSubjectToScope(&scope, view, subject.id)
 	}
 	return strings.Join(messages, "; "), scope
+}
+
+func addSubjectToScope(scope *alarmlog.Scope, view *round.View, id any) {
+	if view.State.SavesAlarmSubjects() {
+		scope.Subjects = append(scope.Subjects, fmt.Sprint(id))
+	}
 }

@@ -1,6 +1,7 @@
 package alarming
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 		return "", alarmlog.Scope{}
 	}
 	var messages, missedRegions []string
+	var scope alarmlog.Scope
 	for _, target := range targets {
 		name, regions := "the fleet", view.State.Regions
 		if target.Region != dispatch.FleetRegion {
@@ -37,6 +39,8 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 		}
 		if difference, isMissed := presenter.CompareWithTarget(view, target); isMissed {
 			missedRegions = append(missedRegions, regions...)
+			// An order's ID would raise the alarm again for each order that replaces a missed one.
+			addSubjectToScope(&scope, view, cmp.Or(view.State.GetScopePath(target.Region), "fleet"))
 			messages = append(messages,
 				fmt.Sprintf("%s misses its target of %.3f MW by %.3f MW", name, target.Power.MW(), difference.MW()))
 		}
@@ -45,7 +49,8 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 		messages = append(messages[count:], fmt.Sprintf("%d further scopes miss their targets", count))
 	}
 	slices.Sort(missedRegions)
-	return strings.Join(messages, "; "), alarmlog.Scope{Regions: slices.Compact(missedRegions)}
+	scope.Regions = slices.Compact(missedRegions)
+	return strings.Join(messages, "; "), scope
 }
 
 func findSchedulesAtRisk(view *round.View) (subjects []subjectMessage) {

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // findAlarmAfter lets both sites report power for secondCount seconds, and returns the active alarm with name.
@@ -30,7 +29,7 @@ func (f alarmFixture) findAlarmAfter(secondCount int, power client.Watts, name s
 	return client.Alarm{}
 }
 
-func TestKnownIssueAcknowledgementHidesNoFurtherLimitOrTarget(t *testing.T) {
+func TestAcknowledgementHidesNoFurtherLimitOrTarget(t *testing.T) {
 	for name, addSubject := range map[string]func(f alarmFixture, index int){
 		"limit_exceeded": func(f alarmFixture, index int) {
 			request := client.LimitRequest{Scope: "north", LimitPowers: newDischarge(10_000)}
@@ -49,9 +48,7 @@ func TestKnownIssueAcknowledgementHidesNoFurtherLimitOrTarget(t *testing.T) {
 		require.NotNil(t, f.findAlarmAfter(35, 50_000, name).Acknowledgement)
 		addSubject(f, 1)
 		second := f.findAlarmAfter(35, 50_000, name)
-		expectedfailure.Run(t, "the acknowledgement", func(t require.TestingT) {
-			require.Nil(t, second.Acknowledgement, "the acknowledgement of %s", name)
-			require.Len(t, second.SubjectIDs, 2)
-		})
+		require.Nil(t, second.Acknowledgement, "the acknowledgement of %s", name)
+		require.Len(t, second.SubjectIDs, 2)
 	}
 }

@@ -3,12 +3,12 @@ package audit
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/auditlog"
@@ -16,30 +16,65 @@ import (
 	"zephra.example/zephra/internal/storage/recordstore"
 )
 
-// maxTextLength bounds each free-text field of a record, in characters.
-const maxTextLength = 1000
+const (
+	// maxTextLength bounds each free-text field of a record, in bytes. With maxDetailLength it keeps a record within
+	// recordstore.MaxValueSize, although JSON can expand a byte to six.
+	maxTextLength = 1000
+	// maxDetailLength is that bound for the values of a change, and for the previous ones.
+	maxDetailLength = 3000
+	continuedMark   = "(continued) "
+	continuesMark   = " (continues)"
+)
 
-// sanitizeText shortens text and replaces the characters that a terminal would interpret.
-func sanitizeText(text string) string {
+// cutText splits text within maxLength bytes, after the last whole value unless that wastes over half of them.
+func cutText(text string, maxLength int) (head, rest string) {
+	if len(text) <= maxLength {
+		return text, ""
+	}
+	end := strings.LastIndexAny(text[:maxLength], " ,") + 1
+	if end < maxLength/2 {
+		for end = maxLength; end > maxLength-utf8.UTFMax && !utf8.RuneStart(text[end]); end-- {
+		}
+	}
+	return text[:end], text[end:]
+}
+
+// splitDetail returns the details of as many records as detail needs.
+func splitDetail(detail string) (parts []string) {
+	for len(detail) > maxDetailLength {
+		head, rest := cutText(detail, maxDetailLength-len(continuesMark))
+		parts, detail = append(parts, head+continuesMark), continuedMark+rest
+	}
+	return append(parts, detail)
+}
+
+// sanitizeText shortens text to maxLength bytes and a mark, and replaces the characters that a terminal would interpret.
+func sanitizeText(text string, maxLength int) string {
+	if head, rest := cutText(text, maxLength); rest != "" {
+		text = strings.TrimSuffix(head, " ") + " (truncated)"
+	}
 	return strings.Map(func(character rune) rune {
 		if !unicode.IsPrint(character) {
 			return ' '
 		}
 		return character
-	}, fmt.Sprintf("%.*s", maxTextLength, text))
+	}, text)
 }
 
 func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) recordstore.Item {
 	record.Time = record.Time.Truncate(time.Millisecond).UTC()
-	texts := []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Previous, &record.Reason, &record.Key}
-	for _, text := range texts {
-		*text = sanitizeText(*text)
+	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Reason, &record.Key} {
+		*text = sanitizeText(*text, maxTextLength)
+	}
+	for _, text := range []*string{&record.Detail, &record.Previous} {
+		*text = sanitizeText(*text, maxDetailLength)
 	}
 	value, _ := json.Marshal(record) // Only a year after 9999 fails.
 	return recordstore.Item{Key: recordstore.NewKey(record.Time.UnixMilli(), source, sequence, part), Value: value}
 }
 
-// ConvertChange returns one record for each site that a change names, or else one record.
+// ConvertChange returns one record for each site that a change names, or else one record. The values of a
+// saved change continue in further records.
 // Every replica derives the same keys, so a new leader can save them again.
 func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.Item {
 	var change fleet.Change
@@ -56,7 +91,6 @@ func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.I
 			Actor:     change.Actor,
 			Operation: string(result.Operation),
 			SiteID:    siteID,
-			Detail:    detail,
 			Outcome:   client.OutcomeSaved,
 			Key:       change.Key,
 			Version:   client.Version(result.Version),
@@ -71,7 +105,15 @@ func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.I
 				record.Code, record.Reason = client.Code(refusal.Code), refusal.Reason
 			}
 		}
-		records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, uint32(len(records))))
+		parts := []string{detail}
+		if record.Outcome == client.OutcomeSaved {
+			parts = splitDetail(detail)
+		}
+		for _, record.Detail = range parts {
+			part := uint32(len(records))
+			records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, part))
+			record.Previous = ""
+		}
 	})
 	return records
 }

@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/recordstore"
 )
@@ -41,24 +40,20 @@ func createLongSchedule() (change fleet.Change, powers []string) {
 	return change, powers
 }
 
-func TestKnownIssueRecordsOfASavedChangeHoldAllOfItsValues(t *testing.T) {
+func TestRecordsOfASavedChangeHoldAllOfItsValues(t *testing.T) {
 	change, powers := createLongSchedule()
 	var detail string
 	for _, record := range convertToRecords(t, change, fleet.Result{}) {
 		detail += strings.TrimSuffix(strings.TrimPrefix(record.Detail, "(continued) "), " (continues)")
 	}
-	expectedfailure.Run(t, "the powers", func(t require.TestingT) {
-		require.True(t, strings.HasSuffix(detail, "powers_w="+strings.Join(powers, ",")), "the powers")
-	})
+	require.True(t, strings.HasSuffix(detail, "powers_w="+strings.Join(powers, ",")), "the powers")
 }
 
-func TestKnownIssueShortenedTextEndsWithAWholeValueAndAMark(t *testing.T) {
+func TestShortenedTextEndsWithAWholeValueAndAMark(t *testing.T) {
 	change, _ := createLongSchedule()
 	refusal := &fleet.Refusal{Reason: strings.Repeat("<é", 50_000)}
 	records := convertToRecords(t, change, fleet.Result{Refusal: refusal})
 	require.Len(t, records, 1)
-	expectedfailure.Run(t, "to match", func(t require.TestingT) {
-		require.Regexp(t, `,\d{5}, \(truncated\)$`, records[0].Detail)
-		require.Regexp(t, `^(<é)+<? \(truncated\)$`, records[0].Reason)
-	})
+	require.Regexp(t, `,\d{5}, \(truncated\)$`, records[0].Detail)
+	require.Regexp(t, `^(<é)+<? \(truncated\)$`, records[0].Reason)
 }
