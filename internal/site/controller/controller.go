@@ -183,7 +183,7 @@ func (c *controller) acceptEnvelope(now Time, grant *wire.Grant, receiptWait tim
 	floors, transition, running := c.selectFloors(grant), c.getCommandGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor = max(transition.floor, floors.Total())
-		transition.leaseEnd = min(transition.leaseEnd, leaseEnd)
+		transition.leaseEnd, transition.offlinePower = min(transition.leaseEnd, leaseEnd), 0
 		transition.floors, transition.isTransition = increaseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}

@@ -25,8 +25,25 @@ func (f *offlineFollower) replaceFallback(now units.Instant, target goal) goal {
 	if setpoint := f.setpoints.GetPower(now.Sub(f.origin)); setpoint != 0 && now >= target.leaseEnd {
 		target.setpoint, target.power, target.meter.Demand = setpoint, target.fallbackPower, lease.MeterLimit{}
 		target.leaseEnd = f.origin.Add(f.setpoints.GetLastChange())
+	} else if now < target.leaseEnd && len(f.setpoints.Changes) > 0 {
+		target.offlinePower = target.fallbackPower.Clamp(f.setpoints.GetPower(target.leaseEnd.Sub(f.origin)))
+		if target.offlinePower != 0 {
+			target.offlineEnd = target.leaseEnd.Add(f.getNextChange(target.leaseEnd))
+		}
 	}
 	return target
+}
+
+// continueOffline returns the power of the next command under a lease, and the time by which that command must end.
+// A device with a coarse timer would pause before the end of the lease, so it gets a command that the offline setpoint
+// covers too, once one of power alone would not last until the next tick.
+func (r *regulator) continueOffline(now units.Instant, power units.Watts, target goal) (units.Watts, units.Instant) {
+	covered := units.LimitAmount(power, target.offlinePower)
+	if r.nameplate.MinTimeout == 0 || covered == 0 ||
+		covered != power && target.leaseEnd.Sub(now) >= lease.ReportInterval+r.nameplate.MinTimeout {
+		return power, target.leaseEnd
+	}
+	return covered, target.offlineEnd
 }
 
 // getNextChange returns the time from now to the next change of the setpoint, or lease.Never.

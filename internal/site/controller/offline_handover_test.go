@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -20,7 +19,7 @@ func startHandover(t *testing.T, setpoint units.Watts, shortening time.Duration)
 	return f, f.site.controller.leaseEnd
 }
 
-func TestKnownIssueInverterContinuesIntoItsOfflineTimetable(t *testing.T) {
+func TestInverterContinuesIntoItsOfflineTimetable(t *testing.T) {
 	const step = 100 * time.Millisecond
 	for _, setpoint := range []units.Watts{offlinePower / 2, offlinePower, 2 * offlinePower} {
 		lowest := setpoint
@@ -31,9 +30,7 @@ func TestKnownIssueInverterContinuesIntoItsOfflineTimetable(t *testing.T) {
 			}
 			require.Equal(t, offlinePower, f.getTruePower())
 		}
-		expectedfailure.Run(t, "the lowest power", func(t require.TestingT) {
-			require.Equal(t, min(setpoint, offlinePower), lowest, "the lowest power")
-		})
+		require.Equal(t, min(setpoint, offlinePower), lowest, "the lowest power")
 	}
 }
 

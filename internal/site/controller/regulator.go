@@ -49,6 +49,9 @@ type goal struct {
 	setpoint units.Watts
 	power    lease.PowerRange
 	leaseEnd units.Instant
+	// offlinePower, unless zero, is the offline setpoint from leaseEnd until offlineEnd.
+	offlinePower units.Watts
+	offlineEnd   units.Instant
 	// fallbackPower applies from leaseEnd.
 	fallbackPower lease.PowerRange
 	meter         lease.MeterLimits
@@ -191,6 +194,9 @@ func (r *regulator) planCommand(now units.Instant, target goal) (device.Command,
 	power, isForced := r.selectPower(now, target)
 	if target.isStop { // It has no MinimumReserve, because a device may charge by itself toward a higher one.
 		return device.Command{IssuedAt: now, Timeout: CommandTimeout, IsStop: true}, 0
+	}
+	if !isForced && !target.isOperatorStop {
+		power, target.leaseEnd = r.continueOffline(now, power, target)
 	}
 	command := device.Command{IssuedAt: now, IsBackup: r.island.isActive()}
 	if target.hasFloor {
