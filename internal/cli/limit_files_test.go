@@ -10,10 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueLimitFileOfAnotherRegionIsRefused(t *testing.T) {
+func TestLimitFileOfAnotherRegionIsRefused(t *testing.T) {
 	startCluster(t)
 	for _, region := range []string{"north", "south"} {
 		assertOutput(t, "sites add "+region+"-0 --region "+region+" --capacity 600kWh --power 200kW "+
@@ -27,8 +26,6 @@ func TestKnownIssueLimitFileOfAnotherRegionIsRefused(t *testing.T) {
 	assertOutput(t, command+"south", "250.0 kW")
 	for _, scope := range []string{"north", "fleet"} {
 		_, err := runCommand(t, command+scope)
-		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-			require.ErrorContains(t, err, `names the scope "south"`)
-		})
+		require.ErrorContains(t, err, `names the scope "south"`)
 	}
 }

@@ -76,7 +76,8 @@ func newSetLimitCommand() *cobra.Command {
 		command,
 		func(ctx context.Context, api *client.Client, arguments []string) (_ client.Change, err error) {
 			if request.Scope = scope.String(); len(arguments) > 1 {
-				if request.Steps, err = readLimitSteps(ctx, command, api, arguments[1], file); err != nil {
+				request.Steps, err = readLimitSteps(ctx, command, api, arguments[1], request.Scope, file)
+				if err != nil {
 					return client.Change{}, err
 				}
 			}
@@ -93,7 +94,7 @@ func newSetLimitCommand() *cobra.Command {
 var fileFieldPattern = regexp.MustCompile(`the field [a-z_]+`)
 
 func readLimitSteps(
-	ctx context.Context, command *cobra.Command, api *client.Client, path string, file client.LimitFile,
+	ctx context.Context, command *cobra.Command, api *client.Client, path, scope string, file client.LimitFile,
 ) (_ []client.LimitStep, err error) {
 	if file.CSV, err = os.ReadFile(path); err != nil {
 		return nil, err
@@ -105,6 +106,9 @@ func readLimitSteps(
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if parsed.Scope != "" && !strings.HasPrefix(scope+"/", parsed.Scope+"/") && !strings.HasPrefix(scope, "site:") {
+		return nil, fmt.Errorf("%s names the scope %q; set --scope %[2]s, or remove that column", path, parsed.Scope)
 	}
 	writeNotes(command, parsed.Notes)
 	return parsed.Steps, nil

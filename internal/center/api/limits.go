@@ -39,7 +39,7 @@ func (s *Server) registerLimits(api huma.API) {
 		limitFilePath,
 		"parse-limit-file",
 		"Read the steps of a CSV file",
-		parseLimitFile,
+		s.parseLimitFile,
 	)
 	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}/allowance", "release-allowance",
 		"Stop counting a disconnected site in its limits", s.releaseAllowance)
@@ -211,7 +211,9 @@ func (s *Server) getLimit(ctx context.Context, input *LimitPath) (client.LimitRe
 	})
 }
 
-func parseLimitFile(_ context.Context, input *struct{ Body client.LimitFile }) (parsed client.ParsedLimit, _ error) {
+func (s *Server) parseLimitFile(
+	_ context.Context, input *struct{ Body client.LimitFile },
+) (parsed client.ParsedLimit, _ error) {
 	body := input.Body
 	options, err := parseFileOptions(body.CSV, body.FileOptions)
 	var file series.Limits
@@ -240,5 +242,7 @@ func parseLimitFile(_ context.Context, input *struct{ Body client.LimitFile }) (
 		parsed.Steps[0].Start.Format(time.RFC3339),
 		parsed.Steps[len(parsed.Steps)-1].End.Format(time.RFC3339),
 	))
-	return parsed, nil
+	scope, notes, err := s.resolveFileScopes(file.Scopes)
+	parsed.Scope, parsed.Notes = scope, append(parsed.Notes, notes...)
+	return parsed, err
 }

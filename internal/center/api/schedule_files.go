@@ -57,36 +57,38 @@ func (s *Server) parseScheduleFile(
 	parsed.Notes = append(presenter.ConvertAll(file.Notes, renameFlags), fmt.Sprintf(
 		"read %d intervals from %s to %s, with %s", len(parsed.Intervals),
 		start.Format(time.RFC3339), end.Format(time.RFC3339), describeEnergyFrom(parsed.Intervals, start)))
-	var regions []string
 	s.backend.ReadApplied(func(view *round.View) {
 		parsed.Notes = presenter.AppendText(parsed.Notes, describePassedTime(parsed.Intervals, view.Time))
+	})
+	region, notes, err := s.resolveFileScopes(file.Scopes)
+	parsed.Region, parsed.Notes = region, append(parsed.Notes, notes...)
+	return parsed, err
+}
+
+// resolveFileScopes returns the region or group that the cells scopes of a file name, or "", and a note for each other.
+func (s *Server) resolveFileScopes(scopes []string) (path string, notes []string, _ error) {
+	var regions []string
+	s.backend.ReadApplied(func(view *round.View) {
 		regions = slices.Clone(view.State.Regions)
 		for _, group := range view.State.Groups {
 			regions = append(regions, group.Path)
 		}
 	})
-	for _, scope := range file.Scopes {
+	for _, scope := range scopes {
 		switch region := matchRegion(regions, scope); {
 		case region == "" && strings.Contains(scope, "/") && matchRegion(regions, strings.Split(scope, "/")[0]) != "":
-			return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
+			return "", nil, newFinalRefusal(client.CodeInvalid,
 				"the rows name the group %.100q, which does not exist", scope)
 		case region == "":
-			parsed.Notes = append(
-				parsed.Notes,
-				fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope),
-			)
-		case parsed.Region != "" && parsed.Region != region:
-			return client.ParsedSchedule{}, newFinalRefusal(
-				client.CodeInvalid,
-				"the rows name the regions %q and %q; a schedule has one scope, so remove a column",
-				parsed.Region,
-				region,
-			)
+			notes = append(notes, fmt.Sprintf("the rows name %.60q, which is no region and was ignored", scope))
+		case path != "" && path != region:
+			return "", nil, newFinalRefusal(client.CodeInvalid,
+				"the rows name the regions %q and %q; a schedule has one scope, so remove a column", path, region)
 		default:
-			parsed.Region = region
+			path = region
 		}
 	}
-	return parsed, nil
+	return path, notes, nil
 }
 
 // matchRegion returns the one of regions that equals scope, or else the first that differs only in case, or "".

@@ -22,10 +22,6 @@ const (
 	RunningLost           RunningCause = "lost"
 )
 
-// faultsWithoutRest mean that the power is not measured, or that the controller is not alone in setting it.
-const faultsWithoutRest = wire.FaultUnreachable | wire.FaultPowerUnknown | wire.FaultUncontrolled |
-	wire.FaultConflict | wire.FaultLocalControl
-
 // GetRunningCause returns "" for a site whose newest status shows a rest under its present stops, and for one that
 // cannot have power (G3).
 func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
@@ -46,7 +42,7 @@ func (v *View) GetRunningCause(site units.SiteIndex) RunningCause {
 		return RunningOldRelease
 	case status.Flags&wire.FlagIslanded != 0: // Status.Power omits the supply of the building.
 		return RunningBlackout
-	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) || status.Faults&faultsWithoutRest != 0,
+	case !lease.IsAtRest(status.Power, v.State.Sites[site].RatedPower) || status.Faults&wire.FaultsWithoutRest != 0,
 		status.MayPredateStart:
 		return RunningNotAtRest
 	default:

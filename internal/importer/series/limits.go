@@ -43,6 +43,8 @@ type Limits struct {
 	// Rows holds the discharge limits and then the charge limits, or nil for a direction without a column. Both have the
 	// same times, which ascend and do not overlap.
 	Rows [2][]Sale
+	// Scopes is that of a Schedule.
+	Scopes []string
 	// Notes state what the reader assumed. Show them to the user.
 	Notes []string
 }
@@ -67,7 +69,7 @@ func ReadLimits(input io.Reader, options LimitOptions) (limits Limits, _ error) 
 	); err != nil {
 		return limits, err
 	}
-	limits.Notes = columns.notes
+	limits.Scopes, limits.Notes = listScopes(data), columns.notes
 	for direction, column := range valueColumns {
 		if column < 0 {
 			limits.Notes = append(limits.Notes, "the file has no "+limitDirections[direction].name+" limit")

@@ -4,5 +4,7 @@
   20 kW. Headings that name no limit were read too.
 - **Cause:** The reader lacked a schedule's checks of statuses and headings.
 - **Fix:** It runs `checkStatuses` on every row, and selects a column only if it knows every word of the heading.
-- **Test:** `TestLimitFilePassesTheChecksOfASchedule`, `TestOrdinaryLimitFileNeedsNoFurtherFlag`.
+  The command and the console refuse a file whose rows name another region or group.
+- **Test:** `TestLimitFileOfAnotherRegionIsRefused`,
+  `TestLimitFilePassesTheChecksOfASchedule`, `TestOrdinaryLimitFileNeedsNoFurtherFlag`.
 - **Cost:** An unusual heading needs `--file-discharge-column` or `--file-charge-column`.

@@ -6,7 +6,7 @@ import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatEnergy, formatExactQuantity, formatInteger, formatName, formatPower } from "../format.js";
 import { createFileFields, formatNotes, parseFile } from "../files.js";
 import { isPermitted } from "../permissions.js";
-import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
+import { createQuantityForm, createQuantityInput, FieldError, parseQuantity } from "../quantities.js";
 import { getCurrentState } from "../readings.js";
 import {
   createBadge, createButton, createCard, createErrorBanner, createGroup, createInput, createNote, createSiteLink,
@@ -31,8 +31,11 @@ async function parsePowers(discharge, charge) {
 
 /** @param {Record<string, string>} fields @param {File | undefined} file @param {Limit[]} limits @returns {Promise<void>} */
 async function proposeLimit(fields, file, limits) {
-  /** @type {{steps?: LimitStep[], notes: string[]}} */
-  const { steps, notes } = file ? await parseFile("/v1/limit-files", fields, file, COLUMN_LABELS) : { notes: [] };
+  /** @type {{steps?: LimitStep[], scope?: string, notes: string[]}} */
+  const { steps, scope, notes } = file ? await parseFile("/v1/limit-files", fields, file, COLUMN_LABELS) : { notes: [] };
+  if (scope && !`${fields.scope}/`.startsWith(`${scope}/`) && !fields.scope.startsWith("site:")) {
+    throw new FieldError(`The file names the scope ${scope}. Select that scope, or remove that column.`);
+  }
   const body = {
     scope: fields.scope, steps, ...await parsePowers(fields.discharge, fields.charge),
     default: await parsePowers(fields.default_discharge, fields.default_charge),
