@@ -20,7 +20,7 @@ func (d islandedDevice) ReadSample() (device.Sample, error) {
 }
 
 func TestPowerFromBeforeTheGridsReturnOrARestartIsNoOppositeSign(t *testing.T) {
-	const stalePower = testPower / refillDivisor
+	const stalePower = testPower / 4
 	for name, interrupt := range map[string]func(*fixture, time.Duration){
 		"island": func(f *fixture, duration time.Duration) {
 			f.site.controller.regulator.device = islandedDevice{f.driver}
