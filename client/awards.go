@@ -82,8 +82,9 @@ type AwardBase struct {
 
 // AwardCurtailment is the power of lower trades in an award's scope that is not delivered, until the next element.
 type AwardCurtailment struct {
-	At    time.Time `json:"at"`
-	Power Watts     `json:"power_w"`
+	At         time.Time `json:"at"`
+	Power      Watts     `json:"power_w"`
+	OuterPower Watts     `json:"outer_power_w,omitempty" doc:"The same for the trades of the scopes around it, which its sites would otherwise carry."`
 }
 
 // AwardList holds the open awards by ID, then ended ones, newest first.

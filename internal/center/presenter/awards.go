@@ -117,7 +117,7 @@ func ConvertAward(award *fleet.Award, now, step fleet.UnixMilli) client.Award {
 		})
 	}
 	converted.Curtailments = ConvertAll(award.Curtailments, func(item fleet.Curtailment) client.AwardCurtailment {
-		return client.AwardCurtailment{At: item.At.Time(), Power: item.Power}
+		return client.AwardCurtailment{At: item.At.Time(), Power: item.Power, OuterPower: item.OuterPower}
 	})
 	return converted
 }

@@ -2,7 +2,6 @@ package capability
 
 import (
 	"fmt"
-	"slices"
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
@@ -40,13 +39,17 @@ func (s Sale) addAwardTo(claims position.Position) position.Position {
 	for _, interval := range s.Intervals {
 		intervals = append(intervals, s.scaleAward(interval))
 	}
-	return claims.Remove(func(claim position.Claim) bool {
-		isHeld := func(interval fleet.AwardInterval) bool {
-			return interval.Start < claim.End && claim.Start < interval.End
+	added := s.award.ListCapacityClaims(intervals)
+	for _, base := range claims.Claims {
+		if base.Kind == position.KindAward && base.ID == uint64(s.award.ID) {
+			for _, held := range fleet.ClipAwardIntervals(intervals, base.Start, base.End) {
+				base.Start, base.End = held.Start, held.End
+				added = append(added, base)
+			}
 		}
-		return claim.ID == uint64(s.award.ID) && (claim.Kind == position.KindCapacity ||
-			claim.Kind == position.KindAward && !slices.ContainsFunc(intervals, isHeld))
-	}).Add(s.award.ListCapacityClaims(intervals)...)
+	}
+	isReplaced := func(claim position.Claim) bool { return claim.BelongsToAward(uint64(s.award.ID)) }
+	return claims.Remove(isReplaced).Add(added...)
 }
 
 // describeAwardFit says what an interval of an award asks for, and what would fit in its place.

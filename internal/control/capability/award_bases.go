@@ -51,8 +51,11 @@ func (s *solution) listBases() AwardBases {
 	var cohortPowers [][]cohortPower
 	for index := range s.holds.awards {
 		award := &s.holds.awards[index]
-		id, debt := fleet.AwardID(award.claim.ID), award.getDebt()
+		id, debt := fleet.AwardID(award.claim.ID), award.getDebt(0)
 		for slotIndex, power := range award.powers[:slotCount] {
+			if slotIndex == award.debtEnd {
+				debt = 0
+			}
 			if power == (sides{}) {
 				continue
 			}

@@ -41,6 +41,8 @@ type awardParts struct {
 	// powers, keptPowers, unheld and spare are indexed by slot. powers is what the award holds, and keptPowers the power
 	// for which it keeps energy. unheld is the part of powers that the cohorts lack, and spare what they hold beyond it.
 	powers, keptPowers, unheld, spare []sides
+	// debtEnd is the first slot of the first interval after a gap, or else the number of slots.
+	debtEnd int
 }
 
 // awardHolds is the division of the awards among the cohorts (C1). Each cohort keeps a fixed part of an award from the
@@ -111,7 +113,12 @@ func (f *Fleet) divideAwards(
 		for _, claim := range slots[slotIndex].claims {
 			if claim.Kind == position.KindCapacity {
 				up, down, factor := float64(claim.Capacity.Up), float64(claim.Capacity.Down), variant.targetFactor
-				holds.findAward(claim, len(slots)).powers[slotIndex] = sides{up * factor, down * factor}
+				award := holds.findAward(claim, len(slots))
+				award.powers[slotIndex] = sides{up * factor, down * factor}
+				isOwn := func(other position.Claim) bool { return other.Kind == claim.Kind && other.ID == claim.ID }
+				if slotIndex > 0 && !slices.ContainsFunc(slots[slotIndex-1].claims, isOwn) {
+					award.debtEnd = min(award.debtEnd, slotIndex)
+				}
 			}
 		}
 	}
@@ -140,7 +147,7 @@ func (h *awardHolds) findAward(claim position.Claim, slotCount int) *awardParts 
 		index = len(h.awards)
 		h.awards = append(h.awards, awardParts{
 			claim: claim, powers: make([]sides, slotCount), unheld: make([]sides, slotCount),
-			spare: make([]sides, slotCount),
+			spare: make([]sides, slotCount), debtEnd: slotCount,
 		})
 	}
 	return &h.awards[index]
@@ -158,8 +165,12 @@ func (a *awardParts) selectCohorts(s *Supply) {
 	a.hours = sides{a.claim.Capacity.Hours / a.efficiency, a.claim.Capacity.Hours * a.efficiency}
 }
 
-// getDebt returns the stored energy that the award's signal has spent, and that its base has yet to restore.
-func (a *awardParts) getDebt() float64 {
+// getDebt returns the stored energy that the award's signal has spent, and that its base has yet to restore. An interval
+// after a gap starts without a debt, so it holds its whole energy.
+func (a *awardParts) getDebt(slotIndex int) float64 {
+	if slotIndex >= a.debtEnd {
+		return 0
+	}
 	return float64(a.claim.Capacity.Discharged)/a.efficiency - float64(a.claim.Capacity.Charged)*a.efficiency
 }
 
@@ -168,7 +179,7 @@ func (a *awardParts) getDebt() float64 {
 func (a *awardParts) getEnergy(slotIndex int) sides {
 	kept := a.keptPowers[slotIndex]
 	energy := sides{kept[discharge] * a.hours[discharge], kept[charge] * a.hours[charge]}
-	debt := clamp(a.getDebt(), -energy[charge], energy[discharge])
+	debt := clamp(a.getDebt(slotIndex), -energy[charge], energy[discharge])
 	return sides{energy[discharge] - debt, energy[charge] + debt}
 }
 
@@ -180,7 +191,7 @@ func (a *awardParts) setKeptPowers(slots []slot) {
 		for side := range power {
 			freeHours := 0.0
 			for next := index + 1; next < len(slots) && freeHours < a.claim.Capacity.Hours &&
-				a.powers[next][side] < power[side]; next++ {
+				a.powers[next][side] < power[side] && !slots[next].withholdsAward(a.claim.ID); next++ {
 				a.keptPowers[next][side] = max(a.keptPowers[next][side], power[side])
 				if !slots[next].hasTrade(a.claim.Scope) {
 					freeHours += slots[next].hours
@@ -188,6 +199,12 @@ func (a *awardParts) setKeptPowers(slots []slot) {
 			}
 		}
 	}
+}
+
+func (s *slot) withholdsAward(id uint64) bool {
+	return slices.ContainsFunc(s.claims, func(claim position.Claim) bool {
+		return claim.Capacity.IsWithheld && claim.ID == id
+	})
 }
 
 // hasTrade reports whether a call, a schedule, an order or a signal steers a site of scope.

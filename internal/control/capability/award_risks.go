@@ -125,8 +125,9 @@ func (f *Fleet) ListAwardRisks() AwardRisks {
 	if !f.Position.Has(position.KindCapacity) {
 		return nil
 	}
-	expected, _ := f.withhold(f.listWithholdings(nil)).solveServed(exact)
-	return expected.listAwardRisks()
+	withheld := f.listWithholdings(nil)
+	expected, _ := f.withhold(withheld).solveServed(exact)
+	return f.addWithheldAwardRisks(expected.listAwardRisks(), withheld)
 }
 
 // findNewAwardShortfall returns the first shortfall of an award that is larger than in the result of getBaseline, which

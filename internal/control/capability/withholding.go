@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -16,102 +17,153 @@ const (
 	minResumedTime = 2 * time.Minute
 	// minBisectionCount is the number of steps that the search for that start takes even beyond maxSearchWork.
 	minBisectionCount = 8
+	// maxWithholdingWork is the work after which no further call is examined. The nearest calls come first.
+	maxWithholdingWork = 2 * maxSearchWork
 )
 
-// listWithholdings returns the times in which sales yield to the announced calls (D1). They yield as late as possible,
-// and only if that reduces what a call lacks. previous is the result for the previous reservation.
+// listWithholdings returns the times in which sales, and then awards, yield to the announced calls (D1). They yield as
+// late as possible, and only if that reduces what a call lacks. previous is the result for the previous reservation.
 func (f *Fleet) listWithholdings(previous position.Withholdings) (withheld position.Withholdings) {
-	if !f.Position.Has(position.KindSchedule) || !f.Position.Has(position.KindCall) {
+	if !f.Position.Has(position.KindSchedule, position.KindCapacity) || !f.Position.Has(position.KindCall) {
 		return nil
 	}
 	claims := f.getFirm(f.getServed().RemoveOptional())
+	if claims.Has(position.KindSchedule) {
+		withheld = f.withholdForCalls(claims, previous, false)
+	}
+	if claims.Has(position.KindCapacity) {
+		withheld = append(withheld, f.withholdForCalls(addNearSignals(claims).Withhold(withheld), previous, true)...)
+	}
+	return withheld
+}
+
+// withholdForCalls is listWithholdings for the sales among claims and, with includesAwards, for the awards. One solution
+// shows which calls need a search.
+func (f *Fleet) withholdForCalls(
+	claims position.Position, previous position.Withholdings, includesAwards bool,
+) (withheld position.Withholdings) {
+	var shortfalls map[fleet.CallID]units.WattHours
+	workLimit := f.work + maxWithholdingWork
 	for _, higher := range claims.Claims {
 		// An active call suspends the trades itself, but does not foresee the floors that a raise will force.
 		if higher.Kind != position.KindCall || higher.Start <= claims.Time && !claims.Has(position.KindRaise) {
 			continue
 		}
-		hasBegun := slices.ContainsFunc(previous, func(old position.Withholding) bool {
-			return old.Kind == higher.Kind && old.ID == higher.ID && old.Start <= claims.Time
+		if shortfalls == nil {
+			shortfalls = f.solveClaims(claims, exact).listCallShortfalls()
+		}
+		search := withholdingSearch{Fleet: f, higher: higher, includesAwards: includesAwards}
+		search.hasBegun = slices.ContainsFunc(previous, func(old position.Withholding) bool {
+			return old.Kind == higher.Kind && old.ID == higher.ID && old.Start <= claims.Time &&
+				(old.AwardID != 0) == includesAwards
 		})
-		earlier := claims.Withhold(withheld).Edit(func(claim *position.Claim) {
+		isShort := slices.ContainsFunc(claims.Claims, func(call position.Claim) bool {
+			return call.Kind == position.KindCall && call.Start < higher.End && higher.Start < call.End &&
+				shortfalls[fleet.CallID(call.ID)] > 0
+		})
+		if !search.hasBegun && (!isShort || f.work >= workLimit) {
+			continue
+		}
+		search.claims = claims.Withhold(withheld).Edit(func(claim *position.Claim) {
 			if claim.Kind.HasPower() && claim.Kind != position.KindCall || claim.Start >= higher.End {
 				claim.End = min(claim.End, higher.End)
 			}
 		})
-		withheld = append(withheld, f.withholdFor(higher, earlier, hasBegun)...)
+		withheld = append(withheld, search.findWithholdings()...)
 	}
 	return withheld
 }
 
-// withholdFor returns what the sales among claims yield to higher. They start to yield only if it would fall short
-// without the margin, and then also leave it that margin.
-func (f *Fleet) withholdFor(higher position.Claim, claims position.Position, hasBegun bool) position.Withholdings {
-	var scopes []int
-	for _, claim := range claims.Claims {
-		if claim.IsSale() && !slices.Contains(scopes, claim.Scope) {
-			scopes = append(scopes, claim.Scope)
+// withholdingSearch finds what the sales among claims, and with includesAwards the awards, yield to higher.
+type withholdingSearch struct {
+	*Fleet
+	higher position.Claim
+	claims position.Position
+	// hasBegun is set if they are yielding to it already.
+	includesAwards, hasBegun bool
+}
+
+// listCandidates returns a withholding without a start for the sales of each scope, and then one for each award.
+func (s *withholdingSearch) listCandidates() (candidates position.Withholdings) {
+	for _, claim := range s.claims.Claims {
+		candidate := position.Withholding{Scope: claim.Scope, End: s.higher.End, Kind: s.higher.Kind, ID: s.higher.ID}
+		if s.includesAwards && claim.Kind == position.KindCapacity {
+			candidate.AwardID = claim.ID
+		}
+		if (claim.IsSale() || candidate.AwardID != 0) && !slices.Contains(candidates, candidate) {
+			candidates = append(candidates, candidate)
 		}
 	}
+	slices.SortStableFunc(candidates, func(x, y position.Withholding) int { return cmp.Compare(x.AwardID, y.AwardID) })
+	return candidates
+}
+
+// sumMissed returns what the calls lack beside withheld.
+func (s *withholdingSearch) sumMissed(withheld position.Withholdings, variant assumptions) (energy float64) {
+	for _, missed := range s.solveClaims(s.claims.Withhold(withheld), variant).listCallShortfalls() {
+		energy += float64(missed)
+	}
+	return energy
+}
+
+// findWithholdings returns none unless higher would fall short without the margin. It then also leaves it that margin.
+func (s *withholdingSearch) findWithholdings() position.Withholdings {
+	candidates, now := s.listCandidates(), s.claims.Time
 	var keepsPurchases bool
-	listFrom := func(start fleet.UnixMilli, scopes []int) (withheld position.Withholdings) {
-		for _, scope := range scopes {
-			withheld = append(withheld, position.Withholding{
-				Scope: scope, Start: start, End: higher.End, Kind: higher.Kind, ID: higher.ID,
-				KeepsPurchases: keepsPurchases,
-			})
+	listFrom := func(start fleet.UnixMilli, candidates position.Withholdings) position.Withholdings {
+		withheld := slices.Clone(candidates)
+		for index := range withheld {
+			withheld[index].Start, withheld[index].KeepsPurchases = start, keepsPurchases
 		}
 		return withheld
 	}
-	sumMissed := func(withheld position.Withholdings, variant assumptions) (energy float64) {
-		for _, missed := range f.solveClaims(claims.Withhold(withheld), variant).listCallShortfalls() {
-			energy += float64(missed)
-		}
-		return energy
-	}
 	// The claim of a call outlasts its energy, so a smaller gain is none.
-	minGain := float64(higher.Power.For(2 * fleet.CallOverrunTime))
+	minGain := float64(s.higher.Power.For(2 * fleet.CallOverrunTime))
+	if s.includesAwards { // No further claim can yield, so the call tolerates only its overrun.
+		minGain /= 2
+	}
 	findTolerated := func(variant assumptions) (tolerated float64, isExceeded bool) {
-		missed := sumMissed(nil, variant)
+		missed := s.sumMissed(nil, variant)
 		if missed <= minGain {
 			return 0, false
 		}
-		tolerated = sumMissed(listFrom(claims.Time, scopes), variant) + minGain
+		tolerated = s.sumMissed(listFrom(now, candidates), variant) + minGain
 		return tolerated, missed > tolerated
 	}
-	if len(scopes) == 0 {
+	if len(candidates) == 0 {
 		return nil
 	}
-	if _, isShort := findTolerated(exact); !isShort && !hasBegun {
+	if _, isShort := findTolerated(exact); !isShort && !s.hasBegun {
 		return nil
 	}
 	tolerated, isShort := findTolerated(firm)
 	if !isShort {
 		return nil
 	}
-	first := claims.Time - claims.Time%withholdingStep
-	start, tooLate, workLimit := first, higher.End, f.work+maxSearchWork
-	for count := 0; tooLate-start >= 2*withholdingStep && (count < minBisectionCount || f.work < workLimit); count++ {
+	first := now - now%withholdingStep
+	start, tooLate, workLimit := first, s.higher.End, s.work+maxSearchWork
+	for count := 0; tooLate-start >= 2*withholdingStep && (count < minBisectionCount || s.work < workLimit); count++ {
 		middle := start + (tooLate-start)/withholdingStep/2*withholdingStep
-		if sumMissed(listFrom(middle, scopes), firm) <= tolerated {
+		if s.sumMissed(listFrom(middle, candidates), firm) <= tolerated {
 			start = middle
 		} else {
 			tooLate = middle
 		}
 	}
-	workLimit = f.work + maxSearchWork
-	for index := len(scopes) - 1; index >= 0 && len(scopes) > 1 && f.work < workLimit; index-- {
-		others := slices.Delete(slices.Clone(scopes), index, index+1)
-		if sumMissed(listFrom(start, others), firm) <= tolerated {
-			scopes = others
+	workLimit = s.work + maxSearchWork
+	for index := len(candidates) - 1; index >= 0 && len(candidates) > 1 && s.work < workLimit; index-- {
+		others := slices.Delete(slices.Clone(candidates), index, index+1)
+		if s.sumMissed(listFrom(start, others), firm) <= tolerated {
+			candidates = others
 		}
 	}
-	if keepsPurchases = true; sumMissed(listFrom(start, scopes), firm) > tolerated {
+	if keepsPurchases = true; s.sumMissed(listFrom(start, candidates), firm) > tolerated {
 		keepsPurchases = false // They charge more slowly than the call needs.
 	}
-	if hasBegun && start < claims.Time.Add(minResumedTime) {
+	if s.hasBegun && start < now.Add(minResumedTime) {
 		start = first
 	}
-	return listFrom(start, scopes)
+	return listFrom(start, candidates)
 }
 
 // withhold returns the fleet with the position that dispatch serves.
@@ -128,7 +180,7 @@ func (f *Fleet) addWithheldRisks(risks []fleet.ScheduleRisk, withheld position.W
 	}
 	for _, sale := range f.getServed().Claims {
 		for _, withholding := range withheld {
-			if withholding.AppliesTo(&sale) {
+			if sale.IsSale() && withholding.AppliesTo(&sale) {
 				risks = append(risks, fleet.ScheduleRisk{
 					Schedule: fleet.ScheduleID(sale.ID), At: max(sale.Start, withholding.Start, f.Position.Time),
 					Shortfall: sale.Power.Abs(), YieldsTo: withholding.Kind, YieldsToID: withholding.ID,
@@ -140,4 +192,25 @@ func (f *Fleet) addWithheldRisks(risks []fleet.ScheduleRisk, withheld position.W
 		return cmp.Or(cmp.Compare(x.Schedule, y.Schedule), cmp.Compare(x.At, y.At))
 	})
 	return slices.CompactFunc(risks, func(x, y fleet.ScheduleRisk) bool { return x.Schedule == y.Schedule })
+}
+
+// addWithheldAwardRisks returns risks with the first withheld time of each award, unless it has an earlier risk.
+func (f *Fleet) addWithheldAwardRisks(risks AwardRisks, withheld position.Withholdings) AwardRisks {
+	for _, withholding := range withheld {
+		for _, claim := range f.Position.Claims {
+			if claim.Kind != position.KindCapacity || !withholding.AppliesTo(&claim) {
+				continue
+			}
+			id, at := fleet.AwardID(claim.ID), max(claim.Start, withholding.Start, f.Position.Time)
+			if risks == nil {
+				risks = AwardRisks{}
+			}
+			if earlier, exists := risks[id]; !exists || at <= earlier.At {
+				risks[id] = fleet.AwardRisk{
+					At: at, Up: claim.Capacity.Up, Down: claim.Capacity.Down, Call: fleet.CallID(withholding.ID),
+				}
+			}
+		}
+	}
+	return risks
 }

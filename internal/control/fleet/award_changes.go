@@ -55,6 +55,9 @@ func (t *transaction) setAward(request *Request, result *Result) (Operation, *Re
 		return operation, refusal
 	}
 	award.Duration = cmp.Or(update.Duration, award.Duration)
+	if t.StatesBasesForAddedTime() {
+		award.replaceUnheldBases(request.Admission.Bases, max(now, award.DeliveredUntil))
+	}
 	award.addBases(request.Admission.Bases, max(now, award.StatedUntil), request.Admission.StatedUntil)
 	result.Award, result.Warnings = award.ID, request.Admission.Warnings
 	t.replaceAwardRemainder(award, update.Intervals, request.Change.Actor)

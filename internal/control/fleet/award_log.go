@@ -32,6 +32,12 @@ func (w WattMilliseconds) GetEnergy() units.WattHours {
 // MovedEnergy holds the magnitudes of what the signal and the restoration of an award have asked for together.
 type MovedEnergy struct{ Discharged, Charged WattMilliseconds }
 
+// ResetsMovedEnergyInGaps reports whether an AwardUpdate between two intervals sets AwardLog.Moved to zero.
+func (s *State) ResetsMovedEnergyInGaps() bool { return s.hasVersion7() }
+
+// SavesOuterCurtailments reports whether an entry may hold Curtailment.OuterPower.
+func (s *State) SavesOuterCurtailments() bool { return s.hasVersion7() }
+
 // AwardRecord sums what the leaders have observed of an award in the part of an interval that lies in one AwardPeriod.
 type AwardRecord struct {
 	Start UnixMilli
@@ -79,6 +85,8 @@ func (r *AwardRecord) convertError(integral WattMilliseconds) float64 {
 type Curtailment struct {
 	At    UnixMilli
 	Power units.Watts
+	// OuterPower is that of the trades around the scope, which its sites would otherwise carry.
+	OuterPower units.Watts `json:",omitempty"`
 }
 
 // AwardRisk is the first expected shortfall of an award. The zero value is none.
@@ -100,11 +108,14 @@ type AwardLog struct {
 }
 
 // GetCurtailedPower returns the power of the newest curtailment.
-func (l *AwardLog) GetCurtailedPower() units.Watts {
+func (l *AwardLog) GetCurtailedPower() units.Watts { return l.GetNewestCurtailment().Power }
+
+// GetNewestCurtailment returns the last of Curtailments, or the zero value.
+func (l *AwardLog) GetNewestCurtailment() Curtailment {
 	if len(l.Curtailments) == 0 {
-		return 0
+		return Curtailment{}
 	}
-	return l.Curtailments[len(l.Curtailments)-1].Power
+	return l.Curtailments[len(l.Curtailments)-1]
 }
 
 // AddRecord adds record to the one with the same start, or else inserts it.
@@ -146,6 +157,9 @@ func (t *transaction) applyAwardUpdates() {
 		award.Curtailments = append(award.Curtailments, update.Curtailments...)
 		award.Curtailments = slices.Delete(award.Curtailments, 0, max(len(award.Curtailments)-maxCurtailmentCount, 0))
 		if t.Awards.IsOpen(award.ID) {
+			if t.ResetsMovedEnergyInGaps() && award.FindInterval(t.command.Time) == nil {
+				award.Moved = MovedEnergy{}
+			}
 			award.Risk = update.Risk
 			award.addBases(update.Bases, award.GetFixedEnd(t.command.Time), update.StatedUntil)
 		}
@@ -158,6 +172,7 @@ func codeAwardUpdate(coder *codec.Codec, update *AwardUpdate) {
 	codec.List(coder, 3, &update.Curtailments, maxAwardUpdateLength, func(coder *codec.Codec, item *Curtailment) {
 		codec.Int(coder, 1, &item.At)
 		codec.Int(coder, 2, &item.Power)
+		codec.Int(coder, 3, &item.OuterPower)
 	})
 	codec.Int(coder, 4, &update.Moved.Discharged)
 	codec.Int(coder, 5, &update.Moved.Charged)

@@ -73,6 +73,12 @@ type AwardBook struct {
 // AcceptsAwards reports whether every voter can apply the changes and the updates of awards.
 func (s *State) AcceptsAwards() bool { return s.isNewOrHasVersion6() }
 
+// DisplacesAwardsSeparately reports whether a call suspends an award only if it charges beside the trades that remain.
+func (s *State) DisplacesAwardsSeparately() bool { return s.hasVersion7() }
+
+// StatesBasesForAddedTime reports whether an amendment saves a base for the time that it adds before Award.StatedUntil.
+func (s *State) StatesBasesForAddedTime() bool { return s.hasVersion7() }
+
 // GetEnd returns the end of the last interval, or 0 for an award that was withdrawn before its start.
 func (a *Award) GetEnd() UnixMilli {
 	if len(a.Intervals) == 0 {
@@ -139,6 +145,22 @@ func (a *Award) addBases(bases []AwardBase, start, end UnixMilli) {
 		}
 	}
 	a.StatedUntil = max(a.StatedUntil, end)
+}
+
+// replaceUnheldBases replaces the bases from start to StatedUntil with the parts of bases, except in the time of an interval.
+func (a *Award) replaceUnheldBases(bases []AwardBase, start UnixMilli) {
+	saved, end := a.Bases, a.StatedUntil
+	if start >= end {
+		return
+	}
+	a.Bases = nil
+	a.addBases(saved, 0, start)
+	for _, held := range ClipAwardIntervals(a.Intervals, start, end) {
+		a.addBases(bases, start, held.Start)
+		a.addBases(saved, held.Start, held.End)
+		start = held.End
+	}
+	a.addBases(bases, start, end)
 }
 
 // ClipAwardIntervals returns a copy of the parts of intervals between start and end.

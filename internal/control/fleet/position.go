@@ -147,7 +147,7 @@ func (s *State) GetCallClaim(call *Call) position.Claim {
 		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
 		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
 		IsExclusive: call.SuspendsOrders, DisplacesWholeScope: !s.LimitsCallDisplacement(), RefillTime: refillTime,
-		OfflineDuration: call.OfflineDuration,
+		OfflineDuration: call.OfflineDuration, SumsAwardsWithSignal: !s.DisplacesAwardsSeparately(),
 	}
 }
 

@@ -14,12 +14,21 @@ type Capacity struct {
 	Signal units.Watts
 	// HasSignal is set while a value is in force, even one of zero.
 	HasSignal bool
+	// IsExhausted is set if the signal has spent the award's energy in its direction. It then gets only unsold energy.
+	IsExhausted bool
+	// IsWithheld marks the claim without power that stands for a Withholding of the award.
+	IsWithheld bool
 	// Restoration is the part of the base that returns the energy which the signal has moved.
 	Restoration units.Watts
 	// Hours is the time for which Up and Down must last.
 	Hours float64
 	// Discharged and Charged are what the signal and Restoration have moved so far, at the grid.
 	Discharged, Charged units.WattHours
+}
+
+// BelongsToAward reports whether the claim is the capacity or the power of the award with the given ID.
+func (c *Claim) BelongsToAward(id uint64) bool {
+	return (c.Kind == KindAward || c.Kind == KindCapacity) && c.ID == id
 }
 
 // SumAwards returns the summed Capacity of the awards of scope among active, which lists the claims of one time. It has
@@ -62,14 +71,27 @@ func CurtailOrders(active []Claim, scope int, power units.Watts) {
 	curtailKinds(active, scope, power, KindOrder)
 }
 
+// CurtailOnTop is Curtail for the signal and the schedules of scope itself, which the scopes inside it may carry.
+func CurtailOnTop(active []Claim, scope int, power units.Watts) {
+	isOwn := func(claim *Claim) bool { return claim.Scope == scope && FindDisplacer(active, claim) == nil }
+	curtailSelected(active, power, isOwn, KindSignal, KindSchedule)
+}
+
 func curtailKinds(active []Claim, scope int, power units.Watts, kinds ...Kind) {
+	curtailSelected(active, power, func(claim *Claim) bool { return addsToTarget(active, claim, scope) }, kinds...)
+}
+
+func curtailSelected(active []Claim, power units.Watts, isSelected func(*Claim) bool, kinds ...Kind) {
+	if power == 0 {
+		return
+	}
 	sign, amounts := units.LimitAmount(power, 1)+units.LimitAmount(power, -1), make([]units.Watts, len(active))
 	remaining := power.Abs()
 	for _, kind := range kinds {
 		for index := range active {
 			claim := &active[index]
 			amounts[index] = 0
-			if claim.Kind == kind && addsToTarget(active, claim, scope) {
+			if claim.Kind == kind && isSelected(claim) {
 				amounts[index] = max(sign*claim.Power, sign*computeAddedPower(active, claim), 0)
 			}
 		}

@@ -60,6 +60,9 @@ type Claim struct {
 	// DisplacesWholeScope marks a call before cluster version 4, under which a signal that makes its scope's sum charge
 	// is displaced together with the scope's discharge.
 	DisplacesWholeScope bool
+	// SumsAwardsWithSignal marks a call before cluster version 7, which displaces an award together with the signal of
+	// its scope.
+	SumsAwardsWithSignal bool
 	// RefillTime is the time after the End of a call within which its Energy must be back.
 	RefillTime time.Duration
 	// OfflineDuration is the time for which a site continues its part of a schedule or a call without contact (F1).

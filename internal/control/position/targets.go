@@ -13,8 +13,8 @@ import (
 // that apply at one time.
 //
 // An order displaces the schedules of its scope (D4). A call displaces every trade while it is exclusive (D1). In a
-// scope whose sum would charge, and so cancel its power at the grid, it displaces the signal, and also the order or the
-// schedules if those charge.
+// scope whose lower trades would charge, and so cancel its power at the grid, it displaces the signal, and also the order
+// or the schedules if those charge. It displaces the awards of a scope if their sum with the remaining trades charges.
 func FindDisplacer(active []Claim, claim *Claim) *Claim {
 	if !claim.Kind.HasPower() || claim.Kind == KindCall {
 		return nil
@@ -27,12 +27,25 @@ func FindDisplacer(active []Claim, claim *Claim) *Claim {
 		if call.Kind != KindCall {
 			continue
 		}
-		base, signal := sumTrades(active, claim.Scope)
-		if call.IsExclusive || base+signal < 0 && (base < 0 || claim.Kind.addsToBase() || call.DisplacesWholeScope) {
+		if call.IsExclusive || isDisplacedAsCharge(active, claim, call) {
 			return call
 		}
 	}
 	return nil
+}
+
+// isDisplacedAsCharge reports whether call displaces claim because the trades of its scope charge.
+func isDisplacedAsCharge(active []Claim, claim, call *Claim) bool {
+	base, signal, awarded := sumTrades(active, claim.Scope)
+	if call.SumsAwardsWithSignal {
+		signal += awarded
+	} else if claim.Kind == KindAward {
+		if base+signal < 0 {
+			base, signal = max(base, 0), 0
+		}
+		return base+signal+awarded < 0
+	}
+	return base+signal < 0 && (base < 0 || claim.Kind.addsToBase() || call.DisplacesWholeScope)
 }
 
 // addsToBase reports whether claims of this kind add to the order of their scope, and otherwise to its schedules.
@@ -47,20 +60,24 @@ func findClaim(active []Claim, kind Kind, scope int) *Claim {
 	return nil
 }
 
-// sumTrades returns the order of scope, or else the sum of its schedules, and its signal.
-func sumTrades(active []Claim, scope int) (base, signal units.Watts) {
+// sumTrades returns the order of scope, or else the sum of its schedules, its signal, and the power of its awards.
+func sumTrades(active []Claim, scope int) (base, signal, awarded units.Watts) {
 	baseKind := KindSchedule
 	if findClaim(active, KindOrder, scope) != nil {
 		baseKind = KindOrder
 	}
 	for _, claim := range active {
-		if claim.Scope == scope && claim.Kind == baseKind {
+		switch {
+		case claim.Scope != scope:
+		case claim.Kind == baseKind:
 			base += claim.Power
-		} else if claim.Scope == scope && claim.Kind.addsToBase() {
+		case claim.Kind == KindSignal:
 			signal += claim.Power
+		case claim.Kind == KindAward:
+			awarded += claim.Power
 		}
 	}
-	return base, signal
+	return base, signal, awarded
 }
 
 // listServed returns the claims of active that set a target, by rank and with the inner scopes first. The power of an
@@ -140,5 +157,7 @@ func addClaim(target *dispatch.Target, claim *Claim) {
 	target.Power += claim.Power
 	if !claim.IsFirm() {
 		target.Optional += claim.Power
+	} else if claim.Capacity.IsExhausted {
+		target.Optional += claim.Capacity.Signal
 	}
 }

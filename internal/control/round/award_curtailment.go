@@ -48,11 +48,14 @@ type claimFilter struct {
 	curtailments []capability.Curtailment
 	// saved and served are the claims of the first time, before and after the filter.
 	saved, served []position.Claim
+	// outerCurtailed holds, by scope, the power that its own trades lose at the first time to the awards inside it.
+	outerCurtailed map[int]units.Watts
 }
 
 // newClaimFilter returns nil if dispatch serves every claim.
 func (l *leader) newClaimFilter() *claimFilter {
 	filter := &claimFilter{leader: l, withheld: l.getWithholdings()}
+	clear(l.awards.takingTargets)
 	hasNewAward := slices.ContainsFunc(
 		l.orders,
 		func(request fleet.Request) bool { return request.Change.SetAward != nil },
@@ -60,7 +63,8 @@ func (l *leader) newClaimFilter() *claimFilter {
 	if len(filter.withheld)+len(l.State.Awards.Open) == 0 && !hasNewAward {
 		return nil
 	}
-	if reservation := l.sales.reservation; reservation != nil && reservation.Revision == l.State.Schedules.Revision {
+	// Those of an outdated reservation last until the next one, or the trades would take the awards' energy meanwhile.
+	if reservation := l.sales.reservation; reservation != nil && len(l.State.Awards.Open) > 0 {
 		filter.curtailments = reservation.Curtailments
 	}
 	return filter
@@ -84,13 +88,11 @@ func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []posit
 		}
 	}
 	markCurtailedOrders(saved, active)
-	for _, scope := range listAwardScopes(active) {
-		position.Curtail(active, scope, f.awards.banded[scope].getPower(at), false)
-		position.CurtailOrders(active, scope, f.computeUnreachableOrder(active, scope))
-		position.Curtail(active, scope, f.computeExcessPower(saved, active, scope), true)
-	}
+	outerCurtailed := f.curtailForPower(saved, active, at)
+	f.markExhaustedAwards(active)
+	f.limitTakingSignals(active, at)
 	if f.saved == nil {
-		f.saved, f.served = append([]position.Claim{}, saved...), active
+		f.saved, f.served, f.outerCurtailed = append([]position.Claim{}, saved...), active, outerCurtailed
 	}
 	return active
 }
@@ -129,80 +131,6 @@ func listAwardScopes(active []position.Claim) (scopes []int) {
 	return slices.Compact(scopes)
 }
 
-// computeExcessPower returns the part of the target of scope that leaves its awards too little power. Until this leader
-// knows the reach of scope, that is what the previous leader has saved.
-func (f *claimFilter) computeExcessPower(saved, active []position.Claim, scope int) units.Watts {
-	reach, isKnown := f.awards.reaches[scope]
-	if !isKnown {
-		index := slices.IndexFunc(f.State.Awards.Open, func(award fleet.Award) bool { return award.Scope == scope })
-		if index < 0 {
-			return 0
-		}
-		curtailed := f.State.Awards.Open[index].GetCurtailedPower()
-		return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
-	}
-	held, reference := position.SumAwards(active, scope), f.computeReference(active, scope)
-	highest := reach.Max + f.computeUnoffsetRecharge(active, scope)
-	return max(reference+held.Up-highest, 0) + min(reference-held.Down-reach.Min, 0)
-}
-
-// computeUnoffsetRecharge returns the magnitude of the net recharge of the sites of scope without an inner target, which
-// those targets offset for no award. The scope would lack that power after any curtailment.
-func (l *leader) computeUnoffsetRecharge(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
-	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
-	if own == nil || !own.LacksPromise {
-		return 0
-	}
-	highest := l.awards.reaches[scope].Max
-	for _, child := range children {
-		highest -= l.awards.reaches[child.Region].Max
-	}
-	return max(-highest, 0)
-}
-
-// computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
-// which alone deliver it (D4). That shortfall would absorb the signal.
-func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
-	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
-	held, isKnown := l.awards.reaches[scope]
-	if !isKnown || own == nil || own.AddsToRegions || len(children) == 0 {
-		return 0
-	}
-	power, reach := own.Power-own.OnTop, held.PowerRange
-	for _, child := range children {
-		inner, isKnown := l.awards.reaches[child.Region]
-		if !isKnown {
-			return 0
-		}
-		power -= inner.Clamp(child.Power)
-		reach = lease.PowerRange{Min: reach.Min - inner.Min, Max: reach.Max - inner.Max}
-	}
-	// The inner targets cancel that power as far as the scope's other claims oppose it under any signal.
-	awards := position.SumAwards(active, scope)
-	onTop := own.OnTop - awards.Signal
-	return max(power-max(reach.Max, reach.Min)+min(onTop+awards.Up, 0), 0) +
-		min(power-min(reach.Min, reach.Max)+max(onTop-awards.Down, 0), 0)
-}
-
-// computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
-// cannot reach of their own targets, which no other site delivers (D4).
-func (l *leader) computeReference(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
-	own := dispatch.FindTarget(targets, scope)
-	if own == nil {
-		return 0
-	}
-	reference := own.Power - position.SumAwards(active, scope).Signal
-	for _, child := range dispatch.ListChildren(targets, scope) {
-		if reach, isKnown := l.awards.reaches[child.Region]; isKnown && own.AddsToRegions {
-			reference -= child.Power - reach.Clamp(child.Power)
-		}
-	}
-	return reference
-}
-
 // sumCurtailedPower returns the target of scope under saved, less that under served.
 func sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
 	sumTargets := func(claims []position.Claim) (power units.Watts) {
@@ -232,22 +160,26 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 		}
 	}
 	reaches := map[int]heldReach{}
+	updateReach := func(scope int) {
+		if _, isDone := reaches[scope]; isDone {
+			return
+		}
+		present := l.dispatch.sumReach(scope)
+		held, isKnown := state.reaches[scope]
+		next := held
+		if present.Max < held.Max-step || present.Min > held.Min+step {
+			next.PowerRange, next.at = held.ClampRange(present), now
+		}
+		hasRisen := present.Max > held.Max+step || present.Min < held.Min-step
+		if !isKnown || hasRisen && now.Sub(next.at) >= reachHoldTime {
+			next = heldReach{present, now}
+		}
+		reaches[scope], hasChanged = next, hasChanged || next.PowerRange != held.PowerRange
+	}
 	for _, interval := range l.dispatch.intervals {
 		for _, target := range interval.Targets {
-			if _, isDone := reaches[target.Region]; isDone {
-				continue
-			}
-			present := l.dispatch.sumReach(target.Region)
-			held, isKnown := state.reaches[target.Region]
-			next := held
-			if present.Max < held.Max-step || present.Min > held.Min+step {
-				next.PowerRange, next.at = held.ClampRange(present), now
-			}
-			hasRisen := present.Max > held.Max+step || present.Min < held.Min-step
-			if !isKnown || hasRisen && now.Sub(next.at) >= reachHoldTime {
-				next = heldReach{present, now}
-			}
-			reaches[target.Region], hasChanged = next, hasChanged || next.PowerRange != held.PowerRange
+			updateReach(target.Region)
+			updateReach(scopetree.Fleet) // The first value of a fleet signal must leave the inner awards their power.
 		}
 	}
 	state.reaches = reaches

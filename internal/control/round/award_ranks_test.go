@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -68,7 +67,7 @@ func newUncommittedModel(freeEnergy units.WattHours) *energyModel {
 	return m
 }
 
-func TestKnownIssueSitesChargeForACallAgainstAnAward(t *testing.T) {
+func TestSitesChargeForACallAgainstAnAward(t *testing.T) {
 	t.Parallel()
 	for name, down := range map[string]units.Watts{"base": 10 * units.Kilowatt, "held power": 1000 * units.Kilowatt} {
 		m := newUncommittedModel(2 * units.KilowattHour)
@@ -80,29 +79,25 @@ func TestKnownIssueSitesChargeForACallAgainstAnAward(t *testing.T) {
 				risk = m.getAward().Risk
 			}
 		})
-		expectedfailure.Run(t, "called power", func(t require.TestingT) {
-			require.InEpsilon(t, power.KW(), delivered.KW(), 0.005, "called power beside the award's %s", name)
-			require.EqualValues(t, 1, risk.Call, "call of the risk")
-			available := m.sumAwardRecords().AvailableDown / fleet.WattMilliseconds(down)
-			require.InDelta(t, 165, fleet.UnixMilli(available).GetOffset().Seconds(), 45, "available seconds")
-		})
+		require.InEpsilon(t, power.KW(), delivered.KW(), 0.005, "called power beside the award's %s", name)
+		require.EqualValues(t, 1, risk.Call, "call of the risk")
+		available := m.sumAwardRecords().AvailableDown / fleet.WattMilliseconds(down)
+		require.InDelta(t, 165, fleet.UnixMilli(available).GetOffset().Seconds(), 45, "available seconds")
 	}
 }
 
-func TestKnownIssueAwardSignalLeavesTheEnergyOfAnAnnouncedCall(t *testing.T) {
+func TestAwardSignalLeavesTheEnergyOfAnAnnouncedCall(t *testing.T) {
 	t.Parallel()
 	for name, duration := range map[string]time.Duration{"beyond its energy": time.Minute, "within": 5 * time.Minute} {
 		m := newUncommittedModel(20 * units.KilowattHour)
 		const power = 2 * testAwardPower
 		require.Nil(t, m.submitAwardIntervals("", duration, m.newAwardInterval(0, 5*time.Minute, power, 0)))
 		delivered := m.measureCall(power, 5*time.Minute, func() { m.sendAwardValue(power) })
-		expectedfailure.Run(t, "called power", func(t require.TestingT) {
-			require.InEpsilon(t, power.KW(), delivered.KW(), 0.005, "called power after a signal %s", name)
-		})
+		require.InEpsilon(t, power.KW(), delivered.KW(), 0.005, "called power after a signal %s", name)
 	}
 }
 
-func TestKnownIssueAwardSignalBeyondItsEnergyLeavesThatOfASale(t *testing.T) {
+func TestAwardSignalBeyondItsEnergyLeavesThatOfASale(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(20 * units.KilowattHour)
 	const power = 2 * testAwardPower
@@ -112,12 +107,10 @@ func TestKnownIssueAwardSignalBeyondItsEnergyLeavesThatOfASale(t *testing.T) {
 	followed := m.runUntil(start, func() { m.sendAwardValue(power) })
 	require.Greater(t, followed, power.For(2*time.Minute), "the signal gets its own energy and the unsold energy")
 	sold := m.runUntil(start.Add(8*time.Minute), func() {})
-	expectedfailure.Run(t, "sold energy", func(t require.TestingT) {
-		require.InEpsilon(t, power.For(8*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
-	})
+	require.InEpsilon(t, power.For(8*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
 }
 
-func TestKnownIssueOuterSignalLeavesThePowerOfAnAward(t *testing.T) {
+func TestOuterSignalLeavesThePowerOfAnAward(t *testing.T) {
 	t.Parallel()
 	for _, sign := range []units.Watts{1, -1} {
 		for name, hasOrder := range map[string]bool{"alone": false, "on top of an order": true} {
@@ -131,13 +124,11 @@ func TestKnownIssueOuterSignalLeavesThePowerOfAnAward(t *testing.T) {
 			response := m.measureAwardResponse(sign*testAwardPower, func() units.Watts {
 				return m.sumOverRegion("region-0", (*modelSite).getPower)
 			})
-			expectedfailure.Run(t, "response", func(t require.TestingT) {
-				require.InEpsilon(t, (sign * testAwardPower).KW(), response.KW(), 0.01, "response, signal %s", name)
-				require.Positive(t, m.sumAwardRecords().Curtailed, "stated curtailment")
-				if !hasOrder {
-					require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "the signal gets all other power")
-				}
-			})
+			require.InEpsilon(t, (sign * testAwardPower).KW(), response.KW(), 0.01, "response, signal %s", name)
+			require.Positive(t, m.sumAwardRecords().Curtailed, "stated curtailment")
+			if !hasOrder {
+				require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "the signal gets all other power")
+			}
 		}
 	}
 }
@@ -157,20 +148,18 @@ func TestOuterSignalLandsFirstOnScopesWithoutAnAward(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOrderBeyondItsRegionLeavesThePowerOfAFleetAward(t *testing.T) {
+func TestOrderBeyondItsRegionLeavesThePowerOfAFleetAward(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(200 * units.KilowattHour)
 	power := m.sumOverRegion("region-1", (*modelSite).getRatedPower) + testAwardPower/2
 	require.Nil(t, m.submitAwardIntervals("", time.Minute, m.newAwardInterval(0, time.Hour, power, 0)))
 	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: 10 * power}})
 	response := m.measureAwardResponse(power, m.getFleetPower)
-	expectedfailure.Run(t, "response", func(t require.TestingT) {
-		require.InEpsilon(t, power.KW(), response.KW(), 0.01, "response")
-		require.InEpsilon(t, m.sumPower((*modelSite).getRatedPower).KW(), m.getFleetPower().KW(), 0.01)
-	})
+	require.InEpsilon(t, power.KW(), response.KW(), 0.01, "response")
+	require.InEpsilon(t, m.sumPower((*modelSite).getRatedPower).KW(), m.getFleetPower().KW(), 0.01)
 }
 
-func TestKnownIssueCurtailmentOutlastsAnUnrelatedChange(t *testing.T) {
+func TestCurtailmentOutlastsAnUnrelatedChange(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(28 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
@@ -182,12 +171,10 @@ func TestKnownIssueCurtailmentOutlastsAnUnrelatedChange(t *testing.T) {
 	for _, command := range m.Plan(m.getTime()).Commands {
 		m.commitCommand(command)
 	}
-	expectedfailure.Run(t, "power after the change", func(t require.TestingT) {
-		require.InDelta(t, before.KW(), m.getFleetPower().KW(), 1, "power after the change")
-	})
+	require.InDelta(t, before.KW(), m.getFleetPower().KW(), 1, "power after the change")
 }
 
-func TestKnownIssueAwardHoldsItsEnergyAgainAfterAGap(t *testing.T) {
+func TestAwardHoldsItsEnergyAgainAfterAGap(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(20 * units.KilowattHour)
 	const power, duration = 2 * testAwardPower, 4 * time.Minute
@@ -198,13 +185,11 @@ func TestKnownIssueAwardHoldsItsEnergyAgainAfterAGap(t *testing.T) {
 	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 15*time.Minute + 40*time.Second}})
 	m.runUntil(second.Start.Time(), func() {})
 	precision := m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
-	expectedfailure.Run(t, "precision", func(t require.TestingT) {
-		require.Greater(t, precision, 0.99, "precision in the second interval")
-		require.Zero(t, m.getAward().GetBase(second.Start).Restoration, "restoration of the first interval's energy")
-	})
+	require.Greater(t, precision, 0.99, "precision in the second interval")
+	require.Zero(t, m.getAward().GetBase(second.Start).Restoration, "restoration of the first interval's energy")
 }
 
-func TestKnownIssueSignalThatTakesSoldEnergyLeavesThatOfAnAward(t *testing.T) {
+func TestSignalThatTakesSoldEnergyLeavesThatOfAnAward(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(20 * units.KilowattHour)
 	const power, duration = 2 * testAwardPower, 4 * time.Minute
@@ -218,13 +203,11 @@ func TestKnownIssueSignalThatTakesSoldEnergyLeavesThatOfAnAward(t *testing.T) {
 	})
 	m.runFor(2 * time.Second)
 	precision := m.followAwardSignal(duration-4*time.Second, 0, func(time.Duration) units.Watts { return power })
-	expectedfailure.Run(t, "precision", func(t require.TestingT) {
-		require.Greater(t, precision, 0.99, "precision")
-		require.InEpsilon(t, 6*20*modelEfficiency-power.For(duration).KWh(), taken.KWh(), 0.05, "energy of the signal")
-	})
+	require.Greater(t, precision, 0.99, "precision")
+	require.InEpsilon(t, 6*20*modelEfficiency-power.For(duration).KWh(), taken.KWh(), 0.05, "energy of the signal")
 }
 
-func TestKnownIssueAmendedAwardLetsSitesChargeForAnEarlierSale(t *testing.T) {
+func TestAmendedAwardLetsSitesChargeForAnEarlierSale(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(units.KilowattHour)
 	const power, duration = testAwardPower, 5 * time.Minute
@@ -235,12 +218,10 @@ func TestKnownIssueAmendedAwardLetsSitesChargeForAnEarlierSale(t *testing.T) {
 	}
 	m.runUntil(start, func() {})
 	sold := m.runUntil(start.Add(duration), func() {})
-	expectedfailure.Run(t, "sold energy", func(t require.TestingT) {
-		require.InEpsilon(t, power.For(duration).KWh(), sold.KWh(), 0.005, "sold energy")
-	})
+	require.InEpsilon(t, power.For(duration).KWh(), sold.KWh(), 0.005, "sold energy")
 }
 
-func TestKnownIssueCallSuspendsAPurchaseButNotTheAwardBesideIt(t *testing.T) {
+func TestCallSuspendsAPurchaseButNotTheAwardBesideIt(t *testing.T) {
 	t.Parallel()
 	for _, power := range []units.Watts{testAwardPower / 2, 2 * testAwardPower} {
 		m := newTightModel(100 * units.KilowattHour)
@@ -249,8 +230,6 @@ func TestKnownIssueCallSuspendsAPurchaseButNotTheAwardBesideIt(t *testing.T) {
 		m.placeCall(fleet.CallRequest{Power: testAwardPower, Duration: 10 * time.Minute})
 		m.runFor(5 * time.Second)
 		response := m.measureAwardResponse(power, m.getFleetPower)
-		expectedfailure.Run(t, "response", func(t require.TestingT) {
-			require.InEpsilon(t, power.KW(), response.KW(), 0.02, "response")
-		})
+		require.InEpsilon(t, power.KW(), response.KW(), 0.02, "response")
 	}
 }

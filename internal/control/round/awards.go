@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -29,6 +30,8 @@ type awardState struct {
 	// banded holds, by scope, the power of orders and signals that the bands withhold.
 	banded map[int]bandedPower
 	meters map[fleet.AwardID]*awardMeter
+	// takingTargets holds, by the start of an interval, its targets before limitTakingSignals.
+	takingTargets map[fleet.UnixMilli][]dispatch.Target
 	// served holds the claims of the newest dispatch round, without the curtailed power. It is nil without an award.
 	served     []position.Claim
 	nextSaveAt units.Instant
@@ -45,7 +48,7 @@ type awardSample struct {
 	deviation     position.AwardDeviation
 	// moved is the signal plus the restoration, and error the award's part of its scope's.
 	signal, moved, error, curtailed units.Watts
-	up, down                        units.Watts
+	up, down, outerCurtailed        units.Watts
 	silentDoubt                     lease.PowerRange
 }
 
@@ -91,14 +94,14 @@ func (l *leader) sampleAwards(view *View, filter *claimFilter) {
 	if len(state.meters) > 0 {
 		l.collectDelayedPower()
 	}
-	if filter == nil || len(listAwardScopes(filter.served)) == 0 {
+	if filter == nil || len(listAwardScopes(filter.saved)) == 0 {
 		return
 	}
 	if state.served = filter.served; state.meters == nil {
 		state.meters = map[fleet.AwardID]*awardMeter{}
 	}
 	l.dispatch.wakeAt = min(l.dispatch.wakeAt, view.Now.Add(awardSaveInterval))
-	for index, claim := range filter.served {
+	for index, claim := range filter.saved {
 		if claim.Kind != position.KindAward {
 			continue
 		}
@@ -107,26 +110,42 @@ func (l *leader) sampleAwards(view *View, filter *claimFilter) {
 			state.meters[id] = &awardMeter{}
 			// A new leader continues from the saved values.
 			if award := l.State.Awards.Find(id); award != nil && len(award.Records) > 0 {
-				state.meters[id].newest = awardSample{signal: sample.signal, curtailed: award.GetCurtailedPower()}
+				saved := award.GetNewestCurtailment()
+				state.meters[id].newest = awardSample{
+					signal: sample.signal, curtailed: saved.Power, outerCurtailed: saved.OuterPower,
+				}
 			}
 		}
 		state.meters[id].addSample(sample)
 	}
 }
 
-// describeAward returns the sample for the award at index of the served claims. The awards of a scope share its error,
+// describeAward returns the sample for the award at index of the saved claims. The awards of a scope share its error,
 // and any lack of power, in proportion to their power.
 func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	served, interval := filter.served, &l.dispatch.intervals[0]
-	claim := &served[index]
+	claim := &filter.saved[index]
 	own, held := claim.Capacity, position.SumAwards(served, claim.Scope)
 	sample := awardSample{
-		at:        interval.Start,
-		interval:  fleet.AwardInterval{Start: claim.Start, End: claim.End, Up: own.Up, Down: own.Down},
-		scope:     claim.Scope,
-		signal:    own.Signal,
-		error:     own.Signal,
-		curtailed: sumCurtailedPower(filter.saved, served, claim.Scope),
+		at:       interval.Start,
+		interval: fleet.AwardInterval{Start: claim.Start, End: claim.End, Up: own.Up, Down: own.Down},
+		scope:    claim.Scope,
+		signal:   own.Signal,
+		error:    own.Signal,
+	}
+	if !slices.ContainsFunc(served, func(other position.Claim) bool { return other.BelongsToAward(claim.ID) }) {
+		return sample // It is withheld for a call.
+	}
+	// The power of a withheld award is no curtailment.
+	requested := slices.DeleteFunc(slices.Clone(filter.saved), func(other position.Claim) bool {
+		return other.Kind == position.KindAward &&
+			!slices.ContainsFunc(served, func(kept position.Claim) bool { return kept.BelongsToAward(other.ID) })
+	})
+	sample.curtailed = sumCurtailedPower(requested, served, claim.Scope)
+	for scope, power := range filter.outerCurtailed {
+		if scopetree.Contains(scope, claim.Scope) && l.State.SavesOuterCurtailments() {
+			sample.outerCurtailed += power
+		}
 	}
 	scale := func(power, part, whole units.Watts) units.Watts {
 		return units.Watts(float64(power) * float64(part) / float64(max(whole, 1)))
@@ -150,10 +169,13 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	sample.down = units.LimitAmount(scale(reference-reach.Min, own.Down, held.Down), own.Down)
 	if displacer == nil && dispatch.FindTarget(interval.Targets, claim.Scope) != nil {
 		// An error that dispatch cannot remove, such as a recharge that nothing offsets, also absorbs the signal.
-		missed := units.Watts(sample.errorFraction * float64(l.computeCountedError(claim.Scope).Abs()))
-		if missed > (own.Up+own.Down)/awardRiskDivisor {
-			sample.subtractMissing(missed, missed)
+		missed := units.Watts(sample.errorFraction * float64(l.computeCountedError(claim.Scope)))
+		if missed.Abs() > (own.Up+own.Down)/awardRiskDivisor {
+			sample.subtractMissing(missed.Abs(), missed.Abs())
+			sample.moved += units.LimitAmount(missed, -sample.moved) // Undelivered power spends no energy.
 		}
+	} else if own.Signal > 0 {
+		sample.up = 0 // Its base outweighs the value, so the call suspends both.
 	}
 	if !own.HasSignal { // A reserve may wait for hours, in which only its availability counts.
 		sample.error, sample.errorFraction = 0, 0
@@ -188,7 +210,7 @@ func (m *awardMeter) integrate(now fleet.UnixMilli) {
 			AvailableDown: fleet.IntegratePower(sample.down, length),
 			Error:         fleet.IntegratePower(sample.error.Abs(), length),
 			Signal:        fleet.IntegratePower(sample.signal.Abs(), length),
-			Curtailed:     fleet.IntegratePower(sample.curtailed.Abs(), length),
+			Curtailed:     fleet.IntegratePower(sample.curtailed.Abs()+sample.outerCurtailed.Abs(), length),
 		})
 		m.unsaved.Moved.Discharged += fleet.IntegratePower(max(sample.moved, 0), length)
 		m.unsaved.Moved.Charged += fleet.IntegratePower(max(-sample.moved, 0), length)
@@ -200,10 +222,10 @@ func (m *awardMeter) addSample(sample awardSample) {
 	if step := sample.signal - m.newest.signal; step != 0 {
 		m.unsaved.AddRecord(fleet.AwardRecord{Start: sample.getRecordStart(), Mileage: step.Abs()})
 	}
-	if sample.curtailed != m.newest.curtailed {
+	if sample.curtailed != m.newest.curtailed || sample.outerCurtailed != m.newest.outerCurtailed {
 		m.unsaved.Curtailments = append(
 			m.unsaved.Curtailments,
-			fleet.Curtailment{At: sample.at, Power: sample.curtailed},
+			fleet.Curtailment{At: sample.at, Power: sample.curtailed, OuterPower: sample.outerCurtailed},
 		)
 	}
 	held := sample.interval
@@ -248,7 +270,10 @@ func (l *leader) planAwards(view *View) *fleet.Command {
 		}
 		update.Risk = l.findAwardRisk(award, command.Time)
 		l.addDueBases(award, &update)
-		if len(update.Records)+len(update.Curtailments) > 0 || update.StatedUntil != 0 || update.Risk != award.Risk {
+		needsReset := l.State.ResetsMovedEnergyInGaps() && l.State.Awards.IsOpen(id) &&
+			award.FindInterval(command.Time) == nil && award.Moved != fleet.MovedEnergy{}
+		if len(update.Records)+len(update.Curtailments) > 0 || update.StatedUntil != 0 || update.Risk != award.Risk ||
+			needsReset {
 			command.Awards = append(command.Awards, update)
 		}
 	}

@@ -196,7 +196,8 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 // A site that must recharge for a sale does so against the optional power (D1).
 func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
-	ranges := l.listUnsoldRanges(view, interval.Start)
+	ranges := l.listUnsoldRanges(view, l.sales.reservation, interval.Start)
+	l.widenForTakingSignals(view, interval, ranges)
 	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil,
 		l.listHeldScopes(interval.Start))
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
@@ -218,9 +219,9 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	}
 }
 
-// listUnsoldRanges returns the part of each site's available range that keeps it within its band at the given time.
-// No band makes a site run against an order (D1).
-func (l *leader) listUnsoldRanges(view *View, at fleet.UnixMilli) []lease.PowerRange {
+// listUnsoldRanges returns the part of each site's available range that keeps it within its band of reservation at
+// the given time. No band makes a site run against an order (D1).
+func (l *leader) listUnsoldRanges(view *View, reservation *capability.Reservation, at fleet.UnixMilli) []lease.PowerRange {
 	ranges := make([]lease.PowerRange, len(l.dispatch.sites))
 	for index := range ranges {
 		ranges[index] = l.dispatch.sites[index].Available
@@ -231,7 +232,7 @@ func (l *leader) listUnsoldRanges(view *View, at fleet.UnixMilli) []lease.PowerR
 	if at.Time().After(view.Time) {
 		end = at
 	}
-	for band := range l.sales.reservation.ListBands(at, end.Add(bandHorizon)) {
+	for band := range reservation.ListBands(at, end.Add(bandHorizon)) {
 		record, efficiency := &view.Records[band.Site], l.State.Economics.GetTerms(band.Site).Efficiency
 		elapsed := (view.Now.Sub(record.SampledAt) - age).Round(bandHorizon / 4)
 		charge := record.Status.Charge - record.Status.Power.For(elapsed)

@@ -16,8 +16,8 @@ var awardMutants = []mutant{
 		"C1 order takes the power of an award",
 		detector{"control/round", "TestOrderLeavesThePowerOfAnAward", "power of the curtailed order"},
 		[]replacement{{
-			"control/round/award_curtailment.go", "f.computeExcessPower(saved, active, scope), true",
-			"0*f.computeExcessPower(saved, active, scope), true",
+			"control/round/award_power.go", "f.computeExcessPower(active, scope), true",
+			"0*f.computeExcessPower(active, scope), true",
 		}},
 	},
 	{

@@ -1,0 +1,169 @@
+package round
+
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// curtailForPower curtails the lower trades of active until the sites can follow any value of each award (C1). It returns,
+// for each scope that only contains awards, the power that its own trades have lost.
+func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.UnixMilli) map[int]units.Watts {
+	awardScopes, outerCurtailed := listAwardScopes(active), map[int]units.Watts{}
+	for _, scope := range listEnclosingScopes(awardScopes) {
+		if !slices.Contains(awardScopes, scope) {
+			if excess := f.computeExcessPower(active, scope); excess != 0 {
+				before := slices.Clone(active)
+				position.CurtailOnTop(active, scope, excess)
+				outerCurtailed[scope] = sumCurtailedPower(before, active, scope)
+			}
+			continue
+		}
+		position.Curtail(active, scope, f.awards.banded[scope].getPower(at), false)
+		position.Curtail(active, scope, f.computeInheritedCurtailment(saved, active, scope), true)
+		position.CurtailOrders(active, scope, f.computeUnreachableOrder(active, scope))
+		if excess := f.computeExcessPower(active, scope); excess != 0 {
+			f.curtailUnreachableTargets(active, scope, excess)
+			position.Curtail(active, scope, f.computeExcessPower(active, scope), true)
+		}
+	}
+	return outerCurtailed
+}
+
+// listEnclosingScopes returns scopes and those around them. An inner scope precedes those around it.
+func listEnclosingScopes(scopes []int) (enclosing []int) {
+	for _, scope := range scopes {
+		for ; scope != scopetree.Fleet; scope = scopetree.GetParent(scope) {
+			enclosing = append(enclosing, scope)
+		}
+		enclosing = append(enclosing, scopetree.Fleet)
+	}
+	slices.Sort(enclosing)
+	slices.Reverse(enclosing)
+	return slices.Compact(enclosing)
+}
+
+// computeInheritedCurtailment returns what active lacks of the curtailment that the previous leader has saved for scope.
+// It is zero once this leader has a reservation, and knows the reach of scope.
+func (f *claimFilter) computeInheritedCurtailment(saved, active []position.Claim, scope int) units.Watts {
+	_, isKnown := f.awards.reaches[scope]
+	index := slices.IndexFunc(f.State.Awards.Open, func(award fleet.Award) bool { return award.Scope == scope })
+	if isKnown && f.sales.reservation != nil || index < 0 {
+		return 0
+	}
+	curtailed := f.State.Awards.Open[index].GetCurtailedPower()
+	return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
+}
+
+// curtailUnreachableTargets removes what the targets inside scope ask beyond their reach in the direction of sign. Until
+// then, no curtailment of them frees any power.
+func (l *leader) curtailUnreachableTargets(active []position.Claim, scope int, sign units.Watts) {
+	targets := position.ComputeTargets(active)
+	if !dispatch.FindTarget(targets, scope).AddsToRegions {
+		return
+	}
+	for _, child := range dispatch.ListChildren(targets, scope) {
+		l.curtailUnreachableTargets(active, child.Region, sign)
+		if excess := l.computeExcessPower(active, child.Region); (excess > 0) == (sign > 0) {
+			position.Curtail(active, child.Region, excess, true)
+		}
+	}
+}
+
+// computeExcessPower returns the part of the target of scope that its sites cannot deliver beside the power of the awards
+// in it.
+func (l *leader) computeExcessPower(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	target := dispatch.FindTarget(targets, scope)
+	if _, isKnown := l.awards.reaches[scope]; !isKnown || target == nil {
+		return 0
+	}
+	spare := l.computeSparePower(active, targets, target)
+	return max(-spare.Max, 0) + min(-spare.Min, 0)
+}
+
+// computeSparePower returns the power that the sites of target can add to it under any value of the awards in its scope.
+// An end with the wrong sign is power that they lack.
+func (l *leader) computeSparePower(
+	active []position.Claim, targets []dispatch.Target, target *dispatch.Target,
+) lease.PowerRange {
+	reach, awardScopes := l.awards.reaches[target.Region].PowerRange, listAwardScopes(active)
+	hasAward, held := slices.Contains(awardScopes, target.Region), position.SumAwards(active, target.Region)
+	// demand is what the target asks beyond its inner targets, and carried what those can deliver of it.
+	demand := lease.PowerRange{Min: target.Power - held.Signal - held.Down, Max: target.Power - held.Signal + held.Up}
+	var carried lease.PowerRange
+	var hasFirmChild bool
+	for _, child := range dispatch.ListChildren(targets, target.Region) {
+		hasFirmChild = hasFirmChild || child.IsFirm()
+		inner, isKnown := l.awards.reaches[child.Region]
+		if !isKnown {
+			continue
+		}
+		reach.Min, reach.Max = reach.Min-inner.Min, reach.Max-inner.Max
+		spare, width := l.computeSparePower(active, targets, &child), inner.Max-inner.Min
+		power := lease.PowerRange{Min: child.Power, Max: child.Power}
+		if !target.AddsToRegions {
+			// An order offsets the values of an inner award. Any power that the award's sites carried would offset them too.
+			if !hasAward && slices.Contains(listEnclosingScopes(awardScopes), child.Region) {
+				values := position.SumAwards(active, child.Region)
+				power.Min, power.Max = power.Min-values.Signal-values.Down, power.Max-values.Signal+values.Up
+				spare = lease.PowerRange{}
+			}
+			power = inner.ClampRange(power)
+		}
+		demand.Min, demand.Max = demand.Min-power.Max, demand.Max-power.Min
+		carried.Min += units.LimitAmount(spare.Min, -width)
+		carried.Max += units.LimitAmount(spare.Max, width)
+	}
+	if target.LacksPromise || !hasAward && target.AddsToRegions && !target.CarriesRecharge(hasFirmChild) {
+		reach.Max = max(reach.Max, 0) // No inner target offsets a recharge, so no curtailment would replace that power.
+	}
+	return lease.PowerRange{Min: reach.Min + carried.Min - demand.Min, Max: reach.Max + carried.Max - demand.Max}
+}
+
+// computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
+// which alone deliver it (D4). That shortfall would absorb the signal.
+func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
+	held, isKnown := l.awards.reaches[scope]
+	if !isKnown || own == nil || own.AddsToRegions || len(children) == 0 {
+		return 0
+	}
+	power, reach := own.Power-own.OnTop, held.PowerRange
+	for _, child := range children {
+		inner, isKnown := l.awards.reaches[child.Region]
+		if !isKnown {
+			return 0
+		}
+		power -= inner.Clamp(child.Power)
+		reach = lease.PowerRange{Min: reach.Min - inner.Min, Max: reach.Max - inner.Max}
+	}
+	// The inner targets cancel that power as far as the scope's other claims oppose it under any signal.
+	awards := position.SumAwards(active, scope)
+	onTop := own.OnTop - awards.Signal
+	return max(power-max(reach.Max, reach.Min)+min(onTop+awards.Up, 0), 0) +
+		min(power-min(reach.Min, reach.Max)+max(onTop-awards.Down, 0), 0)
+}
+
+// computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
+// cannot reach of their own targets, which no other site delivers (D4).
+func (l *leader) computeReference(active []position.Claim, scope int) units.Watts {
+	targets := position.ComputeTargets(active)
+	own := dispatch.FindTarget(targets, scope)
+	if own == nil {
+		return 0
+	}
+	reference := own.Power - position.SumAwards(active, scope).Signal
+	for _, child := range dispatch.ListChildren(targets, scope) {
+		if reach, isKnown := l.awards.reaches[child.Region]; isKnown && own.AddsToRegions {
+			reference -= child.Power - reach.Clamp(child.Power)
+		}
+	}
+	return reference
+}
