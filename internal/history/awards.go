@@ -29,6 +29,8 @@ type AwardReport struct {
 	Curtailed     units.WattHours `json:"curtailed_wh,omitempty"`
 	Bases         []StatedPower   `json:"bases,omitempty"`
 	Curtailments  []StatedPower   `json:"curtailments,omitempty"`
+	// OuterCurtailments are those of the trades around the award's scope.
+	OuterCurtailments []StatedPower `json:"outer_curtailments,omitempty"`
 }
 
 // StatedPower is a base of an award, or a curtailment. That has no End, and lasts until the next.

@@ -129,6 +129,8 @@ func (r *trackingRecorder) listAwards(saved []*request) (awards []*tracking.Capa
 		for _, curtailment := range stated.Curtailments {
 			award.Curtailments = append(award.Curtailments,
 				tracking.Step{Time: convertTime(curtailment.At).Start, Power: curtailment.Power})
+			award.OuterCurtailments = append(award.OuterCurtailments,
+				tracking.Step{Time: convertTime(curtailment.At).Start, Power: curtailment.OuterPower})
 		}
 	}
 	return awards

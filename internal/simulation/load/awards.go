@@ -59,6 +59,8 @@ func (o *Operator) RecordAwards(ctx context.Context) error {
 		for _, curtailment := range award.Curtailments {
 			report.Curtailments = append(report.Curtailments,
 				history.StatedPower{Start: convertTime(curtailment.At), Power: curtailment.Power})
+			report.OuterCurtailments = append(report.OuterCurtailments,
+				history.StatedPower{Start: convertTime(curtailment.At), Power: curtailment.OuterPower})
 		}
 		o.Recorder.Append(history.Record{Time: clock.Now(), AwardReport: report})
 	}

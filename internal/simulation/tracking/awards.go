@@ -32,6 +32,8 @@ type CapacityAward struct {
 	Values, Bases []Claim
 	// Curtailments holds the stated power that lower trades in its scope do not get.
 	Curtailments []Step
+	// OuterCurtailments holds that of the trades around its scope.
+	OuterCurtailments []Step
 }
 
 // ListClaims returns the values and the bases as claims.
@@ -68,12 +70,16 @@ func (a *CapacityAward) getHeldPower(sign direction) units.Watts {
 
 // getCurtailedPower returns the stated curtailment at t, and the time of the next one.
 func (a *CapacityAward) getCurtailedPower(t units.Instant) (power units.Watts, until units.Instant) {
-	next := sort.Search(len(a.Curtailments), func(index int) bool { return a.Curtailments[index].Time > t })
-	if until = Never; next < len(a.Curtailments) {
-		until = a.Curtailments[next].Time
+	return a.findStatedPower(a.Curtailments, t)
+}
+
+func (a *CapacityAward) findStatedPower(steps []Step, t units.Instant) (power units.Watts, until units.Instant) {
+	next := sort.Search(len(steps), func(index int) bool { return steps[index].Time > t })
+	if until = Never; next < len(steps) {
+		until = steps[next].Time
 	}
 	if next > 0 && t < min(a.End.End, cmp.Or(a.Cancellation.End, Never)) {
-		power = a.Curtailments[next-1].Power
+		power = steps[next-1].Power
 	}
 	return power, until
 }
@@ -92,10 +98,16 @@ func (f *Fleet) listHeldBlocks(scope *Scope, t units.Instant, sign direction) (b
 // includeCurtailments extends target by the stated curtailments that concern scope around t. AwardOutcome judges them.
 func (f *Fleet) includeCurtailments(scope *Scope, t units.Instant, target PowerRange) PowerRange {
 	for _, award := range f.Awards {
-		if scope.includes(award.Region) || f.findScope(award.Region).includes(scope.Region) {
-			present, _ := award.getCurtailedPower(t)
-			earlier, _ := award.getCurtailedPower(t.Add(-f.ResponseTime))
+		includeSteps := func(steps []Step) {
+			present, _ := award.findStatedPower(steps, t)
+			earlier, _ := award.findStatedPower(steps, t.Add(-f.ResponseTime))
 			target = target.add(newPoint(0).include(-present).include(-earlier))
+		}
+		if scope.includes(award.Region) || f.findScope(award.Region).includes(scope.Region) {
+			includeSteps(award.Curtailments)
+		}
+		if scope.includes(award.Region) && scope.Region != award.Region {
+			includeSteps(award.OuterCurtailments)
 		}
 	}
 	return target
@@ -270,7 +282,7 @@ func (s *Scope) getAwardValue(award *CapacityAward, t units.Instant) demand {
 }
 
 func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, held Interval) (longest time.Duration) {
-	neededAt := held.Start
+	neededAt, outerNeededAt := held.Start, held.Start
 	for t := held.Start; t < held.End; t = t.Add(time.Second) {
 		power, _ := award.getCurtailedPower(t)
 		isNeededBy := func(other *CapacityAward) bool {
@@ -281,9 +293,38 @@ func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, h
 		if power == 0 || f.fitsLowerTrades(scope, t, power) && slices.ContainsFunc(f.Awards, isNeededBy) {
 			neededAt = t
 		}
-		longest = max(longest, t.Sub(neededAt))
+		outerPower, _ := award.findStatedPower(award.OuterCurtailments, t)
+		if outerPower == 0 || slices.ContainsFunc(scope.ancestors, func(outer *Scope) bool {
+			return f.needsOuterCurtailment(outer, t, outerPower)
+		}) {
+			outerNeededAt = t
+		}
+		longest = max(longest, t.Sub(neededAt), t.Sub(outerNeededAt))
 	}
 	return longest
+}
+
+// needsOuterCurtailment reports whether the trades of outer ask for all of a curtailed power at t, and its sites lack the
+// power for those trades and the awards inside it together. Under an order, the sites of those awards carry nothing.
+func (f *Fleet) needsOuterCurtailment(outer *Scope, t units.Instant, curtailed units.Watts) bool {
+	sign := direction(cmp.Compare(curtailed, 0))
+	getReach := func(scope *Scope) units.Watts {
+		reach := f.computeLimits(scope, t, f.findTargetAge(scope, t, t)).correctable
+		return max(units.Watts(sign)*reach.Low, units.Watts(sign)*reach.High)
+	}
+	needed, hasOrder := units.Watts(sign)*outer.FindTarget(t).Power, f.getRequested(t).hasOrder(outer)
+	for _, award := range f.Awards {
+		if !outer.includes(award.Region) || award.getHeldTime().getOverlap(Interval{t, t + 1}) <= 0 {
+			continue
+		}
+		own := f.findScope(award.Region)
+		value := units.Watts(sign) * own.getAwardValue(award, t).getHull().Low
+		if needed += award.getHeldPower(sign) - value; hasOrder {
+			needed += award.getHeldPower(-sign) + value + max(getReach(own)-units.Watts(sign)*own.FindTarget(t).Power, 0)
+		}
+	}
+	return f.fitsLowerTrades(outer, t, curtailed) &&
+		(float64(needed) > SellableFraction*float64(getReach(outer)) || f.LacksQuorum(t))
 }
 
 // fitsLowerTrades reports whether the orders, signals and sales in scope ask for all of a curtailed power at t.

@@ -21,9 +21,10 @@ func (d *scopeDemands) getAdded() demand { return d[Signal].add(d[Award]) }
 func (d *scopeDemands) getTraded() demand { return d.getBase().add(d.getAdded()) }
 
 // getBesideCall returns what a call leaves of base and the scope's signal: their sum if that discharges, or else base if
-// that does, or else replacement.
+// that does, or else replacement. The awards add to it if that sum discharges.
 func (d *scopeDemands) getBesideCall(base, replacement demand) demand {
-	return base.add(d.getAdded()).getDischarge(base.getDischarge(replacement))
+	lower := base.add(d[Signal]).getDischarge(base.getDischarge(replacement))
+	return lower.add(d[Award]).getDischarge(lower)
 }
 
 // position holds the demands of each element of Fleet.Scopes at one time.
@@ -45,7 +46,9 @@ func (f *Fleet) collectDemands(getDemand func(*source) demand) position {
 func (d *scopeDemands) getAddition() (added, kept demand) {
 	order := d[Order]
 	// Beside a call the signal stays or goes with the order, by the direction of their sum.
-	signal := order.getActive().add(d.getAdded()).getDischarge(idle).selectByActivity(d.getAdded(), idle)
+	signal := order.getActive().add(d[Signal]).getDischarge(idle).selectByActivity(d[Signal], idle)
+	lower := order.getActive().add(d[Signal]).getDischarge(order.getActive().getDischarge(idle))
+	signal = signal.add(lower.add(d[Award]).getDischarge(idle).selectByActivity(d[Award], idle))
 	return order.selectByActivity(d.getAdded(), d[Sale].add(d.getAdded())),
 		order.selectByActivity(signal, d.getBesideCall(d[Sale], idle))
 }
@@ -129,7 +132,8 @@ func (f *Fleet) getRequested(t units.Instant) position {
 // what a scope inside it lacks (D4).
 func (p position) hasOrder(scope *Scope) bool {
 	own := &p[scope.index]
-	return !own[Order].mayBeIdle && (p[fleetIndex][Call].mayBeIdle || !own.getBesideCall(own[Order], idle).mayBeIdle)
+	besideCall := own[Order].add(own[Signal]).getDischarge(own[Order].getDischarge(idle))
+	return !own[Order].mayBeIdle && (p[fleetIndex][Call].mayBeIdle || !besideCall.mayBeIdle)
 }
 
 // boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.

@@ -49,6 +49,10 @@ func (a *analysis) listAwards() (awards []*tracking.CapacityAward) {
 				tracking.Step{Time: curtailment.Start, Power: curtailment.Power},
 			)
 		}
+		for _, curtailment := range report.OuterCurtailments {
+			award.OuterCurtailments = append(award.OuterCurtailments,
+				tracking.Step{Time: curtailment.Start, Power: curtailment.Power})
+		}
 		awards = append(awards, award)
 	}
 	return awards
