@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -232,4 +233,32 @@ func TestCallSuspendsAPurchaseButNotTheAwardBesideIt(t *testing.T) {
 		response := m.measureAwardResponse(power, m.getFleetPower)
 		require.InEpsilon(t, power.KW(), response.KW(), 0.02, "response")
 	}
+}
+
+func TestKnownIssueIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	now, power := fleet.UnixMilli(f.getTime().Wall.UnixMilli()), 20*units.Kilowatt
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: now, End: now.Add(time.Hour), Up: power, Down: power}},
+	}}, "")
+	for index := range f.sites {
+		f.sites[index].status.Load = 100 * units.Kilowatt
+	}
+	f.advanceTime(10 * time.Second)
+	expectedfailure.Run(t, "demand limits", func(t require.TestingT) {
+		require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits without a value")
+		require.Zero(t, f.State.Awards.Open[0].Risk)
+	})
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: -power, Timeout: 5 * time.Second,
+	}}, "")
+	f.advanceTime(time.Second)
+	f.assertPower(len(f.sites), f.State.Awards.Open[0].GetBase(now).Plans-power)
+	f.advanceTime(6 * time.Second)
+	expectedfailure.Run(t, "demand limits", func(t require.TestingT) {
+		require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits after the value")
+	})
 }
