@@ -26,6 +26,9 @@ type Target struct {
 	AddsToRegions bool
 	// LacksPromise is set with AddsToRegions if the scope has an award, and neither a sale nor a call.
 	LacksPromise bool
+	// IsIdle is set if the sites under the target owe only the base of awards without a value or a charge to restore. The
+	// caller keeps them within their demand limits.
+	IsIdle bool
 }
 
 // NoParent is the result of ListParents for an outermost target.

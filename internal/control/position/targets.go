@@ -121,9 +121,11 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 	for index := range served {
 		claim := &served[index]
 		if index == 0 || claim.Scope != served[index-1].Scope {
-			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true})
+			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true, IsIdle: true})
 		}
 		target := &targets[len(targets)-1]
+		target.IsIdle = target.IsIdle && claim.Kind == KindAward && !claim.Capacity.HasSignal &&
+			claim.Capacity.Restoration >= 0
 		addClaim(target, claim)
 		if claim.Kind == KindOrder {
 			target.CoversRegions, target.AddsToRegions = claim.IsFirm(), false
@@ -144,6 +146,9 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			})
 		}
 		target.LacksPromise = target.AddsToRegions && hasKind(KindAward) && !hasKind(KindSchedule, KindCall)
+		target.IsIdle = target.IsIdle && !slices.ContainsFunc(targets[index+1:], func(outer dispatch.Target) bool {
+			return outer.OnTop < 0 && !outer.IsIdle && scopetree.Contains(outer.Region, target.Region)
+		})
 		if parent != dispatch.NoParent {
 			hasInner[parent] = true
 			targets[parent].Power += target.Power

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -235,7 +234,7 @@ func TestCallSuspendsAPurchaseButNotTheAwardBesideIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
+func TestIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t)
 	f.setSitePlans(time.Hour)
@@ -248,17 +247,13 @@ func TestKnownIssueIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
 		f.sites[index].status.Load = 100 * units.Kilowatt
 	}
 	f.advanceTime(10 * time.Second)
-	expectedfailure.Run(t, "demand limits", func(t require.TestingT) {
-		require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits without a value")
-		require.Zero(t, f.State.Awards.Open[0].Risk)
-	})
+	require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits without a value")
+	require.Zero(t, f.State.Awards.Open[0].Risk)
 	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
 		Award: testAwardName, Power: -power, Timeout: 5 * time.Second,
 	}}, "")
 	f.advanceTime(time.Second)
 	f.assertPower(len(f.sites), f.State.Awards.Open[0].GetBase(now).Plans-power)
 	f.advanceTime(6 * time.Second)
-	expectedfailure.Run(t, "demand limits", func(t require.TestingT) {
-		require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits after the value")
-	})
+	require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits after the value")
 }

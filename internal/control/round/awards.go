@@ -167,9 +167,12 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 	reach, reference := l.dispatch.sumReach(claim.Scope), l.computeReference(served, claim.Scope)
 	sample.up = units.LimitAmount(scale(reach.Max-reference, own.Up, held.Up), own.Up)
 	sample.down = units.LimitAmount(scale(reference-reach.Min, own.Down, held.Down), own.Down)
-	if displacer == nil && dispatch.FindTarget(interval.Targets, claim.Scope) != nil {
+	if target := dispatch.FindTarget(interval.Targets, claim.Scope); displacer == nil && target != nil {
 		// An error that dispatch cannot remove, such as a recharge that nothing offsets, also absorbs the signal.
 		missed := units.Watts(sample.errorFraction * float64(l.computeCountedError(claim.Scope)))
+		if target.IsIdle { // A value would suspend the demand limits that its sites hold.
+			missed = min(missed, max(reach.Min-target.Power, 0))
+		}
 		if missed.Abs() > (own.Up+own.Down)/awardRiskDivisor {
 			sample.subtractMissing(missed.Abs(), missed.Abs())
 			sample.moved += units.LimitAmount(missed, -sample.moved) // Undelivered power spends no energy.

@@ -169,6 +169,17 @@ func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispa
 	if site.Offer != nil && l.sales.reservation.OverridesDemandLimits {
 		site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 	}
+	if site.Offer == nil || site.Offer.PeakHeadroom == 0 || len(l.State.Awards.Open) == 0 {
+		return
+	}
+	// The base of an idle award suspends no demand limit. The energy that the site must keep or gain still does (D1).
+	if target := dispatch.FindSteeringTarget(l.dispatch.intervals[position].Targets, site.Region); target != nil &&
+		target.IsIdle {
+		offer := *site.Offer // The site's input shares it.
+		offer.PeakHeadroom = min(offer.PeakHeadroom, max(site.Available.Min-power.Max, 0))
+		offer.SustainedPeakHeadroom = min(offer.SustainedPeakHeadroom, offer.PeakHeadroom)
+		site.Offer = &offer
+	}
 }
 
 // competesWithSales reports whether a target of interval could spend sold energy that it has no claim on.
