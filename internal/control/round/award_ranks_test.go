@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -256,4 +257,24 @@ func TestIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
 	f.assertPower(len(f.sites), f.State.Awards.Open[0].GetBase(now).Plans-power)
 	f.advanceTime(6 * time.Second)
 	require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits after the value")
+}
+
+func TestKnownIssueSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(20 * units.KilowattHour)
+	const power, duration = 2 * testAwardPower, 4 * time.Minute
+	first := m.newAwardInterval(0, 250*time.Second, power, 0)
+	second := m.newAwardInterval(850*time.Second, 1100*time.Second, power, 0)
+	require.Nil(t, m.submitAwardIntervals("", duration, first, second))
+	refusal := m.awaitRefusal(newBlockSale("too much", first.End.Time(), 10*time.Minute, 2*power))
+	require.Nil(t, m.awaitRefusal(newBlockSale("all", first.End.Time(), 10*time.Minute, refusal.Fit.Power)))
+	m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
+	m.runUntil(first.End.Time(), func() {})
+	sold := m.runUntil(second.Start.Time(), func() {})
+	precision := m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
+	require.Greater(t, precision, 0.98, "precision in the second interval")
+	expectedfailure.Run(t, "sold energy", func(t require.TestingT) {
+		require.InEpsilon(t, refusal.Fit.Power.For(10*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
+		require.InEpsilon(t, 6*20*modelEfficiency-2*power.For(duration).KWh(), sold.KWh(), 0.15, "offered energy")
+	})
 }
