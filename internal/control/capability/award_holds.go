@@ -185,18 +185,37 @@ func (a *awardParts) getEnergy(slotIndex int) sides {
 
 // setKeptPowers continues each hold of energy until its scope has had no target for the award's duration. The signal
 // may spend that energy at the last moment, so no later sale may count on it before the sites could have replaced it.
+// If they cannot replace it before the end of a gap, a sale in that gap leaves the energy of both intervals.
 func (a *awardParts) setKeptPowers(slots []slot) {
 	a.keptPowers = slices.Clone(a.powers)
 	for index, power := range a.powers {
 		for side := range power {
-			freeHours := 0.0
-			for next := index + 1; next < len(slots) && freeHours < a.claim.Capacity.Hours &&
-				a.powers[next][side] < power[side] && !slots[next].withholdsAward(a.claim.ID); next++ {
+			freeHours, isInGap := 0.0, true
+			for next := index + 1; next < len(slots) && freeHours < a.claim.Capacity.Hours && power[side] > 0; next++ {
+				if isInGap && a.powers[next] != (sides{}) {
+					isInGap = false
+					a.keepBesideSales(slots, index+1, next, side, power[side]+a.powers[next][side])
+				}
+				if a.powers[next][side] >= power[side] || slots[next].withholdsAward(a.claim.ID) {
+					break
+				}
 				a.keptPowers[next][side] = max(a.keptPowers[next][side], power[side])
 				if !slots[next].hasTrade(a.claim.Scope) {
 					freeHours += slots[next].hours
 				}
 			}
+		}
+	}
+}
+
+// keepBesideSales raises keptPowers to power in those slots from start to end in which a sale moves energy on that side.
+func (a *awardParts) keepBesideSales(slots []slot, start, end, side int, power float64) {
+	for index := start; index < end; index++ {
+		if slices.ContainsFunc(slots[index].claims, func(claim position.Claim) bool {
+			return claim.IsSale() && claim.Concerns(a.claim.Scope) && claim.Power != 0 &&
+				(claim.Power > 0) == (side == int(discharge))
+		}) {
+			a.keptPowers[index][side] = max(a.keptPowers[index][side], power)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -259,7 +258,7 @@ func TestIdleAwardLeavesDemandLimitsInForce(t *testing.T) {
 	require.Equal(t, len(f.sites), f.countDemandLimits(), "demand limits after the value")
 }
 
-func TestKnownIssueSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
+func TestSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(20 * units.KilowattHour)
 	const power, duration = 2 * testAwardPower, 4 * time.Minute
@@ -273,8 +272,6 @@ func TestKnownIssueSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
 	sold := m.runUntil(second.Start.Time(), func() {})
 	precision := m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
 	require.Greater(t, precision, 0.98, "precision in the second interval")
-	expectedfailure.Run(t, "sold energy", func(t require.TestingT) {
-		require.InEpsilon(t, refusal.Fit.Power.For(10*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
-		require.InEpsilon(t, 6*20*modelEfficiency-2*power.For(duration).KWh(), sold.KWh(), 0.15, "offered energy")
-	})
+	require.InEpsilon(t, refusal.Fit.Power.For(10*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
+	require.InEpsilon(t, 6*20*modelEfficiency-2*power.For(duration).KWh(), sold.KWh(), 0.15, "offered energy")
 }
