@@ -182,7 +182,9 @@ func TestAwardHoldsItsEnergyAgainAfterAGap(t *testing.T) {
 	require.Nil(t, m.submitAwardIntervals("", duration, m.newAwardInterval(0, 250*time.Second, power, 0), second))
 	m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
 	m.runFor(15 * time.Second)
-	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 15*time.Minute + 40*time.Second}})
+	m.submitChange(
+		fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 15*time.Minute + 40*time.Second}},
+	)
 	m.runUntil(second.Start.Time(), func() {})
 	precision := m.followAwardSignal(duration, 0, func(time.Duration) units.Watts { return power })
 	require.Greater(t, precision, 0.99, "precision in the second interval")

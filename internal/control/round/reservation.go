@@ -232,7 +232,11 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 
 // listUnsoldRanges returns the part of each site's available range that keeps it within its band of reservation at
 // the given time. No band makes a site run against an order (D1).
-func (l *leader) listUnsoldRanges(view *View, reservation *capability.Reservation, at fleet.UnixMilli) []lease.PowerRange {
+func (l *leader) listUnsoldRanges(
+	view *View,
+	reservation *capability.Reservation,
+	at fleet.UnixMilli,
+) []lease.PowerRange {
 	ranges := make([]lease.PowerRange, len(l.dispatch.sites))
 	for index := range ranges {
 		ranges[index] = l.dispatch.sites[index].Available

@@ -320,7 +320,12 @@ func (f *Fleet) needsOuterCurtailment(outer *Scope, t units.Instant, curtailed u
 		own := f.findScope(award.Region)
 		value := units.Watts(sign) * own.getAwardValue(award, t).getHull().Low
 		if needed += award.getHeldPower(sign) - value; hasOrder {
-			needed += award.getHeldPower(-sign) + value + max(getReach(own)-units.Watts(sign)*own.FindTarget(t).Power, 0)
+			needed += award.getHeldPower(
+				-sign,
+			) + value + max(
+				getReach(own)-units.Watts(sign)*own.FindTarget(t).Power,
+				0,
+			)
 		}
 	}
 	return f.fitsLowerTrades(outer, t, curtailed) &&
