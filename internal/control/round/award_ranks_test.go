@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -276,4 +277,32 @@ func TestSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
 	require.Greater(t, precision, 0.98, "precision in the second interval")
 	require.InEpsilon(t, refusal.Fit.Power.For(10*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
 	require.InEpsilon(t, 6*20*modelEfficiency-2*power.For(duration).KWh(), sold.KWh(), 0.15, "offered energy")
+}
+
+func TestKnownIssueOrderBeforeAnAwardIsNotCurtailedForARecharge(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(100 * units.KilowattHour)
+	require.Nil(t, m.submitAward("", 2*time.Minute, time.Hour, testAwardPower/10))
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: testAwardPower, Duration: 2 * time.Minute}})
+	m.setSiteFreeEnergy(-100*units.KilowattHour, 0)
+	m.runFor(20 * time.Second)
+	require.Negative(t, m.sites[0].getPower(), "recharge")
+	expectedfailure.Run(t, "ordered power", func(t require.TestingT) {
+		require.InEpsilon(t, testAwardPower.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
+	})
+}
+
+func TestKnownIssueSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(40 * units.KilowattHour)
+	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
+	start := m.getTimeAfter(5 * time.Second).Time()
+	require.Nil(t, m.awaitRefusal(newBlockSale("sale", start, 10*time.Minute, testAwardPower)))
+	m.setSiteFreeEnergy(29*units.KilowattHour, 0, 1, 2, 3, 4, 5)
+	sold := m.runUntil(start.Add(10*time.Minute), func() {
+		m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: testAwardPower, Timeout: 2 * time.Second}})
+	})
+	expectedfailure.Run(t, "energy of the lower trades", func(t require.TestingT) {
+		require.InDelta(t, 6*29*modelEfficiency-150, sold.KWh(), 5, "energy of the lower trades")
+	})
 }
