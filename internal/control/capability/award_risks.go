@@ -162,7 +162,7 @@ type Curtailment struct {
 	Scope      int
 	Start, End fleet.UnixMilli
 	Power      units.Watts
-	// IncludesSales is false if only orders and signals yield.
+	// IncludesSales is true if the trades that may spend sold energy yield, and false if orders and signals do.
 	IncludesSales bool
 }
 

@@ -71,6 +71,13 @@ func CurtailOrders(active []Claim, scope int, power units.Watts) {
 	curtailKinds(active, scope, power, KindOrder)
 }
 
+// CurtailFirm is Curtail for the orders that take sold energy, and then the schedules. The bands stop every other trade
+// before those lack any energy.
+func CurtailFirm(active []Claim, scope int, power units.Watts) {
+	isFirm := func(claim *Claim) bool { return claim.IsFirm() && addsToTarget(active, claim, scope) }
+	curtailSelected(active, power, isFirm, KindOrder, KindSchedule)
+}
+
 // CurtailOnTop is Curtail for the signal and the schedules of scope itself, which the scopes inside it may carry.
 func CurtailOnTop(active []Claim, scope int, power units.Watts) {
 	isOwn := func(claim *Claim) bool { return claim.Scope == scope && FindDisplacer(active, claim) == nil }

@@ -83,8 +83,12 @@ func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []posit
 	saved := slices.Clone(active)
 	active = f.withheld.RemoveFrom(active, at)
 	for _, curtailment := range f.curtailments {
-		if curtailment.Start <= at && at < curtailment.End {
-			position.Curtail(active, curtailment.Scope, curtailment.Power, curtailment.IncludesSales)
+		switch {
+		case at < curtailment.Start || at >= curtailment.End:
+		case curtailment.IncludesSales:
+			position.CurtailFirm(active, curtailment.Scope, curtailment.Power)
+		default:
+			position.Curtail(active, curtailment.Scope, curtailment.Power, false)
 		}
 	}
 	markCurtailedOrders(saved, active)

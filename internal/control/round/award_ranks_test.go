@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -279,7 +278,7 @@ func TestSaleInAGapLeavesTheEnergyOfBothIntervals(t *testing.T) {
 	require.InEpsilon(t, 6*20*modelEfficiency-2*power.For(duration).KWh(), sold.KWh(), 0.15, "offered energy")
 }
 
-func TestKnownIssueOrderBeforeAnAwardIsNotCurtailedForARecharge(t *testing.T) {
+func TestOrderBeforeAnAwardIsNotCurtailedForARecharge(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(100 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 2*time.Minute, time.Hour, testAwardPower/10))
@@ -287,12 +286,10 @@ func TestKnownIssueOrderBeforeAnAwardIsNotCurtailedForARecharge(t *testing.T) {
 	m.setSiteFreeEnergy(-100*units.KilowattHour, 0)
 	m.runFor(20 * time.Second)
 	require.Negative(t, m.sites[0].getPower(), "recharge")
-	expectedfailure.Run(t, "ordered power", func(t require.TestingT) {
-		require.InEpsilon(t, testAwardPower.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
-	})
+	require.InEpsilon(t, testAwardPower.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
 }
 
-func TestKnownIssueSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
+func TestSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(40 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
@@ -302,7 +299,5 @@ func TestKnownIssueSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
 	sold := m.runUntil(start.Add(10*time.Minute), func() {
 		m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: testAwardPower, Timeout: 2 * time.Second}})
 	})
-	expectedfailure.Run(t, "energy of the lower trades", func(t require.TestingT) {
-		require.InDelta(t, 6*29*modelEfficiency-150, sold.KWh(), 5, "energy of the lower trades")
-	})
+	require.InDelta(t, 6*29*modelEfficiency-150, sold.KWh(), 5, "energy of the lower trades")
 }
