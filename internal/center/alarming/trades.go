@@ -29,6 +29,9 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 	var messages, missedRegions []string
 	var scope alarmlog.Scope
 	for _, target := range targets {
+		if target.IsIdle { // Its sites may hold their demand limits, and award_at_risk covers any other error.
+			continue
+		}
 		name, regions := "the fleet", view.State.Regions
 		if target.Region != dispatch.FleetRegion {
 			regions = regions[scopetree.GetRegion(target.Region):][:1]

@@ -118,11 +118,19 @@ func (s *scope) getUnusedPart(onTop units.Watts) units.Watts {
 	return units.LimitAmount(unused, onTop)
 }
 
+// limitCarried returns the most that the scope may deliver of an ancestor's onTop.
+func (s *scope) limitCarried(onTop units.Watts) units.Watts {
+	if s.target.LimitsCarried {
+		return s.target.MaxCarried.Clamp(onTop)
+	}
+	return onTop
+}
+
 // keepOnTop reports whether all that child delivers beyond its target counts as a part of an ancestor's OnTop.
 func (s *scope) keepOnTop(child *scope) bool {
 	onTop := s.getMaxOnTop(-child.shortfall)
 	carried := child.getCarriedPart(onTop)
-	return child.shortfall != 0 && units.LimitAmount(-child.shortfall, onTop) == -child.shortfall &&
+	return child.shortfall != 0 && units.LimitAmount(-child.shortfall, child.limitCarried(onTop)) == -child.shortfall &&
 		units.LimitAmount(carried, s.getUnusedPart(onTop)) == carried
 }
 
@@ -159,7 +167,8 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 		if units.LimitAmount(s.shortfall, onTop) == 0 {
 			return
 		}
-		allowed := onTop - units.LimitAmount(-child.shortfall, onTop)
+		allowed := child.limitCarried(onTop)
+		allowed -= units.LimitAmount(-child.shortfall, allowed)
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
 		if amount == 0 {
 			continue

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -29,6 +30,9 @@ type Target struct {
 	// IsIdle is set if the sites under the target owe only the base of awards without a value or a charge to restore. The
 	// caller keeps them within their demand limits.
 	IsIdle bool
+	// With LimitsCarried, the scope delivers only MaxCarried of the OnTop of the targets around it. It contains zero.
+	LimitsCarried bool
+	MaxCarried    lease.PowerRange
 }
 
 // NoParent is the result of ListParents for an outermost target.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -16,6 +17,9 @@ type Capacity struct {
 	HasSignal bool
 	// IsExhausted is set if the signal has spent the award's energy in its direction. It then gets only unsold energy.
 	IsExhausted bool
+	// LimitsCarried and MaxCarried are those of the dispatch.Target of its scope.
+	LimitsCarried bool
+	MaxCarried    lease.PowerRange
 	// IsWithheld marks the claim without power that stands for a Withholding of the award.
 	IsWithheld bool
 	// Restoration is the part of the base that returns the energy which the signal has moved.

@@ -160,6 +160,9 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 
 func addClaim(target *dispatch.Target, claim *Claim) {
 	target.Power += claim.Power
+	if claim.Capacity.LimitsCarried {
+		target.LimitsCarried, target.MaxCarried = true, claim.Capacity.MaxCarried
+	}
 	if !claim.IsFirm() {
 		target.Optional += claim.Power
 	} else if claim.Capacity.IsExhausted {

@@ -190,8 +190,8 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 	return hasChanged
 }
 
-// updateBandedPowers ends a dispatch round. It turns the power that the bands have withheld beside a signal in the scope
-// of an award into a curtailment. The plan cannot foresee a signal, and the award would answer for its power.
+// updateBandedPowers ends a dispatch round. It turns the power that the bands have withheld in the scope of an award into
+// a curtailment. The plan cannot foresee any signal, and the award would answer for that power.
 func (l *leader) updateBandedPowers(now units.Instant) {
 	if l.awards.served == nil {
 		l.awards.banded = nil
@@ -200,11 +200,7 @@ func (l *leader) updateBandedPowers(now units.Instant) {
 	banded := map[int]bandedPower{}
 	for _, scope := range listAwardScopes(l.awards.served) {
 		interval, held := l.dispatch.intervals[0], l.awards.banded[scope]
-		isSignal := func(claim position.Claim) bool {
-			return claim.Kind == position.KindSignal && scopetree.Contains(scope, claim.Scope)
-		}
-		if target := dispatch.FindTarget(interval.Targets, scope); target != nil &&
-			slices.ContainsFunc(l.awards.served, isSignal) && l.competesWithSales(interval) {
+		if target := dispatch.FindTarget(interval.Targets, scope); target != nil && l.competesWithSales(interval) {
 			missing := units.LimitAmount(-l.computeCountedError(scope), target.Optional)
 			if missing.Abs() > units.Watts(l.dispatch.getTolerance(scope)) {
 				if (held.power > 0) == (missing > 0) {

@@ -32,7 +32,39 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 			position.Curtail(active, scope, f.computeExcessPower(active, scope), true)
 		}
 	}
+	f.limitCarriedPower(active, awardScopes)
 	return outerCurtailed
+}
+
+// limitCarriedPower keeps dispatch from dividing the trades around each of awardScopes so that its sites use the power of
+// its awards. A call may use that power (D1).
+func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
+	if slices.ContainsFunc(active, func(claim position.Claim) bool { return claim.Kind == position.KindCall }) {
+		return
+	}
+	targets := position.ComputeTargets(active)
+	for index := range active {
+		claim := &active[index]
+		if _, isKnown := l.awards.reaches[claim.Scope]; claim.Kind != position.KindAward || !isKnown {
+			continue
+		}
+		var onTop lease.PowerRange
+		var isUnderOrder bool
+		for _, outer := range targets {
+			if outer.Region != claim.Scope && scopetree.Contains(outer.Region, claim.Scope) {
+				onTop.Min, onTop.Max = onTop.Min+min(outer.OnTop, 0), onTop.Max+max(outer.OnTop, 0)
+				isUnderOrder = isUnderOrder || !outer.AddsToRegions && !slices.Contains(awardScopes, outer.Region)
+			}
+		}
+		var limit lease.PowerRange
+		if onTop != limit && !isUnderOrder {
+			spare := l.computeSparePower(active, targets, dispatch.FindTarget(targets, claim.Scope))
+			limit = lease.PowerRange{Min: min(spare.Min, 0), Max: max(spare.Max, 0)}
+		}
+		if limit.ClampRange(onTop) != onTop {
+			claim.Capacity.LimitsCarried, claim.Capacity.MaxCarried = true, limit
+		}
+	}
 }
 
 // listEnclosingScopes returns scopes and those around them. An inner scope precedes those around it.
