@@ -95,7 +95,7 @@ func (f *Fleet) measureUnneededCarry(scope *Scope, window Interval, sample award
 }
 
 // addAwardError adds the error of sample in window to outcome, and returns it. The error of an award that a call
-// displaces is its whole value. That is certain while its scope's sum would charge (D5). It is possible while the power
+// displaces is its whole value. That is certain while it would make the remaining trades charge (D5). It is possible while the power
 // does not show the value, because a call that needs all the energy displaces every trade (D1).
 func (f *Fleet) addAwardError(outcome *AwardOutcome, scope *Scope, window Interval, sample awardError) float64 {
 	t, hours := window.Start, window.getDuration().Hours()
@@ -107,7 +107,8 @@ func (f *Fleet) addAwardError(outcome *AwardOutcome, scope *Scope, window Interv
 	if len(calls) > 0 {
 		outcome.HasCall = true
 		isRunning := slices.ContainsFunc(calls, func(call *Claim) bool { return t < call.End.Start && !call.IsUnknown })
-		isCharging, value := f.getRequested(t)[scope.index].getTraded().getHull().Low < 0, sample.value.Abs()
+		own, value := &f.getRequested(t)[scope.index], sample.value.Abs()
+		isCharging := own.getLowerBesideCall(own.getBase(), idle).add(own[Award]).getHull().Low < 0
 		switch {
 		case isRunning && isCharging && !sample.isCurtailed:
 			probable, possible = value, newPoint(value)

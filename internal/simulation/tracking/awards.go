@@ -204,6 +204,9 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 		)
 		step := Interval{t, min(held.End, until, scope.findNextChange(t), t.Add(limitsInterval))}
 		due := f.computeAwardDuePower(scope, t, curtailed)
+		outer, _ := award.findStatedPower(award.OuterCurtailments, t)
+		uncarried := target.addition.clamp(outer)
+		due = PowerRange{min(due.Low-min(uncarried, 0), due.High), max(due.High-max(uncarried, 0), due.Low)}
 		s := findSpan(result.scopeSpans[scope.index], t)
 		for part, power := range scope.IteratePower(step) {
 			if !signal.mayBeIdle {

@@ -20,10 +20,15 @@ func (d *scopeDemands) getAdded() demand { return d[Signal].add(d[Award]) }
 // getTraded returns the scope's base plus its signal.
 func (d *scopeDemands) getTraded() demand { return d.getBase().add(d.getAdded()) }
 
-// getBesideCall returns what a call leaves of base and the scope's signal: their sum if that discharges, or else base if
-// that does, or else replacement. The awards add to it if that sum discharges.
+// getLowerBesideCall returns what a call leaves of base and the scope's signal: their sum if that discharges, or else
+// base if that does, or else replacement.
+func (d *scopeDemands) getLowerBesideCall(base, replacement demand) demand {
+	return base.add(d[Signal]).getDischarge(base.getDischarge(replacement))
+}
+
+// getBesideCall is getLowerBesideCall with the scope's awards, if that sum discharges.
 func (d *scopeDemands) getBesideCall(base, replacement demand) demand {
-	lower := base.add(d[Signal]).getDischarge(base.getDischarge(replacement))
+	lower := d.getLowerBesideCall(base, replacement)
 	return lower.add(d[Award]).getDischarge(lower)
 }
 
@@ -47,7 +52,7 @@ func (d *scopeDemands) getAddition() (added, kept demand) {
 	order := d[Order]
 	// Beside a call the signal stays or goes with the order, by the direction of their sum.
 	signal := order.getActive().add(d[Signal]).getDischarge(idle).selectByActivity(d[Signal], idle)
-	lower := order.getActive().add(d[Signal]).getDischarge(order.getActive().getDischarge(idle))
+	lower := d.getLowerBesideCall(order.getActive(), idle)
 	signal = signal.add(lower.add(d[Award]).getDischarge(idle).selectByActivity(d[Award], idle))
 	return order.selectByActivity(d.getAdded(), d[Sale].add(d.getAdded())),
 		order.selectByActivity(signal, d.getBesideCall(d[Sale], idle))
@@ -132,8 +137,8 @@ func (f *Fleet) getRequested(t units.Instant) position {
 // what a scope inside it lacks (D4).
 func (p position) hasOrder(scope *Scope) bool {
 	own := &p[scope.index]
-	besideCall := own[Order].add(own[Signal]).getDischarge(own[Order].getDischarge(idle))
-	return !own[Order].mayBeIdle && (p[fleetIndex][Call].mayBeIdle || !besideCall.mayBeIdle)
+	return !own[Order].mayBeIdle &&
+		(p[fleetIndex][Call].mayBeIdle || !own.getLowerBesideCall(own[Order], idle).mayBeIdle)
 }
 
 // boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.
