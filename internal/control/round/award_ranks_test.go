@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -300,4 +301,23 @@ func TestSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
 		m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: testAwardPower, Timeout: 2 * time.Second}})
 	})
 	require.InDelta(t, 6*29*modelEfficiency-150, sold.KWh(), 5, "energy of the lower trades")
+}
+
+func TestKnownIssueCurtailmentEndsAsSoonAsTheLastSitesReturn(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(200 * units.KilowattHour)
+	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
+	power := m.sumPower((*modelSite).getRatedPower) - 2*testAwardPower
+	m.placeOrder(power)
+	m.setRegionCut(0, true)
+	m.setRegionCut(1, true)
+	m.runFor(time.Minute)
+	for region := range 2 {
+		m.setRegionCut(region, false)
+		m.runFor(2 * time.Second)
+	}
+	m.runStep()
+	expectedfailure.Run(t, "ordered power", func(t require.TestingT) {
+		require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
+	})
 }
