@@ -22,10 +22,10 @@ const (
 	reachStepDivisor = 200
 )
 
-// heldReach is the lowest reach that a scope has had since the time at.
+// heldReach is the reach of a scope. After a fall it does not rise before until.
 type heldReach struct {
 	lease.PowerRange
-	at units.Instant
+	until units.Instant
 }
 
 // bandedPower is a curtailment that lasts for reachHoldTime from the time at.
@@ -172,11 +172,11 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 		held, isKnown := state.reaches[scope]
 		next := held
 		if present.Max < held.Max-step || present.Min > held.Min+step {
-			next.PowerRange, next.at = held.ClampRange(present), now
+			next.PowerRange, next.until = held.ClampRange(present), now.Add(reachHoldTime)
 		}
 		hasRisen := present.Max > held.Max+step || present.Min < held.Min-step
-		if !isKnown || hasRisen && now.Sub(next.at) >= reachHoldTime {
-			next = heldReach{present, now}
+		if !isKnown || hasRisen && now >= next.until {
+			next.PowerRange = present
 		}
 		reaches[scope], hasChanged = next, hasChanged || next.PowerRange != held.PowerRange
 	}

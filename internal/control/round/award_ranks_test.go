@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -303,7 +302,7 @@ func TestSaleBesideASignalLeavesTheEnergyOfAnAward(t *testing.T) {
 	require.InDelta(t, 6*29*modelEfficiency-150, sold.KWh(), 5, "energy of the lower trades")
 }
 
-func TestKnownIssueCurtailmentEndsAsSoonAsTheLastSitesReturn(t *testing.T) {
+func TestCurtailmentEndsAsSoonAsTheLastSitesReturn(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(200 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
@@ -317,7 +316,5 @@ func TestKnownIssueCurtailmentEndsAsSoonAsTheLastSitesReturn(t *testing.T) {
 		m.runFor(2 * time.Second)
 	}
 	m.runStep()
-	expectedfailure.Run(t, "ordered power", func(t require.TestingT) {
-		require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
-	})
+	require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
 }
