@@ -120,10 +120,7 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 		failures = append(failures, f.findNewShortfall(before.Remove(isOpposed), after.Remove(isOpposed), variant))
 	}
 	if after.Has(position.KindOrder, position.KindSignal) || len(after.ListDisplacements()) > 0 {
-		isOrder := func(claim position.Claim) bool {
-			return claim.Kind == position.KindOrder || claim.Kind == position.KindSignal
-		}
-		before, after = before.Remove(isOrder), after.Remove(isOrder)
+		before, after = before.Remove(isOrderOrSignal), after.Remove(isOrderOrSignal)
 		failures = append(failures, f.findNewShortfall(before, after, variant), findNewDisplacement(before, after))
 	}
 	failures = slices.DeleteFunc(failures, func(failure *shortfall) bool { return failure == nil })

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
@@ -73,7 +74,7 @@ func (f *Fleet) selectHolds(slots []slot, variant assumptions, problem energypla
 		if len(holds.awards) == 0 {
 			return holds
 		}
-		problem.GetLimits = holds.narrowLimits(getLimits)
+		problem.GetLimits, problem.Slots = holds.narrowLimits(getLimits), problem.Slots[:countAwardSlots(slots)]
 		trial := &solution{supply: f.Supply, slots: slots, holds: holds, plan: energyplan.Solve(&problem, nil)}
 		f.work += trial.plan.Work
 		var missed float64
@@ -91,6 +92,21 @@ func (f *Fleet) selectHolds(slots []slot, variant assumptions, problem energypla
 		}
 	}
 	return best
+}
+
+// countAwardSlots returns the number of slots up to the last in which an award holds capacity, and the first later
+// discharge, which changes how the initial flow divides an earlier charge.
+func countAwardSlots(slots []slot) (count int) {
+	for index := range slots {
+		if slices.ContainsFunc(slots[index].claims, func(claim position.Claim) bool {
+			return claim.Kind == position.KindCapacity
+		}) {
+			count = index + 1
+		}
+	}
+	return count + 1 + slices.IndexFunc(slots[count:], func(later slot) bool {
+		return slices.ContainsFunc(later.targets, func(target dispatch.Target) bool { return target.Power > 0 })
+	})
 }
 
 // lowerCaps limits the fraction of each cohort to what it has of its part in the slot of found.

@@ -13,6 +13,8 @@ const (
 	blockOvershoot = 1.06
 	// initialMargin is the part of its bound at which the initial flow is expected to deliver a block.
 	initialMargin = 0.96
+	// maxBlockWork is the work after which the search in a large plan returns the best power that it has confirmed.
+	maxBlockWork = 2 * maxSearchWork
 )
 
 // searchBlock returns about the largest fraction of bound that AdmitSchedule accepts throughout window. For a large
@@ -25,6 +27,11 @@ func (f *Fleet) searchBlock(window Window, bound units.Watts, estimate float64) 
 	if len(f.listBoundaries([]position.Position{claims}, window.End))*len(f.cohorts) < minExtrapolatedPairCount {
 		return searchFraction(estimate, canDeliver)
 	}
+	withoutOrders := claims.Remove(isOrderOrSignal)
+	if findNewDisplacement(withoutOrders, newRequest(minSearchFraction).addTo(withoutOrders)) != nil {
+		return 0
+	}
+	workLimit := f.work + maxBlockWork
 	// A lower power saves at most its energy in the whole window, so the missing energy bounds the power from above.
 	// That bound is the edge if energy limits the block.
 	subtractShortfalls := func(fraction float64, variant assumptions) float64 {
@@ -41,13 +48,21 @@ func (f *Fleet) searchBlock(window Window, bound units.Watts, estimate float64) 
 	}
 	upper := subtractShortfalls(lower*blockOvershoot, firm)
 	candidate := upper * (1 - searchPrecision/2)
+	bisect := func(estimate float64) float64 {
+		return searchFraction(estimate, func(fraction float64) bool {
+			if f.work >= workLimit {
+				return fraction <= lower
+			}
+			return canDeliver(fraction)
+		})
+	}
 	switch {
 	case upper == lower*blockOvershoot:
-		return searchFraction(upper, canDeliver)
+		return bisect(upper)
 	case candidate > lower && canDeliver(candidate):
 		return candidate
 	default:
-		return searchFraction(lower*(1+searchPrecision/5), canDeliver)
+		return bisect(lower * (1 + searchPrecision/5))
 	}
 }
 
@@ -57,4 +72,8 @@ func (s *solution) sumShortfalls() (energy float64) {
 		energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
 	}
 	return energy
+}
+
+func isOrderOrSignal(claim position.Claim) bool {
+	return claim.Kind == position.KindOrder || claim.Kind == position.KindSignal
 }

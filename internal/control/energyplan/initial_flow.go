@@ -10,6 +10,8 @@ const (
 	minRechargeHours = 1.0 / 3600
 	// minBidEnergy exceeds the rounding error of a battery that has reached its floor, which must force no recharge.
 	minBidEnergy = 1e-4
+	// maxImprovementCount bounds the networks of improveEarlierSlots, whose work would grow with the square of the calls.
+	maxImprovementCount = 8
 )
 
 // bid is what one battery can contribute to a target in one slot.
@@ -35,6 +37,8 @@ type divider struct {
 	// bids is indexed like the slot's targets.
 	bids     [][]bid
 	portions []portion
+	// improvementCount is the number of networks that improveEarlierSlots has solved.
+	improvementCount int
 }
 
 // divideClaims sets p.slots to the initial flow, until shouldContinue returns false for a divided target.
@@ -123,9 +127,11 @@ func (d *divider) improveEarlierSlots(lastSlotIndex int) {
 	for index := lastSlotIndex - 1; index >= 0 && !isShort && !d.Slots[index].EndsCalls; index-- {
 		isShort = d.Slots[index].HasPromise && earlier.lacksPower(index)
 	}
-	if d.Coverage == CoverNone || !isShort || earlier.countNetworkSlots() <= lastSlotIndex {
+	if d.Coverage == CoverNone || !isShort || d.improvementCount == maxImprovementCount ||
+		earlier.countNetworkSlots() <= lastSlotIndex {
 		return
 	}
+	d.improvementCount++
 	earlier.improveFlow(func(int, int) bool { return true })
 	d.pool.choice, d.Work = nil, d.Work+earlier.Work
 	var steps []Step

@@ -18,6 +18,8 @@ const (
 	reachHoldTime = 5 * time.Second
 	// bandedRetryDelay is the time until the round that states a new bandedPower.
 	bandedRetryDelay = 20 * time.Millisecond
+	// bandedOrderDelay is the time in which a new reservation may free the energy that the bands withhold from an order.
+	bandedOrderDelay = 3 * minReservationSpacing
 	// reachStepDivisor is the ratio of a scope's awards to the step in which its reach is counted.
 	reachStepDivisor = 200
 )
@@ -32,6 +34,8 @@ type heldReach struct {
 type bandedPower struct {
 	power units.Watts
 	at    fleet.UnixMilli
+	// shortSince is the time from which the bands have withheld power of an order, or 0.
+	shortSince fleet.UnixMilli
 }
 
 func (b bandedPower) getPower(at fleet.UnixMilli) units.Watts {
@@ -200,20 +204,26 @@ func (l *leader) updateBandedPowers(now units.Instant) {
 	banded := map[int]bandedPower{}
 	for _, scope := range listAwardScopes(l.awards.served) {
 		interval, held := l.dispatch.intervals[0], l.awards.banded[scope]
+		var missing units.Watts
 		if target := dispatch.FindTarget(interval.Targets, scope); target != nil && l.competesWithSales(interval) {
-			missing := units.LimitAmount(-l.computeCountedError(scope), target.Optional)
-			if missing.Abs() > units.Watts(l.dispatch.getTolerance(scope)) {
-				if (held.power > 0) == (missing > 0) {
-					missing += held.getPower(interval.Start)
-				}
-				held, l.dispatch.wakeAt = bandedPower{
-					missing,
-					interval.Start,
-				}, min(
-					l.dispatch.wakeAt,
-					now.Add(bandedRetryDelay),
-				)
+			missing = units.LimitAmount(-l.computeCountedError(scope), target.Optional)
+		}
+		hasSignal := slices.ContainsFunc(l.awards.served, func(claim position.Claim) bool {
+			return claim.Kind == position.KindSignal && scopetree.Contains(scope, claim.Scope)
+		})
+		switch {
+		case missing.Abs() <= units.Watts(l.dispatch.getTolerance(scope)):
+			if held.getPower(interval.Start) == 0 {
+				held.shortSince = 0
 			}
+		case hasSignal || held.shortSince != 0 && (interval.Start-held.shortSince).GetOffset() >= bandedOrderDelay:
+			if (held.power > 0) == (missing > 0) {
+				missing += held.getPower(interval.Start)
+			}
+			held.power, held.at = missing, interval.Start
+			l.dispatch.wakeAt = min(l.dispatch.wakeAt, now.Add(bandedRetryDelay))
+		case held.shortSince == 0:
+			held.shortSince = interval.Start
 		}
 		banded[scope] = held
 	}

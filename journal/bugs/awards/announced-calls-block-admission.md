@@ -6,4 +6,8 @@ withheld sales solved the whole plan at least once for each call, in the task th
 One solution now shows which calls fall short. Only those are searched, the nearest first, and within a bound of work.
 `TestOnlyTheCallsThatFallShortAreSearched` shows it.
 
-Cost: if very many calls fall short, a distant one gets its withholding, and the sale its risk, only once it is nearer.
+The offers of `position` were slow for other reasons: each failing probe of their search solved one network for every short call. A plan now solves at most 8 of
+those, the trial divisions of awards end with the awards, and the search in a large plan stops at a bound of work. With 300 synthetic sites, 50 awards and 199 calls,
+on a busy machine, the offers took 23.8 s before and 4.6 s after (one run each).
+
+Cost: such an offer can be up to about 6% too low. If very many calls fall short, a distant one gets its withholding, and the sale its risk, only once it is nearer.
