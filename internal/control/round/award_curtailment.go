@@ -206,7 +206,13 @@ func (l *leader) updateBandedPowers(now units.Instant) {
 		interval, held := l.dispatch.intervals[0], l.awards.banded[scope]
 		var missing units.Watts
 		if target := dispatch.FindTarget(interval.Targets, scope); target != nil && l.competesWithSales(interval) {
-			missing = units.LimitAmount(-l.computeCountedError(scope), target.Optional)
+			lower := target.Optional
+			for _, claim := range l.awards.served {
+				if claim.Capacity.IsExhausted && scopetree.Contains(scope, claim.Scope) {
+					lower -= claim.Capacity.Signal // No curtailment covers it.
+				}
+			}
+			missing = units.LimitAmount(-l.computeCountedError(scope), lower)
 		}
 		hasSignal := slices.ContainsFunc(l.awards.served, func(claim position.Claim) bool {
 			return claim.Kind == position.KindSignal && scopetree.Contains(scope, claim.Scope)

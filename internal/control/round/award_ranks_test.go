@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -104,8 +105,12 @@ func TestAwardSignalBeyondItsEnergyLeavesThatOfASale(t *testing.T) {
 	start := m.getTimeAfter(5 * time.Minute).Time()
 	require.Nil(t, m.awaitRefusal(newBlockSale("sale", start, 8*time.Minute, power)))
 	require.Nil(t, m.submitAwardIntervals("", time.Minute, m.newAwardInterval(0, 298*time.Second, power, 0)))
-	followed := m.runUntil(start, func() { m.sendAwardValue(power) })
+	followed := m.runUntil(start, func() {
+		m.sendAwardValue(power)
+		require.Zero(t, m.leader.awards.banded[dispatch.FleetRegion].power, "banded power without a lower trade")
+	})
 	require.Greater(t, followed, power.For(2*time.Minute), "the signal gets its own energy and the unsold energy")
+	require.Empty(t, m.getAward().Curtailments)
 	sold := m.runUntil(start.Add(8*time.Minute), func() {})
 	require.InEpsilon(t, power.For(8*time.Minute).KWh(), sold.KWh(), 0.005, "sold energy")
 }
