@@ -83,6 +83,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [rising-floors](rising-floors.md): Short sales and calls, and wrong estimates, beside floors that rise.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
 - [capacity-awards](capacity-awards.md): Holding power and energy for a signal, and scoring it.
+- [award-ranks](award-ranks.md): What an award yields to, and what yields to it.
 
 ## Replication and recovery
 

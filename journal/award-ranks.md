@@ -1,0 +1,33 @@
+# The rank of awards
+
+**Question.** Independent testers (models) found thirteen cases without any fault in which an award took something from a call or an earlier sale, or lost
+something to a lower trade. What rule covers them? D1's order must hold for power, for energy and for the time to charge, in every scope.
+Each case has a file in [bugs/awards](bugs/awards). Three had been fixed since aedc7887, by the changes in [capacity-awards](capacity-awards.md#failing-seeds).
+
+## An award yields to an announced call
+
+| Option | Result |
+| --- | --- |
+| Treat the base as an order, against which sites recharge (reasoned only) | It frees neither the held power down nor the held capacity, and the award would also yield to a sale's recharge. |
+| A second set of bands, from a plan of the calls alone (reasoned only) | That plan divides the call otherwise than the joint one, so its bands would stop regional sales that fit. |
+| **Withhold the award, as the search already did for sales** | Chosen. The plan, dispatch and the risk all read one list, and the award is paid until the latest possible time. |
+
+The plan cannot see a signal, and a reservation is up to 5 s old. So the search assumes that each award discharges its held energy for the next 10 s. A signal that
+has spent that energy needs no assumption, because it is then as optional as an order, and the bands stop it. The same mark keeps it from the energy of sales.
+Its first version counted such a signal as a banded lower trade, whose curtailment then grew without a bound (seed 2069).
+
+## Lower trades yield to an award
+
+One recursive function gives the power that each target has to spare under any value of the awards in it. Its negative part is the curtailment, in the
+award's scope and in those around it. A curtailment alone was not enough: dispatch fills the inner scopes one after the other, so an award's region could carry
+an outer signal at its limit while another had room. The test of that passed at first only because of the order in which the zones were split anew. A target now
+bounds what its scope carries. That bound first applied to an award around it too, which then lacked 3.4 MW for 5 s (seed 2017).
+
+For energy, a signal that takes sold energy has the bands of the position without its schedules. Planning its present value like an order (reasoned only) would be
+outdated with each value.
+
+## Costs
+
+Admission is unchanged, except for a sale in a gap of an award that leaves no time to recharge. In `TestSaleInAGapLeavesTheEnergyOfBothIntervals` it gets the free energy less two
+intervals, and got that less one. A reservation takes one further solution beside an award and an announced call, and one beside an award, a schedule and a signal that takes
+sold energy.
