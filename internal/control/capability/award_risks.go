@@ -164,6 +164,9 @@ type Curtailment struct {
 	Power      units.Watts
 	// IncludesSales is true if the trades that may spend sold energy yield, and false if orders and signals do.
 	IncludesSales bool
+	// AwaitsBands is set if the curtailment applies only once the bands withhold power from the target of Scope. Until then
+	// the sites have more power or energy for it than the plan divides.
+	AwaitsBands bool
 }
 
 // listCurtailments returns, for the near slots, what the targets beside a hold lack for want of energy. With
@@ -187,7 +190,7 @@ func (s *solution) listCurtailments(includesSales bool) (curtailments []Curtailm
 		}
 		if float64(power.Abs()) > getTolerance(found.target.Power) && s.holdsEnergy(&found, includesSales) {
 			curtailments = append(curtailments,
-				Curtailment{found.target.Region, current.start, current.end, power, includesSales})
+				Curtailment{found.target.Region, current.start, current.end, power, includesSales, !includesSales})
 		}
 	}
 	return curtailments
@@ -278,8 +281,8 @@ func (e *Reservation) listOverriddenOrders() (curtailments []Curtailment) {
 				}
 			}
 			curtailments = append(curtailments,
-				Curtailment{claim.Scope, current.start, current.end, curtailed.Max, false},
-				Curtailment{claim.Scope, current.start, current.end, curtailed.Min, false})
+				Curtailment{claim.Scope, current.start, current.end, curtailed.Max, false, false},
+				Curtailment{claim.Scope, current.start, current.end, curtailed.Min, false, false})
 		}
 	}
 	return slices.DeleteFunc(curtailments, func(curtailment Curtailment) bool { return curtailment.Power == 0 })

@@ -89,6 +89,7 @@ func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []posit
 	for _, curtailment := range f.curtailments {
 		switch {
 		case at < curtailment.Start || at >= curtailment.End:
+		case curtailment.AwaitsBands && !slices.Contains(f.awards.bandedScopes, curtailment.Scope):
 		case curtailment.IncludesSales:
 			position.CurtailFirm(active, curtailment.Scope, curtailment.Power)
 		default:
@@ -197,6 +198,7 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 // updateBandedPowers ends a dispatch round. It turns the power that the bands have withheld in the scope of an award into
 // a curtailment. The plan cannot foresee any signal, and the award would answer for that power.
 func (l *leader) updateBandedPowers(now units.Instant) {
+	l.updateBandedScopes(now)
 	if l.awards.served == nil {
 		l.awards.banded = nil
 		return
@@ -234,6 +236,29 @@ func (l *leader) updateBandedPowers(now units.Instant) {
 		banded[scope] = held
 	}
 	l.awards.banded = banded
+}
+
+// updateBandedScopes adds each scope that has a planned curtailment, once its target lacks power within its reach. A scope
+// stays for as long as it has that curtailment.
+func (l *leader) updateBandedScopes(now units.Instant) {
+	state, interval, previous := &l.dispatch, &l.dispatch.intervals[0], l.awards.bandedScopes
+	if l.awards.bandedScopes = nil; l.sales.reservation == nil {
+		return
+	}
+	for _, planned := range l.sales.reservation.Curtailments {
+		scope, target := planned.Scope, dispatch.FindTarget(interval.Targets, planned.Scope)
+		if !planned.AwaitsBands || target == nil || interval.Start < planned.Start || interval.Start >= planned.End {
+			continue
+		}
+		if !slices.Contains(previous, scope) {
+			missing := state.sumReach(scope).Clamp(target.Power) - state.sumCountedPower(scope, state.getNow())
+			if units.LimitAmount(missing, planned.Power).Abs() <= units.Watts(state.getTolerance(scope)) {
+				continue
+			}
+			state.wakeAt = min(state.wakeAt, now.Add(bandedRetryDelay))
+		}
+		l.awards.bandedScopes = append(l.awards.bandedScopes, scope)
+	}
 }
 
 // computeCountedError returns the error of the awards of scope once its sites have reached their setpoints.

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -325,15 +324,13 @@ func TestCurtailmentEndsAsSoonAsTheLastSitesReturn(t *testing.T) {
 	require.InEpsilon(t, power.KW(), m.getFleetPower().KW(), 0.01, "ordered power")
 }
 
-func TestKnownIssueOrderIsCurtailedOnlyOnceItNeedsTheEnergyOfAnAward(t *testing.T) {
+func TestOrderIsCurtailedOnlyOnceItNeedsTheEnergyOfAnAward(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(40 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
 	const power, duration = 2 * testAwardPower, 5 * time.Minute
 	m.placeOrder(power)
 	ordered := m.runUntil(m.getTime().Wall.Add(duration), func() {})
-	expectedfailure.Run(t, "ordered energy", func(t require.TestingT) {
-		require.InEpsilon(t, power.For(duration).KWh(), ordered.KWh(), 0.01, "ordered energy")
-	})
+	require.InEpsilon(t, power.For(duration).KWh(), ordered.KWh(), 0.01, "ordered energy")
 	require.Greater(t, m.followAwardSignal(duration, power, getSineValue), 0.98, "precision")
 }

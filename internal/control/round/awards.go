@@ -29,7 +29,9 @@ type awardState struct {
 	reaches map[int]heldReach
 	// banded holds, by scope, the power of orders and signals that the bands withhold.
 	banded map[int]bandedPower
-	meters map[fleet.AwardID]*awardMeter
+	// bandedScopes holds the scopes whose planned curtailments apply. See capability.Curtailment.AwaitsBands.
+	bandedScopes []int
+	meters       map[fleet.AwardID]*awardMeter
 	// takingTargets holds, by the start of an interval, its targets before limitTakingSignals.
 	takingTargets map[fleet.UnixMilli][]dispatch.Target
 	// served holds the claims of the newest dispatch round, without the curtailed power. It is nil without an award.
