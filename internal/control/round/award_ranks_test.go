@@ -333,4 +333,23 @@ func TestOrderIsCurtailedOnlyOnceItNeedsTheEnergyOfAnAward(t *testing.T) {
 	ordered := m.runUntil(m.getTime().Wall.Add(duration), func() {})
 	require.InEpsilon(t, power.For(duration).KWh(), ordered.KWh(), 0.01, "ordered energy")
 	require.Greater(t, m.followAwardSignal(duration, power, getSineValue), 0.98, "precision")
+	require.Greater(t, m.getAward().GetCurtailedPower(), power*9/10, "curtailment once the unsold energy is spent")
+}
+
+func TestAwardKeepsItsRankInAPooledFleet(t *testing.T) {
+	t.Parallel()
+	m := newSeededModel(modelFleet{[]int{minPooledSiteCount / 2, minPooledSiteCount / 2}, 0, 0.9, 0.9, 100})
+	for index := range m.sites {
+		m.sites[index].status.IsRampless = true
+	}
+	m.setFreeEnergy(3 * units.KilowattHour)
+	rated := m.sumPower((*modelSite).getRatedPower)
+	require.Nil(t, m.submitAwardIntervals("region-0", 30*time.Second, m.newAwardInterval(0, 4*time.Minute, rated/4, 0)))
+	m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: rated, Timeout: 7 * time.Second}})
+	response := m.measureAwardResponse(rated/4, func() units.Watts {
+		return m.sumOverRegion("region-0", (*modelSite).getPower)
+	})
+	require.InEpsilon(t, (rated / 4).KW(), response.KW(), 0.02, "response beside an outer signal")
+	delivered := m.measureCall(rated/5, 3*time.Minute, func() { m.sendAwardValue(rated / 4) })
+	require.InEpsilon(t, (rated / 5).KW(), delivered.KW(), 0.005, "called power")
 }
