@@ -30,6 +30,10 @@ func TestFollowerCatchesUpFromEvictedEntries(t *testing.T) {
 
 func TestStoppedVoterExportsEverySavedValue(t *testing.T) {
 	c := startCluster(t, 1<<10)
+	c.requireSavedValues()
+	// Two followers can commit an entry that the leader's disk lacks. With one, every majority includes that disk.
+	_, followers := c.waitForLeader()
+	c.stopVoter(followers[0])
 	c.saveValues(20, 100)
 	leader, _ := c.waitForLeader()
 	directory := t.TempDir()
