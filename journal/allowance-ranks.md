@@ -18,11 +18,15 @@ The options were compared by reasoning, and only the last was built.
 `describeLimitedSite` calls the functions with which dispatch describes a site, on the range that the site would report without an allowance.
 What a step forces or prefers gets that step's rank. Trades come from the saved claims. For each rank, inner scopes first, the
 divider raises a trade's sites until they and the sites outside the limit cover it. It uses their power in dispatch's order: sustained,
-under the demand limit, and then all. Before those it takes what the sites already run, so a new limit interrupts nothing, and then their proportional allowances.
-So a trade that fits those moves no allowance, and the next order still finds them in place.
+under the demand limit, and then all. Before those it takes what the sites already run, so a new limit interrupts nothing, and then the allowances that they have.
+The rest is proportional, so a trade that fits the proportional allowances moves no allowance, and the next order still finds them in place.
 
 The first version let each limit give up the whole surplus of a claim over several limits. They divide at the same time, so an award
 of 900 kW over four limits fell to 600 kW. Each now gives up only its part.
+
+Random nested limits, sales and orders then showed allowances that moved without end in 11 of 400 seeds, some with a sale 6% short. A lower
+claim took each freed allowance first, a trade in the opposite direction always counted as short, and a setpoint that dispatch had yet to
+lower took its allowance back. Short sites are now raised first, by rank. Of 1,500 seeds, one still has a single grant after 6 s.
 
 A move starts when a claim down to an order lacks 0.5% of its own power. Before, it needed 1% of the whole limit, which a small sale in a large scope never reached.
 

@@ -38,14 +38,17 @@ type Divider struct {
 	depth   int
 	// budgets is indexed like Book.Limits, and holds what each limit of group leaves its movable sites.
 	budgets []budget
+	// short lists the positions of the sites with isShort, those of the highest claim first.
+	short []int
 	// requested holds the highest power that a movable site has in each tier.
 	requested [tierCount]Powers
 }
 
 type dividedSite struct {
 	*Demand
-	limits []int
-	rated  units.Watts
+	position int
+	limits   []int
+	rated    units.Watts
 	// kept is what the site can use of row.Current, and desired what it should have. increase is what a step adds to that.
 	kept, desired Grant
 	increase      Powers
@@ -78,7 +81,7 @@ func (d *Divider) Divide(
 	d.sites = slices.Grow(d.sites[:0], len(book.Rows))[:len(book.Rows)]
 	d.rows = slices.Grow(d.rows[:0], len(book.Rows))[:len(book.Rows)]
 	d.budgets = slices.Grow(d.budgets[:0], len(book.Limits))[:len(book.Limits)]
-	d.movable[0], d.depth, d.requested = d.movable[0][:0], 0, [tierCount]Powers{}
+	d.movable[0], d.short, d.depth, d.requested = d.movable[0][:0], d.short[:0], 0, [tierCount]Powers{}
 	for _, position := range group.Positions {
 		d.addSite(position, &demands[position])
 	}
@@ -89,11 +92,19 @@ func (d *Divider) Divide(
 	for _, limit := range group.limits {
 		d.permitLowerings(limit)
 	}
-	for _, position := range group.Positions {
-		row := &d.rows[position]
+	planGrant := func(position int) {
 		if next, isDue := d.selectGrant(position); isDue {
+			row := &d.rows[position]
 			d.counter.editRow(position, row, func() { row.SetGrant(next, lease.Version{}, now) })
 			addGrant(row.Site, next)
+		}
+	}
+	for _, position := range d.short { // They take what the confirmed lowerings have freed.
+		planGrant(position)
+	}
+	for _, position := range group.Positions {
+		if d.sites[position].isShort == [2]bool{} {
+			planGrant(position)
 		}
 	}
 }
@@ -102,8 +113,11 @@ func (d *Divider) addSite(position int, demand *Demand) {
 	book, now, site, row := d.counter.book, d.counter.now, &d.sites[position], &d.rows[position]
 	*row = book.Rows[position]
 	*site = dividedSite{
-		Demand: demand, limits: book.ListLimits(position), rated: book.index.rows[position].ratedPower,
-		desired: Grant{Until: Never},
+		Demand:   demand,
+		position: position,
+		limits:   book.ListLimits(position),
+		rated:    book.index.rows[position].ratedPower,
+		desired:  Grant{Until: Never},
 	}
 	site.kept.Leased = row.Current.GetUsable(now).Min(Powers{site.rated, site.rated})
 	site.kept.Fallback = row.Current.Fallback.Min(site.kept.Leased)

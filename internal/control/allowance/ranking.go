@@ -98,8 +98,10 @@ func (d *Divider) grantTests() {
 				fits = fits && test.IsWithin(d.budgets[limit].left)
 			}
 			if fits {
-				site.increase, site.isShort[Charge] = test, !mayRun
-				d.addIncrease(site)
+				site.increase = test
+				if d.addIncrease(site); !mayRun {
+					d.markShort(site, Charge)
+				}
 			}
 		}
 	}
@@ -115,7 +117,9 @@ func (d *Divider) grantTier(tier Tier) {
 	}
 	for site := range d.listSites(d.movable[:]) {
 		for direction, missing := range site.Tiers[tier].Min(site.desired.Leased).Subtract(site.kept.Leased) {
-			site.isShort[direction] = site.isShort[direction] || missing*shortSiteDivisor > site.rated
+			if missing*shortSiteDivisor > site.rated {
+				d.markShort(site, direction)
+			}
 		}
 	}
 }
@@ -165,7 +169,7 @@ func (t *pendingTrade) getNeeded(tier Tier) Powers {
 }
 
 // grantTrades raises the sites of trades in the order in which dispatch uses their power. It begins with the power that
-// they already run, and with their proportional allowances. Trades that do not all fit share in proportion to their needs.
+// they already run, and with the allowances that they have. Trades that do not all fit share in proportion to their needs.
 func (d *Divider) grantTrades(trades []pendingTrade) {
 	if len(trades) > 1 {
 		d.setTradeIncreases(trades, TierSustained, getTierBound(TierUsable))
@@ -186,7 +190,7 @@ func (d *Divider) grantTrades(trades []pendingTrade) {
 	grantStep(TierSustained, func(site *dividedSite) Powers {
 		return site.Tiers[TierRunning].Min(site.Tiers[TierSustained])
 	})
-	grantStep(TierSustained, func(site *dividedSite) Powers { return site.proportional.Min(site.Tiers[TierSustained]) })
+	grantStep(TierSustained, func(site *dividedSite) Powers { return site.kept.Leased.Min(site.Tiers[TierSustained]) })
 	for tier := TierSustained; tier <= TierUsable; tier++ {
 		grantStep(tier, getTierBound(tier))
 		for index := range trades {
@@ -231,13 +235,21 @@ func (d *Divider) markShortTrade(trade *pendingTrade, tier Tier) {
 		divisor = shortSustainedDivisor
 	}
 	for direction, missing := range desired.Min(trade.getNeeded(tier)).Subtract(kept) {
-		if missing*divisor > trade.power[direction] {
+		if missing*divisor > max(trade.power[direction], 0) {
 			for site := range d.listSites(trade.Positions) {
-				site.isShort[direction] = site.isShort[direction] ||
-					site.desired.Leased[direction] > site.kept.Leased[direction]
+				if site.desired.Leased[direction] > site.kept.Leased[direction] {
+					d.markShort(site, direction)
+				}
 			}
 		}
 	}
+}
+
+func (d *Divider) markShort(site *dividedSite, direction int) {
+	if site.isShort == [2]bool{} {
+		d.short = append(d.short, site.position)
+	}
+	site.isShort[direction] = true
 }
 
 // listSites returns the sites at the positions of lists.

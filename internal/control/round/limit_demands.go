@@ -88,7 +88,9 @@ func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *
 	}
 	tiers[allowance.TierAvailable] = getMagnitudes(site.Available)
 	tiers[allowance.TierSustained] = getMagnitudes(site.Available.ClampRange(site.Sustained))
-	tiers[allowance.TierRunning] = convertPower(site.Available.Clamp(l.State.Sites[index].GetSetpoint(now)))
+	// A setpoint that dispatch has yet to lower to the allowance would take that back.
+	running := view.RestrictToAllowance(index, site.Available).Clamp(l.State.Sites[index].GetSetpoint(now))
+	tiers[allowance.TierRunning] = convertPower(running)
 }
 
 // updateChargeBound returns the most charge allowance that a site can use, if its statuses have shown that to be less than
