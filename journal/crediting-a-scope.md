@@ -31,6 +31,9 @@ Lines that a release has stored have no bound, and keep their amounts.
   may count on an earlier outer trade to fill or empty a scope. It now applies only to a site that must prepare for a later claim.
 - A silent site's range is its stated power, so it looks unable. An [earlier attempt](bugs/settlement/failed-region-is-settled-as-delivering.md)
   failed on that. Such a site now counts with its last reported range while its lease lasts, but not for an order that it may never have received.
+- In the demo with 300 sites, a region that had sold 3.6 MW still rested under a fleet purchase, because the other sites kept their
+  demand limits. Trades outrank those (D1), so they are now exceeded first. That can raise clients' peaks where the fleet's net power
+  alone would not, so the warning of a schedule and the peak-safe offer count on no such carrying.
 
 ## What is left
 

@@ -61,7 +61,9 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 		return admission
 	}
 	if slices.ContainsFunc(f.cohorts, func(sum cohort) bool { return sum.Outlook != nil }) {
-		if failure := f.findFailure(request, peakSafe); failure != nil {
+		variant := peakSafe
+		variant.sparesDischarges = true
+		if failure := f.findFailure(request, variant); failure != nil {
 			warning := "delivery from " + failure.at.FormatRFC3339() + " on may raise the demand peaks of clients"
 			admission.Warnings = append(admission.Warnings, warning)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
@@ -205,6 +206,10 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 		steps = solved.plan.TraceBattery(cohortIndex, false, steps)
 		for index, slots := range periods {
 			for side := range sums[index] {
+				if solved.keepsPeaks && direction(side) == charge &&
+					isUnderInnerDischarge(solved.slots[slots.first:slots.end], scope, site.Region) {
+					continue // Dispatch exceeds the other sites' demand limits before it cancels that discharge.
+				}
 				sums[index][side].addCohort(
 					site,
 					direction(side),
@@ -227,6 +232,14 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 		}
 	}
 	return offers
+}
+
+// isUnderInnerDischarge reports whether, in one of slots, the sites of siteScope discharge for a target inside scope.
+func isUnderInnerDischarge(slots []slot, scope, siteScope int) bool {
+	return slices.ContainsFunc(slots, func(current slot) bool {
+		target := dispatch.FindSteeringTarget(current.targets, siteScope)
+		return target != nil && target.Power > 0 && target.Region != scope && scopetree.Contains(scope, target.Region)
+	})
 }
 
 func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {

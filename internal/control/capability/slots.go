@@ -205,6 +205,13 @@ func (s *slot) setTargets(targets []dispatch.Target) {
 	}
 }
 
+// hasInnerDischarge reports whether a target inside scope discharges.
+func (s *slot) hasInnerDischarge(scope int) bool {
+	return slices.ContainsFunc(s.targets, func(target dispatch.Target) bool {
+		return target.Region != scope && target.Power > 0 && scopetree.Contains(scope, target.Region)
+	})
+}
+
 // hasOnlyCalls reports whether the slot has a call, and no other claim on a discharge.
 func (s *slot) hasOnlyCalls() bool {
 	return s.hasCall && !slices.ContainsFunc(s.claims, func(claim position.Claim) bool {

@@ -258,15 +258,14 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
-		s.useChildren(getRange, selectHeadrooms)
+		s.useChildren(getRange, selectHeadrooms, true)
 	}
 	ranges, hasOffers := tiers, s.canUseOffers()
 	if hasOffers {
 		ranges = offerTiers
 	}
-	if hasOffers && len(s.children) > 0 { // The cost of a member's plan is no reason for an inner target to carry.
-		s.useTier((*Site).getSpare, headrooms, selectHeadrooms)
-		s.useTier((*Site).getSustained, headrooms, selectHeadrooms)
+	if hasOffers && len(s.children) > 0 {
+		s.overridePlans(headrooms, selectHeadrooms)
 	}
 	for _, getRange := range ranges {
 		useTier(getRange, selectHeadrooms)

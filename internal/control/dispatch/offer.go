@@ -43,6 +43,15 @@ func (s *Site) getSustainedWithPeaks() lease.PowerRange {
 	return limits
 }
 
+// getSustainedWithoutLimit returns the Sustained range without the demand limit, if nothing else bounds its charge.
+func (s *Site) getSustainedWithoutLimit() lease.PowerRange {
+	limits := s.getSustained()
+	if limits.Min == s.Available.Min {
+		limits.Min = s.getPhysical().Min
+	}
+	return limits
+}
+
 func (s *Site) getSpare() lease.PowerRange {
 	limits := s.getSustained()
 	if s.Offer != nil {

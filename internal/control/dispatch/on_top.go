@@ -160,8 +160,8 @@ func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 }
 
 // useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
-// from its target by more than that.
-func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+// from its target by more than that. Without includesOpposed, it leaves out those whose targets oppose the shortfall.
+func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, includesOpposed bool) {
 	for _, child := range s.children {
 		onTop := s.getOnTop()
 		if units.LimitAmount(s.shortfall, onTop) == 0 {
@@ -170,13 +170,13 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 		allowed := child.limitCarried(onTop)
 		allowed -= units.LimitAmount(-child.shortfall, allowed)
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
-		if amount == 0 {
+		if amount == 0 || !includesOpposed && child.opposes(amount) {
 			continue
 		}
 		s.moveShortfall(child, amount, func() {
 			child.returnChildren(selectHeadrooms) // They may be carrying an opposite claim of child.
 			child.useTier(getRange, make([]units.Watts, len(child.members)), selectHeadrooms)
-			child.useChildren(getRange, selectHeadrooms)
+			child.useChildren(getRange, selectHeadrooms, includesOpposed)
 		})
 	}
 }
@@ -204,5 +204,31 @@ func (s *scope) prepareChildren(selectHeadrooms selectFunc) {
 			limit = limits.Max
 		}
 		return lease.PowerRange{Min: limit, Max: limit}
-	}, selectHeadrooms)
+	}, selectHeadrooms, true)
+}
+
+// opposes reports whether the scope's target has the other sign than power.
+func (s *scope) opposes(power units.Watts) bool {
+	return units.LimitAmount(-s.target.Power, power) != 0
+}
+
+// hasOpposedChild reports whether an inner target, at any depth, opposes power.
+func (s *scope) hasOpposedChild(power units.Watts) bool {
+	return slices.ContainsFunc(s.children, func(child *scope) bool {
+		return child.opposes(power) || child.hasOpposedChild(power)
+	})
+}
+
+// overridePlans precedes the tiers of a scope with offers and children. The cost of a member's plan is no reason for an
+// inner target to carry, and no demand limit is one for it to run against its own trades (D1). It overwrites headrooms.
+func (s *scope) overridePlans(headrooms []units.Watts, selectHeadrooms selectFunc) {
+	s.useTier((*Site).getSpare, headrooms, selectHeadrooms)
+	s.useTier((*Site).getSustained, headrooms, selectHeadrooms)
+	if s.shortfall >= 0 || !s.hasOpposedChild(s.shortfall) {
+		return
+	}
+	s.useChildren((*Site).getSustained, selectHeadrooms, false)
+	s.useTier((*Site).getSustainedWithPeaks, headrooms, selectHeadrooms)
+	s.useTier((*Site).getSustainedWithoutLimit, headrooms, selectLargest)
+	s.useChildren((*Site).getSustainedWithoutLimit, selectLargest, false)
 }

@@ -114,3 +114,22 @@ func TestSilentRegionThatCarriesASaleKeepsItsChargeOrder(t *testing.T) {
 	}, setpoints, Options{IsExact: true})
 	require.Equal(t, []units.Watts{400, 300}, setpoints)
 }
+
+// Region 1 can charge 100 under its demand limit, and region 2 can charge 200 beyond its target.
+func TestRegionKeepsItsSaleWhileOtherSitesCanExceedTheirDemandLimits(t *testing.T) {
+	newSite := func(region int, minPower units.Watts) Site {
+		limits := lease.PowerRange{Min: minPower, Max: 1000}
+		return Site{Region: region, Available: limits, Sustained: limits, Offer: &Offer{PeakHeadroom: 500}}
+	}
+	sites := []Site{newSite(0, 0), newSite(1, -100), newSite(2, -250)}
+	for onTop, expected := range map[units.Watts][]units.Watts{
+		-250: {300, -100, -200}, -700: {300, -500, -250}, -1400: {200, -600, -750},
+	} {
+		setpoints := make([]units.Watts, len(sites))
+		Split(sites, []Target{
+			{Region: 0, Power: 300}, {Region: 2, Power: -50},
+			{Region: FleetRegion, Power: 250 + onTop, OnTop: onTop, AddsToRegions: true},
+		}, setpoints)
+		require.Equal(t, expected, setpoints, "OnTop %d", onTop)
+	}
+}

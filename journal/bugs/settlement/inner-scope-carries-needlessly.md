@@ -13,3 +13,6 @@
 - **Cost:** The other sites depart further from their plans. If they regain power under a constant target, the inner
   scope returns only with the division of each minute.
   A reservation with an opposed sale takes up to two more solutions.
+- **Second cause:** Under a purchase, a region cancelled its sale so that other sites kept their demand limits. Those now yield
+  first, which can raise clients' peaks. See `TestRegionKeepsItsSaleWhileOtherSitesCanExceedTheirDemandLimits` and
+  `TestPeakSafePurchaseCancelsNoRegionalSale`.
