@@ -1,0 +1,104 @@
+package openadr_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+)
+
+func startLimitedFixture(t *testing.T) *fixture {
+	f := startFixtureWithLimits(t, "north")
+	f.setValue("a", exportLimit, 0, "PT1H", 40, 1)
+	require.Equal(t, []string{"openadr-discharge 40"}, f.listLimitsAfter(time.Minute))
+	return f
+}
+
+func TestKnownIssueInvalidEventOfAnotherActionKeepsNoDeletedLimit(t *testing.T) {
+	for _, period := range []string{`{"start":"2027-07-15T12:00:00","duration":"PT1H"}`, `{"start":7}`} {
+		f := startLimitedFixture(t)
+		f.SetEvent("b", `"intervalPeriod":`+period+`,"intervals":[{"payloads":[{"type":"PRICE","values":[1]}]}]`)
+		f.deleteEvent("a")
+		limits := f.listLimitsAfter(time.Minute)
+		expectedfailure.Run(t, "Should be empty", func(t require.TestingT) {
+			require.Empty(t, limits, period)
+		})
+	}
+}
+
+func TestKnownIssueModificationWithoutAValidPayloadTypeLiftsNoLimit(t *testing.T) {
+	const descriptors = `"payloadDescriptors":[{"payloadType":"` + exportLimit + `"}]`
+	for _, content := range []string{
+		`"intervals":[{"payloads":[{"values":[40]}]}]`,
+		`"intervals":[{"payloads":[{"type":"export_capacity_limit","values":[40]}]}]`,
+		descriptors + `,"intervals":[{"payloads":[{"values":[40]}]}]`,
+		descriptors + `,"intervals":[{"id":0}]`,
+		descriptors,
+	} {
+		f := startLimitedFixture(t)
+		start := apitest.StartTime.Format(time.RFC3339)
+		f.SetEvent("a", fmt.Sprintf(`"intervalPeriod":{"start":%q,"duration":"PT1H"},%s`, start, content))
+		limits := f.listLimitsAfter(time.Minute)
+		expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
+			require.Equal(t, []string{"openadr-discharge 40"}, limits, content)
+			require.NotEmpty(t, f.pollAfter(time.Minute).Events[0].Problem, content)
+		})
+		f.deleteEvent("a")
+		require.Empty(t, f.listLimitsAfter(time.Minute))
+	}
+}
+
+func TestKnownIssueSettingsEndARunningLimitOnlyWithThatIntent(t *testing.T) {
+	for name, edit := range map[string]func(*client.OpenADRMapping){
+		"action": func(m *client.OpenADRMapping) { m.Action, m.Scope = client.OpenADRIgnore, "" },
+		"scope":  func(m *client.OpenADRMapping) { m.Scope = "site:a" },
+		"type":   func(m *client.OpenADRMapping) { m.PayloadType = "OTHER" },
+	} {
+		f := startLimitedFixture(t)
+		mapping := &f.Settings.Mappings[slices.IndexFunc(f.Settings.Mappings, func(m client.OpenADRMapping) bool {
+			return m.PayloadType == exportLimit
+		})]
+		mapping.Scope = "fleet"
+		f.saveSettings()
+		f.pollAfter(time.Minute)
+		edit(mapping)
+		_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
+		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
+			require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
+		})
+	}
+}
+
+func TestKnownIssueSlowReportDoesNotWaitForTheNextPollInterval(t *testing.T) {
+	f := startFixture(t)
+	f.Settings.PollSeconds = 3600
+	f.saveSettings()
+	f.SetCall("a", startNow, "PT1M", 5)
+	f.pollAfter(0)
+	release := make(chan struct{})
+	f.UpdateState(func(state *openadrtest.State) {
+		state.DelayRequest = func(request *http.Request) {
+			if strings.HasPrefix(request.URL.Path, "/reports") {
+				<-release
+			}
+		}
+	})
+	f.pollAfter(time.Hour)
+	close(release)
+	for attempt := 0; attempt < 500 && len(f.ListReports()) == 0; attempt++ {
+		time.Sleep(10 * time.Millisecond)
+		f.pollAfter(time.Second)
+	}
+	expectedfailure.Run(t, "should have 1 item", func(t require.TestingT) {
+		require.Len(t, f.ListReports(), 1)
+	})
+}
