@@ -46,6 +46,7 @@ type OpenADRRequest struct {
 	OpenADRSettings
 	// ClientSecret has no schema constraint, because a violation would quote the value.
 	ClientSecret string `json:"client_secret"`
+	FreesSites   bool   `json:"free_sites,omitempty" doc:"Permits mappings that end a limit of the utility for a site."`
 }
 
 // OpenADREvent is an event that the center has saved.

@@ -20,22 +20,28 @@ func newOpenADRCommand() *cobra.Command {
 	getStatus := func(ctx context.Context, api *client.Client, _ []string) (client.OpenADRStatus, error) {
 		return api.GetOpenADRStatus(ctx)
 	}
+	var freesSites bool
+	addFreeSitesFlag(set, &freesSites)
+	setSettings := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return setOpenADR(ctx, api, arguments[0], freesSites)
+	}
 	return newGroup("openadr", "Take standby calls and prices from the utility's OpenADR server",
-		bindChange(set, setOpenADR), bindQuery(show, writeOpenADR, getStatus),
+		bindChange(set, setSettings), bindQuery(show, writeOpenADR, getStatus),
 		bindChange(disable, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 			return api.DisableOpenADR(ctx)
 		}))
 }
 
-func setOpenADR(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-	content, err := os.ReadFile(arguments[0])
+func setOpenADR(ctx context.Context, api *client.Client, path string, freesSites bool) (client.Change, error) {
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return client.Change{}, err
 	}
 	var request client.OpenADRRequest
 	if err := json.Unmarshal(content, &request, json.RejectUnknownMembers(true)); err != nil {
-		return client.Change{}, fmt.Errorf("%s: %w", arguments[0], err)
+		return client.Change{}, fmt.Errorf("%s: %w", path, err)
 	}
+	request.FreesSites = request.FreesSites || freesSites
 	return api.SetOpenADR(ctx, request)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
@@ -98,8 +99,8 @@ func convertMapping(mapping openadrstate.Mapping) client.OpenADRMapping {
 }
 
 // checkMappingScopes refuses a limit's scope now, and not only when the first event arrives.
-func checkMappingScopes(view *round.View, settings *openadrstate.Settings) ([]string, error) {
-	for index, mapping := range settings.Mappings {
+func checkMappingScopes(view *round.View, change *fleet.Change) ([]string, error) {
+	for index, mapping := range change.SetOpenADR.Mappings {
 		if mapping.Scope == "" {
 			continue
 		}
@@ -116,7 +117,46 @@ func checkMappingScopes(view *round.View, settings *openadrstate.Settings) ([]st
 			)
 		}
 	}
-	return nil, nil
+	return nil, checkMappedLimits(view.State, change)
+}
+
+// checkMappedLimits refuses settings under which the next poll would free a site from a limit of the utility, unless
+// change states that intent (G2).
+func checkMappedLimits(state *fleet.State, change *fleet.Change) error {
+	if change.FreesSites || change.SetOpenADR.URL == "" || !state.RefusesFreeingSites() {
+		return nil
+	}
+	for _, limit := range state.Limits.Limits {
+		if limit.Actor != openadrstate.Actor {
+			continue
+		}
+		action := client.OpenADRChargeLimit
+		if limit.ListLimitedDirections()[allowance.Discharge] {
+			action = client.OpenADRDischargeLimit
+		}
+		var keptTypes []string
+		for _, mapping := range change.SetOpenADR.Mappings {
+			scope, _ := scopetree.Parse(mapping.Scope)
+			if mapping.Action == action && state.CoversScope(scope, limit.Scope) {
+				keptTypes = append(keptTypes, mapping.PayloadType)
+			}
+		}
+		if len(keptTypes) == 0 ||
+			slices.ContainsFunc(state.OpenADR.Settings.Mappings, func(m openadrstate.Mapping) bool {
+				return m.Action == action && !slices.Contains(keptTypes, m.PayloadType)
+			}) {
+			return newRefusal(
+				client.CodeConflict,
+				"limit %s is in force on %s, and the mappings of %s lack that scope "+
+					"or one of its payload types; %s",
+				limit.Name,
+				limit.Scope,
+				action,
+				fleet.FreeSitesHint,
+			)
+		}
+	}
+	return nil
 }
 
 func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenADRRequest]) (client.Change, error) {
@@ -141,12 +181,13 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeConflict, "%v", err)
 	}
-	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &openadrstate.Settings{
+	settings := &openadrstate.Settings{
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
 		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
 		Mappings:    presenter.ConvertAll(body.Mappings, parseMapping),
-	}})
+	}
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: settings, FreesSites: body.FreesSites})
 	for _, mapping := range body.Mappings {
 		if mapping.Action == client.OpenADRChargeLimit && mapping.PayloadType == "IMPORT_CAPACITY_LIMIT" {
 			change.Warnings = append(

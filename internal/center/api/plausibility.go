@@ -41,7 +41,7 @@ func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
 	case change.SetLimit != nil || change.RemoveLimit != "" || change.ReleaseAllowance != "":
 		return bindCheck(checkLimitChange, change)
 	case change.SetOpenADR != nil:
-		return bindCheck(checkMappingScopes, change.SetOpenADR)
+		return bindCheck(checkMappingScopes, change)
 	case change.AddSites != nil:
 		return bindCheck(checkNewSites, change.AddSites)
 	case change.SetGroups != nil:

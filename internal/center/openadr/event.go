@@ -67,6 +67,8 @@ type parsedEvent struct {
 	omissions []error
 	// failures holds, by action, the first error in its payloads.
 	failures map[string]error
+	// possibleLimits is the result of listPossibleLimits. It is also set for an invalid event.
+	possibleLimits []string
 }
 
 // segment is a time range with one scaled value. intervalID is that of its first interval.
@@ -133,15 +135,18 @@ func parseEvent(
 		Priority: math.MaxUint32, segments: map[string][]segment{}, valueEnds: map[string][]fleet.UnixMilli{},
 		failures: map[string]error{},
 	}
-	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
-		return parsedEvent{}, err
+	err := json.Unmarshal([]byte(saved.JSON), &parsed) // It also decodes the fields after one of a wrong type.
+	parsed.possibleLimits = parsed.listPossibleLimits(mappings)
+	if err != nil {
+		return parsedEvent{possibleLimits: parsed.possibleLimits}, err
 	}
 	parsed.inheritUnits(programUnits)
 	periods, err := parsed.parsePeriods(saved.ReceivedAt)
 	if err != nil {
-		return parsedEvent{}, err
+		return parsedEvent{possibleLimits: parsed.possibleLimits}, err
 	}
 	parsed.addIntervals(periods, mappings)
+	parsed.checkLimitPayloads(mappings)
 	for _, action := range slices.Sorted(maps.Keys(parsed.failures)) {
 		if !errors.Is(err, parsed.failures[action]) {
 			err = errors.Join(err, parsed.failures[action])
@@ -202,7 +207,7 @@ func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Ma
 		for _, current := range e.Intervals[index].Payloads {
 			mapping := findMapping(mappings, current.Type)
 			if mapping.Action == "" && whole.start < whole.end {
-				unmappedType = cmp.Or(unmappedType, current.Type)
+				unmappedType = cmp.Or(unmappedType, current.Type, "(none)")
 			}
 			if slices.Contains(refusedTypes, current.Type) {
 				continue

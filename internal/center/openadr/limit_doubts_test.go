@@ -13,7 +13,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func startLimitedFixture(t *testing.T) *fixture {
@@ -23,19 +22,17 @@ func startLimitedFixture(t *testing.T) *fixture {
 	return f
 }
 
-func TestKnownIssueInvalidEventOfAnotherActionKeepsNoDeletedLimit(t *testing.T) {
+func TestInvalidEventOfAnotherActionKeepsNoDeletedLimit(t *testing.T) {
 	for _, period := range []string{`{"start":"2027-07-15T12:00:00","duration":"PT1H"}`, `{"start":7}`} {
 		f := startLimitedFixture(t)
 		f.SetEvent("b", `"intervalPeriod":`+period+`,"intervals":[{"payloads":[{"type":"PRICE","values":[1]}]}]`)
 		f.deleteEvent("a")
 		limits := f.listLimitsAfter(time.Minute)
-		expectedfailure.Run(t, "Should be empty", func(t require.TestingT) {
-			require.Empty(t, limits, period)
-		})
+		require.Empty(t, limits, period)
 	}
 }
 
-func TestKnownIssueModificationWithoutAValidPayloadTypeLiftsNoLimit(t *testing.T) {
+func TestModificationWithoutAValidPayloadTypeLiftsNoLimit(t *testing.T) {
 	const descriptors = `"payloadDescriptors":[{"payloadType":"` + exportLimit + `"}]`
 	for _, content := range []string{
 		`"intervals":[{"payloads":[{"values":[40]}]}]`,
@@ -48,16 +45,14 @@ func TestKnownIssueModificationWithoutAValidPayloadTypeLiftsNoLimit(t *testing.T
 		start := apitest.StartTime.Format(time.RFC3339)
 		f.SetEvent("a", fmt.Sprintf(`"intervalPeriod":{"start":%q,"duration":"PT1H"},%s`, start, content))
 		limits := f.listLimitsAfter(time.Minute)
-		expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-			require.Equal(t, []string{"openadr-discharge 40"}, limits, content)
-			require.NotEmpty(t, f.pollAfter(time.Minute).Events[0].Problem, content)
-		})
+		require.Equal(t, []string{"openadr-discharge 40"}, limits, content)
+		require.NotEmpty(t, f.pollAfter(time.Minute).Events[0].Problem, content)
 		f.deleteEvent("a")
 		require.Empty(t, f.listLimitsAfter(time.Minute))
 	}
 }
 
-func TestKnownIssueSettingsEndARunningLimitOnlyWithThatIntent(t *testing.T) {
+func TestSettingsEndARunningLimitOnlyWithThatIntent(t *testing.T) {
 	for name, edit := range map[string]func(*client.OpenADRMapping){
 		"action": func(m *client.OpenADRMapping) { m.Action, m.Scope = client.OpenADRIgnore, "" },
 		"scope":  func(m *client.OpenADRMapping) { m.Scope = "site:a" },
@@ -72,13 +67,13 @@ func TestKnownIssueSettingsEndARunningLimitOnlyWithThatIntent(t *testing.T) {
 		f.pollAfter(time.Minute)
 		edit(mapping)
 		_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
-		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-			require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
-		})
+		require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
+		f.Settings.FreesSites = true
+		f.saveSettings()
 	}
 }
 
-func TestKnownIssueSlowReportDoesNotWaitForTheNextPollInterval(t *testing.T) {
+func TestSlowReportDoesNotWaitForTheNextPollInterval(t *testing.T) {
 	f := startFixture(t)
 	f.Settings.PollSeconds = 3600
 	f.saveSettings()
@@ -98,7 +93,5 @@ func TestKnownIssueSlowReportDoesNotWaitForTheNextPollInterval(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 		f.pollAfter(time.Second)
 	}
-	expectedfailure.Run(t, "should have 1 item", func(t require.TestingT) {
-		require.Len(t, f.ListReports(), 1)
-	})
+	require.Len(t, f.ListReports(), 1)
 }

@@ -47,20 +47,6 @@ func findOwnLimit(state *fleet.State, direction int) (name string, _ *allowance.
 	return name, nil
 }
 
-// findDoubtEnd returns the time until which events may lack a value of action that the utility has set.
-func findDoubtEnd(events []*savedEvent, action string, isListed bool) (end fleet.UnixMilli) {
-	if !isListed {
-		return endOfTime
-	}
-	for _, event := range events {
-		// Without failures, the error concerns the whole event.
-		if !event.IsDeleted && event.parseErr != nil && (len(event.failures) == 0 || event.failures[action] != nil) {
-			end = max(end, cmp.Or(event.end, endOfTime))
-		}
-	}
-	return end
-}
-
 // keepSavedSteps returns spans with the steps of saved up to end. The lower value prevails.
 func keepSavedSteps(spans []span, saved *allowance.Limit, direction int, end fleet.UnixMilli) []span {
 	var claims []claim
@@ -137,7 +123,7 @@ func (c *Client) saveLimit(
 	change := fleet.Change{
 		Key:      fmt.Sprintf("openadr-limit-%d-%d-%d", direction, state.Progress.Revision, int64(state.now)),
 		SetLimit: state.deriveLimit(events, direction, isListed),
-		// An operator may have given the mapping another scope.
+		// The API has checked the intent of an operator who gave the mapping another scope.
 		FreesSites: true,
 	}
 	switch {

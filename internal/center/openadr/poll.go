@@ -34,7 +34,8 @@ func (c *Client) PollServer(ctx context.Context) error {
 	}
 	if c.connection == nil || !reflect.DeepEqual(c.connection.settings, state.Settings) {
 		c.connection = newConnection(state.Settings, c.loadKey)
-	} else if (state.now - c.polledAt).GetOffset().Abs() < time.Duration(state.Settings.PollSeconds)*time.Second {
+	} else if (state.now-c.polledAt).GetOffset().Abs() < time.Duration(state.Settings.PollSeconds)*time.Second &&
+		!c.connection.hasLateReportAnswer() {
 		return nil
 	}
 	c.polledAt, c.connection.isRecovered = state.now, state.recoveryEpoch != 0

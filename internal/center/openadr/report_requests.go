@@ -24,6 +24,8 @@ type reportDelivery struct {
 	isPosted  bool
 	startedAt time.Time
 	result    chan error
+	// isAwaited is set from the end of a poll's wait for result until the next poll.
+	isAwaited bool
 }
 
 // resumeReports starts a poll's time for reports, and forgets those of events that are no longer saved.
@@ -31,10 +33,22 @@ func (c *connection) resumeReports(events []openadrstate.Event) {
 	c.reportDeadline = time.Now().Add(reportWaitTimeout)
 	maps.DeleteFunc(c.reportFailures, func(id string, _ error) bool { return findLatestVersion(events, id) < 0 })
 	maps.DeleteFunc(c.reportDeliveries, func(id string, delivery *reportDelivery) bool {
+		delivery.isAwaited = false
 		// Another leader may have sent the report since an old lookup.
 		isOutdated := !delivery.isPosted && time.Since(delivery.startedAt) > reportRetryDelay/2
 		return isOutdated || findLatestVersion(events, id) < 0
 	})
+}
+
+// hasLateReportAnswer reports whether a request that outlasted the previous poll has ended. The next poll is then due,
+// because a lookup may be outdated before the end of the poll interval.
+func (c *connection) hasLateReportAnswer() bool {
+	for _, delivery := range c.reportDeliveries {
+		if delivery.isAwaited && len(delivery.result) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // getReportDelivery returns the pending delivery of outgoing, or else starts its lookup.
@@ -65,6 +79,7 @@ func (c *connection) waitForReport(delivery *reportDelivery) (err error) {
 	case err = <-delivery.result:
 	case <-time.After(time.Until(c.reportDeadline)):
 		if len(delivery.result) == 0 {
+			delivery.isAwaited = true
 			return errReportPending
 		}
 		err = <-delivery.result

@@ -23,7 +23,7 @@ type Change struct {
 	// Fingerprint, unless it is zero, identifies a change that holds values that can differ between its attempts.
 	// It needs cluster version 4.
 	Fingerprint uint64 `json:",omitempty"`
-	// FreesSites permits SetGroups, EditSite or SetLimit to end a stop or a limit for a site. It needs
+	// FreesSites permits SetGroups, EditSite, SetLimit or SetOpenADR to end a stop or a limit for a site. It needs
 	// State.RefusesFreeingSites.
 	FreesSites bool `json:",omitempty"`
 

@@ -10,8 +10,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// freeSitesHint ends the refusal of a change that lacks Change.FreesSites.
-const freeSitesHint = "if that is intended, send a new request with free_sites (--free-sites)"
+// FreeSitesHint ends the refusal of a change that lacks Change.FreesSites.
+const FreeSitesHint = "if that is intended, send a new request with free_sites (--free-sites)"
 
 // RefusesFreeingSites reports whether a change that takes a site out of a stop or a limit needs Change.FreesSites.
 func (s *State) RefusesFreeingSites() bool { return s.HasCurrentVersion() }
@@ -33,31 +33,37 @@ func (s *State) checkFreedSites(change *Change, sites []units.SiteIndex, paths [
 		for _, scope := range scopetree.ListEnclosing(s.getNextPath(sites[position])) {
 			if name, exists := restrictions[scope]; exists && !scope.ContainsPath(paths[position]) {
 				return newRefusal(RefusedConflict, "the move to %s frees site %q from %s (%s); %s",
-					paths[position], s.Sites[sites[position]].ID, name, scope, freeSitesHint)
+					paths[position], s.Sites[sites[position]].ID, name, scope, FreeSitesHint)
 			}
 		}
 	}
 	return nil
 }
 
+// CoversScope reports whether outer has every site of inner, also after the pending moves.
+func (s *State) CoversScope(outer, inner scopetree.Scope) bool {
+	path := inner.Path
+	if site, exists := s.FindSite(inner.SiteID); exists {
+		path = s.getNextPath(site)
+	}
+	return outer == inner || outer.ContainsPath(path)
+}
+
 // checkLimitReplacement refuses a change.SetLimit that lacks a part of the scope of saved, or one of its directions,
 // unless change states that intent.
 func (s *State) checkLimitReplacement(change *Change, saved *allowance.Limit) *Refusal {
-	next, savedPath := change.SetLimit, saved.Scope.Path
+	next := change.SetLimit
 	if change.FreesSites || !s.RefusesFreeingSites() {
 		return nil
 	}
-	if site, exists := s.FindSite(saved.Scope.SiteID); exists {
-		savedPath = s.getNextPath(site)
-	}
-	if next.Scope != saved.Scope && !next.Scope.ContainsPath(savedPath) {
+	if !s.CoversScope(next.Scope, saved.Scope) {
 		return newRefusal(RefusedConflict, "limit %s is in force on %s, and the scope %s frees sites from it; "+
-			"use another name or, %s", saved.Name, saved.Scope, next.Scope, freeSitesHint)
+			"use another name or, %s", saved.Name, saved.Scope, next.Scope, FreeSitesHint)
 	}
 	for direction, isLimited := range saved.ListLimitedDirections() {
 		if isLimited && !next.ListLimitedDirections()[direction] {
 			return newRefusal(RefusedConflict, "limit %s bounds the %s of %s, and the request omits that direction; %s",
-				saved.Name, allowance.DirectionNames[direction], saved.Scope, freeSitesHint)
+				saved.Name, allowance.DirectionNames[direction], saved.Scope, FreeSitesHint)
 		}
 	}
 	return nil
