@@ -18,7 +18,9 @@ import (
 func (s *State) StartEpoch(epoch uint64) {
 	s.advanceClusterVersion(&Command{ClusterVersion: SupportedVersion})
 	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
-	s.LostPeriods = append(s.LostPeriods, RunPeriod{Start: s.Calendar.Time})
+	if s.Calendar.Time != 0 { // Cluster version 2 saves no time.
+		s.LostPeriods = append(s.LostPeriods, RunPeriod{Start: s.Calendar.Time})
+	}
 	s.Ledger.StartEpoch(s.Version)
 	s.Limits.StartEpoch(s.Version)
 	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.

@@ -105,3 +105,19 @@ func TestSiteWithoutALeaseInTheBackupIsAwaited(t *testing.T) {
 	f.inputs.Trades = append(f.inputs.Trades, Trade{Kind: KindOrder, ID: 2, Scope: fleetScope, Spans: []Span{later}})
 	require.Equal(t, client.SettlementComplete, f.listRows()["order-2"].Status)
 }
+
+// The first order starts at the backup. The second ends then, in the same interval.
+func TestTradeBeforeTheBackupAwaitsNoSiteWithoutALease(t *testing.T) {
+	f, backupAt := newFixture(t), tradeStart.Add(time.Minute)
+	f.restoreSites([]string{"a", "b"}, nil)
+	f.editValue = func(site units.SiteIndex, _ fleet.UnixMilli, value *telemetry.MeterValue) {
+		value.IsKnown, value.IsFinal = site == 0, site == 0
+	}
+	f.inputs.lostPeriods[0].Start, f.inputs.Trades[0].Spans[0].Start = backupAt, backupAt
+	earlier := Span{Period: Period{tradeStart, backupAt}, Power: 1}
+	f.inputs.Trades = append(f.inputs.Trades, Trade{Kind: KindOrder, ID: 2, Scope: fleetScope, Spans: []Span{earlier}})
+	f.recordIntervals()
+	rows := f.listRows()
+	require.Equal(t, client.SettlementIncomplete, rows["order-1"].Status)
+	require.Equal(t, client.SettlementComplete, rows["order-2"].Status)
+}

@@ -216,6 +216,9 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 	meter := siteMeter{meterRequest: request, measurements: r.clearMeasurements(len(ranges))}
 	for index, ends := range request.periods {
 		if period := (Period{fleet.UnixMilli(times[ends[0]]), fleet.UnixMilli(times[ends[1]])}); !period.isEmpty() {
+			if site.mayHaveLostLease && !site.IsInactive && !period.overlapsAny(inputs.lostPeriods) {
+				continue // It had no lease then.
+			}
 			start, end := values[ends[0]], values[ends[1]]
 			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
 			meter.measurements[index].isExpired = start.IsExpired || end.IsExpired
