@@ -190,6 +190,7 @@ func (s *State) getNextPath(site units.SiteIndex) string { return s.GetScopePath
 
 // startGroupMove sets the NextGroup of a site to a checked path of its region.
 func (t *transaction) startGroupMove(site units.SiteIndex, path string) {
+	t.Sites[site].IsArrivalReleased = false
 	t.Sites[site].NextGroup = scopetree.GetGroupNumber(t.createGroup(path))
 }
 

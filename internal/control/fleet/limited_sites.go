@@ -19,7 +19,8 @@ func (s *State) rebuildLimitIndex(now UnixMilli) (changed []units.SiteIndex) {
 			IsDisconnected:  s.Sites[site].IsDisconnected,
 			FormerPaths:     s.Sites[site].FormerPaths,
 		}
-		if s.TracksPresence() && s.Sites[site].IsChangingGroup() && member.MayHoldEnvelope {
+		if s.TracksPresence() && s.Sites[site].IsChangingGroup() && member.MayHoldEnvelope &&
+			!s.Sites[site].IsArrivalReleased {
 			member.NextPath = s.getNextPath(site)
 		}
 		return member

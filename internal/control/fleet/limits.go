@@ -93,12 +93,13 @@ func (t *transaction) releaseAllowance(id string) *Refusal {
 	case !exists:
 		return newRefusal(RefusedNotFound, "site %q does not exist", id)
 	case row == nil && (!t.TracksPresence() ||
-		t.Ledger.Rows[site].State != escrow.Retired && len(t.Sites[site].FormerPaths) == 0):
+		t.Ledger.Rows[site].State != escrow.Retired && len(t.Sites[site].FormerPaths) == 0 && !t.Sites[site].IsChangingGroup()):
 		return newRefusal(RefusedNotFound, "site %q has no allowance", id)
 	case t.Ledger.Rows[site].State == escrow.Leased:
 		return newRefusal(RefusedConflict, "site %q has a lease; release its allowance once that has expired", id)
 	}
 	releaseRow(row)
+	t.Sites[site].IsArrivalReleased = t.TracksPresence() && t.Sites[site].IsChangingGroup()
 	t.Sites[site].FormerPaths, t.Sites[site].IsDisconnected = nil, t.Ledger.Rows[site].State == escrow.Retired
 	t.changesLimitedSites = true
 	t.issueAllowance(site)

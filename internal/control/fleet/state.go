@@ -40,6 +40,9 @@ type Site struct {
 	// IsNew marks a site that was added after the newest recovery was finished, and so was no member of the lost
 	// cluster. It needs TracksPresence.
 	IsNew bool
+	// IsArrivalReleased marks a site with a pending move that an operator has released since its last renewal. It needs
+	// TracksPresence.
+	IsArrivalReleased bool
 	// RetiredAt is zero unless the site was retired while DatesRetirements held.
 	RetiredAt UnixMilli
 	Weight    float64

@@ -197,6 +197,27 @@ func TestLimitCountsAnArrivingSite(t *testing.T) {
 	}
 }
 
+func TestReleasedArrivingSiteCountsAgainOnlyWithALease(t *testing.T) {
+	f := newGroupedFleet(t)
+	f.assertOutcome(newScopeLimit(groupB, testRatedPower/2), "")
+	f.startOfflineCall(0)
+	f.setCut(1, true)
+	f.advanceTime(time.Minute)
+	f.assertOutcome(newMoveToGroupB(), "")
+	require.True(t, f.State.Sites[0].IsChangingGroup())
+	require.Equal(t, ProgressPending, f.getLimitStatus().Progress)
+	f.assertOutcome(fleet.Change{ReleaseAllowance: "site-0"}, "")
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+
+	anchor := f.State.Sites[0].Anchor
+	anchor.Sequence++
+	renewal := &fleet.Command{Kind: fleet.KindLease, Time: f.State.Calendar.Time}
+	renewal.Renewals.Add(0, anchor)
+	f.commitCommand(renewal)
+	require.Equal(t, ProgressPending, f.getLimitStatus().Progress)
+}
+
 func TestLostSiteKeepsEveryStopAndLimitPendingUntilItIsReleased(t *testing.T) {
 	f := newTestFleet(t)
 	f.restoreBackup(f.State.Clone(), fleet.UsedIdentifiers{SiteCount: len(f.sites) + 1})
