@@ -1,0 +1,74 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// runWhileCharging runs script for three sites that charge at 1 MW each for an order.
+func runWhileCharging(t *testing.T, script func(*deliveryRun)) {
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * units.Megawatt, Duration: time.Minute}})
+		s.runFor(5 * time.Second)
+		script(&deliveryRun{simulation: s})
+	})
+	require.NoError(t, err)
+}
+
+// Two silent sites charge, and the call lacks that energy. One returns, and the other is frozen, so the fleet then gives
+// the call several times as much. A second call causes a checkpoint in between.
+func TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint(t *testing.T) {
+	const calledPower = 401 * units.Kilowatt
+	var power units.Watts
+	runWhileCharging(t, func(r *deliveryRun) {
+		r.affected = r.sites[1:2]
+		r.cutAffectedSites(6*time.Second, 6*time.Second)
+		frozen := r.sites[0].controller
+		frozen.isPaused = true
+		r.runFor(3 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 400 * units.Kilowatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Kilowatt, Duration: 50 * time.Second}})
+		r.runFor(2 * time.Second)
+		r.stopVoters([]*voter{r.findLeader().voter}, false)
+		require.Greater(t, r.meterFor(5*time.Second), calledPower.For(15*time.Second), "energy of the excess")
+		frozen.resumeEvents()
+		r.runFor(10 * time.Second)
+		power = r.meterFor(10 * time.Second).Over(10 * time.Second)
+	})
+	expectedfailure.Run(t, "power after the excess", func(t require.TestingT) {
+		require.InEpsilon(t, float64(calledPower), float64(power), 0.01, "power after the excess")
+	})
+}
+
+// Two silent sites charge, so the fleet imports at the start of a call. When they return, the samples still show that
+// import for about a second, and the registers refute it. Only the part above 0 W has reached the call.
+func TestKnownIssueCallGetsNoCreditForARefutedImport(t *testing.T) {
+	call := &fleet.CallRequest{Power: 400 * units.Kilowatt, Duration: time.Minute}
+	var dischargeSum units.Watts
+	runWhileCharging(t, func(r *deliveryRun) {
+		r.affected = r.sites[:2]
+		r.cutAffectedSites(6*time.Second, 6*time.Second)
+		r.runFor(3 * time.Second)
+		r.submitChange(fleet.Change{PlaceCall: call})
+		for range (call.Duration + 10*time.Second) / trackingInterval {
+			var power units.Watts
+			for _, h := range r.sites {
+				power += h.battery.ComputeState().Power
+			}
+			dischargeSum += max(power, 0)
+			r.runFor(trackingInterval)
+		}
+	})
+	expectedfailure.Run(t, "energy of the call", func(t require.TestingT) {
+		require.GreaterOrEqual(t, dischargeSum.For(trackingInterval), call.Power.For(call.Duration), "energy of the call")
+	})
+}
