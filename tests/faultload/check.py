@@ -21,13 +21,14 @@ def get_index(response: Any) -> Any:
     return response["version"]["index"]
 
 
-def has_version_6(probe: Any) -> bool:
-    return "the commitment has changed" in probe["response"].get("reason", "")
+def has_version_7(probe: Any) -> bool:
+    return "the request omits that direction" in probe["response"].get("reason", "")
 
 
-def is_unknown_to_node(response: Any) -> bool:
-    """Returns whether response refuses an operation or a field that its node lacks."""
-    return response.get("reason", "").startswith("no operation ") or ": unexpected property" in response.get("reason", "")
+def needs_upgrade(response: Any) -> bool:
+    """Returns whether response refuses an operation or a field that its node or the cluster version lacks."""
+    reason = response.get("reason", "")
+    return reason.startswith("no operation ") or ": unexpected property" in reason or "until every voter" in reason
 
 
 def compute_charge(battery_record: Any, instant: float) -> Any:
@@ -70,12 +71,6 @@ class Checker:
     def list_events(self, site: str, kind: str) -> Any:
         return [record for record in self.history[site] if kind in record]
 
-    def is_unknown_to_old_node(self, request: Any) -> bool:
-        """CHANGELOG.md states that such a refusal covers only its own attempt, although a6bdb883 marks it as final."""
-        return is_unknown_to_node(request["response"]) and any(
-            fault["name"] == "upgrade_node" and fault["host"] == request["node"] and request["sent_at"] < fault["end"]
-            for fault in self.list_records("fault"))
-
     def check_changes(self) -> None:
         self.attempts, self.saved = collections.defaultdict(list), {}
         for record in self.records:
@@ -92,7 +87,7 @@ class Checker:
                     fields = ("version", "order_id", "call_id", "schedule_id", "raise_id", "refused_sites")
                     self.require("API3 one result for each key",
                                  not is_saved or all(response.get(f) == result.get(f) for f in fields), key, response, result)
-                elif response.get("final") and not self.is_unknown_to_old_node(attempt):
+                elif response.get("final"):
                     self.require("API7 refusal is never saved", not is_saved, key, response)
             if all(attempt["response"].get("outcome") == "refused" for attempt in attempts):
                 self.require("API7 refusal is never saved", not is_saved, key, attempts[0]["response"])
@@ -356,9 +351,8 @@ class Checker:
 
     def check_service(self) -> None:
         """A site that is shown as out_of_service rests until the first request that returns it to service is sent."""
-        upgrade_time = self.get_upgrade_time()
         for read, site in self.site_reads:
-            if site["service"] != "out_of_service" or read["sent_at"] < upgrade_time:
+            if site["service"] != "out_of_service":
                 continue
             returned_at = min((change["sent_at"] for change in self.changes if change["index"] > get_index(site) and
                                change["path"] == f"/v1/sites/{site['id']}/service" and change["body"]["in_service"]), default=1e12)
@@ -370,9 +364,11 @@ class Checker:
         probes = self.list_records("version_probe")
         for probe in probes:
             if not probe["is_upgraded"]:
-                self.require("R4 no version 6 beside an old voter", probe["http_status"] != 200 and not has_version_6(probe), probe)
+                self.require("R4 no version 7 beside an old voter", probe["http_status"] == 200, probe)
         if self.start.get("upgrades"):
-            self.require("R4 the cluster reaches version 6", has_version_6(probes[-1]), probes[-1])
+            self.require("R4 the cluster reaches version 7", has_version_7(probes[-1]), probes[-1])
+            for request in (record for record in self.records if "method" in record):
+                self.require("R4 an upgrade refuses no earlier request", not needs_upgrade(request["response"]), request)
 
     def check_processes(self) -> None:
         failures = self.list_records("failure")

@@ -14,7 +14,6 @@ from trade_check import STEP, TradeChecker
 NEVER, SETTLING_SECONDS = 1e12, 3
 # G3 exempts 0.5% of the rated power, which replaces self-discharge, from stops and limits.
 UPKEEP_POWER_W = RATED_POWER_W * 0.005 + 1
-GATED_KINDS = ("stop", "move", "limit", "award", "schedule")
 
 
 class FeatureChecker(TradeChecker):
@@ -107,8 +106,7 @@ class FeatureChecker(TradeChecker):
                 self.require("G3 a stop reaches the sites in contact", request["sent_at"] < saved_at + 5 or
                              all(item["cause"] == "old_release" for item in running.values()), start, running)
         for read in (record for record in self.records if record["kind"] == "read_stop" and record["status"] in (200, 404)):
-            if not self.is_unknown_to_old_node(read):
-                self.require("G3 a stop lasts until it is resumed", read["status"] == 200, read)
+            self.require("G3 a stop lasts until it is resumed", read["status"] == 200, read)
 
     def compute_bound(self, limit: Any, field: str, instant: float) -> float:
         for step in limit.get("steps", []):
@@ -244,18 +242,11 @@ class FeatureChecker(TradeChecker):
         for probe in self.list_records("previous_authority"):
             self.require("R7 no node presents the previous authority", not probe["is_trusted"], probe)
 
-    def check_gates(self) -> None:
-        """The voters are upgraded first, in the order of their IDs."""
-        old_voter_probes = [probe["at"] for probe in self.list_records("version_probe") if not probe["is_upgraded"]]
-        for record in (record for record in self.records if record["kind"] in GATED_KINDS):
-            if record["answered_at"] < max(old_voter_probes, default=0):
-                self.require("R4 a new feature is refused beside an old voter", record["status"] != 200, record)
-
     def check_all(self) -> None:
         for check in (self.check_changes, self.check_reads, self.check_envelopes, self.check_reserve, self.check_cuts, self.check_leases,
                       self.check_telemetry, self.check_processes, self.check_upgrade, self.sample_power, self.build_memberships,
                       self.check_groups, self.check_stops, self.check_limits, self.check_offline_schedules, self.check_award,
-                      self.check_events, self.check_exports, self.check_authority, self.check_gates):
+                      self.check_events, self.check_exports, self.check_authority):
             check()
 
 

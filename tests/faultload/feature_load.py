@@ -12,7 +12,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from check import is_unknown_to_node
 from harness import API_PORT, Cluster, format_time, parse_time, read_clock, run_case, wait_until
 from load import Run
 from trade_load import ALL_FAULTS, REGIONS, TradeRun
@@ -35,7 +34,10 @@ class FeatureRun(TradeRun):
         self.upgraded_groups = REGIONS
 
     def move_sites(self, groups: dict[str, str]) -> None:
-        body = {"sites": [{"site_id": site, "group": group} for site, group in groups.items()], "free_sites": True}
+        body = {"sites": [{"site_id": site, "group": group} for site, group in groups.items()]}
+        # A node of aedc7887 refuses this field.
+        if not self.options.upgrade_to or set(self.nodes) <= set(self.cluster.upgraded_directories):
+            body["free_sites"] = True
         if not self.submit_change("move", "POST", "/v1/group-assignments", body):
             return
         self.site_groups.update(groups)
@@ -82,8 +84,7 @@ class FeatureRun(TradeRun):
             path, deadline = f"/v1/stops/{saved['stop_id']}", read_clock() + random.choice([4, 8, 12, 36])
             while read_clock() < deadline and not self.stopped.wait(0.7):
                 self.send_request("read_stop", "GET", path, timeout=2)
-            while not self.submit_change("resume", "DELETE", path) and is_unknown_to_node(self.last_responses.value):
-                time.sleep(1)
+            self.submit_change("resume", "DELETE", path)
 
     def submit_schedule(self) -> None:
         """Sells one interval in east, and returns after its end."""

@@ -106,10 +106,5 @@ def keep_authority(checker: FeatureChecker) -> None:
         record["session"].pop("authority", None)
 
 
-@violates("R4 a new feature is refused beside an old voter")
-def keep_old_voter(checker: FeatureChecker) -> None:
-    checker.records.insert(1, {"kind": "version_probe", "at": 1e12, "is_upgraded": False, "http_status": 400, "response": {}})
-
-
 if __name__ == "__main__":
     sys.exit(run_corruptions(FeatureChecker))

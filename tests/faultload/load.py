@@ -15,7 +15,7 @@ from harness import Cluster, format_time, read_clock, run_case, wait_until
 
 REGIONS = ["north", "south", "east", "west", "central"]
 CAPACITY_WH, RATED_POWER_W = 20_000, 200_000
-MAX_FIRST_DELAY = 10
+MAX_FIRST_DELAY, MAX_PROBE_ATTEMPT_COUNT = 10, 8
 
 
 class Run:
@@ -223,9 +223,16 @@ class Run:
             cluster.restore_links(pairs)
 
     def probe_cluster_version(self) -> None:
-        """Sends a false expected_commitment_wh. Only cluster version 6 compares it with the commitment."""
-        status, response = self.cluster.send_request(self.cluster.wait_for_leader(), "PATCH", "/v1/settings",
-                                                     {"commitment_wh": 2, "expected_commitment_wh": 1})
+        """Drops a direction from a limit far above one site's power. Only cluster version 7 refuses that."""
+        cluster, path, key = self.cluster, "/v1/limits/version-probe", os.urandom(8).hex()
+        body = {"scope": f"site:{self.site_ids[-1]}", "discharge_w": 100 * RATED_POWER_W}
+        cluster.call_leader("PUT", path, {**body, "charge_w": body["discharge_w"]})
+        for _ in range(MAX_PROBE_ATTEMPT_COUNT):
+            status, response = cluster.send_request(cluster.wait_for_leader(), "PUT", path, body, key)
+            if status == 200 or response.get("final"):
+                break
+            time.sleep(0.5)
+        cluster.call_leader("DELETE", path)
         self.write_record(kind="version_probe", at=read_clock(), http_status=status, response=response,
                           is_upgraded=set(self.cluster.voters) <= set(self.cluster.upgraded_directories))
 

@@ -193,10 +193,13 @@ def charge_all_batteries(checker: TradeChecker) -> None:
         record["battery"].update(w=-10_000, until=(record["t"] + 1000) * 1e9)
 
 
-@violates("R4 no version 6 beside an old voter", "R4 the cluster reaches version 6")
-def accept_version_probe(checker: TradeChecker) -> None:
+@violates("R4 no version 7 beside an old voter", "R4 the cluster reaches version 7",
+          "R4 an upgrade refuses no earlier request")
+def refuse_requests_in_an_upgrade(checker: TradeChecker) -> None:
     checker.start["upgrades"] = True
-    checker.records.append({"kind": "version_probe", "is_upgraded": False, "http_status": 200, "response": {}})
+    refusal = {"reason": "awards are refused until every voter is upgraded"}
+    checker.records.append({"kind": "version_probe", "is_upgraded": False, "http_status": 409, "response": refusal})
+    checker.records.append({"kind": "read_award", "method": "GET", "status": 409, "response": refusal})
 
 
 @violates("no crash or hang")

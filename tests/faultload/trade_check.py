@@ -215,7 +215,7 @@ class TradeChecker(Checker):
             if row["status"] == "complete":
                 completed.setdefault(key, (read["answered_at"], row))
             if "metered_low_wh" not in row:
-                self.require("SET a final row has a range", row["status"] in ("in_progress", "incomplete") or self.start.get("upgrades"), key, row)
+                self.require("SET a final row has a range", row["status"] in ("in_progress", "incomplete"), key, row)
                 continue
             low, high = row["metered_low_wh"], row["metered_high_wh"]
             self.require("SET the estimate is in the range", low <= row["metered_wh"] <= high, key, row)

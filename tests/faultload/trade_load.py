@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from check import is_unknown_to_node
 from harness import Cluster, SetupError, format_time, parse_time, read_clock, run_case, wait_until
 from load import Run
 
@@ -31,12 +30,10 @@ class TradeRun(Run):
     def submit_change(self, kind: str, method: str, path: str, body: Any = None) -> Any:
         key = f"key-{next(self.key_numbers)}"
         self.keys.append(key)
-        may_be_saved = False
         for _ in range(60):
             status, response = self.send_request(kind, method, path, body, key, timeout=1.5)
-            if status == 200 or 400 <= status < 500 and not (may_be_saved and is_unknown_to_node(response)):
+            if status == 200 or 400 <= status < 500:
                 break
-            may_be_saved = may_be_saved or response.get("outcome") == "unknown"
             time.sleep(0.1)
         self.last_responses.value = response
         if status == 200 and body:
