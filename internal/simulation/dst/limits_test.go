@@ -14,9 +14,9 @@ import (
 
 func TestLimitSeeds(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about 30 s of CPU time")
+		t.Skip("takes about 60 s of CPU time")
 	}
-	counts := runSeeds(t, Limits, 0, 16)
+	counts := runSeeds(t, Limits, 0, 32)
 	for _, name := range []string{"limit enforced", "limit pending", "limit reached", "saved set_groups", "offline power"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}

@@ -328,10 +328,10 @@ func TestAnnouncedOfflineCallCountsARegionThatWasCutOffBeforeIt(t *testing.T) {
 
 func TestOfflineSeeds(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about 20 s of CPU time")
+		t.Skip("takes about 40 s of CPU time")
 	}
-	counts := runSeeds(t, Offline, 0, 12)
-	for _, name := range []string{"offline part", "long regional cut", "long outage", "offline power"} {
+	counts := runSeeds(t, Offline, 0, 24)
+	for _, name := range []string{"offline part", "long regional cut", "long outage", "offline power", "saved stop"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	defaultSeedCount = 300
-	marketSeedCount  = 16
+	marketSeedCount  = 32
 	groupSeedCount   = 24
 	awardSeedCount   = 6
 )
@@ -154,7 +154,7 @@ func TestSeeds(t *testing.T) {
 
 func TestMarketSeeds(t *testing.T) {
 	counts := runSeeds(t, Market, 0, marketSeedCount)
-	for _, name := range []string{"sale at the edge", "sale settled", "sale displaced or short"} {
+	for _, name := range []string{"sale at the edge", "sale settled", "sale displaced or short", "fallback"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
 }
@@ -164,7 +164,7 @@ func TestGroupSeeds(t *testing.T) {
 	for _, name := range []string{"saved set_groups", "tracked group"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
-	require.Positive(t, runSeeds(t, GroupMarket, 0, marketSeedCount/2)["sale settled"])
+	require.Positive(t, runSeeds(t, GroupMarket, 0, marketSeedCount/4)["sale settled"])
 }
 
 func TestAwardSeeds(t *testing.T) {
@@ -197,10 +197,12 @@ func TestLongProfiles(t *testing.T) {
 func TestRunIsDeterministic(t *testing.T) {
 	digests := map[uint64]bool{}
 	for seed := range uint64(10) {
+		profile := Minute
+		profile.HasSeparateStreams = seed%2 == 0
 		var firstTrace, secondTrace bytes.Buffer
-		first, _ := Run(Minute, seed, &firstTrace)
-		second, _ := Run(Minute, seed, &secondTrace)
-		untraced, _ := Run(Minute, seed, nil)
+		first, _ := Run(profile, seed, &firstTrace)
+		second, _ := Run(profile, seed, &secondTrace)
+		untraced, _ := Run(profile, seed, nil)
 		require.Equal(t, firstTrace.String(), secondTrace.String(), "seed %d", seed)
 		require.Equal(t, first, second, "seed %d", seed)
 		require.Equal(t, first, untraced, "seed %d", seed)
