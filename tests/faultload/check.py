@@ -202,6 +202,7 @@ class Checker:
                                  record["battery"]["until"] / 1e9 <= anchor_time + self.get_discharge_seconds(envelope), site, record)
             self.anchor_times[site] = PrefixMaximum(anchors)
             self.require("P3 last reserve is applied", version[1] >= self.reserve_writes[site][-1][0], site, version)
+            self.require("P3 no earlier floor is kept at the end", "saved" not in envelope, site, envelope)
         for read, site in self.site_reads:
             if site["lease"] == "expired":
                 anchor_time = self.anchor_times[site["id"]].get_before(read["sent_at"])

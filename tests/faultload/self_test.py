@@ -105,6 +105,12 @@ def return_stale_reserve(checker: TradeChecker) -> None:
         site["regular_reserve_wh"] = checker.start["sites"][site["id"]]["client_reserve_wh"]
 
 
+@violates("P3 no earlier floor is kept at the end")
+def keep_last_floors(checker: TradeChecker) -> None:
+    envelope = checker.list_events(get_changed_site(checker), "apply")[-1]["apply"]
+    envelope["saved"] = {"client": envelope["client"]}
+
+
 @violates("L1 version order", "P3 last reserve is applied")
 def apply_first_version_last(checker: TradeChecker) -> None:
     applies = checker.list_events(get_changed_site(checker), "apply")

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/history"
@@ -273,4 +274,24 @@ func (s *site) hasSavedFloors(saved []access, previous *state, current state) bo
 		current.MakerMinimum, current.ClientReserve = stated.MakerMinimum, stated.ClientReserve
 	}
 	return current.MakerMinimum == s.MakerMinimum && s.allowsClientReserve(saved, &current)
+}
+
+// checkKeptFloors checks that a site keeps earlier floors for at most maintenanceTimeout of a time in which
+// canGatherEvidence holds (E5).
+func (a *analysis) checkKeptFloors(s *site, canGatherEvidence func(interval) bool) {
+	var keptSince units.Instant
+	for index := range s.states {
+		current := &s.states[index]
+		if current.Saved == nil {
+			keptSince = 0
+			continue
+		}
+		keptSince = cmp.Or(keptSince, current.start)
+		window := interval{current.start.Add(-maintenanceTimeout), current.start}
+		if keptSince <= window.start && canGatherEvidence(window) {
+			a.addViolation(SavedAndOrdered, current.start,
+				"site %s has kept floors above the saved ones for %s without a split", s.id, maintenanceTimeout)
+			return
+		}
+	}
 }

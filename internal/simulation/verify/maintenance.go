@@ -124,6 +124,7 @@ func (a *analysis) checkMaintenance() {
 	}
 	hasFreeCharge := map[units.Instant]bool{} // By scheduled time, which the drains of one event share.
 	for _, s := range a.sites {
+		a.checkKeptFloors(s, func(window interval) bool { return isUndisturbed(s, window) && !splits.overlaps(window) })
 		for _, r := range s.serviceChanges {
 			window := interval{r.SentAt, r.repliedAt.Add(maintenanceTimeout)}
 			if r.Service.IsInService || r.Outcome != history.Saved || s.findReturn(r).start < window.end ||

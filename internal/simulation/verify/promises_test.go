@@ -248,9 +248,10 @@ func TestSavedAndOrdered(t *testing.T) {
 			s.envelope.ClientReserve = initialReserve
 			f.advanceTo(5)
 		}},
-		{"previous reserve kept beside a lower one", "", keepReserve(300*kWh, 250*kWh)},
-		{"another reserve kept than the previous one", "P3: not the floors saved", keepReserve(290*kWh, 250*kWh)},
-		{"previous reserve kept beside an unsaved one", "P3: not the floors saved", keepReserve(300*kWh, 240*kWh)},
+		{"previous reserve kept beside a lower one", "", keepReserve(300*kWh, 250*kWh, 10)},
+		{"previous reserve kept without end", "P3: has kept floors", keepReserve(300*kWh, 250*kWh, 50)},
+		{"another reserve kept than the previous one", "P3: not the floors saved", keepReserve(290*kWh, 250*kWh, 10)},
+		{"previous reserve kept beside an unsaved one", "P3: not the floors saved", keepReserve(300*kWh, 240*kWh, 10)},
 		{"saved reserve absent from a read", "P3: not linearizable", func(_ *scriptedFleet, s *scriptedSite) {
 			s.requestReserve(history.Saved, 300*kWh)
 			s.readSite(history.Read{ClientReserve: new(initialReserve)})
@@ -637,8 +638,9 @@ func TestSampleLiesWithinItsStep(t *testing.T) {
 	}
 }
 
-// keepReserve lowers a reserve from 300 to 250 kWh. For 5 s the site enforces kept, and names stated as the saved reserve.
-func keepReserve(kept, stated units.WattHours) func(*scriptedFleet, *scriptedSite) {
+// keepReserve lowers a reserve from 300 to 250 kWh. Up to endSecond the site enforces kept, and names stated as the
+// saved reserve.
+func keepReserve(kept, stated units.WattHours, endSecond float64) func(*scriptedFleet, *scriptedSite) {
 	return func(f *scriptedFleet, s *scriptedSite) {
 		s.requestReserve(history.Saved, 300*kWh)
 		f.advanceTo(5)
@@ -647,8 +649,8 @@ func keepReserve(kept, stated units.WattHours) func(*scriptedFleet, *scriptedSit
 			history.Request{Reserve: &history.ReserveChange{Site: s.id, ClientReserve: 250 * kWh}})
 		s.envelope.ClientReserve = kept
 		s.applyEnvelope()
-		f.advanceTo(10)
+		f.advanceTo(endSecond)
 		s.envelope.ClientReserve, s.envelope.Saved = 250*kWh, nil
-		f.advanceTo(20)
+		f.advanceTo(endSecond + 10)
 	}
 }
