@@ -44,7 +44,7 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 	runForEachArchiveWith(t, backupName, func(f *fixture, expected manifest) {
 		f.restoreBackup(filepath.Join(f.dataDirectory, backupName))
 		for index, saved := range expected.Exchanges {
-			expected.Exchanges[index].Response = removeRecoveryFields(f.t, saved)
+			expected.Exchanges[index].Response = applyRecoveryChanges(f.t, saved)
 		}
 		f.assertResponses(slices.DeleteFunc(expected.Exchanges, func(saved exchange) bool {
 			return recoveryChanges.MatchString(saved.Request.Operation)
@@ -52,20 +52,29 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 	})
 }
 
-// removeRecoveryFields returns the saved response without the fields that a restore changes. Until a site reports, a
-// limit counts its rated power, a stop lists it, and a call warns of its offline timetable. The orders are cancelled.
-func removeRecoveryFields(t *testing.T, saved exchange) json.RawMessage {
+// applyRecoveryChanges returns the saved response as a restore changes it. Until a site reports, a limit is pending and
+// counts its rated power, a stop lists it, and a call warns of its offline timetable. The orders are cancelled.
+func applyRecoveryChanges(t *testing.T, saved exchange) json.RawMessage {
 	var response map[string]any
 	decoder := json.NewDecoder(bytes.NewReader(saved.Response))
 	decoder.UseNumber()
 	require.NoError(t, decoder.Decode(&response))
 	reports, _ := cmp.Or(response["limits"], response["stops"]).([]any)
 	if report := cmp.Or(response["limit"], response["stop"]); report != nil {
-		reports = append(reports, report, response)
+		if reports = append(reports, report); response["state"] == "enforced" {
+			response["state"] = "pending"
+		}
 	}
-	for _, report := range reports {
-		for _, name := range strings.Fields("state counted excess held_sites running_count running_sites trades") {
-			delete(report.(map[string]any), name)
+	for _, element := range reports {
+		report := element.(map[string]any)
+		if report["state"] != nil {
+			report["state"] = "pending"
+		}
+		if report["running_count"] != nil {
+			report["running_count"] = report["site_count"]
+		}
+		for _, name := range strings.Fields("counted excess held_sites running_sites trades") {
+			delete(report, name)
 		}
 	}
 	if saved.Request.Operation == "POST /v1/standby-calls" {

@@ -80,8 +80,12 @@ func dropLaterRecords(records []any, newest any) []any {
 
 // assertJSONSubset compares decoded JSON values. actual may have additional fields.
 func assertJSONSubset(t *testing.T, path string, expected, actual any) {
-	if explanationPath.MatchString(path) || accruingPath.MatchString(path) {
+	if explanationPath.MatchString(path) {
 		assert.NotEmpty(t, actual, path)
+		return
+	}
+	if accruingPath.MatchString(path) {
+		assert.GreaterOrEqual(t, actual, expected, path)
 		return
 	}
 	if expected == 0.0 && liveSumPath.MatchString(path) {
