@@ -69,17 +69,19 @@ func TestLaterInnerTradeCancelsNoRestrictedOrder(t *testing.T) {
 }
 
 func TestKnownIssueLaterInnerTradeKeepsARestrictedOrderWithinItsMaximum(t *testing.T) {
-	s := newRestrictedState(t)
-	require.Nil(t, s.applyChange(1, newDeskOrder(10)).Refusal)
-	require.Nil(t, s.applyChange(2, listInnerTrades(100)["order"]).Refusal)
-	powers := map[int]units.Watts{}
-	for _, target := range s.ProjectTargets(&Command{Time: 2_000})[0].Targets {
-		powers[target.Region] = target.Power
+	for kind, trade := range listInnerTrades(100) {
+		s := newRestrictedState(t)
+		require.Nil(t, s.applyChange(1, newDeskOrder(10)).Refusal)
+		require.Nil(t, s.applyChange(2, trade).Refusal, kind)
+		powers := map[int]units.Watts{}
+		for _, target := range s.ProjectTargets(&Command{Time: 5_000})[0].Targets {
+			powers[target.Region] = target.Power
+		}
+		require.EqualValues(t, 100, powers[0], kind)
+		expectedfailure.Run(t, "the offset of the other sites", func(t require.TestingT) {
+			require.LessOrEqual(t, powers[0]-powers[scopetree.Fleet], units.Watts(60), "the offset of the other sites")
+		})
 	}
-	require.EqualValues(t, 100, powers[0])
-	expectedfailure.Run(t, "the offset of the other sites", func(t require.TestingT) {
-		require.LessOrEqual(t, powers[0]-powers[scopetree.Fleet], units.Watts(60), "the offset of the other sites")
-	})
 }
 
 func TestSuccessiveInnerOrdersCountOneAtATime(t *testing.T) {

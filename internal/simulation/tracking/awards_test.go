@@ -138,3 +138,36 @@ func TestSaleYieldsAllItsPowerBesideAPurchase(t *testing.T) {
 	assert.True(t, fleet.fitsLowerTrades(fleet.Scopes[fleetIndex], getInstant(5), 500))
 	assert.False(t, fleet.fitsLowerTrades(fleet.Scopes[fleetIndex], getInstant(5), 600))
 }
+
+// The north has an idle award of 800 W, and each region delivers half of what is left of the fleet's signal.
+func TestOuterCurtailmentNeedsALackOfPowerAndExplainsOnlyItself(t *testing.T) {
+	for _, test := range []struct {
+		name                             string
+		signal, curtailed, power         units.Watts
+		isUnneeded, hasTrackingViolation bool
+	}{
+		{"needed", 1600, 400, 1200, false, false},
+		{"beside enough power", 800, 400, 400, true, false},
+		{"beyond the signal", 1600, 2000, 0, true, false},
+		{"less power than stated", 1600, 400, 600, false, true},
+		{"not stated", 1600, 0, 1200, false, true},
+	} {
+		held := newClaim("north", Award, 0, 1, 30)
+		award := &CapacityAward{
+			ID: 1, Region: "north", Up: 800, Duration: time.Second,
+			Request: held.Request, Start: held.Start, End: held.End,
+			OuterCurtailments: []Step{{getInstant(1), test.curtailed}},
+		}
+		fleet := newRegionalFleet([]Claim{newClaim("", Signal, test.signal, 1, 30)}, test.power/2, test.power/2)
+		for index := range fleet.Sites {
+			fleet.Sites[index].GetState = func(units.Instant) SiteState {
+				return SiteState{Power: test.power / 2, Range: PowerRange{0, 1000}, DeliverableWh: 1000, IsLeased: true}
+			}
+		}
+		fleet.Awards, fleet.End = []*CapacityAward{award}, getInstant(25)
+		result := fleet.Evaluate()
+		outcome := fleet.MeasureAward(result, award, Interval{End: Never})
+		assert.Equal(t, test.isUnneeded, outcome.UnneededCurtailment > maxAwardDelay, test.name)
+		assert.Equal(t, test.hasTrackingViolation, len(result.Violations) > 0, test.name)
+	}
+}

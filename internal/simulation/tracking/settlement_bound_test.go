@@ -34,6 +34,18 @@ func getErrorBound(fleet *Fleet, region string) (energyWh float64) {
 	return fleet.BoundSettlementError(region, Interval{getInstant(2), getInstant(10)}, 8*time.Second) - roundingWh
 }
 
+// The north rests beside its sale of 900 W and the fleet's purchase of 900 W. Only batteries that cannot discharge may
+// be settled short (G1).
+func TestRestingRegionMayBeSettledShortOnlyIfItCannotDeliver(t *testing.T) {
+	for maxPower, expectedWh := range map[units.Watts]float64{0: 2, 450: 1, 900: 0} {
+		fleet := newRegionalFleet([]Claim{newClaim("", Sale, -900, 1, 11), newClaim("north", Sale, 900, 1, 11)}, 0, 0)
+		fleet.Sites[0].GetState = func(units.Instant) SiteState {
+			return SiteState{Range: PowerRange{0, maxPower}, IsLeased: true}
+		}
+		assert.InDelta(t, expectedWh, getErrorBound(fleet, "north"), 1e-6, "with at most %d W", maxPower)
+	}
+}
+
 // The north delivers its order, and the south is 900 W below the fleet's sale.
 func TestRegionalOrderBearsAShortfallOnlyForASaleInItsDirection(t *testing.T) {
 	for salePower, expectedWh := range map[units.Watts]float64{1000: 0, -1000: 2} {
