@@ -190,6 +190,29 @@ and `reserve_changes: {per_second: 2, percent: [10, 90], zipf: 1.1}`.
 That is a false alarm of the checker, and it is open. A site's reserve rose while its controller was dead, and its share moved when it returned.
 By reading, `getDisplacedShare` looks only at the time of the request, when that site was surely silent, and so explains none of that move.
 
+## Changes after `f4d733b4`
+
+By a second reader (a model), who wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `7c05902b`: separate random streams | Scripts keep their streams: 12 runs of four profiles have the same log digest and event count before and after. The 300 `minute` seeds reach 110 kinds of event, against 109, and track 3,102 targets, against 2,795. Three small sweeps drew less: `market` had no fallback, `offline` no stop, and `limits` reached a limit 36% as often. **Tightened:** each has twice the seeds, and the first two require those events. `TestRunIsDeterministic` covered only the shared stream, and now covers both. |
+| A site may keep its floors (`verify`, `check.py`) | The values are exact, but a site that never lowered its floor passed. **Tightened:** `verify` permits 30 s without a fault or a possible split, and `check.py` none at the end. Each has a planted error. |
+| The release test's fields for aedc7887 | No older archive has these fields. After a restore, a false `enforced` or an empty list of running sites passed. **Tightened:** both must be `pending`, a stop must count its site, and the accruing uncertainty may not fall. A limit's counted power and a call's warnings stay unchecked after a restore. |
+| `804eb876`: a later trade cancels no token's order | Looser by intent, because an unreleased fix was undone. The check at placement keeps its mutant. The expected failure covered only a later order, and now also a schedule and a signal. A later award has no test. |
+| `TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore` | Sound: it is aedc7887's test again. |
+| A stated curtailment of outer trades explains power | Sound, but it had no test. `TestOuterCurtailmentNeedsALackOfPowerAndExplainsOnlyItself` has four wrong behaviors, and all fail. |
+| Awards are judged beside what a call leaves of the lower trades | Sound by reading. It changes the one expected power, and widens no range. |
+| A region's sale may be settled short beside an opposite claim | It follows the reversed rule, and permits only what the batteries cannot deliver (`TestRestingRegionMayBeSettledShortOnlyIfItCannotDeliver`). The bound has no sign, so only the tests of `position` and `settlement` require the shortfall. |
+| The replaced tests of `dispatch`, `position`, stops, recoveries and evicted readings | Sound. Each expects an exact value of the reversed rule. The silent region's rows keep all five old values. |
+| Limits with arriving sites in the simulation | Stricter, except that a retired arriving site excuses a pending limit, as a retired member does. |
+| `Successors` and a stopped follower in the tests of replication | Sound. Only the setup changed. |
+| Mutants with new patterns | They state the same defects. I ran seven, and all are detected, including the one that depends on the `offline` seeds. |
+
+**The upgrade in `tests/faultload`** now goes from cluster version 6 to 7. Its probe drops a direction from a limit, which must be saved beside an old voter and refused at the end.
+No request may be refused as unknown or for the upgrade, which replaces the check that version 6's features are refused. Three excuses for a6bdb883 are gone. One run of each load from aedc7887 passed.
+The same reader made this change, so it has had no review.
+
 ## Limits that remain
 
 - An award's stated base is taken as given. A needed curtailment may take all of the lower trades, and one before the award's start is not judged.

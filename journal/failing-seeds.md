@@ -175,6 +175,24 @@ that. The plan did so only for an order that yields, so that order's estimate wa
 My first version left the same limit in settlement and in an order's delivery, and no simulated check noticed. On real processes an order of 50 kW then showed 548 kW, with
 a false `order_missed`. Both now use the rule of dispatch.
 
+## The default seeds with separate streams
+
+Both are in `knownFailures`, and neither breaks a safety rule.
+
+**`minute` 163: a call catches up by 8% for energy that it already has.** The call starts without a quorum, and lacks 53 kWh while silent sites charge.
+One of them is frozen and has stopped, so the fleet then exceeds the call, and the next leader's registers prove 146 kWh more than the samples. A correction may not exceed
+the samples' shortfall. `CallCheckpoint` counts that only from the checkpoint on, which leaves 3.7 kWh. `TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint` shows it.
+
+Letting a new leader start from the calls' `Diverted` energy made the seed pass. I did not keep that, because the same cap bounds a worse error in the other direction:
+[a refuted import counts as delivered energy](bugs/calls/refuted-import-counts-as-delivery.md). The samples of this seed have an import of more than the 146 kWh, so the registers alone do not prove that the call got it.
+
+**`groups` 10: a region's charge order offsets no recharge for 5.4 s.** The leader accepts a near sale while sites with shares of 0.39 MWh are silent. It then keeps the free charge for those
+shares, ahead of orders, as docs/trading.md says (`replacesSilentShares`). The check counts those shares until they expire. It excused the miss only while the sale was large, and an amendment made it small.
+With that rule off after the amendment, the seed passes. The check needs a model of the rule, which would be a new excuse, so it stays as it is.
+
+The last 2.1 s are the product's. A band that stops the discharge under a *charge* order does not mark the reservation as outdated (`isStopped` in `withholdSoldEnergy`), so the charge
+that other sites gain is released after 5 s instead of 0.5 s. With that changed, the miss lasts 3.3 s and the seed still fails. I did not keep it, because the cost of more reservations was not measured.
+
 ## Corrections of the checks
 
 Each states a documented rule. Where a correction accepts more, its test also alters the record or the script into the nearest wrong behavior,
