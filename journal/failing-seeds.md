@@ -184,9 +184,9 @@ One of them is frozen and has stopped, so the fleet then exceeds the call, and t
 the samples' shortfall. `CallCheckpoint` counts that only from the checkpoint on, which leaves 3.7 kWh. `TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint` shows it.
 
 Letting a new leader start from the calls' `Diverted` energy made the seed pass. I did not keep that, because the same cap bounds a worse error in the other direction:
-[a refuted import counts as delivered energy](bugs/calls/refuted-import-counts-as-delivery.md). The samples of this seed have an import of more than the 146 kWh, so the registers alone do not prove that the call got it.
+[a refuted import counts as delivered energy](bugs/calls/refuted-import-counts-as-delivery.md).
 
-**`groups` 10: a region's charge order offsets no recharge for 5.4 s.** The leader accepts a near sale while sites with shares of 0.39 MWh are silent. It then keeps the free charge for those
+**`groups` 10: a region's charge order offsets no recharge for 5.4 s.** The leader accepts a near sale while a site with a share of 0.39 MWh is silent. It then keeps the free charge for such
 shares, ahead of orders, as docs/trading.md says (`replacesSilentShares`). The check counts those shares until they expire. It excused the miss only while the sale was large, and an amendment made it small.
 With that rule off after the amendment, the seed passes. The check needs a model of the rule, which would be a new excuse, so it stays as it is.
 

@@ -23,8 +23,8 @@ func runWhileCharging(t *testing.T, script func(*deliveryRun)) {
 	require.NoError(t, err)
 }
 
-// Two silent sites charge, and the call lacks that energy. One returns, and the other is frozen, so the fleet then gives
-// the call several times as much. A second call causes a checkpoint in between.
+// Two silent sites charge, and the call lacks that energy. One returns, and the other is frozen, so the fleet then
+// gives the call several times as much. A second call causes a checkpoint in between.
 func TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint(t *testing.T) {
 	const calledPower = 401 * units.Kilowatt
 	var power units.Watts
@@ -68,7 +68,8 @@ func TestKnownIssueCallGetsNoCreditForARefutedImport(t *testing.T) {
 			r.runFor(trackingInterval)
 		}
 	})
+	delivered := dischargeSum.For(trackingInterval)
 	expectedfailure.Run(t, "energy of the call", func(t require.TestingT) {
-		require.GreaterOrEqual(t, dischargeSum.For(trackingInterval), call.Power.For(call.Duration), "energy of the call")
+		require.GreaterOrEqual(t, delivered, call.Power.For(call.Duration), "energy of the call")
 	})
 }
