@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -218,4 +219,18 @@ func TestCalendarTimeFollowsDriftBesideADeferredStep(t *testing.T) {
 		v.advanceTime(FlushInterval)
 	}
 	v.requireCalendar(-flushCount*driftPerFlush, 0)
+}
+
+func TestKnownIssueCalendarTimeCountsAnOutageOnceTwoOfThreeClocksAgree(t *testing.T) {
+	v := startVoters(t)
+	v.elapsed, v.nodes[2] = v.elapsed+10*time.Minute, nil
+	v.restartNode(0, 0)
+	v.restartNode(1, -3*time.Hour)
+	v.advanceTime(4 * time.Second)
+	v.restartNode(2, 0)
+	v.advanceTime(10 * time.Second)
+	actual := v.nodes[0].GetFleetTime(v.nodes[0].getTime(v.elapsed))
+	expectedfailure.Run(t, "calendar time", func(t require.TestingT) {
+		require.WithinDuration(t, time.Unix(0, 0).Add(v.elapsed), actual, time.Second, "calendar time")
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
@@ -19,4 +21,16 @@ func TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
 	require.EqualValues(t, 1, applyRestart(6).Power)
 	signal := applyRestart(7)
 	require.EqualValues(t, 3, signal.Power, "the power after the restart")
+}
+
+func TestKnownIssueValueOfARestartedSequenceIsAppliedOrRefused(t *testing.T) {
+	s := tradingState{NewState(), t}
+	s.ClusterVersion = SupportedVersion
+	s.applyChange(1, newSignalChange("first", 1, "primary", 5000))
+	result := s.applyChange(40, newSignalChange("second", 2, "primary", 1))
+	expectedfailure.Run(t, "power after an accepted value", func(t require.TestingT) {
+		if result.Refusal == nil {
+			require.EqualValues(t, 2, s.Signals[0].Power, "power after an accepted value")
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -100,4 +101,35 @@ func TestOfflineCallDoesNotExceedItsPowerAfterAnOutageAtItsStart(t *testing.T) {
 		}
 	})
 	require.InEpsilon(t, called.KW(), highest.KW(), 0.02, "highest power")
+}
+
+// All voters are down from 10 s to 55 s after the start of the first call.
+func TestKnownIssueOfflineCallCountsAnOutageInWhichAnotherStarts(t *testing.T) {
+	const notice, duration = time.Minute, 80 * time.Second
+	for _, delay := range []time.Duration{15 * time.Second, 50 * time.Second} {
+		var fraction float64
+		runOffline(t, 0, func(r *offlineRun) {
+			r.removePlans()
+			first := fleet.CallRequest{
+				Power: r.power * 3 / 4, Start: r.getCalendar().Add(notice), Duration: duration,
+				OfflineDuration: offlineDuration,
+			}
+			second := first
+			second.Power, second.Start, second.Duration = r.power/4, first.Start.Add(delay), duration-delay
+			r.saveChange(t, fleet.Change{PlaceCall: &first})
+			r.saveChange(t, fleet.Change{PlaceCall: &second})
+			r.scheduleAfter(nil, notice+10*time.Second, func() {
+				for _, v := range r.voters {
+					r.stopNode(v.node, true)
+					r.scheduleAfter(nil, 45*time.Second, func() { r.startNode(v) })
+				}
+			})
+			called := first.Power.For(first.Duration) + second.Power.For(second.Duration)
+			fraction = float64(r.meterFor(notice+2*duration)) / float64(called)
+		})
+		t.Logf("delivered %.4f", fraction)
+		expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
+			require.InDelta(t, 1, fraction, 0.02, "delivered fraction with a second call after %s", delay)
+		})
+	}
 }

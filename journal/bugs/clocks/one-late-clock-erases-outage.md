@@ -7,4 +7,4 @@
 - **Cause (from the code):** While two clocks disagree, `getCalendarOffset` continues from the newest entry, and
   `AdjustCalendar` keeps that. [The design entry](../../calendar-time.md) admits this for a voter that is down, but R6 and
   the limits do not.
-- **Test:** `tests/cases/one-late-clock-erases-outage`.
+- **Test:** `tests/cases/one-late-clock-erases-outage`, `TestKnownIssueCalendarTimeCountsAnOutageOnceTwoOfThreeClocksAgree`.

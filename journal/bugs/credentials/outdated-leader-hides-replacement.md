@@ -5,5 +5,5 @@
   shows "generation 0, original" and no pending site. `authority replace`, which the manual prescribes for that voter, is refused until
   another voter leads. A voter that returns with an earlier `node.pem` has the same effect.
 - **Cause.** `Distributor.CheckNodes` and `getAuthority` take the leader's own step for the cluster's.
-- **Test.** `tests/cases/outdated-leader-hides-replacement`.
+- **Test.** `tests/cases/outdated-leader-hides-replacement`, `TestKnownIssueOutdatedLeaderAcceptsThePhaseOfTheOtherNodes`.
 - **Open.**

@@ -1,0 +1,43 @@
+package authority
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+// Node 1 leads with a certificate from before the replacement, and node 2 is in phase switching.
+func TestKnownIssueOutdatedLeaderAcceptsThePhaseOfTheOtherNodes(t *testing.T) {
+	root, err := auth.NewAuthority()
+	require.NoError(t, err)
+	pair, err := root.IssueNode(1, nil)
+	require.NoError(t, err)
+	credentials, err := auth.ParseCredentials(root.Certificate, pair)
+	require.NoError(t, err)
+	preparing, err := root.CreateSuccessor()
+	require.NoError(t, err)
+	switching, err := preparing.AdvancePhase(auth.PhaseSwitching)
+	require.NoError(t, err)
+	offered := switching.GetReplacement()
+	leader := NewDistributor(Config{
+		ID: 1, Credentials: credentials,
+		GetMembership: func() replica.Membership { return replica.Membership{} },
+		ListGateways:  func() []units.NodeID { return nil },
+	})
+	payload, err := json.Marshal(message{Report: &Report{
+		Generation: offered.GetGeneration(), Phase: offered.GetPhase(), Step: offered.GetStep(),
+		RootHash: auth.HashCertificate(offered.GetRoot()),
+	}})
+	require.NoError(t, err)
+	leader.HandleMessage(2, payload)
+	require.Len(t, leader.ListNodes(), 2)
+	expectedfailure.Run(t, "node 1 is in phase original of generation 0", func(t require.TestingT) {
+		require.NoError(t, leader.CheckNodes(offered))
+	})
+}
