@@ -54,6 +54,8 @@ type testFleet struct {
 	outbox      testOutbox
 
 	isHeldLimitedByCharge bool
+	// skipsSales leaves the leader with its newest reservation.
+	skipsSales bool
 	// beforeCommit, if set, receives each command before it is applied at index.
 	beforeCommit func(*fleet.Command)
 	// dropCommand, if set, receives each command in place of the log, as if the leader had lost its majority.
@@ -207,7 +209,9 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 	for range duration / testStep {
 		f.now = f.now.Add(testStep)
 		f.outbox.publishTimeouts(f.Contacts, f.now)
-		f.runSalesTask(f.getTime())
+		if !f.skipsSales {
+			f.runSalesTask(f.getTime())
+		}
 		plan := f.planWithTasks(f.getTime())
 		for _, command := range plan.Commands {
 			f.commitCommand(command)

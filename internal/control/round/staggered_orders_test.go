@@ -1,0 +1,73 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const orderSpacing = 50 * time.Millisecond
+
+// newStaggeredOrderFleet returns a fleet with groupCount groups of four sites. Each has two orders, which start
+// orderSpacing apart from 31 s ahead.
+func newStaggeredOrderFleet(groupCount int) *testFleet {
+	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour), skipsSales: true}
+	f.electLeader()
+	definitions := make([]fleet.SiteDefinition, 4*groupCount)
+	for site := range definitions {
+		definitions[site] = fleet.SiteDefinition{
+			ID: fmt.Sprint(site), Region: fmt.Sprint("region-", site%5), Group: fmt.Sprint(site % groupCount),
+			Capacity: testCapacity, RatedPower: testRatedPower,
+		}
+	}
+	f.submitChange(fleet.Change{AddSites: definitions})
+	f.advanceTime(testStep)
+	f.sites = make([]idealSite, len(definitions))
+	f.advanceTime(3 * time.Second)
+	firstStart := fleet.UnixMilli(f.getTime().Wall.Add(fleet.TargetHorizon + time.Second).UnixMilli())
+	for index := range 2*groupCount - 10 {
+		f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+			Region: f.State.Groups[index%groupCount].Path, Power: units.Watts(100_000 + 100*index),
+			Start: firstStart.Add(time.Duration(index) * orderSpacing), Duration: time.Hour,
+		}})
+	}
+	f.advanceTime(testStep)
+	return f
+}
+
+// requireSavedPower requires that the saved timetables give each target of the first intervalCount intervals.
+func (f *testFleet) requireSavedPower(t require.TestingT, intervalCount int) {
+	intervals := f.State.ProjectTargets(&fleet.Command{Time: fleet.UnixMilli(f.getTime().Wall.UnixMilli())})
+	require.GreaterOrEqual(t, len(intervals), intervalCount)
+	for _, interval := range intervals[:intervalCount] {
+		for _, target := range interval.Targets {
+			var power, ratedPower units.Watts
+			for site := range f.State.ListScopeSites(target.Region) {
+				power, ratedPower = power+f.State.Sites[site].GetSetpoint(interval.Start), ratedPower+testRatedPower
+			}
+			tolerance := float64(dispatch.ComputeTolerance(target.Power, ratedPower))
+			require.InDelta(t, int(target.Power), int(power), tolerance, "scope %d at %d", target.Region, interval.Start)
+		}
+	}
+}
+
+func TestKnownIssueOneRoundDividesAllIntervals(t *testing.T) {
+	const groupCount, maxVisitCount = 100, 50_000
+	f := newStaggeredOrderFleet(groupCount)
+	f.advanceTime(11 * time.Second)
+	f.requireSavedPower(t, 2*groupCount-10)
+
+	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * units.Megawatt}})
+	f.advanceTime(testStep)
+	expectedfailure.Run(t, "is not less than", func(t require.TestingT) {
+		require.Less(t, f.leader.dispatch.visitCount, maxVisitCount)
+	})
+}
