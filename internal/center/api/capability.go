@@ -171,12 +171,14 @@ func (q *capabilityQuery) convertOffers(offers capability.IntervalOffers) client
 
 // addOrderEstimate adds what can be delivered of a saved order to its change, with a warning for a shortfall.
 func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
-	if !s.capabilityLimiter.startEstimate(ctx) {
-		return
-	}
-	defer s.capabilityLimiter.estimates.Release(1)
-	estimate, isKnown := s.capabilityLimiter.readEstimateInputs(s.backend).EstimateOrder(fleet.OrderID(change.OrderID))
-	if !isKnown {
+	id := fleet.OrderID(change.OrderID)
+	estimate, _ := runEstimate(ctx, s, func() *capability.OrderEstimate {
+		if estimate, isKnown := s.capabilityLimiter.readEstimateInputs(s.backend).EstimateOrder(id); isKnown {
+			return &estimate
+		}
+		return nil
+	})
+	if estimate == nil {
 		return
 	}
 	change.Estimate = &client.OrderEstimate{

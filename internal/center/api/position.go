@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/presenter"
@@ -95,18 +94,23 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 	if !mayAffectSchedules {
 		return warnings
 	}
-	if !s.capabilityLimiter.startEstimate(ctx) {
+	riskWarnings, isChecked := runEstimate(ctx, s, func() []string { return s.listRiskWarnings(change) })
+	if !isChecked {
 		return append(warnings, uncheckedSalesWarning)
 	}
-	defer s.capabilityLimiter.estimates.Release(1)
+	return append(warnings, riskWarnings...)
+}
+
+// listRiskWarnings names the schedules and awards that are at risk after change. It needs capabilityLimiter.estimates.
+func (s *Server) listRiskWarnings(change *fleet.Change) (warnings []string) {
 	inputs := s.capabilityLimiter.readRiskInputs(s.backend, change)
 	if inputs == nil {
-		return append(warnings, uncheckedSalesWarning)
+		return []string{uncheckedSalesWarning}
 	}
 	inputs.Position = round.SubtractOfflineParts(s.backend.ReadApplied, inputs.Position)
 	risks, awardRisks := inputs.ListRisks(), inputs.ListAwardRisks()
 	s.backend.ReadApplied(func(view *round.View) {
-		warnings = slices.Concat(warnings, presenter.DescribeRisks(view.State, risks))
+		warnings = presenter.DescribeRisks(view.State, risks)
 		for _, award := range view.State.Awards.Open {
 			if risk, exists := awardRisks[award.ID]; exists {
 				warnings = append(warnings, presenter.DescribeAwardRisk(&award, risk))

@@ -55,10 +55,15 @@ func (s *Server) describeCurtailment(ctx context.Context, region string, power c
 	if !hasPromisedEnergy {
 		return ""
 	}
-	if !s.capabilityLimiter.startEstimate(ctx) {
+	warning, isChecked := runEstimate(ctx, s, func() string { return s.estimateCurtailment(scope) })
+	if !isChecked {
 		return "the leader was too busy to check whether open schedules curtail this value"
 	}
-	defer s.capabilityLimiter.estimates.Release(1)
+	return warning
+}
+
+// estimateCurtailment returns "" unless sales curtail the signal of scope. It needs capabilityLimiter.estimates.
+func (s *Server) estimateCurtailment(scope int) string {
 	duration, isCurtailed := s.capabilityLimiter.readEstimateInputs(s.backend).EstimateSignal(scope)
 	if !isCurtailed {
 		return ""

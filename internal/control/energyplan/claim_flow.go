@@ -312,7 +312,10 @@ func (f *claimFlow) serveTarget(slotIndex, targetIndex, rank int) {
 		}
 	}
 	outcome.power = claimArc.flow / slot.Hours
-	f.readPowers(slotIndex)
+	missingPower := f.plan.computeClaimedPower(slotIndex, targetIndex, math.MaxInt) - outcome.power
+	if math.Abs(missingPower) > f.plan.getTolerance(slotIndex, targetIndex) {
+		f.readPowers(slotIndex) // For explainShortfall.
+	}
 }
 
 // servePreferences serves Slot.YieldingScopes and Target.SparePower, by time. Every claim keeps its power.

@@ -85,6 +85,11 @@ func (d *divider) divideSlot(slotIndex int, precedesDischarge bool) {
 	if len(slot.Targets) > 0 {
 		result.powers, result.targets = make([]float64, len(d.Batteries)), make([]targetResult, len(slot.Targets))
 	}
+	for index := range slot.Targets {
+		if parent := slot.Targets[index].Parent; parent != NoTarget {
+			result.targets[parent].hasChildren = true
+		}
+	}
 	for index := range d.Batteries {
 		battery := &d.Batteries[index]
 		d.limits[index] = d.pool.getChange(index).applyTo(d.given[index], battery, slot)

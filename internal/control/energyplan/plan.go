@@ -58,9 +58,9 @@ type slotResult struct {
 
 type targetResult struct {
 	// power is what the target gets, without the power of its children. base is what its own batteries are forced to.
-	power, base  float64
-	hasBatteries bool
-	peak         rechargePeak
+	power, base               float64
+	hasBatteries, hasChildren bool
+	peak                      rechargePeak
 	// maxCarriedPower is Target.CarriedPower with the recharge of Target.CarriesRecharge.
 	maxCarriedPower float64
 }
@@ -152,7 +152,7 @@ func (p *Plan) computeClaimedPower(slotIndex, targetIndex, maxRank int) (power f
 	}
 	power = limitAmount(power, target.GetPower())
 	coversChildren := target.CoversChildren && target.Claims[len(target.Claims)-1].Rank <= maxRank
-	for index := range targets[:targetIndex] {
+	for index := p.findFirstChild(slotIndex, targetIndex); index < targetIndex; index++ {
 		if child := &targets[index]; child.Parent == targetIndex {
 			missing := child.GetPower() - p.slots[slotIndex].targets[index].power
 			if coversChildren {
@@ -163,6 +163,14 @@ func (p *Plan) computeClaimedPower(slotIndex, targetIndex, maxRank int) (power f
 		}
 	}
 	return power
+}
+
+// findFirstChild returns the index from which the children of a target can lie. That is targetIndex if it has none.
+func (p *Plan) findFirstChild(slotIndex, targetIndex int) int {
+	if p.slots[slotIndex].targets[targetIndex].hasChildren {
+		return 0
+	}
+	return targetIndex
 }
 
 // computeDuePower is computeClaimedPower as far as the target's batteries move for it.
@@ -178,8 +186,8 @@ func (p *Plan) computeDuePower(slotIndex, targetIndex, maxRank int) float64 {
 // getTolerance is GetTolerance for the sum of a target and its children.
 func (p *Plan) getTolerance(slotIndex, targetIndex int) float64 {
 	var power float64
-	for index, target := range p.Slots[slotIndex].Targets[:targetIndex+1] {
-		if index == targetIndex || target.Parent == targetIndex {
+	for index := p.findFirstChild(slotIndex, targetIndex); index <= targetIndex; index++ {
+		if target := &p.Slots[slotIndex].Targets[index]; index == targetIndex || target.Parent == targetIndex {
 			power += math.Abs(target.GetPower())
 		}
 	}

@@ -1,0 +1,23 @@
+package api
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+)
+
+func TestAbandonedComputationKeepsItsSlotUntilItEnds(t *testing.T) {
+	slot, finish := semaphore.NewWeighted(1), make(chan struct{})
+	ctx, cancel := context.WithCancel(t.Context())
+	require.True(t, slot.TryAcquire(1))
+	_, err := computeWithDeadline(ctx, slot, func() int { cancel(); <-finish; return 1 })
+	require.ErrorIs(t, err, context.Canceled)
+	require.False(t, slot.TryAcquire(1))
+
+	close(finish)
+	require.NoError(t, slot.Acquire(t.Context(), 1))
+	require.Panics(t, func() { _, _ = computeWithDeadline(t.Context(), slot, func() int { panic("fault") }) })
+	require.True(t, slot.TryAcquire(1))
+}
