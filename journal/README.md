@@ -72,6 +72,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [incremental-dispatch](incremental-dispatch.md): Corrections whose cost grows with what changed, and ramps.
 - [round-format](round-format.md): Whether setpoints belong in the log.
 - [staying-on-target](staying-on-target.md): Why power left a met target, and where an order spends its time.
+- [many-intervals](many-intervals.md): Bounding a round with hundreds of known changes.
 - [pooled-dispatch](pooled-dispatch.md): Moving only the sites that a step needs, and what that costs in wear and doubt.
 - [claim-check](claim-check.md): Judging sales, forecasts and ranks over hours, without a model of the planner.
 - [position](position.md): One list of all claims on energy and power.

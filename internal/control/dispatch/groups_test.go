@@ -98,7 +98,7 @@ func TestChangeOfAGroupAffectsOnlyTheScopesThatIncludeIt(t *testing.T) {
 	previous := []Target{{Region: feeder, Power: 10}, {Region: 0, Power: 50}, {Region: 1, Power: 50}}
 	next := []Target{{Region: feeder, Power: 20}, previous[1], previous[2]}
 	for scope, expected := range map[int]bool{feeder: true, node: true, 0: true, 1: false, 2: false} {
-		assert.Equal(t, expected, IsScopeAffected(scope, previous, next), "scope %d", scope)
+		assert.Equal(t, expected, new(CompareTargets(previous, next)).AffectsScope(scope), "scope %d", scope)
 	}
-	assert.False(t, IsScopeAffected(feeder, next, next[:1]), "the end of the region's order")
+	assert.False(t, new(CompareTargets(next, next[:1])).AffectsScope(feeder), "the end of the region's order")
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"sort"
 
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -48,8 +49,28 @@ func FindTarget(targets []Target, scope int) *Target {
 	return nil
 }
 
-// FindSteeringTarget returns the innermost of targets that contains scope, or nil.
+// maxScannedTargetCount is the length up to which a scan of targets is faster than a binary search.
+const maxScannedTargetCount = 16
+
+// findSortedTarget is FindTarget for targets in the order of scopetree.CompareInnerFirst.
+func findSortedTarget(targets []Target, scope int) *Target {
+	position, exists := sort.Find(len(targets), func(position int) int {
+		return scopetree.CompareInnerFirst(scope, targets[position].Region)
+	})
+	if !exists {
+		return nil
+	}
+	return &targets[position]
+}
+
+// FindSteeringTarget returns the innermost of targets that contains scope, or nil. targets must be in the order of
+// scopetree.CompareInnerFirst.
 func FindSteeringTarget(targets []Target, scope int) (found *Target) {
+	for ; len(targets) > maxScannedTargetCount; scope = scopetree.GetParent(scope) {
+		if found = findSortedTarget(targets, scope); found != nil || scope == FleetRegion {
+			return found
+		}
+	}
 	for index := range targets {
 		target := &targets[index]
 		if scopetree.Contains(target.Region, scope) && (found == nil || target.Region > found.Region) {
@@ -59,14 +80,10 @@ func FindSteeringTarget(targets []Target, scope int) (found *Target) {
 	return found
 }
 
-// HasTarget reports whether one of targets controls the sites of scope.
+// HasTarget reports whether FindSteeringTarget has a result.
 func HasTarget(targets []Target, scope int) bool {
-	for index := len(targets) - 1; index >= 0; index-- { // The widest scopes come last.
-		if scopetree.Contains(targets[index].Region, scope) {
-			return true
-		}
-	}
-	return false
+	return len(targets) > 0 && // The widest scope comes last.
+		(targets[len(targets)-1].Region == FleetRegion || FindSteeringTarget(targets, scope) != nil)
 }
 
 // IndexTargets returns the position of each target by its scope, for scopetree.FindEnclosing.
@@ -114,29 +131,4 @@ func SumPower(targets []Target) (sum units.Watts) {
 		sum += targets[index].Power
 	}
 	return sum
-}
-
-// IsScopeAffected reports whether the sites that lie in scope, and under no target inside it, have another share of
-// next than of previous.
-func IsScopeAffected(scope int, previous, next []Target) bool {
-	before, after := FindSteeringTarget(previous, scope), FindSteeringTarget(next, scope)
-	if before == nil || after == nil {
-		return before != after
-	}
-	skipOutside := func(targets []Target) []Target {
-		for len(targets) > 0 && !scopetree.Contains(after.Region, targets[0].Region) {
-			targets = targets[1:]
-		}
-		return targets
-	}
-	for *before == *after {
-		if previous, next = skipOutside(previous), skipOutside(next); len(previous) == 0 || len(next) == 0 {
-			return len(previous) != len(next)
-		}
-		if previous[0] != next[0] {
-			break
-		}
-		previous, next = previous[1:], next[1:]
-	}
-	return true
 }

@@ -139,20 +139,26 @@ func (b *OrderBook) getRecentlyClosed() []Order {
 
 // closeOrders moves the open orders that match to Closed.
 func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func(*Order) bool) {
-	b.Open = slices.DeleteFunc(b.Open, func(order Order) bool {
-		if !matches(&order) {
-			return false
+	openCount := 0
+	for index := range b.Open { // An Order is too large to copy for each test.
+		order := &b.Open[index]
+		if !matches(order) {
+			if openCount < index {
+				b.Open[openCount] = *order
+			}
+			openCount++
+			continue
 		}
 		if order.State == OrderActive {
 			order.FinalPower = command.getPowers().Sum(order.Scope)
 		}
 		order.State, order.ClosedAt = state, command.Time
-		b.Closed = append(b.Closed, order)
+		b.Closed = append(b.Closed, *order)
 		if !b.DefersEviction {
 			b.Closed = b.Closed[max(len(b.Closed)-maxClosedOrderCount, 0):]
 		}
-		return true
-	})
+	}
+	b.Open = slices.Delete(b.Open, openCount, len(b.Open))
 }
 
 // advanceOrders starts and completes orders up to the command's time. A starting order replaces the active one of its
@@ -160,8 +166,11 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 func (s *State) advanceOrders(command *Command) {
 	b := &s.Orders
 	for {
-		index := slices.IndexFunc(b.Open, func(order Order) bool { return order.State == OrderScheduled })
-		if index < 0 || b.Open[index].Start > command.Time {
+		index := 0
+		for index < len(b.Open) && b.Open[index].State != OrderScheduled {
+			index++
+		}
+		if index == len(b.Open) || b.Open[index].Start > command.Time {
 			break
 		}
 		b.Open[index].State = OrderActive

@@ -52,8 +52,22 @@ func (s *State) ProjectRequests(
 			projection.applyRequest(request)
 		}
 	}
-	for interval := range projection.iterateTargets(command.Time, filter) {
-		if interval.Start > command.Time.Add(TargetHorizon) || len(intervals) == MaxIntervalCount {
+	isSaved := func(result *Result) bool { return result.Refusal == nil }
+	return projection.listIntervals(command.Time, filter, MaxIntervalCount),
+		slices.ContainsFunc(projection.effect.Results, isSaved)
+}
+
+// ProjectNearTargets returns the first maxCount intervals of ProjectRequests for a command without requests at now.
+func (s *State) ProjectNearTargets(now UnixMilli, filter ClaimFilter, maxCount int) []TargetInterval {
+	projection := s.cloneTargetSources()
+	projection.advanceTargets(&Command{Time: now})
+	return projection.listIntervals(now, filter, maxCount)
+}
+
+// listIntervals returns at most maxCount intervals of iterateTargets, up to TargetHorizon after start.
+func (s *State) listIntervals(start UnixMilli, filter ClaimFilter, maxCount int) (intervals []TargetInterval) {
+	for interval := range s.iterateTargets(start, filter) {
+		if interval.Start > start.Add(TargetHorizon) || len(intervals) == maxCount {
 			break
 		}
 		// A timetable is short, so it leaves out a change without an effect, such as that of a hidden schedule.
@@ -61,8 +75,7 @@ func (s *State) ProjectRequests(
 			intervals = append(intervals, interval)
 		}
 	}
-	isSaved := func(result *Result) bool { return result.Refusal == nil }
-	return intervals, slices.ContainsFunc(projection.effect.Results, isSaved)
+	return intervals
 }
 
 // hasConstantTargets reports whether no target changes up to TargetHorizon after now. That holds for most of the

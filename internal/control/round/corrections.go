@@ -28,7 +28,8 @@ func (l *leader) correctTimetables(view *View, options dispatch.Options) {
 	horizon := state.getNow() + lease.Duration
 	state.removeOutdatedSteps()
 	maxVisitCount := state.visitCount + len(state.inputs) + anticipationVisitCount
-	for position, interval := range state.intervals {
+	for _, position := range state.correctionWindow.takePositions(state.intervals) {
+		interval := state.intervals[position]
 		if len(interval.Targets) == 0 {
 			continue
 		}

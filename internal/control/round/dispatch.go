@@ -49,11 +49,15 @@ type dispatchState struct {
 	// unsold is indexed like intervals.
 	unsold     []unsoldRanges
 	allowances allowanceTables
-	// intervals are those of the newest round.
-	intervals []fleet.TargetInterval
-	split     splitState
-	rotation  rotation
-	idle      idleSites
+	// intervals are those of the newest round. They lack the end of projection if the round could not divide it.
+	intervals  []fleet.TargetInterval
+	projection projection
+	// previousChanges are the changes of the projection of the round before.
+	previousChanges               []dispatch.TargetChange
+	correctionWindow, sliceWindow intervalWindow
+	split                         splitState
+	rotation                      rotation
+	idle                          idleSites
 	// outdatedSteps holds the offsets of the stated changes that have been withdrawn since the last correction.
 	outdatedSteps []time.Duration
 	// targetChangedAt is the time of the newest change of target that was known in advance.
@@ -82,7 +86,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if previous == nil {
 		previous = []fleet.TargetInterval{{Targets: l.State.GetTargets(command.Time)}}
 	}
-	intervals, hasNewRequest := filter.projectRequests(l.State, command)
+	projected, hasNewRequest := l.projectTargets(command, filter)
+	intervals := projected.intervals
+	state.projection, state.previousChanges = projected, state.projection.changes
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit, hasMovedSite := l.prepareReservation(command.Time), len(state.moved) > 0
 	l.updateInputs(view, previous, command)
@@ -111,6 +117,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if hasNewRequest && !isSmallChange {
 		state.fanOut.recordRound(view.Now, len(command.Setpoints))
 	}
+	state.visitCount += projected.countVisits()
 	state.wakeAt = state.timers.getNextAt(min(state.wakeAt, state.split.nextAt))
 	if len(intervals) > 1 {
 		state.wakeAt = min(state.wakeAt, view.Now.Add((intervals[1].Start - command.Time).GetOffset()))

@@ -57,18 +57,22 @@ func (s *splitState) finish(now units.Instant) { *s = splitState{nextAt: now.Add
 func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval) (isComplete bool) {
 	state := &l.dispatch
 	isReplanned, needsSplit := make([]bool, len(state.zones)), make([]bool, len(state.zones))
-	for at := state.getNow(); at != lease.Never; {
+	for at, splitCount := state.getNow(), 0; at != lease.Never; {
 		position, previousPosition := findInterval(state.intervals, at), findInterval(previous, at)
+		if position >= 2*nearIntervalCount && splitCount >= nearIntervalCount && state.visitCount > maxSplitVisitCount &&
+			at == state.intervals[position].Start.GetOffset() {
+			state.intervals, position = state.intervals[:position], position-1 // The next rounds divide the rest.
+		}
 		interval := &state.intervals[position]
-		isChanged := !slices.Equal(previous[previousPosition].Targets, interval.Targets)
+		change := dispatch.CompareTargets(previous[previousPosition].Targets, interval.Targets)
+		isChanged := !change.IsEmpty()
 		var isCarrying []bool
 		if isChanged && at == interval.Start.GetOffset() {
 			isCarrying = state.markCarryingZones(interval.Targets, at)
 		}
 		for index, zone := range state.zones {
 			returnsOnTop := isCarrying != nil && isCarrying[index]
-			isFirst := isChanged && !isReplanned[index] && (returnsOnTop ||
-				dispatch.IsScopeAffected(zone.scope, previous[previousPosition].Targets, interval.Targets))
+			isFirst := isChanged && !isReplanned[index] && (returnsOnTop || change.AffectsScope(zone.scope))
 			isReplanned[index] = isReplanned[index] || isFirst
 			needsSplit[index] = isReplanned[index] && at == interval.Start.GetOffset() &&
 				(returnsOnTop || state.startsTarget(zone.scope, position))
@@ -82,6 +86,7 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 			}
 		}
 		if slices.Contains(needsSplit, true) {
+			splitCount++
 			l.splitZones(view, position, at, needsSplit)
 			for member, index := range state.members {
 				if needsSplit[state.inputs[index].zone.index] {
@@ -191,7 +196,8 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 	// A site times a change from its anchor, which an earlier leader on a failing link may have dated seconds wrong.
 	hasOwnAnchorTimes := view.Now.Sub(l.allocation.electedAt) > maxRenewalAge
 	isComplete, isSelected := true, make([]bool, len(state.zones))
-	for position, interval := range state.intervals {
+	for _, position := range state.sliceWindow.takePositions(state.intervals) {
+		interval := state.intervals[position]
 		for index, zone := range state.zones {
 			isSelected[index] = dispatch.HasTarget(interval.Targets, zone.scope) &&
 				(state.split.isImmediate || state.startsTarget(zone.scope, position))

@@ -109,6 +109,7 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.isOrderInFlight = l.isOrderInFlight && l.isInFlight[fleet.KindDispatch]
 	l.quorum = quorumCheck{committedAt: now}
 	l.sales.handleApplied(command, effect)
+	l.dispatch.projection.handleResults(command.Kind, effect.Results)
 	l.missingReserves.handleResults(effect.Results)
 	l.tasks.splitInputs.recordResults(effect.Results)
 	l.markAppliedSites(command, effect)

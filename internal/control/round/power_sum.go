@@ -38,6 +38,17 @@ func (s *powerSum) add(timetable *lease.Timetable, sign units.Watts) {
 	}
 }
 
+// replace removes previous from the sum and adds next. It skips their common start.
+func (s *powerSum) replace(previous, next lease.Timetable) {
+	for previous.Initial == next.Initial && len(previous.Changes) > 0 && len(next.Changes) > 0 &&
+		previous.Changes[0] == next.Changes[0] {
+		previous.Initial, next.Initial = next.Changes[0].Power, next.Changes[0].Power
+		previous.Changes, next.Changes = previous.Changes[1:], next.Changes[1:]
+	}
+	s.add(&previous, -1)
+	s.add(&next, 1)
+}
+
 func (s *powerSum) findStep(offset time.Duration) (position int, exists bool) {
 	return slices.BinarySearchFunc(s.steps, offset, func(step powerStep, offset time.Duration) int {
 		return cmp.Compare(step.offset, offset)

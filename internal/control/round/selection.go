@@ -233,6 +233,5 @@ func (s *dispatchState) findTargetEnd(scope, position int) time.Duration {
 
 // startsTarget reports whether the interval at position is the first, or changes the target of the zone of scope.
 func (s *dispatchState) startsTarget(scope, position int) bool {
-	return position == 0 ||
-		dispatch.IsScopeAffected(scope, s.intervals[position-1].Targets, s.intervals[position].Targets)
+	return position == 0 || s.projection.changes[position].AffectsScope(scope)
 }

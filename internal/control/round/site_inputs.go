@@ -117,9 +117,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 	if timetable.IsSimilar(&input.timetable, 0) {
 		return
 	}
-	sum := &input.zone.timetable
-	sum.add(&input.timetable, -1)
-	sum.add(&timetable, 1)
+	input.zone.timetable.replace(input.timetable, timetable)
 	input.timetable = timetable
 	s.stepping.setMember(index, len(timetable.Changes) > 0)
 	s.unsaved.add(index)

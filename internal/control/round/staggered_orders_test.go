@@ -10,7 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -59,15 +59,51 @@ func (f *testFleet) requireSavedPower(t require.TestingT, intervalCount int) {
 	}
 }
 
-func TestKnownIssueOneRoundDividesAllIntervals(t *testing.T) {
+func TestRoundsDivideManyIntervalsInBoundedSteps(t *testing.T) {
 	const groupCount, maxVisitCount = 100, 50_000
 	f := newStaggeredOrderFleet(groupCount)
 	f.advanceTime(11 * time.Second)
 	f.requireSavedPower(t, 2*groupCount-10)
 
 	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * units.Megawatt}})
+	for range 2 * time.Second / testStep {
+		f.advanceTime(testStep)
+		require.Less(t, f.leader.dispatch.visitCount-f.leader.dispatch.projection.countVisits(), maxVisitCount)
+	}
+	require.Len(t, f.leader.dispatch.intervals, 2*groupCount-9)
+	f.advanceTime(18 * time.Second)
+	for range 6 { // Later, too few sites are left for the order of the fleet.
+		f.requireSavedPower(t, min(lease.MaxChangeCount/2, len(f.leader.dispatch.intervals)))
+		f.advanceTime(500 * time.Millisecond)
+	}
+}
+
+func TestCancelledOrderLeavesTheTimetablesAmongManyIntervals(t *testing.T) {
+	f := newStaggeredOrderFleet(40)
+	f.t = t
+	f.advanceTime(6 * time.Second)
+	f.assertOutcome(fleet.Change{CancelOrder: 40}, "")
 	f.advanceTime(testStep)
-	expectedfailure.Run(t, "is not less than", func(t require.TestingT) {
-		require.Less(t, f.leader.dispatch.visitCount, maxVisitCount)
-	})
+	f.requireSavedPower(t, 70)
+	for site := range f.State.ListScopeSites(f.State.Orders.Find(40).Scope) {
+		require.Empty(t, f.State.Sites[site].Changes)
+	}
+}
+
+// BenchmarkStaggeredOrders times 4 s of 2,000 sites after a fleet order, among 990 orders of 500 groups.
+func BenchmarkStaggeredOrders(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		f := newStaggeredOrderFleet(500)
+		f.advanceTime(27 * time.Second)
+		f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 100 * units.Megawatt}})
+		b.StartTimer()
+		var longest time.Duration
+		for range 4 * time.Second / testStep {
+			start := time.Now()
+			f.advanceTime(testStep)
+			longest = max(longest, time.Since(start))
+		}
+		b.ReportMetric(float64(longest.Milliseconds()), "longest-round-ms")
+	}
 }

@@ -59,17 +59,16 @@ func (s *dispatchState) findZone(scope int) *zoneState { return s.zones[s.partit
 func (l *leader) updateZones(previous []fleet.TargetInterval) {
 	state := &l.dispatch
 	partition := scopetree.Partition{RegionCount: len(l.State.Regions)}
-	for _, intervals := range [...][]fleet.TargetInterval{state.intervals, previous} {
-		for _, interval := range intervals {
-			var added []int
-			for _, target := range interval.Targets {
-				if !partition.Has(target.Region) {
-					added = append(added, target.Region)
-				}
-			}
-			partition = partition.Add(added...)
+	var scopes []int
+	for _, target := range previous[0].Targets {
+		scopes = append(scopes, target.Region)
+	}
+	for _, changes := range [...][]dispatch.TargetChange{state.projection.changes, state.previousChanges} {
+		for position := range changes {
+			scopes = changes[position].AppendNextScopes(scopes)
 		}
 	}
+	partition = partition.Add(scopes...)
 	if partition.Equal(state.partition) && len(state.moved) == 0 {
 		return
 	}

@@ -52,13 +52,22 @@ func (t *Timetable) GetPower(offset time.Duration) units.Watts {
 
 // FindPower returns the power at offset of the timetable that starts with initial.
 func FindPower(initial units.Watts, changes []PowerChange, offset time.Duration) units.Watts {
-	for _, change := range changes {
-		if change.Offset > offset {
-			break
-		}
-		initial = change.Power
+	if count := countChangesUpTo(changes, offset); count > 0 {
+		return changes[count-1].Power
 	}
 	return initial
+}
+
+// countChangesUpTo returns the number of changes whose offset is at most offset. It is a binary search that can be inlined.
+func countChangesUpTo(changes []PowerChange, offset time.Duration) (count int) {
+	for end := len(changes); count < end; {
+		if middle := (count + end) >> 1; changes[middle].Offset > offset {
+			end = middle
+		} else {
+			count = middle + 1
+		}
+	}
+	return count
 }
 
 // GetRange returns the lowest and the highest power from offset on.
@@ -74,10 +83,8 @@ func (t *Timetable) GetRange(offset time.Duration) PowerRange {
 
 // GetNextChange returns the offset of the first change after offset, or Never.
 func (t *Timetable) GetNextChange(offset time.Duration) time.Duration {
-	for _, change := range t.Changes {
-		if change.Offset > offset {
-			return change.Offset
-		}
+	if count := countChangesUpTo(t.Changes, offset); count < len(t.Changes) {
+		return t.Changes[count].Offset
 	}
 	return Never
 }

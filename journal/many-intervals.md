@@ -1,0 +1,24 @@
+# Rounds with hundreds of intervals
+
+990 orders of 500 groups that start 50 ms apart give each dispatch round 512 intervals of 500 zones. Every round
+projected, divided and corrected all of them under the leader's lock, and several steps were quadratic in the zones.
+On three shared cores, stops took 0.9 to 2.3 s and a fleet order timed out. A profile gave 62% of a round to the
+projection, most of that to copies of orders, and 22% to corrections.
+
+| Option | Result |
+| --- | --- |
+| Refuse such orders | Lowers a documented limit. Not built. |
+| Shorten the horizon to a fixed budget | Sites would miss known ends in an outage. Not built. |
+| Round distant changes to a grid | Every change would be sent twice, and be late in an outage. Not built. |
+| Keep the horizon, and spread the work over rounds | Chosen. The longest round of a virtual run of 40 s took 0.32 s. |
+| Also binary search in timetables, sums that skip a common start, and a pause for each interval | Chosen. 0.21 s. |
+
+A round without a request projects its first 16 intervals, and reuses the rest for up to a second if the 16th is as
+before. It corrects those 16, and 16 later ones in turn. A round that has divided 16 new targets with 20,000 visits
+leaves those beyond the 32nd interval to the next rounds. Nothing changes with 32 intervals or fewer.
+
+The cost: after a change that affects hundreds of intervals, the timetables need about 2 s to reach the horizon again.
+A later change that no request caused, such as a new withholding, enters them up to a second late.
+
+The fleet order's timeout had another cause. Its estimate solved the energy plan several times, in time quadratic in
+the targets of a slot. That part is linear now, and a saved change no longer waits for a slow estimate.
