@@ -182,10 +182,15 @@ type groupSet struct {
 	saved   *commercial.Inputs
 	byKey   map[groupKey]*Group
 	tariffs map[string]*tariff.Tariff
+	// prices is by price scope.
+	prices map[int]commercial.PriceBook
 }
 
 func newGroupSet(saved *commercial.Inputs) *groupSet {
-	return &groupSet{saved: saved, byKey: map[groupKey]*Group{}, tariffs: map[string]*tariff.Tariff{}}
+	return &groupSet{
+		saved: saved, byKey: map[groupKey]*Group{}, tariffs: map[string]*tariff.Tariff{},
+		prices: map[int]commercial.PriceBook{},
+	}
 }
 
 func (s *groupSet) getGroup(site *Site) (*Group, error) {
@@ -199,11 +204,10 @@ func (s *groupSet) getGroup(site *Site) (*Group, error) {
 		if err != nil {
 			return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
 		}
-		s.byKey[key] = &Group{
-			Tariff:   s.tariffs[terms.Tariff],
-			Location: location,
-			prices:   s.saved.GetPrices(site.GetPriceScope()),
+		if s.prices[key.priceScope] == nil {
+			s.prices[key.priceScope] = s.saved.GetPrices(key.priceScope)
 		}
+		s.byKey[key] = &Group{Tariff: s.tariffs[terms.Tariff], Location: location, prices: s.prices[key.priceScope]}
 	}
 	return s.byKey[key], nil
 }

@@ -20,7 +20,11 @@ func (n *Node) isHashDue(command *fleet.Command) bool {
 func (n *Node) hashState(command *fleet.Command) {
 	n.lastHashPeriod = command.Time / hashPeriod
 	state := n.State
-	hash := contact.StateHash{Index: state.Version.Index, Value: n.hasher.HashSample(state, state.Version.Index)}
+	hashSample := n.hasher.HashSample
+	if state.BoundsHashSamples() {
+		hashSample = n.hasher.HashBoundedSample
+	}
+	hash := contact.StateHash{Index: state.Version.Index, Value: hashSample(state, state.Version.Index)}
 	n.Lock()
 	divergences := n.Agreement.AddOwnHash(hash)
 	n.Unlock()

@@ -82,22 +82,43 @@ func FindPrice(books []PriceBook, start time.Time, length time.Duration) (perMWh
 	return perMWh, exists
 }
 
-// GetMarketPrices returns the prices of a region or a group in one market. It copies them if several books apply.
+// GetMarketPrices returns the prices of a region or a group in one market. It copies only the days that several books
+// fill together, so the caller must not change the result.
 func (i *Inputs) GetMarketPrices(scope int, market Market) (merged PriceBook) {
 	for _, book := range slices.Backward(i.ListBooks(scope, market)) {
-		if merged == nil {
-			merged = book
-			continue
-		}
-		merged = slices.Clone(merged)
-		for _, day := range book {
-			prices := merged.editDay(day.Day).PerMWh
-			for interval, price := range day.PerMWh {
-				if !math.IsNaN(price) {
-					prices[interval] = price
-				}
-			}
-		}
+		merged = mergeBooks(book, merged)
 	}
 	return merged
+}
+
+// mergeBooks returns the prices of inner, and those of outer where inner has none.
+func mergeBooks(inner, outer PriceBook) PriceBook {
+	if len(outer) == 0 {
+		return inner
+	}
+	merged := make(PriceBook, 0, len(inner)+len(outer))
+	for _, day := range inner {
+		index, exists := outer.findDay(day.Day)
+		merged, outer = append(merged, outer[:index]...), outer[index:]
+		prices := day.PerMWh
+		if exists {
+			prices, outer = fillMissingPrices(prices, outer[0].PerMWh), outer[1:]
+		}
+		merged = append(merged, PriceDay{Day: day.Day, PerMWh: prices})
+	}
+	return append(merged, outer...)
+}
+
+// fillMissingPrices returns prices, or a copy that has the elements of fallback in place of NaN.
+func fillMissingPrices(prices, fallback []float64) []float64 {
+	if !slices.ContainsFunc(prices, math.IsNaN) {
+		return prices
+	}
+	prices = slices.Clone(prices)
+	for interval, price := range prices {
+		if math.IsNaN(price) {
+			prices[interval] = fallback[interval]
+		}
+	}
+	return prices
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func newConstantBook(firstDay, dayCount int64, price float64) (book PriceBook) {
@@ -18,7 +17,7 @@ func newConstantBook(firstDay, dayCount int64, price float64) (book PriceBook) {
 	return book
 }
 
-func TestKnownIssueMergedPricesCopyCompleteDays(t *testing.T) {
+func TestMergedPricesShareCompleteDays(t *testing.T) {
 	group, region, own := scopetree.NewGroup(0, 1), newConstantBook(1, 700, 10), newConstantBook(2, 700, 20)
 	own[0].PerMWh[5] = math.NaN()
 	inputs := Inputs{Prices: []PriceBook{region}, GroupPrices: []GroupPrices{{Scope: group, Prices: own}}}
@@ -28,7 +27,5 @@ func TestKnownIssueMergedPricesCopyCompleteDays(t *testing.T) {
 	require.Equal(t, []float64{20, 10, 20}, merged[1].PerMWh[4:7])
 	require.Equal(t, own[1:], merged[2:])
 	require.Equal(t, newConstantBook(1, 700, 10), region, "the saved prices")
-	expectedfailure.Run(t, "is not less than", func(t require.TestingT) {
-		require.Less(t, testing.AllocsPerRun(1, func() { inputs.GetPrices(group) }), 10.0)
-	})
+	require.Less(t, testing.AllocsPerRun(1, func() { inputs.GetPrices(group) }), 10.0)
 }

@@ -157,3 +157,6 @@ func (t *transaction) setPastLoad(update *commercial.PastLoadUpdate) *Refusal {
 	}
 	return refusal
 }
+
+// BoundsHashSamples reports whether nested slices, such as prices, share one budget in a hash of the state.
+func (s *State) BoundsHashSamples() bool { return s.hasVersion7() }

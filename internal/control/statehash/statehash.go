@@ -16,6 +16,9 @@ import (
 // WindowLength is the number of elements of each slice that HashSample reads.
 const WindowLength = 512
 
+// sampleBudget is the number of elements that HashBoundedSample reads of an outermost slice's innermost slices.
+const sampleBudget = 64 * WindowLength
+
 var (
 	checksumTable  = crc64.MakeTable(crc64.ECMA)
 	containerKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}
@@ -37,6 +40,12 @@ func (h *Hasher[T]) Hash(value T) uint64 {
 // The seed selects the windows.
 func (h *Hasher[T]) HashSample(value T, seed uint64) uint64 {
 	return hashValue(&h.root, value, visitor{windowLength: WindowLength, seed: seed})
+}
+
+// HashBoundedSample is like HashSample, but the elements of a window share one budget for the slices inside them. So its
+// cost does not multiply with each level of nesting either.
+func (h *Hasher[T]) HashBoundedSample(value T, seed uint64) uint64 {
+	return hashValue(&h.root, value, visitor{windowLength: WindowLength, seed: seed, budget: sampleBudget})
 }
 
 // ListUsedFields returns the paths, such as ".Ledger.Rows.Granted", of the fields that are not zero somewhere in value.
@@ -104,6 +113,8 @@ func (f *field) appendUsedPaths(paths []string) []string {
 type visitor struct {
 	windowLength int
 	seed         uint64
+	// budget, unless zero, bounds the elements that are read of each slice in the present value.
+	budget int
 	// listsOnly skips the contents of strings and byte slices.
 	listsOnly bool
 
@@ -184,16 +195,22 @@ func (v *visitor) visitSlice(f *field, position uint64, value reflect.Value) {
 	if value.Kind() != reflect.Array {
 		v.addWord(f, position, uint64(length))
 	}
-	windowCount := (length-1)/v.windowLength + 1
-	start := v.windowLength * int(mixWords(position, v.seed)%uint64(windowCount))
-	end := start + min(v.windowLength, length-start)
+	windowLength, budget := v.windowLength, v.budget
+	if budget > 0 && value.Kind() == reflect.Slice {
+		windowLength = min(windowLength, budget)
+	}
+	windowCount := (length-1)/windowLength + 1
+	start := windowLength * int(mixWords(position, v.seed)%uint64(windowCount))
+	end := start + min(windowLength, length-start)
 	switch {
 	case value.Kind() == reflect.String:
 		v.addWord(f, ^position, hashBytes([]byte(value.String()[start:end])))
 	case value.Kind() != reflect.Slice || value.Type().Elem().Kind() != reflect.Uint8:
+		v.budget = max(budget/(end-start), min(budget, 1))
 		for index := start; index < end; index++ {
 			v.visitValue(f, mixWords(position, uint64(index)), value.Index(index))
 		}
+		v.budget = budget
 	case !v.listsOnly:
 		v.addWord(f, ^position, hashBytes(value.Bytes()[start:end]))
 	}
