@@ -57,6 +57,8 @@ type Cluster struct {
 	ServersUseCalendar atomic.Bool
 	// FleetReadCount is the number of reads that needed a pass over the fleet.
 	FleetReadCount atomic.Int64
+	// ReadingQueryCount is the number of times that a query of readings would have waited for a majority.
+	ReadingQueryCount atomic.Int64
 
 	servers  []*api.Server
 	samplers []*sampling.Sampler
@@ -120,7 +122,7 @@ func StartCluster(t testing.TB) *Cluster {
 		settlements := settlement.NewService(fixedTelemetry{}, &c.records)
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
-			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
+			Backend: replica, Telemetry: countedTelemetry{queryCount: &c.ReadingQueryCount}, Records: &c.records,
 			ServerTLS:    &tls.Config{Certificates: certificateSource.TLS.Certificates},
 			NewClientTLS: c.ClientTLS.Clone, Authority: newDistributor(t, c.Authority, member.ID),
 			Dial: c.dialNode, OpenStream: c.openStream,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -28,6 +29,17 @@ var StoredReading = telemetry.Reading{
 var StoredEnergy = telemetry.Energy{Charged: 1_500, Discharged: 2_500}
 
 type fixedTelemetry struct{}
+
+// countedTelemetry counts the queries of readings, each of which waits for a read index.
+type countedTelemetry struct {
+	fixedTelemetry
+	queryCount *atomic.Int64
+}
+
+func (c countedTelemetry) ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error) {
+	c.queryCount.Add(1)
+	return c.fixedTelemetry.ListReadings(ctx, query)
+}
 
 func includesStoredReading(period telemetry.TimeRange) bool {
 	return period.FromUnixMilli <= StoredReading.CorrectedUnixMilli &&
