@@ -239,21 +239,17 @@ func restrictToOpenAlarm(condition alarmlog.AlarmCondition, open *alarmlog.Alarm
 		return alarmlog.AlarmCondition{Name: condition.Name}
 	}
 	scope, hadScope := &condition.Scope, len(condition.Scope.Nodes)+len(condition.Scope.Regions) > 0
-	scope.Nodes = intersectLists(scope.Nodes, open.PresentScope.Nodes)
-	scope.Regions = intersectLists(scope.Regions, open.PresentScope.Regions)
+	scope.Nodes = alarmlog.IntersectLists(scope.Nodes, open.PresentScope.Nodes)
+	scope.Regions = alarmlog.IntersectLists(scope.Regions, open.PresentScope.Regions)
 	if hadScope && len(scope.Nodes)+len(scope.Regions) == 0 {
 		condition.Message = ""
 	}
 	if len(scope.Subjects) > 0 && len(open.PresentScope.Subjects) > 0 {
-		if scope.Subjects = intersectLists(scope.Subjects, open.PresentScope.Subjects); len(scope.Subjects) == 0 {
+		if scope.Subjects = alarmlog.IntersectLists(scope.Subjects, open.PresentScope.Subjects); len(scope.Subjects) == 0 {
 			condition.Message = ""
 		}
 	}
 	return condition
-}
-
-func intersectLists[T comparable](list, other []T) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(element T) bool { return !slices.Contains(other, element) })
 }
 
 // ArchiveAlarms copies the ended alarms to the record store, and then removes them from the control state.

@@ -57,7 +57,16 @@ func isSubmask(submask, mask []byte) bool {
 }
 
 func isSubset[T comparable](subset, set []T) bool {
-	return !slices.ContainsFunc(subset, func(element T) bool { return !slices.Contains(set, element) })
+	return slices.Equal(subset, set) || len(IntersectLists(subset, set)) == len(subset)
+}
+
+// IntersectLists returns the elements of list that other has, in linear time.
+func IntersectLists[T comparable](list, other []T) []T {
+	isMember := make(map[T]bool, len(other))
+	for _, element := range other {
+		isMember[element] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(element T) bool { return !isMember[element] })
 }
 
 // AlarmCondition is one observation of a kind of alarm. Snapshots store the name of this type, because Alarm
