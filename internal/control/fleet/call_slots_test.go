@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // fillAnnouncedCalls returns a function that places a call, after it has placed the most announced ones.
@@ -29,13 +27,11 @@ func fillAnnouncedCalls(t *testing.T, version ClusterVersion) func(delay time.Du
 	return placeCall
 }
 
-func TestKnownIssueAnnouncedCallsBlockAnImmediateCall(t *testing.T) {
+func TestImmediateCallsFitBesideTheMostAnnouncedOnes(t *testing.T) {
 	require.NotNil(t, fillAnnouncedCalls(t, 6)(0))
 	placeCall := fillAnnouncedCalls(t, 7)
-	expectedfailure.Run(t, "Expected nil", func(t require.TestingT) {
-		for range 16 {
-			require.Nil(t, placeCall(0))
-		}
-		require.Contains(t, placeCall(0).Reason, "216 standby calls are open")
-	})
+	for range 16 {
+		require.Nil(t, placeCall(0))
+	}
+	require.Contains(t, placeCall(0).Reason, "216 standby calls are open")
 }

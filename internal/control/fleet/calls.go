@@ -28,6 +28,8 @@ const (
 	callOverrunDivisor = 100
 	maxCallCount       = 1_000
 	maxOpenCallCount   = 200
+	// immediateCallSlotCount is the number of further open calls that only an immediate one can be.
+	immediateCallSlotCount = 16
 )
 
 // CallID numbers standby calls from 1.
@@ -185,6 +187,9 @@ func (c *Call) supersedesCall(other *Call) bool {
 	return c.Replaces != 0 && (other.ID == c.Replaces || isRepeated && c.Reference != "")
 }
 
+// ReservesImmediateCallSlots reports whether announced calls leave room for immediate ones.
+func (s *State) ReservesImmediateCallSlots() bool { return s.hasVersion7() }
+
 // checkOpenCalls returns the reason why the call placed cannot join the open ones, or nil.
 // Calls add up, so a repeated call would otherwise be delivered twice.
 func (t *transaction) checkOpenCalls(placed *Call) *Refusal {
@@ -198,7 +203,11 @@ func (t *transaction) checkOpenCalls(placed *Call) *Refusal {
 				call.ID, call.State, reference)
 		}
 	}
-	if len(open) >= maxOpenCallCount {
+	maxCount := maxOpenCallCount
+	if placed.Start <= t.command.Time && t.ReservesImmediateCallSlots() {
+		maxCount += immediateCallSlotCount
+	}
+	if len(open) >= maxCount {
 		return newRefusal(RefusedConflict, "%d standby calls are open, which is the maximum; end one first", len(open))
 	}
 	return nil
