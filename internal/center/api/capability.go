@@ -118,29 +118,33 @@ type capabilityQuery struct {
 	coverage client.Coverage
 }
 
-// runQuery calls compute without the replica's lock, and for one query at a time.
-func (s *Server) runQuery(ctx context.Context, input *WindowQuery, compute func(*capabilityQuery)) error {
-	err := s.capabilityLimiter.queries.Acquire(ctx, 1)
-	if err != nil {
-		return convertBackendError(err)
-	}
-	defer s.capabilityLimiter.queries.Release(1)
-	query := &capabilityQuery{inputs: round.ReadCapability(s.backend.ReadApplied)}
+// runQuery calls compute through computeQuery, and without the replica's lock.
+func runQuery[T any](ctx context.Context, s *Server, input *WindowQuery, compute func(*capabilityQuery) T) (T, error) {
+	return computeQuery(ctx, s, func() (result T, _ error) {
+		query, err := s.readQuery(input)
+		if err != nil {
+			return result, err
+		}
+		return compute(query), nil
+	})
+}
+
+func (s *Server) readQuery(input *WindowQuery) (query *capabilityQuery, err error) {
+	query = &capabilityQuery{inputs: round.ReadCapability(s.backend.ReadApplied)}
 	query.window, err = readAppliedView(s.backend, func(view *round.View) (capability.Window, error) {
 		query.names = view.State.GetScopeNames()
 		return input.resolveWindow(view)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	query.coverage = presenter.ReadCoverage(s.backend.ReadApplied, query.window.Scope)
-	compute(query)
-	return nil
+	return query, nil
 }
 
 func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (client.Capability, error) {
-	result := client.Capability{Region: input.Region, MarginPercent: capability.MarginPercent}
-	err := s.runQuery(ctx, &input.WindowQuery, func(query *capabilityQuery) {
+	return runQuery(ctx, s, &input.WindowQuery, func(query *capabilityQuery) client.Capability {
+		result := client.Capability{Region: input.Region, MarginPercent: capability.MarginPercent}
 		intervals, block := query.inputs.ComputeOffers(query.window)
 		result.Time, result.Coverage = query.inputs.Position.Time.Time(), query.coverage
 		result.Block = query.convertOffers(block)
@@ -148,8 +152,8 @@ func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (cli
 		if input.Power != 0 {
 			result.LongestDurationMS = new(query.inputs.FindLongestDuration(query.window, input.Power).Milliseconds())
 		}
+		return result
 	})
-	return result, err
 }
 
 func (q *capabilityQuery) convertOffers(offers capability.IntervalOffers) client.CapabilityPeriod {

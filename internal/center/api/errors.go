@@ -91,7 +91,7 @@ func newValidationError(status int, message string, causes ...error) huma.Status
 
 // convertBackendError classifies an error of Backend, of Telemetry or of the connection to the leader.
 func convertBackendError(err error) *client.Error {
-	code := client.CodeNoQuorum
+	code, cause := client.CodeNoQuorum, "the request was not confirmed"
 	switch {
 	case errors.Is(err, telemetry.ErrInvalidArgument):
 		return newFinalRefusal(client.CodeInvalid, "%v", err)
@@ -108,9 +108,9 @@ func convertBackendError(err error) *client.Error {
 		failure.Outcome = client.OutcomeUnknown // Another attempt with the same key may be in progress.
 		return failure
 	case errors.Is(err, context.DeadlineExceeded):
-		code = client.CodeTimeout
+		code, cause = client.CodeTimeout, "the request did not finish before its timeout"
 	}
-	failure := newRefusal(code, "no majority of replicas confirmed the request: %v", err)
+	failure := newRefusal(code, "%s: %v", cause, err)
 	failure.Outcome = client.OutcomeUnknown
 	return failure
 }

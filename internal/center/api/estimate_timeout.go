@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -60,4 +61,25 @@ func runEstimate[T any](ctx context.Context, s *Server, compute func() T) (resul
 	}
 	result, err := computeWithDeadline(ctx, s.capabilityLimiter.estimates, compute)
 	return result, err == nil
+}
+
+// computeQuery calls compute for one query at a time. It returns shortly before the request's deadline at the latest.
+func computeQuery[T any](ctx context.Context, s *Server, compute func() (T, error)) (empty T, _ error) {
+	if deadline, exists := ctx.Deadline(); exists {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-responseMargin/4))
+		defer cancel()
+	}
+	if s.capabilityLimiter.queries.Acquire(ctx, 1) != nil {
+		return empty, newRefusal(client.CodeTimeout, "the query waited too long behind other queries of the energy plan")
+	}
+	var computeErr error
+	result, err := computeWithDeadline(ctx, s.capabilityLimiter.queries, func() (result T) {
+		result, computeErr = compute()
+		return result
+	})
+	if err != nil {
+		return empty, newRefusal(client.CodeTimeout, "the energy plan of the open trades took too long to compute")
+	}
+	return result, computeErr
 }

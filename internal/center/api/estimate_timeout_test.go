@@ -21,3 +21,8 @@ func TestAbandonedComputationKeepsItsSlotUntilItEnds(t *testing.T) {
 	require.Panics(t, func() { _, _ = computeWithDeadline(t.Context(), slot, func() int { panic("fault") }) })
 	require.True(t, slot.TryAcquire(1))
 }
+
+func TestTimeoutDoesNotBlameThePresentMajority(t *testing.T) {
+	failure := convertBackendError(context.DeadlineExceeded)
+	require.Equal(t, "the request did not finish before its timeout: context deadline exceeded", failure.Reason)
+}

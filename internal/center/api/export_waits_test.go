@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -12,11 +11,9 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestKnownIssueExportWaitsForEachSite(t *testing.T) {
+func TestExportWaitsOnceForAMajority(t *testing.T) {
 	const siteCount = 50
 	cluster, operator := startFleet(t, siteCount)
 	request := client.ReadingExportRequest{From: apitest.StartTime.Add(-time.Hour), To: apitest.StartTime}
@@ -29,19 +26,5 @@ func TestKnownIssueExportWaitsForEachSite(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, rows, siteCount)
 	require.Equal(t, "site-49", rows[49].SiteID)
-	expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-		require.EqualValues(t, 1, cluster.ReadingQueryCount.Load())
-	})
-}
-
-func TestKnownIssueTimeoutBlamesThePresentMajority(t *testing.T) {
-	cluster := apitest.StartCluster(t)
-	cluster.InterceptSubmit = func(context.Context, units.NodeID) error { return context.DeadlineExceeded }
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := cluster.NewClient(t, 1).PlaceOrder(ctx, client.OrderRequest{})
-	expectedfailure.Run(t, "should not contain", func(t require.TestingT) {
-		require.NotContains(t, err.Error(), "majority")
-		require.ErrorContains(t, err, "did not finish before its timeout")
-	})
+	require.EqualValues(t, 1, cluster.ReadingQueryCount.Load())
 }

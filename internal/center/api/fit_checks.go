@@ -50,17 +50,16 @@ func (s *Server) checkFit(
 	if check.Warnings, err = s.checkPlausibility(change); err != nil {
 		return check, err
 	}
-	if err := s.capabilityLimiter.queries.Acquire(ctx, 1); err != nil {
-		return check, convertBackendError(err)
-	}
-	defer s.capabilityLimiter.queries.Release(1)
 	var admission fleet.Admission
 	change.Actor, _ = ctx.Value(actorKey{}).(string)
 	s.backend.ReadApplied(func(view *round.View) {
 		admission.Refusal = view.State.CheckTokenLimits(change, fleet.UnixMilli(view.Time.UnixMilli()))
 	})
 	if admission.Refusal == nil {
-		admission = admit()
+		admission, err = computeQuery(ctx, s, func() (fleet.Admission, error) { return admit(), nil })
+		if err != nil {
+			return check, err
+		}
 	}
 	check.Fits, check.Warnings = admission.Refusal == nil, append(check.Warnings, admission.Warnings...)
 	if refusal := admission.Refusal; refusal != nil {

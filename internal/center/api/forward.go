@@ -43,6 +43,11 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 		if failure == nil || failure.Final {
 			return response, failure
 		}
+		if failure.Code == client.CodeTimeout {
+			if present, _ := s.backend.WatchStatus(); !present.HasQuorum {
+				failure.Reason += "; the node has no contact with a majority of the replicas"
+			}
+		}
 		mayBeSaved = mayBeSaved || failure.Outcome == client.OutcomeUnknown
 		if mayBeSaved {
 			failure.Outcome = client.OutcomeUnknown

@@ -16,8 +16,8 @@ const uncheckedSalesWarning = "the leader was too busy to check the open schedul
 const outrankedCallWarning = "the higher floor takes energy that was released for standby call %d, " +
 	"which may then fall short; watch the alarm standby_call_short"
 
-func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result client.Position, err error) {
-	err = s.runQuery(ctx, input, func(query *capabilityQuery) {
+func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (client.Position, error) {
+	return runQuery(ctx, s, input, func(query *capabilityQuery) (result client.Position) {
 		claims, window := query.inputs.Position, query.window
 		result = client.Position{
 			Time: claims.Time.Time(), Region: input.Region, Coverage: query.coverage, Claims: []client.Claim{},
@@ -42,8 +42,8 @@ func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result cl
 				RaiseIDs: sum.RaiseIDs, AwardedUp: sum.AwardedUp, AwardedDown: sum.AwardedDown,
 			})
 		}
+		return result
 	})
-	return result, err
 }
 
 func convertDisplacement(displacement position.Displacement) client.Displacement {

@@ -96,25 +96,24 @@ func (s *Server) writeReadings(
 	period telemetry.TimeRange,
 ) error {
 	writer := parquet.NewGenericWriter[client.ExportedReading](output, parquet.Compression(&parquet.Zstd))
-	var rows []client.ExportedReading
+	queries, skipped := make([]telemetry.ReadingQuery, len(sites)), make([]readingSet, len(sites))
 	for number, site := range sites {
-		skipped := newReadingSet(site.Skip)
-		query := telemetry.ReadingQuery{Site: indexes[number], Range: period, Limit: telemetry.MaxPageSize}
-		for hasPage := true; hasPage; hasPage = query.Cursor != "" {
-			page, err := s.telemetry.ListReadings(ctx, query)
-			if err != nil {
-				return err
-			}
-			rows, query.Cursor = rows[:0], page.NextCursor
-			for index := range page.Readings {
-				if reading := &page.Readings[index]; !skipped.contains(uint64(reading.BootID), reading.Sequence) {
-					rows = append(rows, presenter.ConvertExportedReading(site.SiteID, reading))
-				}
-			}
-			if _, err := writer.Write(rows); err != nil {
-				return err
+		queries[number] = telemetry.ReadingQuery{Site: indexes[number], Range: period, Limit: telemetry.MaxPageSize}
+		skipped[number] = newReadingSet(site.Skip)
+	}
+	var rows []client.ExportedReading
+	err := s.telemetry.VisitAllPages(ctx, queries, func(number int, page telemetry.ReadingPage) error {
+		rows = rows[:0]
+		for index := range page.Readings {
+			if reading := &page.Readings[index]; !skipped[number].contains(uint64(reading.BootID), reading.Sequence) {
+				rows = append(rows, presenter.ConvertExportedReading(sites[number].SiteID, reading))
 			}
 		}
+		_, err := writer.Write(rows)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	return writer.Close()
 }

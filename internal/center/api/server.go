@@ -49,6 +49,9 @@ type Telemetry interface {
 	VisitSitePages(
 		ctx context.Context, queries []telemetry.ReadingQuery, visit func(telemetry.ReadingPage, telemetry.SiteSummary),
 	) error
+	VisitAllPages(
+		ctx context.Context, queries []telemetry.ReadingQuery, visit func(int, telemetry.ReadingPage) error,
+	) error
 	ListSiteTotals(
 		ctx context.Context,
 		site units.SiteIndex,

@@ -36,9 +36,18 @@ type countedTelemetry struct {
 	queryCount *atomic.Int64
 }
 
-func (c countedTelemetry) ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error) {
+func (c countedTelemetry) ListReadings(
+	ctx context.Context, query telemetry.ReadingQuery,
+) (telemetry.ReadingPage, error) {
 	c.queryCount.Add(1)
 	return c.fixedTelemetry.ListReadings(ctx, query)
+}
+
+func (c countedTelemetry) VisitAllPages(
+	ctx context.Context, queries []telemetry.ReadingQuery, visit func(int, telemetry.ReadingPage) error,
+) error {
+	c.queryCount.Add(1)
+	return c.fixedTelemetry.VisitAllPages(ctx, queries, visit)
 }
 
 func includesStoredReading(period telemetry.TimeRange) bool {
@@ -69,6 +78,21 @@ func (f fixedTelemetry) VisitSitePages(
 		}
 		summary, _ := f.GetSiteSummary(ctx, query.Site)
 		visit(page, summary)
+	}
+	return nil
+}
+
+func (f fixedTelemetry) VisitAllPages(
+	ctx context.Context, queries []telemetry.ReadingQuery, visit func(int, telemetry.ReadingPage) error,
+) error {
+	for queryIndex, query := range queries {
+		page, err := f.ListReadings(ctx, query)
+		if err == nil {
+			err = visit(queryIndex, page)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
