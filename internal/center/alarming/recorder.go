@@ -245,7 +245,8 @@ func restrictToOpenAlarm(condition alarmlog.AlarmCondition, open *alarmlog.Alarm
 		condition.Message = ""
 	}
 	if len(scope.Subjects) > 0 && len(open.PresentScope.Subjects) > 0 {
-		if scope.Subjects = alarmlog.IntersectLists(scope.Subjects, open.PresentScope.Subjects); len(scope.Subjects) == 0 {
+		scope.Subjects = alarmlog.IntersectLists(scope.Subjects, open.PresentScope.Subjects)
+		if len(scope.Subjects) == 0 {
 			condition.Message = ""
 		}
 	}

@@ -71,7 +71,7 @@ func computeQuery[T any](ctx context.Context, s *Server, compute func() (T, erro
 		defer cancel()
 	}
 	if s.capabilityLimiter.queries.Acquire(ctx, 1) != nil {
-		return empty, newRefusal(client.CodeTimeout, "the query waited too long behind other queries of the energy plan")
+		return empty, newRefusal(client.CodeTimeout, "the query waited too long behind others of the energy plan")
 	}
 	var computeErr error
 	result, err := computeWithDeadline(ctx, s.capabilityLimiter.queries, func() (result T) {

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"sort"
 
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -54,8 +53,8 @@ const maxScannedTargetCount = 16
 
 // findSortedTarget is FindTarget for targets in the order of scopetree.CompareInnerFirst.
 func findSortedTarget(targets []Target, scope int) *Target {
-	position, exists := sort.Find(len(targets), func(position int) int {
-		return scopetree.CompareInnerFirst(scope, targets[position].Region)
+	position, exists := slices.BinarySearchFunc(targets, scope, func(target Target, scope int) int {
+		return scopetree.CompareInnerFirst(target.Region, scope)
 	})
 	if !exists {
 		return nil

@@ -59,8 +59,8 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 	isReplanned, needsSplit := make([]bool, len(state.zones)), make([]bool, len(state.zones))
 	for at, splitCount := state.getNow(), 0; at != lease.Never; {
 		position, previousPosition := findInterval(state.intervals, at), findInterval(previous, at)
-		if position >= 2*nearIntervalCount && splitCount >= nearIntervalCount && state.visitCount > maxSplitVisitCount &&
-			at == state.intervals[position].Start.GetOffset() {
+		if position >= 2*nearIntervalCount && splitCount >= nearIntervalCount &&
+			state.visitCount > maxSplitVisitCount && at == state.intervals[position].Start.GetOffset() {
 			state.intervals, position = state.intervals[:position], position-1 // The next rounds divide the rest.
 		}
 		interval := &state.intervals[position]

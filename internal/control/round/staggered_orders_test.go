@@ -54,7 +54,7 @@ func (f *testFleet) requireSavedPower(t require.TestingT, intervalCount int) {
 				power, ratedPower = power+f.State.Sites[site].GetSetpoint(interval.Start), ratedPower+testRatedPower
 			}
 			tolerance := float64(dispatch.ComputeTolerance(target.Power, ratedPower))
-			require.InDelta(t, int(target.Power), int(power), tolerance, "scope %d at %d", target.Region, interval.Start)
+			require.InDelta(t, int(target.Power), int(power), tolerance, "%+v at %d", target, interval.Start)
 		}
 	}
 }
