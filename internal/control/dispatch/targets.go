@@ -53,13 +53,18 @@ const maxScannedTargetCount = 16
 
 // findSortedTarget is FindTarget for targets in the order of scopetree.CompareInnerFirst.
 func findSortedTarget(targets []Target, scope int) *Target {
-	position, exists := slices.BinarySearchFunc(targets, scope, func(target Target, scope int) int {
-		return scopetree.CompareInnerFirst(target.Region, scope)
-	})
-	if !exists {
-		return nil
+	for first, end := 0, len(targets); first < end; { // slices.BinarySearchFunc would copy each Target.
+		middle := (first + end) / 2
+		switch order := scopetree.CompareInnerFirst(targets[middle].Region, scope); {
+		case order == 0:
+			return &targets[middle]
+		case order < 0:
+			first = middle + 1
+		default:
+			end = middle
+		}
 	}
-	return &targets[position]
+	return nil
 }
 
 // FindSteeringTarget returns the innermost of targets that contains scope, or nil. targets must be in the order of

@@ -97,7 +97,7 @@ func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 			served = append(served, claim)
 		}
 	}
-	slices.SortStableFunc(served, func(x, y Claim) int { return cmp.Compare(y.Scope, x.Scope) })
+	served = sortClaims(served, func(x, y *Claim) int { return cmp.Compare(y.Scope, x.Scope) })
 	innerPowers := map[int]units.Watts{}
 	for index := range served {
 		claim := &served[index]
@@ -109,15 +109,35 @@ func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 			innerPowers[scope] += claim.Power
 		}
 	}
-	slices.SortStableFunc(served, func(x, y Claim) int { return cmp.Compare(x.Kind, y.Kind) })
-	return served
+	return sortClaims(served, func(x, y *Claim) int { return cmp.Compare(x.Kind, y.Kind) })
+}
+
+// sortClaims returns claims in the stable order of compare. It moves each of many claims only once, as they are large.
+func sortClaims(claims []Claim, compare func(x, y *Claim) int) []Claim {
+	isSorted := true
+	for index := 1; index < len(claims) && isSorted; index++ {
+		isSorted = compare(&claims[index-1], &claims[index]) <= 0
+	}
+	if isSorted {
+		return claims
+	}
+	indexes := make([]int, len(claims))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(x, y int) int { return cmp.Or(compare(&claims[x], &claims[y]), x-y) })
+	sorted := make([]Claim, len(claims))
+	for position, index := range indexes {
+		sorted[position] = claims[index]
+	}
+	return sorted
 }
 
 // ComputeTargets returns the target of each scope that has one under the claims that apply at one time, in the order of
 // scopetree.CompareInnerFirst. Schedules, signals and calls add up, and come on top of the inner targets (D4).
 func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 	served := listServed(active)
-	slices.SortStableFunc(served, func(x, y Claim) int { return scopetree.CompareInnerFirst(x.Scope, y.Scope) })
+	served = sortClaims(served, func(x, y *Claim) int { return scopetree.CompareInnerFirst(x.Scope, y.Scope) })
 	for index := range served {
 		claim := &served[index]
 		if index == 0 || claim.Scope != served[index-1].Scope {
