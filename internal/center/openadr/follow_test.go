@@ -215,18 +215,14 @@ func TestRefusedCallHasAnAlarmAndIsPlacedOnceItFits(t *testing.T) {
 		_, err = f.operator.PlaceStandbyCall(t.Context(),
 			client.StandbyCallRequest{Power: 1, Start: apitest.StartTime.Add(day), DurationMS: 1000})
 	}
-	for err = nil; err == nil; {
-		_, err = f.operator.PlaceStandbyCall(t.Context(), client.StandbyCallRequest{Power: 1, DurationMS: 3_600_000})
-	}
-	f.SetCall("a", startNow, "PT1H", 5)
+	f.SetCall("a", formatOffset(time.Minute), "PT1H", 5) // A call that starts at once has further slots.
 	f.requireProblem("a", "was refused: .* maximum")
 	_, err = f.operator.EndStandbyCall(t.Context(), 1)
 	require.NoError(t, err)
 	f.pollAfter(time.Second)
 	require.Empty(t, f.pollAfter(time.Second).Events[0].Problem)
 	f.cluster.UpdateView(func(view *round.View) {
-		active := view.State.Calls.ListActive()
-		require.EqualValues(t, 5000, active[len(active)-1].Power)
+		require.EqualValues(t, 5000, view.State.Calls.ListOpen().Find(201).Power)
 	})
 }
 
