@@ -1,0 +1,56 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestKnownIssueSignalWithoutUnsoldEnergyAbsorbsNoValueOfAnAward(t *testing.T) {
+	t.Parallel()
+	for name, scopes := range map[string]struct{ award, signal string }{
+		"same scope": {"", ""}, "inner scope": {"", "region-0"}, "outer scope": {"region-0", ""},
+	} {
+		m := newTightModel(6 * units.KilowattHour)
+		const power = testAwardPower / 2
+		require.Nil(t, m.submitAwardIntervals(scopes.award, time.Minute, m.newAwardInterval(0, time.Hour, power, power)))
+		m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{
+			Region: scopes.signal, Power: 5 * power, Timeout: time.Hour,
+		}})
+		m.runFor(4 * time.Minute)
+		var errorSum, signalSum units.Watts
+		for step := range units.Watts(60) {
+			value := power * (step/10%2*2 - 1)
+			m.sendAwardValue(value)
+			m.runStep()
+			errorSum, signalSum = errorSum+(m.getFleetPower()-value).Abs(), signalSum+power
+		}
+		expectedfailure.Run(t, "a signal of the", func(t require.TestingT) {
+			require.Less(t, errorSum, signalSum/20, "error beside a signal of the %s", name)
+			require.Positive(t, m.sumAwardRecords().Curtailed, "curtailment of a signal of the %s", name)
+		})
+	}
+}
+
+func TestKnownIssueUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(200 * units.KilowattHour)
+	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
+	rated := m.sumOverRegion("region-0", (*modelSite).getRatedPower)
+	for region, power := range map[string]units.Watts{"region-0": 2 * rated, "region-1": -2 * rated} {
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: power}})
+	}
+	responses := [2]units.Watts{
+		m.measureAwardResponse(testAwardPower, m.getFleetPower), -m.measureAwardResponse(-testAwardPower, m.getFleetPower),
+	}
+	expectedfailure.Run(t, "response", func(t require.TestingT) {
+		for _, response := range responses {
+			require.InEpsilon(t, testAwardPower.KW(), response.KW(), 0.02, "response")
+		}
+	})
+}
