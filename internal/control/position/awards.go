@@ -84,8 +84,17 @@ func CurtailFirm(active []Claim, scope int, power units.Watts) {
 
 // CurtailOnTop is Curtail for the signal and the schedules of scope itself, which the scopes inside it may carry.
 func CurtailOnTop(active []Claim, scope int, power units.Watts) {
+	curtailOwn(active, scope, power, KindSignal, KindSchedule)
+}
+
+// CurtailSignal is CurtailOnTop for the signal alone.
+func CurtailSignal(active []Claim, scope int, power units.Watts) {
+	curtailOwn(active, scope, power, KindSignal)
+}
+
+func curtailOwn(active []Claim, scope int, power units.Watts, kinds ...Kind) {
 	isOwn := func(claim *Claim) bool { return claim.Scope == scope && FindDisplacer(active, claim) == nil }
-	curtailSelected(active, power, isOwn, KindSignal, KindSchedule)
+	curtailSelected(active, power, isOwn, kinds...)
 }
 
 func curtailKinds(active []Claim, scope int, power units.Watts, kinds ...Kind) {

@@ -7,18 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestKnownIssueSignalWithoutUnsoldEnergyAbsorbsNoValueOfAnAward(t *testing.T) {
+func TestSignalWithoutUnsoldEnergyAbsorbsNoValueOfAnAward(t *testing.T) {
 	t.Parallel()
 	for name, scopes := range map[string]struct{ award, signal string }{
 		"same scope": {"", ""}, "inner scope": {"", "region-0"}, "outer scope": {"region-0", ""},
 	} {
 		m := newTightModel(6 * units.KilowattHour)
 		const power = testAwardPower / 2
-		require.Nil(t, m.submitAwardIntervals(scopes.award, time.Minute, m.newAwardInterval(0, time.Hour, power, power)))
+		require.Nil(
+			t,
+			m.submitAwardIntervals(scopes.award, time.Minute, m.newAwardInterval(0, time.Hour, power, power)),
+		)
 		m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{
 			Region: scopes.signal, Power: 5 * power, Timeout: time.Hour,
 		}})
@@ -30,14 +32,12 @@ func TestKnownIssueSignalWithoutUnsoldEnergyAbsorbsNoValueOfAnAward(t *testing.T
 			m.runStep()
 			errorSum, signalSum = errorSum+(m.getFleetPower()-value).Abs(), signalSum+power
 		}
-		expectedfailure.Run(t, "a signal of the", func(t require.TestingT) {
-			require.Less(t, errorSum, signalSum/20, "error beside a signal of the %s", name)
-			require.Positive(t, m.sumAwardRecords().Curtailed, "curtailment of a signal of the %s", name)
-		})
+		require.Less(t, errorSum, signalSum/20, "error beside a signal of the %s", name)
+		require.Positive(t, m.sumAwardRecords().Curtailed, "curtailment of a signal of the %s", name)
 	}
 }
 
-func TestKnownIssueUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testing.T) {
+func TestUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(200 * units.KilowattHour)
 	require.Nil(t, m.submitAward("", 0, time.Hour, testAwardPower))
@@ -46,11 +46,13 @@ func TestKnownIssueUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testi
 		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: region, Power: power}})
 	}
 	responses := [2]units.Watts{
-		m.measureAwardResponse(testAwardPower, m.getFleetPower), -m.measureAwardResponse(-testAwardPower, m.getFleetPower),
+		m.measureAwardResponse(
+			testAwardPower,
+			m.getFleetPower,
+		),
+		-m.measureAwardResponse(-testAwardPower, m.getFleetPower),
 	}
-	expectedfailure.Run(t, "response", func(t require.TestingT) {
-		for _, response := range responses {
-			require.InEpsilon(t, testAwardPower.KW(), response.KW(), 0.02, "response")
-		}
-	})
+	for _, response := range responses {
+		require.InEpsilon(t, testAwardPower.KW(), response.KW(), 0.02, "response")
+	}
 }

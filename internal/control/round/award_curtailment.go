@@ -16,10 +16,6 @@ import (
 const (
 	// reachHoldTime is the time for which a fall of a scope's reach lasts, so that a curtailment is a steady power.
 	reachHoldTime = 5 * time.Second
-	// bandedRetryDelay is the time until the round that states a new bandedPower.
-	bandedRetryDelay = 20 * time.Millisecond
-	// bandedOrderDelay is the time in which a new reservation may free the energy that the bands withhold from an order.
-	bandedOrderDelay = 3 * minReservationSpacing
 	// reachStepDivisor is the ratio of a scope's awards to the step in which its reach is counted.
 	reachStepDivisor = 200
 )
@@ -28,21 +24,6 @@ const (
 type heldReach struct {
 	lease.PowerRange
 	until units.Instant
-}
-
-// bandedPower is a curtailment that lasts for reachHoldTime from the time at.
-type bandedPower struct {
-	power units.Watts
-	at    fleet.UnixMilli
-	// shortSince is the time from which the bands have withheld power of an order, or 0.
-	shortSince fleet.UnixMilli
-}
-
-func (b bandedPower) getPower(at fleet.UnixMilli) units.Watts {
-	if (at - b.at).GetOffset().Abs() >= reachHoldTime {
-		return 0
-	}
-	return b.power
 }
 
 // claimFilter removes from the claims of one time what the energy plan withholds, and what the awards need (C1).
@@ -193,72 +174,6 @@ func (l *leader) updateReaches(now units.Instant) (hasChanged bool) {
 	}
 	state.reaches = reaches
 	return hasChanged
-}
-
-// updateBandedPowers ends a dispatch round. It turns the power that the bands have withheld in the scope of an award into
-// a curtailment. The plan cannot foresee any signal, and the award would answer for that power.
-func (l *leader) updateBandedPowers(now units.Instant) {
-	l.updateBandedScopes(now)
-	if l.awards.served == nil {
-		l.awards.banded = nil
-		return
-	}
-	banded := map[int]bandedPower{}
-	for _, scope := range listAwardScopes(l.awards.served) {
-		interval, held := l.dispatch.intervals[0], l.awards.banded[scope]
-		var missing units.Watts
-		if target := dispatch.FindTarget(interval.Targets, scope); target != nil && l.competesWithSales(interval) {
-			lower := target.Optional
-			for _, claim := range l.awards.served {
-				if claim.Capacity.IsExhausted && scopetree.Contains(scope, claim.Scope) {
-					lower -= claim.Capacity.Signal // No curtailment covers it.
-				}
-			}
-			missing = units.LimitAmount(-l.computeCountedError(scope), lower)
-		}
-		hasSignal := slices.ContainsFunc(l.awards.served, func(claim position.Claim) bool {
-			return claim.Kind == position.KindSignal && scopetree.Contains(scope, claim.Scope)
-		})
-		switch {
-		case missing.Abs() <= units.Watts(l.dispatch.getTolerance(scope)):
-			if held.getPower(interval.Start) == 0 {
-				held.shortSince = 0
-			}
-		case hasSignal || held.shortSince != 0 && (interval.Start-held.shortSince).GetOffset() >= bandedOrderDelay:
-			if (held.power > 0) == (missing > 0) {
-				missing += held.getPower(interval.Start)
-			}
-			held.power, held.at = missing, interval.Start
-			l.dispatch.wakeAt = min(l.dispatch.wakeAt, now.Add(bandedRetryDelay))
-		case held.shortSince == 0:
-			held.shortSince = interval.Start
-		}
-		banded[scope] = held
-	}
-	l.awards.banded = banded
-}
-
-// updateBandedScopes adds each scope that has a planned curtailment, once its target lacks power within its reach. A scope
-// stays for as long as it has that curtailment.
-func (l *leader) updateBandedScopes(now units.Instant) {
-	state, interval, previous := &l.dispatch, &l.dispatch.intervals[0], l.awards.bandedScopes
-	if l.awards.bandedScopes = nil; l.sales.reservation == nil {
-		return
-	}
-	for _, planned := range l.sales.reservation.Curtailments {
-		scope, target := planned.Scope, dispatch.FindTarget(interval.Targets, planned.Scope)
-		if !planned.AwaitsBands || target == nil || interval.Start < planned.Start || interval.Start >= planned.End {
-			continue
-		}
-		if !slices.Contains(previous, scope) {
-			missing := state.sumReach(scope).Clamp(target.Power) - state.sumCountedPower(scope, state.getNow())
-			if units.LimitAmount(missing, planned.Power).Abs() <= units.Watts(state.getTolerance(scope)) {
-				continue
-			}
-			state.wakeAt = min(state.wakeAt, now.Add(bandedRetryDelay))
-		}
-		l.awards.bandedScopes = append(l.awards.bandedScopes, scope)
-	}
 }
 
 // computeCountedError returns the error of the awards of scope once its sites have reached their setpoints.

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"maps"
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
@@ -15,22 +16,34 @@ import (
 // for each scope that only contains awards, the power that its own trades have lost.
 func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.UnixMilli) map[int]units.Watts {
 	awardScopes, outerCurtailed := listAwardScopes(active), map[int]units.Watts{}
-	for _, scope := range listEnclosingScopes(awardScopes) {
+	enclosing := listEnclosingScopes(awardScopes)
+	for _, scope := range slices.Backward(slices.Sorted(maps.Keys(f.awards.banded))) {
+		isInside := slices.ContainsFunc(awardScopes, func(outer int) bool { return scopetree.Contains(outer, scope) })
+		if isInside && !slices.Contains(enclosing, scope) {
+			f.curtailBandedPower(active, scope, at, false)
+		}
+	}
+	for _, scope := range enclosing {
 		if !slices.Contains(awardScopes, scope) {
-			if excess := f.computeExcessPower(active, scope); excess != 0 {
-				before := slices.Clone(active)
-				position.CurtailOnTop(active, scope, excess)
+			before := slices.Clone(active)
+			f.curtailBandedPower(active, scope, at, true)
+			position.CurtailOnTop(active, scope, f.computeExcessPower(active, scope))
+			if !slices.Equal(before, active) {
 				outerCurtailed[scope] = sumCurtailedPower(before, active, scope)
 			}
 			continue
 		}
-		position.Curtail(active, scope, f.awards.banded[scope].getPower(at), false)
+		f.curtailBandedPower(active, scope, at, false)
 		position.Curtail(active, scope, f.computeInheritedCurtailment(saved, active, scope), true)
 		position.CurtailOrders(active, scope, f.computeUnreachableOrder(active, scope))
-		if excess := f.computeExcessPower(active, scope); excess != 0 {
-			f.curtailUnreachableTargets(active, scope, excess)
-			position.Curtail(active, scope, f.computeExcessPower(active, scope), true)
+		excess, own := f.computeExcessPower(active, scope), f.findSparePower(active, scope).own
+		if excess > 0 || own.Min > 0 {
+			f.curtailUnreachableTargets(active, scope, 1)
 		}
+		if excess < 0 || own.Max < 0 {
+			f.curtailUnreachableTargets(active, scope, -1)
+		}
+		position.Curtail(active, scope, f.computeExcessPower(active, scope), true)
 	}
 	f.limitCarriedPower(active, awardScopes)
 	return outerCurtailed
@@ -61,7 +74,7 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 		}
 		var limit lease.PowerRange
 		if onTop != limit && !isUnderOrder {
-			spare := l.computeSparePower(active, targets, dispatch.FindTarget(targets, claim.Scope))
+			spare := l.computeSparePower(active, targets, dispatch.FindTarget(targets, claim.Scope)).getTotal()
 			limit = lease.PowerRange{Min: min(spare.Min, 0), Max: max(spare.Max, 0)}
 		}
 		if limit.ClampRange(onTop) != onTop {
@@ -96,13 +109,9 @@ func (f *claimFilter) computeInheritedCurtailment(saved, active []position.Claim
 }
 
 // curtailUnreachableTargets removes what the targets inside scope ask beyond their reach in the direction of sign. Until
-// then, no curtailment of them frees any power.
+// then, no curtailment of them frees any power, and that part absorbs the opposite power that they must carry.
 func (l *leader) curtailUnreachableTargets(active []position.Claim, scope int, sign units.Watts) {
-	targets := position.ComputeTargets(active)
-	if !dispatch.FindTarget(targets, scope).AddsToRegions {
-		return
-	}
-	for _, child := range dispatch.ListChildren(targets, scope) {
+	for _, child := range dispatch.ListChildren(position.ComputeTargets(active), scope) {
 		l.curtailUnreachableTargets(active, child.Region, sign)
 		if excess := l.computeExcessPower(active, child.Region); (excess > 0) == (sign > 0) {
 			position.Curtail(active, child.Region, excess, true)
@@ -113,20 +122,32 @@ func (l *leader) curtailUnreachableTargets(active []position.Claim, scope int, s
 // computeExcessPower returns the part of the target of scope that its sites cannot deliver beside the power of the awards
 // in it.
 func (l *leader) computeExcessPower(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
-	target := dispatch.FindTarget(targets, scope)
-	if _, isKnown := l.awards.reaches[scope]; !isKnown || target == nil {
-		return 0
-	}
-	spare := l.computeSparePower(active, targets, target)
+	spare := l.findSparePower(active, scope).getTotal()
 	return max(-spare.Max, 0) + min(-spare.Min, 0)
 }
 
-// computeSparePower returns the power that the sites of target can add to it under any value of the awards in its scope.
-// An end with the wrong sign is power that they lack.
+// sparePower is the power that the sites of a target can add to it under any value of the awards in its scope. An end with
+// the wrong sign is power that they lack.
+type sparePower struct {
+	// own is that of the sites without an inner target, and carried that of the others.
+	own, carried lease.PowerRange
+}
+
+func (p sparePower) getTotal() lease.PowerRange { return p.own.Add(p.carried) }
+
+// findSparePower is computeSparePower for the target of scope. It is zero without one, and until its reach is known.
+func (l *leader) findSparePower(active []position.Claim, scope int) sparePower {
+	targets := position.ComputeTargets(active)
+	target := dispatch.FindTarget(targets, scope)
+	if _, isKnown := l.awards.reaches[scope]; !isKnown || target == nil {
+		return sparePower{}
+	}
+	return l.computeSparePower(active, targets, target)
+}
+
 func (l *leader) computeSparePower(
 	active []position.Claim, targets []dispatch.Target, target *dispatch.Target,
-) lease.PowerRange {
+) sparePower {
 	reach, awardScopes := l.awards.reaches[target.Region].PowerRange, listAwardScopes(active)
 	hasAward, held := slices.Contains(awardScopes, target.Region), position.SumAwards(active, target.Region)
 	// demand is what the target asks beyond its inner targets, and carried what those can deliver of it.
@@ -140,7 +161,7 @@ func (l *leader) computeSparePower(
 			continue
 		}
 		reach.Min, reach.Max = reach.Min-inner.Min, reach.Max-inner.Max
-		spare, width := l.computeSparePower(active, targets, &child), inner.Max-inner.Min
+		spare, width := l.computeSparePower(active, targets, &child).getTotal(), inner.Max-inner.Min
 		power := lease.PowerRange{Min: child.Power, Max: child.Power}
 		if !target.AddsToRegions {
 			// An order offsets the values of an inner award. Any power that the award's sites carried would offset them too.
@@ -158,7 +179,7 @@ func (l *leader) computeSparePower(
 	if target.LacksPromise || !hasAward && target.AddsToRegions && !target.CarriesRecharge(hasFirmChild) {
 		reach.Max = max(reach.Max, 0) // No inner target offsets a recharge, so no curtailment would replace that power.
 	}
-	return lease.PowerRange{Min: reach.Min + carried.Min - demand.Min, Max: reach.Max + carried.Max - demand.Max}
+	return sparePower{lease.PowerRange{Min: reach.Min - demand.Min, Max: reach.Max - demand.Max}, carried}
 }
 
 // computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,

@@ -29,6 +29,8 @@ type awardState struct {
 	reaches map[int]heldReach
 	// banded holds, by scope, the power of orders and signals that the bands withhold.
 	banded map[int]bandedPower
+	// unsoldPower holds, by the scope of a zone, the power that the bands leave its sites.
+	unsoldPower map[int]lease.PowerRange
 	// bandedScopes holds the scopes whose planned curtailments apply. See capability.Curtailment.AwaitsBands.
 	bandedScopes []int
 	meters       map[fleet.AwardID]*awardMeter

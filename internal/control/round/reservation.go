@@ -198,7 +198,7 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 	// The reservation has read each charge from a status, which was up to a report interval old.
 	isNearBand := interval.Start.Add(bandHorizon+lease.ReportInterval) >= l.sales.reservation.UnlimitedUntil
 	return l.sales.reservation.OverridesOrders && len(interval.Targets) > 0 ||
-		isNearBand && (slices.ContainsFunc(interval.Targets, competes) ||
+		isNearBand && (slices.ContainsFunc(interval.Targets, competes) || l.awards.hasBandedPower(interval.Start) ||
 			slices.ContainsFunc(dispatch.ListParents(interval.Targets), includesInner))
 }
 
@@ -209,6 +209,7 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, l.sales.reservation, interval.Start)
 	l.widenForTakingSignals(view, interval, ranges)
+	l.recordUnsoldPower(interval, ranges)
 	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil,
 		l.listHeldScopes(interval.Start))
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
