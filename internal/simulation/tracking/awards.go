@@ -308,7 +308,7 @@ func (f *Fleet) measureUnneededCurtailment(scope *Scope, award *CapacityAward, h
 }
 
 // needsOuterCurtailment reports whether the trades of outer ask for all of a curtailed power at t, and its sites lack the
-// power for those trades and the awards inside it together. Under an order, the sites of those awards carry nothing.
+// power or energy for those and the awards inside it together. Under an order, the sites of those awards carry nothing.
 func (f *Fleet) needsOuterCurtailment(outer *Scope, t units.Instant, curtailed units.Watts) bool {
 	sign := direction(cmp.Compare(curtailed, 0))
 	getReach := func(scope *Scope) units.Watts {
@@ -332,7 +332,8 @@ func (f *Fleet) needsOuterCurtailment(outer *Scope, t units.Instant, curtailed u
 		}
 	}
 	return f.fitsLowerTrades(outer, t, curtailed) &&
-		(float64(needed) > SellableFraction*float64(getReach(outer)) || f.LacksQuorum(t))
+		(float64(needed) > SellableFraction*float64(getReach(outer)) || f.LacksQuorum(t) ||
+			f.findTightestBalance(outer, t, sign, Sale).isClaimed)
 }
 
 // fitsLowerTrades reports whether the orders, signals and sales in scope ask for all of a curtailed power at t.
