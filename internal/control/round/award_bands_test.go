@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -55,4 +56,19 @@ func TestUnreachableTargetAbsorbsNoValueThatItsSitesMustCarry(t *testing.T) {
 	for _, response := range responses {
 		require.InEpsilon(t, testAwardPower.KW(), response.KW(), 0.02, "response")
 	}
+}
+
+func TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(6 * units.KilowattHour)
+	const power = testAwardPower / 2
+	require.Nil(t, m.submitAwardIntervals("region-1", time.Minute, m.newAwardInterval(0, time.Hour, power, power)))
+	m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: 2 * power, Timeout: time.Hour}})
+	m.runFor(162 * time.Second)
+	response := m.measureAwardResponse(-power, func() units.Watts {
+		return m.sumOverRegion("region-1", (*modelSite).getPower)
+	})
+	expectedfailure.Run(t, "response", func(t require.TestingT) {
+		require.InEpsilon(t, -power.KW(), response.KW(), 0.02, "response")
+	})
 }
