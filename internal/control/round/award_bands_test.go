@@ -72,3 +72,25 @@ func TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testi
 		require.InEpsilon(t, -power.KW(), response.KW(), 0.02, "response")
 	})
 }
+
+func TestKnownIssueOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
+	t.Parallel()
+	for _, isOtherRegionAtItsBands := range []bool{false, true} {
+		m := newTightModel(200 * units.KilowattHour)
+		const power = 3 * testAwardPower
+		var orderPower units.Watts
+		if isOtherRegionAtItsBands {
+			orderPower = testAwardPower
+			m.setSiteFreeEnergy(5*units.KilowattHour, 3, 4, 5)
+		}
+		require.Nil(t, m.submitAwardIntervals("", time.Minute, m.newAwardInterval(0, time.Hour, power, 0)))
+		require.Nil(t, m.submitInnerAward("region-0", testAwardPower))
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: orderPower}})
+		m.runFor(2 * time.Minute)
+		require.InEpsilon(t, power.KW(), m.measureAwardResponse(power, m.getFleetPower).KW(), 0.05, "outer response")
+		spare := m.sumOverRegion("region-0", func(site *modelSite) units.Watts { return site.RatedPower - site.getPower() })
+		expectedfailure.Run(t, "spare power", func(t require.TestingT) {
+			require.GreaterOrEqual(t, spare, testAwardPower*99/100, "spare power of the inner award's sites")
+		})
+	}
+}
