@@ -21,7 +21,8 @@ Its first version counted such a signal as a banded lower trade, whose curtailme
 One recursive function gives the power that each target has to spare under any value of the awards in it. Its negative part is the curtailment, in the
 award's scope and in those around it. A curtailment alone was not enough: dispatch fills the inner scopes one after the other, so an award's region could carry
 an outer signal at its limit while another had room. The test of that passed at first only because of the order in which the zones were split anew. A target now
-bounds what its scope carries. That bound first applied to an award around it too, which then lacked 3.4 MW for 5 s (seed 2017).
+bounds what its scope carries. An award around it then lacked 3.4 MW for 5 s (seed 2017), and without the bound it filled the inner award's sites (seed 3056).
+So the bound is lifted only while the outer award lacks power.
 
 For energy, a signal that takes sold energy has the bands of the position without its schedules. Planning its present value like an order (reasoned only) would be
 outdated with each value.

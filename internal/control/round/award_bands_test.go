@@ -73,7 +73,7 @@ func TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward(t *testi
 	})
 }
 
-func TestKnownIssueOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
+func TestOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
 	t.Parallel()
 	for _, isOtherRegionAtItsBands := range []bool{false, true} {
 		m := newTightModel(200 * units.KilowattHour)
@@ -87,10 +87,11 @@ func TestKnownIssueOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
 		require.Nil(t, m.submitInnerAward("region-0", testAwardPower))
 		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: orderPower}})
 		m.runFor(2 * time.Minute)
-		require.InEpsilon(t, power.KW(), m.measureAwardResponse(power, m.getFleetPower).KW(), 0.05, "outer response")
-		spare := m.sumOverRegion("region-0", func(site *modelSite) units.Watts { return site.RatedPower - site.getPower() })
-		expectedfailure.Run(t, "spare power", func(t require.TestingT) {
-			require.GreaterOrEqual(t, spare, testAwardPower*99/100, "spare power of the inner award's sites")
-		})
+		require.InEpsilon(t, power.KW(), m.measureAwardResponse(power, m.getFleetPower).KW(), 0.01, "outer response")
+		spare := m.sumOverRegion(
+			"region-0",
+			func(site *modelSite) units.Watts { return site.RatedPower - site.getPower() },
+		)
+		require.GreaterOrEqual(t, spare, testAwardPower*99/100, "spare power of the inner award's sites")
 	}
 }

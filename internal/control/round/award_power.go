@@ -50,7 +50,7 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 }
 
 // limitCarriedPower keeps dispatch from dividing the trades around each of awardScopes so that its sites use the power of
-// its awards. A call may use that power (D1), and so may an award around it.
+// its awards. A call may use that power (D1), and so may an award around it that has no other.
 func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 	if slices.ContainsFunc(active, func(claim position.Claim) bool { return claim.Kind == position.KindCall }) {
 		return
@@ -60,7 +60,8 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 		claim := &active[index]
 		if _, isKnown := l.awards.reaches[claim.Scope]; claim.Kind != position.KindAward || !isKnown ||
 			slices.ContainsFunc(awardScopes, func(outer int) bool {
-				return outer != claim.Scope && scopetree.Contains(outer, claim.Scope)
+				return outer != claim.Scope && scopetree.Contains(outer, claim.Scope) &&
+					l.computeExcessPower(active, outer) != 0
 			}) {
 			continue
 		}
@@ -69,7 +70,7 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 		for _, outer := range targets {
 			if outer.Region != claim.Scope && scopetree.Contains(outer.Region, claim.Scope) {
 				onTop.Min, onTop.Max = onTop.Min+min(outer.OnTop, 0), onTop.Max+max(outer.OnTop, 0)
-				isUnderOrder = isUnderOrder || !outer.AddsToRegions
+				isUnderOrder = isUnderOrder || !outer.AddsToRegions && !slices.Contains(awardScopes, outer.Region)
 			}
 		}
 		var limit lease.PowerRange

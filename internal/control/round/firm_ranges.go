@@ -22,6 +22,15 @@ type firmScope struct {
 	// These sum the targets directly inside it: their power, its optional part, the firm power that they cannot deliver,
 	// and what they import against their targets.
 	innerPower, innerOptional, innerMissing, innerRecharge units.Watts
+	// limited holds the outermost inner targets with LimitsCarried, and unlimited the other lists of inner.
+	limited   []limitedScope
+	unlimited [][]units.SiteIndex
+}
+
+// limitedScope is the range within which the listed sites stay, whatever they carry.
+type limitedScope struct {
+	sites [][]units.SiteIndex
+	power lease.PowerRange
 }
 
 // widenForFirmPower widens the ranges of s.sites, which are all sites, as far as the firm power of targets needs. It
@@ -61,6 +70,13 @@ func (s *dispatchState) widenForFirmPower(
 		}
 		parent, all := &scopes[parentPosition], slices.Concat(scope.own, scope.inner)
 		parent.inner = append(parent.inner, all...)
+		if target.LimitsCarried {
+			own := lease.PowerRange{Min: target.Power, Max: target.Power}
+			scope.limited = []limitedScope{{all, own.Add(target.MaxCarried)}}
+		} else {
+			parent.unlimited = slices.Concat(parent.unlimited, scope.own, scope.unlimited)
+		}
+		parent.limited = append(parent.limited, scope.limited...)
 		parent.hasFirmChild = parent.hasFirmChild || target.IsFirm()
 		parent.innerPower += target.Power
 		parent.innerOptional += target.Optional
@@ -79,6 +95,11 @@ func (s *dispatchState) widenForFirmPower(
 func (s *firmScope) widenRanges(power, sign units.Watts) (missing units.Watts) {
 	unusable := s.sumUnusablePower(sign)
 	missing = s.widenSites(slices.Concat(s.own, s.inner), power+unusable, sign)
+	if widened := s.sumUnusablePower(sign); widened != unusable && len(s.limited) > 0 {
+		all, _ := s.sumLimits(s.inner, sign)
+		movable, _ := s.sumLimits(s.unlimited, sign)
+		missing, unusable = s.widenSites(slices.Concat(s.own, s.unlimited), power+widened-all+movable, sign), widened
+	}
 	if widened := s.sumUnusablePower(sign); widened != unusable {
 		fixed, _ := s.sumLimits(s.inner, sign)
 		missing = s.widenSites(s.own, power+widened-fixed, sign)
@@ -90,7 +111,12 @@ func (s *firmScope) widenRanges(power, sign units.Watts) (missing units.Watts) {
 // scope. They deliver at most its OnTop beyond their own targets (D4).
 func (s *firmScope) sumUnusablePower(sign units.Watts) units.Watts {
 	sum, _ := s.sumLimits(s.inner, sign)
-	return sign * max(sign*(sum-s.innerPower)-max(sign*s.onTop, 0), 0)
+	var beyondLimits units.Watts
+	for _, limited := range s.limited {
+		own, _ := s.sumLimits(limited.sites, sign)
+		beyondLimits += max(sign*(own-*getLimit(&limited.power, sign)), 0)
+	}
+	return sign * max(sign*(sum-s.innerPower)-max(sign*s.onTop, 0), beyondLimits)
 }
 
 func getLimit(limits *lease.PowerRange, power units.Watts) *units.Watts {
