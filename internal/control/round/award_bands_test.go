@@ -95,3 +95,22 @@ func TestOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
 		require.GreaterOrEqual(t, spare, testAwardPower*99/100, "spare power of the inner award's sites")
 	}
 }
+
+func TestKnownIssueGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(200 * units.KilowattHour)
+	m.submitChange(
+		fleet.Change{SetGroups: []fleet.GroupUpdate{{Site: "site-0", Group: "a"}, {Site: "site-1", Group: "a"}}},
+	)
+	m.runFor(10 * time.Second)
+	require.Nil(t, m.submitAward("region-0/a", 0, time.Hour, testAwardPower/10))
+	const power = 2 * testAwardPower
+	sale := newBlockSale("regional", m.getTime().Wall, 10*time.Minute, power)
+	sale.SetSchedule.Region = "region-0"
+	require.Nil(t, m.awaitRefusal(sale))
+	m.placeOrder(power)
+	m.runFor(5 * time.Second)
+	expectedfailure.Run(t, "sold power", func(t require.TestingT) {
+		require.InEpsilon(t, power.KW(), m.sumOverRegion("region-0", (*modelSite).getPower).KW(), 0.01, "sold power")
+	})
+}
