@@ -96,7 +96,7 @@ func TestOuterAwardLeavesThePowerOfAnInnerAward(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *testing.T) {
+func TestGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *testing.T) {
 	t.Parallel()
 	m := newTightModel(200 * units.KilowattHour)
 	m.submitChange(
@@ -110,7 +110,5 @@ func TestKnownIssueGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *test
 	require.Nil(t, m.awaitRefusal(sale))
 	m.placeOrder(power)
 	m.runFor(5 * time.Second)
-	expectedfailure.Run(t, "sold power", func(t require.TestingT) {
-		require.InEpsilon(t, power.KW(), m.sumOverRegion("region-0", (*modelSite).getPower).KW(), 0.01, "sold power")
-	})
+	require.InEpsilon(t, power.KW(), m.sumOverRegion("region-0", (*modelSite).getPower).KW(), 0.01, "sold power")
 }

@@ -65,18 +65,25 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 			}) {
 			continue
 		}
-		var onTop lease.PowerRange
+		// carried leaves out the power on top of an order, and beyond it, which would offset the award's values.
+		var onTop, carried lease.PowerRange
 		var isUnderOrder bool
-		for _, outer := range targets {
+		for _, outer := range targets { // Each precedes the one around it.
 			if outer.Region != claim.Scope && scopetree.Contains(outer.Region, claim.Scope) {
-				onTop.Min, onTop.Max = onTop.Min+min(outer.OnTop, 0), onTop.Max+max(outer.OnTop, 0)
+				onTop = onTop.Add(lease.PowerRange{}.Extend(outer.OnTop))
 				isUnderOrder = isUnderOrder || !outer.AddsToRegions && !slices.Contains(awardScopes, outer.Region)
+				if !isUnderOrder {
+					carried = onTop
+				}
 			}
 		}
 		var limit lease.PowerRange
-		if onTop != limit && !isUnderOrder {
+		if carried != limit {
 			spare := l.computeSparePower(active, targets, dispatch.FindTarget(targets, claim.Scope)).getTotal()
 			limit = lease.PowerRange{Min: min(spare.Min, 0), Max: max(spare.Max, 0)}
+			if carried != onTop {
+				limit = limit.ClampRange(carried)
+			}
 		}
 		if limit.ClampRange(onTop) != onTop {
 			claim.Capacity.LimitsCarried, claim.Capacity.MaxCarried = true, limit

@@ -7,3 +7,6 @@ One function now gives the spare power of every target beside the awards in it, 
 it lacks. From cluster version 7 the award states that as `outer_power_w`. `TestOuterSignalLeavesThePowerOfAnAward` shows it.
 
 Cost: the outer trade loses that power also while no value uses it.
+
+The first fix let an award's group carry nothing under a fleet order, not even its region's sale (seed 3098). Only power on top of the order is excluded now.
+`TestGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder` shows it.
