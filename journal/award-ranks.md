@@ -32,3 +32,20 @@ outdated with each value.
 Admission is unchanged, except for a sale in a gap of an award that leaves no time to recharge. In `TestSaleInAGapLeavesTheEnergyOfBothIntervals` it gets the free energy less two
 intervals, and got that less one. A reservation takes one further solution beside an award and an announced call, and one beside an award, a schedule and a signal that takes
 sold energy.
+
+## Seeds
+
+Of the 96 `awards` seeds from 2000, 12 failed before these changes. Of the 120 from 3000, 11 did, and 6 after the first group of them. Both ranges were then used
+to find causes, so neither measures the final code without bias. These causes remain.
+
+| Seeds | Symptom | Cause |
+| --- | --- | --- |
+| 2017, 3012 | A purchase is curtailed by 7% of its schedule's energy, or by 2 MW. | It fitted at the edge. The fixed parts of the awards then leave power only in cohorts without room. A flow for each award would be needed. |
+| 2018 | A sale of a tenth of an award's signal lacks 1%. | Probably settlement gives it the delay of the signal's steps. |
+| 2030, 3013, 3056 | An order is curtailed for 23 to 34 s beside enough energy. | Its own sites lack that energy, or the plan's division does. The check looks at the award's whole scope. |
+| 2068 | A fleet award misses its signal beside a forced recharge, although a region with a small order has room. | No inner target offsets a recharge for an award. |
+| 2069 | The reported precision is 0.02 too low beside a forced recharge. | Not traced |
+| 3109 | Sites recharge against an order for a later award, and the others cannot offset that. | The check finds the recharge unneeded. Not traced further. |
+
+Dispatch also moves an outer signal to an award's sites once the others cannot sustain it for a minute, and that step can absorb a value.
+`TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward` shows it.

@@ -140,6 +140,8 @@ One looseness remains: if a region with a target has groups, the due power is as
 
 ## Not solved
 
+[award-ranks](award-ranks.md#seeds) has the present list. This one is from before it.
+
 Any change of the code gives a seed new draws, so the table has the causes. Of the 48 seeds from 2000, three fail (2000, 2018 and 2037). Seeds 21, 25, 122, 1003, 2070, 2075, 2091 and 2125
 pass with their new draws, which shows no fix. With their earlier draws and the fixes above, 2070 and 2075 passed, and the others did not.
 
