@@ -24,6 +24,9 @@ func (s *solution) solveUncarried() *uncarriedPlan {
 	for slotIndex := range s.slots {
 		current, described := &s.slots[slotIndex], &problem.Slots[slotIndex]
 		for index, outer := range current.targets {
+			if outer.OnTop == 0 {
+				continue
+			}
 			isOpposed := false
 			for _, claim := range current.claims {
 				if claim.IsSale() && claim.Scope != outer.Region && scopetree.Contains(outer.Region, claim.Scope) &&

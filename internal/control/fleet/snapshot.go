@@ -77,16 +77,27 @@ func decodeSnapshot(decoder *gob.Decoder) (*State, error) {
 	return state, state.ClusterVersion.checkSupport()
 }
 
-// Clone returns a copy that shares no memory with s.
+// copyExportedFields is deepcopy.Copy, but shares the prices. They can take a gigabyte, and never change in place.
+func (s *State) copyExportedFields() *State {
+	withoutPrices := *s
+	economics := &withoutPrices.Economics
+	economics.Prices, economics.RealTimePrices, economics.GroupPrices = nil, nil, nil
+	copied := deepcopy.Copy(&withoutPrices)
+	copied.Economics.Prices, copied.Economics.RealTimePrices = s.Economics.Prices, s.Economics.RealTimePrices
+	copied.Economics.GroupPrices = s.Economics.GroupPrices
+	return copied
+}
+
+// Clone returns a copy that no later change of s affects.
 func (s *State) Clone() *State {
-	copied := deepcopy.Copy(s)
+	copied := s.copyExportedFields()
 	copied.rebuildIndexes()
 	return copied
 }
 
 // PrepareSnapshot copies s, and returns a function that gives the present result of EncodeSnapshot. It saves building
 // the indexes of a Clone.
-func (s *State) PrepareSnapshot() (encode func() []byte) { return deepcopy.Copy(s).EncodeSnapshot }
+func (s *State) PrepareSnapshot() (encode func() []byte) { return s.copyExportedFields().EncodeSnapshot }
 
 // rebuildIndexes derives the unexported fields, which a snapshot omits.
 func (s *State) rebuildIndexes() {
