@@ -1,7 +1,7 @@
 """D1, C1: a call takes power from orders and schedules before it takes any from an award.
 
-north may discharge 600 kW. north/a sells 150 kW, north/b holds 150 kW up, and a call asks for 400 kW. That leaves the award
-its power. An order of north/c must not change that. CONTROL=1 places no order.
+north may discharge 600 kW. north/a sells 150 kW, north/b holds 150 kW up, and a call asks for 400 kW. That leaves the
+award its power. An order of north/c must not change that. CONTROL=1 places no order.
 """
 
 import time
@@ -35,8 +35,8 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         after_w = [fleet.measure_mean_power_w(cluster, group, start + 20, start + 35) for group in "abc"]
         total = cluster.get_json("/v1/awards/reserve")["total"]
         description = (
-            f"expected a precision of about 1, actual {total.get('precision')} with {total['available_up_w']} W available; "
-            f"the groups a, b and c ran at {before_w} W before the value and at {after_w} W under it"
+            f"expected a precision of about 1, actual {total.get('precision')} with {total['available_up_w']} W "
+            f"available; the groups a, b and c ran at {before_w} W before the value and at {after_w} W under it"
         )
         if total.get("precision", 0) < 0.9:
             raise WrongResultError(description)

@@ -1,7 +1,7 @@
 """D1, docs/operations.md: no order blocks a client's raise, whose charging overrides orders to meet ready_by.
 
-north may charge with 300 kW, and north/b has an order of -300 kW. The sites of north/a must gain under 1 kWh each in 80 s,
-which fits even their part of the limit by rated power. CONTROL=1 places no order.
+north may charge with 300 kW, and north/b has an order of -300 kW. The sites of north/a must gain under 1 kWh each in
+80 s, which fits even their part of the limit by rated power. CONTROL=1 places no order.
 """
 
 import time
@@ -30,8 +30,8 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         late_w, order_w = (fleet.measure_mean_power_w(cluster, group, ready_by, ready_by + 15) for group in "ab")
         state = cluster.get_json("/v1/reserve-raises")["raises"][0]["state"]
         description = (
-            f"18 s after ready_by: expected the state ready, actual {state}; north/a ran at {early_w} W before that time "
-            f"and at {late_w} W after it, beside {order_w} W of north/b"
+            f"18 s after ready_by: expected the state ready, actual {state}; north/a ran at {early_w} W before "
+            f"that time and at {late_w} W after it, beside {order_w} W of north/b"
         )
         if state != "ready":
             raise WrongResultError(description)

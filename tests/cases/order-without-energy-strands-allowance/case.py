@@ -1,7 +1,7 @@
 """docs/power-limits.md: an allowance follows the power that its site would run without the limit.
 
-Under a limit of 400 kW, north/a has an order of 400 kW, and north/b one of 300 kW. A later sale holds nearly all energy of
-north/a, so its order stops. north/b must then get its 300 kW. CONTROL=1 places no order for north/a.
+Under a limit of 400 kW, north/a has an order of 400 kW, and north/b one of 300 kW. A later sale holds nearly all
+energy of north/a, so its order stops. north/b must then get its 300 kW. CONTROL=1 places no order for north/a.
 """
 
 import time

@@ -1,7 +1,7 @@
 """C1: no order takes the power of an award.
 
-north holds 150 kW up, and each of its groups has an order of -700 kW on 500 kW of batteries. A value of 150 kW must raise
-the region's power by that much. CONTROL=1 orders -500 kW for each group.
+north holds 150 kW up, and each of its groups has an order of -700 kW on 500 kW of batteries. A value of 150 kW must
+raise the region's power by that much. CONTROL=1 orders -500 kW for each group.
 """
 
 import time
