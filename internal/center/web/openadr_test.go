@@ -10,6 +10,8 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
 	"zephra.example/zephra/internal/center/web/webtest"
+	"zephra.example/zephra/internal/control/openadrstate"
+	"zephra.example/zephra/internal/control/round"
 )
 
 func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
@@ -57,4 +59,35 @@ func TestOpenADRFormKeepsTheSettingsThatItCannotEdit(t *testing.T) {
 	status, err := operator.GetOpenADRStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expected.OpenADRSettings, *status.Settings)
+}
+
+func TestOpenADRFormDropsALimitInForceAfterASecondConfirmation(t *testing.T) {
+	f := startFixture(t)
+	settings := openadrtest.StartServer(t).Settings
+	keptCount := len(settings.Mappings)
+	settings.Mappings = append(settings.Mappings,
+		client.OpenADRMapping{PayloadType: "IMPORT", Action: client.OpenADRChargeLimit, Scale: 1, Scope: "fleet"})
+	_, err := f.operator.SetOpenADR(t.Context(), settings)
+	require.NoError(t, err)
+	powers := client.LimitPowers{Charge: new(client.Watts(2000))}
+	_, err = f.operator.SetLimit(t.Context(), "utility", client.LimitRequest{Scope: "fleet", LimitPowers: powers})
+	require.NoError(t, err)
+	f.cluster.UpdateView(func(view *round.View) { view.State.Limits.Limits[0].Actor = openadrstate.Actor })
+	countMappings := func() int {
+		status, err := f.operator.GetOpenADRStatus(t.Context())
+		require.NoError(t, err)
+		return len(status.Settings.Mappings)
+	}
+
+	f.signIn(apitest.GatewayID, "/openadr", f.cluster.Profile.Token)
+	f.WaitForText("IMPORT charge_limit 1")
+	f.typeField("charge_limit", "")
+	f.typeField("client_secret", openadrtest.Secret)
+	f.ClickText("Save settings")
+	f.ClickText("Confirm")
+	f.WaitForText("Nothing was changed.* limit utility is in force on fleet")
+	require.Equal(t, keptCount+1, countMappings())
+	f.ClickText("Free the sites")
+	f.ClickText("Close")
+	require.Equal(t, keptCount, countMappings())
 }
