@@ -8,13 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/config"
-	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -35,23 +33,8 @@ func newBackupCommand() *cobra.Command {
 	return bindQuery(
 		command,
 		writeText,
-		func(ctx context.Context, api *client.Client, arguments []string) (manifest backup.Manifest, err error) {
-			file, err := renameio.TempFile(filepath.Dir(arguments[0]), arguments[0])
-			if err != nil {
-				return manifest, err
-			}
-			defer func() { _ = file.Cleanup() }()
-			if err := api.WriteBackup(ctx, file); err != nil {
-				return manifest, err
-			}
-			manifest, err = backup.Verify(file.Name())
-			if err != nil {
-				return manifest, err
-			}
-			if err := file.CloseAtomicallyReplace(); err != nil {
-				return manifest, err
-			}
-			return manifest, atomicfile.SyncPath(filepath.Dir(arguments[0]))
+		func(ctx context.Context, api *client.Client, arguments []string) (backup.Manifest, error) {
+			return backup.SaveFile(arguments[0], func(file io.Writer) error { return api.WriteBackup(ctx, file) })
 		},
 	)
 }
