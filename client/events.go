@@ -39,7 +39,9 @@ type SavedChange struct {
 	AwardID    uint64    `json:"award_id,omitempty"`
 	CallID     uint64    `json:"call_id,omitempty"`
 	RaiseID    uint64    `json:"raise_id,omitempty"`
-	SiteCount  int       `json:"site_count,omitempty" doc:"Sites that the change added, or whose floors it saved."`
+	StopID     uint64    `json:"stop_id,omitempty"`
+	Limit      string    `json:"limit,omitempty" doc:"The name of the limit that the change set or removed."`
+	SiteCount  int       `json:"site_count,omitempty" doc:"Sites whose registration, floors or credentials changed."`
 	SiteIDs    []string  `json:"site_ids,omitempty" doc:"The first 100 of them."`
 }
 

@@ -68,7 +68,11 @@ func bindCheckedChange(
 		if err := runChange(ctx, call, *givenKey, *waitTimeout, submit); err != nil || checkResult == nil {
 			return err
 		}
-		return checkResult(ctx, call)
+		err := checkResult(ctx, call)
+		if err != nil && ctx.Err() != nil {
+			return errors.New("the change is saved, but --wait was interrupted, so its batteries may still run")
+		}
+		return err
 	})
 }
 

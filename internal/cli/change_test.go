@@ -9,10 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueInterruptedWaitIsNotReportedAsATimeout(t *testing.T) {
+func TestInterruptedWaitIsNotReportedAsATimeout(t *testing.T) {
 	startCluster(t)
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
@@ -25,17 +24,13 @@ func TestKnownIssueInterruptedWaitIsNotReportedAsATimeout(t *testing.T) {
 	command.SetArgs([]string{"--wait", "1m"})
 	command.SetOut(io.Discard)
 	err := command.ExecuteContext(ctx)
-	expectedfailure.Run(t, "interrupted", func(t require.TestingT) {
-		require.ErrorContains(t, err, "the change is saved, but --wait was interrupted")
-	})
+	require.ErrorContains(t, err, "the change is saved, but --wait was interrupted")
 }
 
-func TestKnownIssueDryRunOfAScheduleNeedsItsReference(t *testing.T) {
+func TestDryRunOfAScheduleNeedsItsReference(t *testing.T) {
 	startFileCluster(t)
 	t.Chdir(t.TempDir())
 	writeInputFile(t, "start,kW|2027-07-14T18:00Z,1|2027-07-14T19:00Z,1")
 	_, err := runCommand(t, "schedules submit input.csv --dry-run")
-	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-		require.ErrorContains(t, err, "set --reference")
-	})
+	require.ErrorContains(t, err, "set --reference")
 }

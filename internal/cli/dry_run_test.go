@@ -44,7 +44,7 @@ func TestEachPrintedSetOfFlagsLoadsItsFile(t *testing.T) {
 	const times = "|2027-07-14 18:00,%|2027-07-14 19:00,%"
 	expand := func(header, cells string) string { return header + strings.ReplaceAll(times, "%", cells) }
 	for line, contents := range map[string][]string{
-		"schedules submit input.csv --dry-run": {
+		"schedules submit input.csv --reference DA --dry-run": {
 			expand("Koniec,Moc", "1.250"), expand("start,Auction_start_UTC,kW", "2027-07-13 10:00,1"),
 			expand("utc,Sold_kW,Awarded_kW", "1,2"), "Timestamps mark the end|" + expand("utc,kW", "1"),
 			"utc,kW|01/02/2027 18:00,1|01/02/2027 19:00,1",

@@ -100,7 +100,7 @@ func newSubmitScheduleCommand() *cobra.Command {
 	}
 	flags := addScheduleFlags(command)
 	command.Flags().StringVar(&flags.request.Reference, "reference", "",
-		"the trade's `name`; unique among open schedules")
+		"the trade's `name`, unique among open schedules; required unless a JSON file has it")
 	addRegionFlag(command, &flags.request.Region)
 	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		request, err := flags.readRequest(ctx, api, arguments[0])
@@ -111,7 +111,13 @@ func newSubmitScheduleCommand() *cobra.Command {
 			return client.Change{}, fmt.Errorf("%s names the region %q; set --region %[2]s, or remove that column",
 				arguments[0], flags.fileRegion)
 		}
-		checkFit := func() (client.FitCheck, error) { return api.CheckSchedule(ctx, 0, request) }
+		checkFit := func() (client.FitCheck, error) {
+			check, err := api.CheckSchedule(ctx, 0, request)
+			if err == nil && check.Fits && strings.TrimSpace(request.Reference) == "" {
+				err = errors.New("the schedule fits now, but its reference is empty: set --reference")
+			}
+			return check, err
+		}
 		if err := checkIfDryRun(command, writeScheduleIntervals, request, checkFit); err != nil {
 			return client.Change{}, err
 		}

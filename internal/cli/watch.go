@@ -77,10 +77,14 @@ func writeEvent(output io.Writer, event client.Event) error {
 
 func describeSavedChange(change *client.SavedChange) string {
 	text := "by " + change.Actor
-	for index, id := range []uint64{change.OrderID, change.ScheduleID, change.CallID, change.RaiseID, change.AwardID} {
+	ids := []uint64{change.OrderID, change.ScheduleID, change.CallID, change.RaiseID, change.AwardID, change.StopID}
+	for index, id := range ids {
 		if id != 0 {
-			text += fmt.Sprintf(", %s %d", []string{"order", "schedule", "call", "raise", "award"}[index], id)
+			text += fmt.Sprintf(", %s %d", []string{"order", "schedule", "call", "raise", "award", "stop"}[index], id)
 		}
+	}
+	if change.Limit != "" {
+		text += ", limit " + change.Limit
 	}
 	if change.SiteCount == 1 {
 		text += ", site " + change.SiteIDs[0]

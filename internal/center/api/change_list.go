@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
@@ -86,9 +87,30 @@ func convertSavedChange(
 		}
 		return change, result.Refusal == nil && (isOwn || isTrade)
 	}
-	change.RaiseID, change.SiteCount = uint64(result.Raise), len(result.Sites)
-	for _, site := range result.Sites[:min(len(result.Sites), maxChangeSiteCount)] {
-		change.SiteIDs = append(change.SiteIDs, state.Sites[site].ID)
-	}
+	change.RaiseID, change.StopID, change.Limit = uint64(result.Raise), uint64(result.Stop), result.Limit
+	change.SiteIDs, change.SiteCount = listChangedSites(state, result)
 	return change, result.Refusal == nil
+}
+
+// siteWriteOperations leave Result.Sites empty. The items of each of their Result.Writes are their sites.
+var siteWriteOperations = []fleet.Operation{
+	fleet.OperationRetireSite, fleet.OperationRevokeCertificate, fleet.OperationEnrollSite,
+	fleet.OperationCreateEnrollmentTokens,
+}
+
+// listChangedSites returns the IDs of the first maxChangeSiteCount sites of result, and the number of all.
+func listChangedSites(state *fleet.State, result *fleet.Result) (siteIDs []string, siteCount int) {
+	if len(result.Writes) == 0 || !slices.Contains(siteWriteOperations, result.Operation) {
+		for _, site := range result.Sites[:min(len(result.Sites), maxChangeSiteCount)] {
+			siteIDs = append(siteIDs, state.Sites[site].ID)
+		}
+		return siteIDs, len(result.Sites)
+	}
+	for _, items := range result.Writes[0].Items {
+		siteCount += int(items.End - items.First)
+		for site := items.First; site < items.End && len(siteIDs) < maxChangeSiteCount; site++ {
+			siteIDs = append(siteIDs, state.Sites[site].ID)
+		}
+	}
+	return siteIDs, siteCount
 }

@@ -168,17 +168,17 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 	token, _ := s.checkActor(ctx) // A token that was revoked during the request keeps its name and role.
 	var needsPass bool            // The progress of a target is that of every site in its scope.
 	convert := func(view *round.View) (client.Change, error) {
-		if signal := findSignal(view, token.Name, input.Key); signal != nil {
+		actor, result := token.Name, view.State.Results.FindForActor(token.Name, input.Key)
+		if config.Role(token.Role) == config.RoleReadOnly {
+			// This role makes no changes, so it cannot take another actor's result for its own.
+			actor, result = findKeyOwner(view.State, input.Key), view.State.Results.Find(input.Key)
+		}
+		if signal := findSignal(view, actor, input.Key); signal != nil {
 			if !needsPass {
 				return client.Change{}, errNeedsPass
 			}
 			state := client.ChangeState(view.GetSignalProgress(signal))
 			return client.Change{Key: input.Key, State: state, Version: client.Version(signal.Version)}, nil
-		}
-		result := view.State.Results.FindForActor(token.Name, input.Key)
-		if config.Role(token.Role) == config.RoleReadOnly {
-			// This role makes no changes, so it cannot take another actor's result for its own.
-			result = view.State.Results.Find(input.Key)
 		}
 		if result == nil {
 			failure := newRefusal(client.CodeNotFound, "token %q has no recent result under idempotency key %q",
@@ -205,6 +205,19 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 		return readFleetView(ctx, s.backend, convert)
 	}
 	return change, err
+}
+
+// findKeyOwner returns the actor of the newest result under key, or else that of a signal's newest value, or "".
+func findKeyOwner(state *fleet.State, key string) string {
+	if result := state.Results.Find(key); result != nil {
+		return result.Actor
+	}
+	for _, signal := range state.Signals {
+		if signal.Key == key {
+			return signal.Actor
+		}
+	}
+	return ""
 }
 
 func parseSiteSpec(site client.SiteSpec) fleet.SiteDefinition {

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 // openEventSource sends the request of a standard EventSource to node 1.
@@ -23,16 +22,14 @@ func openEventSource(t *testing.T, cluster *apitest.Cluster, token string) *http
 	return requireValue(transport.RoundTrip(request))(t)
 }
 
-func TestKnownIssueStreamDisablesTheBufferOfAProxy(t *testing.T) {
+func TestStreamDisablesTheBufferOfAProxy(t *testing.T) {
 	cluster, _ := startFleet(t, 1)
 	response := openEventSource(t, cluster, cluster.ReadOnlyToken)
 	defer response.Body.Close()
-	expectedfailure.Run(t, `expected: "no"`, func(t require.TestingT) {
-		require.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
-	})
+	require.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
 }
 
-func TestKnownIssueEventSourceGetsAnEmptyStreamDuringAnOutage(t *testing.T) {
+func TestEventSourceGetsAnEmptyStreamDuringAnOutage(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startFleet(t, 1)
 	refusal := openEventSource(t, cluster, "unknown-token")
@@ -43,14 +40,12 @@ func TestKnownIssueEventSourceGetsAnEmptyStreamDuringAnOutage(t *testing.T) {
 	response := openEventSource(t, cluster, cluster.ReadOnlyToken)
 	defer response.Body.Close()
 	body := requireValue(io.ReadAll(response.Body))(t)
-	expectedfailure.Run(t, "503", func(t require.TestingT) {
-		require.Equal(t, http.StatusOK, response.StatusCode)
-		require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
-		require.Regexp(t, `^: \{.*"no_quorum".*\}\n$`, string(body))
-	})
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
+	require.Regexp(t, `^: \{.*"no_quorum".*\}\n$`, string(body))
 }
 
-func TestKnownIssueSavedChangeNamesItsSiteStopOrLimit(t *testing.T) {
+func TestSavedChangeNamesItsSiteStopOrLimit(t *testing.T) {
 	cluster, operator := startFleet(t, 3)
 	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
 	siteID := requireValue(operator.ListSites(t.Context(), client.SiteQuery{}))(t).Sites[1].ID
@@ -69,22 +64,22 @@ func TestKnownIssueSavedChangeNamesItsSiteStopOrLimit(t *testing.T) {
 		cursor := requireValue(operator.ListChanges(t.Context(), ""))(t).NextCursor
 		requireValue(test.submit())(t)
 		_, body := sendRequest(t, cluster, 1, cluster.ReadOnlyToken, "GET /v1/changes?cursor="+cursor)
-		expectedfailure.Run(t, "does not contain", func(t require.TestingT) {
-			require.Contains(t, string(body), test.expected)
-		})
+		require.Contains(t, string(body), test.expected)
 	}
 }
 
-func TestKnownIssueReadOnlyTokenSeesTheStateOfTheNewestSignalValue(t *testing.T) {
+func TestReadOnlyTokenSeesTheStateOfTheNewestSignalValue(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
 	reader := newTokenClient(t, cluster, cluster.ReadOnlyToken)
 	for _, power := range []client.Watts{1_000, 2_000} {
-		key := requireValue(operator.SendSignal(t.Context(), client.SignalValue{Power: power, TimeoutMS: 30_000}))(t).Key
+		key := requireValue(
+			operator.SendSignal(t.Context(), client.SignalValue{Power: power, TimeoutMS: 30_000}),
+		)(
+			t,
+		).Key
 		expected := requireValue(operator.GetChange(t.Context(), key))(t)
 		actual, _ := reader.GetChange(t.Context(), key)
-		expectedfailure.Run(t, "Not equal", func(t require.TestingT) {
-			require.Equal(t, expected, actual)
-		})
+		require.Equal(t, expected, actual)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -61,7 +62,7 @@ func (s *Server) serveEvents(writer http.ResponseWriter, request *http.Request, 
 	}{{actor, maxTokenStreamCount}, {"", maxStreamCount}} {
 		slots := s.reads.getSlots(readQueue{eventsOperation, limit.actor}, limit.count)
 		if !slots.TryAcquire(1) {
-			writeError(writer, newRefusal(
+			refuseRequest(writer, request, newRefusal(
 				client.CodeOverloaded,
 				"node %d serves at most %d streams, and %d for one token",
 				s.node.ID,
@@ -78,14 +79,30 @@ func (s *Server) serveEvents(writer http.ResponseWriter, request *http.Request, 
 	stream.cursor = cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("cursor"))
 	page, failure := stream.readChanges()
 	if failure != nil {
-		writeError(writer, failure)
+		refuseRequest(writer, request, failure)
 		return
 	}
 	writer.Header().Set("Content-Type", eventsMediaType)
+	writer.Header().Set("X-Accel-Buffering", "no") // By default, nginx forwards only full buffers.
 	stream.cursor = cmp.Or(stream.cursor, page.NextCursor)
 	if http.NewResponseController(writer).SetReadDeadline(time.Time{}) == nil {
 		_ = stream.writeEvents(page) // The client's next request learns the cause of a lasting failure.
 	}
+}
+
+// refuseRequest is writeError, except for a temporary failure of an EventSource's request. That client never reconnects
+// after a status other than 200, so it gets a stream that ends after a comment with the failure.
+func refuseRequest(writer http.ResponseWriter, request *http.Request, failure *client.Error) {
+	isEventSource := request.Method == http.MethodGet && request.URL.Path == eventsPath &&
+		strings.Contains(request.Header.Get("Accept"), eventsMediaType)
+	if !isEventSource || failure.Status < http.StatusInternalServerError {
+		writeError(writer, failure)
+		return
+	}
+	writer.Header().Set("Content-Type", eventsMediaType)
+	// No empty line follows, because that would dispatch an event without an ID, and so could reset Last-Event-ID.
+	_, _ = writer.Write([]byte(": "))
+	_ = json.NewEncoder(writer).Encode(failure)
 }
 
 // readResource decodes the leader's answer to a GET request.

@@ -44,7 +44,7 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	actor, failure := s.authorizeRequest(request)
 	if failure != nil {
 		s.auditRequest(request, actor, nil, failure)
-		writeError(writer, failure)
+		refuseRequest(writer, request, failure)
 		return
 	}
 	if request.Method == http.MethodGet && request.URL.Path == metricsPath {

@@ -42,6 +42,9 @@ type csvWriter struct{ writer *csv.Writer }
 // FormatTime returns a time of a CSV file.
 func FormatTime(at time.Time) string { return at.UTC().Format("2006-01-02T15:04:05.000Z") }
 
+// formatMeterEpoch returns text that is no number, because successive epochs can be equal as 64-bit floats.
+func formatMeterEpoch(epoch uint64) string { return "e" + strconv.FormatUint(epoch, 10) }
+
 // Write quotes no formula, because neither a site ID nor a flag can start like one.
 func (w csvWriter) Write(rows []client.ExportedReading) (int, error) {
 	for index := range rows {
@@ -49,7 +52,7 @@ func (w csvWriter) Write(rows []client.ExportedReading) (int, error) {
 		if err := w.writer.Write([]string{
 			row.SiteID, FormatTime(time.UnixMilli(row.UnixMilli)), FormatTime(time.UnixMilli(row.SiteUnixMilli)),
 			strconv.FormatUint(row.BootID, 10), strconv.FormatUint(row.Sequence, 10), strconv.FormatInt(row.Charge, 10),
-			strconv.FormatInt(row.Power, 10), strconv.FormatInt(row.Load, 10), strconv.FormatUint(row.MeterEpoch, 10),
+			strconv.FormatInt(row.Power, 10), strconv.FormatInt(row.Load, 10), formatMeterEpoch(row.MeterEpoch),
 			strconv.FormatInt(row.Charged, 10), strconv.FormatInt(row.Discharged, 10), row.Flags,
 		}); err != nil {
 			return index, err

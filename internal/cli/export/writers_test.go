@@ -10,10 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueCSVMeterEpochsCannotBeReadAsFloats(t *testing.T) {
+func TestCSVMeterEpochsCannotBeReadAsFloats(t *testing.T) {
 	var output strings.Builder
 	writer := NewCSVWriter(&output)
 	_, err := writer.Write([]client.ExportedReading{{MeterEpoch: 1 << 63}, {MeterEpoch: 1<<63 + 1}})
@@ -24,7 +23,5 @@ func TestKnownIssueCSVMeterEpochsCannotBeReadAsFloats(t *testing.T) {
 	column := slices.Index(rows[0], "meter_epoch")
 	require.NotEqual(t, rows[1][column], rows[2][column])
 	_, err = strconv.ParseFloat(rows[1][column], 64)
-	expectedfailure.Run(t, "invalid syntax", func(t require.TestingT) {
-		require.ErrorIs(t, err, strconv.ErrSyntax)
-	})
+	require.ErrorIs(t, err, strconv.ErrSyntax)
 }
