@@ -56,21 +56,46 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 	return strings.Join(messages, "; "), scope
 }
 
-func findSchedulesAtRisk(view *round.View) (subjects []subjectMessage) {
+// joinTrades is joinSubjects with the regions of the trades, whose scope indexes are tradeScopes. If each trade is the
+// fleet's, the alarm's scope has no regions.
+func joinTrades(view *round.View, subjects []subjectMessage, tradeScopes []int) (string, alarmlog.Scope) {
+	message, scope := joinSubjects(view, subjects)
+	for _, tradeScope := range tradeScopes {
+		if tradeScope != dispatch.FleetRegion {
+			scope.Regions = append(scope.Regions, view.State.Regions[scopetree.GetRegion(tradeScope)])
+		}
+	}
+	if len(scope.Regions) > 0 && slices.Contains(tradeScopes, dispatch.FleetRegion) {
+		scope.Regions = slices.Clone(view.State.Regions)
+	}
+	slices.Sort(scope.Regions)
+	scope.Regions = slices.Compact(scope.Regions)
+	return message, scope
+}
+
+func findSchedulesAtRisk(view *round.View, _ []replica.MemberProgress) (string, alarmlog.Scope) {
+	var subjects []subjectMessage
+	var tradeScopes []int
 	book := &view.State.Schedules
 	for index, message := range presenter.DescribeRisks(view.State, book.Risks) {
 		subjects = append(subjects, subjectMessage{book.Risks[index].Schedule, message})
+		if schedule := book.Find(book.Risks[index].Schedule); schedule != nil {
+			tradeScopes = append(tradeScopes, schedule.Scope)
+		}
 	}
-	return subjects
+	return joinTrades(view, subjects, tradeScopes)
 }
 
-func findAwardsAtRisk(view *round.View) (subjects []subjectMessage) {
+func findAwardsAtRisk(view *round.View, _ []replica.MemberProgress) (string, alarmlog.Scope) {
+	var subjects []subjectMessage
+	var tradeScopes []int
 	for _, award := range view.State.Awards.Open {
 		if award.Risk.At != 0 {
 			subjects = append(subjects, subjectMessage{award.ID, presenter.DescribeAwardRisk(&award, award.Risk)})
+			tradeScopes = append(tradeScopes, award.Scope)
 		}
 	}
-	return subjects
+	return joinTrades(view, subjects, tradeScopes)
 }
 
 func findDisplacedSchedules(view *round.View) (subjects []subjectMessage) {

@@ -9,10 +9,9 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueAlarmOfARegionalTradeNamesItsRegion(t *testing.T) {
+func TestAlarmOfARegionalTradeNamesItsRegion(t *testing.T) {
 	f := startAlarmFixture(t)
 	start := fleet.UnixMilli(apitest.StartTime.Add(time.Hour).UnixMilli())
 	f.cluster.UpdateView(func(view *round.View) {
@@ -25,8 +24,6 @@ func TestKnownIssueAlarmOfARegionalTradeNamesItsRegion(t *testing.T) {
 	for _, name := range []string{"schedule_at_risk", "award_at_risk"} {
 		alarms := f.searchHistory(name)
 		require.Len(t, alarms, 1)
-		expectedfailure.Run(t, "whole fleet", func(t require.TestingT) {
-			require.Equal(t, "regions north", alarms[0].DescribeScope())
-		})
+		require.Equal(t, "regions north", alarms[0].DescribeScope())
 	}
 }
