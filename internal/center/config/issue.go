@@ -132,8 +132,38 @@ func (i *NodeIssuer) IssueGateway(members []Member, addresses Addresses) (units.
 			}
 		}
 	}
+	if err := i.checkGatewayAddresses(members, addresses); err != nil {
+		return 0, err
+	}
 	node := i.buildNode(members, addresses)
 	return node.ID, i.issueNode(node)
+}
+
+// checkGatewayAddresses refuses the addresses of an issued gateway that is not removed. It skips the IDs below those of
+// all members, because they may be from before a recovery.
+func (i *NodeIssuer) checkGatewayAddresses(members []Member, addresses Addresses) error {
+	firstID := i.issued.LastNodeID
+	for _, member := range members {
+		firstID = min(firstID, member.ID)
+	}
+	for id := firstID + 1; id <= i.issued.LastNodeID; id++ {
+		var node Node
+		path := GetNodeFile(i.directory, id)
+		err := readYAML(path, &node, &node.Version)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err != nil || !node.IsGateway() || slices.Contains(i.removedNodes, uint64(id)) {
+			continue
+		}
+		for _, address := range addresses.listAddresses() {
+			if slices.Contains(node.Listen.listAddresses(), address) {
+				return fmt.Errorf("address %s belongs to gateway %d: start it with %s, "+
+					"or first run `zephra cluster remove %[2]d --gateway`", address, id, path)
+			}
+		}
+	}
+	return nil
 }
 
 // copyTemplate returns the template without the settings that belong to its machine.

@@ -7,10 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
-func TestKnownIssueGatewayAddressIsReusedOnlyAfterARemovalOrARecovery(t *testing.T) {
+func TestGatewayAddressIsReusedOnlyAfterARemovalOrARecovery(t *testing.T) {
 	newAddresses := func(host string) Addresses {
 		return Addresses{API: host + ":7410", Site: host + ":7411", Peer: host + ":7412"}
 	}
@@ -26,9 +25,7 @@ func TestKnownIssueGatewayAddressIsReusedOnlyAfterARemovalOrARecovery(t *testing
 	require.NoError(t, err)
 
 	_, err = issuer.IssueGateway(issuer.Template.Members, gateway)
-	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-		require.ErrorContains(t, err, "belongs to gateway 4")
-	})
+	require.ErrorContains(t, err, "belongs to gateway 4")
 
 	issuer.MatchCluster(client.ClusterStatus{RemovedNodeIDs: []uint64{4}})
 	_, err = issuer.IssueGateway(issuer.Template.Members, gateway)
