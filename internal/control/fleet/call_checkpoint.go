@@ -86,6 +86,34 @@ func (s *State) ComputeUnclaimedEnergy(command *Command) int64 {
 	return convertToWattSeconds(max(power, 0), gap)
 }
 
+// CreditsUnobservedCallsFirst reports whether a positive Command.CallCorrection goes first to the calls that lack
+// energy for a time without samples. Calls that started at different times lack different parts of an outage.
+func (s *State) CreditsUnobservedCallsFirst() bool { return s.hasVersion7() }
+
+// divideCallCorrection returns the watt-seconds of Command.CallCorrection for each call of active.
+func (t *transaction) divideCallCorrection(active CallLog, calledPower units.Watts) []int64 {
+	corrections, remainder := make([]int64, len(active)), t.command.CallCorrection
+	if remainder > 0 && t.CreditsUnobservedCallsFirst() {
+		var total int64
+		for index := range active {
+			call := &active[index]
+			unrecorded := convertToWattSeconds(call.Power, (call.Run.SampledUntil-call.Start).GetOffset()) -
+				call.Run.WattSeconds
+			corrections[index] = min(max(unrecorded, 0), convertToWattSeconds(call.Power, call.GetUnobservedTime()))
+			total += corrections[index]
+		}
+		fraction := min(float64(remainder)/float64(max(total, 1)), 1)
+		for index := range corrections {
+			corrections[index] = int64(float64(corrections[index]) * fraction)
+			remainder -= corrections[index]
+		}
+	}
+	for index := range active {
+		corrections[index] += int64(float64(remainder) * (float64(active[index].Power) / float64(calledPower)))
+	}
+	return corrections
+}
+
 func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {
 	return int64(float64(power) * duration.Seconds())
 }

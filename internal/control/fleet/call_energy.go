@@ -31,7 +31,12 @@ type CallRound struct {
 	// SpendsOnlyRelease makes a first round in a deficit lower the commitment by no more than the shares. Otherwise a
 	// partial release could end the deficit, and the rest would need a new one (P2). It needs cluster version 5.
 	SpendsOnlyRelease bool
+	// JoinedIDs lists further calls that get their first release from this round. It needs State.JoinsFirstReleases.
+	JoinedIDs []CallID
 }
+
+// JoinsFirstReleases reports whether one round may spend the commitment for several calls.
+func (s *State) JoinsFirstReleases() bool { return s.hasVersion7() }
 
 // getUnreleasedEnergy returns the called energy for which no share has been released.
 func (c *Call) getUnreleasedEnergy(now UnixMilli) units.WattHours {
@@ -127,13 +132,14 @@ func (t *transaction) recordCallPower() {
 			active[0].Start, active[0].End, active[0].Run.SampledUntil = active[0].Start+step, active[0].End+step, now
 		}
 	}
+	corrections := t.divideCallCorrection(active, calledPower)
 	for index := range active {
 		call := &active[index]
 		part, observed := float64(call.Power)/float64(calledPower), call.Run.Observed
 		power := units.Watts(float64(min(servedPower, calledPower))*part + catchUpFraction*float64(call.CatchUpPower))
 		call.Run.addSampleWithin(maxGap, call.Start, min(now, call.End), power)
 		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
-		correction := OrderRun{WattSeconds: int64(float64(t.command.CallCorrection) * part)}
+		correction := OrderRun{WattSeconds: corrections[index]}
 		call.Run.WattSeconds += correction.WattSeconds
 		divertedEnergy := diverted.For(call.Run.Observed - observed)
 		// A sample's own energy may round to 0 Wh, and the catch-up would never end.
@@ -190,6 +196,12 @@ func (t *transaction) applyCallRound() {
 	if call == nil || round.IsInSplit && !t.Standby.AllowsCallInSplit {
 		return
 	}
+	joined := make([]*Call, len(round.JoinedIDs))
+	for index, id := range round.JoinedIDs {
+		if joined[index] = active.Find(id); joined[index] == nil {
+			return // The shares include the energy of a call that has ended since the planning.
+		}
+	}
 	for index := range active {
 		t.setSuspension(&active[index], round.SuspendsOrders)
 	}
@@ -200,6 +212,11 @@ func (t *transaction) applyCallRound() {
 			t.spendCommitment(call)
 		} else if call.Unspent > 0 {
 			remainder, extraDeficit = t.spendRemainder(call)
+		}
+		for _, other := range joined {
+			if !other.HasSpent {
+				t.spendCommitment(other)
+			}
 		}
 	}
 	if call.HasSpent && t.AllowsOverlappingCalls() {
@@ -219,8 +236,17 @@ func (t *transaction) applyCallRound() {
 	t.Ledger.CallDeficit += extraDeficit
 	t.applyAllocation()
 	t.Ledger.CallDeficit -= extraDeficit
-	call.Released += confirmed - t.Ledger.Confirmed
+	t.divideRelease(confirmed-t.Ledger.Confirmed, call, joined)
 	t.limitSpentRemainder(call, remainder, confirmed-t.Ledger.Confirmed)
+}
+
+// divideRelease adds released to the joined calls, up to the backing of each, and the rest to call.
+func (t *transaction) divideRelease(released units.WattHours, call *Call, joined []*Call) {
+	for _, other := range joined {
+		part := min(max(released, 0), t.GetCallBacking(other, t.command.Time))
+		other.Released, released = other.Released+part, released-part
+	}
+	call.Released += released
 }
 
 func (t *transaction) spendCommitment(call *Call) {

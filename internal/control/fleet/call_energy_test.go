@@ -49,3 +49,49 @@ func TestCallLacksNoMoreThanItsEnergy(t *testing.T) {
 	call.Run.WattSeconds = -5_000_000
 	require.Equal(t, expected, call.GetMissingEnergy())
 }
+
+// The first call has 45 s without samples, and the second 30 s.
+func TestCorrectionGoesToTheUnobservedTimeOfEachCallFromVersion7(t *testing.T) {
+	for version, expected := range map[ClusterVersion][]int64{6: {37_500, 37_500}, 7: {45_000, 30_000}} {
+		state := NewState()
+		state.ClusterVersion = version
+		active := CallLog{
+			{
+				State:       CallActive,
+				CallRequest: CallRequest{Power: 1000, Start: 5000},
+				Run:         OrderRun{SampledUntil: 50_000},
+			},
+			{
+				State:       CallActive,
+				CallRequest: CallRequest{Power: 1000, Start: 20_000},
+				Run:         OrderRun{SampledUntil: 50_000},
+			},
+		}
+		applying := transaction{State: state, command: &Command{CallCorrection: 75_000}}
+		require.Equal(t, expected, applying.divideCallCorrection(active, 2000), "cluster version %d", version)
+	}
+}
+
+func TestRoundSpendsNothingIfAJoinedCallHasEnded(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		s := tradingState{NewState(), t}
+		s.ClusterVersion = SupportedVersion
+		for range 2 {
+			s.applyChange(100, Change{PlaceCall: &CallRequest{Power: 1000, Duration: time.Minute}})
+		}
+		if hasEnded {
+			s.applyChange(100, Change{EndCall: 2})
+		}
+		encoded, err := (&Command{
+			Kind: KindAllocation, Time: 101_000, EvidenceTerm: 1,
+			Call: CallRound{ID: 1, Spends: true, JoinedIDs: []CallID{2}},
+		}).Encode()
+		require.NoError(t, err)
+		command, err := DecodeCommand(encoded)
+		require.NoError(t, err)
+		s.Apply(s.Version.Index+1, 1, command)
+		for _, call := range s.Calls {
+			require.Equal(t, !hasEnded, call.HasSpent, "HasSpent of call %d with hasEnded %t", call.ID, hasEnded)
+		}
+	}
+}

@@ -144,6 +144,9 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.Bool(coder, 3, &round.SuspendsOrders)
 	codec.Bool(coder, 4, &round.IsInSplit)
 	codec.Bool(coder, 5, &round.SpendsOnlyRelease)
+	codec.PackedList(coder, 6, &round.JoinedIDs, maxOpenCallCount, func(coder *codec.Codec, id *CallID) {
+		codec.Uint(coder, codec.Untagged, id)
+	})
 }
 
 func codeRegister(coder *codec.Codec, register *Register) {

@@ -67,6 +67,11 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		// A deficit that arises after the planning hides a part of what the lowerings give up (P2).
 		round.SpendsOnlyRelease = round.Spends && !call.HasSpent && l.State.SpendsOnlyReleaseInDeficit() &&
 			l.State.Ledger.GetDeficit() > 0
+		if round.Spends {
+			for _, joined := range supply.joined {
+				round.JoinedIDs = append(round.JoinedIDs, joined.ID)
+			}
+		}
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.

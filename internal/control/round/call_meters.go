@@ -62,6 +62,7 @@ type siteEnergy struct {
 }
 
 // correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
+// It removes a sample that precedes the start of an overdue call.
 func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	for _, command := range commands {
 		l.returnedParts.addRenewals(view, command)
@@ -74,6 +75,9 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	for _, command := range commands {
 		switch calls := active.GetActiveSet(); {
 		case len(command.RegionPower) == 0:
+		case startsCallAfterOutage(l.State.Calls, command):
+			// The next sample stands for the outage, so that one comparison covers all calls that ran in it.
+			command.RegionPower, command.GroupPower = nil, nil
 		case meters.calls != calls:
 			*meters = callMeters{calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now}
 			meters.readRegisters(view)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -37,20 +38,43 @@ func (p *returnedParts) addRenewals(view *View, command *fleet.Command) {
 type callOutage struct {
 	// partEnergies holds, by site, the energy of its offline part in the outage.
 	partEnergies []float64
-	calledEnergy float64
+	// calledEnergy is that of the calls for which the first sample does not stand, and sampledEnergy that of the others.
+	calledEnergy, sampledEnergy float64
 }
 
-// recordOutage notes the time before the first sample, at now, unless that sample stands for it.
+// startsCallAfterOutage reports whether command activates a call beside one for whose gap its sample cannot stand.
+// A command with a request needs its sample, because an order that it closes records that power.
+func startsCallAfterOutage(calls fleet.CallLog, command *fleet.Command) bool {
+	isDue := func(call fleet.Call) bool { return call.State == fleet.CallScheduled && call.Start <= command.Time }
+	isUnobserved := func(call fleet.Call) bool {
+		_, isObserved := call.GetSampleGap(command.Time)
+		return !isObserved
+	}
+	return command.Kind == fleet.KindDispatch && len(command.Requests) == 0 &&
+		slices.ContainsFunc(calls.ListOpen(), isDue) && slices.ContainsFunc(calls.ListActive(), isUnobserved)
+}
+
+// recordOutage notes the time before the first sample, at now, unless that sample stands for it in every active call.
 func (m *callMeters) recordOutage(view *View, now fleet.UnixMilli) {
-	calls := view.State.Calls
-	if _, isObserved := calls.GetActive().GetSampleGap(now); isObserved || view.State.Offline.SiteCount == 0 {
+	var outage callOutage
+	var duration time.Duration
+	for _, call := range view.State.Calls.ListActive() {
+		gap, isObserved := call.GetSampleGap(now)
+		if energy := float64(call.GetPower()) * gap.Seconds(); isObserved {
+			outage.sampledEnergy += energy
+		} else {
+			outage.calledEnergy, duration = outage.calledEnergy+energy, max(duration, gap)
+		}
+	}
+	if duration == 0 || view.State.Offline.SiteCount == 0 {
 		return
 	}
-	m.samples.AddPower(0, calls.GetActivePower(), m.gap)
-	m.outage = callOutage{partEnergies: make([]float64, len(m.sites)), calledEnergy: float64(m.samples.Shortfall)}
+	m.samples.Shortfall += int64(outage.calledEnergy)
+	m.outage = outage
+	m.outage.partEnergies = make([]float64, len(m.sites))
 	for index := range units.SiteIndex(len(m.sites)) {
-		setpoints := view.getSavedOfflineSetpoints(index, now.Add(-m.gap).GetOffset())
-		m.outage.partEnergies[index] = float64(sumMagnitude(&setpoints, 0, m.gap)) * time.Hour.Seconds()
+		setpoints := view.getSavedOfflineSetpoints(index, now.Add(-duration).GetOffset())
+		m.outage.partEnergies[index] = float64(sumMagnitude(&setpoints, 0, duration)) * time.Hour.Seconds()
 	}
 }
 
@@ -60,5 +84,5 @@ func (o *callOutage) estimateEnergy(returned returnedParts) (energy float64) {
 	for index := range min(len(o.partEnergies), len(returned)) {
 		energy += o.partEnergies[index] * returned[index].fraction
 	}
-	return min(energy, o.calledEnergy)
+	return min(max(energy-o.sampledEnergy, 0), o.calledEnergy)
 }

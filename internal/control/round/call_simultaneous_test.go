@@ -23,7 +23,7 @@ func (m *energyModel) sumForecastShortfall() (shortfall units.WattHours) {
 }
 
 // The commitment is 300 kWh, and the sites have no free charge.
-func TestKnownIssueOverlappingAnnouncedCallsHaveAForecast(t *testing.T) {
+func TestOverlappingAnnouncedCallsHaveAForecast(t *testing.T) {
 	const power, duration = 550 * units.Kilowatt, time.Hour
 	for name, scenario := range map[string]struct {
 		firstPower units.Watts
@@ -42,14 +42,12 @@ func TestKnownIssueOverlappingAnnouncedCallsHaveAForecast(t *testing.T) {
 			shortfall := m.sumForecastShortfall()
 			m.runUntil(start, func() {})
 			delivered := m.runUntil(start.Add(duration), func() {})
-			expectedfailure.Run(t, "forecast energy", func(t require.TestingT) {
-				require.InEpsilon(t, delivered.KWh(), (power.For(duration) - shortfall).KWh(), 0.01, "forecast energy")
-			})
+			require.InEpsilon(t, delivered.KWh(), (power.For(duration) - shortfall).KWh(), 0.01, "forecast energy")
 		})
 	}
 }
 
-func TestKnownIssueSimultaneousCallsReleaseTogether(t *testing.T) {
+func TestSimultaneousCallsReleaseTogether(t *testing.T) {
 	const callCount, power, duration = 100, 5 * units.Kilowatt, time.Minute
 	m := newTightModel(0)
 	m.placeOrder(0)
@@ -59,9 +57,47 @@ func TestKnownIssueSimultaneousCallsReleaseTogether(t *testing.T) {
 	}
 	m.runUntil(start.Add(3*time.Second), func() {})
 	require.Len(t, m.State.Calls.ListActive(), callCount)
+	for _, call := range m.State.Calls {
+		require.InDelta(t, call.GetEnergy().KWh(), call.Released.KWh(), 0.01, "released energy of call %d", call.ID)
+	}
+}
+
+func TestKnownIssueSimultaneousCallsReleaseTogetherInADeficit(t *testing.T) {
+	const callCount = 40
+	m := newDeficitModel(t)
+	start := m.getTime().Wall.Add(time.Minute)
+	for range callCount {
+		m.announceCall(5*units.Kilowatt, start, time.Minute)
+	}
+	m.runUntil(start.Add(3*time.Second), func() {})
+	require.Len(t, m.State.Calls.ListActive(), callCount)
 	expectedfailure.Run(t, "released energy", func(t require.TestingT) {
 		for _, call := range m.State.Calls {
-			require.InDelta(t, call.GetEnergy().KWh(), call.Released.KWh(), 0.01, "released energy of call %d", call.ID)
+			require.Positive(t, call.Released, "released energy of call %d", call.ID)
 		}
 	})
+}
+
+func TestSimultaneousCallsWithinTheCommitmentHaveNoShortfall(t *testing.T) {
+	m := newTightModel(0)
+	m.placeOrder(0)
+	start := m.getTime().Wall.Add(time.Minute)
+	for range 10 {
+		m.announceCall(50*units.Kilowatt, start, 30*time.Minute)
+		require.Zero(t, m.sumForecastShortfall(), "shortfall after an announcement")
+	}
+	m.runUntil(start.Add(20*time.Second), func() { require.Zero(t, m.sumForecastShortfall()) })
+}
+
+func TestCallsAreNotJoinedInClusterVersion6(t *testing.T) {
+	m := newTightModel(0)
+	start := m.getTime().Wall.Add(time.Minute)
+	for range 2 {
+		m.announceCall(units.Kilowatt, start, time.Minute)
+	}
+	for version, expectedCount := range map[fleet.ClusterVersion]int{6: 0, 7: 1} {
+		m.State.ClusterVersion = version
+		supply := m.GetView(m.getTime()).computeCallSupply(m.State.Calls, false)
+		require.Len(t, supply.joined, expectedCount, "joined calls in cluster version %d", version)
+	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -104,7 +103,7 @@ func TestOfflineCallDoesNotExceedItsPowerAfterAnOutageAtItsStart(t *testing.T) {
 }
 
 // All voters are down from 10 s to 55 s after the start of the first call.
-func TestKnownIssueOfflineCallCountsAnOutageInWhichAnotherStarts(t *testing.T) {
+func TestOfflineCallCountsAnOutageInWhichAnotherStarts(t *testing.T) {
 	const notice, duration = time.Minute, 80 * time.Second
 	for _, delay := range []time.Duration{15 * time.Second, 50 * time.Second} {
 		var fraction float64
@@ -128,8 +127,6 @@ func TestKnownIssueOfflineCallCountsAnOutageInWhichAnotherStarts(t *testing.T) {
 			fraction = float64(r.meterFor(notice+2*duration)) / float64(called)
 		})
 		t.Logf("delivered %.4f", fraction)
-		expectedfailure.Run(t, "delivered fraction", func(t require.TestingT) {
-			require.InDelta(t, 1, fraction, 0.02, "delivered fraction with a second call after %s", delay)
-		})
+		require.InDelta(t, 1, fraction, 0.02, "delivered fraction with a second call after %s", delay)
 	}
 }

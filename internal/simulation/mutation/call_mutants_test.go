@@ -27,7 +27,7 @@ var callMutants = []mutant{
 		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the estimate is high"},
 		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},
 	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
-		{"control/round/call_supply.go", "energy := s.view.State.GetCallBacking(s.call, s.now)",
+		{"control/round/call_supply.go", "energy := s.sumBacking()",
 			"energy := 2 * s.call.GetEnergy()"},
 	}},
 	{"D5 long call releases the contingency",

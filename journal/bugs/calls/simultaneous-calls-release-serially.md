@@ -1,8 +1,12 @@
-# Simultaneous calls release their shares one at a time (open)
+# Simultaneous calls released their shares one at a time
 
 - **Found by:** an independent tester (a model), on real processes. aedc7887 has it too.
-- **Symptom:** Without a fault or free charge, 100 calls of 12 s that need 3% of the commitment get 31 to 53% of their
-  energy, and 40 such calls 90%. One call of the same sum is met. Longer calls raise a false `standby_call_short` meanwhile.
-- **Cause (from the code):** `computeCallSupply` selects one call, and `planRelease` needs a contact check and an allocation
-  round of at least 200 ms for each.
-- **Test:** `tests/cases/simultaneous-calls-release-serially`.
+- **Symptom:** Without a fault or free charge, 100 calls of 12 s that needed 3% of the commitment got 31 to 53% of their
+  energy. One call of the same sum was met. Longer calls raised a false `standby_call_short` meanwhile.
+- **Cause:** `computeCallSupply` selected one call, and each needed its own contact check and allocation round.
+- **Fix:** From cluster version 7, one round makes the first release of all calls that await it (`CallRound.JoinedIDs`). The
+  forecast counts all of them in any version.
+- **Test:** `TestSimultaneousCallsReleaseTogether`, `tests/cases/simultaneous-calls-release-serially`.
+- **Cost:** A new field in the log. A round is void if one of its calls ends before it is saved, and the next repeats it.
+- **Left:** In a deficit, calls still release one at a time, because each spends only what its own round lowers
+  (`TestKnownIssueSimultaneousCallsReleaseTogetherInADeficit`). So does the rest of a partial first release.
