@@ -33,4 +33,5 @@ time was catching up delivered 0.05% less than it owed, despite its extra second
 ## Left
 
 Clocks that step forward while all voters are down cannot be told from a long outage. After such a restart with one voter
-down and one clock behind the log, time continues from the newest entry, and the third voter's return shows a step.
+down and one clock behind the log, the leader [waits 30 s](bugs/clocks/one-late-clock-erases-outage.md) for that voter. Then time
+continues from the newest entry, and the third voter's return shows a step.

@@ -61,6 +61,8 @@ type calendar struct {
 	// offset is calendar time, without accepted steps, minus the monotonic clock. It is valid if isRunning.
 	offset    time.Duration
 	isRunning bool
+	// newestVoterMeasuredAt is the latest time at which this process measured the clock of a voter for the first time.
+	newestVoterMeasuredAt units.Instant
 	// adjustedAt is the time of the last AdjustCalendar. It is zero unless this node leads.
 	adjustedAt units.Instant
 	// deferredStep is the part of a step back of the clocks that is not closed during a call. The other nodes copy it
@@ -70,6 +72,8 @@ type calendar struct {
 }
 
 const (
+	// missingClockTimeout bounds the wait for a further voter's clock after a restart of all voters.
+	missingClockTimeout = 30 * time.Second
 	// minDeferredStep is the least fall of the clocks' difference, beyond their drift, that counts as a step.
 	minDeferredStep = 250 * time.Millisecond
 	// maxDeferredStep leaves room for drift, which would otherwise turn a deferred step into a held one.
@@ -123,7 +127,7 @@ func (e *Exchange) GetHeldStep(at Time) time.Duration {
 }
 
 // AdjustCalendar moves the leader's calendar time toward the voters' clocks. It returns false, and the leader must
-// write no entry, while calendar time is unknown: all voters have restarted, and no majority has been measured yet.
+// write no entry, while calendar time is unknown: all voters have restarted, and HasCalendarTime awaits their clocks.
 // Without maySpeedUp, calendar time runs no faster than the monotonic clock, so that no duration is cut short,
 // and slower only by their drift.
 func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
@@ -143,9 +147,19 @@ func (e *Exchange) AdjustCalendar(at Time, maySpeedUp bool) bool {
 	return true
 }
 
-// HasCalendarTime reports whether AdjustCalendar would succeed.
+// HasCalendarTime reports whether AdjustCalendar would succeed. After a restart of all voters, that needs the clocks of
+// a majority. If those disagree, it awaits the others for missingClockTimeout, because a wrong start becomes a held step.
 func (e *Exchange) HasCalendarTime(at Time) bool {
-	return e.calendar.isRunning || e.boundMajorityClock(at).isKnown()
+	if e.calendar.isRunning {
+		return true
+	}
+	majority := e.boundMajorityClock(at)
+	if !majority.isKnown() {
+		return false
+	}
+	isMissing := func(voter units.NodeID) bool { return voter != e.self && e.findLink(voter).wallMeasuredAt == 0 }
+	return majority.max <= majority.min+MaxClockStep || !slices.ContainsFunc(e.voters, isMissing) ||
+		at.Now.Sub(e.calendar.newestVoterMeasuredAt) >= missingClockTimeout
 }
 
 // StopAdjustingCalendar makes this node follow the calendar time of the next leader.
@@ -229,6 +243,9 @@ func (e *Exchange) receiveClocks(sender *link, batch *Batch, now units.Instant) 
 	sentAfter := min(sender.tightestEcho.ComputeEarliest(batch.Stamp), now)
 	boundOffset := func(unixNano int64) clockOffset {
 		return clockOffset{min: time.Duration(unixNano - int64(now)), max: time.Duration(unixNano - int64(sentAfter))}
+	}
+	if sender.wallMeasuredAt == 0 && slices.Contains(e.voters, sender.node) {
+		e.calendar.newestVoterMeasuredAt = now
 	}
 	sender.wallOffset, sender.wallMeasuredAt = boundOffset(batch.UnixNano), now
 	c, bounds := &e.calendar, boundOffset(batch.CalendarUnixNano)

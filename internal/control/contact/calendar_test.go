@@ -136,12 +136,15 @@ func TestRestartedMajorityTakesCalendarTimeFromTheSurvivor(t *testing.T) {
 
 func TestCalendarTimeAfterARestartOfAllVoters(t *testing.T) {
 	const outage = 10 * time.Minute
-	for name, test := range map[string]struct{ heldStep, secondOffset, expectedError time.Duration }{
-		"correct clocks":                {},
-		"corrected after a step ahead":  {heldStep: 48 * time.Hour},
-		"corrected after a step back":   {heldStep: -time.Hour},
-		"one clock is ahead":            {secondOffset: 3 * time.Hour},
-		"one clock is before the log's": {secondOffset: -3 * time.Hour, expectedError: -outage - 2*FlushInterval},
+	for name, test := range map[string]struct{ heldStep, secondOffset, delay, expectedError time.Duration }{
+		"correct clocks":               {},
+		"corrected after a step ahead": {heldStep: 48 * time.Hour},
+		"corrected after a step back":  {heldStep: -time.Hour},
+		"one clock is ahead":           {secondOffset: 3 * time.Hour, delay: missingClockTimeout},
+		"one clock is before the log's": {
+			secondOffset: -3 * time.Hour, delay: missingClockTimeout,
+			expectedError: -outage - missingClockTimeout - 2*FlushInterval,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := startVoters(t)
@@ -150,8 +153,9 @@ func TestCalendarTimeAfterARestartOfAllVoters(t *testing.T) {
 			v.elapsed, v.nodes[2] = v.elapsed+outage, nil
 			v.restartNode(0, test.secondOffset)
 			v.restartNode(1, 0)
-			v.advanceTime(time.Second)
+			v.advanceTime(test.delay + time.Second)
 			at := v.nodes[0].getTime(v.elapsed)
+			require.True(t, v.nodes[0].HasCalendarTime(at))
 			expected := time.Unix(0, 0).Add(v.elapsed + test.expectedError)
 			require.WithinDuration(t, expected, v.nodes[0].GetFleetTime(at), 2*FlushInterval)
 		})
@@ -221,14 +225,30 @@ func TestCalendarTimeFollowsDriftBesideADeferredStep(t *testing.T) {
 	v.requireCalendar(-flushCount*driftPerFlush, 0)
 }
 
-func TestKnownIssueCalendarTimeCountsAnOutageOnceTwoOfThreeClocksAgree(t *testing.T) {
+// restartBesideALateClock restarts all voters after 10 minutes, the second with a clock that is 3 h behind and the third
+// after thirdDelay.
+func restartBesideALateClock(t *testing.T, thirdDelay time.Duration) *testVoters {
 	v := startVoters(t)
 	v.elapsed, v.nodes[2] = v.elapsed+10*time.Minute, nil
 	v.restartNode(0, 0)
 	v.restartNode(1, -3*time.Hour)
-	v.advanceTime(4 * time.Second)
+	v.advanceTime(thirdDelay)
 	v.restartNode(2, 0)
-	v.advanceTime(10 * time.Second)
+	v.advanceTime(time.Second)
+	return v
+}
+
+func TestCalendarTimeAwaitsAThirdClockAfterARestartIfTwoDisagree(t *testing.T) {
+	for _, delay := range []time.Duration{4 * time.Second, missingClockTimeout - time.Second} {
+		v := restartBesideALateClock(t, delay)
+		require.True(t, v.nodes[0].calendar.isRunning)
+		v.requireCalendar(0, 0)
+	}
+}
+
+func TestKnownIssueCalendarTimeCountsAnOutageOnceTwoOfThreeClocksAgree(t *testing.T) {
+	v := restartBesideALateClock(t, missingClockTimeout+time.Second)
+	require.True(t, v.nodes[0].calendar.isRunning)
 	actual := v.nodes[0].GetFleetTime(v.nodes[0].getTime(v.elapsed))
 	expectedfailure.Run(t, "calendar time", func(t require.TestingT) {
 		require.WithinDuration(t, time.Unix(0, 0).Add(v.elapsed), actual, time.Second, "calendar time")
