@@ -59,12 +59,15 @@ func DescribeOffset(view *round.View, kind position.Kind, id uint64) string {
 	if index < 0 {
 		return ""
 	}
-	scope, scopes := claims.Claims[index].Scope, claims.ListScopes()
+	scope, hasInnerScope := claims.Claims[index].Scope, map[int]bool{}
+	for _, inner := range claims.ListScopes() {
+		for inner != scopetree.Fleet {
+			inner = scopetree.GetParent(inner)
+			hasInnerScope[inner] = true
+		}
+	}
 	includesOthers := func(claim position.Claim) bool {
-		return claim.Kind == position.KindOrder && scopetree.Overlaps(claim.Scope, scope) &&
-			slices.ContainsFunc(scopes, func(inner int) bool {
-				return inner != claim.Scope && scopetree.Contains(claim.Scope, inner)
-			})
+		return claim.Kind == position.KindOrder && scopetree.Overlaps(claim.Scope, scope) && hasInnerScope[claim.Scope]
 	}
 	if !slices.ContainsFunc(claims.Claims, includesOthers) {
 		return ""
