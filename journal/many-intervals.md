@@ -22,4 +22,5 @@ A later change that no request caused, such as a new withholding, enters them up
 
 The fleet order's timeout had another cause. Its estimate solved the energy plan several times, in time quadratic in
 the targets of a slot. That part is linear now, and a saved change no longer waits for a slow estimate.
-With all of this, on the same three cores, stops took 0.11 to 0.63 s.
+With all of this, on the same three cores of a busy machine, half of 43 stops in three runs took 0.31 s or less, and the
+slowest 1.3 s. That still misses the aim of 0.5 s: a stop waits for the round in progress.

@@ -97,7 +97,9 @@ func (s *State) Clone() *State {
 
 // PrepareSnapshot copies s, and returns a function that gives the present result of EncodeSnapshot. It saves building
 // the indexes of a Clone.
-func (s *State) PrepareSnapshot() (encode func() []byte) { return s.copyExportedFields().EncodeSnapshot }
+func (s *State) PrepareSnapshot() (encode func() []byte) {
+	return s.copyExportedFields().EncodeSnapshot
+}
 
 // rebuildIndexes derives the unexported fields, which a snapshot omits.
 func (s *State) rebuildIndexes() {
