@@ -35,7 +35,7 @@ sold energy.
 
 ## Seeds
 
-Of the 96 `awards` seeds from 2000, 12 failed before these changes. Of the 120 from 3000, 11 did, and 6 after the first group of them. Both ranges were then used
+Of the 96 `awards` seeds from 2000, 12 failed before these changes and 5 after, one of which (2032) concerns settlement and also fails without them. Of the 120 from 3000, 11 did, and 6 after the first group of them. Both ranges were then used
 to find causes, so neither measures the final code without bias. These causes remain.
 
 | Seeds | Symptom | Cause |
