@@ -243,12 +243,22 @@ func (s *supervisor) TrustDisks(missingVoters []units.NodeID) {
 	}
 }
 
-// ListAwaitedTelemetryVoters implements api.Cluster.
-func (s *supervisor) ListAwaitedTelemetryVoters() []units.NodeID {
-	if group := s.readings.Group(); s.log.group != nil && group != nil {
+// ListAwaitedTelemetryVoters implements api.Cluster. A log that has yet to open has heard from no peer. That is stated
+// only while the control log waits, so that the advice does not name too few voters.
+func (s *supervisor) ListAwaitedTelemetryVoters() (awaited []units.NodeID) {
+	if s.log.group == nil {
+		return nil
+	}
+	if group := s.readings.Group(); group != nil {
 		return group.Progress().AwaitedVoters
 	}
-	return nil
+	control := s.log.group.Progress()
+	for _, member := range control.Members {
+		if len(control.AwaitedVoters) > 0 && member.ID != s.nodeID && !member.IsLearner {
+			awaited = append(awaited, member.ID)
+		}
+	}
+	return awaited
 }
 
 // ChangeMembers implements api.Cluster.

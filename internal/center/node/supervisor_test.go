@@ -28,13 +28,16 @@ func (emptyState) PrepareSnapshot() func() []byte    { return func() []byte { re
 func (emptyState) RestoreState(uint64, []byte) error { return nil }
 
 // startGroups returns the three voters of a log without a state.
-func startGroups(t *testing.T) (groups []*consensus.Group) {
+func startGroups(t *testing.T) []*consensus.Group { return startFirstGroups(t, 3) }
+
+// startFirstGroups starts only count of the three voters.
+func startFirstGroups(t *testing.T, count int) (groups []*consensus.Group) {
 	network := peertest.NewNetwork(t, 3)
 	var members []consensus.Member
 	for id := units.NodeID(1); id <= 3; id++ {
 		members = append(members, consensus.Member{ID: id, Address: network.GetAddress(id)})
 	}
-	for _, member := range members {
+	for _, member := range members[:count] {
 		directory, transport := t.TempDir(), network.StartTransport(member.ID)
 		require.NoError(t, consensus.Format(directory, members))
 		group, err := consensus.Open(consensus.Config{
@@ -80,6 +83,15 @@ func TestVoterThatHasLongLackedTelemetryResignsAtOnce(t *testing.T) {
 	term := group.Status().Term
 	s.resignIfUnready(t.Context())
 	require.Eventually(t, func() bool { return group.Status().Term > term }, 20*time.Second, time.Millisecond)
+}
+
+func TestUnopenedTelemetryLogAwaitsEveryPeer(t *testing.T) {
+	t.Parallel()
+	group := startFirstGroups(t, 2)[0]
+	require.Eventually(t, func() bool { return slices.Equal(group.Progress().AwaitedVoters, []units.NodeID{3}) },
+		time.Minute, time.Millisecond)
+	s := &supervisor{nodeID: 1, log: &controlLog{logReader: group, group: group}, readings: &telemetry.Service{}}
+	require.Equal(t, []units.NodeID{2, 3}, s.ListAwaitedTelemetryVoters())
 }
 
 // The leader gets no status batch, as from peers of an incompatible release.
