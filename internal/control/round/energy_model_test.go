@@ -29,6 +29,9 @@ type modelSite struct {
 	// isRefilling makes the site recharge at a quarter of its power, as after an island.
 	isRefilling bool
 	importLimit lease.MeterLimit
+	// floors are the enforced ones. With keepsFloors, as under wire.Grant.KeepsFloors, no envelope lowers them.
+	floors      lease.Floors
+	keepsFloors bool
 }
 
 // energyModel runs the leader's logic on batteries with finite charge, fast enough to simulate hours.
@@ -219,10 +222,20 @@ func (m *energyModel) commitCommand(command *fleet.Command) {
 			status.Version, status.LeaseSequence = envelope.Version, envelope.Anchor.Sequence
 			status.Setpoint = envelope.Setpoint
 			status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(site.reportedAt, envelope.Duration)
-			status.RestLevel = envelope.Floors.Total() + 2*(site.Capacity/4000)
+			site.applyFloors(envelope.Floors)
 			m.sendStatus(index)
 		}
 	}
+}
+
+func (s *modelSite) applyFloors(saved lease.Floors) {
+	floors := saved
+	if s.keepsFloors {
+		floors.ClientReserve = max(floors.ClientReserve, s.floors.ClientReserve)
+		floors.Share = max(floors.Share, s.floors.Share)
+	}
+	s.floors, s.status.KeepsFloors = floors, floors != saved
+	s.status.RestLevel = floors.Total() + 2*(s.Capacity/4000)
 }
 
 // sumPower returns the sum of getPower over all sites.
