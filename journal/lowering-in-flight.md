@@ -27,8 +27,9 @@ entry. So it needs no clock to find a late entry. If that entry has evidence, or
 of its gateways carry `KeepsFloors`. The site then enforces the higher of each floor and its previous one, so the center needs
 no record of earlier floors, and a site that has the lowering already notices nothing. Stops, raises and setpoints apply as usual.
 
-A site that keeps a floor says so. The API then shows its changes as pending, and its acknowledgements confirm no higher share.
-The allocator's contact check runs for it, also in a call, and saves an entry with evidence that lowers nothing. That clears the
+A site that keeps a floor says so, and reports the energy that it keeps below its share. The API then shows its changes as
+pending. Shares are planned and confirmed only above that energy, and a call does not take a kept release as lost.
+The allocator's contact check runs for such a site, also in a call, and saves an entry with evidence that lowers nothing. That clears the
 flag on every node that is caught up, and dispatch sends those sites another envelope.
 
 The history checkers required the saved reserve in every envelope. A site now records both reserves, and they require that the

@@ -100,6 +100,7 @@ func (c *recordCoder) codeSlot(slot int, sentAt units.Instant, record *StatusRec
 	isValid = c.codeStatement(record, base, elapsed)
 	c.codeRareFields(record, base)
 	isValid = c.codeController(&record.Controller, &base.Controller) && isValid
+	codeValue(&c.residuals, &record.Status.KeptShareOffset, base.Status.KeptShareOffset)
 	*base = *record
 	return isValid
 }

@@ -37,7 +37,8 @@ func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
 		(status.Version == before.Version || status.LeaseSequence != before.LeaseSequence)
 	hasSameEnvelope := status.Held == before.Held && status.RestLevel == before.RestLevel &&
 		status.Setpoint == before.Setpoint && status.HasAllowance == before.HasAllowance &&
-		status.KeepsAllowance == before.KeepsAllowance && status.KeepsFloors == before.KeepsFloors
+		status.KeepsAllowance == before.KeepsAllowance && status.KeepsFloors == before.KeepsFloors &&
+		status.KeptShareOffset == before.KeptShareOffset
 	hasSameState := status.Limit == before.Limit && status.Flags == before.Flags && status.Faults == before.Faults
 	hasSameRatings := status.Capacity == before.Capacity && status.RatedPower == before.RatedPower &&
 		status.Derating == before.Derating

@@ -142,7 +142,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 	floor, present := v.computeRaisedFloor(index, reserve), v.computeRaisedFloor(index, row.ClientReserve)
 	guard := max(v.predictRestLevel(index)-v.State.GetFloors(index).Total(), 0)
 	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
-	delivery := v.getInstalledDelivery(index)
+	delivery, shareLimit := v.getInstalledDelivery(index), v.getShareLimit(index, row, accounting)
 	site := capability.Site{
 		Index:         index,
 		Region:        v.State.GetNextScope(index), // In contact, a move takes only seconds.
@@ -151,7 +151,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		Floor:         floor + guard,
 		Share:         max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
 		Efficiency:    terms.Efficiency,
-		ShareHeadroom: max(delivery.AddLoss(delivery.ComputeReserve(row.GetShareLimit(accounting)))-row.Granted, 0),
+		ShareHeadroom: max(delivery.AddLoss(delivery.ComputeReserve(shareLimit))-row.Granted, 0),
 		Power:         lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
 		Import:        terms.Import,
 		Export:        terms.Export,
@@ -211,10 +211,15 @@ func (v *View) estimateCharge(index units.SiteIndex) units.WattHours {
 // predictRestLevel returns the charge at which a site stops discharging once it has its saved floors.
 func (v *View) predictRestLevel(index units.SiteIndex) units.WattHours {
 	row, status := &v.State.Ledger.Rows[index], &v.Records[index].Status
-	if status.Version.Before(row.FloorsVersion) {
-		return v.State.GetFloors(index).Total() + row.Capacity/restMarginDivisor
+	if !status.Version.Before(row.FloorsVersion) {
+		return status.RestLevel
 	}
-	return status.RestLevel
+	floors := v.State.GetFloors(index)
+	restLevel := floors.Total() + row.Capacity/restMarginDivisor
+	if status.KeepsFloors {
+		return max(restLevel+v.getKeptBaseExcess(index, row, floors.Accounting), status.RestLevel)
+	}
+	return restLevel
 }
 
 // GetOutlook returns a site's plan for the next 24 hours. It is nil without a plan, and on every node but the leader.

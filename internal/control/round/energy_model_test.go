@@ -236,6 +236,9 @@ func (s *modelSite) applyFloors(saved lease.Floors) {
 	}
 	s.floors, s.status.KeepsFloors = floors, floors != saved
 	s.status.RestLevel = floors.Total() + 2*(s.Capacity/4000)
+	if s.status.KeptShareOffset = 0; s.status.KeepsFloors {
+		s.status.KeptShareOffset = floors.Accounting.GetShareOffset(floors.Base())
+	}
 }
 
 // sumPower returns the sum of getPower over all sites.

@@ -32,6 +32,8 @@ type Engine struct {
 	previousTermEnd fleet.UnixMilli
 	// evidenceVersion is that of the newest applied entry with the evidence of a contact check.
 	evidenceVersion lease.Version
+	// evidenceEntryTerm is the term of that entry.
+	evidenceEntryTerm uint64
 	// leader is nil unless this node leads.
 	leader *leader
 	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
@@ -84,7 +86,7 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 		r.outages.recordRenewal(now)
 	}
 	if command.HasEvidence() {
-		r.evidenceVersion = r.State.Version
+		r.evidenceVersion, r.evidenceEntryTerm = r.State.Version, term
 		if r.leader != nil {
 			r.leader.markChanged(r.leader.allocation.sitesWithKeptFloors...)
 		}

@@ -77,14 +77,15 @@ func (v *View) GetMissingReserve(site units.SiteIndex, accounting lease.Accounti
 // getCountableEnergy returns the energy that a site holds, less the part of its share that it cannot deliver (E8).
 func (v *View) getCountableEnergy(site units.SiteIndex) units.WattHours {
 	row, status := &v.State.Ledger.Rows[site], &v.Records[site].Status
+	held := v.excludeKeptBase(site, status.Held)
 	if status.RatedPower == 0 || status.RatedPower-status.Derating >= v.State.Sites[site].RatedPower {
-		return status.Held
+		return held
 	}
 	delivery := v.getInstalledDelivery(site)
 	if share := delivery.AddLoss(delivery.MaxEnergy); share < row.Granted {
-		return min(status.Held, v.State.Ledger.ActiveAccounting.GetShareOffset(row.ActiveBase)+share)
+		return min(held, v.State.Ledger.ActiveAccounting.GetShareOffset(row.ActiveBase)+share)
 	}
-	return status.Held
+	return held
 }
 
 // canHoldShare reports whether a site's equipment and stops would let it confirm a larger share.

@@ -175,7 +175,8 @@ func (v *View) predictChargedShare(index units.SiteIndex, duration time.Duration
 func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime time.Duration) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
-	canIncrease := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index)
+	canIncrease := (!row.HasPendingBase() || row.Deferral.IsActive) && v.canHoldShare(index) &&
+		!v.mayKeepUnreportedFloors(index)
 	exceedsCapacity := row.FloorsExceedCapacity(v.State.Ledger.Policy.Accounting)
 	unraisedRow := row
 	if yield != yieldNothing && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
@@ -195,14 +196,14 @@ func (v *View) describeShare(index units.SiteIndex, yield raiseYield, rampTime t
 	present, confirmable := computeShares(&row)
 	if yield != yieldCapacityAndCharge && row.ClientReserve > unraisedRow.ClientReserve {
 		_, unraised := computeShares(&unraisedRow)
-		confirmable = max(confirmable, min(unraised, row.GetShareLimit(accounting)))
+		confirmable = max(confirmable, min(unraised, v.getShareLimit(index, &row, accounting)))
 	}
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
 		CanIncrease: canIncrease, FloorsExceedCapacity: exceedsCapacity,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
-		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),
+		Limit:     delivery.ComputeReserve(v.getShareLimit(index, &row, accounting)),
 		Present:   delivery.SubtractLoss(present),
 		Buffer:    delivery.SubtractLoss(confirmable) - delivery.SubtractLoss(present),
 		Overlap:   delivery.SubtractLoss(accounting.GetOverlap(row.GetBase())),
@@ -258,7 +259,7 @@ func (v *View) computePresentShares(
 	index units.SiteIndex, row *escrow.Row, accounting lease.Accounting, rampTime time.Duration,
 ) (present, confirmable units.WattHours) {
 	status, statusAge := &v.Records[index].Status, v.Now.Sub(v.Records[index].SampledAt)
-	limit, buffer := row.GetShareLimit(accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
+	limit, buffer := v.getShareLimit(index, row, accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
 	if status.Flags&wire.FlagChargeInvalid != 0 { // The reported charge is the last one that the site trusted.
 		return min(row.Granted, limit), min(row.Granted, limit)
 	}
@@ -274,7 +275,8 @@ func (v *View) computePresentShares(
 		restMargin = max(restMargin, row.Capacity/restMarginDivisor)
 	}
 	rampEnergy := max(max(status.Power, 0).For(rampTime), discharged)
-	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
+	offset := max(accounting.GetShareOffset(row.GetBase()), status.KeptShareOffset)
+	confirmable = status.Charge - offset - restMargin - rampEnergy
 	return present, max(present, confirmable)
 }
 

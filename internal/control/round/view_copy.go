@@ -75,6 +75,7 @@ func (l *leader) copyFor(state *fleet.State) *leader {
 	copied := &leader{
 		Engine: &Engine{
 			State: state, outages: l.outages, MinProbeInterval: l.MinProbeInterval, evidenceVersion: l.evidenceVersion,
+			evidenceEntryTerm: l.evidenceEntryTerm,
 		},
 		term:             l.term,
 		checks:           l.checks,

@@ -217,6 +217,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Bool(c, 63, &status.KeepsAllowance)
 	codec.Uint(c, 64, &status.RampPercent)
 	codec.Bool(c, 70, &status.KeepsFloors)
+	codec.Int(c, 71, &status.KeptShareOffset)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

@@ -165,6 +165,8 @@ type Status struct {
 	HasAllowance, KeepsAllowance bool
 	// KeepsFloors is true if the site enforces a higher floor than its envelope has, because of Grant.KeepsFloors.
 	KeepsFloors bool
+	// KeptShareOffset is the energy below the share in the enforced floors. It is zero without KeepsFloors.
+	KeptShareOffset units.WattHours
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.

@@ -300,7 +300,7 @@ func (c *controller) getStatus() wire.Status {
 		AwaitsConfirmation: c.timetable.awaitsConfirmation(now), TogglesDemandLimit: true,
 		MayPredateStart: c.stop == lease.StopByOperator && now < r.startMeasuredAt,
 		HasAllowance:    c.envelope.Allowance != nil, KeepsAllowance: c.keepsAllowance,
-		KeepsFloors: c.keepsFloors(),
+		KeepsFloors: c.keepsFloors(), KeptShareOffset: c.getKeptShareOffset(),
 	}
 	r.describeDevice(&status)
 	return status

@@ -3,6 +3,7 @@ package controller
 import (
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -22,6 +23,14 @@ func (c *controller) selectFloors(grant *wire.Grant) lease.Floors {
 }
 
 func (c *controller) keepsFloors() bool { return c.floors != c.envelope.Floors }
+
+// getKeptShareOffset returns wire.Status.KeptShareOffset.
+func (c *controller) getKeptShareOffset() units.WattHours {
+	if !c.keepsFloors() {
+		return 0
+	}
+	return c.floors.Accounting.GetShareOffset(c.floors.Base())
+}
 
 // describeSavedFloors returns history.Apply.Saved.
 func (c *controller) describeSavedFloors() *history.SavedFloors {

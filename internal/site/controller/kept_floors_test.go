@@ -20,6 +20,7 @@ func TestGrantThatKeepsFloorsRaisesThemButLowersNone(t *testing.T) {
 	status := f.getStatus()
 	require.True(t, status.KeepsFloors)
 	require.Equal(t, testFloor+1000, status.Held)
+	require.Equal(t, initial.Floors.Base(), status.KeptShareOffset)
 	require.Equal(t, testPower, status.Setpoint)
 
 	f.advanceTime(3 * time.Second)
@@ -28,5 +29,6 @@ func TestGrantThatKeepsFloorsRaisesThemButLowersNone(t *testing.T) {
 	f.deliverMessage(&wire.Grant{Stamp: f.now, Envelope: renewal, IsRenewal: true})
 	status = f.getStatus()
 	require.False(t, status.KeepsFloors)
+	require.Zero(t, status.KeptShareOffset)
 	require.Equal(t, next.Floors.Total(), status.Held)
 }
