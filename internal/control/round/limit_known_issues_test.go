@@ -8,6 +8,8 @@ import (
 
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -55,4 +57,109 @@ func TestKnownIssueLaterSaleCountsOnTheAllowanceThatAnImportLimitNeeds(t *testin
 	expectedfailure.Run(t, "Expected value not to be nil", func(t require.TestingT) {
 		require.NotNil(t, f.State.Results.Find(key).Refusal)
 	})
+}
+
+func TestKnownIssueNearlyEmptySiteInASaleStrandsNoAllowance(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.sites[0].freeEnergy = 100
+	f.advanceTime(3 * time.Second)
+	f.startScopeSale(groupPathA, 100*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathB, 400*units.Kilowatt)
+	f.advanceTime(5 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 100, 400) })
+}
+
+func TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAward(t *testing.T) {
+	const held = 120 * units.Kilowatt
+	f := newLimitedGroups(t)
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Region: groupPathA, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: held, Down: held}},
+	}}, "")
+	limit := newLimit(held, held)
+	limit.SetLimit.Name, limit.SetLimit.Scope.Path = "inner", groupPathA
+	limit.SetLimit.Base[allowance.Discharge] = allowance.Unlimited
+	limit.SetLimit.Default = limit.SetLimit.Base
+	f.assertOutcome(limit, "")
+	f.placeScopeOrder(groupPathA, -100*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
+	}}, "")
+	f.advanceTime(3 * time.Second)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 120, 380) })
+}
+
+func TestKnownIssueOrderWithoutUnsoldEnergyStrandsNoAllowance(t *testing.T) {
+	f := newLimitedGroups(t)
+	for index := range testGroupSize {
+		f.sites[index].freeEnergy = 1500
+	}
+	f.advanceTime(3 * time.Second)
+	sale := newBlockSale("sale", f.getTime().Wall.Add(time.Minute), 220*time.Second, 100*units.Kilowatt)
+	sale.SetSchedule.Region = groupPathA
+	f.assertOutcome(sale, "")
+	for index := range testGroupSize {
+		f.sites[index].freeEnergy = 1200 // The sale holds 1222 Wh of each site.
+	}
+	f.advanceTime(6 * time.Second)
+	f.placeScopeOrder(groupPathA, testLimit)
+	f.placeScopeOrder(groupPathB, 400*units.Kilowatt)
+	require.Less(t, f.sites[0].status.Power, units.Kilowatt)
+	expectedfailure.Run(t, "power of the second order", func(t require.TestingT) {
+		require.InDelta(t, 400, f.sumGroupPower(1).KW(), 2, "power of the second order")
+	})
+}
+
+// sumGroupPower returns the power of groupPathA for the groupIndex 0, and that of groupPathB for 1.
+func (f *testFleet) sumGroupPower(groupIndex int) (sum units.Watts) {
+	for index := range testGroupSize {
+		sum += f.sites[groupIndex*testGroupSize+index].status.Power
+	}
+	return sum
+}
+
+func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSale(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.startScopeSale("region-0", 200*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathA, -900*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, -900*units.Kilowatt)
+	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
+		require.GreaterOrEqual(t, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), -302.0, "power of the region")
+	})
+}
+
+func TestKnownIssueStoppedSaleBesideItsOwnSignalHasAReachBound(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startScopeSale(groupPathA, power, time.Second)
+	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathA}, "utility instruction"), "")
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Region: groupPathA, Power: -power, Timeout: 30 * time.Second,
+	}}, "")
+	f.advanceTime(15 * time.Second)
+	f.requireGroupPowers(t, 0, 0)
+	// Without a bound, settlement credits each of the opposite trades with its request.
+	expectedfailure.Run(t, "credited power", func(t require.TestingT) {
+		require.Zero(t, f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).LimitPower(power), "credited power")
+	})
+}
+
+func TestKnownIssueLastRechargeToAFloorGetsItsAllowanceBeforeAnOrder(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder(groupPathB, -testLimit)
+	f.sites[0].freeEnergy = -300
+	f.advanceTime(6 * time.Second)
+	expectedfailure.Run(t, "is not positive", func(t require.TestingT) {
+		require.Positive(t, f.getAllowance(0)[allowance.Charge])
+	})
+}
+
+func TestKnownIssueInverterWithoutASerialNumberYieldsItsAllowanceEarly(t *testing.T) {
+	f := newLimitedGroups(t) // Each status has the InverterID 0, as that of such an inverter has.
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.startScopeSale(groupPathA, 220*units.Kilowatt, 20*time.Second)
+	f.advanceTime(20*time.Second - inverterMoveTime/2)
+	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 0, 280) })
 }

@@ -5,5 +5,5 @@
   another group's order got 380 kW. The same follows if the batteries are full, or if a limit blocks a purchase. aedc7887 has it too.
 - **Cause:** `claimedScope.getOwnPower` nets the saved power of an opposite lower claim against the held power, but dispatch serves
   that claim curtailed.
-- **Test:** `tests/cases/curtailed-order-cancels-allowance-of-award`.
+- **Test:** `TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAward` and `tests/cases/curtailed-order-cancels-allowance-of-award`.
 - **Status:** Open.

@@ -5,5 +5,5 @@
   an award's energy does the same. aedc7887 has the first form too.
 - **Cause, from the code:** `newClaimInterval` takes each order at its saved power, and `describeLimitedSite` applies neither the bands nor
   the curtailments for energy.
-- **Test:** `tests/cases/order-without-energy-strands-allowance`.
+- **Test:** `TestKnownIssueOrderWithoutUnsoldEnergyStrandsNoAllowance` and `tests/cases/order-without-energy-strands-allowance`.
 - **Status:** Open.

@@ -4,5 +4,5 @@
   `complete` with 1,399 of 1,400 Wh, while its risk named the whole 180 kW. Likewise an award with a precision of 0 got its whole energy beside an opposite
   order that was curtailed to zero. aedc7887 has it too.
 - **Cause, from the code:** `planReachBounds` saves a bound only beside an outer claim, and `divideAmongTrades` gives each of a scope's opposite trades its request.
-- **Test:** `tests/cases/own-signal-pays-stopped-sale`.
+- **Test:** `TestKnownIssueStoppedSaleBesideItsOwnSignalHasAReachBound` and `tests/cases/own-signal-pays-stopped-sale`.
 - **Status:** Open.

@@ -5,6 +5,6 @@
   -200 kW it ran at -100 kW and delivered the sale. Orders beyond the rated power do the same without a limit.
 - **Cause, from the code:** Dispatch adds the carried power to the inner target, and not to the part of it that is within reach, so the unreachable
   part absorbs it. aedc7887 ran the same power, but credited the sale in full. The saved reach now shows the shortfall.
-- **Test:** `tests/cases/unreachable-inner-orders-absorb-sale`.
+- **Test:** `TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSale` and `tests/cases/unreachable-inner-orders-absorb-sale`.
 - **Status:** Open.
 - **Related:** Such orders also absorbed the values of an outer award, until fc2fc0dc. `tests/cases/unreachable-inner-orders-absorb-award` checks that.
