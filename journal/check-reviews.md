@@ -190,7 +190,7 @@ and `reserve_changes: {per_second: 2, percent: [10, 90], zipf: 1.1}`.
 That is a false alarm of the checker, and it is open. A site's reserve rose while its controller was dead, and its share moved when it returned.
 By reading, `getDisplacedShare` looks only at the time of the request, when that site was surely silent, and so explains none of that move.
 
-## Changes after `f4d733b4`
+## Changes from `f4d733b4` to `783ca27b`
 
 By a second reader (a model), who wrote none of them.
 
@@ -207,6 +207,10 @@ By a second reader (a model), who wrote none of them.
 | The replaced tests of `dispatch`, `position`, stops, recoveries and evicted readings | Sound. Each expects an exact value of the reversed rule. The silent region's rows keep all five old values. |
 | Limits with arriving sites in the simulation | Stricter, except that a retired arriving site excuses a pending limit, as a retired member does. |
 | `Successors` and a stopped follower in the tests of replication | Sound. Only the setup changed. |
+| `4020583f`: a lack of energy also justifies an outer curtailment | Sound by reading. It is the condition of the award's own scope, for one direction only. A curtailment beside enough power and energy still fails. |
+| `79c75cf8`: a site that keeps its floors may confirm a share | Sound by reading. The old test forbade every higher share. The model's test now requires that the charge holds each confirmed one beside the kept reserve. |
+| `736b6a54`: two rows of `TestCalendarTimeAfterARestartOfAllVoters` wait longer | They state the fix's cost, which is `missingClockTimeout`. The tolerance is unchanged, and the test now requires a calendar time. |
+| OpenADR's refused call is announced instead of immediate | Sound. The retry after a refusal is the same, and an immediate call now has slots of its own. |
 | Mutants with new patterns | They state the same defects. I ran seven, and all are detected, including the one that depends on the `offline` seeds. |
 
 **The upgrade in `tests/faultload`** now goes from cluster version 6 to 7. Its probe drops a direction from a limit, which must be saved beside an old voter and refused at the end.
