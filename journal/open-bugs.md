@@ -12,12 +12,12 @@ corrected check. The files in [bugs/](bugs) keep their earlier titles and states
 | The kinds of seeds that still miss a target | [failing-seeds](failing-seeds.md), [envelopes-and-power-ranges](envelopes-and-power-ranges.md) |
 | A center whose cores are starved renews leases late, if the reports and orders alone exceed them | [leader-overload](leader-overload.md) |
 | Late renewals and missed targets at 250,000 real sites | [real-sites-250000](real-sites-250000.md) |
-| Three of 48 seeds with awards fail | [capacity-awards](capacity-awards.md), [the manual](../docs/awards.md) |
+| Seeds with awards that fail | [award-ranks](award-ranks.md#seeds), [capacity-awards](capacity-awards.md) |
+| `limits` 1122, 1285 and 1389, and `awards` 7007 and 7008, miss a target or a sale with separate streams. They are not traced. In 7007, crediting each scope from its own batteries raised the missing energy from 274 to 1,434 Wh. | Here only |
 | On 16 cores, the gateways of 250,000 sites stay overloaded after a cut | [where-the-time-goes](where-the-time-goes.md) |
 | The center does not keep up with a million synthetic sites | [million-on-several-machines](million-on-several-machines.md), [million-sites](million-sites.md) |
 | A row by trade is wider than the evidence requires | [settlement-ranges](settlement-ranges.md) |
 | The other seeds that `claimcheck` fails: 15 of the 500 from seed 50,000 on | [rising-floors](rising-floors.md) |
-| Readings of a site that a recovery loses are counted twice | [readings-after-a-recovery](readings-after-a-recovery.md#what-is-left) |
 
 ## Tests that depend on their seeds
 
