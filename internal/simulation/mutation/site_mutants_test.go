@@ -51,7 +51,7 @@ var siteMutants = []mutant{
 			{
 				"site/controller/controller.go",
 				"c.mode = wire.ModeFallback",
-				"c.mode, c.envelope.Floors.Share = wire.ModeFallback, 0",
+				"c.mode, c.floors.Share = wire.ModeFallback, 0",
 			},
 		},
 	},
