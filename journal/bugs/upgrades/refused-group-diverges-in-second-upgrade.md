@@ -6,4 +6,4 @@
 - **Cause.** At version 5, `FindScope` saves the reason of a6bdb883 again, `region "..." does not exist`. aedc7887 replays the same
   entry with `group "..." does not exist`. No text agrees with both releases.
 - **Test.** `tests/cases/refused-group-diverges-in-second-upgrade`.
-- **Open.**
+- **Open.** The two releases stored different states for the same entry, and the entry does not show which applied it. The upgrade steps ask for 15 minutes on aedc7887, after which a checkpoint covers it.
