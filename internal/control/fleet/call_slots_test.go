@@ -35,3 +35,15 @@ func TestImmediateCallsFitBesideTheMostAnnouncedOnes(t *testing.T) {
 	}
 	require.Contains(t, placeCall(0).Reason, "216 standby calls are open")
 }
+
+func TestReleaseForEveryOpenCallCanBeDecoded(t *testing.T) {
+	round := CallRound{ID: 1, Spends: true}
+	for id := CallID(2); id <= maxOpenCallCount+immediateCallSlotCount; id++ {
+		round.JoinedIDs = append(round.JoinedIDs, id)
+	}
+	encoded, err := (&Command{Kind: KindAllocation, Call: round}).Encode()
+	require.NoError(t, err)
+	command, err := DecodeCommand(encoded)
+	require.NoError(t, err)
+	require.Equal(t, round.JoinedIDs, command.Call.JoinedIDs)
+}

@@ -30,6 +30,7 @@ const (
 	maxOpenCallCount   = 200
 	// immediateCallSlotCount is the number of further open calls that only an immediate one can be.
 	immediateCallSlotCount = 16
+	maxTotalCallCount      = maxOpenCallCount + immediateCallSlotCount
 )
 
 // CallID numbers standby calls from 1.
@@ -205,7 +206,7 @@ func (t *transaction) checkOpenCalls(placed *Call) *Refusal {
 	}
 	maxCount := maxOpenCallCount
 	if placed.Start <= t.command.Time && t.ReservesImmediateCallSlots() {
-		maxCount += immediateCallSlotCount
+		maxCount = maxTotalCallCount
 	}
 	if len(open) >= maxCount {
 		return newRefusal(RefusedConflict, "%d standby calls are open, which is the maximum; end one first", len(open))

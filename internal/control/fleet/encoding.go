@@ -144,7 +144,7 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.Bool(coder, 3, &round.SuspendsOrders)
 	codec.Bool(coder, 4, &round.IsInSplit)
 	codec.Bool(coder, 5, &round.SpendsOnlyRelease)
-	codec.PackedList(coder, 6, &round.JoinedIDs, maxOpenCallCount, func(coder *codec.Codec, id *CallID) {
+	codec.PackedList(coder, 6, &round.JoinedIDs, maxTotalCallCount, func(coder *codec.Codec, id *CallID) {
 		codec.Uint(coder, codec.Untagged, id)
 	})
 }
