@@ -232,3 +232,10 @@ seeds no trade runs beside the call, so that nothing changes. I did not build it
   the rule concerns the release alone.
 - **The call's extra second in every balance** broke two tests that hold the check to the exact energy. It counts only for a call that is behind.
 - **Judging a region with an ended target like any region in doubt** accepted any power there. It may now only rest or follow a target that its sites may know.
+
+## `day` 0 with separate streams
+
+The fleet is 856 W under an order of 62 kW from 16.8 to 20.7 s. A site below its floor recharges at 0.5% of its rating before its first lease. It had been
+refused as unregistered, and dials again only 4.4 s after its registration. The center has no status of it until then, so only an earlier dial could help.
+The check has no excuse for that, and none was added. The seed stays in `knownFailures`, and still checks safety for the whole day. Its failure would hide
+a later error of tracking, so `TestLongProfiles` also runs the day with its single stream, as before.

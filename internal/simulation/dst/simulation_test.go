@@ -192,6 +192,12 @@ func TestLongProfiles(t *testing.T) {
 		t.Parallel()
 		runSeeds(t, Day, 0, 1)
 	})
+	// The known failure of that run hides its later errors of tracking, so the day also runs with a single stream.
+	t.Run(Day.Name+"-single-stream", func(t *testing.T) {
+		t.Parallel()
+		_, err := Run(Day, 0, nil)
+		require.NoError(t, err, "replay: %s -separate-streams=false", formatReplayCommand(Day, 0))
+	})
 }
 
 func TestRunIsDeterministic(t *testing.T) {

@@ -1,8 +1,6 @@
-# The joint release of over 201 calls ends every voter (open)
+# A release for over 201 calls stopped every voter
 
-- **Found by:** an independent tester (a model), on real processes. A regression: aedc7887 has no joint release.
-- **Symptom:** 200 announced calls start, and 16 immediate ones arrive at that moment. All voters exit with "cannot decode
-  control entry", and again after each restart. 216 immediate calls that wait for the end of a split do the same.
-- **Cause:** `codeCallRound` limits `JoinedIDs` to `maxOpenCallCount`, but `immediateCallSlotCount` more calls can be open.
-  Only the decoder checks the limit, so the entry is committed.
-- **Test:** `tests/cases/joined-calls-exceed-decoder-limit`.
+- **Found:** By an independent tester (a model), on real processes. 216 calls waited for their first release. Every voter exited at the entry, and again at each restart.
+- **Cause:** Two unreleased fixes met. One lists the waiting calls in an entry, with the decoder's limit of 200. The other allows 216 open calls.
+- **Fix:** Both use `maxTotalCallCount`.
+- **Test:** `TestReleaseForEveryOpenCallCanBeDecoded` failed without the fix.
