@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/device"
@@ -51,4 +52,26 @@ func TestMinimumReserveFollowsAChargeBelowTheFloor(t *testing.T) {
 		}
 		require.Less(t, len(*reserves), 12, "the count of writes, which may go to flash memory")
 	}
+}
+
+func TestKnownIssueMinimumReserveFollowsTheChargeAcrossTheMakersMinimum(t *testing.T) {
+	const makerMinimum = testFloor + testCapacity/400
+	f := newFixture(t, testFloor)
+	reserves := f.recordReserves()
+	var shortfall units.WattHours
+	for f.getTrueCharge() < makerMinimum+2*testGuardBand {
+		envelope := f.createEnvelope(2*testFloor, 0)
+		envelope.Floors = lease.Floors{MakerMinimum: makerMinimum, Share: testFloor}
+		envelope.Allowance = &lease.Allowance{
+			Leased: lease.PowerRange{Min: -testPower / 10}, Fallback: lease.PowerRange{Min: -testPower / 10},
+		}
+		f.grantEnvelope(envelope)
+		f.advanceTime(lease.ReportInterval)
+		if f.site.controller.regulator.getCharge() >= makerMinimum {
+			shortfall = max(shortfall, makerMinimum-(*reserves)[len(*reserves)-1])
+		}
+	}
+	expectedfailure.Run(t, "the shortfall", func(t require.TestingT) {
+		require.Zero(t, shortfall, "the shortfall of MinimumReserve")
+	})
 }

@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // startHandover cuts off a SunSpec site that runs at setpoint, and returns the end of its lease.
@@ -41,6 +43,33 @@ func TestOnlyThePowerOfTheOfflineTimetableOutlastsTheLeaseOfAPausedController(t 
 			f.advanceTime(leaseEnd.Sub(f.now) - pause)
 			f.now = leaseEnd
 			assertInRange(t, "true power at the end of the lease", f.getTruePower(), 0, offlinePower)
+		}
+	}
+}
+
+func TestKnownIssueInverterKeepsItsImportLimitAtTheEndOfItsLease(t *testing.T) {
+	const step, load, requiredPower = 100 * time.Millisecond, testPower * 4 / 5, testPower * 2 / 5
+	for _, offlineSetpoint := range []units.Watts{0, requiredPower / 4, -requiredPower} {
+		for _, setpoint := range []units.Watts{0, load} {
+			lowest := testPower
+			for shortening := time.Duration(0); shortening < lease.ReportInterval; shortening += 4 * step {
+				f := newFixtureWithBattery(t, siteconfig.Battery{
+					Capacity: testCapacity, RatedPower: testPower, InitialCharge: 2 * testFloor, Load: load,
+				})
+				f.site.controller.regulator.nameplate.MinTimeout = 2 * time.Second
+				f.grantOfflinePart(func(envelope *lease.Envelope) {
+					envelope.Setpoint, envelope.Duration = setpoint, 20*time.Second-shortening
+					envelope.Offline.Setpoints.Initial = offlineSetpoint
+					envelope.Meter.Import = lease.NewMeterLimit(load - requiredPower)
+				})
+				leaseEnd := f.site.controller.leaseEnd
+				for f.advanceTime(10 * time.Second); f.now < leaseEnd.Add(CommandTimeout); f.advanceTime(step) {
+					lowest = min(lowest, f.getTruePower())
+				}
+			}
+			expectedfailure.Run(t, "the lowest power", func(t require.TestingT) {
+				require.GreaterOrEqual(t, lowest, requiredPower-testProbePower, "the lowest power")
+			})
 		}
 	}
 }
