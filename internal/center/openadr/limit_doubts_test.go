@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func startLimitedFixture(t *testing.T) *fixture {
@@ -59,9 +60,7 @@ func TestSettingsEndARunningLimitOnlyWithThatIntent(t *testing.T) {
 		"type":   func(m *client.OpenADRMapping) { m.PayloadType = "OTHER" },
 	} {
 		f := startLimitedFixture(t)
-		mapping := &f.Settings.Mappings[slices.IndexFunc(f.Settings.Mappings, func(m client.OpenADRMapping) bool {
-			return m.PayloadType == exportLimit
-		})]
+		mapping := f.findExportMapping()
 		mapping.Scope = "fleet"
 		f.saveSettings()
 		f.pollAfter(time.Minute)
@@ -94,4 +93,73 @@ func TestSlowReportDoesNotWaitForTheNextPollInterval(t *testing.T) {
 		f.pollAfter(time.Second)
 	}
 	require.Len(t, f.ListReports(), 1)
+}
+
+// findExportMapping returns the mapping of exportLimit in f.Settings.
+func (f *fixture) findExportMapping() *client.OpenADRMapping {
+	return &f.Settings.Mappings[slices.IndexFunc(f.Settings.Mappings, func(m client.OpenADRMapping) bool {
+		return m.PayloadType == exportLimit
+	})]
+}
+
+func TestKnownIssueMisspelledPayloadTypeLiftsNoLimit(t *testing.T) {
+	const descriptors = `"payloadDescriptors":[{"payloadType":"` + exportLimit + `"}],`
+	for _, test := range []struct{ descriptors, payloadType string }{
+		{descriptors, exportLimit + " "}, {descriptors, "EXPORT_LIMIT"}, {"", exportLimit + " "},
+	} {
+		f := startLimitedFixture(t)
+		f.SetEvent("a", fmt.Sprintf(
+			`"intervalPeriod":{"start":%q,"duration":"PT1H"},%s"intervals":[{"payloads":[{"type":%q,"values":[40]}]}]`,
+			apitest.StartTime.Format(time.RFC3339), test.descriptors, test.payloadType))
+		limits := f.listLimitsAfter(time.Minute)
+		expectedfailure.Run(t, "the limits", func(t require.TestingT) {
+			require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits of %v", test)
+		})
+		f.deleteEvent("a")
+		require.Empty(t, f.listLimitsAfter(time.Minute))
+	}
+}
+
+func TestKnownIssueWiderScopeKeepsTheSavedSteps(t *testing.T) {
+	f := startLimitedFixture(t)
+	f.setValue("a", exportLimit, 0, "PT1H", -1, 1)
+	f.pollAfter(time.Minute)
+	f.findExportMapping().Scope = "fleet"
+	f.saveSettings()
+	limits := f.listLimitsAfter(time.Minute)
+	expectedfailure.Run(t, "the limits", func(t require.TestingT) {
+		require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits")
+	})
+}
+
+func TestKnownIssueSettingsWithoutTheDefaultOrProgramOfALimitNeedThatIntent(t *testing.T) {
+	for name, edit := range map[string]func(*fixture){
+		"default": func(f *fixture) { f.findExportMapping().Default = nil },
+		"program": func(f *fixture) { f.Settings.ProgramID = "other" },
+	} {
+		f := startLimitedFixture(t)
+		f.findExportMapping().Default = new(client.Watts(90_000))
+		f.saveSettings()
+		f.pollAfter(time.Minute)
+		edit(f)
+		_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
+		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
+			require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
+		})
+		f.Settings.FreesSites = true
+		f.saveSettings()
+	}
+}
+
+func TestKnownIssueSettingsOfADisabledClientEndALimitOnlyWithThatIntent(t *testing.T) {
+	f := startLimitedFixture(t)
+	_, err := f.operator.DisableOpenADR(t.Context())
+	require.NoError(t, err)
+	f.pollAfter(time.Minute)
+	f.pollAfter(time.Minute)
+	f.findExportMapping().PayloadType = "OTHER"
+	_, err = f.operator.SetOpenADR(t.Context(), f.Settings)
+	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
+		require.ErrorContains(t, err, "limit openadr-discharge is in force")
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func readLimitRows(unit, header, first, second string) (Limits, error) {
@@ -40,5 +42,29 @@ func TestOrdinaryLimitFileNeedsNoFurtherFlag(t *testing.T) {
 		limits, err := readLimitRows(test.unit, test.header, test.first, test.second)
 		require.NoError(t, err, test.header)
 		require.InDelta(t, 200, limits.Rows[0][0].PowerKW, 1e-9, test.header)
+	}
+}
+
+func TestKnownIssueLimitFileWithAnOrdinaryHeadingLoads(t *testing.T) {
+	for _, heading := range []string{
+		"Max charge rate kW", "Export constraint kW", "Real power export kW", "P_max_export_kW",
+		"Contracted export limit kW", "Discharge rate kW", "Export threshold (kW)",
+	} {
+		_, err := readLimitRows("", heading, "200", "80")
+		expectedfailure.Run(t, "unexpected error", func(t require.TestingT) {
+			require.NoError(t, err, heading)
+		})
+	}
+}
+
+func TestKnownIssueLimitFileNamesItsScopeInAGroupColumn(t *testing.T) {
+	for _, heading := range []string{"group", "Scope"} {
+		limits, err := readLimitRows("", heading+",export kW", "north/a,200", "north/a,80")
+		require.NoError(t, err)
+		_, err = readLimitRows("", heading+",export kW", "north/a,200", "north/b,80")
+		expectedfailure.Run(t, "the scopes", func(t require.TestingT) {
+			require.Equal(t, []string{"north/a"}, limits.Scopes, "the scopes")
+			require.ErrorContains(t, err, `"north/b" differs`)
+		})
 	}
 }
