@@ -23,7 +23,9 @@ func (r *regulator) selectMinimumReserve(now units.Instant, target goal) units.W
 	makerReserve := target.floors.MakerMinimum + r.guardBand
 	reserve = max(charge-r.nameplate.MeasurementError, min(charge, makerReserve))
 	isRecent := 0 < previous && previous <= charge && reserve-previous < r.nameplate.Capacity/reserveStepDivisor
-	if isRecent && (previous >= makerReserve || reserve < makerReserve) {
+	// Within a guard band of the maker's minimum, any step could leave the reserve below a minimum that the charge holds.
+	isCrossing := r.command.Power < 0 && charge >= target.floors.MakerMinimum-r.guardBand
+	if isRecent && (previous >= makerReserve || reserve < makerReserve && !isCrossing) {
 		return previous
 	}
 	return reserve

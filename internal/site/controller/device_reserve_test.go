@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/device"
@@ -54,7 +53,7 @@ func TestMinimumReserveFollowsAChargeBelowTheFloor(t *testing.T) {
 	}
 }
 
-func TestKnownIssueMinimumReserveFollowsTheChargeAcrossTheMakersMinimum(t *testing.T) {
+func TestMinimumReserveFollowsTheChargeAcrossTheMakersMinimum(t *testing.T) {
 	const makerMinimum = testFloor + testCapacity/400
 	f := newFixture(t, testFloor)
 	reserves := f.recordReserves()
@@ -71,7 +70,5 @@ func TestKnownIssueMinimumReserveFollowsTheChargeAcrossTheMakersMinimum(t *testi
 			shortfall = max(shortfall, makerMinimum-(*reserves)[len(*reserves)-1])
 		}
 	}
-	expectedfailure.Run(t, "the shortfall", func(t require.TestingT) {
-		require.Zero(t, shortfall, "the shortfall of MinimumReserve")
-	})
+	require.Zero(t, shortfall, "the shortfall of MinimumReserve")
 }

@@ -36,8 +36,15 @@ func (f *offlineFollower) replaceFallback(now units.Instant, target goal) goal {
 
 // continueOffline returns the power of the next command under a lease, and the time by which that command must end.
 // A device with a coarse timer would pause before the end of the lease, so it gets a command that the offline setpoint
-// covers too, once one of power alone would not last until the next tick.
+// or the import limit covers too, once one of power alone would not last until the next tick.
 func (r *regulator) continueOffline(now units.Instant, power units.Watts, target goal) (units.Watts, units.Instant) {
+	if importLimit := target.meter.Import; importLimit.IsSet && now < target.leaseEnd && r.meterLostSince == 0 {
+		// The import limit needs no lease, and outranks the offline setpoint (D1).
+		required := computeMeterRange(lease.MeterLimits{Import: importLimit}, r.loadEstimator.getRange()).Min
+		if required > max(target.offlinePower, 0) {
+			target.offlinePower, target.offlineEnd = required, target.leaseEnd.Add(CommandTimeout)
+		}
+	}
 	covered := units.LimitAmount(power, target.offlinePower)
 	if r.nameplate.MinTimeout == 0 || covered == 0 ||
 		covered != power && target.leaseEnd.Sub(now) >= lease.ReportInterval+r.nameplate.MinTimeout {

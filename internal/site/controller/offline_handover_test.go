@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -47,7 +46,7 @@ func TestOnlyThePowerOfTheOfflineTimetableOutlastsTheLeaseOfAPausedController(t 
 	}
 }
 
-func TestKnownIssueInverterKeepsItsImportLimitAtTheEndOfItsLease(t *testing.T) {
+func TestInverterKeepsItsImportLimitAtTheEndOfItsLease(t *testing.T) {
 	const step, load, requiredPower = 100 * time.Millisecond, testPower * 4 / 5, testPower * 2 / 5
 	for _, offlineSetpoint := range []units.Watts{0, requiredPower / 4, -requiredPower} {
 		for _, setpoint := range []units.Watts{0, load} {
@@ -67,9 +66,7 @@ func TestKnownIssueInverterKeepsItsImportLimitAtTheEndOfItsLease(t *testing.T) {
 					lowest = min(lowest, f.getTruePower())
 				}
 			}
-			expectedfailure.Run(t, "the lowest power", func(t require.TestingT) {
-				require.GreaterOrEqual(t, lowest, requiredPower-testProbePower, "the lowest power")
-			})
+			require.GreaterOrEqual(t, lowest, requiredPower-testProbePower, "the lowest power")
 		}
 	}
 }
