@@ -130,33 +130,43 @@ func checkMappedLimits(state *fleet.State, change *fleet.Change) error {
 		if limit.Actor != openadrstate.Actor {
 			continue
 		}
-		action := client.OpenADRChargeLimit
-		if limit.ListLimitedDirections()[allowance.Discharge] {
-			action = client.OpenADRDischargeLimit
-		}
-		var keptTypes []string
-		for _, mapping := range change.SetOpenADR.Mappings {
-			scope, _ := scopetree.Parse(mapping.Scope)
-			if mapping.Action == action && state.CoversScope(scope, limit.Scope) {
-				keptTypes = append(keptTypes, mapping.PayloadType)
-			}
-		}
-		if len(keptTypes) == 0 ||
-			slices.ContainsFunc(state.OpenADR.Settings.Mappings, func(m openadrstate.Mapping) bool {
-				return m.Action == action && !slices.Contains(keptTypes, m.PayloadType)
-			}) {
-			return newRefusal(
-				client.CodeConflict,
-				"limit %s is in force on %s, and the mappings of %s lack that scope "+
-					"or one of its payload types; %s",
-				limit.Name,
-				limit.Scope,
-				action,
-				fleet.FreeSitesHint,
-			)
+		if omission := describeLimitOmission(state, &limit.Limit, change.SetOpenADR); omission != "" {
+			return newRefusal(client.CodeConflict, "limit %s is in force on %s, and %s; %s",
+				limit.Name, limit.Scope, omission, fleet.FreeSitesHint)
 		}
 	}
 	return nil
+}
+
+// describeLimitOmission returns what next lacks to keep a limit of the OpenADR client, or "".
+func describeLimitOmission(state *fleet.State, limit *allowance.Limit, next *openadrstate.Settings) string {
+	direction, action := allowance.Charge, client.OpenADRChargeLimit
+	if limit.ListLimitedDirections()[allowance.Discharge] {
+		direction, action = allowance.Discharge, client.OpenADRDischargeLimit
+	}
+	var keptTypes []string
+	var hasDefault bool
+	for _, mapping := range next.Mappings {
+		scope, _ := scopetree.Parse(mapping.Scope)
+		if mapping.Action == action && state.CoversScope(scope, limit.Scope) {
+			keptTypes, hasDefault = append(keptTypes, mapping.PayloadType), mapping.HasDefault
+		}
+	}
+	previous := state.OpenADR.Settings
+	if previous.URL == "" { // A disabled client does not poll, so the mappings of its last poll remain.
+		previous.Mappings = state.OpenADR.Progress.PricedMappings
+	}
+	switch {
+	case len(keptTypes) == 0 || slices.ContainsFunc(previous.Mappings, func(m openadrstate.Mapping) bool {
+		return m.Action == action && !slices.Contains(keptTypes, m.PayloadType)
+	}):
+		return fmt.Sprintf("the mappings of %s lack that scope or one of its payload types", action)
+	case !hasDefault && limit.Default[direction] != allowance.UnlimitedPowers[direction]:
+		return fmt.Sprintf("the mappings of %s lack default_w", action)
+	case len(limit.Steps) > 0 && previous.URL != "" && previous.ProgramID != next.ProgramID:
+		return fmt.Sprintf("its steps are those of program_id %q", previous.ProgramID)
+	}
+	return ""
 }
 
 func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenADRRequest]) (client.Change, error) {

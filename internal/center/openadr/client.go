@@ -59,6 +59,8 @@ type snapshot struct {
 	// limits holds the client's limit in each direction, or nil.
 	limits     [2]*allowance.SavedLimit
 	limitNames [2]string
+	// coversSavedLimit holds the result of coversLimit for each of limits.
+	coversSavedLimit [2]bool
 	// These flags are the results of fleet.State's version predicates.
 	allowsOverlappingCalls, allowsCallReplacement, allowsPriceOverrides bool
 	savesEventDetails, savesEventHistory                                bool
@@ -91,6 +93,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		}
 		for direction := range state.limits {
 			state.limitNames[direction], state.limits[direction] = findOwnLimit(view.State, direction)
+			state.coversSavedLimit[direction] = coversLimit(view.State, direction, state.limits[direction])
 		}
 		if view.State.Version.Epoch > lease.FirstEpoch {
 			state.recoveryEpoch, state.recoveredAt = view.State.Version.Epoch, view.State.RecoveredAt

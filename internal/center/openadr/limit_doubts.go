@@ -26,6 +26,34 @@ func (e *parsedEvent) listPayloadTypes() (types []string) {
 	return types
 }
 
+// resemblesPayloadType reports whether name is the payload type of mapping, apart from case and surrounding space.
+func resemblesPayloadType(name string, mapping openadrstate.Mapping) bool {
+	return strings.EqualFold(strings.TrimSpace(name), mapping.PayloadType)
+}
+
+// isDescribed reports whether a descriptor of the event has payloadType.
+func (e *parsedEvent) isDescribed(payloadType string) bool {
+	return slices.ContainsFunc(e.PayloadDescriptors, func(descriptor openadrstate.PayloadUnits) bool {
+		return descriptor.PayloadType == payloadType
+	})
+}
+
+// findMisspelledType returns an unmapped payload type that may stand for that of mapping, or "". It resembles that
+// type, or has no descriptor and is in an interval that lacks the described type of mapping.
+func (e *parsedEvent) findMisspelledType(mapping openadrstate.Mapping, mappings []openadrstate.Mapping) string {
+	for _, current := range e.Intervals {
+		isMissing := e.isDescribed(mapping.PayloadType) &&
+			!slices.ContainsFunc(current.Payloads, func(p payload) bool { return p.Type == mapping.PayloadType })
+		for _, content := range current.Payloads {
+			if findMapping(mappings, content.Type).Action == "" &&
+				(resemblesPayloadType(content.Type, mapping) || isMissing && !e.isDescribed(content.Type)) {
+				return content.Type
+			}
+		}
+	}
+	return ""
+}
+
 // listPossibleLimits returns the limit actions whose payload types the event names in any case, or all of them if it
 // names no type.
 func (e *parsedEvent) listPossibleLimits(mappings []openadrstate.Mapping) (actions []string) {
@@ -35,7 +63,7 @@ func (e *parsedEvent) listPossibleLimits(mappings []openadrstate.Mapping) (actio
 	}
 	for _, mapping := range mappings {
 		isNamed := slices.ContainsFunc(types, func(name string) bool {
-			return strings.EqualFold(name, mapping.PayloadType)
+			return resemblesPayloadType(name, mapping)
 		})
 		if slices.Contains(limitActions[:], mapping.Action) && (isNamed || cmp.Or(types...) == "") {
 			actions = append(actions, mapping.Action)
@@ -59,15 +87,9 @@ func (e *parsedEvent) checkLimitPayloads(mappings []openadrstate.Mapping) {
 		}
 	}
 	for _, mapping := range mappings {
-		index := slices.IndexFunc(types, func(name string) bool {
-			return strings.EqualFold(name, mapping.PayloadType) && findMapping(mappings, name).Action == ""
-		})
-		if index >= 0 && slices.Contains(limitActions[:], mapping.Action) {
-			e.failures[mapping.Action] = fmt.Errorf(
-				"payload type is %q, expected %q",
-				types[index],
-				mapping.PayloadType,
-			)
+		name := e.findMisspelledType(mapping, mappings)
+		if name != "" && slices.Contains(limitActions[:], mapping.Action) {
+			e.failures[mapping.Action] = fmt.Errorf("payload type is %q, expected %q", name, mapping.PayloadType)
 		}
 	}
 }

@@ -102,7 +102,7 @@ func (f *fixture) findExportMapping() *client.OpenADRMapping {
 	})]
 }
 
-func TestKnownIssueMisspelledPayloadTypeLiftsNoLimit(t *testing.T) {
+func TestMisspelledPayloadTypeLiftsNoLimit(t *testing.T) {
 	const descriptors = `"payloadDescriptors":[{"payloadType":"` + exportLimit + `"}],`
 	for _, test := range []struct{ descriptors, payloadType string }{
 		{descriptors, exportLimit + " "}, {descriptors, "EXPORT_LIMIT"}, {"", exportLimit + " "},
@@ -112,27 +112,23 @@ func TestKnownIssueMisspelledPayloadTypeLiftsNoLimit(t *testing.T) {
 			`"intervalPeriod":{"start":%q,"duration":"PT1H"},%s"intervals":[{"payloads":[{"type":%q,"values":[40]}]}]`,
 			apitest.StartTime.Format(time.RFC3339), test.descriptors, test.payloadType))
 		limits := f.listLimitsAfter(time.Minute)
-		expectedfailure.Run(t, "the limits", func(t require.TestingT) {
-			require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits of %v", test)
-		})
+		require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits of %v", test)
 		f.deleteEvent("a")
 		require.Empty(t, f.listLimitsAfter(time.Minute))
 	}
 }
 
-func TestKnownIssueWiderScopeKeepsTheSavedSteps(t *testing.T) {
+func TestWiderScopeKeepsTheSavedSteps(t *testing.T) {
 	f := startLimitedFixture(t)
 	f.setValue("a", exportLimit, 0, "PT1H", -1, 1)
 	f.pollAfter(time.Minute)
 	f.findExportMapping().Scope = "fleet"
 	f.saveSettings()
 	limits := f.listLimitsAfter(time.Minute)
-	expectedfailure.Run(t, "the limits", func(t require.TestingT) {
-		require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits")
-	})
+	require.Equal(t, []string{"openadr-discharge 40"}, limits, "the limits")
 }
 
-func TestKnownIssueSettingsWithoutTheDefaultOrProgramOfALimitNeedThatIntent(t *testing.T) {
+func TestSettingsWithoutTheDefaultOrProgramOfALimitNeedThatIntent(t *testing.T) {
 	for name, edit := range map[string]func(*fixture){
 		"default": func(f *fixture) { f.findExportMapping().Default = nil },
 		"program": func(f *fixture) { f.Settings.ProgramID = "other" },
@@ -143,21 +139,28 @@ func TestKnownIssueSettingsWithoutTheDefaultOrProgramOfALimitNeedThatIntent(t *t
 		f.pollAfter(time.Minute)
 		edit(f)
 		_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
-		expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-			require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
-		})
+		require.ErrorContains(t, err, "limit openadr-discharge is in force", name)
 		f.Settings.FreesSites = true
 		f.saveSettings()
 	}
 }
 
-func TestKnownIssueSettingsOfADisabledClientEndALimitOnlyWithThatIntent(t *testing.T) {
+func TestSettingsOfADisabledClientEndALimitOnlyWithThatIntent(t *testing.T) {
 	f := startLimitedFixture(t)
 	_, err := f.operator.DisableOpenADR(t.Context())
 	require.NoError(t, err)
 	f.pollAfter(time.Minute)
 	f.pollAfter(time.Minute)
 	f.findExportMapping().PayloadType = "OTHER"
+	_, err = f.operator.SetOpenADR(t.Context(), f.Settings)
+	require.ErrorContains(t, err, "limit openadr-discharge is in force")
+}
+
+func TestKnownIssueAnotherProgramOfADisabledClientEndsALimitOnlyWithThatIntent(t *testing.T) {
+	f := startLimitedFixture(t)
+	_, err := f.operator.DisableOpenADR(t.Context())
+	require.NoError(t, err)
+	f.Settings.ProgramID = "other"
 	_, err = f.operator.SetOpenADR(t.Context(), f.Settings)
 	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
 		require.ErrorContains(t, err, "limit openadr-discharge is in force")

@@ -47,6 +47,14 @@ func findOwnLimit(state *fleet.State, direction int) (name string, _ *allowance.
 	return name, nil
 }
 
+// coversLimit reports whether a mapping of direction has every site of saved, which may be nil.
+func coversLimit(state *fleet.State, direction int, saved *allowance.SavedLimit) bool {
+	return saved != nil && slices.ContainsFunc(state.OpenADR.Settings.Mappings, func(m openadrstate.Mapping) bool {
+		scope, _ := scopetree.Parse(m.Scope) // The API has checked it.
+		return m.Action == limitActions[direction] && state.CoversScope(scope, saved.Scope)
+	})
+}
+
 // keepSavedSteps returns spans with the steps of saved up to end. The lower value prevails.
 func keepSavedSteps(spans []span, saved *allowance.Limit, direction int, end fleet.UnixMilli) []span {
 	var claims []claim
@@ -92,7 +100,7 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int, isListed boo
 		}
 	}
 	spans := resolveOverlaps(claims, preferLowerValue)
-	if saved := s.limits[direction]; saved != nil && saved.Scope == limit.Scope {
+	if saved := s.limits[direction]; s.coversSavedLimit[direction] {
 		spans = keepSavedSteps(spans, &saved.Limit, direction, findDoubtEnd(events, action, isListed))
 	}
 	for _, span := range spans {

@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func readLimitRows(unit, header, first, second string) (Limits, error) {
@@ -45,26 +43,22 @@ func TestOrdinaryLimitFileNeedsNoFurtherFlag(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLimitFileWithAnOrdinaryHeadingLoads(t *testing.T) {
+func TestLimitFileWithAnOrdinaryHeadingLoads(t *testing.T) {
 	for _, heading := range []string{
 		"Max charge rate kW", "Export constraint kW", "Real power export kW", "P_max_export_kW",
 		"Contracted export limit kW", "Discharge rate kW", "Export threshold (kW)",
 	} {
 		_, err := readLimitRows("", heading, "200", "80")
-		expectedfailure.Run(t, "unexpected error", func(t require.TestingT) {
-			require.NoError(t, err, heading)
-		})
+		require.NoError(t, err, heading)
 	}
 }
 
-func TestKnownIssueLimitFileNamesItsScopeInAGroupColumn(t *testing.T) {
+func TestLimitFileNamesItsScopeInAGroupColumn(t *testing.T) {
 	for _, heading := range []string{"group", "Scope"} {
 		limits, err := readLimitRows("", heading+",export kW", "north/a,200", "north/a,80")
 		require.NoError(t, err)
 		_, err = readLimitRows("", heading+",export kW", "north/a,200", "north/b,80")
-		expectedfailure.Run(t, "the scopes", func(t require.TestingT) {
-			require.Equal(t, []string{"north/a"}, limits.Scopes, "the scopes")
-			require.ErrorContains(t, err, `"north/b" differs`)
-		})
+		require.Equal(t, []string{"north/a"}, limits.Scopes, "the scopes")
+		require.ErrorContains(t, err, `"north/b" differs`)
 	}
 }

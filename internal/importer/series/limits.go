@@ -26,6 +26,10 @@ var limitDirections = [2]struct {
 var limitHeadingWords = newWordSet(connectiveWords, wattWords, `limit limits
 	limitation max maximum cap capacity allowed allowance permitted permissible power active ac envelope doe
 	dynamic operating flexible firm to from grid battery batteries bess storage site fleet feeder total net value
+	p pmax rate rating rated real constraint constraints constrained threshold ceiling bound upper restriction lim level
+	contracted contract contractual agreed approved authorized authorised assigned allocated allocation allowable
+	available connection network transformer substation group region plant system inverter ess poi pcc dno dso utility
+	fixed static scheduled interval hourly aggregate combined sum output input flow headroom
 	grenze leistung maximale limite limiet puissance potencia vermogen`)
 
 // LimitOptions say how to read a limit file.
@@ -64,12 +68,12 @@ func ReadLimits(input io.Reader, options LimitOptions) (limits Limits, _ error) 
 	valueColumns, err := findLimitColumns(data, columns, options.Columns)
 	if err := cmp.Or(
 		err,
-		checkScheduleColumns(data, columns, samples),
+		checkScheduleColumns(data, columns, samples, limitScopeColumnPattern),
 		parseDurations(data, columns, samples),
 	); err != nil {
 		return limits, err
 	}
-	limits.Scopes, limits.Notes = listScopes(data), columns.notes
+	limits.Scopes, limits.Notes = listScopes(data, limitScopeColumnPattern), columns.notes
 	for direction, column := range valueColumns {
 		if column < 0 {
 			limits.Notes = append(limits.Notes, "the file has no "+limitDirections[direction].name+" limit")

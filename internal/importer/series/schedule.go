@@ -50,7 +50,7 @@ func readSchedule(input io.Reader, options Options) (Schedule, error) {
 		return Schedule{}, err
 	}
 	file := File{Notes: columns.notes}
-	if err := checkScheduleColumns(data, columns, samples); err != nil {
+	if err := checkScheduleColumns(data, columns, samples, scopeColumnPattern); err != nil {
 		return Schedule{}, err
 	}
 	valueColumns, err := findValueColumns(data, columns, options.ValueColumn)
@@ -102,7 +102,8 @@ func readSchedule(input io.Reader, options Options) (Schedule, error) {
 	value := fmt.Sprintf("a %s of %.10g kW from column %.60q",
 		direction, math.Abs(first.PowerKW), data.Header.GetCell(valueColumns[0]))
 	summary := columns.describeReading(data, valueColumns[0], samples[0], first.Start, first.End, value, parseLoadUnit)
-	return Schedule{Sales: sales, Scopes: listScopes(data), Notes: append(file.Notes, summary...)}, nil
+	scopes := listScopes(data, scopeColumnPattern)
+	return Schedule{Sales: sales, Scopes: scopes, Notes: append(file.Notes, summary...)}, nil
 }
 
 // sortSales refuses an overlap, and adds a note about gaps.

@@ -12,9 +12,12 @@ import (
 // scopeColumnPattern matches the normalized name of a column that says where the power is sold.
 const scopeColumnPattern = `^(region|zone|site|siteid)$`
 
-// listScopes returns the nonempty cells of the first row that say where the power is sold.
-func listScopes(data table.Table) (scopes []string) {
-	for _, column := range findColumns(data.Header, scopeColumnPattern) {
+// limitScopeColumnPattern is scopeColumnPattern for a limit file.
+const limitScopeColumnPattern = scopeColumnPattern + `|^(group|scope)$`
+
+// listScopes returns the nonempty cells of the first row in the columns that match scopePattern.
+func listScopes(data table.Table, scopePattern string) (scopes []string) {
+	for _, column := range findColumns(data.Header, scopePattern) {
 		if scope := data.Rows[0].GetCell(column); scope != "" {
 			scopes = append(scopes, scope)
 		}
@@ -23,9 +26,9 @@ func listScopes(data table.Table) (scopes []string) {
 }
 
 // checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
-func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
+func checkScheduleColumns(data table.Table, columns layout, samples []sample, scopePattern string) error {
 	first := data.Rows[0]
-	for _, region := range findColumns(data.Header, scopeColumnPattern) {
+	for _, region := range findColumns(data.Header, scopePattern) {
 		for _, row := range data.Rows {
 			if !strings.EqualFold(row.GetCell(region), first.GetCell(region)) {
 				return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
