@@ -24,7 +24,8 @@ func TestLimitFileOfAnotherRegionIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	command := "limits set feeder " + path + " --default-discharge 5kW --dry-run --scope "
 	assertOutput(t, command+"south", "250.0 kW")
-	for _, scope := range []string{"north", "fleet"} {
+	assertOutput(t, command+"site:south-0", "250.0 kW")
+	for _, scope := range []string{"north", "fleet", "site:north-0"} {
 		_, err := runCommand(t, command+scope)
 		require.ErrorContains(t, err, `names the scope "south"`)
 	}

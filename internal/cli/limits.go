@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,14 @@ func readLimitSteps(
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if parsed.Scope != "" && !strings.HasPrefix(scope+"/", parsed.Scope+"/") && !strings.HasPrefix(scope, "site:") {
+	if siteID, isSite := strings.CutPrefix(scope, "site:"); isSite && parsed.Scope != "" {
+		site, err := api.GetSite(ctx, siteID)
+		if err != nil {
+			return nil, err
+		}
+		scope = cmp.Or(site.Group, site.Region)
+	}
+	if parsed.Scope != "" && !strings.HasPrefix(scope+"/", parsed.Scope+"/") {
 		return nil, fmt.Errorf("%s names the scope %q; set --scope %[2]s, or remove that column", path, parsed.Scope)
 	}
 	writeNotes(command, parsed.Notes)

@@ -5,5 +5,10 @@
   by a mapping without that field (`TRIGGER=default`), and one of an event by another `program_id`.
 - **Cause:** `checkMappedLimits` takes the former payload types from the present settings, which are empty while
   the client is disabled. It compares neither the default nor the program.
-- **Test:** `tests/cases/openadr-settings-bypass-free-sites`. aedc7887 fails it too.
-- **State:** Open.
+- **Fix:** The check takes a disabled client's payload types from the mappings of its last poll, and also compares the
+  default and the program.
+- **Test:** `TestSettingsOfADisabledClientEndALimitOnlyWithThatIntent`,
+  `TestSettingsWithoutTheDefaultOrProgramOfALimitNeedThatIntent`, and
+  `tests/cases/openadr-settings-bypass-free-sites`.
+- **State:** Open for another `program_id` after `openadr disable`, because the state does not keep the former one:
+  `TestKnownIssueAnotherProgramOfADisabledClientEndsALimitOnlyWithThatIntent`.

@@ -5,5 +5,6 @@
   and the battery ran at 250 kW. A wider scope also removed it after `openadr disable`, while the server failed.
 - **Cause:** `deriveLimit` calls `keepSavedSteps` only for an equal scope, while `checkMappedLimits` accepts any
   scope that covers the saved one.
-- **Test:** `tests/cases/openadr-wider-scope-lifts-limit`. aedc7887 fails it too.
-- **State:** Open.
+- **Fix:** Both use `CoversScope`.
+- **Test:** `TestWiderScopeKeepsTheSavedSteps`, and `tests/cases/openadr-wider-scope-lifts-limit`.
+- **Cost:** The kept steps bound the wider scope.

@@ -6,5 +6,8 @@
 - **Cause:** `continueOffline` lowers the power to the offline setpoint after `selectPower` has applied the import
   limit. Without an offline part, `planCommand` ends the command with the lease and drops one below `MinTimeout`,
   although the fallback needs the same power.
-- **Test:** `tests/cases/lease-end-interrupts-import-limit`. aedc7887 fails it too.
-- **State:** Open.
+- **Fix:** `continueOffline` also lets the discharge that the import limit requires outlast the lease, and lowers no
+  power below it.
+- **Test:** `TestInverterKeepsItsImportLimitAtTheEndOfItsLease`, and `tests/cases/lease-end-interrupts-import-limit`.
+- **Cost:** A higher leased power falls to the required one up to 4 s before the lease ends. A command that holds only
+  a demand limit, or exceeds the fallback allowance, still ends with the lease.

@@ -5,5 +5,7 @@
   charge to 28.6 kWh.
 - **Cause:** `selectMinimumReserve` keeps the previous value until the charge has risen by 1% of the capacity,
   or has passed the maker's minimum plus the guard band. It does not follow the charge across the minimum itself.
-- **Test:** `tests/cases/limit-leaves-reserve-below-maker-minimum`. aedc7887 fails it too.
-- **State:** Open.
+- **Fix:** While the battery charges within a guard band of the maker's minimum, the reserve follows each sample.
+- **Test:** `TestMinimumReserveFollowsTheChargeAcrossTheMakersMinimum`, and
+  `tests/cases/limit-leaves-reserve-below-maker-minimum`.
+- **Cost:** Up to one write of `SoCRsvMin` for each sample in that band.
