@@ -161,8 +161,14 @@ func (v *View) getConnectionRange(index units.SiteIndex) lease.PowerRange {
 // island it sets no demand peak (S4).
 func (v *View) estimateRechargePower(index units.SiteIndex) units.Watts {
 	status, rated, limit := &v.Records[index].Status, v.getRatedPower(index), v.State.GetPlan(index).Demand
+	// A site rests two guard bands above its floors, and recharges at full power from one guard band above them.
+	restLevel := v.predictRestLevel(index)
+	floor := max(
+		restLevel-v.State.Ledger.Rows[index].Capacity/restMarginDivisor,
+		min((v.State.GetFloors(index).Total()+status.RestLevel)/2, restLevel),
+	)
 	switch {
-	case v.predictRestLevel(index)-v.estimateCharge(index) <= v.State.Ledger.Rows[index].Capacity/restMarginDivisor:
+	case v.estimateCharge(index) >= floor:
 		return 0
 	case status.Flags&wire.FlagRefilling == 0:
 		return rated

@@ -59,38 +59,6 @@ func TestKnownIssueLaterSaleCountsOnTheAllowanceThatAnImportLimitNeeds(t *testin
 	})
 }
 
-func TestKnownIssueNearlyEmptySiteInASaleStrandsNoAllowance(t *testing.T) {
-	f := newLimitedGroups(t)
-	f.sites[0].freeEnergy = 100
-	f.advanceTime(3 * time.Second)
-	f.startScopeSale(groupPathA, 100*units.Kilowatt, time.Second)
-	f.placeScopeOrder(groupPathB, 400*units.Kilowatt)
-	f.advanceTime(5 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 100, 400) })
-}
-
-func TestKnownIssueCurtailedOrderLeavesTheAllowanceOfAnAward(t *testing.T) {
-	const held = 120 * units.Kilowatt
-	f := newLimitedGroups(t)
-	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
-	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
-		Name: testAwardName, Region: groupPathA, Duration: time.Minute,
-		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: held, Down: held}},
-	}}, "")
-	limit := newLimit(held, held)
-	limit.SetLimit.Name, limit.SetLimit.Scope.Path = "inner", groupPathA
-	limit.SetLimit.Base[allowance.Discharge] = allowance.Unlimited
-	limit.SetLimit.Default = limit.SetLimit.Base
-	f.assertOutcome(limit, "")
-	f.placeScopeOrder(groupPathA, -100*units.Kilowatt)
-	f.placeScopeOrder(groupPathB, testLimit)
-	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
-		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
-	}}, "")
-	f.advanceTime(3 * time.Second)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 120, 380) })
-}
-
 func TestKnownIssueOrderWithoutUnsoldEnergyStrandsNoAllowance(t *testing.T) {
 	f := newLimitedGroups(t)
 	for index := range testGroupSize {
@@ -143,16 +111,6 @@ func TestKnownIssueStoppedSaleBesideItsOwnSignalHasAReachBound(t *testing.T) {
 	// Without a bound, settlement credits each of the opposite trades with its request.
 	expectedfailure.Run(t, "credited power", func(t require.TestingT) {
 		require.Zero(t, f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).LimitPower(power), "credited power")
-	})
-}
-
-func TestKnownIssueLastRechargeToAFloorGetsItsAllowanceBeforeAnOrder(t *testing.T) {
-	f := newLimitedGroups(t)
-	f.placeScopeOrder(groupPathB, -testLimit)
-	f.sites[0].freeEnergy = -300
-	f.advanceTime(6 * time.Second)
-	expectedfailure.Run(t, "is not positive", func(t require.TestingT) {
-		require.Positive(t, f.getAllowance(0)[allowance.Charge])
 	})
 }
 

@@ -354,3 +354,43 @@ func TestAdmissionLeavesTheAllowanceThatAnImportLimitNeeds(t *testing.T) {
 		f.assertOutcome(sale, test.expected)
 	}
 }
+
+func TestNearlyEmptySiteInASaleStrandsNoAllowance(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.sites[0].freeEnergy = 100
+	f.advanceTime(3 * time.Second)
+	f.startScopeSale(groupPathA, 100*units.Kilowatt, time.Second)
+	f.placeScopeOrder(groupPathB, 400*units.Kilowatt)
+	f.advanceTime(5 * time.Second)
+	f.requireGroupPowers(t, 100, 400)
+}
+
+func TestCurtailedOrderLeavesTheAllowanceOfAnAward(t *testing.T) {
+	const held = 120 * units.Kilowatt
+	f := newLimitedGroups(t)
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Region: groupPathA, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: start, End: start.Add(time.Hour), Up: held, Down: held}},
+	}}, "")
+	limit := newLimit(held, held)
+	limit.SetLimit.Name, limit.SetLimit.Scope.Path = "inner", groupPathA
+	limit.SetLimit.Base[allowance.Discharge] = allowance.Unlimited
+	limit.SetLimit.Default = limit.SetLimit.Base
+	f.assertOutcome(limit, "")
+	f.placeScopeOrder(groupPathA, -100*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Award: testAwardName, Power: held, Timeout: 10 * time.Second,
+	}}, "")
+	f.advanceTime(3 * time.Second)
+	f.requireGroupPowers(t, 120, 380)
+}
+
+func TestLastRechargeToAFloorGetsItsAllowanceBeforeAnOrder(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder(groupPathB, -testLimit)
+	f.sites[0].freeEnergy = -300
+	f.advanceTime(6 * time.Second)
+	require.Positive(t, f.getAllowance(0)[allowance.Charge])
+}

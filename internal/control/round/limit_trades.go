@@ -56,6 +56,8 @@ type claimedScope struct {
 	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
 	innerPower     [allowance.RankCount]allowance.Powers
 	innerShortfall units.Watts
+	// curtailment is the served power minus the saved one. It is set only beside an award, and without inner targets.
+	curtailment units.Watts
 }
 
 // splitDirections returns power with the sign of each direction.
@@ -117,12 +119,13 @@ func (s *claimedScope) addPower(rank allowance.Rank, power units.Watts) {
 }
 
 // getOwnPower returns, by rank, what the own sites must deliver for the claims of that rank and above. An opposite claim
-// cancels the lowest rank first, and an order includes what the inner targets lack (D4).
+// cancels the lowest rank first, as far as it is served. An order includes what the inner targets lack (D4).
 func (s *claimedScope) getOwnPower() (power [allowance.RankCount]allowance.Powers) {
-	var total, sum allowance.Powers
+	var total, sum, opposite allowance.Powers
 	for _, added := range s.added {
-		total = total.Add(added)
+		total, opposite = total.Add(added), opposite.Add(allowance.Powers{}.Subtract(added))
 	}
+	total = total.Add(convertPower(s.curtailment).Min(opposite))
 	if s.hasOrder {
 		total = total.Add(splitDirections(s.innerShortfall))
 	}
@@ -219,6 +222,18 @@ func (c *claimInterval) sumSupplies(zones []*zoneState) {
 	}
 }
 
+// setCurtailments compares the targets of c with served, which are those of dispatch for the same time.
+func (c *claimInterval) setCurtailments(served []dispatch.Target) {
+	for _, scope := range c.scopes {
+		if scope.curtailment = 0; scope.height > 0 || scope.added[allowance.RankAward] == (allowance.Powers{}) {
+			continue
+		}
+		if target := dispatch.FindTarget(served, scope.target.Region); target != nil {
+			scope.curtailment = target.Power - scope.target.Power
+		}
+	}
+}
+
 // limitedZone holds the movable sites of one group in one zone.
 type limitedZone struct {
 	scope     int
@@ -265,6 +280,9 @@ func (l *leader) listLimitedIntervals(division *limitDivision) (intervals []allo
 		return nil
 	}
 	zones, moveTime := l.listLimitedZones(division)
+	if !trades.hasSupplies {
+		trades.intervals[0].setCurtailments(l.dispatch.intervals[0].Targets)
+	}
 	for index := range trades.intervals {
 		interval := &trades.intervals[index]
 		if !trades.hasSupplies {

@@ -53,8 +53,9 @@ func removeForcedPower(supply allowance.Supply) allowance.Supply {
 }
 
 // getSupply returns the power that dispatch can use of a site in each tier. A silent site counts at its statement.
+// Charging that only Sustained asks for yields to every trade, so the other sites need no allowance to offset it.
 func (i *siteInput) getSupply() allowance.Supply {
-	ranges := [...]lease.PowerRange{i.Available.ClampRange(i.Sustained), i.Available, i.reach}
+	ranges := [...]lease.PowerRange{i.Available.ClampRange(i.Sustained.Extend(0)), i.Available, i.reach}
 	if !i.isResponsive {
 		ranges[0], ranges[1] = i.reach, i.reach
 	}

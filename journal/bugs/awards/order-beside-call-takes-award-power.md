@@ -4,5 +4,5 @@
   With an order in a third group, the award's group ran at 150 kW before and under a value of 150 kW. Its precision was 0, with all its power shown as available,
   while the sale's group kept 150 kW. Without the order the precision was 1. aedc7887 had a precision of 0.75.
 - **Cause, from the code:** `limitCarriedPower` returns early during any call, so dispatch lets the award's group carry the call while lower trades keep their power.
-- **Test:** `tests/cases/order-beside-call-takes-award-power`.
+- **Test:** `TestKnownIssueCallLandsFirstOnScopesWithoutAnAward` and `tests/cases/order-beside-call-takes-award-power`.
 - **Status:** Open.
