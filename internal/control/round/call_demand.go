@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -59,6 +60,16 @@ func (d *callDemand) getEnergyWithin(horizon time.Duration) (energy units.WattHo
 		energy += min(claim.Energy, claim.Power.For(horizon))
 	}
 	return energy
+}
+
+// listHorizons returns longestTime and the durations of claims, in ascending order and without duplicates.
+func (d *callDemand) listHorizons() []time.Duration {
+	horizons := []time.Duration{d.longestTime}
+	for _, claim := range d.claims {
+		horizons = append(horizons, getClaimDuration(claim))
+	}
+	slices.Sort(horizons)
+	return slices.Compact(horizons)
 }
 
 // getMeanTime returns the mean of the calls' remaining times, weighted by power.

@@ -13,7 +13,7 @@ import (
 )
 
 // The short call exceeds the rated power by 600 kW. The commitment of 300 kWh covers the energy of both calls.
-func TestKnownIssueLongerCallKeepsTheShortfallOfAnAnnouncedCall(t *testing.T) {
+func TestLongerCallKeepsTheShortfallOfAnAnnouncedCall(t *testing.T) {
 	for _, longPower := range []units.Watts{units.Kilowatt, 100 * units.Kilowatt} {
 		m := newTightModel(0)
 		start, shortPower := m.getTime().Wall.Add(time.Minute), 600*units.Kilowatt
@@ -27,9 +27,7 @@ func TestKnownIssueLongerCallKeepsTheShortfallOfAnAnnouncedCall(t *testing.T) {
 		m.announceCall(longPower, start, 10*time.Minute)
 		m.runFor(5 * time.Second)
 		expected, actual := singleShortfall+longPower.For(time.Minute), m.sumForecastShortfall()
-		expectedfailure.Run(t, "total shortfall", func(t require.TestingT) {
-			require.InEpsilon(t, expected.KWh(), actual.KWh(), 0.05, "total shortfall with longPower %d W", longPower)
-		})
+		require.InEpsilon(t, expected.KWh(), actual.KWh(), 0.05, "total shortfall with longPower %d W", longPower)
 	}
 }
 
