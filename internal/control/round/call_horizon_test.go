@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -32,7 +31,7 @@ func TestLongerCallKeepsTheShortfallOfAnAnnouncedCall(t *testing.T) {
 }
 
 // Two sites of 2 MW and four of 50 kW each hold a share of 50 kWh. The short call needs 67 kWh, mostly from those two.
-func TestKnownIssueReleaseServesAShortCallBesideALongerOne(t *testing.T) {
+func TestReleaseServesAShortCallBesideALongerOne(t *testing.T) {
 	const shortPower, longPower, duration = 4 * units.Megawatt, 20 * units.Kilowatt, time.Minute
 	m := newSeededModel(modelFleet{})
 	var definitions []fleet.SiteDefinition
@@ -53,7 +52,5 @@ func TestKnownIssueReleaseServesAShortCallBesideALongerOne(t *testing.T) {
 	m.announceCall(longPower, start, time.Hour)
 	m.runUntil(start, func() {})
 	expected, actual := (shortPower + longPower).For(duration), m.runUntil(start.Add(duration), func() {})
-	expectedfailure.Run(t, "delivered energy", func(t require.TestingT) {
-		require.InEpsilon(t, expected.KWh(), actual.KWh(), 0.02, "delivered energy")
-	})
+	require.InEpsilon(t, expected.KWh(), actual.KWh(), 0.02, "delivered energy")
 }
