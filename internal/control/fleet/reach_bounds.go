@@ -12,12 +12,18 @@ import (
 const maxClosedReachBoundCount = 100_000
 
 // ReachBound is a time in which the batteries of a scope could not deliver its target, beside an opposite claim around
-// it. The meters cannot tell that from batteries that deliver both (G1).
+// it, or one of its own opposite trades. The meters cannot tell that from batteries that deliver both (G1).
 type ReachBound struct {
 	Scope int
 	// End is zero while the bound is open.
 	Start, End UnixMilli
 	Range      lease.PowerRange
+	Physical   position.PhysicalReach `json:",omitzero"`
+}
+
+// GetReach returns the reach of the scope during the bound.
+func (b *ReachBound) GetReach() position.Reach {
+	return position.Reach{PowerRange: b.Range, IsBounded: true, Physical: b.Physical}
 }
 
 // ReachBounds holds the bounds that settlement has yet to store. It is zero without State.SavesReachBounds.
@@ -37,6 +43,9 @@ func codeReachUpdate(coder *codec.Codec, update *ReachUpdate) {
 	codec.Bool(coder, 2, &update.IsBounded)
 	codec.Int(coder, 3, &update.Min)
 	codec.Int(coder, 4, &update.Max)
+	codec.Bool(coder, 5, &update.Physical.IsBounded)
+	codec.Int(coder, 6, &update.Physical.Min)
+	codec.Int(coder, 7, &update.Physical.Max)
 }
 
 // SavesReachBounds reports whether a command may have ReachUpdates.
@@ -55,7 +64,7 @@ func (b *ReachBounds) FindOpen(scope int) *ReachBound {
 // GetReach returns the present reach of scope.
 func (b *ReachBounds) GetReach(scope int) position.Reach {
 	if open := b.FindOpen(scope); open != nil {
-		return position.Reach{PowerRange: open.Range, IsBounded: true}
+		return open.GetReach()
 	}
 	return position.Reach{}
 }
@@ -65,13 +74,21 @@ func (b *ReachBounds) applyUpdate(update ReachUpdate, now UnixMilli) {
 	if open := b.FindOpen(update.Scope); open != nil {
 		if len(b.Closed) >= maxClosedReachBoundCount {
 			open.Range.Min, open.Range.Max = update.LimitPower(open.Range.Min), update.LimitPower(open.Range.Max)
+			if physical := &open.Physical; physical.IsBounded {
+				physical.Min = update.Physical.LimitPower(physical.Min)
+				physical.Max = update.Physical.LimitPower(physical.Max)
+			} else {
+				*physical = update.Physical
+			}
 			return
 		}
 		b.addClosed(*open, now)
 		b.Open = slices.DeleteFunc(b.Open, func(bound ReachBound) bool { return bound.Scope == update.Scope })
 	}
 	if update.IsBounded {
-		b.Open = append(b.Open, ReachBound{Scope: update.Scope, Start: now, Range: update.PowerRange})
+		b.Open = append(b.Open, ReachBound{
+			Scope: update.Scope, Start: now, Range: update.PowerRange, Physical: update.Physical,
+		})
 	}
 }
 

@@ -20,7 +20,9 @@ func TestReachBoundsLastUntilSettlementHasStoredThem(t *testing.T) {
 	bounds.applyUpdate(newReachUpdate(1, lease.PowerRange{}), 200)
 	bounds.splitAtStep(300, 1000)
 	expected := []ReachBound{
-		{1, 100, 200, lease.PowerRange{Max: 5}}, {1, 200, 300, lease.PowerRange{}}, {Scope: 1, Start: 1000, End: 1100},
+		{Scope: 1, Start: 100, End: 200, Range: lease.PowerRange{Max: 5}},
+		{Scope: 1, Start: 200, End: 300},
+		{Scope: 1, Start: 1000, End: 1100},
 	}
 	require.Equal(t, expected, bounds.ListUntil(1100))
 	bounds.applyUpdate(ReachUpdate{Scope: 1}, 1100)

@@ -79,6 +79,8 @@ type Reach struct {
 	lease.PowerRange
 	// IsBounded is false if the batteries can deliver their target.
 	IsBounded bool
+	// Physical is set if the scope's own trades may cancel power that its batteries could not deliver.
+	Physical PhysicalReach `json:",omitzero"`
 }
 
 // LimitPower returns the part of power that is within r.

@@ -8,8 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
-	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -95,22 +93,6 @@ func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSale(t *testing.T) {
 	f.placeScopeOrder(groupPathB, -900*units.Kilowatt)
 	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
 		require.GreaterOrEqual(t, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), -302.0, "power of the region")
-	})
-}
-
-func TestKnownIssueStoppedSaleBesideItsOwnSignalHasAReachBound(t *testing.T) {
-	const power = 180 * units.Kilowatt
-	f := newLimitedGroups(t)
-	f.startScopeSale(groupPathA, power, time.Second)
-	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathA}, "utility instruction"), "")
-	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
-		Region: groupPathA, Power: -power, Timeout: 30 * time.Second,
-	}}, "")
-	f.advanceTime(15 * time.Second)
-	f.requireGroupPowers(t, 0, 0)
-	// Without a bound, settlement credits each of the opposite trades with its request.
-	expectedfailure.Run(t, "credited power", func(t require.TestingT) {
-		require.Zero(t, f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).LimitPower(power), "credited power")
 	})
 }
 

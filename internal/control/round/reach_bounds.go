@@ -17,10 +17,11 @@ import (
 const minReachBoundAge = 500 * time.Millisecond
 
 // planReachBounds ends a dispatch round. It saves the reach of each scope that cannot deliver its target beside an
-// opposite claim around it, so that no reader takes that shortfall for carried power (G1). filter may be nil.
+// opposite claim around it, or a trade that its other trades may cancel, so that no reader takes that shortfall for
+// carried power (G1). filter may be nil.
 func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 	bounds, served := &l.State.ReachBounds, l.dispatch.intervals[0].Targets
-	if !l.State.SavesReachBounds() || len(bounds.Open) == 0 && len(served) < 2 && filter == nil {
+	if !l.State.SavesReachBounds() || len(bounds.Open)+len(served) == 0 && filter == nil {
 		return
 	}
 	claims, targets := l.State.ListActiveClaims(command.Time), served
@@ -32,23 +33,61 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 			command.ReachUpdates = append(command.ReachUpdates, fleet.ReachUpdate{Scope: open.Scope})
 		}
 	}
+	lowerPowersByScope := position.ListLowerLayerPowers(claims)
 	for index, parent := range dispatch.ListParents(targets) {
 		target := &targets[index]
 		open, isOpposed := bounds.FindOpen(target.Region), isOpposedByOuterClaim(targets, index, parent, claims)
-		if open == nil && !isOpposed || open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
+		lowerPowers := lowerPowersByScope[target.Region]
+		if open == nil && !isOpposed && len(lowerPowers) == 0 ||
+			open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
 			continue
 		}
 		reach := l.computeOwnReach(target, claims)
 		tolerance := units.Watts(dispatch.ComputeTolerance(target.Power, l.dispatch.sumRatedPower(target.Region)))
-		if (bounds.GetReach(target.Region).LimitPower(target.Power) - reach.Clamp(target.Power)).Abs() <= tolerance {
+		saved := bounds.GetReach(target.Region)
+		physical := l.computePhysicalReach(target.Region, lowerPowers, tolerance)
+		isPhysicalSaved := saved.Physical.IsBounded == physical.IsBounded &&
+			!slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
+				return (saved.Physical.LimitPower(power) - physical.LimitPower(power)).Abs() > tolerance
+			})
+		if isPhysicalSaved && (open == nil && !isOpposed ||
+			(saved.LimitPower(target.Power)-reach.Clamp(target.Power)).Abs() <= tolerance) {
 			continue
 		}
 		update := fleet.ReachUpdate{Scope: target.Region}
-		if isOpposed && (target.Power-reach.Clamp(target.Power)).Abs() > tolerance {
-			update.Reach = position.Reach{PowerRange: reach, IsBounded: true}
+		if physical.IsBounded || isOpposed && (target.Power-reach.Clamp(target.Power)).Abs() > tolerance {
+			update.Reach = position.Reach{PowerRange: reach, IsBounded: true, Physical: physical}
 		}
 		command.ReachUpdates = append(command.ReachUpdates, update)
 	}
+}
+
+// computePhysicalReach returns no bound if the sites of scope could deliver each of powers to within tolerance.
+// A silent site counts with its SilentHeadroom. The limits around scope replace the allowances, which follow only the
+// net target.
+func (l *leader) computePhysicalReach(scope int, powers []units.Watts, tolerance units.Watts) position.PhysicalReach {
+	if len(powers) == 0 {
+		return position.PhysicalReach{}
+	}
+	var reach lease.PowerRange
+	path := l.State.GetScopePath(scope)
+	for _, zone := range l.dispatch.zones {
+		if scopetree.Contains(scope, zone.scope) {
+			reach = reach.Add(zone.reach).Add(zone.silentHeadroom).Add(zone.allowanceHeadroom)
+		}
+	}
+	for index := range l.State.Limits.Limits {
+		if limit := &l.State.Limits.Limits[index]; limit.Scope.ContainsPath(path) {
+			reach = limit.GetPower(l.dispatch.intervals[0].Start).GetRange().ClampRange(reach)
+		}
+	}
+	reach = reach.Extend(0)
+	for _, power := range powers {
+		if (power - reach.Clamp(power)).Abs() > tolerance {
+			return position.PhysicalReach{PowerRange: reach, IsBounded: true}
+		}
+	}
+	return position.PhysicalReach{}
 }
 
 // isOpposedByOuterClaim reports whether a claim that inner targets may carry runs against the target at index.

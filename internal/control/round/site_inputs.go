@@ -43,8 +43,10 @@ type siteInput struct {
 	// power is the measured or stated power at present.
 	power, ratedPower units.Watts
 	// reach is the power that the site can deliver for a target, which outranks its demand limit.
-	reach  lease.PowerRange
-	sample statusSample
+	reach lease.PowerRange
+	// allowanceHeadroom is what the allowance of a responsive site in service removes from Available.
+	allowanceHeadroom lease.PowerRange
+	sample            statusSample
 	// unprovenPower is the stated discharge of a site that has been silent since before a short call.
 	unprovenPower units.Watts
 	// isRamping is set if the site has a ramp.
@@ -177,7 +179,11 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 		available.Max = max(available.Max, 0)
 	}
 	*site = describeResponsiveSite(view, index, l.addReleasedPower(view, index, available))
+	unlimited := site.Available
 	l.restrictLimitedSite(index, site)
+	input.allowanceHeadroom = lease.PowerRange{
+		Min: unlimited.Min - site.Available.Min, Max: unlimited.Max - site.Available.Max,
+	}
 	input.isLimited, input.hasSupply = l.State.Limits.FindRow(index) != nil, state.policy.hasLimits
 	site.Region = input.zone.scope
 	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
@@ -194,6 +200,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 	if row := &l.State.Ledger.Rows[index]; row.Service == escrow.OutOfService || row.IsBlocked {
 		idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}
 		site.Available, site.Sustained, site.Preferred, site.Offer = idle, idle, 0, nil
+		input.allowanceHeadroom = lease.PowerRange{}
 		return
 	}
 	reported := site.Available

@@ -28,8 +28,8 @@ type zoneState struct {
 	step units.Watts
 	// rotatedPower is the power under a target at the newest rotation.
 	rotatedPower units.Watts
-	// silentHeadroom sums that of the inputs.
-	silentHeadroom lease.PowerRange
+	// silentHeadroom and allowanceHeadroom sum those of the inputs.
+	silentHeadroom, allowanceHeadroom lease.PowerRange
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
@@ -49,6 +49,9 @@ func (z *zoneState) add(input *siteInput, sign units.Watts) {
 		z.silentHeadroom.Max += sign * input.SilentHeadroom.Max
 		z.silentCharging += sign * max(-input.power, 0)
 		z.silentDischarging += sign * max(input.power, 0)
+	} else {
+		z.allowanceHeadroom.Min += sign * input.allowanceHeadroom.Min
+		z.allowanceHeadroom.Max += sign * input.allowanceHeadroom.Max
 	}
 }
 

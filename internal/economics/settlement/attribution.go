@@ -60,7 +60,9 @@ func attributeSegment(lines []*Line, segment Period, metered Energies, callLimit
 	var shortfalls []units.WattHours
 	divideScope := func(claims []claim, energy, inner units.WattHours, take func(claim, units.WattHours)) {
 		due := listDueEnergies(claims, segment, inner)
-		for index, part := range divideAmongTrades(energy, claims, due) {
+		parts := divideAmongTrades(energy, claims, due)
+		limitCanceledEnergy(parts, claims, segment, inner)
+		for index, part := range parts {
 			if take(claims[index], part); claims[index].isOrder() {
 				claims[index].Displaced += inner
 			}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// continuationLength is the number of spans, and of periods, that fit in one record.
+	// continuationLength is the number of spans without a Reach, and of periods, that fit in one record.
 	continuationLength = 400
 	// maxContinuationCount is that of a line with a span for each millisecond.
 	maxContinuationCount = int(intervalLength) / continuationLength
@@ -49,11 +49,12 @@ func encodeLine(line Line, isUpgrading bool) ([]recordstore.Item, error) {
 	if err != nil || len(value) <= recordstore.MaxValueSize {
 		return items, err
 	}
+	length := continuationLength
+	if slices.ContainsFunc(line.Spans, func(span Span) bool { return span.Reach.IsBounded }) {
+		length /= 2 // A Reach takes more bytes than the rest of its span.
+	}
 	for spans, applied := line.Spans, line.Applied; len(spans)+len(applied) > 0; {
-		part := lineContinuation{
-			spans[:min(len(spans), continuationLength)],
-			applied[:min(len(applied), continuationLength)],
-		}
+		part := lineContinuation{spans[:min(len(spans), length)], applied[:min(len(applied), length)]}
 		spans, applied = spans[len(part.Spans):], applied[len(part.Applied):]
 		value, _ := json.Marshal(part) // Encoding integers cannot fail.
 		items = append(items, recordstore.Item{Key: buildKey(line.getPartNumber(len(items))), Value: value})

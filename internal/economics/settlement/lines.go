@@ -170,6 +170,9 @@ func sumPasses(earlier, later Line) Line {
 			total.Reach.PowerRange = total.Reach.Add(span.Reach.Extend(reachable))
 			total.Reach.IsBounded = total.Reach.IsBounded || span.Reach.IsBounded
 		}
+		if len(spans) == 1 { // The physical reach of one pass does not bound the energy of two.
+			total.Reach.Physical = spans[0].Reach.Physical
+		}
 		if !total.Reach.IsBounded {
 			total.Reach = position.Reach{}
 		}

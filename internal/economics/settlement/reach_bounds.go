@@ -31,7 +31,7 @@ func (i *Inputs) AddReach(trade *Trade) (spans []Span) {
 			span.Period, span.Reach = rest, position.Reach{}
 			if len(bounds) > 0 && bounds[0].Start <= rest.Start {
 				span.End = min(rest.End, bounds[0].End)
-				span.Reach = position.Reach{PowerRange: bounds[0].Range, IsBounded: true}
+				span.Reach = bounds[0].GetReach()
 			} else if len(bounds) > 0 {
 				span.End = min(rest.End, bounds[0].Start)
 			}
@@ -47,5 +47,35 @@ func (s Span) getReachEnergy(period Period) position.Reach {
 		return units.Watts(Span{Period: s.Period, Power: power}.getEnergy(period))
 	}
 	s.Reach.PowerRange = lease.PowerRange{Min: convert(s.Reach.Min), Max: convert(s.Reach.Max)}
+	physical := &s.Reach.Physical
+	physical.PowerRange = lease.PowerRange{Min: convert(physical.Min), Max: convert(physical.Max)}
 	return s.Reach
+}
+
+// limitCanceledEnergy changes parts, the energies of the trades of one scope in segment, so that their layers cancel
+// no energy beyond the scope's physical reach. It keeps their sum. inner is the energy of the trades inside the scope.
+func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period, inner units.WattHours) {
+	if len(trades) < 2 || !trades[0].span.Reach.Physical.IsBounded {
+		return
+	}
+	reach := trades[0].span.getReachEnergy(segment).Physical.Extend(units.Watts(inner + sumEnergy(parts)))
+	requested, credited := inner, inner
+	for layer := range position.LayerCount {
+		var indexes []int
+		var energies []units.WattHours
+		for index, trade := range trades {
+			if claimKinds[trade.Kind].GetLayer() == layer {
+				indexes, energies = append(indexes, index), append(energies, parts[index])
+			}
+		}
+		if len(indexes) == 0 {
+			continue
+		}
+		requested += sumEnergy(energies)
+		energy := units.WattHours(reach.Clamp(units.Watts(requested))) - credited
+		for member, part := range divideEnergy(energy, energies) {
+			parts[indexes[member]] = part
+		}
+		credited += energy
+	}
 }

@@ -7,7 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/storage/recordstore"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
 
@@ -38,4 +42,69 @@ func TestSaleGetsNoEnergyWhileItsScopeCannotDeliverIt(t *testing.T) {
 	f.inputs.Trades, f.inputs.reachBounds, f.silentCount = nil, nil, 0
 	f.recordIntervals()
 	requireSale(3_800)
+}
+
+func TestOppositeTradesOfOneScopeCancelOnlyReachableEnergy(t *testing.T) {
+	hour := Period{End: 3_600_000}
+	type energyByKind = map[Kind]units.WattHours
+	saleAndSignal := energyByKind{KindSchedule: 180, KindSignal: -180}
+	for name, test := range map[string]struct {
+		reach               lease.PowerRange
+		requested, expected energyByKind
+		metered             units.WattHours
+	}{
+		"stopped":       {requested: saleAndSignal},
+		"empty":         {reach: lease.PowerRange{Min: -500}, requested: saleAndSignal},
+		"full":          {reach: lease.PowerRange{Max: 500}, requested: saleAndSignal, expected: saleAndSignal},
+		"stopped award": {requested: energyByKind{KindOrder: -100, KindAward: 100}},
+		"three trades":  {requested: energyByKind{KindSchedule: 100, KindSignal: -200, KindAward: 100}},
+		"partly stopped": {
+			reach: lease.PowerRange{Min: -90, Max: 90}, requested: energyByKind{KindSchedule: 180, KindSignal: -150},
+			metered: 30, expected: energyByKind{KindSchedule: 90, KindSignal: -60},
+		},
+	} {
+		for _, scope := range []int{fleetScope, 0} {
+			inputs := Inputs{reachBounds: groupReachBounds([]fleet.ReachBound{{
+				Scope: scope, End: hour.End, Range: test.reach,
+				Physical: position.PhysicalReach{PowerRange: test.reach, IsBounded: true},
+			}})}
+			var trades []Trade
+			for kind, energy := range test.requested {
+				trade := Trade{Kind: kind, Scope: scope, Spans: []Span{{Period: hour, Power: units.Watts(energy)}}}
+				trade.Spans = inputs.AddReach(&trade)
+				trades = append(trades, trade)
+			}
+			for index, metering := range AttributeEnergy(trades, hour, scopetree.ByRegion([]units.WattHours{test.metered})) {
+				kind := trades[index].Kind
+				require.Equal(
+					t,
+					test.expected[kind],
+					metering.RegionEnergy[0],
+					"%s: scope %d, kind %v",
+					name,
+					scope,
+					kind,
+				)
+			}
+		}
+	}
+}
+
+func TestSpansWithAReachFitTheirRecords(t *testing.T) {
+	const start, power = fleet.UnixMilli(1_800_000_000_000), 1_000_000 * units.Kilowatt
+	powers := lease.PowerRange{Min: -power, Max: power}
+	reach := position.Reach{
+		PowerRange: powers, IsBounded: true, Physical: position.PhysicalReach{PowerRange: powers, IsBounded: true},
+	}
+	line := Line{Trade: Trade{Kind: KindSignal}}
+	for index := range fleet.UnixMilli(2 * continuationLength) {
+		period := Period{start + 2*index, start + 2*index + 1}
+		line.Spans = append(line.Spans, Span{Period: period, Power: -power, Reach: reach})
+		line.Applied = append(line.Applied, period)
+	}
+	items, err := encodeLine(line, false)
+	require.NoError(t, err)
+	for _, item := range items {
+		require.LessOrEqual(t, len(item.Value), recordstore.MaxValueSize)
+	}
 }

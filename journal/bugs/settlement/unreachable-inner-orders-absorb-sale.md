@@ -8,3 +8,5 @@
 - **Test:** `TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSale` and `tests/cases/unreachable-inner-orders-absorb-sale`.
 - **Status:** Open.
 - **Related:** Such orders also absorbed the values of an outer award, until fc2fc0dc. `tests/cases/unreachable-inner-orders-absorb-award` checks that.
+- **Lead, from the code:** `useChildren`, `keepOnTop` and `returnChildren` read all of a child's `shortfall` as carried power, also the part that it
+  cannot reach. `getCarriedPart` tells the two apart. No fix has been tried.

@@ -1,0 +1,55 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestStoppedSaleBesideItsOwnSignalHasAReachBound(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	getReach := func() position.Reach { return f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)) }
+	f.startScopeSale(groupPathA, power, time.Second)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Region: groupPathA, Power: -power, Timeout: 30 * time.Second,
+	}}, "")
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, getReach(), "reach before the stop")
+
+	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathA}, "utility instruction"), "")
+	f.advanceTime(15 * time.Second)
+	f.requireGroupPowers(t, 0, 0)
+	require.Zero(t, getReach().LimitPower(power), "credited power")
+	require.Equal(t, position.PhysicalReach{IsBounded: true}, getReach().Physical)
+
+	f.advanceTime(15 * time.Second)
+	require.Zero(t, getReach().Physical, "physical reach after the signal's timeout")
+}
+
+// The net target of group a needs no allowance, so the order takes it. The sale alone would outrank that order.
+func TestSaleBesideItsOwnSignalIsBoundedByItsLimitAndNotByItsAllowance(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	getCreditedPower := func() units.Watts {
+		return f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical.LimitPower(power)
+	}
+	f.startScopeSale(groupPathA, power, time.Second)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Region: groupPathA, Power: -power, Timeout: 30 * time.Second,
+	}}, "")
+	f.placeScopeOrder(groupPathB, testLimit)
+	f.advanceTime(10 * time.Second)
+	f.requireGroupPowers(t, 0, testLimit.KW())
+	require.Equal(t, power, getCreditedPower())
+
+	f.setLimit(power/2, power/2)
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, power/2, getCreditedPower())
+}
