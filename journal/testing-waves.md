@@ -10,9 +10,9 @@ The first three had the code before the fixes of the bug families. The others ea
 | Operator's tools and the upgrade | 3 | 3 | 1 | 2 |
 | Fixes of stops, limits and OpenADR | 5 | 3 | 5 | 0 |
 | Fixes of the core | 2 | 2 | 2 | 0 |
-| Fixes of allowances, awards and settlement | 8 | 2 | WAVE_A |
+| Fixes of allowances, awards and settlement | 8 | 2 | 4 | 4 |
 | Fixes of the site, files and OpenADR | 6 | 1 | 6 | 0 |
-| Fixes of stalls and calls | 3 | 2 | WAVE_B |
+| Fixes of stalls and calls | 3 | 2 | 3 | 0 |
 
 Every set of fixes caused at least one new bug, and the finds have not thinned out. The worst came from two fixes that were each right alone
 ([a decoder's limit](bugs/calls/joined-calls-exceed-decoder-limit.md)). No tester has yet attacked the fixes of the last five rows' finds, apart from those of OpenADR
