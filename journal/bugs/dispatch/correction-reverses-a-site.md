@@ -14,3 +14,5 @@ Clearing the saved setpoint at such a renewal was not tried: that setpoint is th
 
 **A starved machine.** Those 20 runs shared three cores with other work, at a load average of 140. Five of them recovered in 3.7 to 5.0 s, against the test's 3 s, and two were also
 excused as `commitment`. The one that was traced needed 2.3 s for an election, and raised `center_behind`. CI now runs nothing beside the real-time tests.
+
+At `d1efe55c` the test passed 40 of 40 runs, ten at a time on 32 cores, and so did `TestSilentSiteMovesAfterItsLeaseAndGroupsSurviveARestore`.
