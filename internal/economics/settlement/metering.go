@@ -107,11 +107,11 @@ type countedData struct {
 	isInexact   bool
 }
 
+// newIntervalMeter leaves the sites to its caller.
 func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 	boundaries, periods := listSegments(lines)
 	m := &intervalMeter{inputs: inputs, lines: lines, counted: make([]countedData, len(lines))}
 	m.zones = inputs.listZones(lines)
-	m.sites = inputs.listPlacements(Period{periods[0].Start, periods[len(periods)-1].End})
 	for _, period := range periods {
 		m.segments = append(m.segments, segmentMeter{
 			Period:   period,
@@ -158,6 +158,9 @@ func newIntervalMeter(inputs *Inputs, lines []Line) *intervalMeter {
 
 func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 	site := &m.sites[placementIndex]
+	if meter.isAtRest && !meter.hasIsland {
+		return
+	}
 	needsInspection, zone := meter.hasIsland, m.zones.FindZone(site.scope)
 	for index := range m.segments {
 		segment, measured := &m.segments[index], &meter.measurements[index]
@@ -239,10 +242,40 @@ func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) 
 		line.previouslyApplied = slices.Concat(line.previouslyApplied, inputs.listRepeatedPeriods(line))
 	}
 	meter := newIntervalMeter(inputs, lines)
-	err := s.readMeters(ctx, inputs, meter.sites, dispatch.FleetRegion, meter.request.getForSite, meter.addSite)
-	if err != nil {
+	meter.sites = inputs.listPlacements(Period{meter.segments[0].Start, meter.segments[len(meter.segments)-1].End})
+	if err := s.addSites(ctx, meter); err != nil {
 		return nil, false, err
 	}
 	meter.attributeEnergy()
 	return meter.lines, meter.isExpired, nil
+}
+
+// addSites reads the sites that no earlier metering of the interval has found exact, also one that ctx ended.
+func (s *Service) addSites(ctx context.Context, meter *intervalMeter) error {
+	exact, cached := newIntervalMeter(meter.inputs, meter.lines), s.exactSums.loadSums(meter)
+	exact.sites = meter.sites
+	exact.addSums(cached)
+	isIncluded := make([]bool, len(meter.sites))
+	copy(isIncluded, cached.isIncluded)
+	unread, indexes := make([]placement, 0, len(meter.sites)-len(cached.isIncluded)), []int(nil)
+	for index, site := range meter.sites {
+		if !isIncluded[index] {
+			unread, indexes = append(unread, site), append(indexes, index)
+		}
+	}
+	addSite := func(position int, measured siteMeter) {
+		index := indexes[position]
+		if isIncluded[index] = meter.isExactSite(&meter.sites[index], measured); isIncluded[index] {
+			exact.addSite(index, measured)
+		} else {
+			meter.addSite(index, measured)
+		}
+	}
+	err := s.readMeters(ctx, meter.inputs, unread, dispatch.FleetRegion, meter.request.getForSite, addSite)
+	sums := exact.copySums(isIncluded)
+	if meter.isCacheable() && slices.Contains(isIncluded, false) {
+		s.exactSums.storeSums(meter.getInterval().Start, sums)
+	}
+	meter.addSums(sums)
+	return err
 }

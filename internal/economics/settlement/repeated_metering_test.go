@@ -12,12 +12,11 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
 
-func TestKnownIssueBacklogMetersAllSitesAgain(t *testing.T) {
+func TestBacklogMetersOnlyTheInexactSitesAgain(t *testing.T) {
 	f := newFixture(t)
 	f.silentCount = 1
 	f.recordIntervals()
@@ -31,9 +30,7 @@ func TestKnownIssueBacklogMetersAllSitesAgain(t *testing.T) {
 	f.silentCount = 0
 	f.recordIntervals()
 	f.requireResult(client.SettlementComplete, 7_200)
-	expectedfailure.Run(t, "is read again", func(t require.TestingT) {
-		require.False(t, hasReadExactSite, "an exact site is read again")
-	})
+	require.False(t, hasReadExactSite, "an exact site is read again")
 }
 
 func TestRepeatedMeteringEqualsAFirstOne(t *testing.T) {
@@ -66,14 +63,26 @@ func TestRepeatedMeteringEqualsAFirstOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueReportTimesOutIfMeteringTakesLonger(t *testing.T) {
+func TestReportAnswersBeforeItsDeadlineIfMeteringTakesLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.inputs.Sites = slices.Repeat(f.inputs.Sites, 200*economics.SitesPerTask)
 		f.service.IsOverloaded = func() bool { return true }
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		defer cancel()
-		_, err := f.service.BuildReport(ctx, f.inputs, Query{Period: Period{tradeStart, tradeStart + intervalLength}})
-		expectedfailure.Run(t, "deadline exceeded", func(t require.TestingT) { require.NoError(t, err) })
+		query := Query{Period: Period{tradeStart, tradeStart + intervalLength}, By: client.ByTrade}
+		buildRow := func() client.SettlementRow {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			report, err := f.service.BuildReport(ctx, f.inputs, query)
+			require.NoError(t, err)
+			require.NoError(t, ctx.Err())
+			return report.Rows[0]
+		}
+		row := buildRow()
+		require.Equal(t, client.SettlementIncomplete, row.Status)
+		require.Nil(t, row.MeteredLow)
+		require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, query.Period))
+		row = buildRow()
+		require.Equal(t, client.SettlementComplete, row.Status)
+		require.EqualValues(t, 300*len(f.inputs.Sites), row.Metered)
 	})
 }

@@ -3,6 +3,7 @@ package settlement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -24,6 +25,8 @@ const (
 	polledAge = 8 * 24 * time.Hour
 	// maxLiveIntervalCount bounds the intervals that one report meters because their stored lines are outdated.
 	maxLiveIntervalCount = 3
+	// reportReserve is the time before a report's deadline at which it stops metering them.
+	reportReserve = 3 * time.Second
 	// maxPassDuration is the time after which RecordIntervals starts no further interval, so that a long backlog does not
 	// delay new ones.
 	maxPassDuration = 4 * time.Minute
@@ -58,6 +61,7 @@ type Service struct {
 	recorded map[fleet.UnixMilli]recordedInterval
 	// stepCount is the value of ObserveStepCount for which recorded is valid.
 	stepCount         int
+	exactSums         exactSumCache
 	newestMonthRecord atomic.Pointer[MonthRecord]
 	// timeZones caches MonthRecord.TimeZones by digest.
 	timeZones sync.Map
@@ -329,7 +333,8 @@ func (s *Service) ListLines(ctx context.Context, inputs *Inputs, period Period) 
 	return all, nil
 }
 
-// listOpenLines meters the newest outdated intervals itself. The others stay incomplete until the leader records them.
+// listOpenLines meters the newest outdated intervals itself, as far as the deadline of ctx permits. The others stay as
+// they are stored, or incomplete, until the leader records them.
 func (s *Service) listOpenLines(ctx context.Context, inputs *Inputs, period Period) ([]Line, error) {
 	detector, err := s.newChangeDetector(ctx, period, inputs.Horizon)
 	if err != nil {
@@ -339,14 +344,22 @@ func (s *Service) listOpenLines(ctx context.Context, inputs *Inputs, period Peri
 	if err != nil {
 		return nil, err
 	}
+	liveContext := ctx
+	if deadline, exists := ctx.Deadline(); exists {
+		var cancel context.CancelFunc
+		liveContext, cancel = context.WithDeadline(ctx, deadline.Add(-reportReserve))
+		defer cancel()
+	}
 	var all []Line
 	liveCount := 0
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(intervals))) {
 		lines := intervals[start]
 		if liveCount < maxLiveIntervalCount && detector.isOutdated(inputs, start, lines) {
 			liveCount++
-			lines, err = s.updateLines(ctx, inputs, lines, detector.fingerprints[start])
-			if err != nil {
+			updated, err := s.updateLines(liveContext, inputs, lines, detector.fingerprints[start])
+			if err == nil {
+				lines = updated
+			} else if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 				return nil, err
 			}
 		}

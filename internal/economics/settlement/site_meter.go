@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -104,7 +105,7 @@ type siteMeter struct {
 	measurements []measurement
 	// hasIsland is telemetry.MeterValue.HasIsland at the first time.
 	hasIsland bool
-	// isAtRest is set if the request has one period, in every part of which the measurement is exactly zero.
+	// isAtRest is set only if the measurement is exactly zero in every part of every period.
 	isAtRest bool
 }
 
@@ -137,8 +138,9 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 	}
 	copiedSites := s.meters.ListCopiedSites(inputs.lostSites)
 	var mutex sync.Mutex
+	parent := ctx
 	tasks, ctx := errgroup.WithContext(ctx)
-	for first := 0; first < len(sites); first += economics.SitesPerTask {
+	for first := 0; first < len(sites) && ctx.Err() == nil; first += economics.SitesPerTask {
 		if first > 0 && s.IsOverloaded != nil && s.IsOverloaded() {
 			time.Sleep(overloadPause)
 		}
@@ -163,7 +165,7 @@ func (s *Service) readMeters(ctx context.Context, inputs *Inputs, sites []placem
 			return ctx.Err()
 		})
 	}
-	return tasks.Wait()
+	return cmp.Or(tasks.Wait(), parent.Err())
 }
 
 // readSite measures the part of each period in which site had its region. A period outside that time is exactly zero.
@@ -173,7 +175,7 @@ func (r *meterReaders) readSite(site *placement, request meterRequest, inputs *I
 		times[len(times)-1]-times[0] <= int64(intervalLength) {
 		whole := meterRequest{times: []int64{times[0], times[len(times)-1]}, periods: [][2]int{{0, 1}}}
 		if meter, err := r.readPeriods(site, whole, inputs); err != nil || meter.isAtRest {
-			return siteMeter{request, r.clearMeasurements(len(request.periods)), meter.hasIsland, false}, err
+			return siteMeter{request, r.clearMeasurements(len(request.periods)), meter.hasIsland, true}, err
 		}
 	}
 	return r.readPeriods(site, request, inputs)

@@ -2,6 +2,7 @@ package telemetry_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +52,28 @@ func BenchmarkSettleInterval(b *testing.B) {
 				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*siteCount), "µs/site")
 			})
 		}
+	}
+}
+
+// BenchmarkSettleIntervalAgain repeats an interval of 300 orders in which one site has no readings.
+func BenchmarkSettleIntervalAgain(b *testing.B) {
+	const siteCount = 2000
+	meters, interval := telemetry.OpenFleetMeters(b, siteCount, false)
+	period := settlement.Period{
+		Start: fleet.UnixMilli(interval.FromUnixMilli), End: fleet.UnixMilli(interval.ToUnixMilli),
+	}
+	inputs := &settlement.Inputs{
+		Regions: []string{"north"}, Horizon: period.End.Add(time.Minute), Trades: listOrders(period, time.Second),
+		Sites: slices.Repeat([]settlement.Site{{RatedPower: 250 * units.Kilowatt}}, siteCount+1),
+	}
+	service := settlement.NewService(meters, memoryRecords{})
+	listLines := func() {
+		lines, err := service.ListLines(b.Context(), inputs, period)
+		require.NoError(b, err)
+		require.Equal(b, 1, lines[0].MissingSiteCount)
+	}
+	listLines()
+	for b.Loop() {
+		listLines()
 	}
 }
