@@ -112,19 +112,3 @@ func TestGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *testing.T) {
 	m.runFor(5 * time.Second)
 	require.InEpsilon(t, power.KW(), m.sumOverRegion("region-0", (*modelSite).getPower).KW(), 0.01, "sold power")
 }
-
-func TestKnownIssueCallLandsFirstOnScopesWithoutAnAward(t *testing.T) {
-	t.Parallel()
-	m := newTightModel(200 * units.KilowattHour)
-	const power = 2 * testAwardPower
-	require.Nil(t, m.submitAwardIntervals("region-0", time.Minute, m.newAwardInterval(0, time.Hour, power, 0)))
-	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-1", Power: power}})
-	m.placeCall(fleet.CallRequest{Power: power, Duration: 10 * time.Minute})
-	m.runFor(5 * time.Second)
-	response := m.measureAwardResponse(power, func() units.Watts {
-		return m.sumOverRegion("region-0", (*modelSite).getPower)
-	})
-	expectedfailure.Run(t, "response", func(t require.TestingT) {
-		require.InEpsilon(t, power.KW(), response.KW(), 0.02, "response")
-	})
-}

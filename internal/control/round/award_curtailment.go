@@ -33,7 +33,7 @@ type claimFilter struct {
 	curtailments []capability.Curtailment
 	// saved and served are the claims of the first time, before and after the filter.
 	saved, served []position.Claim
-	// outerCurtailed holds, by scope, the power that its own trades lose at the first time to the awards inside it.
+	// outerCurtailed holds, by the scope of an award, the power that the trades outside it lose at the first time.
 	outerCurtailed map[int]units.Watts
 }
 

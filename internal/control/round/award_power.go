@@ -13,7 +13,7 @@ import (
 )
 
 // curtailForPower curtails the lower trades of active until the sites can follow any value of each award (C1). It returns,
-// for each scope that only contains awards, the power that its own trades have lost.
+// for each scope with an award, the power that the trades outside it have lost in the scopes that only contain awards.
 func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.UnixMilli) map[int]units.Watts {
 	awardScopes, outerCurtailed := listAwardScopes(active), map[int]units.Watts{}
 	enclosing := listEnclosingScopes(awardScopes)
@@ -28,8 +28,15 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 			before := slices.Clone(active)
 			f.curtailBandedPower(active, scope, at, true)
 			position.CurtailOnTop(active, scope, f.computeExcessPower(active, scope))
-			if !slices.Equal(before, active) {
-				outerCurtailed[scope] = sumCurtailedPower(before, active, scope)
+			f.curtailForCall(active, scope)
+			if slices.Equal(before, active) {
+				continue
+			}
+			curtailed := sumCurtailedPower(before, active, scope)
+			for _, inner := range awardScopes {
+				if scopetree.Contains(scope, inner) {
+					outerCurtailed[inner] += curtailed - sumCurtailedPower(before, active, inner)
+				}
 			}
 			continue
 		}
@@ -49,20 +56,34 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 	return outerCurtailed
 }
 
+// needsAwardPowerForCall reports whether scope has a call, and its target exceeds the power that its awards leave.
+func (l *leader) needsAwardPowerForCall(active []position.Claim, scope int) bool {
+	isCall := func(claim position.Claim) bool { return claim.Kind == position.KindCall && claim.Scope == scope }
+	return slices.ContainsFunc(active, isCall) && l.computeExcessPower(active, scope) > 0
+}
+
+// curtailForCall makes a call of scope take the power of every lower trade before that of an award (D1).
+func (l *leader) curtailForCall(active []position.Claim, scope int) {
+	if l.needsAwardPowerForCall(active, scope) {
+		l.curtailUnreachableTargets(active, scope, 1)
+		position.Curtail(active, scope, max(l.computeExcessPower(active, scope), 0), true)
+	}
+}
+
 // limitCarriedPower keeps dispatch from dividing the trades around each of awardScopes so that its sites use the power of
-// its awards. A call may use that power (D1), and so may an award around it that has no other.
+// its awards. A call (D1) or an award around it may use that power if it has no other.
 func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
-	if slices.ContainsFunc(active, func(claim position.Claim) bool { return claim.Kind == position.KindCall }) {
+	if l.needsAwardPowerForCall(active, scopetree.Fleet) {
 		return
 	}
 	targets := position.ComputeTargets(active)
 	for index := range active {
 		claim := &active[index]
 		if _, isKnown := l.awards.reaches[claim.Scope]; claim.Kind != position.KindAward || !isKnown ||
-			slices.ContainsFunc(awardScopes, func(outer int) bool {
-				return outer != claim.Scope && scopetree.Contains(outer, claim.Scope) &&
-					l.computeExcessPower(active, outer) != 0
-			}) {
+			position.FindDisplacer(active, claim) != nil || slices.ContainsFunc(awardScopes, func(outer int) bool {
+			return outer != claim.Scope && scopetree.Contains(outer, claim.Scope) &&
+				l.computeExcessPower(active, outer) != 0
+		}) {
 			continue
 		}
 		// carried leaves out the power on top of an order, and beyond it, which would offset the award's values.

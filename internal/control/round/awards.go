@@ -8,7 +8,6 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
-	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -146,10 +145,8 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 			!slices.ContainsFunc(served, func(kept position.Claim) bool { return kept.BelongsToAward(other.ID) })
 	})
 	sample.curtailed = sumCurtailedPower(requested, served, claim.Scope)
-	for scope, power := range filter.outerCurtailed {
-		if scopetree.Contains(scope, claim.Scope) && l.State.SavesOuterCurtailments() {
-			sample.outerCurtailed += power
-		}
+	if l.State.SavesOuterCurtailments() {
+		sample.outerCurtailed = filter.outerCurtailed[claim.Scope]
 	}
 	scale := func(power, part, whole units.Watts) units.Watts {
 		return units.Watts(float64(power) * float64(part) / float64(max(whole, 1)))
