@@ -181,8 +181,8 @@ Both are in `knownFailures`, and neither breaks a safety rule.
 
 **`minute` 163: a call catches up by 8% for energy that it already has.** The call starts without a quorum, and lacks 53 kWh while silent sites charge.
 One of them is frozen and has stopped, so the fleet then exceeds the call, and the next leader's registers prove 146 kWh more than the samples. A correction may not exceed
-the samples' shortfall. `CallCheckpoint` counts that only from the checkpoint on, which leaves 3.7 kWh. `TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint` shows it.
-Since the leader also saves physical reaches, this seed no longer shows it. The bug is open, and the seed fails at 940896ca.
+the samples' shortfall. `CallCheckpoint` counts that only from the checkpoint on, which leaves 3.7 kWh. `TestNewLeaderEndsACatchUpForALackBeforeItsCheckpoint` has its script.
+Since the leader also saves physical reaches, this seed no longer shows it. The seed fails at 940896ca, and the bug [is fixed](bugs/calls/catch-up-for-energy-already-delivered.md).
 
 Letting a new leader start from the calls' `Diverted` energy made the seed pass. I did not keep that, because the same cap bounds a worse error in the other direction:
 [a refuted import counts as delivered energy](bugs/calls/refuted-import-counts-as-delivery.md).

@@ -34,6 +34,20 @@ type CallCheckpoint struct {
 	Registers SiteValues[Register]
 	// Samples covers the time since Registers were read.
 	Samples CallSamples
+	// OpenImport is the fleet's net import in the samples, in watt-seconds, that later registers may refute. That part of a
+	// correction has not reached the calls.
+	OpenImport int64 `json:",omitempty"`
+}
+
+// SavesCallImport reports whether a command may have CallOpenImport and CallRefutedDiversion.
+func (s *State) SavesCallImport() bool { return s.hasVersion7() }
+
+// ComputeCallImport returns the watt-seconds of net import for which the power sample of command stands.
+func (l CallLog) ComputeCallImport(command *Command) int64 {
+	if gap, isObserved := l.GetActive().GetSampleGap(command.Time); isObserved {
+		return convertToWattSeconds(max(-command.SumRegionPower(), 0), gap)
+	}
+	return 0
 }
 
 // CallSamples sums the power samples of a period, in watt-seconds.
@@ -86,8 +100,13 @@ func (s *State) ComputeUnclaimedEnergy(command *Command) int64 {
 	return convertToWattSeconds(max(power, 0), gap)
 }
 
+// GetSampledShortfall returns the watt-seconds that the call's run lacks up to its newest sample.
+func (c *Call) GetSampledShortfall() int64 {
+	return max(convertToWattSeconds(c.Power, max(c.Run.SampledUntil-c.Start, 0).GetOffset())-c.Run.WattSeconds, 0)
+}
+
 // CreditsUnobservedCallsFirst reports whether a positive Command.CallCorrection goes first to the calls that lack
-// energy for a time without samples. Calls that started at different times lack different parts of an outage.
+// energy, as for a time without samples. Calls that started at different times lack different amounts.
 func (s *State) CreditsUnobservedCallsFirst() bool { return s.hasVersion7() }
 
 // divideCallCorrection returns the watt-seconds of Command.CallCorrection for each call of active.
@@ -96,10 +115,7 @@ func (t *transaction) divideCallCorrection(active CallLog, calledPower units.Wat
 	if remainder > 0 && t.CreditsUnobservedCallsFirst() {
 		var total int64
 		for index := range active {
-			call := &active[index]
-			unrecorded := convertToWattSeconds(call.Power, (call.Run.SampledUntil-call.Start).GetOffset()) -
-				call.Run.WattSeconds
-			corrections[index] = min(max(unrecorded, 0), convertToWattSeconds(call.Power, call.GetUnobservedTime()))
+			corrections[index] = active[index].GetSampledShortfall()
 			total += corrections[index]
 		}
 		fraction := min(float64(remainder)/float64(max(total, 1)), 1)
@@ -127,10 +143,13 @@ func (c *Command) SumRegionPower() units.Watts {
 func (t *transaction) updateCallCheckpoint() {
 	switch checkpoint, calls := &t.CallCheckpoint, t.Calls.GetActiveSet(); {
 	case calls.Count > 0 && len(t.command.CallRegisters) > 0:
-		*checkpoint = CallCheckpoint{Calls: calls, Registers: t.command.CallRegisters}
+		*checkpoint = CallCheckpoint{Calls: calls, Registers: t.command.CallRegisters, OpenImport: t.command.CallOpenImport}
 	case calls.Count == 0 || calls != checkpoint.Calls:
 		*checkpoint = CallCheckpoint{}
 	case len(t.command.RegionPower) > 0:
 		checkpoint.Samples.AddCommand(t.command, t.Calls.ListActive())
+		if t.SavesCallImport() {
+			checkpoint.OpenImport += t.Calls.ComputeCallImport(t.command)
+		}
 	}
 }

@@ -149,7 +149,12 @@ func (t *transaction) recordCallPower() {
 		if t.CatchesUpForRefutedEnergy() && call.getNeededEnd(now) > call.GetLatestEnd() {
 			divertedEnergy += max(-correction.GetEnergy(), 0)
 		}
-		call.updateCatchUp(divertedEnergy-max(correction.GetEnergy(), 0), now)
+		divertedEnergy -= max(correction.GetEnergy(), 0)
+		// The call runs on for the refuted diversion instead, as far as its latest end allows.
+		spareEnergy := call.Power.For((call.GetLatestEnd() - now).GetOffset()) + call.Diverted + divertedEnergy -
+			call.GetMissingEnergy()
+		divertedEnergy -= min(units.WattHours(float64(t.command.CallRefutedDiversion)*part), max(spareEnergy, 0))
+		call.updateCatchUp(divertedEnergy, now)
 		if t.command.CallCorrection > 0 {
 			// An extension may have been for the energy that the registers have now shown.
 			call.End = min(call.End, max(call.GetDueEnd().Add(callResponseTime), call.getNeededEnd(now), now))

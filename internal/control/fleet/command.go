@@ -143,8 +143,13 @@ type Command struct {
 	SilentCharging units.Watts
 	// CallCorrection is the energy, in watt-seconds, that the registers add to the samples of the active calls.
 	CallCorrection int64
+	// CallRefutedDiversion is the energy that the calls have lacked during an import that the registers refute. They have
+	// not got it, but no silent site has taken it. It needs State.SavesCallImport.
+	CallRefutedDiversion units.WattHours
 	// CallRegisters, as of RegionPower, start a new State.CallCheckpoint. They need cluster version 4.
 	CallRegisters SiteValues[Register]
+	// CallOpenImport is the first CallCheckpoint.OpenImport of those registers. It needs State.SavesCallImport.
+	CallOpenImport int64
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
 	SetsRisks bool
 	Risks     []ScheduleRisk

@@ -97,6 +97,8 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Int(coder, 39, &c.EarlierRefill.FullPowerTime)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
+	codec.Int(coder, 42, &c.CallOpenImport)
+	codec.Int(coder, 43, &c.CallRefutedDiversion)
 	codeSiteInts(coder, 45, &c.RaisedReserves)
 	codeSiteInts(coder, 46, &c.ReleasedReserves)
 	codeSiteStructs(coder, 50, &c.RefutedAnchors, wire.CodeAnchor)

@@ -19,6 +19,8 @@ const callCheckpointInterval = 30 * time.Second
 // stands for the time without a leader.
 func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited, m.checkpointAt = view.State.CallCheckpoint, view.Now.Add(callCheckpointInterval)
+	m.inherited.Samples.Shortfall = max(m.inherited.Samples.Shortfall, m.samples.Shortfall)
+	m.imports.open = float64(m.inherited.OpenImport + view.State.Calls.ComputeCallImport(command))
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
 	m.unclaimed = float64(view.State.ComputeUnclaimedEnergy(command))
 	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-m.gap), command.Time)

@@ -27,6 +27,7 @@ type callMeters struct {
 	// maxRefuted is the most that the registers have lacked of the samples, and tradeLoss the part of it that the trades
 	// beside the calls have lost.
 	maxRefuted, tradeLoss float64
+	imports               callImport
 	// inherited is the checkpoint of an earlier leader, until this one saves its own at checkpointAt.
 	// inheritedExcess is the newest result of measureInheritedExcess.
 	inherited       fleet.CallCheckpoint
@@ -36,7 +37,9 @@ type callMeters struct {
 	// unclaimed beyond all claims.
 	gap                  time.Duration
 	gapCharge, unclaimed float64
-	doubt                callDoubt
+	// unconfirmedCharge sums siteEnergy.assumedCharge.
+	unconfirmedCharge float64
+	doubt             callDoubt
 	// outage is zero if the leader has inherited a checkpoint.
 	outage callOutage
 }
@@ -79,7 +82,11 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			// The next sample stands for the outage, so that one comparison covers all calls that ran in it.
 			command.RegionPower, command.GroupPower = nil, nil
 		case meters.calls != calls:
-			*meters = callMeters{calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now}
+			*meters = callMeters{
+				calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now,
+				imports: callImport{open: meters.imports.open, openShortfall: meters.imports.openShortfall, seenAt: view.Now},
+			}
+			meters.samples.Shortfall = sumSampledShortfall(l.State)
 			meters.readRegisters(view)
 			meters.recordGap(active.GetActive(), command.Time)
 			if l.State.CallCheckpoint.Calls == calls {
@@ -91,6 +98,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			power, duration := command.SumRegionPower(), view.Now.Sub(meters.sampledAt)
 			meters.samples.AddPower(power, active.GetActivePower(), duration)
 			meters.served += float64(min(max(power, 0), active.GetActivePower())) * duration.Seconds()
+			meters.imports.addPower(power, active.GetActivePower(), duration, view.Now)
 			meters.sampledAt = view.Now
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
@@ -103,8 +111,25 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			if isCheckpointDue {
 				command.CallRegisters = meters.takeCheckpoint()
 			}
+			if l.State.SavesCallImport() {
+				command.CallRefutedDiversion = meters.imports.takeRefutedDiversion()
+				if isCheckpointDue {
+					command.CallOpenImport = int64(meters.imports.open)
+				}
+			}
 		}
 	}
+}
+
+// sumSampledShortfall returns what the active calls have lacked so far, which a later excess of the fleet makes up.
+func sumSampledShortfall(state *fleet.State) (wattSeconds int64) {
+	if !state.CreditsUnobservedCallsFirst() {
+		return 0 // A correction would also go to the calls that lack nothing.
+	}
+	for _, call := range state.Calls.ListActive() {
+		wattSeconds += call.GetSampledShortfall()
+	}
+	return wattSeconds
 }
 
 // recordGap notes the time for which the first sample, at now, stands.
@@ -121,7 +146,8 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 	if len(m.inherited.Registers) > 0 {
 		m.inheritedExcess = m.measureInheritedExcess(view)
 	}
-	excess += m.inheritedExcess + m.outage.estimateEnergy(view.leader.returnedParts)
+	excess = m.imports.subtractRefuted(excess+m.inheritedExcess) + m.outage.estimateEnergy(view.leader.returnedParts)
+	m.imports.limitOpen(m.unconfirmedCharge, view.Now)
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
 	// What a trade delivers after a loss makes up for none of it.
 	m.tradeLoss = min(m.tradeLoss+max(-excess-m.maxRefuted, 0), float64(m.samples.Surplus))
@@ -130,17 +156,28 @@ func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSe
 	m.ignoredImport = max(min(m.ignoredImport, -sampleError), -sampleError-m.served, 0)
 	correction := sampleError + m.ignoredImport - m.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
-	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() {
+	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() &&
+		!endsCatchUp(view.State.Calls.ListActive(), correction) {
 		return 0
 	}
 	m.corrected += correction
 	return int64(correction)
 }
 
+// endsCatchUp reports whether calls catch up for at most correction watt-seconds.
+func endsCatchUp(calls fleet.CallLog, correction float64) bool {
+	var diverted units.WattHours
+	for _, call := range calls {
+		diverted += call.Diverted
+	}
+	return diverted > 0 && correction >= float64(diverted)*time.Hour.Seconds()
+}
+
 // readRegisters returns the fleet's energy. A site without a usable register is counted at its statement.
 func (m *callMeters) readRegisters(view *View) (total float64) {
 	m.sites = append(m.sites, make([]siteEnergy, len(view.Records)-len(m.sites))...)
 	var assumedCharge float64
+	m.unconfirmedCharge = 0
 	for index := range units.SiteIndex(len(m.sites)) {
 		site, record := &m.sites[index], &view.Records[index]
 		// A dismissal ends a statement only from its own time on, which the record lacks.
@@ -173,7 +210,7 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 		if !record.IsReachable(view.Now) {
 			assumedCharge += site.assumedCharge
 		}
-		total += site.energy
+		total, m.unconfirmedCharge = total+site.energy, m.unconfirmedCharge+site.assumedCharge
 	}
 	m.readAt, m.doubt.assumedCharge = view.Now, units.WattHours(assumedCharge/time.Hour.Seconds())
 	return total

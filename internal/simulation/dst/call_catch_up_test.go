@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -25,7 +24,7 @@ func runWhileCharging(t *testing.T, script func(*deliveryRun)) {
 
 // Two silent sites charge, and the call lacks that energy. One returns, and the other is frozen, so the fleet then
 // gives the call several times as much. A second call causes a checkpoint in between.
-func TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint(t *testing.T) {
+func TestNewLeaderEndsACatchUpForALackBeforeItsCheckpoint(t *testing.T) {
 	const calledPower = 401 * units.Kilowatt
 	var power units.Watts
 	runWhileCharging(t, func(r *deliveryRun) {
@@ -44,32 +43,42 @@ func TestKnownIssueCallCatchesUpForALackBeforeItsCheckpoint(t *testing.T) {
 		r.runFor(10 * time.Second)
 		power = r.meterFor(10 * time.Second).Over(10 * time.Second)
 	})
-	expectedfailure.Run(t, "power after the excess", func(t require.TestingT) {
-		require.InEpsilon(t, float64(calledPower), float64(power), 0.01, "power after the excess")
-	})
+	require.InEpsilon(t, float64(calledPower), float64(power), 0.01, "power after the excess")
 }
 
 // Two silent sites charge, so the fleet imports at the start of a call. When they return, the samples still show that
 // import for about a second, and the registers refute it. Only the part above 0 W has reached the call.
-func TestKnownIssueCallGetsNoCreditForARefutedImport(t *testing.T) {
-	call := &fleet.CallRequest{Power: 400 * units.Kilowatt, Duration: time.Minute}
-	var dischargeSum units.Watts
-	runWhileCharging(t, func(r *deliveryRun) {
-		r.affected = r.sites[:2]
-		r.cutAffectedSites(6*time.Second, 6*time.Second)
-		r.runFor(3 * time.Second)
-		r.submitChange(fleet.Change{PlaceCall: call})
-		for range (call.Duration + 10*time.Second) / trackingInterval {
-			var power units.Watts
-			for _, h := range r.sites {
-				power += h.battery.ComputeState().Power
+func TestCallGetsNoCreditForARefutedImport(t *testing.T) {
+	for name, test := range map[string]struct {
+		power         units.Watts
+		cutDuration   time.Duration
+		hasSecondCall bool
+	}{
+		"short cut":   {400 * units.Kilowatt, 6 * time.Second, false},
+		"long cut":    {100 * units.Kilowatt, 17 * time.Second, false},
+		"second call": {100 * units.Kilowatt, 17 * time.Second, true},
+	} {
+		call := &fleet.CallRequest{Power: test.power, Duration: time.Minute}
+		var dischargeSum units.Watts
+		runWhileCharging(t, func(r *deliveryRun) {
+			r.affected = r.sites[:2]
+			r.cutAffectedSites(test.cutDuration, test.cutDuration)
+			r.runFor(3 * time.Second)
+			r.submitChange(fleet.Change{PlaceCall: call})
+			for step := range (call.Duration + 10*time.Second) / trackingInterval {
+				if test.hasSecondCall && step*trackingInterval == 2*time.Second {
+					r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 100, Duration: 50 * time.Second}})
+				}
+				var power units.Watts
+				for _, h := range r.sites {
+					power += h.battery.ComputeState().Power
+				}
+				dischargeSum += max(power, 0)
+				r.runFor(trackingInterval)
 			}
-			dischargeSum += max(power, 0)
-			r.runFor(trackingInterval)
-		}
-	})
-	delivered := dischargeSum.For(trackingInterval)
-	expectedfailure.Run(t, "energy of the call", func(t require.TestingT) {
-		require.GreaterOrEqual(t, delivered, call.Power.For(call.Duration), "energy of the call")
-	})
+		})
+		delivered, called := dischargeSum.For(trackingInterval), call.Power.For(call.Duration)
+		require.GreaterOrEqual(t, delivered, called, "energy of the call, %s", name)
+		require.Less(t, delivered, called*105/100, "energy of the call, %s", name)
+	}
 }
