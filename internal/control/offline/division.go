@@ -140,11 +140,28 @@ type Coverage struct{ Due, Covered units.WattHours }
 
 // ComputeCoverage follows the last AddSite, and precedes FinishSurvey.
 func (d *Division) ComputeCoverage() Coverage {
+	coverage, omittedWh := d.computeSlotCoverage(), 0.0
+	for index := range d.profile.OmittedSlots {
+		slot := &d.profile.OmittedSlots[index]
+		for scope, end := d.listDueScopes(slot); scope < end; scope++ {
+			omittedWh += math.Abs(d.computeDueWh(slot, scope))
+		}
+	}
+	coverage.Due += units.WattHours(math.Round(omittedWh))
+	return coverage
+}
+
+func (d *Division) computeDueWh(slot *Slot, scope int) float64 {
+	return float64(d.getDuePower(slot, scope)) * (d.getDueEnd(slot) - slot.Start).Hours()
+}
+
+// computeSlotCoverage is ComputeCoverage without Profile.OmittedSlots.
+func (d *Division) computeSlotCoverage() Coverage {
 	var dueWh, coveredWh float64
 	for index := range d.profile.Slots {
 		slot := &d.profile.Slots[index]
 		for scope, end := d.listDueScopes(slot); scope < end; scope++ {
-			due := float64(d.getDuePower(slot, scope)) * (d.getDueEnd(slot) - slot.Start).Hours()
+			due := d.computeDueWh(slot, scope)
 			delivered := d.scopes[scope].slots[index].deliveredWh * math.Copysign(1, due)
 			dueWh, coveredWh = dueWh+math.Abs(due), coveredWh+min(max(delivered, 0), math.Abs(due))
 		}
@@ -172,7 +189,7 @@ func (d *Division) HasExcess() bool {
 // FinishSurvey takes the energy that only the active standby calls may spend. It reports whether sites hold parts that
 // they cannot deliver.
 func (d *Division) FinishSurvey(reservedForCalls units.WattHours) (hasUndeliverableParts bool) {
-	hasUndeliverableParts = d.undeliverableWh > maxUndeliverableFraction*float64(d.ComputeCoverage().Due)
+	hasUndeliverableParts = d.undeliverableWh > maxUndeliverableFraction*float64(d.computeSlotCoverage().Due)
 	if reservedForCalls > 0 {
 		d.trimSales(d.freeWh - float64(reservedForCalls))
 	}

@@ -212,6 +212,18 @@ func TestProfileHoldsOnlyUndisplacedTradesWithinTheirOwnDurations(t *testing.T) 
 	require.Zero(t, newProfile(live, newSale(0, 61*time.Minute, 2*time.Hour, 10)))
 }
 
+func TestCoverageIncludesTheIntervalsThatNoTimetableHolds(t *testing.T) {
+	var claims []position.Claim
+	for index := range time.Duration(240) { // The offline duration covers half of them.
+		power := (120 + 240*units.Watts(index%2)) * units.Kilowatt
+		claims = append(claims, newSale(0, index*30*time.Second, (index+1)*30*time.Second, power))
+	}
+	profile, sites := newProfile(claims...), []Site{newSite(0, units.MegawattHour)}
+	divideFully(t, profile, sites, 0)
+	expected := Coverage{Due: 240 * units.KilowattHour, Covered: 2 * lease.MaxOfflineChangeCount * units.KilowattHour}
+	require.Equal(t, expected, surveySites(profile, sites).ComputeCoverage())
+}
+
 func TestProfileOfShortIntervalsFitsATimetable(t *testing.T) {
 	var claims []position.Claim
 	for index := range time.Duration(100) {

@@ -36,6 +36,8 @@ type Slot struct {
 type Profile struct {
 	// Slots ascend without gaps. There are none if no offline trade is near.
 	Slots []Slot
+	// OmittedSlots follow them, and exceed the changes that a timetable can hold.
+	OmittedSlots []Slot
 	// Groups holds the ascending groups that have a zone. No such trade lies inside one of another group or a region.
 	Groups []int
 	// Duration is the longest offline duration of the trades in Slots.
@@ -91,7 +93,9 @@ func NewProfile(claims position.Position) (profile Profile) {
 		profile.appendSlot(slot)
 	}
 	// The end of the last slot is a change too.
-	profile.Slots = profile.Slots[:min(len(profile.Slots), lease.MaxOfflineChangeCount)]
+	if count := lease.MaxOfflineChangeCount; len(profile.Slots) > count {
+		profile.Slots, profile.OmittedSlots = profile.Slots[:count], profile.Slots[count:]
+	}
 	for count := len(profile.Slots); count > 0 && profile.Slots[count-1].getBounds() == (lease.PowerRange{}); count-- {
 		profile.Slots = profile.Slots[:count-1]
 	}
