@@ -93,10 +93,13 @@ func (s *Server) saveAward(
 	change, err := s.submitChange(ctx, fleet.Change{Key: key, SetAward: request})
 	s.backend.ReadApplied(func(view *round.View) {
 		saved := view.State.Awards.Find(fleet.AwardID(change.AwardID))
-		if saved != nil && !isAmendment && len(saved.Intervals) > 0 &&
-			(saved.Intervals[0].Start-request.Intervals[0].Start).GetOffset() > maxSubmissionDelay {
+		if saved == nil || isAmendment || len(saved.Intervals) == 0 {
+			return
+		}
+		savedAt := min(saved.Intervals[0].Start, saved.SavedAt) // A repetition may follow an amendment.
+		if (savedAt - request.Intervals[0].Start).GetOffset() > maxSubmissionDelay {
 			change.Warnings = append(change.Warnings,
-				"the time before "+saved.Intervals[0].Start.FormatRFC3339()+" has passed, and is not held")
+				"the time before "+savedAt.FormatRFC3339()+" has passed, and is not held")
 		}
 	})
 	return change, err

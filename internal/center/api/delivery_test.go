@@ -103,6 +103,18 @@ func TestLowestPowerIgnoresDemandLimitsThatAnOrderOutranks(t *testing.T) {
 	require.EqualValues(t, -200_000, requireValue(f.operator.GetFleetStatus(t.Context()))(t).MinPower)
 }
 
+func TestWarningOfAPastIntervalStatesTheTimeOfTheSubmission(t *testing.T) {
+	f := startDeliveryFixture(t)
+	past, later := apitest.StartTime.Add(-2*time.Hour), apitest.StartTime.Add(4*time.Hour)
+	change := requireValue(f.operator.SubmitSchedule(t.Context(), client.ScheduleRequest{
+		Reference: "sale", Intervals: []client.ScheduleInterval{
+			{Start: past, End: past.Add(time.Hour), Power: 1000},
+			{Start: later, End: later.Add(time.Hour), Power: 1000},
+		},
+	}))(t)
+	require.Contains(t, fmt.Sprint(change.Warnings), "the time before "+apitest.StartTime.Format("2006-01-02T15:04"))
+}
+
 func TestScheduleThatHasBegunStatesTheRemainingEnergy(t *testing.T) {
 	const expected = "has passed and is left out; the rest has 0.010 MWh of discharge"
 	f := startDeliveryFixture(t)

@@ -68,7 +68,7 @@ func (s *Server) submitSchedule(
 	s.backend.ReadApplied(func(view *round.View) {
 		saved := view.State.Schedules.Find(fleet.ScheduleID(change.ScheduleID))
 		if err == nil && saved != nil && len(saved.Intervals) > 0 {
-			passed := describePassedTime(input.Body.Intervals, saved.Intervals[0].Start.Time())
+			passed := describePassedTime(input.Body.Intervals, min(saved.Intervals[0].Start, saved.SavedAt).Time())
 			change.Warnings = presenter.AppendText(change.Warnings, passed)
 		}
 	})
