@@ -153,6 +153,9 @@ func DescribeForecast(call *fleet.Call, forecast round.CallForecast) string {
 	} else if call.State == fleet.CallScheduled {
 		message += " at the fleet's present charge"
 	}
+	if forecast.HasStop {
+		message += "; a stop keeps batteries at rest"
+	}
 	if forecast.Obstacle != "" {
 		message += "; it can release no share, because " + forecast.Obstacle
 	}

@@ -31,3 +31,8 @@ func TestUncertainShortfallOfACallIsARange(t *testing.T) {
 	call, forecast := &fleet.Call{State: fleet.CallActive}, round.CallForecast{MaxShortfall: 2 * units.KilowattHour}
 	require.Contains(t, DescribeForecast(call, forecast), "will be 0.000 to 2.000 kWh short")
 }
+
+func TestShortfallOfACallNamesAStop(t *testing.T) {
+	forecast := round.CallForecast{MaxShortfall: units.KilowattHour, HasStop: true}
+	require.Contains(t, DescribeForecast(&fleet.Call{State: fleet.CallActive}, forecast), "a stop")
+}

@@ -159,6 +159,25 @@ func (v *View) getEnergyAboveSavedFloors(site units.SiteIndex) units.WattHours {
 	return max(v.State.GetDelivery(site).SubtractLoss(stored)-v.State.Sites[site].RatedPower.For(2*lease.Duration), 0)
 }
 
+// claimsChargeBy reports whether raise claims a part of its target at site by the time end.
+func (v *View) claimsChargeBy(raise *fleet.Raise, site units.SiteIndex, end fleet.UnixMilli) bool {
+	return v.getRaiseTarget(raise, site) >
+		fleet.ComputeRaiseSlack((raise.ReadyBy-end).GetOffset(), v.getMaxChargePower(site))
+}
+
+// hasRaiseBeside reports whether a temporary raise claims charge before one of calls ends.
+func (v *View) hasRaiseBeside(calls fleet.CallLog) bool {
+	var end fleet.UnixMilli
+	for index := range calls {
+		end = max(end, calls[index].End)
+	}
+	return slices.ContainsFunc(v.State.Raises.Open, func(raise fleet.Raise) bool {
+		return slices.ContainsFunc(raise.Sites, func(site units.SiteIndex) bool {
+			return int(site) < len(v.Records) && v.claimsChargeBy(&raise, site, end)
+		})
+	})
+}
+
 // ListOutrankedCalls returns the active calls whose released energy lies under the floors that result raises (D1).
 func (v *View) ListOutrankedCalls(result *fleet.Result) (ids []fleet.CallID) {
 	state, raise := v.State, v.State.Raises.Find(result.Raise)
@@ -173,8 +192,7 @@ func (v *View) ListOutrankedCalls(result *fleet.Result) (ids []fleet.CallID) {
 			if state.Sites[site].ShareBeforeCalls == 0 || state.Ledger.Rows[site].Deferral.IsActive {
 				return false
 			}
-			return raise == nil || v.getRaiseTarget(raise, site) >
-				fleet.ComputeRaiseSlack((raise.ReadyBy-call.End).GetOffset(), v.getMaxChargePower(site))
+			return raise == nil || v.claimsChargeBy(raise, site, call.End)
 		}
 		if slices.ContainsFunc(sites, takesRelease) {
 			ids = append(ids, call.ID)

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -92,4 +93,22 @@ func TestBriefOutageIsUncertainIfItsSampleLacksPower(t *testing.T) {
 	require.Positive(t, forecast.MaxShortfall)
 	require.Zero(t, forecast.Shortfall, "least shortfall")
 	require.InDelta(t, power.For(outage).KWh(), forecast.Uncertainty.KWh(), power.For(2*time.Second).KWh())
+}
+
+func TestForecastOfAStoppedCallBlamesNoLaterRaise(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	readyBy := m.getTimeAfter(40 * time.Hour)
+	m.submitChange(fleet.Change{StartRaise: &fleet.RaiseRequest{
+		Reserve: fleet.Amount{Energy: 200 * units.KilowattHour}, ReadyBy: readyBy, Until: readyBy.Add(time.Hour),
+	}})
+	id := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: 2 * time.Minute}).ID
+	m.runFor(6 * time.Second)
+	m.submitChange(newStop(scopetree.Scope{}, "fire"))
+	for range 30 {
+		m.runFor(time.Second)
+		require.False(t, m.GetView(m.getTime()).ForecastCalls()[id].IncludesRaises, "IncludesRaises")
+	}
+	forecast := m.GetView(m.getTime()).ForecastCalls()[id]
+	require.Positive(t, forecast.Shortfall)
+	require.True(t, forecast.HasStop, "HasStop")
 }
