@@ -149,6 +149,9 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 		refusal.RefusedSites, refusal.Fit = refusedSites, convertScheduleFit(result.Refusal.Fit)
 		return client.Change{}, refusal
 	}
+	if result.IsOutdated {
+		progress, warnings = round.ProgressSuperseded, append(warnings, outdatedValueWarning)
+	}
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
 		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites,

@@ -39,6 +39,20 @@ func TestRepeatedSignalValueIsIdentifiedWithoutItsSequence(t *testing.T) {
 	assertRefused(t, client.CodeConflict, err)
 }
 
+func TestValueOfARestartedSequenceIsAnsweredAsSuperseded(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	sendValue := func(sequence uint64) client.Change {
+		value := client.SignalValue{Power: 600, Source: "regulator", Sequence: sequence}
+		return requireValue(operator.SendSignal(t.Context(), value))(t)
+	}
+	require.Equal(t, client.StateSaved, sendValue(5000).State)
+	restarted := sendValue(1)
+	require.Equal(t, client.StateSuperseded, restarted.State)
+	require.Len(t, restarted.Warnings, 1)
+	require.Contains(t, restarted.Warnings[0], "needs a new source")
+}
+
 func TestFingerprintEntersTheLogFromVersion4(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	for _, version := range []fleet.ClusterVersion{3, 4} {

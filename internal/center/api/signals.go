@@ -13,6 +13,9 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
+const outdatedValueWarning = "the value is not applied, because its source sent a higher sequence within the last " +
+	"minute; a sender that restarts its numbers needs a new source"
+
 func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.SignalValue]) (client.Change, error) {
 	body := input.Body
 	err := s.checkSoldEnergyOption(body.TakesSoldEnergy)
@@ -34,7 +37,7 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
 		TakesSoldEnergy: body.TakesSoldEnergy, Award: body.Award,
 	}})
-	if err == nil && !body.TakesSoldEnergy && body.Award == "" {
+	if err == nil && change.State != client.StateSuperseded && !body.TakesSoldEnergy && body.Award == "" {
 		change.Warnings = presenter.AppendText(change.Warnings, s.describeCurtailment(ctx, body.Region, body.Power))
 	}
 	return change, err

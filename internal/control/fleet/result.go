@@ -107,6 +107,8 @@ type Result struct {
 	Writes []Write
 	// Interruption is the order that, when the change was saved, was due to cut the placed order short.
 	Interruption Interruption
+	// IsOutdated marks a signal's value that was ignored for its sequence. It needs State.ReportsOutdatedValues.
+	IsOutdated bool `json:",omitempty"`
 }
 
 // countItems returns the size of the result's lists.

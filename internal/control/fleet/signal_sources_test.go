@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
@@ -23,14 +21,13 @@ func TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7(t *testing.T) {
 	require.EqualValues(t, 3, signal.Power, "the power after the restart")
 }
 
-func TestKnownIssueValueOfARestartedSequenceIsAppliedOrRefused(t *testing.T) {
-	s := tradingState{NewState(), t}
-	s.ClusterVersion = SupportedVersion
-	s.applyChange(1, newSignalChange("first", 1, "primary", 5000))
-	result := s.applyChange(40, newSignalChange("second", 2, "primary", 1))
-	expectedfailure.Run(t, "power after an accepted value", func(t require.TestingT) {
-		if result.Refusal == nil {
-			require.EqualValues(t, 2, s.Signals[0].Power, "power after an accepted value")
-		}
-	})
+func TestResultOfAnOutdatedValueSaysSoFromVersion7(t *testing.T) {
+	for version, isReported := range map[ClusterVersion]bool{6: false, 7: true} {
+		s := tradingState{NewState(), t}
+		s.ClusterVersion = version
+		require.False(t, s.applyChange(1, newSignalChange("first", 1, "primary", 5000)).IsOutdated)
+		result := s.applyChange(40, newSignalChange("second", 2, "primary", 1))
+		require.EqualValues(t, 1, s.Signals[0].Power, "power at version %d", version)
+		require.Equal(t, isReported, result.IsOutdated, "IsOutdated at version %d", version)
+	}
 }

@@ -67,6 +67,9 @@ const (
 // ExpiresSignalSequences reports whether the present source of a signal may restart its sequence after maxValueDelay.
 func (s *State) ExpiresSignalSequences() bool { return s.hasVersion7() }
 
+// ReportsOutdatedValues reports whether the result of a value that is ignored for its sequence says so.
+func (s *State) ReportsOutdatedValues() bool { return s.hasVersion7() }
+
 // isOutdated reports whether the source of value has sent a newer one.
 func (s *Signal) isOutdated(value *SignalValue, now UnixMilli, expiresSequences bool) bool {
 	if value.Source == s.Source {
@@ -147,8 +150,11 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		t.Signals = append(t.Signals, Signal{Scope: scope, AwardID: awardID, IsExpired: true})
 	}
 	signal := &t.Signals[index]
-	if signal.isOutdated(value, now, t.ExpiresSignalSequences()) ||
-		change.Key == signal.Key && (change.Actor == signal.Actor || !t.SavesResultActors()) {
+	if change.Key == signal.Key && (change.Actor == signal.Actor || !t.SavesResultActors()) {
+		return
+	}
+	if signal.isOutdated(value, now, t.ExpiresSignalSequences()) {
+		result.IsOutdated = t.ReportsOutdatedValues()
 		return
 	}
 	if signal.IsExpired || signal.Actor != change.Actor {

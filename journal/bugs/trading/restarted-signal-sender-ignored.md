@@ -6,4 +6,5 @@
 - **Fix:** From cluster version 7 it expires after the same minute.
 - **Test:** `TestSourceMayRestartItsSequenceAfterAMinuteFromVersion7`.
 - **Cost:** None. A sender that restarts its numbers sooner is still ignored for the rest of that minute, because its
-  values equal delayed ones. They are still answered `saved` (`TestKnownIssueValueOfARestartedSequenceIsAppliedOrRefused`).
+  values equal delayed ones. They are answered `superseded`, with the cause (`TestValueOfARestartedSequenceIsAnsweredAsSuperseded`).
+  A refusal would fail programs that send values concurrently, and an order with a lower sequence is superseded too.
