@@ -143,7 +143,11 @@ func (c *Command) SumRegionPower() units.Watts {
 func (t *transaction) updateCallCheckpoint() {
 	switch checkpoint, calls := &t.CallCheckpoint, t.Calls.GetActiveSet(); {
 	case calls.Count > 0 && len(t.command.CallRegisters) > 0:
-		*checkpoint = CallCheckpoint{Calls: calls, Registers: t.command.CallRegisters, OpenImport: t.command.CallOpenImport}
+		*checkpoint = CallCheckpoint{
+			Calls:      calls,
+			Registers:  t.command.CallRegisters,
+			OpenImport: t.command.CallOpenImport,
+		}
 	case calls.Count == 0 || calls != checkpoint.Calls:
 		*checkpoint = CallCheckpoint{}
 	case len(t.command.RegionPower) > 0:

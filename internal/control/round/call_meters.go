@@ -83,8 +83,15 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			command.RegionPower, command.GroupPower = nil, nil
 		case meters.calls != calls:
 			*meters = callMeters{
-				calls: calls, startedAt: view.Now, sampledAt: view.Now, readAt: view.Now,
-				imports: callImport{open: meters.imports.open, openShortfall: meters.imports.openShortfall, seenAt: view.Now},
+				calls:     calls,
+				startedAt: view.Now,
+				sampledAt: view.Now,
+				readAt:    view.Now,
+				imports: callImport{
+					open:          meters.imports.open,
+					openShortfall: meters.imports.openShortfall,
+					seenAt:        view.Now,
+				},
 			}
 			meters.samples.Shortfall = sumSampledShortfall(l.State)
 			meters.readRegisters(view)
