@@ -75,6 +75,10 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	}
 	var body requestBody
 	defer body.releaseMemory()
+	if failure := s.largeAttempts.waitForEarlierAttempt(request, actor); failure != nil {
+		writeError(writer, failure)
+		return
+	}
 	failure = s.bodies.readBody(request, getBodyLimit(actor), &body)
 	if failure != nil {
 		s.discardBody(writer, request)
@@ -109,6 +113,8 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	case exportPath:
 		route = s.routeExport
 	}
+	finishAttempt := s.largeAttempts.startAttempt(request, actor)
+	defer func() { finishAttempt(failure) }()
 	response, failure := route(request, actor, body.Bytes())
 	body.isRefused = failure != nil && failure.Final
 	s.setLeaderHeader(writer)

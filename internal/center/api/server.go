@@ -101,6 +101,7 @@ type Server struct {
 	operations     *http.ServeMux
 	server         *http.Server
 	bodies         bodyAdmission
+	largeAttempts  largeAttempts
 	discardLimiter *rate.Limiter
 	// bulkTransport forwards all but small bodies, so that they share no connection with orders.
 	transport, bulkTransport *http.Transport

@@ -30,6 +30,10 @@ func (n *Node) HasCalendarTime() bool {
 // Call it at least every contact.FlushInterval.
 func (n *Node) FlushRecords() {
 	probeToken := n.probeToken.Swap(0)
+	var siteProbes contact.SiteProbes
+	if pending := n.siteProbes.Swap(nil); pending != nil && probeToken == 0 {
+		siteProbes = *pending
+	}
 	var watermark units.Instant
 	if !n.Contacts.IsGateway() {
 		n.outboxMutex.Lock()
@@ -46,6 +50,7 @@ func (n *Node) FlushRecords() {
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 		outgoing[index].Batch.IsOverloaded = int64(at.Now) < n.overloadedUntil.Load()
+		outgoing[index].Batch.SiteProbe = siteProbes[outgoing[index].To]
 	}
 	n.timeConverter.Store(n.Contacts.GetTimeConverter(at))
 	hasJustLostMajority, isMajorityStopped := n.Contacts.HasJustLostMajority(at.Now), n.Contacts.IsMajorityStopped()
@@ -57,6 +62,8 @@ func (n *Node) FlushRecords() {
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}
+	own := siteProbes[n.Contacts.GetNodeID()]
+	n.Sessions.ProbeSites(own.Token, own.Sites)
 }
 
 func (n *Node) fillBatches(heartbeats []contact.Outgoing) []contact.Outgoing {
@@ -99,6 +106,7 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	var orphans []contact.StatusRecord
 	var divergences []contact.Divergence
 	var probeToken uint64
+	var siteProbe contact.SiteProbe
 	n.lockAfterEntries()
 	n.recordsMutex.Lock()
 	lockedAt, now := tracing.ReadTime(), n.host.ReadClocks().Now
@@ -119,6 +127,9 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 		orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)
 		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
 		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
+		if incoming.Batch.SiteProbe.Token != 0 {
+			siteProbe = incoming.Batch.SiteProbe
+		}
 	}
 	n.recordsMutex.Unlock()
 	n.Unlock()
@@ -130,6 +141,8 @@ func (n *Node) storeBatches(batches []Incoming) (remaining []Incoming) {
 	n.host.RequestPlan()
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
+	} else {
+		n.Sessions.ProbeSites(siteProbe.Token, siteProbe.Sites)
 	}
 	return batches
 }

@@ -81,6 +81,8 @@ type Node struct {
 	outboxCursor uint64
 	// probeToken is that of a probe for the next FlushRecords, or 0.
 	probeToken atomic.Uint64
+	// siteProbes holds those for the next FlushRecords, or nil.
+	siteProbes atomic.Pointer[contact.SiteProbes]
 	// overloadedUntil and leaderOverloadedUntil are the units.Instant at which an overload of this node, and one that the
 	// leader has reported, ends.
 	overloadedUntil, leaderOverloadedUntil atomic.Int64
@@ -177,6 +179,10 @@ func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
 	}
 	if plan.ProbeToken != 0 {
 		n.probeToken.Store(plan.ProbeToken)
+		n.host.RequestFlush()
+	}
+	if probes := plan.SiteProbes; len(probes) > 0 {
+		n.siteProbes.Store(&probes)
 		n.host.RequestFlush()
 	}
 	return plan.WakeAt, nil

@@ -21,5 +21,6 @@ func (f heartbeatFilter) admitBatch(outgoing *contact.Outgoing) bool {
 	previous, exists := f[outgoing.To]
 	summary := batchSummary{batch.EchoIncarnation, batch.AppliedIndex, batch.Request.ID, batch.Part.ID, batch.IsLeading}
 	f[outgoing.To] = summary
-	return !exists || summary != previous || len(batch.Part.Chunk) > 0 || batch.ProbeToken != 0
+	return !exists || summary != previous || len(batch.Part.Chunk) > 0 || batch.ProbeToken != 0 ||
+		batch.SiteProbe.Token != 0
 }

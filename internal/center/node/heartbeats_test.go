@@ -14,6 +14,7 @@ func TestOnlyBatchesWithNewsPassBetweenHeartbeats(t *testing.T) {
 		"start of a stream":   {Part: contact.StreamPart{ID: 1}},
 		"request":             {Request: contact.StreamRequest{ID: 1}},
 		"probe":               {ProbeToken: 1},
+		"site probe":          {SiteProbe: contact.SiteProbe{Token: 1}},
 		"applied entry":       {AppliedIndex: 1},
 		"leadership":          {IsLeading: true},
 		"restart of the peer": {EchoIncarnation: 1},

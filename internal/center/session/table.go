@@ -241,9 +241,28 @@ func (t *Table) SendProbe(token uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for session := range t.primaries.iterateSessions {
-		session.updateOutbox(func(o *outbox) { o.probe.Token, o.maxProbeToken = token, max(o.maxProbeToken, token) })
+		session.queueProbe(token)
 	}
 	t.config.FlushOutput()
+}
+
+// ProbeSites is SendProbe for those of sites that are connected.
+func (t *Table) ProbeSites(token uint64, sites []units.SiteIndex) {
+	if len(sites) == 0 {
+		return
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, site := range sites {
+		if session := t.primaries.getSession(site); session != nil {
+			session.queueProbe(token)
+		}
+	}
+	t.config.FlushOutput()
+}
+
+func (s *Session) queueProbe(token uint64) {
+	s.updateOutbox(func(o *outbox) { o.probe.Token, o.maxProbeToken = token, max(o.maxProbeToken, token) })
 }
 
 // registerSession makes added the site's session or, if primary is not zero, its spare connection.

@@ -25,6 +25,8 @@ type Batch struct {
 	Echo            lease.Echo
 	// ProbeToken, if not zero, asks the receiver to probe its sites (E5).
 	ProbeToken uint64
+	// SiteProbe asks the receiver to probe only some sites. An earlier release ignores it.
+	SiteProbe SiteProbe
 	// SupportedVersion is the highest cluster version that the sender can apply, and StateHash its newest hash (R4).
 	SupportedVersion uint32
 	StateHash        StateHash
@@ -42,7 +44,20 @@ type Batch struct {
 	isStreamCurrent bool
 }
 
-const batchFormatVersion = 3
+// SiteProbe is a probe for the listed sites of one node. It is empty if Token is zero.
+type SiteProbe struct {
+	Token uint64
+	Sites []units.SiteIndex
+}
+
+// SiteProbes holds the SiteProbe of each node that has one.
+type SiteProbes map[units.NodeID]SiteProbe
+
+const (
+	batchFormatVersion = 3
+	// maxProbedSiteCount is the size of the largest fleet.
+	maxProbedSiteCount = 1_000_000
+)
 
 // Code is the batch's wire layout. A decoded batch shares memory with its encoding.
 func (b *Batch) Code(c *codec.Codec) {
@@ -64,6 +79,14 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Struct(c, 15, &b.Part, codePart)
 	codec.Int(c, 16, &b.DeferredStep)
 	codec.Bool(c, 17, &b.IsOverloaded)
+	codec.Struct(c, 18, &b.SiteProbe, codeSiteProbe)
+}
+
+func codeSiteProbe(c *codec.Codec, probe *SiteProbe) {
+	codec.Uint(c, 1, &probe.Token)
+	codec.PackedList(c, 2, &probe.Sites, maxProbedSiteCount, func(c *codec.Codec, site *units.SiteIndex) {
+		codec.Uint(c, codec.Untagged, site)
+	})
 }
 
 func codeRequest(c *codec.Codec, request *StreamRequest) {

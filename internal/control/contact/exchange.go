@@ -126,6 +126,9 @@ func (e *Exchange) IsNodeAlive(node units.NodeID, now units.Instant) bool {
 	return node == e.self || link != nil && link.isAlive(now)
 }
 
+// GetNodeID returns that of this node.
+func (e *Exchange) GetNodeID() units.NodeID { return e.self }
+
 // HandleReset marks node as down until its next batch.
 func (e *Exchange) HandleReset(node units.NodeID) {
 	link := e.getLink(node)

@@ -122,7 +122,7 @@ func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
 		}
 		for _, batch.Part = range peer.sender.encodeChanges(s.outbox, batch.Stamp) {
 			outgoing = append(outgoing, next)
-			batch.ProbeToken = 0
+			batch.ProbeToken, batch.SiteProbe = 0, SiteProbe{}
 		}
 	}
 	return outgoing

@@ -35,6 +35,9 @@ const (
 	reportTimeout = reportCycle + 1500*time.Millisecond
 	// After staleEvidenceTimeout, a site also fails a check if its contact is too old to be evidence.
 	staleEvidenceTimeout = 2 * reportCycle
+	// After partialTimeout, a change of reserves that shows no split is decided for the sites that have answered, if
+	// there are any. Among thousands of sites, there is always one whose silence is too short to fail the check.
+	partialTimeout = 5 * time.Second
 	// abandonTimeout ends a check that the center's own delay keeps undecided, before the API's timeout does.
 	abandonTimeout = staleEvidenceTimeout + 1500*time.Millisecond
 )
@@ -49,6 +52,8 @@ type contactChecks struct {
 	token            uint64
 	probedAt         units.Instant
 	isProbeRequested bool
+	// sitesProbedAt is the time of the newest pass of planSiteProbes.
+	sitesProbedAt units.Instant
 	// minConfirmed is the Ledger.Confirmed below which a check that passed in a ReserveTask must be repeated.
 	minConfirmed units.WattHours
 	// lowerings are ordered by the start of their checks.
@@ -268,6 +273,22 @@ func (l *leader) startRaiseEndChecks(now units.Instant) {
 	})
 }
 
+// listContactedSites returns the sites of lowering that have answered, and whether it waits for no other.
+func (c *contactChecks) listContactedSites(
+	lowering *pendingLowering, view *View,
+) (contacted []units.SiteIndex, isComplete bool) {
+	isComplete = true
+	for _, site := range lowering.Sites {
+		if record := &view.Records[site]; c.hasAnswered(lowering.check, record, view.Now) {
+			contacted = append(contacted, site)
+		} else if !c.hasFailed(lowering.check, record, view) {
+			isComplete = false
+		}
+	}
+	canBePartial := len(lowering.Change.SetReserves) > 0 && len(contacted) > 0
+	return contacted, isComplete || canBePartial && view.Now.Sub(lowering.check.startedAt) >= partialTimeout
+}
+
 // decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
 func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 	checks := &l.checks
@@ -278,13 +299,9 @@ func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 		if !hasPassed && isDue {
 			evidence.Split = cmp.Or(evidence.Split, verdict.split)
 		}
-		isComplete := hasPassed
-		for _, site := range lowering.Sites {
-			if record := &view.Records[site]; checks.hasAnswered(lowering.check, record, view.Now) {
-				evidence.Contacted = append(evidence.Contacted, site)
-			} else if !checks.hasFailed(lowering.check, record, view) {
-				isComplete = false
-			}
+		isComplete := false
+		if hasPassed || evidence.Split != "" {
+			evidence.Contacted, isComplete = checks.listContactedSites(&lowering, view)
 		}
 		switch {
 		case evidence.Split != "" && lowering.Change.EndRaise != 0:

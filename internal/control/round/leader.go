@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -28,6 +29,8 @@ type Proposal struct {
 	Commands []*fleet.Command
 	// ProbeToken, if not zero, is sent to every site through every node (E5).
 	ProbeToken uint64
+	// SiteProbes are sent to single sites through their nodes.
+	SiteProbes contact.SiteProbes
 	// WakeAt, if not zero, is the latest time for the next Plan.
 	WakeAt units.Instant
 }
@@ -230,6 +233,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			propose(l.planLeases(view))
 		}
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
+		plan.SiteProbes = l.planSiteProbes(view)
 		for _, wakeAt := range []units.Instant{
 			l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge)), l.getOfflineWakeAt(), l.limits.wakeAt,
 		} {

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -27,6 +26,7 @@ type lossyFleet struct {
 	random *rand.Rand
 	// The first silentCount sites send nothing.
 	silentCount int
+	probeCount  int
 }
 
 func newLossyFleet(change fleet.Change, silentCount int) *lossyFleet {
@@ -55,17 +55,37 @@ func (f *lossyFleet) runUntilDecided() (elapsed time.Duration) {
 		for site := step % stepsPerReport; site < lossySiteCount; site += stepsPerReport {
 			f.receiveStatus(units.SiteIndex(site), f.view.Now.Add(-lease.ReportInterval))
 		}
+		for _, site := range f.planSiteProbes(f.view)[1].Sites {
+			f.probeCount++
+			f.receiveStatus(site, f.view.Now)
+		}
 		f.decideLowerings(f.view, f.findVerdict(f.view, 0))
 	}
 	return elapsed
 }
 
-func TestKnownIssueLargeLoweringIsSavedForAllSitesThatAnswer(t *testing.T) {
-	f := newLossyFleet(newReserveChange(10, "site"), 100)
-	elapsed := f.runUntilDecided()
-	require.Len(t, f.requests, 1)
-	expectedfailure.Run(t, "contacted sites", func(t require.TestingT) {
-		require.Equal(t, loweredSiteCount-100, len(f.requests[0].Evidence.Contacted), "contacted sites")
-		require.LessOrEqual(t, elapsed, 5*time.Second)
-	})
+func TestLargeLoweringIsSavedForAllSitesThatAnswer(t *testing.T) {
+	for _, silentCount := range []int{0, 100} {
+		f := newLossyFleet(newReserveChange(10, "site"), silentCount)
+		require.LessOrEqual(t, f.runUntilDecided(), partialTimeout)
+		require.Len(t, f.requests, 1)
+		contacted := f.requests[0].Evidence.Contacted
+		require.Equal(t, loweredSiteCount-silentCount, len(contacted), "contacted sites")
+		require.EqualValues(t, silentCount, contacted[0])
+		for _, site := range contacted {
+			require.Less(t, f.view.Now.Sub(f.view.Records[site].ContactAt), maxEvidenceAge)
+		}
+		require.Less(t, f.probeCount, 3*loweredSiteCount)
+	}
+}
+
+func TestLargeLoweringIsNotPartialInASplit(t *testing.T) {
+	f := newLossyFleet(newReserveChange(10, "site"), lossySiteCount/8)
+	f.runUntilDecided()
+	require.Contains(t, f.requests[0].Evidence.Split, "out of contact")
+}
+
+func TestLoweringThatNeedsAllItsSitesWaitsUntilTheSilentOnesFail(t *testing.T) {
+	f := newLossyFleet(fleet.Change{RetireSite: "site"}, 1)
+	require.Greater(t, f.runUntilDecided(), partialTimeout)
 }
