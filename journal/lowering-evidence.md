@@ -84,3 +84,18 @@ evidence now has its own age, at most 4.25 s, because a healthy site's contact i
 I first gave the allocator no probe at all. The surplus after a cut then stayed 4 s longer, and a test of that release failed, so
 the first check after a quiet time is probed. The gain is in large-fleet-datagrams.md. The cost is that frequent lowerings at 100,000
 sites wait for an order or for the reports, and that an operator's probes are 30 µs for each site apart, not 10 µs.
+
+## Lowering tens of thousands of reserves
+
+A verdict needed every lowered site either recent or failed. With 2% loss, a few percent of healthy sites are neither at any time, because one lost
+report makes their contact up to 6 s old. So no lowering of 40,000 reserves was ever decided.
+
+| Option | Result |
+| --- | --- |
+| Decide at a deadline from reports alone (reasoned) | It refuses those few percent, although they would answer. |
+| Probe the fleet (reasoned) | One probe is lost as often, and repetitions cost 250,000 statuses each. |
+| Save each site in its own entry (reasoned) | It changes what a result is. |
+| Probe only the lowered sites that lack recent evidence, each 500 ms, and decide after 5 s | Built. Its cost follows the request: under three probes for each site. |
+
+`benchmarks/synthetic-lowering-150000.yaml` (synthetic sites, 32 cores): before, both lowerings of 75,000 reserves ended as `unknown` (one run). After, all 150,000
+reserves were saved in each of three runs, after at most 5.3 s. The slowest order beside them took 355, 500 and 368 ms, and 629 ms before.
