@@ -60,11 +60,11 @@ func (a *largeAttempts) waitForEarlierAttempt(request *http.Request, actor strin
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	failure := newRefusal(client.CodeOverloaded,
-		"another attempt with idempotency key %q was in progress; repeat the request for its result", key.idempotencyKey)
+		"another attempt with key %q was in progress; repeat the request for its result", key.idempotencyKey)
 	select {
 	case <-earlier.done:
-		if earlier.failure != nil && earlier.failure.Status >= http.StatusInternalServerError && !earlier.failure.Final {
-			failure = new(*earlier.failure)
+		if first := earlier.failure; first != nil && first.Status >= http.StatusInternalServerError && !first.Final {
+			failure = new(*first)
 		}
 	case <-ctx.Done():
 	}
