@@ -19,6 +19,13 @@ func (n *Node) SetVoters(voters []units.NodeID, learners ...units.NodeID) {
 	n.Contacts.SetVoters(voters, learners...)
 }
 
+// SetCaughtUp is contact.Exchange.SetCaughtUp.
+func (n *Node) SetCaughtUp(isCaughtUp bool) {
+	n.Lock()
+	defer n.Unlock()
+	n.Contacts.SetCaughtUp(isCaughtUp)
+}
+
 // HasCalendarTime reports whether this node could plan as the leader (R6).
 func (n *Node) HasCalendarTime() bool {
 	n.RLock()

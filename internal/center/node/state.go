@@ -86,6 +86,7 @@ func (m *stateMachine) handleStatus(status consensus.Status) {
 	m.admission.setCaughtUp(status.CaughtUp)
 	m.plane.Publisher.SetStatus(status)
 	m.plane.SetLeadership(status.IsLeader, status.Term)
+	m.plane.SetCaughtUp(status.CaughtUp)
 }
 
 func logStatus(logger *slog.Logger, status consensus.Status) {

@@ -76,6 +76,7 @@ type Exchange struct {
 	expectsElection bool
 	suspectedLeader units.NodeID
 	suspectedAt     units.Instant
+	standby         standbyState
 	// ledAt is the time of the newest Publish as the leader, or 0.
 	ledAt units.Instant
 	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.

@@ -82,7 +82,7 @@ func (e *Exchange) IsAwaitingRecords(now units.Instant) bool {
 // needsRecords reports whether this node asks another for its records. The leader's own go to every voter, so that
 // no record is lost with one node.
 func (e *Exchange) needsRecords(link *link) bool {
-	return e.isLeading || !e.isGateway && (link.isLeading || e.expectsElection)
+	return e.isLeading || !e.isGateway && (link.isLeading || e.expectsElection || e.standby.isActive)
 }
 
 // advanceInputTime adds the time since the arrival of the previous batch, from any node, to the lag of every node.

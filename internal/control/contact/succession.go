@@ -32,6 +32,7 @@ func (e *Exchange) IsNodeRunning(node units.NodeID) bool {
 // records while the election runs. It uses input time, so a backlog of this node starts no transfer. Nor does a reset,
 // because the election then ends before a transfer could, and the loser's would only compete with the winner's.
 func (e *Exchange) updateSuccession(now units.Instant) {
+	e.updateStandby(now)
 	if e.isLeading {
 		e.ledAt = now
 	}
