@@ -15,6 +15,7 @@ func startLargeCluster(b *testing.B) *testCluster {
 	for index, gateway := range c.gateways {
 		gateway.connectSites(listSites(index, benchmarkGatewayCount, benchmarkSiteCount)...)
 	}
+	c.advanceTime(backupDelay)
 	return c
 }
 
@@ -26,7 +27,7 @@ func BenchmarkEntry(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			c := startLargeCluster(b)
-			voter := c.voters[0]
+			voter := c.gateways[0].getVoter()
 			var voterTime, gatewayTime time.Duration
 			var byteCount, siteCount int
 			for b.Loop() {
@@ -58,6 +59,7 @@ func BenchmarkChangeOfVoter(b *testing.B) {
 		for _, voter := range c.voters {
 			gateway.voters.markAvailable(voter.id, caughtUp, c.now)
 		}
+		gateway.HandleReset(gateway.backup.voter)
 		gateway.HandleReset(gateway.current.voter)
 		c.exchangeMessages()
 	}

@@ -160,7 +160,7 @@ func TestLaggingVoterCannotReadmitRevokedKey(t *testing.T) {
 	gateway.connectSites(0)
 	c.commitChange(fleet.Change{RevokeCertificate: formatSiteID(0)})
 	c.exchangeMessages()
-	first.isCut = true
+	first.isCut, gateway.getBackupVoter().isCut = true, true
 	c.advanceTime(2 * replica.QuorumTimeout)
 	_, lookup := gateway.Sites.FindAccess(formatSiteID(0))
 	require.Equal(t, LookupPending, lookup, "lookup at a lagging voter")
@@ -273,9 +273,10 @@ func TestGatewayLeavesSilentVoterAsSoonAsAnotherHasANewLeader(t *testing.T) {
 
 func TestGatewaysSpreadOverTheAvailableFollowers(t *testing.T) {
 	c := startCluster(t, 1, 12)
-	countGateways := func() (counts []int) {
-		for _, voter := range c.voters {
-			counts = append(counts, len(voter.streams))
+	countGateways := func() []int {
+		counts := make([]int, testVoterCount)
+		for _, gateway := range c.gateways {
+			counts[gateway.current.voter-1]++
 		}
 		return counts
 	}

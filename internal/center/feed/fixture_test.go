@@ -88,7 +88,7 @@ func startCluster(t testing.TB, siteCount, gatewayCount int) *testCluster {
 	}
 	c.commitChange(fleet.Change{AddSites: definitions})
 	c.commitCommand(createRenewals(siteCount, 1))
-	c.advanceTime(returnDelay + time.Second)
+	c.advanceTime(returnDelay + backupDelay + time.Second)
 	return c
 }
 
@@ -180,6 +180,8 @@ func (c *testCluster) countPendingBytes() (byteCount int) {
 }
 
 func (g *testGateway) getVoter() *testVoter { return g.cluster.voters[g.current.voter-1] }
+
+func (g *testGateway) getBackupVoter() *testVoter { return g.cluster.voters[g.backup.voter-1] }
 
 // connectSites opens sessions, and requires that their admission takes one round trip.
 func (g *testGateway) connectSites(sites ...units.SiteIndex) {

@@ -1,6 +1,6 @@
 // Package feed gives a gateway the committed state of its own sites. A Subscriber on the gateway names those sites to
-// one voter, whose Publisher sends their state and then each change. Messages may be lost or repeated: after a gap,
-// the Subscriber starts again at another voter. The package performs no I/O and reads no clock.
+// two voters, whose Publishers send their state and then each change. Messages may be lost or repeated: after a gap,
+// the Subscriber starts that subscription again. The package performs no I/O and reads no clock.
 package feed
 
 import (

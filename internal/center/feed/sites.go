@@ -20,21 +20,44 @@ const (
 	LookupNotRegistered
 )
 
+// slotCount is the number of subscriptions that can update a SiteTable. Each has a slot in [0, slotCount).
+const slotCount = 2
+
 // heldSite is a gateway's copy of one site.
 type heldSite struct {
 	siteID string
 	level  level
-	// lookup is LookupPending until the present subscription has answered: an older answer may lack a revocation.
-	lookup Lookup
+	// lookup is LookupPending until a present subscription has answered: an older answer may lack a revocation.
+	lookup     Lookup
+	isAnswered [slotCount]bool
 	// hasAccess is set while the site is in SiteTable.byIndex.
 	hasAccess bool
 	// isUsed is set by each use, and cleared by each sweep, so that no site is dropped during its admission.
-	isUsed   bool
-	access   credential.SiteAccess
-	envelope lease.Envelope
+	isUsed bool
+	// version is that of the update that has set access and newestSlot. Before one, it is the table's at the admission.
+	version    lease.Version
+	newestSlot int
+	access     credential.SiteAccess
+	// envelopes holds the last one of each subscription, to which its next change refers.
+	envelopes [slotCount]lease.Envelope
 }
 
-// SiteTable holds the sites of one gateway. It is safe for concurrent use, and never waits for a voter.
+func (s *heldSite) getEnvelope() *lease.Envelope { return &s.envelopes[s.newestSlot] }
+
+// interestQueue holds the changes of levels that have yet to be sent in one subscription.
+type interestQueue struct {
+	isSubscribed bool
+	interests    []interest
+}
+
+func (q *interestQueue) addSite(site *heldSite) {
+	if q.isSubscribed {
+		q.interests = append(q.interests, interest{siteID: site.siteID, level: site.level})
+	}
+}
+
+// SiteTable holds the sites of one gateway, each as of the newest update that any subscription has sent for it.
+// It is safe for concurrent use, and never waits for a voter.
 type SiteTable struct {
 	requestFlush func()
 
@@ -44,8 +67,9 @@ type SiteTable struct {
 	sites   []*heldSite
 	byID    map[string]*heldSite
 	byIndex map[units.SiteIndex]*heldSite
-	// interests holds the changes of levels that have yet to be sent.
-	interests []interest
+	queues  [slotCount]interestQueue
+	// version is the newest of any update.
+	version lease.Version
 }
 
 // FindAccess returns the access of the site with the given ID. After LookupPending, Gateway.RetryAdmissions follows.
@@ -54,7 +78,7 @@ func (t *SiteTable) FindAccess(siteID string) (credential.SiteAccess, Lookup) {
 	defer t.mutex.Unlock()
 	site := t.byID[siteID]
 	if site == nil {
-		site = &heldSite{siteID: siteID}
+		site = &heldSite{siteID: siteID, version: t.version}
 		t.sites, t.byID[siteID] = append(t.sites, site), site
 		t.setLevel(site, levelEnvelopes)
 	}
@@ -76,14 +100,17 @@ func (t *SiteTable) GetEnvelope(index units.SiteIndex) (lease.Envelope, bool) {
 	}
 	site.isUsed = true
 	t.setLevel(site, levelEnvelopes)
-	return site.envelope, site.lookup == LookupFound && hasEnvelope(&site.envelope)
+	return *site.getEnvelope(), site.lookup == LookupFound && hasEnvelope(site.getEnvelope())
 }
 
 func (t *SiteTable) setLevel(site *heldSite, level level) {
 	if site.level == level {
 		return
 	}
-	site.level, t.interests = level, append(t.interests, interest{siteID: site.siteID, level: level})
+	site.level = level
+	for slot := range t.queues {
+		t.queues[slot].addSite(site)
+	}
 	if level == levelNone {
 		delete(t.byID, site.siteID)
 		t.removeIndex(site)
@@ -101,29 +128,37 @@ func (t *SiteTable) removeIndex(site *heldSite) {
 	}
 }
 
-func (t *SiteTable) takeInterests() (interests []interest) {
+// takeInterests returns the oldest interests of slot, and at most maxCount.
+func (t *SiteTable) takeInterests(slot, maxCount int) []interest {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	interests, t.interests = t.interests, nil
+	queue := &t.queues[slot]
+	interests := queue.interests
+	if queue.interests = nil; len(interests) > maxCount {
+		interests, queue.interests = interests[:maxCount], interests[maxCount:]
+	}
 	return interests
 }
 
-// restartLookups distrusts every site, and queues all of them for the next subscription.
-func (t *SiteTable) restartLookups() {
+// restartLookups ends the subscription in slot. If isSubscribed, it queues all sites for a new one.
+func (t *SiteTable) restartLookups(slot int, isSubscribed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.markPending()
-	t.interests = nil
+	t.endLookups(slot)
+	t.queues[slot] = interestQueue{isSubscribed: isSubscribed}
 	for _, site := range t.sites {
 		if site.level != levelNone {
-			t.interests = append(t.interests, interest{siteID: site.siteID, level: site.level})
+			t.queues[slot].addSite(site)
 		}
 	}
 }
 
-func (t *SiteTable) markPending() {
+// endLookups distrusts the answers of the subscription in slot.
+func (t *SiteTable) endLookups(slot int) {
 	for _, site := range t.sites {
-		site.lookup = LookupPending
+		if site.isAnswered[slot] = false; !slices.Contains(site.isAnswered[:], true) {
+			site.lookup = LookupPending
+		}
 	}
 }
 
@@ -152,10 +187,15 @@ func (t *SiteTable) sweepSites(getConnections func(units.SiteIndex) (hasSession,
 	}
 }
 
-// applyUpdate returns the sites that have a new envelope, and those whose connections must close.
-func (t *SiteTable) applyUpdate(received *update) (updated, revoked []units.SiteIndex, err error) {
+// applyUpdate takes an update of the subscription in slot. It returns the sites that have a new envelope, and those
+// whose connections must close. After an error, some envelopes are partly decoded, and all subscriptions must end.
+func (t *SiteTable) applyUpdate(slot int, received *update) (updated, revoked []units.SiteIndex, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	version := received.header.Version
+	if t.version.Before(version) {
+		t.version = version
+	}
 	updated = make([]units.SiteIndex, 0, len(received.records)+min(max(received.changeCount, 0), maxChangeCount))
 	for index := range received.records {
 		record := &received.records[index]
@@ -163,13 +203,16 @@ func (t *SiteTable) applyUpdate(received *update) (updated, revoked []units.Site
 		if site == nil {
 			continue
 		}
-		if site.hasAccess && isRevocation(site.access, record) {
-			revoked = append(revoked, site.access.Index)
+		previousLookup, previousVersion := site.lookup, site.getEnvelope().Version
+		if version.Before(site.version) {
+			t.storeOutdatedRecord(site, slot, record)
+		} else {
+			if site.hasAccess && isRevocation(site.access, record) {
+				revoked = append(revoked, site.access.Index)
+			}
+			t.storeRecord(site, slot, record, version)
 		}
-		t.removeIndex(site)
-		site.lookup, site.access, site.envelope = LookupNotRegistered, record.access, record.envelope
-		if record.isRegistered {
-			site.lookup, site.hasAccess, t.byIndex[site.access.Index] = LookupFound, true, site
+		if site.lookup == LookupFound && (previousLookup != LookupFound || site.getEnvelope().Version != previousVersion) {
 			updated = append(updated, site.access.Index)
 		}
 	}
@@ -179,17 +222,44 @@ func (t *SiteTable) applyUpdate(received *update) (updated, revoked []units.Site
 		for range min(received.changeCount, maxChangeCount) {
 			index = codeSite(c, index, index)
 			envelope := &dropped
-			if site := t.byIndex[index]; site != nil && hasEnvelope(&site.envelope) {
-				envelope, updated = &site.envelope, append(updated, index)
+			if site := t.byIndex[index]; site != nil && hasEnvelope(&site.envelopes[slot]) {
+				envelope = &site.envelopes[slot]
+				if !version.Before(site.version) && site.getEnvelope().Version != version {
+					site.version, site.newestSlot, updated = version, slot, append(updated, index)
+				}
 			}
-			codeFields(c, 0, envelope, received.header.Version)
+			codeFields(c, 0, envelope, version)
 		}
 	})
 	if err != nil {
-		t.markPending() // Some envelopes are now partly decoded.
+		for slot := range slotCount {
+			t.endLookups(slot)
+		}
 		return nil, revoked, err
 	}
 	return updated, revoked, nil
+}
+
+func (t *SiteTable) storeRecord(site *heldSite, slot int, record *siteRecord, version lease.Version) {
+	t.removeIndex(site)
+	site.lookup, site.access, site.version, site.newestSlot = LookupNotRegistered, record.access, version, slot
+	site.envelopes[slot], site.isAnswered[slot] = record.envelope, true
+	if record.isRegistered {
+		site.lookup, site.hasAccess, t.byIndex[site.access.Index] = LookupFound, true, site
+	}
+}
+
+// storeOutdatedRecord keeps only the envelope, for the voter's next change. If the site has no newer state, the record
+// may lack a revocation that the gateway has seen, so the voter is asked again.
+func (t *SiteTable) storeOutdatedRecord(site *heldSite, slot int, record *siteRecord) {
+	site.isAnswered[slot] = site.hasAccess && record.isRegistered && record.access.Index == site.access.Index
+	if site.isAnswered[slot] {
+		site.lookup, site.envelopes[slot] = LookupFound, record.envelope
+		return
+	}
+	site.envelopes[slot] = lease.Envelope{}
+	t.queues[slot].addSite(site)
+	t.requestFlush()
 }
 
 // isRevocation reports whether record ends the connections that previous admitted.

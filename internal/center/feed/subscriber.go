@@ -2,19 +2,26 @@ package feed
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-// sweepInterval is the period at which a gateway drops the sites that have left it.
-const sweepInterval = time.Second
+const (
+	// sweepInterval is the period at which a gateway drops the sites that have left it.
+	sweepInterval = time.Second
+	// backupDelay is the time in which a new current subscription gets all sites. Until then the backup does not move.
+	backupDelay = 3 * time.Second
+)
 
-// View is the global state that a gateway knows. Status is that of its voter, except IsLeader.
+// View is the global state that a gateway knows. Status, except IsLeader, and Settings are those of its current voter.
+// The rest of Header is from the newest update of either voter.
 type View struct {
 	Header
 	Settings
@@ -43,30 +50,37 @@ type Gateway interface {
 	SetView(view View)
 }
 
-// subscription is a gateway's state of its stream from one voter. The zero value is none.
+// subscription is a gateway's state of its stream from one voter. voter is 0 if there is none.
 type subscription struct {
+	// slot is that of the subscription in the SiteTable.
+	slot                      int
 	voter                     units.NodeID
 	number, stream            uint64
 	requestCount, updateCount uint64
-	// isOpen is set once the voter has applied all that the gateway has seen. activeAt is the time of the newest
-	// update since then, or else that of the first request.
-	isOpen   bool
-	activeAt units.Instant
-	settings Settings
+	// isOpen is set once the voter has applied minVersion, which is all that the gateway had seen when it selected the
+	// voter. activeAt is the time of the newest update with that version or a later one, or else of the first request.
+	isOpen     bool
+	minVersion lease.Version
+	activeAt   units.Instant
+	settings   Settings
 }
 
 // Subscriber is a gateway's side of the feed. It is safe for concurrent use.
+//
+// It has a current subscription, and a backup at another voter. The first of them to send an envelope delivers it, so a
+// voter that stalls delays no order. See journal/second-feed.md.
 type Subscriber struct {
 	Sites   *SiteTable
 	gateway Gateway
 
 	// mutex protects the fields below, and orders the calls of gateway.
-	mutex                        sync.Mutex
-	view                         View
-	voters                       voterSelector
-	current                      subscription
-	lastSubscription             uint64
-	updatedAt, polledAt, sweptAt units.Instant
+	mutex            sync.Mutex
+	view             View
+	voters           voterSelector
+	current, backup  subscription
+	lastSubscription uint64
+	// updatedAt is the time of the newest update of current, and movedAt that of the newest change of its voter.
+	updatedAt, movedAt, polledAt, sweptAt units.Instant
 }
 
 // NewSubscriber returns the Subscriber of the gateway self. members serve until a voter has sent the membership.
@@ -75,7 +89,7 @@ func NewSubscriber(self units.NodeID, members []replica.Member, gateway Gateway)
 		Sites: &SiteTable{
 			requestFlush: gateway.RequestFlush, byID: map[string]*heldSite{}, byIndex: map[units.SiteIndex]*heldSite{},
 		},
-		gateway: gateway, voters: voterSelector{self: self},
+		gateway: gateway, voters: voterSelector{self: self}, backup: subscription{slot: 1},
 	}
 	s.view.Membership.Members = members
 	s.voters.setMembers(members)
@@ -86,41 +100,85 @@ func NewSubscriber(self units.NodeID, members []replica.Member, gateway Gateway)
 func (s *Subscriber) Flush(now units.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.current.voter != 0 && now.Sub(s.current.activeAt) > replica.LeaderTimeout {
-		s.abandonVoter(s.current.voter)
+	for _, sub := range []*subscription{&s.current, &s.backup} {
+		if sub.voter != 0 && now.Sub(sub.activeAt) > replica.LeaderTimeout {
+			s.abandonVoter(sub.voter)
+		}
 	}
 	if s.view.Status.CaughtUp && now.Sub(s.updatedAt) > replica.QuorumTimeout {
 		s.view.Status = replica.Status{Term: s.view.Status.Term} // The gateway hands its sites to other nodes (R3).
 		s.gateway.SetView(s.view)
 	}
-	if voter := s.voters.selectVoter(now, s.current.voter); voter != s.current.voter {
-		s.lastSubscription = getNextNumber(s.lastSubscription, now)
-		s.current = subscription{voter: voter, number: s.lastSubscription, activeAt: now}
-		s.Sites.restartLookups()
-		s.sendRequest(voter, nil)
-	}
+	s.selectVoters(now)
 	if now.Sub(s.sweptAt) >= sweepInterval {
 		s.sweptAt = now
 		s.Sites.sweepSites(s.gateway.GetConnections)
 	}
-	if s.current.isOpen {
-		for interests := range slices.Chunk(s.Sites.takeInterests(), maxInterestCount) {
-			s.sendRequest(s.current.voter, interests)
-		}
-	}
+	s.sendInterests(&s.current, math.MaxInt)
 	if now.Sub(s.polledAt) >= replica.HeartbeatInterval*3/4 { // The margin allows for an irregular caller.
 		s.polledAt = now
+		s.sendInterests(&s.backup, maxInterestCount) // No site waits for these, and they would delay the voter's entries.
 		for _, member := range s.view.Membership.Members {
 			s.sendRequest(member.ID, nil)
 		}
 	}
 }
 
+// selectVoters moves the subscriptions. The previous current one stays as the backup if there is no other, so that it
+// delivers envelopes until the new one has all sites.
+func (s *Subscriber) selectVoters(now units.Instant) {
+	if voter := s.voters.selectVoter(now, s.current.voter); voter != s.current.voter {
+		if s.backup.voter == voter || s.backup.voter == 0 {
+			s.current, s.backup = s.backup, s.current
+		}
+		if s.current.voter != voter {
+			s.subscribe(&s.current, voter, now)
+		}
+		s.current.minVersion, s.movedAt = s.view.Version, now
+	}
+	if s.current.voter == 0 || now.Sub(s.movedAt) < backupDelay {
+		return
+	}
+	if voter := s.voters.selectBackup(now, s.current.voter, s.backup.voter); voter != s.backup.voter {
+		s.subscribe(&s.backup, voter, now)
+	}
+}
+
+// subscribe replaces sub with a new subscription at voter.
+func (s *Subscriber) subscribe(sub *subscription, voter units.NodeID, now units.Instant) {
+	s.lastSubscription = getNextNumber(s.lastSubscription, now)
+	*sub = subscription{
+		slot: sub.slot, voter: voter, number: s.lastSubscription, minVersion: s.view.Version, activeAt: now,
+	}
+	s.Sites.restartLookups(sub.slot, true)
+	s.sendRequest(voter, nil)
+}
+
+// findSubscription returns nil if the gateway has none at voter.
+func (s *Subscriber) findSubscription(voter units.NodeID) *subscription {
+	switch voter {
+	case s.current.voter:
+		return &s.current
+	case s.backup.voter:
+		return &s.backup
+	default:
+		return nil
+	}
+}
+
+func (s *Subscriber) sendInterests(sub *subscription, maxCount int) {
+	if sub.isOpen {
+		for interests := range slices.Chunk(s.Sites.takeInterests(sub.slot, maxCount), maxInterestCount) {
+			s.sendRequest(sub.voter, interests)
+		}
+	}
+}
+
 func (s *Subscriber) sendRequest(voter units.NodeID, interests []interest) {
 	var sent request
-	if voter == s.current.voter {
-		s.current.requestCount++
-		sent = request{subscription: s.current.number, sequence: s.current.requestCount, interests: interests}
+	if sub := s.findSubscription(voter); sub != nil {
+		sub.requestCount++
+		sent = request{subscription: sub.number, sequence: sub.requestCount, interests: interests}
 	}
 	s.gateway.SendRequest(voter, codec.Append(nil, sent.code))
 }
@@ -144,9 +202,9 @@ func (s *Subscriber) HandleReset(voter units.NodeID) {
 // abandonVoter makes voter unavailable until its next answer, and ends the subscription there.
 func (s *Subscriber) abandonVoter(voter units.NodeID) {
 	s.voters.markUnavailable(voter)
-	if voter == s.current.voter {
-		s.current = subscription{}
-		s.Sites.restartLookups()
+	if sub := s.findSubscription(voter); sub != nil {
+		*sub = subscription{slot: sub.slot}
+		s.Sites.restartLookups(sub.slot, false)
 		s.gateway.RequestFlush()
 	}
 }
@@ -157,22 +215,23 @@ func (s *Subscriber) HandleUpdate(now units.Instant, from units.NodeID, payload 
 	err := codec.Decode(payload, received.code)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := &s.current
+	sub := s.findSubscription(from)
 	switch {
 	case err != nil || !received.header.Status.CaughtUp:
 		s.abandonVoter(from)
-	case from != current.voter || received.subscription != current.number:
+	case sub == nil || received.subscription != sub.number:
 		s.voters.markAvailable(from, received.header.Status, now)
-		if current.voter == 0 {
+		if s.current.voter == 0 {
 			s.gateway.RequestFlush()
 		}
-	case received.stream == current.stream && received.stream != 0 && received.sequence <= current.updateCount:
-	case !current.isContinuedBy(&received):
+	case received.stream == sub.stream && received.stream != 0 && received.sequence <= sub.updateCount:
+	case !sub.isContinuedBy(&received):
 		s.abandonVoter(from)
 	default:
-		err = s.applyUpdate(now, &received)
+		err = s.applyUpdate(now, sub, &received)
 		if err != nil {
-			s.abandonVoter(from)
+			s.abandonVoter(s.current.voter)
+			s.abandonVoter(s.backup.voter)
 		}
 	}
 	return err
@@ -184,32 +243,42 @@ func (s *subscription) isContinuedBy(received *update) bool {
 	return received.stream != 0 && isSameStream && received.sequence == s.updateCount+1
 }
 
-func (s *Subscriber) applyUpdate(now units.Instant, received *update) error {
-	current := &s.current
-	current.stream, current.updateCount = received.stream, received.sequence
+func (s *Subscriber) applyUpdate(now units.Instant, sub *subscription, received *update) error {
+	sub.stream, sub.updateCount = received.stream, received.sequence
 	if received.settings != "" {
-		current.settings = Settings{}
-		if err := json.Unmarshal([]byte(received.settings), &current.settings); err != nil {
+		sub.settings = Settings{}
+		if err := json.Unmarshal([]byte(received.settings), &sub.settings); err != nil {
 			return err
 		}
 	}
-	if received.header.Version.Before(s.view.Version) {
-		return nil // This voter could still admit a key whose revocation the gateway has seen.
-	}
-	if !current.isOpen {
-		current.isOpen = true
+	isNewest := !received.header.Version.Before(s.view.Version)
+	hasMinVersion := isNewest || !received.header.Version.Before(sub.minVersion)
+	if !sub.isOpen {
+		if !hasMinVersion {
+			return nil // This voter could still admit a key whose revocation the gateway has seen.
+		}
+		sub.isOpen = true
 		s.gateway.RequestFlush()
 	}
-	current.activeAt, s.updatedAt = now, now
-	s.voters.markAvailable(current.voter, received.header.Status, now)
-	s.gateway.SetKeepsFloors(received.header.KeepsFloors)
-	updated, revoked, err := s.Sites.applyUpdate(received)
-	s.gateway.DeliverChanges(updated, revoked)
-	if len(current.settings.Membership.Members) == 0 {
-		current.settings.Membership = s.view.Membership
+	if hasMinVersion {
+		sub.activeAt = now
+		s.voters.markAvailable(sub.voter, received.header.Status, now)
 	}
-	s.view = View{Header: received.header, Settings: current.settings}
-	s.voters.setMembers(s.view.Membership.Members)
+	if isNewest {
+		s.gateway.SetKeepsFloors(received.header.KeepsFloors)
+		status := s.view.Status
+		s.view.Header = received.header
+		s.view.Status = status
+	}
+	updated, revoked, err := s.Sites.applyUpdate(sub.slot, received)
+	s.gateway.DeliverChanges(updated, revoked)
+	if sub == &s.current && hasMinVersion {
+		if len(sub.settings.Membership.Members) == 0 {
+			sub.settings.Membership = s.view.Membership
+		}
+		s.view.Status, s.view.Settings, s.updatedAt = received.header.Status, sub.settings, now
+		s.voters.setMembers(s.view.Membership.Members)
+	}
 	s.gateway.SetView(s.view)
 	if len(received.records) > 0 {
 		s.gateway.RetryAdmissions()

@@ -101,26 +101,41 @@ func (s *voterSelector) hasBetterAlternative(voter *voterState, now units.Instan
 		})
 }
 
+// isStable reports whether voter has been available for returnDelay, and no election was held in that time. An optional
+// move would add to the load of a failover.
+func (s *voterSelector) isStable(voter *voterState, now units.Instant) bool {
+	return voter.isAvailable(now) && now.Sub(voter.availableAt) >= returnDelay &&
+		!slices.ContainsFunc(s.voters, func(other voterState) bool {
+			return other.isLeader && now.Sub(other.leaderTermAt) < returnDelay
+		})
+}
+
 // selectVoter returns the voter to follow instead of current, which is 0 if there is none.
 func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) units.NodeID {
 	followed := s.findVoter(current)
 	mustMove := followed == nil || s.hasBetterAlternative(followed, now)
-	var electedAt units.Instant // An optional move would add to the load of a failover.
-	for _, voter := range s.voters {
-		if voter.isLeader {
-			electedAt = max(electedAt, voter.leaderTermAt)
-		}
-	}
-	var leader units.NodeID
-	for _, voter := range s.voters {
-		isReady := voter.isAvailable(now) && (mustMove || now.Sub(max(voter.availableAt, electedAt)) >= returnDelay)
-		switch {
-		case !isReady && voter.id != current || s.hasBetterAlternative(&voter, now):
+	return cmp.Or(s.findPreferredVoter(now, func(voter *voterState) bool {
+		return voter.id == current || mustMove && voter.isAvailable(now) || s.isStable(voter, now)
+	}), current)
+}
+
+// selectBackup returns the voter for the second subscription instead of backup, which is 0 if there is none.
+func (s *voterSelector) selectBackup(now units.Instant, current, backup units.NodeID) units.NodeID {
+	return cmp.Or(s.findPreferredVoter(now, func(voter *voterState) bool {
+		return voter.id != current && (voter.id == backup || s.isStable(voter, now))
+	}), backup)
+}
+
+// findPreferredVoter returns the first follower that isEligible accepts, or else such a leader, or 0.
+func (s *voterSelector) findPreferredVoter(now units.Instant, isEligible func(*voterState) bool) (leader units.NodeID) {
+	for index := range s.voters {
+		switch voter := &s.voters[index]; {
+		case !isEligible(voter) || s.hasBetterAlternative(voter, now):
 		case !voter.isLeader:
 			return voter.id
 		default:
 			leader = voter.id
 		}
 	}
-	return cmp.Or(leader, current)
+	return leader
 }

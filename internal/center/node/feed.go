@@ -79,10 +79,13 @@ func (n *node) createFeedFollower() *feedFollower {
 func (f *feedFollower) run(ctx context.Context, transport *peer.Transport) {
 	subscriber := f.gateway.Subscriber
 	transport.HandleDisconnect(channelFeed, subscriber.HandleReset)
+	var firstSender atomic.Uint64 // The second voter's copy of an entry is not traced.
 	handleFeedMessages(transport, f.logger, func(from units.NodeID, payload []byte) error {
 		now, previousIndex := clock.Now(), f.Progress().AppliedIndex
 		err := subscriber.HandleUpdate(now, from, payload)
-		if index := f.Progress().AppliedIndex; index > previousIndex || len(payload) >= minTracedPartSize {
+		index := f.Progress().AppliedIndex
+		if index > previousIndex || len(payload) >= minTracedPartSize && firstSender.Load() == uint64(from) {
+			firstSender.Store(uint64(from))
 			tracing.RecordSpan(history.Span{
 				Kind: history.SpanFeed, Start: now, End: tracing.ReadTime(), Index: index, Count: len(payload),
 			})
