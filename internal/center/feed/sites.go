@@ -212,7 +212,8 @@ func (t *SiteTable) applyUpdate(slot int, received *update) (updated, revoked []
 			}
 			t.storeRecord(site, slot, record, version)
 		}
-		if site.lookup == LookupFound && (previousLookup != LookupFound || site.getEnvelope().Version != previousVersion) {
+		isChanged := site.lookup != previousLookup || site.getEnvelope().Version != previousVersion
+		if isChanged && site.lookup == LookupFound {
 			updated = append(updated, site.access.Index)
 		}
 	}

@@ -117,7 +117,7 @@ func (s *Subscriber) Flush(now units.Instant) {
 	s.sendInterests(&s.current, math.MaxInt)
 	if now.Sub(s.polledAt) >= replica.HeartbeatInterval*3/4 { // The margin allows for an irregular caller.
 		s.polledAt = now
-		s.sendInterests(&s.backup, maxInterestCount) // No site waits for these, and they would delay the voter's entries.
+		s.sendInterests(&s.backup, maxInterestCount) // No site waits for these, so they are paced.
 		for _, member := range s.view.Membership.Members {
 			s.sendRequest(member.ID, nil)
 		}
