@@ -20,6 +20,8 @@ type outbox struct {
 	isRenewalWaiting bool
 	// renewalMode is the result of Session.selectRenewalMode at the newest drain.
 	renewalMode renewalMode
+	// isFleetLarge is set by the first Watch. The leader then keeps lease.LargeFleetRenewalInterval.
+	isFleetLarge bool
 	// probe is due if its token is not zero.
 	probe wire.Probe
 	// maxProbeToken is the highest token of any probe of the session.
@@ -147,8 +149,12 @@ func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && (s.isReportUnanswered || mode == renewalUnanswered)
 	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || mode == renewalAnswered) {
 		frames = s.appendMessage(frames, &o.grant)
-		if o.grant.IsRenewal && !s.isReportUnanswered && s.channel != nil && s.channel.IsUp() {
+		needsRetries := o.isFleetLarge && !s.table.IsOverloaded(now)
+		if o.grant.IsRenewal && !s.isReportUnanswered && !needsRetries && s.channel != nil && s.channel.IsUp() {
 			s.channel.DeferAcknowledgement()
+		}
+		if envelope.Anchor != s.sentAnchor {
+			s.renewedAtSequence = s.record.Status.Anchor.Sequence
 		}
 		o.isGrantDue, o.isRenewalWaiting, s.sentAnchor = false, false, envelope.Anchor
 		s.prolongation = newProlongation(&envelope.Lapse, now)

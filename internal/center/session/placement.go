@@ -101,5 +101,8 @@ func (t *Table) RefuseSpares(isInZone func(site units.SiteIndex, primary units.N
 }
 
 func (s *Session) queuePlacement(message wire.Message) {
-	s.updateOutbox(func(o *outbox) { o.placementFrames = wire.AppendFrame(o.placementFrames, message) })
+	_, isWatch := message.(*wire.Watch)
+	s.updateOutbox(func(o *outbox) {
+		o.placementFrames, o.isFleetLarge = wire.AppendFrame(o.placementFrames, message), o.isFleetLarge || isWatch
+	})
 }

@@ -5,6 +5,9 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
+// reportsPerRenewal is the number of Reports after a renewal from which the next one of a large fleet waits for no Receipt.
+const reportsPerRenewal = uint64(lease.LargeFleetRenewalInterval / lease.ReportInterval)
+
 // renewalMode is the way in which an envelope that only renews the previous one reaches the site.
 // See journal/gateway-packets.md.
 type renewalMode uint8
@@ -13,7 +16,8 @@ const (
 	// renewalAnswered is sent at once, and answered with a Status.
 	renewalAnswered renewalMode = iota
 	// renewalUnanswered is sent at once, and acknowledged by the next Report. If it is lost, that Report's Receipt
-	// repeats it, and the site then states its new lease end in a Status.
+	// repeats it, and the site then states its new lease end in a Status. In a large fleet it is rare, so the channel
+	// retries it, unless the node is overloaded.
 	renewalUnanswered
 	// renewalDeferred travels with the Receipt of the next Report, so it costs no packet.
 	renewalDeferred
@@ -27,7 +31,8 @@ func (s *Session) selectRenewalMode() renewalMode {
 	case status.Mode != wire.ModeLeased, status.Limit == wire.LimitNoContact, status.Version.Before(s.solicitedVersion),
 		status.Anchor.BootID != s.sentAnchor.BootID, status.Anchor.Sequence > lastCovered:
 		return renewalAnswered
-	case status.Anchor.Sequence == lastCovered:
+	case status.Anchor.Sequence == lastCovered,
+		s.outbox.isFleetLarge && status.Anchor.Sequence >= s.renewedAtSequence+reportsPerRenewal:
 		return renewalUnanswered
 	default:
 		return renewalDeferred

@@ -57,8 +57,10 @@ type Session struct {
 	// sentAnchor is that of the newest Grant, and solicitedVersion that of the newest one that a Status must answer.
 	sentAnchor       lease.Anchor
 	solicitedVersion lease.Version
-	prolongation     prolongation
-	delivery         pendingDelivery
+	// renewedAtSequence is the sequence number of the newest Report at the time of the first Grant with sentAnchor.
+	renewedAtSequence uint64
+	prolongation      prolongation
+	delivery          pendingDelivery
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site      Site
 	primary   units.NodeID

@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// renewalCycle leaves time for a commit within lease.RenewalInterval.
-	renewalCycle = lease.RenewalInterval - renewalSliceInterval
+	// renewalCycle leaves time for a commit within lease.LargeFleetRenewalInterval.
+	renewalCycle = lease.LargeFleetRenewalInterval - renewalSliceInterval
 	// renewalStep is the time between two ranges of the sweep.
 	renewalStep = 100 * time.Millisecond
 	// A round takes at most maxRenewalSpan of the cycle, unless the sweep would then lag by over maxRenewalLag.
 	maxRenewalSpan = renewalCycle / renewalSliceCount
-	maxRenewalLag  = maxRenewalAge - renewalCycle
+	maxRenewalLag  = time.Second + renewalSliceInterval
 )
 
 // renewalSweep renews a large fleet in the order of the site indexes, so that planning, applying and publishing a renewal
@@ -66,7 +66,7 @@ func (s *renewalSweep) findSite(at units.Instant) int {
 	return int(at.Sub(s.cycleStart) * time.Duration(s.siteCount) / renewalCycle)
 }
 
-// isInTime reports whether the sweep has reached site, or is to reach it within lease.RenewalInterval of appliedAt.
+// isInTime reports whether the sweep has reached site, or is to reach it within the renewal interval of appliedAt.
 func (s *renewalSweep) isInTime(site units.SiteIndex, appliedAt units.Instant) bool {
 	if s.cycleStart == 0 {
 		return false
@@ -75,7 +75,7 @@ func (s *renewalSweep) isInTime(site units.SiteIndex, appliedAt units.Instant) b
 	if int(site) < s.nextSite {
 		dueAt = dueAt.Add(renewalCycle)
 	}
-	return s.due.contains(site) || dueAt.Sub(appliedAt) <= lease.RenewalInterval
+	return s.due.contains(site) || dueAt.Sub(appliedAt) <= lease.LargeFleetRenewalInterval
 }
 
 // recordRenewal notes a renewal of the present lease round. isRoutine is false if that ends a silence or a statement.

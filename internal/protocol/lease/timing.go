@@ -11,6 +11,10 @@ const (
 	Duration = 30 * time.Second
 	// RenewalInterval is the period of the rounds that renew leases and resend setpoints.
 	RenewalInterval = 5 * time.Second
+	// LargeFleetRenewalInterval replaces it above MaxSmallFleetSiteCount, where a stalled node keeps its sites for up to
+	// 3 s. Every second Receipt then carries a renewal. See journal/renewal-slack.md.
+	LargeFleetRenewalInterval = 2 * ReportInterval
+	MaxSmallFleetSiteCount    = 8192
 	// ReportInterval is the period of a site's reports and of its control tick.
 	ReportInterval = 2 * time.Second
 	// ContactDuration is the longest time for which a lease outlasts the newest answered report. A lease whose anchor

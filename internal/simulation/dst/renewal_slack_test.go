@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -49,19 +48,17 @@ func measureRenewalGap(t *testing.T, script func(r *deliveryRun, meter *renewalM
 	return maxGap
 }
 
-func TestKnownIssueRenewalsFollowEachOtherWithinTheirInterval(t *testing.T) {
+func TestRenewalsFollowEachOtherWithinTheirInterval(t *testing.T) {
 	power := units.Watts(0)
 	gap := measureRenewalGap(t, func(r *deliveryRun, meter *renewalMeter) {
 		power = r.sites[0].definition.RatedPower - power
 		r.setOrder(power)
 		meter.measureFor(9100 * time.Millisecond)
 	})
-	expectedfailure.Run(t, "is not less than", func(t require.TestingT) {
-		require.Less(t, gap, lease.RenewalInterval)
-	})
+	require.Less(t, gap, lease.RenewalInterval)
 }
 
-func TestKnownIssueStallOfFiveSecondsMakesNoRenewalLate(t *testing.T) {
+func TestStallOfFiveSecondsMakesNoRenewalLate(t *testing.T) {
 	const stallDuration = 5 * time.Second
 	gap := measureRenewalGap(t, func(r *deliveryRun, meter *renewalMeter) {
 		meter.measureFor(10300 * time.Millisecond)
@@ -73,7 +70,5 @@ func TestKnownIssueStallOfFiveSecondsMakesNoRenewalLate(t *testing.T) {
 			h.controller.process.resumeEvents()
 		}
 	})
-	expectedfailure.Run(t, "is not less than", func(t require.TestingT) {
-		require.Less(t, gap, 9500*time.Millisecond, "the limit of the history checker")
-	})
+	require.Less(t, gap, 9500*time.Millisecond, "the limit of the history checker")
 }
