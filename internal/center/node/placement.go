@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
@@ -22,6 +24,7 @@ func (n *node) runPlacement(ctx context.Context) {
 		}
 		n.sites.Balancer.HandleReport(clock.Now(), from, report)
 	})
+	sheddingLog := rate.Sometimes{Interval: time.Second}
 	for ticks := time.Tick(placement.TickInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -35,6 +38,12 @@ func (n *node) runPlacement(ctx context.Context) {
 		if own := output.Health[n.Node.ID]; n.supervisor.isSlow.Swap(own.IsSlow) != own.IsSlow {
 			n.Logger.Warn("the node's speed relative to its peers has changed",
 				"is_slow", own.IsSlow, "round_trip", own.RoundTrip.String())
+		}
+		if own := &output.Report.Nodes[0]; output.IsShedding {
+			sheddingLog.Do(func() {
+				n.Logger.Warn("the node is late and its peers are not; moving sites to them",
+					"lag", own.Lag.String(), "site_count", own.SiteCount)
+			})
 		}
 		n.supervisor.readyNodes.Store(output.ReadyNodes)
 		if n.follower != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -19,7 +20,7 @@ const (
 	// TickInterval is the period of Balancer.RunTick.
 	TickInterval = 100 * time.Millisecond
 	// MaxSpareSiteCount is the usual value of Config.MaxSpareSiteCount.
-	MaxSpareSiteCount = 8192
+	MaxSpareSiteCount = lease.MaxSmallFleetSiteCount
 	// assignmentTickCount is the period at which sites are given watchers.
 	assignmentTickCount = 5
 	// A node that has not served for isolationTickCount, and knows none that does, may be the only one that is cut off.
@@ -53,6 +54,8 @@ type Output struct {
 	NodeCount int
 	// HasLargeSurplus is set while this node should leave new sites to the others.
 	HasLargeSurplus bool
+	// IsShedding is set while this node moves sites away because it is late.
+	IsShedding bool
 	// Health holds that of this node, and of each other that any voter has heard recently.
 	Health map[units.NodeID]Health
 }
@@ -73,6 +76,7 @@ type Balancer struct {
 	logTimes      LogTimes
 	roundTrip     roundTripMeter
 	slowness      slowness
+	shedding      shedding
 	spareRefusals spareRefusals
 	resumptionKey ResumptionKey
 	// watchers holds the nodes among which those of this node's sites were last selected.
@@ -150,6 +154,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	if own.IsGateway || b.directory.isVoter(own.Node) { // A joining voter must serve in order to be promoted.
 		own.IsSlow = b.slowness.updateSlowness(now, &own, &b.view)
 	}
+	output.IsShedding = b.shedding.limitLoad(now, &own, b.view.reachable)
 	b.directory.ageReports()
 	output.Report, output.Receivers = b.directory.createReport(own)
 	b.updateResumptionKey()
@@ -165,12 +170,15 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 			b.config.Sessions.TakeOverSites(node)
 		}
 	}
-	output.NodeCount, output.HasLargeSurplus = len(b.view.reachable), hasLargeSurplus(b.view.reachable, own.Node)
+	output.NodeCount = len(b.view.reachable)
+	output.HasLargeSurplus = output.IsShedding || hasLargeSurplus(b.view.reachable, own.Node)
 	output.Health = make(map[units.NodeID]Health, len(b.view.known))
 	for index := range b.view.known {
 		output.Health[b.view.known[index].Node] = b.view.known[index].Health
 	}
-	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
+	relief := planRelief(&own, b.view.reachable)
+	output.Notices = b.watches.takeNotices(b.view.lost, relief, b.tick)
+	b.config.Sessions.RelieveNodes(now, relief.nodes, relief.siteCount)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
 	if b.tick%assignmentTickCount == 0 {
 		b.refuseSparesInZone(&own)
@@ -199,8 +207,7 @@ func (b *Balancer) drawDestinations() (addresses []string) {
 // assignWatchers spreads the watches of this node's sites over the other gateways or, without any, over the voters.
 // It selects those outside this node's zone, if there are any.
 func (b *Balancer) assignWatchers(own *NodeStatus) {
-	others := slices.DeleteFunc(slices.Clone(b.view.reachable), func(n NodeStatus) bool { return n.Node == own.Node })
-	candidates, voters := listHosts(others)
+	candidates, voters := listHosts(listOtherNodes(own, b.view.reachable))
 	if len(candidates) == 0 {
 		candidates = voters
 	}

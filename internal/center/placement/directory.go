@@ -170,6 +170,10 @@ func (d *directory) mergeReports(own Report) (merged view) {
 // isHost reports whether sites may be sent to the node.
 func (s *NodeStatus) isHost() bool { return s.IsServing && s.Address != "" }
 
+func listOtherNodes(own *NodeStatus, nodes []NodeStatus) []NodeStatus {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node NodeStatus) bool { return node.Node == own.Node })
+}
+
 // listHosts returns the hosts among nodes, as gateways and voters.
 func listHosts(nodes []NodeStatus) (gateways, voters []NodeStatus) {
 	for _, status := range nodes {

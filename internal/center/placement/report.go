@@ -23,6 +23,8 @@ type Load struct {
 	IsBusy bool
 	// IsLeader means that the node leads the control log, so that its CPU time is the scarcest.
 	IsLeader bool
+	// Lag is the time for which a site's message may wait for the node at present.
+	Lag time.Duration
 }
 
 // LogTimes holds a voter's recent mean times to save a write of a log, and to commit a proposal. Each is 0 without any.
@@ -94,4 +96,5 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Bool(c, 17, &status.IsSlow)
 	codec.Bool(c, 18, &status.IsLeader)
 	codec.Int(c, 19, &status.CPUPercent)
+	codec.Int(c, 24, &status.Lag)
 }

@@ -46,12 +46,17 @@ func (s *slowness) updateSlowness(now units.Instant, own *NodeStatus, cluster *v
 	case s.suspectedAt == 0:
 		s.suspectedAt = now
 	case now.Sub(s.suspectedAt) >= slowDelay:
-		if now.Sub(s.changedAt) > maxSlowTime {
-			s.holdTime = 0
-		}
-		*s = slowness{isSlow: true, changedAt: now, holdTime: min(max(2*s.holdTime, minSlowTime), maxSlowTime)}
+		*s = slowness{isSlow: true, changedAt: now, holdTime: extendHoldTime(s.holdTime, now.Sub(s.changedAt))}
 	}
 	return s.isSlow
+}
+
+// extendHoldTime returns the successor of a hold time that ended elapsed ago.
+func extendHoldTime(previous, elapsed time.Duration) time.Duration {
+	if elapsed > maxSlowTime {
+		return minSlowTime
+	}
+	return min(max(2*previous, minSlowTime), maxSlowTime)
 }
 
 // listPeers returns the other nodes of the kind of own that know their round trips. Gateways may all be far from the

@@ -36,7 +36,7 @@ func createTicket(issuer *NodeStatus, site units.SiteIndex) []byte {
 	return mac.Sum(header)[:ticketSize]
 }
 
-// Notice is a datagram that tells a site of the loss of its node, by returning its ticket.
+// Notice is a datagram that tells a site that its node is lost or late, by returning its ticket.
 type Notice struct {
 	To     netip.AddrPort
 	Ticket [ticketSize]byte
@@ -63,16 +63,22 @@ func (t watchTable) storeTicket(nodes []NodeStatus, ticket []byte, source netip.
 	}
 }
 
-// takeNotices returns the notices for the sites of lostNodes, and removes the watches that have ended.
-func (t watchTable) takeNotices(lostNodes []units.NodeID, tick int) (notices []Notice) {
+// takeNotices returns the notices for all sites of lostNodes and for relief, and removes the watches that have ended.
+func (t watchTable) takeNotices(lostNodes []units.NodeID, relief relief, tick int) (notices []Notice) {
 	if tick%watchSweepTickCount == 0 {
 		maps.DeleteFunc(t, func(_ units.SiteIndex, stored watch) bool { return stored.expiresAtTick < tick })
 	}
-	if len(lostNodes) == 0 {
+	if len(lostNodes)+len(relief.nodes) == 0 {
 		return nil
 	}
 	for site, stored := range t {
-		if slices.Contains(lostNodes, stored.issuer) {
+		isDue := slices.Contains(lostNodes, stored.issuer)
+		if !isDue && slices.Contains(relief.nodes, stored.issuer) {
+			if isDue = stored.noticeCount > 0; !isDue && relief.siteCount > 0 {
+				isDue, relief.siteCount = true, relief.siteCount-1
+			}
+		}
+		if isDue {
 			stored.noticeCount++
 			notices, t[site] = append(notices, stored.Notice), stored
 			if stored.noticeCount == noticeCount {

@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -59,6 +60,21 @@ func (t *Table) MoveSites(now units.Instant, addresses []string, random *rand.Ra
 		movable[drawnIndex] = movable[index]
 		session.placement.nextMoveAt = now.Add(moveRetryDelay)
 		session.queuePlacement(&wire.Move{Address: address})
+	}
+}
+
+// RelieveNodes is TakeOverSites for up to count sites of nodes.
+func (t *Table) RelieveNodes(now units.Instant, nodes []units.NodeID, count int) {
+	if len(nodes) == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for session := range t.spares.iterateSessions {
+		if count > 0 && now >= session.placement.nextMoveAt && slices.Contains(nodes, session.primary) {
+			count, session.placement.nextMoveAt = count-1, now.Add(moveRetryDelay)
+			session.updateOutbox(func(o *outbox) { o.isTakeoverDue = true })
+		}
 	}
 }
 

@@ -54,6 +54,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			polledAt := clock.Now()
+			l.polls.recordPoll(polledAt)
 			l.HandOverSites(polledAt, handoversPerPoll)
 			l.processPackets()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {

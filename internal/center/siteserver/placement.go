@@ -1,6 +1,7 @@
 package siteserver
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +40,20 @@ func (m *cpuMeter) measureUtilization(now units.Instant) float64 {
 	return m.utilization
 }
 
+// pollMeter holds the start times of the loop's two newest polls, each as a units.Instant.
+type pollMeter struct{ previousAt, newestAt atomic.Int64 }
+
+func (m *pollMeter) recordPoll(now units.Instant) { m.previousAt.Store(m.newestAt.Swap(int64(now))) }
+
+// measureLag returns the longer of the last complete pass of the loop and the running one.
+func (m *pollMeter) measureLag(now units.Instant) time.Duration {
+	previousAt, newestAt := units.Instant(m.previousAt.Load()), units.Instant(m.newestAt.Load())
+	if previousAt == 0 {
+		return 0
+	}
+	return max(newestAt.Sub(previousAt), now.Sub(newestAt))
+}
+
 // RunPlacementTick runs a tick of Balancer, and sends its notices to the sites. The caller sends the report.
 // Calls must not overlap.
 func (s *Server) RunPlacementTick(isLeader bool) placement.Output {
@@ -47,6 +62,7 @@ func (s *Server) RunPlacementTick(isLeader bool) placement.Output {
 		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
 		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
 		IsLeader: isLeader,
+		Lag:      s.polls.measureLag(now),
 	})
 	s.setResumptionKey(output.Report.ResumptionKey)
 	s.hasLargeSurplus.Store(output.HasLargeSurplus)

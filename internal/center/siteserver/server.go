@@ -64,6 +64,7 @@ type Server struct {
 	// acceptsGrantedAt belongs to the loop.
 	acceptsGrantedAt units.Instant
 	cpu              cpuMeter
+	polls            pollMeter
 
 	// queueMutex protects queue, the connections that the loop must write to.
 	queueMutex sync.Mutex

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/identity/auth/authtest"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/storage/telemetry"
 )
@@ -113,6 +115,13 @@ func TestNodeWithoutQuorumRefusesSites(t *testing.T) {
 }
 
 func TestSpareConnectionBecomesASession(t *testing.T) {
+	t.Run("lost node", func(t *testing.T) { checkTakeover(t, func(f *fixture) { f.TakeOverSites(3) }) })
+	t.Run("late node", func(t *testing.T) {
+		checkTakeover(t, func(f *fixture) { f.RelieveNodes(clock.Now(), []units.NodeID{3}, 1) })
+	})
+}
+
+func checkTakeover(t *testing.T, takeOver func(*fixture)) {
 	f := startFixture(t)
 	// The refusal of the replaced connection shows that the other one is registered.
 	sites, messages := make(chan *testSite, 2), make(chan wire.Message, 2)
@@ -127,7 +136,7 @@ func TestSpareConnectionBecomesASession(t *testing.T) {
 	}
 	require.IsType(t, &wire.Refusal{}, <-messages)
 	<-sites
-	f.TakeOverSites(3)
+	takeOver(f)
 	require.IsType(t, &wire.Takeover{}, <-messages)
 	site := <-sites
 	site.startSession("subject")
