@@ -100,8 +100,10 @@ func TestLateGatewaySendsTheLeaderNoSite(t *testing.T) {
 
 func TestOnlyAPromptNodeWithRoomRelievesALateOne(t *testing.T) {
 	for name, change := range map[string]func(*NodeStatus){
-		"busy": func(s *NodeStatus) { s.IsBusy = true }, "lagging": func(s *NodeStatus) { s.Lag = lateLag },
-		"full": func(s *NodeStatus) { s.Capacity = s.SiteCount }, "draining": func(s *NodeStatus) { s.IsServing = false },
+		"busy":     func(s *NodeStatus) { s.IsBusy = true },
+		"lagging":  func(s *NodeStatus) { s.Lag = lateLag },
+		"full":     func(s *NodeStatus) { s.Capacity = s.SiteCount },
+		"draining": func(s *NodeStatus) { s.IsServing = false },
 	} {
 		f := newLateFleet()
 		f.runFor(2*time.Second, time.Second)
@@ -117,9 +119,9 @@ func TestWatcherCallsTheSitesOfALateNodeInGroups(t *testing.T) {
 		source := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(site))
 		watches.storeTicket(nodes, createTicket(&nodes[lateIndex+site%2], site), source, 0)
 	}
-	noticeCounts := map[uint16]int{}
+	noticeCounts, planned := map[uint16]int{}, relief{[]units.NodeID{lateIndex + 1}, reliefCountPerTick}
 	for tick := 1; tick <= 10+noticeCount; tick++ {
-		for _, notice := range watches.takeNotices(nil, relief{[]units.NodeID{lateIndex + 1}, reliefCountPerTick}, tick) {
+		for _, notice := range watches.takeNotices(nil, planned, tick) {
 			noticeCounts[notice.To.Port()]++
 		}
 		require.Len(t, noticeCounts, min(tick*reliefCountPerTick, siteCount))

@@ -5,7 +5,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// reportsPerRenewal is the number of Reports after a renewal from which the next one of a large fleet waits for no Receipt.
+// reportsPerRenewal is the number of Reports after a renewal from which a large fleet's next one cannot wait.
 const reportsPerRenewal = uint64(lease.LargeFleetRenewalInterval / lease.ReportInterval)
 
 // renewalMode is the way in which an envelope that only renews the previous one reaches the site.

@@ -63,11 +63,11 @@ func TestStallOfFiveSecondsMakesNoRenewalLate(t *testing.T) {
 	gap := measureRenewalGap(t, func(r *deliveryRun, meter *renewalMeter) {
 		meter.measureFor(10300 * time.Millisecond)
 		for _, h := range r.sites {
-			h.controller.process.isPaused = true
+			h.controller.isPaused = true
 		}
 		meter.measureFor(stallDuration)
 		for _, h := range r.sites {
-			h.controller.process.resumeEvents()
+			h.controller.resumeEvents()
 		}
 	})
 	require.Less(t, gap, 9500*time.Millisecond, "the limit of the history checker")
