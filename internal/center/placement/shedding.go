@@ -59,10 +59,10 @@ func (s *shedding) limitLoad(now units.Instant, own *NodeStatus, reachable []Nod
 func (s *shedding) isLimited(now units.Instant) bool { return now.Sub(s.shedAt) < s.holdTime }
 
 // areMostPeersPrompt reports whether over half of the other hosts of the kind of own could serve more sites. Otherwise
-// the load is too high for all, and handshakes would add to it. A single gateway is compared with the voters.
+// the load is too high for all, and handshakes would add to it.
 func areMostPeersPrompt(own *NodeStatus, reachable []NodeStatus) bool {
 	gateways, peers := listHosts(listOtherNodes(own, reachable))
-	if own.IsGateway && len(gateways) > 0 {
+	if own.IsGateway {
 		peers = gateways
 	}
 	promptCount := 0
@@ -74,12 +74,16 @@ func areMostPeersPrompt(own *NodeStatus, reachable []NodeStatus) bool {
 	return 2*promptCount > len(peers)
 }
 
-// countUnplaceableSites returns the number of sites for which the other hosts have no room. A gateway does not count on
-// the leader, whose delay would affect every site.
+// mayRelieve reports whether s may get the sites of late. No voter gets a gateway's: its delay would affect every site.
+func (s *NodeStatus) mayRelieve(late *NodeStatus) bool {
+	return s.Node != late.Node && s.isHost() && (s.IsGateway || !late.IsGateway)
+}
+
+// countUnplaceableSites returns the number of sites for which the nodes that may relieve own have no room.
 func countUnplaceableSites(own *NodeStatus, reachable []NodeStatus) float64 {
 	siteCount := float64(countSites(reachable))
-	for _, node := range listOtherNodes(own, reachable) {
-		if node.isHost() && (!node.IsLeader || !own.IsGateway) {
+	for _, node := range reachable {
+		if node.mayRelieve(own) {
 			siteCount -= maxFill * float64(node.Capacity)
 		}
 	}
@@ -95,11 +99,11 @@ type relief struct {
 
 func planRelief(own *NodeStatus, reachable []NodeStatus) (planned relief) {
 	for _, node := range reachable {
-		if node.Node != own.Node && node.IsBusy && node.Lag >= lateLag && node.SiteCount > node.Capacity {
+		if own.mayRelieve(&node) && node.IsBusy && node.Lag >= lateLag && node.SiteCount > node.Capacity {
 			planned.nodes = append(planned.nodes, node.Node)
 		}
 	}
-	if own.isHost() && own.isPrompt() {
+	if own.isPrompt() {
 		planned.siteCount = min(reliefCountPerTick, int(maxFill*float64(own.Capacity))-own.SiteCount)
 	}
 	return planned

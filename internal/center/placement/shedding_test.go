@@ -84,18 +84,17 @@ func TestLateGatewayKeepsItsSitesUnlessMostPeersArePrompt(t *testing.T) {
 	require.Empty(t, planRelief(&f.nodes[lateIndex+3], f.nodes).nodes)
 }
 
-func TestLateGatewaySendsTheLeaderNoSite(t *testing.T) {
+func TestLateGatewaySendsTheVotersNoSite(t *testing.T) {
 	f := newLateFleet()
-	f.nodes[0].IsLeader = true
-	for index := 1; index < len(f.nodes); index++ {
+	for index := lateIndex + 1; index < len(f.nodes); index++ {
 		f.nodes[index].Capacity = 14_000
 	}
-	f.nodes[1].Capacity, f.nodes[2].Capacity = 1000, 1000
 	f.runFor(2*time.Second, time.Second)
+	require.Empty(t, planRelief(&f.nodes[0], f.nodes).nodes)
 	f.nodes[lateIndex].IsBusy = false
 	counts := runFlows(t, f.nodes)
-	require.Zero(t, counts[0])
-	require.InEpsilon(t, 6200, counts[lateIndex], 0.05)
+	require.Equal(t, []int{0, 0, 0}, counts[:voterCount])
+	require.InEpsilon(t, 8100, counts[lateIndex], 0.05)
 }
 
 func TestOnlyAPromptNodeWithRoomRelievesALateOne(t *testing.T) {
@@ -108,7 +107,8 @@ func TestOnlyAPromptNodeWithRoomRelievesALateOne(t *testing.T) {
 		f := newLateFleet()
 		f.runFor(2*time.Second, time.Second)
 		change(&f.nodes[lateIndex+1])
-		require.LessOrEqual(t, planRelief(&f.nodes[lateIndex+1], f.nodes).siteCount, 0, name)
+		planned := planRelief(&f.nodes[lateIndex+1], f.nodes)
+		require.LessOrEqual(t, min(len(planned.nodes), planned.siteCount), 0, name)
 	}
 }
 
