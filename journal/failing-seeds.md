@@ -177,7 +177,7 @@ a false `order_missed`. Both now use the rule of dispatch.
 
 ## The default seeds with separate streams
 
-Both are in `knownFailures`, and neither breaks a safety rule.
+None breaks a safety rule.
 
 **`minute` 163: a call catches up by 8% for energy that it already has.** The call starts without a quorum, and lacks 53 kWh while silent sites charge.
 One of them is frozen and has stopped, so the fleet then exceeds the call, and the next leader's registers prove 146 kWh more than the samples. A correction may not exceed
@@ -186,6 +186,10 @@ Since the leader also saves physical reaches, this seed no longer shows it. The 
 
 Letting a new leader start from the calls' `Diverted` energy made the seed pass. I did not keep that, because the same cap bounds a worse error in the other direction:
 [a refuted import counts as delivered energy](bugs/calls/refuted-import-counts-as-delivery.md).
+
+**`minute` 163 again: a call catches up by 50% for 4.5 s too long.** The seed drives the sweep of renewals, so [its shorter cycle](renewal-slack.md) redrew it. The call starts
+beside a stop and a frozen controller, and all voters lose power while one site runs at twice the call. The next two leaders go on catching up, and the check finds the
+call no longer behind from 31.2 s on. Every site in contact has a lease then. Which of the leader's sums is wrong has not been traced.
 
 **`groups` 10: a region's charge order offsets no recharge for 5.4 s.** The leader accepts a near sale while a site with a share of 0.39 MWh is silent. It then keeps the free charge for such
 shares, ahead of orders, as docs/trading.md says (`replacesSilentShares`). The check counts those shares until they expire. It excused the miss only while the sale was large, and an amendment made it small.
