@@ -26,6 +26,8 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [voter-memory-over-hours](voter-memory-over-hours.md): Where a voter's memory levels off.
 - [stated-disks](stated-disks.md): Serving after a power loss without a voter that cannot start.
 - [separate-random-streams](separate-random-streams.md): Seeds whose faults survive a change of the product.
+- [renewal-slack](renewal-slack.md): Renewals every 4 s in a large fleet.
+- [starved-gateways](starved-gateways.md): Prompt nodes call the sites of a late one.
 - [testing-waves](testing-waves.md): What each wave of testers found, and how much of it a fix had caused.
 - [authority-replacement](authority-replacement.md): A new root for a running fleet.
 - [expiring-credentials](expiring-credentials.md): Alarms for certificates, and a lifetime for tokens.

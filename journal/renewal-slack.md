@@ -1,0 +1,39 @@
+# Slack for renewals
+
+## Problem
+
+At 250,000 sites, one stall of 4 s made a renewal late, at 9.5 s. The leader renewed every 4.8 s, and a renewal waits for the next Receipt, so renewals
+reached a site 4, 4.8 or 6 s apart. That left 3.5 s, and a node of 12,000 sites is given up only after 3 s. The site's timeout, the first suspect, no longer
+matters: a site of a large fleet keeps the session of a silent node.
+
+## Options
+
+| Option | Longest gap | Cost | Outcome |
+| --- | --- | --- | --- |
+| Test the site's timeout between reports | 6 s | More suspensions | Reasoned only. A search that starts 3.3 s after a report still ends after 9.5 s. |
+| Send every renewal at once | 4.8 s | 0.11 packets a second, and a lost one waits 2 s | Reasoned only |
+| Renew every 3.8 s, so that every second Receipt carries a renewal | 4 s | 26% more renewals, which take about 3% of a leader's core at 250,000 sites | Chosen above 8,192 sites |
+| The same for every fleet | 4 s | The same | Built and withdrawn; see below |
+
+An order's envelope can carry a waiting renewal up to 2 s early. The next one would then wait until 6 s after it, so a node sends a renewal at once
+if two Reports have passed since the previous one. That is now rare, so the channel retries it, unless the node is overloaded. The cycle is 200 ms shorter than
+two reports, so such a site drifts back to its Receipts.
+
+`TestStallOfFiveSecondsMakesNoRenewalLate` and `TestRenewalsFollowEachOtherWithinTheirInterval` show both in virtual time.
+
+## Small fleets
+
+A node of a small fleet loses its sites to their spare connections after 0.7 s, so those fleets do not need the slack. With the shorter cycle in every fleet, all seed sweeps
+passed, but seven scripted tests of `dst` failed, and were not traced:
+
+| Test | Failure |
+| --- | --- |
+| `CallEstimateMatchesTheMetersAfterDegradedLinks` | The estimate was 80 of 188,064 below its bound. |
+| `CallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound` | One site had 0 W in place of 564 W. |
+| `SlowSitesPassTheContactCheckOfALowering` | A lowering was refused for a split. |
+| `RangeCoversAStepWithinARoundTripOfACut` | The shown range was wider than expected. It contained the true power. |
+| `StopIsSavedInASplitAndOutlastsEveryRestart` | The cut-off sites had no power when the test expected some. |
+| `SiteOfALargeFleetHasALeaseAfterACutBeforeAnyHandshake` | Three readings were unconfirmed, where two may be. |
+| `SitesOutsideAnAwardKeepTheirSavings` | Savings and revenue were 47.0, below the bound of 50.7. |
+
+Setting `lease.MaxSmallFleetSiteCount` to 0 for the leader comes close to that variant. In the final one, `minute` 163 [fails for a call's catch-up](failing-seeds.md).
