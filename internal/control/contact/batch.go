@@ -102,4 +102,5 @@ func codePart(c *codec.Codec, part *StreamPart) {
 	codec.Uint(c, 4, &part.InitialChunkCount)
 	codec.Bytes(c, 5, &part.Chunk)
 	codec.Int(c, 6, &part.Watermark)
+	codec.Uint(c, 7, &part.WithheldCount)
 }

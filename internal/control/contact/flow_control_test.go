@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -64,7 +63,7 @@ func (s *slowLeader) countSites() (renewableCount, silentCount int) {
 	watermarks := s.leader.GetWatermarks(now)
 	for index := range s.leader.Records {
 		record := &s.leader.Records[index]
-		if record.IsReachable(now) {
+		if record.IsReachable(now) || watermarks.IsReportingInCongestion(record, now) {
 			renewableCount++
 		}
 		if watermarks.IsSurelyOutOfContact(record, now) {
@@ -74,11 +73,29 @@ func (s *slowLeader) countSites() (renewableCount, silentCount int) {
 	return renewableCount, silentCount
 }
 
-func TestKnownIssueLeaderWithHalfOfItsCapacityCanRenewNoSite(t *testing.T) {
+func TestLeaderWithHalfOfItsCapacityCanRenewEverySite(t *testing.T) {
 	s := newSlowLeader(t)
 	s.runAtCapacity(time.Minute, 55)
-	renewableCount, _ := s.countSites()
-	expectedfailure.Run(t, "renewable sites", func(t require.TestingT) {
-		require.Positive(t, renewableCount, "renewable sites")
-	})
+	for range 20 {
+		s.runAtCapacity(time.Second, 55)
+		renewableCount, _ := s.countSites()
+		require.Equal(t, slowLeaderSiteCount, renewableCount)
+	}
+}
+
+func TestFleetThatIsTooLargeKeepsTheSitesThatFit(t *testing.T) {
+	const percent = 20
+	s := newSlowLeader(t)
+	s.runAtCapacity(2*time.Minute, percent)
+	for range 20 {
+		s.runAtCapacity(time.Second, percent)
+		renewableCount, silentCount := s.countSites()
+		require.GreaterOrEqual(t, renewableCount, slowLeaderSiteCount*percent/100)
+		require.GreaterOrEqual(t, silentCount, slowLeaderSiteCount/2)
+	}
+	watermarks := s.leader.GetWatermarks(s.leader.getTime(s.elapsed).Now)
+	require.GreaterOrEqual(t, int(watermarks.CountWithheldSites()), slowLeaderSiteCount/2)
+	s.runAtCapacity(20*time.Second, 150)
+	renewableCount, silentCount := s.countSites()
+	require.Equal(t, []int{slowLeaderSiteCount, 0}, []int{renewableCount, silentCount})
 }

@@ -45,6 +45,8 @@ type lateness struct {
 	inputLateAt units.Instant
 	// ownSpan is for the exchange, and sitesSpan for the reads of this node's sites.
 	ownSpan, sitesSpan lateSpan
+	// congestedUntil is set by detectCongestion.
+	congestedUntil units.Instant
 }
 
 // SetInputDelay sets the time for which the newest batches have waited in this node.
@@ -74,6 +76,7 @@ func (e *Exchange) recordLateness(now units.Instant) {
 			link.late = link.late.extend(start, now)
 		}
 	}
+	e.detectCongestion(now)
 }
 
 // isLostToOverload reports whether an overload can explain the loss of a node: it was late just before its silence, or

@@ -36,6 +36,8 @@ type nodeProgress struct {
 	hasRecords bool
 	// recordsAsOf is a local time that preceded the newest batch with which the node's stream was current.
 	recordsAsOf units.Instant
+	// withheldCount is StreamPart.WithheldCount of the newest batch.
+	withheldCount uint64
 }
 
 // IsResponsive reports whether an envelope for the site can be expected to take effect at once.
@@ -101,6 +103,7 @@ func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 }
 
 func (e *Exchange) recordProgress(link *link, batch *Batch, arrivedAt units.Instant) {
+	link.withheldCount = batch.Part.WithheldCount
 	if batch.isStreamCurrent {
 		link.hasRecords, link.recordsAsOf = true, max(link.recordsAsOf, batch.Echo.Stamp)
 	}

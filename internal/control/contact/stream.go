@@ -19,7 +19,8 @@ const (
 	prefetchDistance = 4
 	// maxEarlyChunkCount bounds the chunks that wait for an earlier one.
 	maxEarlyChunkCount = 64
-	// A voter that has not acknowledged a chunk within maxChunkAge gets changes only every throttledInterval.
+	// A voter that has not acknowledged a chunk within maxChunkAge gets changes only every throttledInterval, and
+	// none while maxChunkRecordCount records wait for it.
 	maxChunkAge       = 500 * time.Millisecond
 	throttledInterval = lease.ReportInterval / 2
 )
@@ -43,6 +44,8 @@ type StreamPart struct {
 	Chunk []byte
 	// Watermark is that of the sender's Outbox when the first ChunkCount chunks held all of its records.
 	Watermark units.Instant
+	// WithheldCount is the number of sites whose records the sender omits, because the voter cannot take them all.
+	WithheldCount uint64
 }
 
 // Streams carries the records of an Outbox to the voters that ask for them, and decodes those of other nodes.
@@ -77,6 +80,7 @@ type streamSender struct {
 	// awaitedCount is the number of chunks at awaitedAt. sentAt is the time of the newest read of the Outbox.
 	awaitedCount      uint64
 	awaitedAt, sentAt units.Instant
+	flow              flowControl
 }
 
 type streamReceiver struct {
@@ -131,11 +135,16 @@ func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
 // encodeChanges returns at least one part.
 func (s *streamSender) encodeChanges(outbox *Outbox, now units.Instant) (parts []StreamPart) {
 	isAcknowledged := s.request.ChunkCount >= s.awaitedCount
-	if !isAcknowledged && now.Sub(s.awaitedAt) > maxChunkAge && now.Sub(s.sentAt) < throttledInterval {
+	isWindowFull := s.flow.isWindowFull(s.part.ChunkCount - s.request.ChunkCount)
+	if !isAcknowledged && now.Sub(s.awaitedAt) > maxChunkAge &&
+		(now.Sub(s.sentAt) < throttledInterval || isWindowFull) {
 		return []StreamPart{s.part}
 	}
+	if isAcknowledged && s.part.ID != 0 {
+		s.flow.recordAcknowledgement(now.Sub(s.awaitedAt))
+	}
 	var chunks [][]byte
-	for slots := range slices.Chunk(outbox.listChanges(&s.cursor), maxChunkRecordCount) {
+	for slots := range slices.Chunk(s.flow.listDueSlots(outbox, &s.cursor), maxChunkRecordCount) {
 		chunk := make([]byte, 0, typicalRecordSize*len(slots))
 		for index, slot := range slots {
 			if index+prefetchDistance < len(slots) {
@@ -144,11 +153,12 @@ func (s *streamSender) encodeChanges(outbox *Outbox, now units.Instant) (parts [
 			}
 			chunk = s.coder.appendRecord(chunk, slot, &outbox.entries[slot].record, now)
 		}
-		chunks = append(chunks, chunk)
+		chunks, s.flow.chunkSizes = append(chunks, chunk), append(s.flow.chunkSizes, len(slots))
 	}
 	if s.part.ID == 0 {
 		s.part = StreamPart{ID: s.request.ID, StartedAt: now, InitialChunkCount: uint64(len(chunks))}
 	}
+	s.part.WithheldCount = uint64(s.flow.withheldCount)
 	for index, chunk := range chunks {
 		s.part.ChunkCount++
 		parts = append(parts, s.part)

@@ -61,6 +61,10 @@ type Watermarks struct {
 	isIncomplete bool
 	// inputDelay is that of Exchange.SetInputDelay. It does not count toward maxWatermarkAge.
 	inputDelay time.Duration
+	// isCongested is set until Exchange.congestedUntil.
+	isCongested bool
+	// withheldCount sums StreamPart.WithheldCount.
+	withheldCount uint64
 }
 
 type nodeWatermark struct {
@@ -105,7 +109,7 @@ func (e *Exchange) SetWatermark(watermark units.Instant) { e.watermark = waterma
 // GetWatermarks returns those of the present records. They stay valid for any later records.
 func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 	watermarks.nodes = make([]nodeWatermark, 0, len(e.links)+1)
-	watermarks.inputDelay = e.inputDelay
+	watermarks.inputDelay, watermarks.isCongested = e.inputDelay, now < e.congestedUntil
 	ownSpan := e.getOwnLateSpan(now)
 	if e.watermark != 0 {
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark, ownSpan.join(e.sitesSpan)})
@@ -115,6 +119,7 @@ func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 			continue
 		}
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark, ownSpan.join(link.late)})
+		watermarks.withheldCount += link.withheldCount
 		watermarks.isIncomplete = watermarks.isIncomplete ||
 			!e.hasRecentRecords(link) && now.Sub(e.leadingSince) < maxWatermarkAge+e.inputDelay
 	}

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -70,12 +69,82 @@ func (n *lateNode) storeLateReports(sentAt units.Instant) {
 	n.Contacts.Store(records)
 }
 
-func TestKnownIssueCongestedCenterRenewsNoSite(t *testing.T) {
+func TestCongestedCenterRenewsEverySiteAndSendsNoCorrections(t *testing.T) {
 	const delay = 7 * time.Second
 	n := newLateNode(t)
 	n.runWithDelay(delay+3*lease.ReportInterval, delay)
 	n.runWithDelay(2*lease.RenewalInterval, delay)
-	expectedfailure.Run(t, "renewed sites", func(t require.TestingT) {
-		require.Len(t, n.renewalCounts, len(n.sites), "renewed sites")
-	})
+	require.Len(t, n.renewalCounts, len(n.sites), "renewed sites")
+	require.Zero(t, n.setpointCount+n.statementCount, "setpoints and statements")
+
+	n.assertOrderIsDivided(t, delay)
+}
+
+func (n *lateNode) assertOrderIsDivided(t *testing.T, delay time.Duration) {
+	const power = 500 * units.Megawatt
+	n.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
+	n.runWithDelay(time.Second, delay)
+	var sum units.Watts
+	for index := range n.sites {
+		sum += n.State.Sites[index].Setpoint
+	}
+	require.InEpsilon(t, float64(power), float64(sum), 0.001)
+}
+
+func TestCongestedCenterStillFindsTheSitesThatStopReporting(t *testing.T) {
+	const delay, cutCount = 2 * time.Second, 100
+	n := newLateNode(t)
+	n.runWithDelay(delay+3*lease.ReportInterval, delay)
+	n.setCut(cutCount, true)
+	n.runWithDelay(statementSaveDelay+2*delayedStatusRetryInterval, delay)
+	require.Equal(t, cutCount, n.statementCount)
+	n.runWithDelay(2*lease.RenewalInterval, delay)
+	require.Len(t, n.renewalCounts, len(n.sites)-cutCount, "renewed sites")
+	for index := range units.SiteIndex(len(n.sites)) {
+		require.Equal(t, index >= cutCount, n.leader.dispatch.isResponsive(index), "site %d", index)
+	}
+}
+
+func TestOverdueSitesAreSilentAgainAfterACongestion(t *testing.T) {
+	n := newLateNode(t)
+	n.runWithDelay(5*lease.ReportInterval, 2*time.Second)
+	require.True(t, n.leader.dispatch.isResponsive(0))
+	n.runWithDelay(2*contact.Timeout, 0)
+	require.False(t, n.leader.dispatch.isResponsive(0))
+}
+
+func TestOrdersShareARoundInACongestionButNoStopOrCancellationWaits(t *testing.T) {
+	const delay = 2 * time.Second
+	n := newLateNode(t)
+	n.runWithDelay(5*lease.ReportInterval, delay)
+	placeOrder := func(power units.Watts) string {
+		key := n.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
+		n.runWithDelay(time.Second, delay)
+		return key
+	}
+	fleetPower := testRatedPower * units.Watts(len(n.sites))
+	require.NotNil(t, n.State.Results.Find(placeOrder(fleetPower)))
+	second, third := placeOrder(-fleetPower), placeOrder(fleetPower/2)
+	require.Nil(t, n.State.Results.Find(second))
+	require.Contains(t, n.GetView(n.getTime()).DescribeLateness(), "cannot carry its load")
+	n.runWithDelay(maxCongestionPause-2*time.Second, delay)
+	require.NotNil(t, n.State.Results.Find(second))
+	require.NotNil(t, n.State.Results.Find(third))
+
+	cancellation := fleet.Change{CancelOrder: n.State.Orders.Open[0].ID}
+	for _, change := range []fleet.Change{{Stop: &fleet.StopRequest{}}, cancellation} {
+		require.True(t, n.leader.congestionPause.isActive(n.GetView(n.getTime()), nil))
+		key := n.submitChange(change)
+		n.runWithDelay(contact.FlushInterval, delay)
+		require.NotNil(t, n.State.Results.Find(key))
+	}
+}
+
+func TestLateNodeWhoseSitesAnswerInTimeIsNoCongestion(t *testing.T) {
+	n := newLateNode(t)
+	n.areAnswersInTime = true
+	n.runWithDelay(5*lease.ReportInterval, time.Second)
+	view := n.GetView(n.getTime())
+	require.True(t, view.Watermarks.AreMostNodesLate(n.now))
+	require.False(t, view.Watermarks.IsCongested())
 }

@@ -65,11 +65,13 @@ func (l *leader) describeInput(view *View, index units.SiteIndex, update *inputU
 	state, row, record := &l.dispatch, &l.State.Ledger.Rows[index], &view.Records[index]
 	input, previous := &state.inputs[index], &update.previous
 	*update = inputUpdate{previous: *input}
+	isPrompt := l.Contacts.IsResponsive(index, view.Now)
 	*input = siteInput{
 		Site: dispatch.Site{Region: previous.Region}, zone: previous.zone, timetable: previous.timetable,
 		fixedFrom: lease.Never, ratedPower: l.State.Sites[index].RatedPower,
 		isResponsive: row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased &&
-			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
+			(isPrompt || view.Watermarks.IsReportingInCongestion(record, view.Now)) &&
+			!state.regions[row.Region].contact.isCut,
 	}
 	if input.isResponsive {
 		l.describeSite(view, index, update)
@@ -79,7 +81,7 @@ func (l *leader) describeInput(view *View, index units.SiteIndex, update *inputU
 		update.timetable, update.wakeAt = l.countStatement(view, index, input)
 		input.SilentHeadroom = l.computeSilentHeadroom(view, index, input.power)
 	}
-	update.isTimeDependent = !input.isResponsive || input.forcedPower != 0 || isContactEnding(record, view.Now)
+	update.isTimeDependent = !input.isResponsive || !isPrompt || input.forcedPower != 0 || isContactEnding(record, view.Now)
 }
 
 // applyInputUpdate completes the input of a site, and updates the sums, sets, timers and ramps.

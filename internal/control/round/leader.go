@@ -59,6 +59,7 @@ type leader struct {
 	sampledChange fleet.UnixMilli
 
 	checks          contactChecks
+	congestionPause congestionPause
 	quorum          quorumCheck
 	allocation      allocationState
 	dispatch        dispatchState
@@ -196,7 +197,8 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	l.startRaiseEndChecks(view.Now)
 	l.delayDisplacingIncreases(view)
 	l.delayLargeIncreases(view)
-	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
+	isPaused := l.congestionPause.isActive(view, l.orders)
+	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt && !isPaused
 	l.deferScan(view.Now, hasDueOrders)
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
@@ -215,8 +217,10 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		}
 	}
 	if hasDueOrders && l.overtakeCorrection() || !l.isInFlight[fleet.KindDispatch] &&
-		(l.continueRecharges(view, reserveCommands) || hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
+		(l.continueRecharges(view, reserveCommands) || hasDueOrders ||
+			isScanDue && view.Now >= l.nextCorrectionAt && !isPaused) {
 		command := l.planDispatch(view)
+		l.congestionPause.recordRound(view, command)
 		l.nextCorrectionAt = view.Now.Add(pausePerVisit * time.Duration(l.dispatch.visitCount))
 		l.isOrderInFlight = len(command.Requests) > 0
 		l.dispatch.correction.recordDispatchRound(command)
@@ -242,7 +246,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			}
 		}
 	}
-	if l.dispatch.backlog.changed.hasRest || l.leases.backlog.changed.hasRest || l.leases.excess.hasRest {
+	if l.dispatch.backlog.changed.hasRest && !isPaused || l.leases.backlog.changed.hasRest || l.leases.excess.hasRest {
 		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.nextScanAt), l.nextScanAt)
 	}
 	propose(l.planRisks(view))

@@ -57,6 +57,9 @@ func (v *View) FindSplit() string {
 
 // DescribeLateness returns "" unless most nodes are late, or a late one keeps FindSplit from naming a split.
 func (v *View) DescribeLateness() string {
+	if count := v.Watermarks.CountWithheldSites(); count > 0 {
+		return fmt.Sprintf("the fleet is too large for the leader, so up to %d sites count as silent and get no lease", count)
+	}
 	if v.Watermarks.CountLateNodes(v.Now) > 0 && v.FindSplit() == "" {
 		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool {
 			return !v.Watermarks.IsOutOfContact(record, v.Now)
@@ -64,6 +67,9 @@ func (v *View) DescribeLateness() string {
 		if split != "" {
 			return "the center is behind, and cannot tell whether that or a split is why " + split
 		}
+	}
+	if v.Watermarks.IsCongested() {
+		return "the center cannot carry its load, so orders wait for lease renewals; add cores or gateways"
 	}
 	if v.Watermarks.AreMostNodesLate(v.Now) {
 		return "the center is behind, so statuses and lease renewals are late"

@@ -103,8 +103,9 @@ func (v *View) isRecordOutdated(index units.SiteIndex) bool {
 // late. A saved statement makes the next renewal due at once, so saving all of them would add to that delay.
 func (v *View) awaitsDelayedStatus(index units.SiteIndex) bool {
 	record := &v.Records[index]
-	return v.Now.Sub(record.ReceivedAt) >= statementSaveDelay && !record.IsOverdue && !record.Disconnected &&
-		v.Watermarks.GetTime(record, v.Now).Sub(record.ReceivedAt) < statementSaveDelay
+	return v.Now.Sub(record.ReceivedAt) >= statementSaveDelay && (v.Watermarks.IsReportingInCongestion(record, v.Now) ||
+		!record.IsOverdue && !record.Disconnected &&
+			v.Watermarks.GetTime(record, v.Now).Sub(record.ReceivedAt) < statementSaveDelay)
 }
 
 // saveStatement adds the statement of a silent site to command, unless the log already has it.
