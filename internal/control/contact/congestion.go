@@ -13,12 +13,13 @@ const (
 	minCongestedSiteCount = 8_000
 	// minLateDuration exceeds the delays of an election, and of the largest order.
 	minLateDuration = 3 * time.Second
-	// A congestion starts when over half of delaySampleCount sites are delayed. It ends congestionHoldTime after the last
-	// sample in which over 1/congestionEndDivisor are delayed, or have a watermark that is saturatedWatermarkAge old.
-	delaySampleCount      = 128
-	congestionEndDivisor  = 16
-	congestionHoldTime    = 5 * time.Second
-	saturatedWatermarkAge = 4 * time.Second
+	// A congestion starts when over half of delaySampleCount sites are delayed, or have a watermark that is Timeout old.
+	// It ends congestionHoldTime after the last sample in which over 1/congestionEndDivisor are delayed, or have one that
+	// is congestionEndAge old.
+	delaySampleCount     = 128
+	congestionEndDivisor = 16
+	congestionEndAge     = 4 * time.Second
+	congestionHoldTime   = 5 * time.Second
 	// maxDelayedContactAge leaves time to deliver a renewal before the lease that it grants has ended.
 	maxDelayedContactAge = lease.ContactDuration - Timeout
 )
@@ -37,17 +38,18 @@ func (e *Exchange) detectCongestion(now units.Instant) {
 
 // areManySitesDelayed takes a site for delayed if it keeps reporting, and is not responsive.
 func (e *Exchange) areManySitesDelayed(watermarks *Watermarks, now units.Instant) bool {
-	delayedCount := 0
+	delayedCount, divisor, maxAge := 0, 2, Timeout
+	if watermarks.isCongested {
+		divisor, maxAge = congestionEndDivisor, congestionEndAge
+	}
 	for sample := range delaySampleCount {
 		site := units.SiteIndex(sample * len(e.Records) / delaySampleCount)
-		record := &e.Records[site]
-		isSaturated := watermarks.isCongested && now.Sub(watermarks.GetTime(record, now)) >= saturatedWatermarkAge
-		if isSaturated || !e.IsResponsive(site, now) && watermarks.keepsReporting(record, now) {
+		if record := &e.Records[site]; now.Sub(watermarks.GetTime(record, now)) >= maxAge ||
+			!e.IsResponsive(site, now) && watermarks.keepsReporting(record, now) {
 			delayedCount++
 		}
 	}
-	return 2*delayedCount > delaySampleCount ||
-		watermarks.isCongested && congestionEndDivisor*delayedCount > delaySampleCount
+	return divisor*delayedCount > delaySampleCount
 }
 
 // areMostSitesOnLateNodes counts the nodes that are late, and have been for minLateDuration.

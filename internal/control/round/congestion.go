@@ -9,19 +9,22 @@ import (
 )
 
 // In a congestion, envelopes wait for seconds in the nodes, and delay the renewals behind them. A dispatch round is then
-// followed by a pause of minCongestionPause, and of up to maxCongestionPause if it has moved every site. The waiting
-// orders share the next round. See journal/overload-recovery.md.
+// followed by a pause, which is maxCongestionPause if it has moved every site. The waiting orders share the next round.
+// Corrections pause for at least minCorrectionPause. See journal/overload-recovery.md.
 const (
-	minCongestionPause = 500 * time.Millisecond
 	maxCongestionPause = 6 * time.Second
+	minCorrectionPause = 500 * time.Millisecond
 )
 
-// congestionPause holds the end of the pause after the newest dispatch round, which applies only in a congestion.
-type congestionPause struct{ end units.Instant }
+// congestionPause holds the time of the newest dispatch round, and the pause that it needs in a congestion.
+type congestionPause struct {
+	start    units.Instant
+	duration time.Duration
+}
 
 func (p *congestionPause) recordRound(view *View, command *fleet.Command) {
-	pause := maxCongestionPause * time.Duration(len(command.Setpoints)) / time.Duration(max(len(view.Records), 1))
-	p.end = view.Now.Add(max(pause, minCongestionPause))
+	p.start = view.Now
+	p.duration = maxCongestionPause * time.Duration(len(command.Setpoints)) / time.Duration(max(len(view.Records), 1))
 }
 
 // isActive is false for a waiting change other than an order or a signal, such as a cancellation, and during a standby
@@ -30,6 +33,7 @@ func (p *congestionPause) isActive(view *View, orders []fleet.Request) bool {
 	isUrgent := func(request fleet.Request) bool {
 		return request.Change.PlaceOrder == nil && request.Change.SetSignal == nil
 	}
-	return view.Watermarks.IsCongested() && view.Now < p.end && view.State.Calls.GetActive() == nil &&
-		!slices.ContainsFunc(orders, isUrgent)
+	elapsed := view.Now.Sub(p.start)
+	return view.Watermarks.IsCongested() && (elapsed < p.duration || elapsed < minCorrectionPause && len(orders) == 0) &&
+		view.State.Calls.GetActive() == nil && !slices.ContainsFunc(orders, isUrgent)
 }
