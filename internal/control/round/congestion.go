@@ -35,5 +35,6 @@ func (p *congestionPause) isActive(view *View, orders []fleet.Request) bool {
 	}
 	elapsed := view.Now.Sub(p.start)
 	return view.Watermarks.IsCongested() && (elapsed < p.duration || elapsed < minCorrectionPause && len(orders) == 0) &&
-		view.State.Calls.GetActive() == nil && !slices.ContainsFunc(orders, isUrgent)
+		view.State.Calls.GetActive() == nil &&
+		!slices.ContainsFunc(orders, isUrgent)
 }

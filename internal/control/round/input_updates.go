@@ -81,7 +81,8 @@ func (l *leader) describeInput(view *View, index units.SiteIndex, update *inputU
 		update.timetable, update.wakeAt = l.countStatement(view, index, input)
 		input.SilentHeadroom = l.computeSilentHeadroom(view, index, input.power)
 	}
-	update.isTimeDependent = !input.isResponsive || !isPrompt || input.forcedPower != 0 || isContactEnding(record, view.Now)
+	update.isTimeDependent = !input.isResponsive || !isPrompt || input.forcedPower != 0 ||
+		isContactEnding(record, view.Now)
 }
 
 // applyInputUpdate completes the input of a site, and updates the sums, sets, timers and ramps.

@@ -58,7 +58,8 @@ func (v *View) FindSplit() string {
 // DescribeLateness returns "" unless most nodes are late, or a late one keeps FindSplit from naming a split.
 func (v *View) DescribeLateness() string {
 	if count := v.Watermarks.CountWithheldSites(); count > 0 {
-		return fmt.Sprintf("the fleet is too large for the leader, so up to %d sites count as silent and get no lease", count)
+		return fmt.Sprintf("the fleet is too large for the leader, so up to %d sites count as silent and get no lease",
+			count)
 	}
 	if v.Watermarks.CountLateNodes(v.Now) > 0 && v.FindSplit() == "" {
 		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool {
