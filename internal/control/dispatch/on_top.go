@@ -60,7 +60,7 @@ func (s *scope) addChild(child *scope) {
 		s.shortfall, s.excused = s.shortfall-excused, s.excused+excused
 	}
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
-		power := child.target.Power
+		power := child.target.Power - child.getMissingPower()
 		reach := child.fullReach.ClampRange(lease.PowerRange{Min: power + onTop.Min, Max: power + onTop.Max})
 		sum.Min, sum.Max = sum.Min+reach.Min, sum.Max+reach.Max
 	}
@@ -75,6 +75,17 @@ func (s *scope) addChild(child *scope) {
 func (s *scope) getCarriedPart(onTop units.Watts) units.Watts {
 	return units.LimitAmount(s.target.Power-s.shortfall-s.reach.Clamp(s.target.Power), onTop)
 }
+
+// getMissingPower returns the part of the scope's target that its sites cannot deliver even if they carry nothing.
+// Silent sites that are able to deliver sold power lack it only because they carry, so that part is left out.
+func (s *scope) getMissingPower() units.Watts {
+	missing := units.LimitAmount(s.target.Power-s.reach.Clamp(s.target.Power), s.target.Power)
+	lapsed := units.LimitAmount(missing, s.target.Optional)
+	return missing - s.silentHeadroom.Clamp(missing-lapsed)
+}
+
+// getDeparture returns the power that the scope delivers beyond the reachable part of its target.
+func (s *scope) getDeparture() units.Watts { return s.getMissingPower() - s.shortfall }
 
 // getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Silent sites that are
 // able to deliver its sold power lack it only because they deliver an opposite OnTop, so that part is netted.
@@ -128,9 +139,10 @@ func (s *scope) limitCarried(onTop units.Watts) units.Watts {
 
 // keepOnTop reports whether all that child delivers beyond its target counts as a part of an ancestor's OnTop.
 func (s *scope) keepOnTop(child *scope) bool {
-	onTop := s.getMaxOnTop(-child.shortfall)
+	departure := child.getDeparture()
+	onTop := s.getMaxOnTop(departure)
 	carried := child.getCarriedPart(onTop)
-	return child.shortfall != 0 && units.LimitAmount(-child.shortfall, child.limitCarried(onTop)) == -child.shortfall &&
+	return departure != 0 && units.LimitAmount(departure, child.limitCarried(onTop)) == departure &&
 		units.LimitAmount(carried, s.getUnusedPart(onTop)) == carried
 }
 
@@ -152,7 +164,8 @@ func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
 // returnChildren removes as much of the shortfall as returns the children to their targets.
 func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 	for _, child := range s.children {
-		amount := units.LimitAmount(s.shortfall, units.LimitAmount(child.shortfall, -s.getMaxOnTop(-child.shortfall)))
+		departure := child.getDeparture()
+		amount := units.LimitAmount(s.shortfall, -units.LimitAmount(departure, s.getMaxOnTop(departure)))
 		if amount != 0 {
 			s.moveShortfall(child, amount, func() { child.removeShortfall(selectHeadrooms) })
 		}
@@ -160,7 +173,8 @@ func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 }
 
 // useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
-// from its target by more than that. Without includesOpposed, it leaves out those whose targets oppose the shortfall.
+// from the reachable part of its target by more than that. Without includesOpposed, it leaves out those whose targets
+// oppose the shortfall.
 func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, includesOpposed bool) {
 	for _, child := range s.children {
 		onTop := s.getOnTop()
@@ -168,7 +182,7 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 			return
 		}
 		allowed := child.limitCarried(onTop)
-		allowed -= units.LimitAmount(-child.shortfall, allowed)
+		allowed -= units.LimitAmount(child.getDeparture(), allowed)
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
 		if amount == 0 || !includesOpposed && child.opposes(amount) {
 			continue

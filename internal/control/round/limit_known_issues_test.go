@@ -86,16 +86,6 @@ func (f *testFleet) sumGroupPower(groupIndex int) (sum units.Watts) {
 	return sum
 }
 
-func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSale(t *testing.T) {
-	f := newLimitedGroups(t)
-	f.startScopeSale("region-0", 200*units.Kilowatt, time.Second)
-	f.placeScopeOrder(groupPathA, -900*units.Kilowatt)
-	f.placeScopeOrder(groupPathB, -900*units.Kilowatt)
-	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
-		require.GreaterOrEqual(t, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), -302.0, "power of the region")
-	})
-}
-
 func TestKnownIssueInverterWithoutASerialNumberYieldsItsAllowanceEarly(t *testing.T) {
 	f := newLimitedGroups(t) // Each status has the InverterID 0, as that of such an inverter has.
 	f.placeScopeOrder(groupPathB, testLimit)
