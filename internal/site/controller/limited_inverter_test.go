@@ -189,3 +189,37 @@ func TestIdleInverterUnderLocalControlIsNotOutOfService(t *testing.T) {
 	f.advanceTime(2 * lease.ReportInterval)
 	require.Equal(t, wire.LimitStopped, f.getStatus().Limit, "Limit of an inverter that is off")
 }
+
+func TestGainBeyondTheOrdinaryTrimStaysWithinTheAllowance(t *testing.T) {
+	const updateInterval = time.Second
+	for _, percent := range []units.Watts{120, 140} {
+		for _, allowancesKW := range [][]units.Watts{{200}, {50}, {145, 200}, {200, 100, 210}} {
+			for _, sign := range []units.Watts{1, -1} {
+				f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+				f.setGain(percent)
+				f.delayPowerRegister(updateInterval)
+				f.renewAllowance(testFloor, 0, testPower, 10*time.Second)
+				for _, allowedKW := range allowancesKW {
+					allowed := allowedKW * units.Kilowatt
+					f.grantAllowance(testFloor, sign*allowed, allowed)
+					f.advanceTime(updateInterval + lease.ReportInterval)
+					for range 60 {
+						require.LessOrEqual(t, f.getTruePower().Abs(), allowed+units.Kilowatt, "gain %d%%", percent)
+						require.Zero(t, f.grantAllowance(testFloor, sign*allowed, allowed).Faults)
+						f.advanceTime(time.Second)
+					}
+					require.InDelta(t, (sign * allowed).KW(), f.getTruePower().KW(), 1.5, "gain %d%%", percent)
+				}
+			}
+		}
+	}
+}
+
+func TestPowerBeyondTheAllowanceThatIgnoresItsTrimIsUncontrolled(t *testing.T) {
+	const allowed = 200 * units.Kilowatt
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.renewAllowance(testFloor, allowed, allowed, 20*time.Second)
+	f.battery.modifySample = func(s *device.Sample) { s.Power = allowed * 5 / 4 }
+	f.renewAllowance(testFloor, allowed, allowed, 15*time.Second)
+	require.Equal(t, wire.FaultUncontrolled, f.getStatus().Faults)
+}

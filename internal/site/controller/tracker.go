@@ -87,6 +87,8 @@ type powerTracker struct {
 	hasOppositeSign bool
 	// isCapped is true while an allowance keeps a higher trim from raising the command.
 	isCapped bool
+	// hasAllowance is true while the site is under a limit.
+	hasAllowance bool
 }
 
 func newPowerTracker(nameplate device.Nameplate) powerTracker {
@@ -140,13 +142,25 @@ func (t *powerTracker) subtractTrims(commands lease.PowerRange) lease.PowerRange
 
 // correctOvershoot lowers the trim to the excess of measured over commanded, which has the same sign or is zero. An
 // excess that no trim can remove is left to correctDeviation.
-func (t *powerTracker) correctOvershoot(commanded, measured units.Watts) {
+func (t *powerTracker) correctOvershoot(now units.Instant, commanded, measured units.Watts) {
 	observed, magnitude := t.getResponse(measured), commanded.Abs()
 	trim := magnitude - measured.Abs()
-	if trim < min(observed.getTrim(magnitude), 0) && -trim <= min(t.rated/maxTrimDivisor, magnitude/2) {
+	switch {
+	case trim >= min(observed.getTrim(magnitude), 0):
+	case -trim <= min(t.rated/maxTrimDivisor, magnitude/2):
 		observed.trim, observed.trimmedPower = trim, magnitude
 		t.resetDeviation()
+	case t.isGainTrim(trim, measured): // It is a trial, because something else may be setting the power.
+		t.trialTrim = trim - observed.trim
+		observed.trim, observed.trimmedPower = trim, measured.Abs()
+		t.deviation = deviation{observation[units.Watts]{measured, now}, commanded - measured}
 	}
+}
+
+// isGainTrim reports whether trim keeps a device with a gain of up to 2 at power. It may exceed the ordinary bound,
+// because the device would otherwise exceed its allowance again at each end of wire.FaultUncontrolled (G2).
+func (t *powerTracker) isGainTrim(trim, power units.Watts) bool {
+	return t.hasAllowance && trim < 0 && -trim <= power.Abs()/2
 }
 
 // computeCommand returns the command under which the device delivers power.
@@ -278,10 +292,17 @@ func (t *powerTracker) correctDeviation(now units.Instant, measured, expected un
 	}
 	observed.trim -= failedTrim
 	t.trialTrim = 0
-	trim, isLarge := observed.getTrim(expected.Abs())+shortfall, difference.Abs() > t.rated/faultDivisor
+	trim, step := observed.getTrim(expected.Abs()), shortfall
+	if commanded, delivered := expected.Abs()+trim, direction*measured; t.hasAllowance && shortfall > 0 &&
+		delivered > max(commanded, 0) {
+		step = shortfall * commanded / delivered // The device's gain would take a whole step beyond the allowance.
+	}
+	trim += step
+	isLarge := difference.Abs() > t.rated/faultDivisor
 	switch {
-	case expected != 0 && failedTrim == 0 && trim.Abs() <= min(t.rated/maxTrimDivisor, maxTrim):
-		observed.trim, observed.trimmedPower, t.trialTrim = trim, expected.Abs(), shortfall
+	case expected != 0 && failedTrim == 0 &&
+		(trim.Abs() <= min(t.rated/maxTrimDivisor, maxTrim) || t.isGainTrim(trim, expected)):
+		observed.trim, observed.trimmedPower, t.trialTrim = trim, expected.Abs(), step
 	case isLarge && t.provesOppositeSign(now, measured, expected):
 		t.hasOppositeSign = true // A recharge would empty the battery, so this lasts until a restart.
 	case isLarge && t.isOpposite(measured, expected):
