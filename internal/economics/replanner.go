@@ -248,8 +248,8 @@ func (t *planningTask) planSite(m *siteMemory, request *BatchSite, future planne
 	plan := t.solver.PlanSite(future, history, planner.Battery{
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.getPlannedFloor().KWh(),
 		ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
-		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
-		Duties: duties,
+		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Export: terms.Export,
+		Import: saved.GetImportLimit(site.Index), Duties: duties,
 	})
 	sitePlan.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
 	sitePlan.Outlook = buildOutlook(plan, future, site, inputs)

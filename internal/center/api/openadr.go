@@ -13,6 +13,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
@@ -117,12 +118,13 @@ func checkMappingScopes(view *round.View, change *fleet.Change) ([]string, error
 			)
 		}
 	}
-	return nil, checkMappedLimits(view.State, change)
+	return nil, checkMappedLimits(view, change)
 }
 
 // checkMappedLimits refuses settings under which the next poll would free a site from a limit of the utility, unless
 // change states that intent (G2).
-func checkMappedLimits(state *fleet.State, change *fleet.Change) error {
+func checkMappedLimits(view *round.View, change *fleet.Change) error {
+	state := view.State
 	if change.FreesSites || change.SetOpenADR.URL == "" || !state.RefusesFreeingSites() {
 		return nil
 	}
@@ -130,7 +132,7 @@ func checkMappedLimits(state *fleet.State, change *fleet.Change) error {
 		if limit.Actor != openadrstate.Actor {
 			continue
 		}
-		if omission := describeLimitOmission(state, &limit.Limit, change.SetOpenADR); omission != "" {
+		if omission := describeLimitOmission(view, &limit.Limit, change.SetOpenADR); omission != "" {
 			return newRefusal(client.CodeConflict, "limit %s is in force on %s, and %s; %s",
 				limit.Name, limit.Scope, omission, fleet.FreeSitesHint)
 		}
@@ -139,7 +141,8 @@ func checkMappedLimits(state *fleet.State, change *fleet.Change) error {
 }
 
 // describeLimitOmission returns what next lacks to keep a limit of the OpenADR client, or "".
-func describeLimitOmission(state *fleet.State, limit *allowance.Limit, next *openadrstate.Settings) string {
+func describeLimitOmission(view *round.View, limit *allowance.Limit, next *openadrstate.Settings) string {
+	state, now := view.State, fleet.UnixMilli(view.Time.UnixMilli())
 	direction, action := allowance.Charge, client.OpenADRChargeLimit
 	if limit.ListLimitedDirections()[allowance.Discharge] {
 		direction, action = allowance.Discharge, client.OpenADRDischargeLimit
@@ -163,8 +166,15 @@ func describeLimitOmission(state *fleet.State, limit *allowance.Limit, next *ope
 		return fmt.Sprintf("the mappings of %s lack that scope or one of its payload types", action)
 	case !hasDefault && limit.Default[direction] != allowance.UnlimitedPowers[direction]:
 		return fmt.Sprintf("the mappings of %s lack default_w", action)
-	case len(limit.Steps) > 0 && previous.URL != "" && previous.ProgramID != next.ProgramID:
+	case limit.BoundsImport && !openadr.BoundsImport(next.Mappings):
+		return fmt.Sprintf("the mappings of %s would no longer bound that site's import", action)
+	case len(limit.Steps) == 0:
+		return ""
+	case previous.URL != "" && previous.ProgramID != next.ProgramID:
 		return fmt.Sprintf("its steps are those of program_id %q", previous.ProgramID)
+	}
+	if id := openadr.FindDroppedLimitEvent(&state.OpenADR, next, action, now); id != "" {
+		return fmt.Sprintf("its event %q has another program_id or other targets", id)
 	}
 	return ""
 }
@@ -179,9 +189,9 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 			return client.Change{}, err
 		}
 	}
-	var isUpgrading bool
+	var isUpgrading, boundsImports bool
 	s.backend.ReadApplied(func(view *round.View) {
-		isUpgrading = view.State.IsUpgrading()
+		isUpgrading, boundsImports = view.State.IsUpgrading(), view.State.BoundsImports()
 	})
 	if isUpgrading {
 		return client.Change{}, newFinalRefusal(client.CodeConflict,
@@ -199,7 +209,8 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: settings, FreesSites: body.FreesSites})
 	for _, mapping := range body.Mappings {
-		if mapping.Action == client.OpenADRChargeLimit && mapping.PayloadType == "IMPORT_CAPACITY_LIMIT" {
+		if mapping.Action == client.OpenADRChargeLimit && mapping.PayloadType == openadr.ImportLimitType &&
+			(!boundsImports || !openadr.BoundsImport(settings.Mappings)) {
 			change.Warnings = append(
 				change.Warnings,
 				"IMPORT_CAPACITY_LIMIT bounds only the charging of the batteries of "+

@@ -64,6 +64,7 @@ type snapshot struct {
 	// These flags are the results of fleet.State's version predicates.
 	allowsOverlappingCalls, allowsCallReplacement, allowsPriceOverrides bool
 	savesEventDetails, savesEventHistory                                bool
+	savesFormerLimits, boundsImports                                    bool
 	// recoveryEpoch is 0 unless the cluster has been recovered.
 	recoveryEpoch uint64
 	recoveredAt   fleet.UnixMilli
@@ -90,6 +91,8 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			allowsCallReplacement:  view.State.AllowsCallReplacement(),
 			savesEventDetails:      view.State.SavesOpenADRDetails(),
 			savesEventHistory:      view.State.SavesOpenADRHistory(),
+			savesFormerLimits:      view.State.SavesFormerLimits(),
+			boundsImports:          view.State.BoundsImports(),
 		}
 		for direction := range state.limits {
 			state.limitNames[direction], state.limits[direction] = findOwnLimit(view.State, direction)

@@ -44,6 +44,8 @@ type connection struct {
 	unlistedSince map[string]fleet.UnixMilli
 	// isRecovered is set if a recovery may have lost events.
 	isRecovered bool
+	// savesFormerLimits is the result of fleet.State.SavesFormerLimits.
+	savesFormerLimits bool
 	// programResponses is nil unless a request for the program is pending. programFailure is that of the last one.
 	programResponses <-chan programResponse
 	programFailure   error

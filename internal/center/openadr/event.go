@@ -146,7 +146,7 @@ func parseEvent(
 		return parsedEvent{possibleLimits: parsed.possibleLimits}, err
 	}
 	parsed.addIntervals(periods, mappings)
-	parsed.checkLimitPayloads(mappings)
+	parsed.checkLimitPayloads(mappings, saved.FormerLimits)
 	for _, action := range slices.Sorted(maps.Keys(parsed.failures)) {
 		if !errors.Is(err, parsed.failures[action]) {
 			err = errors.Join(err, parsed.failures[action])

@@ -112,7 +112,7 @@ func (c *connection) confirmUnlistedEvents(
 			}
 		}
 		switch encoded, err := c.fetchEvent(ctx, saved.ID); {
-		case errors.Is(err, statusError(http.StatusNotFound)) || err == nil && !c.isFollowed(encoded):
+		case errors.Is(err, statusError(http.StatusNotFound)) || err == nil && !isFollowed(&c.settings, encoded):
 			markDeleted(&progress.Events[findLatestVersion(progress.Events, saved.ID)])
 			continue
 		case err == nil:
@@ -176,7 +176,7 @@ func (c *connection) parseListedEvent(
 ) (received openadrstate.Event, parsed parsedEvent, isRelevant bool) {
 	received = newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
 	parsed, _ = parseEvent(received, c.settings.Mappings) // PollServer reports the error.
-	return received, parsed, !parsed.hasExpired(now) && c.isFollowed(encoded)
+	return received, parsed, !parsed.hasExpired(now) && isFollowed(&c.settings, encoded)
 }
 
 // eventList holds events with distinct IDs, of at most maxEventBytes in total.
@@ -196,18 +196,18 @@ func (l *eventList) addEvent(received openadrstate.Event) error {
 	return nil
 }
 
-// isFollowed is false if the event names another program, or names targets and the fleet has only others.
-func (c *connection) isFollowed(encoded []byte) bool {
+// isFollowed is false if the event names another program, or names targets and settings have only others.
+func isFollowed(settings *openadrstate.Settings, encoded []byte) bool {
 	var header struct {
 		ProgramID string
 		Targets   []string
 	}
 	_ = json.Unmarshal(encoded, &header) // An invalid field excludes nothing.
-	if header.ProgramID != "" && !strings.EqualFold(header.ProgramID, c.settings.ProgramID) {
+	if header.ProgramID != "" && !strings.EqualFold(header.ProgramID, settings.ProgramID) {
 		return false
 	}
-	return len(header.Targets) == 0 || len(c.settings.Targets) == 0 ||
-		slices.ContainsFunc(header.Targets, func(name string) bool { return slices.Contains(c.settings.Targets, name) })
+	return len(header.Targets) == 0 || len(settings.Targets) == 0 ||
+		slices.ContainsFunc(header.Targets, func(name string) bool { return slices.Contains(settings.Targets, name) })
 }
 
 type eventHeader struct {
@@ -255,6 +255,10 @@ func (c *connection) mergeEvent(progress *openadrstate.Progress, received openad
 		received.AwaitsReport, received.ReportSentAt = saved.AwaitsReport, saved.ReportSentAt
 		received.MissedUntil, received.AwaitsProgram = saved.MissedUntil, saved.AwaitsProgram || saved.IsDeleted
 		earlier, _ = parseEvent(*saved, c.settings.Mappings, progress.ProgramUnits...)
+		for direction, action := range limitActions {
+			received.FormerLimits[direction] = c.savesFormerLimits && !saved.IsDeleted &&
+				(saved.FormerLimits[direction] || len(earlier.segments[action]) > 0 || earlier.failures[action] != nil)
+		}
 		markDeleted(saved)
 	}
 	parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.

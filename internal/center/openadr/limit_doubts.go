@@ -39,14 +39,20 @@ func (e *parsedEvent) isDescribed(payloadType string) bool {
 }
 
 // findMisspelledType returns an unmapped payload type that may stand for that of mapping, or "". It resembles that
-// type, or has no descriptor and is in an interval that lacks the described type of mapping.
-func (e *parsedEvent) findMisspelledType(mapping openadrstate.Mapping, mappings []openadrstate.Mapping) string {
+// type, or has no descriptor and is in an interval that lacks the described type of mapping. If the event hadLimit of
+// the mapping's action, any such type does that is in an interval without one.
+func (e *parsedEvent) findMisspelledType(
+	mapping openadrstate.Mapping, mappings []openadrstate.Mapping, hadLimit bool,
+) string {
 	for _, current := range e.Intervals {
 		isMissing := e.isDescribed(mapping.PayloadType) &&
 			!slices.ContainsFunc(current.Payloads, func(p payload) bool { return p.Type == mapping.PayloadType })
+		isReplaced := hadLimit && !slices.ContainsFunc(current.Payloads, func(p payload) bool {
+			return findMapping(mappings, p.Type).Action == mapping.Action
+		})
 		for _, content := range current.Payloads {
 			if findMapping(mappings, content.Type).Action == "" &&
-				(resemblesPayloadType(content.Type, mapping) || isMissing && !e.isDescribed(content.Type)) {
+				(isReplaced || resemblesPayloadType(content.Type, mapping) || isMissing && !e.isDescribed(content.Type)) {
 				return content.Type
 			}
 		}
@@ -73,7 +79,7 @@ func (e *parsedEvent) listPossibleLimits(mappings []openadrstate.Mapping) (actio
 }
 
 // checkLimitPayloads records a failure for each limit whose value may be in a payload that is absent or has no valid type.
-func (e *parsedEvent) checkLimitPayloads(mappings []openadrstate.Mapping) {
+func (e *parsedEvent) checkLimitPayloads(mappings []openadrstate.Mapping, formerLimits [2]bool) {
 	types := e.listPayloadTypes()
 	var err error
 	if slices.Contains(types, "") {
@@ -87,8 +93,11 @@ func (e *parsedEvent) checkLimitPayloads(mappings []openadrstate.Mapping) {
 		}
 	}
 	for _, mapping := range mappings {
-		name := e.findMisspelledType(mapping, mappings)
-		if name != "" && slices.Contains(limitActions[:], mapping.Action) {
+		direction := slices.Index(limitActions[:], mapping.Action)
+		if direction < 0 {
+			continue
+		}
+		if name := e.findMisspelledType(mapping, mappings, formerLimits[direction]); name != "" {
 			e.failures[mapping.Action] = fmt.Errorf("payload type is %q, expected %q", name, mapping.PayloadType)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func startLimitedFixture(t *testing.T) *fixture {
@@ -156,13 +155,43 @@ func TestSettingsOfADisabledClientEndALimitOnlyWithThatIntent(t *testing.T) {
 	require.ErrorContains(t, err, "limit openadr-discharge is in force")
 }
 
-func TestKnownIssueAnotherProgramOfADisabledClientEndsALimitOnlyWithThatIntent(t *testing.T) {
+func TestAnotherProgramOfADisabledClientEndsALimitOnlyWithThatIntent(t *testing.T) {
 	f := startLimitedFixture(t)
 	_, err := f.operator.DisableOpenADR(t.Context())
 	require.NoError(t, err)
-	f.Settings.ProgramID = "other"
-	_, err = f.operator.SetOpenADR(t.Context(), f.Settings)
-	expectedfailure.Run(t, "An error is expected", func(t require.TestingT) {
-		require.ErrorContains(t, err, "limit openadr-discharge is in force")
-	})
+	other := f.Settings
+	other.ProgramID = "other"
+	_, err = f.operator.SetOpenADR(t.Context(), other)
+	require.ErrorContains(t, err, "limit openadr-discharge is in force")
+	f.saveSettings()
+	require.Equal(t, []string{"openadr-discharge 40"}, f.listLimitsAfter(time.Minute))
+}
+
+func TestOtherTargetsEndALimitOnlyWithThatIntent(t *testing.T) {
+	f := startFixtureWithLimits(t, "north")
+	f.SetEvent("a", fmt.Sprintf(`"targets":["batteries"],"intervalPeriod":{"start":%q,"duration":"PT1H"},
+		"intervals":[{"payloads":[{"type":%q,"values":[40]}]}]`, apitest.StartTime.Format(time.RFC3339), exportLimit))
+	require.Equal(t, []string{"openadr-discharge 40"}, f.listLimitsAfter(time.Minute))
+	f.Settings.Targets = []string{"batteries", "other"}
+	f.saveSettings()
+	f.Settings.Targets = []string{"other"}
+	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
+	require.ErrorContains(t, err, `its event "a" has another program_id or other targets`)
+	f.Settings.FreesSites = true
+	f.saveSettings()
+	require.Empty(t, f.listLimitsAfter(time.Minute))
+}
+
+func TestUnknownPayloadTypeWithoutDescriptorsLiftsNoLimit(t *testing.T) {
+	f := startLimitedFixture(t)
+	for _, payloadType := range []string{"EXPORT_LIMIT", "OTHER"} {
+		f.setValue("a", payloadType, 0, "PT1H", 50, 1)
+		require.Equal(t, []string{"openadr-discharge 40"}, f.listLimitsAfter(time.Minute), payloadType)
+		require.Contains(t, f.pollAfter(time.Minute).Events[0].Problem, `expected "`+exportLimit)
+	}
+	f.setValue("a", exportLimit, 0, "PT1H", 50, 1)
+	require.Equal(t, []string{"openadr-discharge 50"}, f.listLimitsAfter(time.Minute))
+	f.setValue("b", "OTHER", 0, "PT1H", 50, 1)
+	f.deleteEvent("a")
+	require.Empty(t, f.listLimitsAfter(time.Minute))
 }

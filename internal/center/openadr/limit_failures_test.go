@@ -13,9 +13,6 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
-	"zephra.example/zephra/internal/protocol/lease"
 )
 
 const importLimit = "IMPORT_CAPACITY_LIMIT"
@@ -125,27 +122,4 @@ func TestSlowReportsDelayNoCall(t *testing.T) {
 	require.Empty(t, failure)
 	f.pollAfter(time.Minute)
 	f.requireReports("[-1]")
-}
-
-func TestKnownIssueImportLimitOfOneSiteBoundsItsMeter(t *testing.T) {
-	f := startFixture(t)
-	f.Settings.Mappings = append(
-		f.Settings.Mappings,
-		client.OpenADRMapping{
-			PayloadType: importLimit,
-			Action:      client.OpenADRChargeLimit,
-			Scale:       1000,
-			Scope:       "site:a",
-		},
-	)
-	change, err := f.operator.SetOpenADR(t.Context(), f.Settings)
-	require.NoError(t, err)
-	require.Contains(t, strings.Join(change.Warnings, "\n"), "the load of the buildings is not counted")
-	f.setValue("a", importLimit, 0, "PT1H", 0.5, 1)
-	require.Equal(t, []string{"openadr-charge 0.5"}, f.listLimitsAfter(time.Minute))
-	var envelope lease.Envelope
-	f.cluster.UpdateView(func(view *round.View) { envelope, _ = view.State.GetEnvelope(0, 0) })
-	expectedfailure.Run(t, "the site's import limit", func(t require.TestingT) {
-		require.Equal(t, lease.MeterLimit{IsSet: true, Power: 500}, envelope.Meter.Import, "the site's import limit")
-	})
 }

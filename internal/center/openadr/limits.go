@@ -87,6 +87,7 @@ func (s *snapshot) deriveLimit(events []*savedEvent, direction int, isListed boo
 	mapping := s.Settings.Mappings[index]
 	limit := &allowance.Limit{Name: s.limitNames[direction], Base: allowance.UnlimitedPowers}
 	limit.Scope, _ = scopetree.Parse(mapping.Scope) // The API has checked it.
+	limit.BoundsImport = direction == allowance.Charge && s.boundsImports && BoundsImport(s.Settings.Mappings)
 	if mapping.HasDefault {
 		limit.Base[direction] = mapping.Default
 	}

@@ -39,6 +39,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return nil
 	}
 	c.polledAt, c.connection.isRecovered = state.now, state.recoveryEpoch != 0
+	c.connection.savesFormerLimits = state.savesFormerLimits
 	progress := state.Progress
 	progress.Events = state.markOutrankedEvents()
 	isListed, failure := c.connection.fetchEvents(ctx, &progress, state.now)

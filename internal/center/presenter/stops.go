@@ -90,11 +90,12 @@ func convertRunningSite(
 	case round.RunningBlackout:
 		converted.Activity = "has the stop, but supplies its building until the blackout ends"
 	case round.RunningOldRelease:
-		converted.ShavesPeaks = terms.Import.IsSet || terms.Export.IsSet
+		converted.ShavesPeaks = view.State.Economics.GetImportLimit(site).IsSet || terms.Export.IsSet
 		converted.Activity = "may run for an import or export limit, and recharge to its floors, until it is upgraded"
 	default:
 		// The terms may have changed since its last envelope, or a recovery may have lost them.
 		converted.ShavesPeaks = terms.NeedsMeter() || terms.Export.IsSet ||
+			view.State.Economics.GetImportLimit(site).IsSet ||
 			view.State.GetPlan(site).FallbackDemand.IsSet ||
 			!record.IsKnown() ||
 			record.Status.Load != 0

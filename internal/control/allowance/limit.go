@@ -84,6 +84,9 @@ type Limit struct {
 	Base, Default Powers
 	// Steps ascend, and do not overlap. They are never modified in place.
 	Steps []Step `json:",omitempty"`
+	// BoundsImport makes the charge limit of a single site its import limit too. It needs cluster version 7, and only
+	// one limit has it.
+	BoundsImport bool `json:",omitempty"`
 }
 
 // HasSteps reports whether a step differs from Base in a direction.
@@ -101,7 +104,7 @@ func (l *Limit) ListLimitedDirections() (isLimited [2]bool) {
 
 // IsEqualFrom reports whether both limits have the same effect from the given time on.
 func (l *Limit) IsEqualFrom(other *Limit, at units.UnixMilli) bool {
-	return l.Scope == other.Scope && l.Default == other.Default &&
+	return l.Scope == other.Scope && l.Default == other.Default && l.BoundsImport == other.BoundsImport &&
 		slices.Equal(slices.Collect(l.ListSteps(at, Never)), slices.Collect(other.ListSteps(at, Never)))
 }
 

@@ -19,6 +19,8 @@ type Inputs struct {
 	GroupPrices []GroupPrices
 	// PastLoads is indexed like Terms.
 	PastLoads []SavedPastLoad
+	// ImportBound applies beside the import limit in the terms of its site.
+	ImportBound ImportBound
 }
 
 // Update is a change of Inputs. Exactly one field is set.

@@ -37,6 +37,26 @@ func (i *Inputs) GetTerms(site units.SiteIndex) Terms {
 	return DefaultTerms
 }
 
+// ImportBound is the present value of a power limit that bounds the metered import of Site.
+type ImportBound struct {
+	// LimitName is empty if no limit does.
+	LimitName string
+	Site      units.SiteIndex
+	Import    lease.MeterLimit
+}
+
+// GetImportLimit returns the lower of the import limit in the terms of a site and its ImportBound.
+func (i *Inputs) GetImportLimit(site units.SiteIndex) (limit lease.MeterLimit) {
+	if int(site) < len(i.Terms) {
+		limit = i.Terms[site].Import
+	}
+	if bound := &i.ImportBound; bound.Import.IsSet && bound.Site == site &&
+		(!limit.IsSet || bound.Import.Power < limit.Power) {
+		return bound.Import
+	}
+	return limit
+}
+
 // CopyTerms returns the terms of siteCount sites, which is at least the length of Terms.
 func (i *Inputs) CopyTerms(siteCount int) []Terms {
 	return slices.Concat(i.Terms, slices.Repeat([]Terms{DefaultTerms}, siteCount-len(i.Terms)))

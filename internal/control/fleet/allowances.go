@@ -59,6 +59,7 @@ func (t *transaction) issueAllowance(site units.SiteIndex) {
 // applyAllowances follows the entry's leases and requests, and then applies its AllowanceRound.
 func (t *transaction) applyAllowances() {
 	book, round, now := &t.Limits, &t.command.Allowances, t.command.Time
+	t.updateImportBound()
 	if len(book.Limits)+len(book.Rows) == 0 {
 		return
 	}

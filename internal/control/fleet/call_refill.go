@@ -320,7 +320,7 @@ func (s *State) ReviseFullPowerTime(now UnixMilli, getPower func(units.SiteIndex
 }
 
 func (s *State) getRefillPower(site units.SiteIndex) units.Watts {
-	if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
+	if limit := s.Economics.GetImportLimit(site); limit.IsSet {
 		return min(s.Sites[site].RatedPower, limit.Power)
 	}
 	return s.Sites[site].RatedPower

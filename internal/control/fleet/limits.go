@@ -63,6 +63,9 @@ func (t *transaction) setLimit(change *Change, result *Result) *Refusal {
 	book.Limits[index] = allowance.SavedLimit{
 		Limit: *limit, Actor: change.Actor, SavedAt: t.command.Time, Version: t.Version,
 	}
+	if limit.BoundsImport {
+		t.Economics.ImportBound.LimitName = limit.Name
+	}
 	if result.Limit = limit.Name; keepsSites && !t.changesLimitedSites {
 		t.updateDeliverableReserves(slices.Values(book.ListPositions(index)))
 	} else {

@@ -56,6 +56,9 @@ func (s *State) shiftEvents(step time.Duration) {
 // SavesOpenADRHistory reports whether a poll may save that an event was outranked, or may repeat one.
 func (s *State) SavesOpenADRHistory() bool { return s.hasVersion6() }
 
+// SavesFormerLimits reports whether a poll may save that an earlier version of an event had a limit.
+func (s *State) SavesFormerLimits() bool { return s.hasVersion7() }
+
 // applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.
 func (t *transaction) applyOpenADRProgress(change *Change) {
 	failure, problems := t.OpenADR.SaveProgress(change.UpdateOpenADR)

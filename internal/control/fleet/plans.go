@@ -18,8 +18,8 @@ func (s *State) GetPlan(site units.SiteIndex) commercial.SavedPlan {
 func (s *State) TogglesDemandLimits() bool { return s.hasVersion6() }
 
 func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
-	if int(site) < len(s.Economics.Terms) {
-		limits.Import, limits.Export = s.Economics.Terms[site].Import, s.Economics.Terms[site].Export
+	if limits.Import = s.Economics.GetImportLimit(site); int(site) < len(s.Economics.Terms) {
+		limits.Export = s.Economics.Terms[site].Export
 	}
 	if int(site) < len(s.Plans) {
 		plan := s.Plans[site].MoveOrigin(s.Sites[site].AnchorTime.GetOffset())

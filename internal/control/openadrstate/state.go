@@ -82,6 +82,9 @@ type Event struct {
 	OutrankedUntil units.UnixMilli `json:",omitempty"`
 	// MayRepeat is set if the event may have run in the time that a recovery has lost.
 	MayRepeat bool `json:",omitempty"`
+
+	// FormerLimits needs cluster version 7. It marks the directions of which an earlier version had a limit.
+	FormerLimits [2]bool `json:",omitzero"`
 }
 
 // PayloadUnits are the units that a descriptor states for a payload type.

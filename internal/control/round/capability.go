@@ -153,7 +153,7 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 		Efficiency:    terms.Efficiency,
 		ShareHeadroom: max(delivery.AddLoss(delivery.ComputeReserve(shareLimit))-row.Granted, 0),
 		Power:         lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
-		Import:        terms.Import,
+		Import:        v.State.Economics.GetImportLimit(index),
 		Export:        terms.Export,
 		Load:          status.Load,
 		Outlook:       v.GetOutlook(index),

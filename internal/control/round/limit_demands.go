@@ -148,8 +148,8 @@ func (v *View) estimateUsableRange(index units.SiteIndex) lease.PowerRange {
 func (v *View) getConnectionRange(index units.SiteIndex) lease.PowerRange {
 	load, terms := v.Records[index].Status.Load, v.State.Economics.GetTerms(index)
 	power := allowance.UnlimitedPowers.GetRange()
-	if terms.Import.IsSet {
-		power.Min = load - terms.Import.Power
+	if limit := v.State.Economics.GetImportLimit(index); limit.IsSet {
+		power.Min = load - limit.Power
 	}
 	if terms.Export.IsSet {
 		power.Max = max(load+terms.Export.Power, power.Min)

@@ -167,7 +167,7 @@ func (v *View) estimateLowestPower(index units.SiteIndex) units.Watts {
 	lowest := max(-rated, -chargeHeadroom.Over(commandHorizon))
 	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
 	lowest = min(lowest, max(status.Power, -rated))
-	if limit := v.State.Economics.GetTerms(index).Import; limit.IsSet {
+	if limit := v.State.Economics.GetImportLimit(index); limit.IsSet {
 		lowest = max(lowest, status.Load-limit.Power)
 	}
 	return v.RestrictToAllowance(index, lease.PowerRange{Min: lowest, Max: max(lowest, 0)}).Min

@@ -1,0 +1,56 @@
+package openadr_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+// setImportMapping returns the warnings of the change.
+func (f *fixture) setImportMapping(scope string) (string, error) {
+	request := f.Settings
+	request.Mappings = []client.OpenADRMapping{
+		{PayloadType: importLimit, Action: client.OpenADRChargeLimit, Scale: 1000, Scope: scope},
+	}
+	change, err := f.operator.SetOpenADR(f.t.Context(), request)
+	return strings.Join(change.Warnings, "\n"), err
+}
+
+// getImportLimit returns the import limit in the envelope of the site a.
+func (f *fixture) getImportLimit() lease.MeterLimit {
+	var envelope lease.Envelope
+	f.cluster.UpdateView(func(view *round.View) { envelope, _ = view.State.GetEnvelope(0, 0) })
+	return envelope.Meter.Import
+}
+
+func TestImportLimitOfOneSiteBoundsItsMeter(t *testing.T) {
+	f := startFixture(t)
+	warnings, err := f.setImportMapping("site:a")
+	require.NoError(t, err)
+	require.Empty(t, warnings)
+	f.setValue("a", importLimit, 0, "PT1H", 0.5, 1)
+	require.Equal(t, []string{"openadr-charge 0.5"}, f.listLimitsAfter(time.Minute))
+	require.Equal(t, lease.MeterLimit{IsSet: true, Power: 500}, f.getImportLimit())
+
+	_, err = f.setImportMapping("north")
+	require.ErrorContains(t, err, "would no longer bound that site's import")
+	f.deleteEvent("a")
+	require.Empty(t, f.listLimitsAfter(time.Minute))
+	require.Zero(t, f.getImportLimit())
+}
+
+func TestImportLimitOfARegionWarnsThatItOmitsTheLoad(t *testing.T) {
+	f := startFixture(t)
+	warnings, err := f.setImportMapping("north")
+	require.NoError(t, err)
+	require.Contains(t, warnings, "the load of the buildings is not counted")
+	f.setValue("a", importLimit, 0, "PT1H", 0.5, 1)
+	require.Equal(t, []string{"openadr-charge 0.5"}, f.listLimitsAfter(time.Minute))
+	require.Zero(t, f.getImportLimit())
+}
