@@ -116,3 +116,19 @@ func TestHiddenStopExplainsOnlyTheOfflinePartAfterTheLease(t *testing.T) {
 		assert.Equal(t, isViolation, len(result.Violations) > 0, "southPower %d W", southPower)
 	}
 }
+
+// The north can charge with 1,000 of its 2,500 W. It may carry the fleet's sale from there, and no more than that.
+func TestRegionCarriesFromTheFeasiblePartOfItsTarget(t *testing.T) {
+	for northPower, isViolation := range map[units.Watts]bool{-1000: false, 0: false, 1000: false, 1500: true} {
+		claims := []Claim{newClaim("", Sale, 2000, 1, 30), newClaim("north", Order, -2500, 1, 30)}
+		fleet := newRegionalFleet(claims, northPower, 1000-northPower)
+		removeSiteLimits(fleet, 1)
+		fleet.Sites[0].GetState = func(units.Instant) SiteState {
+			return SiteState{
+				Power: northPower, Range: PowerRange{-1000, 10_000}, IsLeased: true,
+				DeliverableWh: 1000, FreeCapacityWh: 1000,
+			}
+		}
+		assert.Equal(t, isViolation, len(fleet.Evaluate().Violations) > 0, "northPower %d W", northPower)
+	}
+}

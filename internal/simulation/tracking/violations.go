@@ -59,7 +59,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	l := f.computeLimits(scope, t, f.findTargetAge(scope, t, t))
 	s.hasHiddenStop = l.stopError != PowerRange{}
 	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance ||
-		target.getDistance(s.power) <= tolerance
+		target.getDistance(s.power) <= tolerance || s.carriesFromFeasiblePower(l.feasible, tolerance)
 	if s.isInfeasible && !s.isImporting {
 		return
 	}
@@ -76,6 +76,14 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	if s.excuse == "" && s.isImporting && (isUnavoidable || s.power+l.uncontrolledFall >= -scope.getTolerance(0)) {
 		s.importExcuse = f.getSilenceReason(l, s.Start)
 	}
+}
+
+// carriesFromFeasiblePower reports whether the scope's own power is infeasible, and the power of s is its feasible part
+// with some of the addition. The rest of that power takes up no claim around the scope (D1).
+func (s *span) carriesFromFeasiblePower(feasible PowerRange, tolerance units.Watts) bool {
+	own := s.period.target
+	return own.addition != (PowerRange{}) && feasible.getDistance(own.Power) > tolerance &&
+		newPoint(feasible.clamp(own.Power)).add(own.addition).getDistance(s.power) <= tolerance
 }
 
 // isExplainedByOtherOutcome reports whether s would be no violation if a request had the other of two possible effects.
