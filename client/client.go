@@ -19,7 +19,6 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +57,8 @@ type Client struct {
 	orderSource    string
 	orderSequence  atomic.Uint64
 	retries        retryPacer
+	// minRecoveryEpoch starts at Config.MinRecoveryEpoch, and rises with each node that answers.
+	minRecoveryEpoch *atomic.Uint64
 }
 
 // New returns a Client. It opens no connection.
@@ -74,7 +75,11 @@ func New(config Config) (*Client, error) {
 	if !roots.AppendCertsFromPEM(config.CACertificate) {
 		return nil, errors.New("CA certificate contains no PEM certificate")
 	}
+	minRecoveryEpoch := new(atomic.Uint64)
+	minRecoveryEpoch.Store(config.MinRecoveryEpoch)
 	return &Client{
+		minRecoveryEpoch: minRecoveryEpoch,
+
 		endpoints:     slices.Clone(config.Endpoints),
 		token:         config.Token,
 		timeout:       cmp.Or(config.Timeout, DefaultTimeout),
@@ -82,7 +87,8 @@ func New(config Config) (*Client, error) {
 		caCertificate: slices.Clone(config.CACertificate),
 		transport: &http.Transport{
 			TLSClientConfig: &tls.Config{
-				RootCAs: roots, MinVersion: tls.VersionTLS13, VerifyConnection: newNodeVerifier(config),
+				RootCAs: roots, MinVersion: tls.VersionTLS13,
+				VerifyConnection: newNodeVerifier(config.MinNodeID, minRecoveryEpoch),
 			},
 			DialContext:         (&net.Dialer{Timeout: DefaultTimeout}).DialContext,
 			TLSHandshakeTimeout: DefaultTimeout,
@@ -93,26 +99,6 @@ func New(config Config) (*Client, error) {
 			HTTP2:             &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
 		},
 	}, nil
-}
-
-// newNodeVerifier checks the certificate that the authority itself has signed, because a node can issue any other.
-func newNodeVerifier(config Config) func(tls.ConnectionState) error {
-	return func(state tls.ConnectionState) error {
-		for _, chain := range state.VerifiedChains {
-			subject := chain[max(len(chain)-2, 0)].Subject
-			epoch, _ := strconv.ParseUint(subject.SerialNumber, 10, 64)
-			var nodeID uint64
-			_, err := fmt.Sscanf(subject.CommonName, "node-%d", &nodeID)
-			if err == nil && (nodeID < config.MinNodeID || epoch < config.MinRecoveryEpoch) {
-				return &tls.CertificateVerificationError{
-					UnverifiedCertificates: state.PeerCertificates,
-					Err: fmt.Errorf("a recovery has removed node %d: min_node_id is %d, and min_recovery_epoch %d",
-						nodeID, config.MinNodeID, config.MinRecoveryEpoch),
-				}
-			}
-		}
-		return nil
-	}
 }
 
 // Connect opens a connection to every endpoint, so that a later failover needs no TLS handshake.

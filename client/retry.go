@@ -185,5 +185,9 @@ func (c *Client) sendHTTPRequest(
 	if r.fingerprint != "" {
 		httpRequest.Header.Set(HeaderFingerprint, r.fingerprint)
 	}
-	return transport.RoundTrip(httpRequest)
+	response, err := transport.RoundTrip(httpRequest)
+	if err == nil {
+		c.observeRecoveryEpoch(response.TLS)
+	}
+	return response, err
 }

@@ -141,6 +141,14 @@ func bindClient(command *cobra.Command, run func(context.Context, invocation) er
 			return fmt.Errorf("%s: %w", *profilePath, err)
 		}
 		defer api.Close()
+		defer func() {
+			if epoch := api.GetMinRecoveryEpoch(); epoch > profile.MinRecoveryEpoch {
+				if err := config.SaveRecoveryEpoch(*profilePath, epoch); err != nil {
+					command.PrintErrf("warning: set min_recovery_epoch: %d in %s, so that it refuses the nodes that "+
+						"a recovery has removed: %v\n", epoch, *profilePath, err)
+				}
+			}
+		}()
 		return run(command.Context(), invocation{
 			api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON,
 			caCertificate: profile.CACertificate, minRecoveryEpoch: profile.MinRecoveryEpoch,

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"go.yaml.in/yaml/v3"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/atomicfile"
 )
 
 // profile is the content of an operator's profile file.
@@ -41,6 +44,38 @@ func LoadProfile(path string) (client.Config, error) {
 		Endpoints: content.Endpoints, CACertificate: certificate, Token: content.Token, MinNodeID: content.MinNodeID,
 		MinRecoveryEpoch: content.MinRecoveryEpoch,
 	}, nil
+}
+
+// SaveRecoveryEpoch raises min_recovery_epoch in the profile at path to epoch. It keeps the comments.
+func SaveRecoveryEpoch(path string, epoch uint64) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	data, readErr := os.ReadFile(path)
+	info, statErr := os.Stat(path)
+	var document yaml.Node
+	var content profile
+	if err := errors.Join(readErr, statErr, yaml.Unmarshal(data, &document), yaml.Unmarshal(data, &content)); err != nil {
+		return err
+	}
+	if content.Token == "" || content.MinRecoveryEpoch >= epoch { // The command has replaced the profile.
+		return nil
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
+		return fmt.Errorf("the file belongs to user %d, who could not read a new one", owner)
+	}
+	const key = "min_recovery_epoch"
+	fields, value := &document.Content[0].Content, &yaml.Node{Kind: yaml.ScalarNode, Value: fmt.Sprint(epoch)}
+	if index := slices.IndexFunc(*fields, func(field *yaml.Node) bool { return field.Value == key }); index%2 == 0 {
+		(*fields)[index+1] = value
+	} else {
+		*fields = append(*fields, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, value)
+	}
+	if data, err = yaml.Marshal(&document); err != nil {
+		return err
+	}
+	return atomicfile.Replace(path, data)
 }
 
 // DeriveProfile returns the content for a profile at targetPath: the cluster of the profile at sourcePath, and secret.

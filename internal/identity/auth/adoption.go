@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,11 +96,7 @@ func (c *Credentials) saveChain(certificateFile string, chain []byte) error {
 		return err
 	}
 	content := append(encodeCertificates(next.certificate.Certificate), EncodeReplacementBlock(replacement.Encode())...)
-	for block := range iterateBlocks(previous) { // The file may also hold the key.
-		if block.Type != blockCertificate && block.Type != blockReplacement {
-			content = append(content, pem.EncodeToMemory(block)...)
-		}
-	}
+	content = append(content, removeBlocks(previous, blockCertificate, blockReplacement)...) // It may hold the key too.
 	if err := atomicfile.Replace(certificateFile, content); err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ type Credentials struct {
 	// anchors is the content of ca_file, and key is in PEM too.
 	anchors, key []byte
 	state        atomic.Pointer[credentialState]
+	// observedEpoch is the newest recovery epoch that a site has reached, and savedEpoch the one in its file.
+	observedEpoch, savedEpoch atomic.Uint64
 	// updateMutex serializes the changes of state and of its file.
 	updateMutex sync.Mutex
 }
@@ -57,6 +59,9 @@ func ParseCredentials(authorityCertificate []byte, pair KeyPair) (*Credentials, 
 		return nil, err
 	}
 	credentials.state.Store(state)
+	epoch := readObservedEpoch(pair.Certificate, state.roots)
+	credentials.observedEpoch.Store(epoch)
+	credentials.savedEpoch.Store(epoch)
 	return credentials, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"iter"
+	"slices"
 )
 
 // The types of PEM blocks. A certificate file and ca-key.pem hold their Replacement, so that one rename saves both.
@@ -14,6 +15,8 @@ const (
 	blockReplacement = "ZEPHRA AUTHORITY REPLACEMENT"
 	blockPreviousKey = "ZEPHRA PREVIOUS AUTHORITY KEY"
 	blockSecretKey   = "ZEPHRA SECRET KEY"
+	// blockRecoveredNode is the root's certificate for a node of the newest recovery that a site has reached.
+	blockRecoveredNode = "ZEPHRA RECOVERED NODE"
 )
 
 func iterateBlocks(data []byte) iter.Seq[*pem.Block] {
@@ -32,6 +35,21 @@ func findBlock(data []byte, blockType string) []byte {
 		}
 	}
 	return nil
+}
+
+// removeBlocks returns the blocks of data that have none of blockTypes.
+func removeBlocks(data []byte, blockTypes ...string) (kept []byte) {
+	for block := range iterateBlocks(data) {
+		if !slices.Contains(blockTypes, block.Type) {
+			kept = append(kept, pem.EncodeToMemory(block)...)
+		}
+	}
+	return kept
+}
+
+// ExtractTrustBlocks returns the blocks of a certificate file that end the trust in removed nodes.
+func ExtractTrustBlocks(data []byte) []byte {
+	return append(ExtractReplacementBlock(data), encodeBlock(blockRecoveredNode, findBlock(data, blockRecoveredNode))...)
 }
 
 // encodeBlock returns nil for empty content.

@@ -49,12 +49,12 @@ func EnrollSite(ctx context.Context, site Site, secret string) error {
 	if err != nil {
 		return err
 	}
-	// The token must not go to a node of an authority that this controller has already replaced.
+	// The token must not go to a node that this controller no longer trusts.
 	previousChain, err := auth.ReadOptionalFile(site.CertificateFile)
 	if err != nil {
 		return err
 	}
-	pair := auth.KeyPair{Certificate: slices.Concat(keyData, auth.ExtractReplacementBlock(previousChain)), Key: keyData}
+	pair := auth.KeyPair{Certificate: slices.Concat(keyData, auth.ExtractTrustBlocks(previousChain)), Key: keyData}
 	credentials, err := auth.ParseCredentials(authority, pair)
 	if err != nil {
 		return fmt.Errorf("load %s, %s and %s: %w", site.CAFile, site.CertificateFile, pendingFile, err)

@@ -126,6 +126,7 @@ func (c *connection) openStream() error {
 		}
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
+	c.observeEpoch(c.stream.ConnectionState())
 	c.callSite(func(now controller.Time) { c.dialer.HandleHandshake(now, c.link) })
 	return nil
 }

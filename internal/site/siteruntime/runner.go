@@ -2,6 +2,7 @@ package siteruntime
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math"
@@ -41,6 +42,8 @@ type runner struct {
 	spool    *asyncSpool
 	// renewEarly answers wire.Renew.
 	renewEarly func()
+	// observeEpoch takes the result of each session's handshake.
+	observeEpoch func(tls.ConnectionState)
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder     history.Recorder
 	hasDatagrams bool
@@ -85,7 +88,7 @@ func startRunner(
 	}
 	r.tickets = credentials.NewTicketStore()
 	renewal := enrollment.StartRenewal(ctx, process.config.GetEnrollmentSettings(settings), credentials, r.logger)
-	r.renewEarly = func() { renewal.RenewEarly(ctx) }
+	r.renewEarly, r.observeEpoch = func() { renewal.RenewEarly(ctx) }, renewal.ObserveEpoch
 	if err := r.openSpool(optionalDescriptorCount > 1); err != nil {
 		return nil, err
 	}
