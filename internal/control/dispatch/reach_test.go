@@ -27,7 +27,7 @@ func TestUnreachableRegionalTargetsDoNotUseUpOnTop(t *testing.T) {
 func TestInnerTargetsBeyondTheirReachCarryAnOppositeOnTop(t *testing.T) {
 	rated := lease.PowerRange{Min: -100, Max: 100}
 	for _, optional := range []units.Watts{0, -500} {
-		sites := []Site{{Region: 0, Available: rated, Sustained: rated}, {Region: 1, Available: rated, Sustained: rated}}
+		sites := []Site{{Available: rated, Sustained: rated}, {Region: 1, Available: rated, Sustained: rated}}
 		targets := []Target{
 			{Region: 0, Power: -500, Optional: optional}, {Region: 1, Power: -500, Optional: optional},
 			{Region: FleetRegion, Power: -750, Optional: 2 * optional, OnTop: 250, AddsToRegions: true},
