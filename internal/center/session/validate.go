@@ -164,6 +164,8 @@ func (s Site) validateStatus(status *wire.Status) error {
 		status.Derating < 0 || status.Derating > status.RatedPower:
 		return fmt.Errorf("installed capacity %d Wh, power %d W or derating %d W is impossible",
 			status.Capacity, status.RatedPower, status.Derating)
+	case !isWithin(status.ChargeDerating, 0, status.RatedPower):
+		return fmt.Errorf("charge derating %d W is outside [0, %d W]", status.ChargeDerating, status.RatedPower)
 	case !isWithin(status.Sequence, 1, maxSequence) || !isWithin(status.Anchor.Sequence, 1, maxSequence):
 		return fmt.Errorf("status sequence %d or anchor sequence %d is outside [1, 2^48]",
 			status.Sequence, status.Anchor.Sequence)

@@ -69,6 +69,8 @@ type Site struct {
 	// NearCapacity the capacity.
 	NearTarget, NearCapacity units.WattHours
 	Power                    lease.PowerRange
+	// ChargeDerating is the part of -Power.Min that the inverter's settings exclude. It is zero in a cohort.
+	ChargeDerating units.Watts
 	// Efficiency applies to each direction.
 	Efficiency     float64
 	Import, Export lease.MeterLimit
@@ -96,7 +98,7 @@ type limits struct {
 // addLimits adds the site's limits in each of outlookSlots to the element of sums with the same index.
 // It ignores the demand limits unless variant.keepsPeaks.
 func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits) {
-	minPower, maxPower := float64(s.Power.Min), float64(s.Power.Max)
+	minPower, maxPower := float64(s.getMinPower()), float64(s.Power.Max)
 	importLimit, exportLimit := math.Inf(1), math.Inf(1)
 	if s.Import.IsSet {
 		importLimit = float64(s.Import.Power)
@@ -130,6 +132,10 @@ func (s *Site) addLimits(outlookSlots []int, variant assumptions, sums []limits)
 		sum.safeMinPower += clamp(safePower, lowest, highest)
 		sum.maxPower += highest
 	}
+}
+
+func (s *Site) getMinPower() units.Watts {
+	return max(s.Power.Min, min(s.Power.Min+s.ChargeDerating, 0))
 }
 
 // getLimits returns the site's limits in a quarter hour.

@@ -275,7 +275,7 @@ func (o *offerSum) addCohort(
 		held := step.GetHeldPower().High
 		if side == charge {
 			held = step.GetHeldPower().Low
-			rating, meter, start = site.Power.Min, step.MinPower, steps[0].Before.Low
+			rating, meter, start = site.getMinPower(), step.MinPower, steps[0].Before.Low
 			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.Required.High
 		}
 		// A sale in the other direction extends the limits of the equipment.

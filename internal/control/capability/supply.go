@@ -174,7 +174,7 @@ func (s *Supply) EstimatePendingChargeTime() time.Duration {
 	var rate float64
 	for index := range s.Sites {
 		site := &s.Sites[index]
-		power := -site.Power.Min
+		power := -site.getMinPower()
 		if site.Import.IsSet {
 			power = min(power, site.Import.Power-site.Load)
 		}

@@ -101,6 +101,8 @@ func (c *recordCoder) codeSlot(slot int, sentAt units.Instant, record *StatusRec
 	c.codeRareFields(record, base)
 	isValid = c.codeController(&record.Controller, &base.Controller) && isValid
 	codeValue(&c.residuals, &record.Status.KeptShareOffset, base.Status.KeptShareOffset)
+	codeValue(&c.residuals, &record.Status.PowerUpdateSeconds, base.Status.PowerUpdateSeconds)
+	codeValue(&c.residuals, &record.Status.ChargeDerating, base.Status.ChargeDerating)
 	*base = *record
 	return isValid
 }

@@ -41,7 +41,7 @@ func (r *StatusRecord) isRoutineAfter(previous *StatusRecord) bool {
 		status.KeptShareOffset == before.KeptShareOffset
 	hasSameState := status.Limit == before.Limit && status.Flags == before.Flags && status.Faults == before.Faults
 	hasSameRatings := status.Capacity == before.Capacity && status.RatedPower == before.RatedPower &&
-		status.Derating == before.Derating
+		status.Derating == before.Derating && status.ChargeDerating == before.ChargeDerating
 	hasNearPowers := isNear(status.Power, before.Power) && isNear(status.Available.Min, before.Available.Min) &&
 		isNear(status.Available.Max, before.Available.Max)
 	return isSteady(r) && isSteady(previous) && hasSameLink && isAtMostRenewed && hasSameEnvelope && hasSameState &&

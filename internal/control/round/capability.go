@@ -144,20 +144,21 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex, yiel
 	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
 	delivery, shareLimit := v.getInstalledDelivery(index), v.getShareLimit(index, row, accounting)
 	site := capability.Site{
-		Index:         index,
-		Region:        v.State.GetNextScope(index), // In contact, a move takes only seconds.
-		Charge:        v.estimateCharge(index),
-		Capacity:      v.GetCapacity(index),
-		Floor:         floor + guard,
-		Share:         max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
-		Efficiency:    terms.Efficiency,
-		ShareHeadroom: max(delivery.AddLoss(delivery.ComputeReserve(shareLimit))-row.Granted, 0),
-		Power:         lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
-		Import:        v.State.Economics.GetImportLimit(index),
-		Export:        terms.Export,
-		Load:          status.Load,
-		Outlook:       v.GetOutlook(index),
-		IsRefilling:   status.Flags&wire.FlagRefilling != 0,
+		Index:          index,
+		Region:         v.State.GetNextScope(index), // In contact, a move takes only seconds.
+		Charge:         v.estimateCharge(index),
+		Capacity:       v.GetCapacity(index),
+		Floor:          floor + guard,
+		Share:          max(row.Granted-accounting.GetOverlap(row.GetBase()), 0),
+		Efficiency:     terms.Efficiency,
+		ShareHeadroom:  max(delivery.AddLoss(delivery.ComputeReserve(shareLimit))-row.Granted, 0),
+		Power:          lease.PowerRange{Min: -rated, Max: v.getDischargePower(index)},
+		Import:         v.State.Economics.GetImportLimit(index),
+		Export:         terms.Export,
+		ChargeDerating: rated - v.getChargePower(index),
+		Load:           status.Load,
+		Outlook:        v.GetOutlook(index),
+		IsRefilling:    status.Flags&wire.FlagRefilling != 0,
 	}
 	if row.IsLimited { // Only a share that can pass the limit is raised (G3).
 		site.ShareHeadroom = min(site.ShareHeadroom, max(delivery.AddLoss(row.MaxDeliverable)-row.Granted, 0))

@@ -49,6 +49,14 @@ func (v *View) getDischargePower(site units.SiteIndex) units.Watts {
 	return max(v.getRatedPower(site)-v.Records[site].Status.Derating, 0)
 }
 
+// getChargePower is getRatedPower within the inverter's present setting for charging.
+func (v *View) getChargePower(site units.SiteIndex) units.Watts {
+	if status := &v.Records[site].Status; status.ChargeDerating != 0 {
+		return min(v.getRatedPower(site), status.RatedPower-status.ChargeDerating)
+	}
+	return v.getRatedPower(site)
+}
+
 // getInstalledDelivery returns the delivery of a site's share at the power that its battery can discharge now (E8).
 func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 	delivery, status := v.State.GetDelivery(site), &v.Records[site].Status

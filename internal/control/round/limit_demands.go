@@ -42,7 +42,8 @@ func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *
 		}
 		return
 	}
-	demand.IsSlow = status.InverterID != 0 // Only a SunSpec inverter has one.
+	// A controller of aedc7887 states no interval. Only a SunSpec inverter has an ID.
+	demand.IsSlow = status.PowerUpdateSeconds != 0 || status.InverterID != 0
 	usable := view.estimateUsableRange(index)
 	if bound := l.updateChargeBound(view, index, -usable.Min); bound > 0 {
 		usable.Min = max(usable.Min, -bound)

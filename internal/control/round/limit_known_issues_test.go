@@ -85,11 +85,3 @@ func (f *testFleet) sumGroupPower(groupIndex int) (sum units.Watts) {
 	}
 	return sum
 }
-
-func TestKnownIssueInverterWithoutASerialNumberYieldsItsAllowanceEarly(t *testing.T) {
-	f := newLimitedGroups(t) // Each status has the InverterID 0, as that of such an inverter has.
-	f.placeScopeOrder(groupPathB, testLimit)
-	f.startScopeSale(groupPathA, 220*units.Kilowatt, 20*time.Second)
-	f.advanceTime(20*time.Second - inverterMoveTime/2)
-	expectedfailure.Run(t, "powers of the groups", func(t require.TestingT) { f.requireGroupPowers(t, 0, 280) })
-}

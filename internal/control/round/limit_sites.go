@@ -52,7 +52,7 @@ func (v *View) getLimitedSiteState(row *allowance.Row) allowance.SiteState {
 
 // getMeteredRange returns the power that a site's inverter and its connection permit at its present load. It includes zero.
 func (v *View) getMeteredRange(index units.SiteIndex) lease.PowerRange {
-	power := lease.PowerRange{Min: -v.getRatedPower(index), Max: v.getDischargePower(index)}
+	power := lease.PowerRange{Min: -v.getChargePower(index), Max: v.getDischargePower(index)}
 	return power.ClampRange(v.getConnectionRange(index).Extend(0))
 }
 

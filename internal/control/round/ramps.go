@@ -121,7 +121,7 @@ func (s *dispatchState) resizeRamps() {
 
 // getRechargePower returns the power at which a site recharges to its floor. No demand limit applies to it.
 func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
-	power := -v.getRatedPower(index)
+	power := -v.getChargePower(index)
 	if limit := v.State.Economics.GetImportLimit(index); limit.IsSet {
 		power = min(max(power, v.Records[index].Status.Load-limit.Power), 0)
 	}

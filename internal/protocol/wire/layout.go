@@ -218,6 +218,8 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Uint(c, 64, &status.RampPercent)
 	codec.Bool(c, 70, &status.KeepsFloors)
 	codec.Int(c, 71, &status.KeptShareOffset)
+	codec.Uint(c, 72, &status.PowerUpdateSeconds)
+	codec.Int(c, 73, &status.ChargeDerating)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

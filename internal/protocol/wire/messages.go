@@ -165,6 +165,10 @@ type Status struct {
 	HasAllowance, KeepsAllowance bool
 	// KeepsFloors is true if the site enforces a higher floor than its envelope has, because of Grant.KeepsFloors.
 	KeepsFloors bool
+	// PowerUpdateSeconds bounds the time for which Power can repeat one measurement.
+	PowerUpdateSeconds uint8
+	// ChargeDerating is the part of RatedPower that the battery cannot charge by its settings.
+	ChargeDerating units.Watts
 	// KeptShareOffset is the energy below the share in the enforced floors. It is zero without KeepsFloors.
 	KeptShareOffset units.WattHours
 }

@@ -223,3 +223,15 @@ func TestPowerBeyondTheAllowanceThatIgnoresItsTrimIsUncontrolled(t *testing.T) {
 	f.renewAllowance(testFloor, allowed, allowed, 15*time.Second)
 	require.Equal(t, wire.FaultUncontrolled, f.getStatus().Faults)
 }
+
+func TestStatusHasTheChargeSettingAndTheUpdateIntervalOfAnInverter(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.battery.modifySample = func(s *device.Sample) { s.PowerLimits.Min = -testPower / 10 }
+	f.renewAllowance(testFloor, 0, testPower, 10*time.Second)
+	require.Equal(t, testPower-testPower/10, f.getStatus().ChargeDerating)
+	require.Zero(t, f.getStatus().PowerUpdateSeconds)
+	f, _ = newSunSpecFixture(t, 2*testFloor, -2)
+	f.renewAllowance(testFloor, 0, testPower, 10*time.Second)
+	require.Zero(t, f.getStatus().ChargeDerating)
+	require.EqualValues(t, 5, f.getStatus().PowerUpdateSeconds)
+}
