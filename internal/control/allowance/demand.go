@@ -58,6 +58,9 @@ type Demand struct {
 	IsSlow bool
 	// Tiers holds the total power of the site in each tier.
 	Tiers [tierCount]Powers
+	// With HasBand, the site gives a Trade with KeepsSoldEnergy no more than Unsold.
+	HasBand bool
+	Unsold  Powers
 }
 
 // Rank is that of a claim on a scope's power (D1).
@@ -85,6 +88,8 @@ type Trade struct {
 	Fixed, Limited, Own Supply
 	// Power holds, by rank, the power for the claims of that rank and above.
 	Power [RankCount]Powers
+	// KeepsSoldEnergy is set if the power of RankOrder may not spend the energy of later sales (D4).
+	KeepsSoldEnergy bool
 }
 
 // Interval holds the trades of one time.

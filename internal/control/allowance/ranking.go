@@ -140,7 +140,10 @@ func (d *Divider) grantInterval(interval *Interval, rank Rank) {
 			trade := &stage[index]
 			if power := trade.Power[rank]; power != (Powers{}) && (rank == 0 || power != trade.Power[rank-1] ||
 				!interval.IsNear) {
-				trades = append(trades, pendingTrade{Trade: trade, power: power, highest: UnlimitedPowers})
+				trades = append(trades, pendingTrade{
+					Trade: trade, power: power, highest: UnlimitedPowers,
+					isBanded: trade.KeepsSoldEnergy && rank == RankOrder && interval.IsNear,
+				})
 			}
 		}
 		d.grantTrades(trades)
@@ -153,6 +156,21 @@ type pendingTrade struct {
 	power Powers
 	// highest is the sum of allowances that the other trades of its stage leave its sites.
 	highest Powers
+	// isBanded is set if dispatch keeps power within the sites' bands.
+	isBanded bool
+}
+
+// restrictBound returns the part of bound that the trade can use.
+func (t *pendingTrade) restrictBound(bound getBound) getBound {
+	if !t.isBanded {
+		return bound
+	}
+	return func(site *dividedSite) Powers {
+		if site.HasBand {
+			return bound(site).Min(site.Unsold)
+		}
+		return bound(site)
+	}
 }
 
 // getNeeded returns the sum of allowances that the sites of the group need, if the others deliver up to tier.
@@ -208,7 +226,7 @@ func (d *Divider) setTradeIncreases(trades []pendingTrade, tier Tier, bound getB
 		for site := range d.listSites(trade.Positions) {
 			missing, site.increase = missing.Subtract(site.desired.Leased), Powers{}
 		}
-		if missing == (Powers{}) || d.setIncreases(trade.Positions, bound) == (Powers{}) {
+		if missing == (Powers{}) || d.setIncreases(trade.Positions, trade.restrictBound(bound)) == (Powers{}) {
 			continue
 		}
 		sum := d.fitIncreases(trade.Positions) // Its other sites make up for those that an inner limit holds back.
@@ -226,9 +244,10 @@ func (d *Divider) setTradeIncreases(trades []pendingTrade, tier Tier, bound getB
 // markShortTrade marks the sites that a trade needs raised, if their present allowances do not cover it within tier.
 func (d *Divider) markShortTrade(trade *pendingTrade, tier Tier) {
 	var desired, kept Powers
+	bound := trade.restrictBound(getTierBound(tier))
 	for site := range d.listSites(trade.Positions) {
 		desired = desired.Add(site.desired.Leased)
-		kept = kept.Add(site.kept.Leased.Min(site.Tiers[tier].Max(site.desired.Leased)))
+		kept = kept.Add(site.kept.Leased.Min(bound(site).Max(site.desired.Leased)))
 	}
 	divisor := units.Watts(shortTradeDivisor)
 	if tier == TierSustained {

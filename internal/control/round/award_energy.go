@@ -56,7 +56,7 @@ func (l *leader) widenForTakingSignals(view *View, interval fleet.TargetInterval
 	if targets == nil || held == nil {
 		return
 	}
-	limits := l.listUnsoldRanges(view, held, interval.Start)
+	limits := l.listUnsoldRanges(view, held, interval.Start, nil)
 	swapLimits := func() {
 		for index := range limits {
 			state.sites[index].Available, limits[index] = limits[index], state.sites[index].Available

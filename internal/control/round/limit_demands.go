@@ -87,6 +87,7 @@ func (l *leader) describeLimitedSite(view *View, index units.SiteIndex, demand *
 		tiers[tier] = tiers[tier].Max(getForcedPower(reserved.Power).Min(getMagnitudes(site.Available)))
 		tiers[allowance.TierPlan] = tiers[allowance.TierPlan].Min(convertPower(reserved.Power.Clamp(planned)))
 	}
+	demand.Unsold, demand.HasBand = l.limits.bands.find(index, view.Now)
 	tiers[allowance.TierAvailable] = getMagnitudes(site.Available)
 	tiers[allowance.TierSustained] = getMagnitudes(site.Available.ClampRange(site.Sustained))
 	// A setpoint that dispatch has yet to lower to the allowance would take that back.

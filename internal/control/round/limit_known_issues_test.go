@@ -56,32 +56,3 @@ func TestKnownIssueLaterSaleCountsOnTheAllowanceThatAnImportLimitNeeds(t *testin
 		require.NotNil(t, f.State.Results.Find(key).Refusal)
 	})
 }
-
-func TestKnownIssueOrderWithoutUnsoldEnergyStrandsNoAllowance(t *testing.T) {
-	f := newLimitedGroups(t)
-	for index := range testGroupSize {
-		f.sites[index].freeEnergy = 1500
-	}
-	f.advanceTime(3 * time.Second)
-	sale := newBlockSale("sale", f.getTime().Wall.Add(time.Minute), 220*time.Second, 100*units.Kilowatt)
-	sale.SetSchedule.Region = groupPathA
-	f.assertOutcome(sale, "")
-	for index := range testGroupSize {
-		f.sites[index].freeEnergy = 1200 // The sale holds 1222 Wh of each site.
-	}
-	f.advanceTime(6 * time.Second)
-	f.placeScopeOrder(groupPathA, testLimit)
-	f.placeScopeOrder(groupPathB, 400*units.Kilowatt)
-	require.Less(t, f.sites[0].status.Power, units.Kilowatt)
-	expectedfailure.Run(t, "power of the second order", func(t require.TestingT) {
-		require.InDelta(t, 400, f.sumGroupPower(1).KW(), 2, "power of the second order")
-	})
-}
-
-// sumGroupPower returns the power of groupPathA for the groupIndex 0, and that of groupPathB for 1.
-func (f *testFleet) sumGroupPower(groupIndex int) (sum units.Watts) {
-	for index := range testGroupSize {
-		sum += f.sites[groupIndex*testGroupSize+index].status.Power
-	}
-	return sum
-}

@@ -51,6 +51,8 @@ type claimedScope struct {
 	// added holds, by rank, what the scope's own claims add. An award counts with all the power that it holds.
 	added    [allowance.RankCount]allowance.Powers
 	hasOrder bool
+	// takesSoldEnergy is set if an order or a signal of the scope may do so.
+	takesSoldEnergy bool
 	// ownSupply is that of the own sites, and supply that of all sites in the scope.
 	ownSupply, supply zoneSupply
 	// innerPower holds, by rank, what the inner targets can deliver of their power. innerShortfall is the rest at present.
@@ -104,6 +106,7 @@ func newClaimInterval(active []position.Claim, start fleet.UnixMilli) claimInter
 			continue
 		}
 		scope.hasOrder = scope.hasOrder || claim.Kind == position.KindOrder
+		scope.takesSoldEnergy = scope.takesSoldEnergy || claim.TakesSoldEnergy
 		if rank, isRanked := ranks[claim.Kind]; isRanked && position.FindDisplacer(active, claim) == nil {
 			held := claim.Capacity
 			scope.addPower(allowance.RankOrder, -claim.Power)
@@ -311,7 +314,9 @@ func (c *claimInterval) listStages(zones []limitedZone) (stages [][]allowance.Tr
 			if isWhole == 1 {
 				supply, power = &scope.supply, scope.getCarriedPower()
 			}
-			trade := allowance.Trade{Fixed: supply.fixed, Limited: supply.limited, Power: power}
+			trade := allowance.Trade{
+				Fixed: supply.fixed, Limited: supply.limited, Power: power, KeepsSoldEnergy: !scope.takesSoldEnergy,
+			}
 			stages[stage] = append(stages[stage], trade)
 			indexes[scope][isWhole] = len(stages[stage])
 		}

@@ -32,6 +32,7 @@ type limitState struct {
 	trades    limitedTrades
 	// chargeBounds holds, by site, the result of updateChargeBound, or 0.
 	chargeBounds []units.Watts
+	bands        unsoldPowers
 	wakeAt       units.Instant
 }
 

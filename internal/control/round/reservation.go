@@ -207,7 +207,11 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 // A site that must recharge for a sale does so against the optional power (D1).
 func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
-	ranges := l.listUnsoldRanges(view, l.sales.reservation, interval.Start)
+	var bands *unsoldPowers
+	if state.policy.hasLimits && interval.Start == state.intervals[0].Start {
+		bands = l.limits.bands.reset(len(state.sites), view.Now)
+	}
+	ranges := l.listUnsoldRanges(view, l.sales.reservation, interval.Start, bands)
 	l.widenForTakingSignals(view, interval, ranges)
 	l.recordUnsoldPower(interval, ranges)
 	optional := state.widenForFirmPower(interval.Targets, ranges, l.State.Calls.GetActive() != nil,
@@ -232,11 +236,12 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 }
 
 // listUnsoldRanges returns the part of each site's available range that keeps it within its band of reservation at
-// the given time. No band makes a site run against an order (D1).
+// the given time. No band makes a site run against an order (D1). It records the bands in bands, unless that is nil.
 func (l *leader) listUnsoldRanges(
 	view *View,
 	reservation *capability.Reservation,
 	at fleet.UnixMilli,
+	bands *unsoldPowers,
 ) []lease.PowerRange {
 	ranges := make([]lease.PowerRange, len(l.dispatch.sites))
 	for index := range ranges {
@@ -257,6 +262,9 @@ func (l *leader) listUnsoldRanges(
 			Max: units.Watts(float64(max(charge-band.Min, 0).Over(bandHorizon)) * efficiency),
 		}
 		ranges[band.Site] = ranges[band.Site].ClampRange(unsold)
+		if bands != nil {
+			bands.setBand(band.Site, unsold)
+		}
 	}
 	return ranges
 }
