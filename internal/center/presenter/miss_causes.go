@@ -27,6 +27,8 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 	switch {
 	case scope.countByLimit[wire.LimitOperatorStop] > 0 && scope.available.Clamp(remaining) != remaining:
 		return "an operator's stop holds sites of its scope at 0 W"
+	case slices.Contains(f.restrictedOrders, order.ID):
+		return "it would offset the trades inside its scope beyond the maximum power of its token"
 	case withheld > tolerance && f.chargesForReserve:
 		return "the standby commitment needs the remaining charge, and takes precedence"
 	case units.LimitAmount(withheld, target).Abs() > tolerance && slices.ContainsFunc(f.claims, holdsCapacity):

@@ -43,7 +43,9 @@ func (s *State) ProjectRequests(
 	command *Command, filter ClaimFilter,
 ) (intervals []TargetInterval, hasNewRequest bool) {
 	if len(command.Requests) == 0 && filter == nil && s.hasConstantTargets(command.Time) {
-		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}, false
+		served := s.ListActiveClaims(command.Time)
+		s.RestrictOffsets(served, command.Time)
+		return []TargetInterval{{Start: command.Time, Targets: position.ComputeTargets(served)}}, false
 	}
 	projection := transaction{State: s.cloneTargetSources(), command: command}
 	projection.advanceTargets(command)
@@ -90,7 +92,7 @@ func (s *State) iterateTargets(start UnixMilli, filter ClaimFilter) iter.Seq[Tar
 	return func(yield func(TargetInterval) bool) {
 		for start != 0 {
 			served, next := s.ListActiveClaims(start), s.GetNextTargetChange(start)
-			if filter != nil {
+			if s.RestrictOffsets(served, start); filter != nil {
 				served, next = filter.Apply(served, start), filter.MergeNextChange(next, start)
 			}
 			if !yield(TargetInterval{Start: start, Targets: position.ComputeTargets(served)}) {

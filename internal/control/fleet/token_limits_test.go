@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/scopetree"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -68,20 +67,33 @@ func TestLaterInnerTradeCancelsNoRestrictedOrder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLaterInnerTradeKeepsARestrictedOrderWithinItsMaximum(t *testing.T) {
-	for kind, trade := range listInnerTrades(100) {
-		s := newRestrictedState(t)
-		require.Nil(t, s.applyChange(1, newDeskOrder(10)).Refusal)
-		require.Nil(t, s.applyChange(2, trade).Refusal, kind)
-		powers := map[int]units.Watts{}
-		for _, target := range s.ProjectTargets(&Command{Time: 5_000})[0].Targets {
-			powers[target.Region] = target.Power
-		}
-		require.EqualValues(t, 100, powers[0], kind)
-		expectedfailure.Run(t, "the offset of the other sites", func(t require.TestingT) {
-			require.LessOrEqual(t, powers[0]-powers[scopetree.Fleet], units.Watts(60), "the offset of the other sites")
-		})
+// projectPowers returns the power that dispatch serves in each scope at second 5.
+func (s tradingState) projectPowers() map[int]units.Watts {
+	powers := map[int]units.Watts{}
+	for _, target := range s.ProjectTargets(&Command{Time: 5_000})[0].Targets {
+		powers[target.Region] = target.Power
 	}
+	return powers
+}
+
+func TestLaterInnerTradeKeepsARestrictedOrderWithinItsMaximum(t *testing.T) {
+	for inner, expected := range map[units.Watts]units.Watts{100: 40, 70: 10, -50: 10, -100: -40} {
+		for kind, trade := range listInnerTrades(inner) {
+			s := newRestrictedState(t)
+			require.Nil(t, s.applyChange(1, newDeskOrder(10)).Refusal)
+			require.Nil(t, s.applyChange(2, trade).Refusal, kind)
+			require.Equal(t, map[int]units.Watts{0: inner, scopetree.Fleet: expected}, s.projectPowers(), kind)
+		}
+	}
+}
+
+func TestOffsetOfARestrictedOrderLeavesItsTokensOtherTradesTheirPower(t *testing.T) {
+	s := newRestrictedState(t)
+	require.Nil(t, s.applyChange(1, newDeskOrder(10)).Refusal)
+	signal := Change{Actor: "desk", SetSignal: &SignalValue{Power: -45, Timeout: 20 * time.Second}}
+	require.Nil(t, s.applyChange(1, signal).Refusal)
+	require.Nil(t, s.applyChange(2, listInnerTrades(100)["order"]).Refusal)
+	require.Equal(t, map[int]units.Watts{0: 100, scopetree.Fleet: 100 - 60}, s.projectPowers())
 }
 
 func TestSuccessiveInnerOrdersCountOneAtATime(t *testing.T) {

@@ -86,6 +86,17 @@ func listServed(active []Claim) []Claim {
 	return listDue(active, func(index int) units.Watts { return active[index].Power })
 }
 
+// ListAddedPowers returns, by ID, what each served order of active adds to the targets inside its scope.
+func ListAddedPowers(active []Claim) map[uint64]units.Watts {
+	added := map[uint64]units.Watts{}
+	for _, claim := range listServed(active) {
+		if claim.Kind == KindOrder {
+			added[claim.ID] = claim.Power
+		}
+	}
+	return added
+}
+
 // listDue is listServed with getDue in place of each Power. An energy is due like the power that gives it in an hour.
 func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 	served := make([]Claim, 0, len(active))
