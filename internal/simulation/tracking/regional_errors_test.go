@@ -117,18 +117,22 @@ func TestHiddenStopExplainsOnlyTheOfflinePartAfterTheLease(t *testing.T) {
 	}
 }
 
-// The north can charge with 1,000 of its 2,500 W. It may carry the fleet's sale from there, and no more than that.
-func TestRegionCarriesFromTheFeasiblePartOfItsTarget(t *testing.T) {
-	for northPower, isViolation := range map[units.Watts]bool{-1000: false, 0: false, 1000: false, 1500: true} {
-		claims := []Claim{newClaim("", Sale, 2000, 1, 30), newClaim("north", Order, -2500, 1, 30)}
-		fleet := newRegionalFleet(claims, northPower, 1000-northPower)
+// The north can charge with 1,000 of its 2,500 W. It may carry a sale of the fleet from there, and no more than that.
+func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
+	for _, test := range []struct {
+		kind        ClaimKind
+		northPower  units.Watts
+		isViolation bool
+	}{{Sale, -1000, false}, {Sale, 1000, false}, {Sale, 1500, true}, {Signal, 1000, true}} {
+		claims := []Claim{newClaim("", test.kind, 2000, 1, 30), newClaim("north", Order, -2500, 1, 30)}
+		fleet := newRegionalFleet(claims, test.northPower, 1000-test.northPower)
 		removeSiteLimits(fleet, 1)
 		fleet.Sites[0].GetState = func(units.Instant) SiteState {
 			return SiteState{
-				Power: northPower, Range: PowerRange{-1000, 10_000}, IsLeased: true,
+				Power: test.northPower, Range: PowerRange{-1000, 10_000}, IsLeased: true,
 				DeliverableWh: 1000, FreeCapacityWh: 1000,
 			}
 		}
-		assert.Equal(t, isViolation, len(fleet.Evaluate().Violations) > 0, "northPower %d W", northPower)
+		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)
 	}
 }

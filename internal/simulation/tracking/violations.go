@@ -59,7 +59,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	l := f.computeLimits(scope, t, f.findTargetAge(scope, t, t))
 	s.hasHiddenStop = l.stopError != PowerRange{}
 	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance ||
-		target.getDistance(s.power) <= tolerance || s.carriesFromFeasiblePower(l.feasible, tolerance)
+		target.getDistance(s.power) <= tolerance
 	if s.isInfeasible && !s.isImporting {
 		return
 	}
@@ -76,14 +76,6 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	if s.excuse == "" && s.isImporting && (isUnavoidable || s.power+l.uncontrolledFall >= -scope.getTolerance(0)) {
 		s.importExcuse = f.getSilenceReason(l, s.Start)
 	}
-}
-
-// carriesFromFeasiblePower reports whether the scope's own power is infeasible, and the power of s is its feasible part
-// with some of the addition. The rest of that power takes up no claim around the scope (D1).
-func (s *span) carriesFromFeasiblePower(feasible PowerRange, tolerance units.Watts) bool {
-	own := s.period.target
-	return own.addition != (PowerRange{}) && feasible.getDistance(own.Power) > tolerance &&
-		newPoint(feasible.clamp(own.Power)).add(own.addition).getDistance(s.power) <= tolerance
 }
 
 // isExplainedByOtherOutcome reports whether s would be no violation if a request had the other of two possible effects.
@@ -137,7 +129,7 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 			return HigherClaim
 		}
 	}
-	if f.isNeededByFleet(scope, s) || f.lacksTradablePower(scope, s, target, l) {
+	if f.isNeededByFleet(scope, s) || f.carriesOuterSale(scope, s, l) || f.lacksTradablePower(scope, s, target, l) {
 		return HigherClaim
 	}
 	// A call that runs on also goes on suspending a region's charging. That region then has no target: it does not offset
@@ -148,6 +140,23 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 		return CallBehind
 	}
 	return ""
+}
+
+// carriesOuterSale reports whether scope cannot reach its own power, and s is what it can reach plus a part of the
+// opposite sales around it. The unreachable rest does not cancel those (D1).
+func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
+	own, p := s.period.target.Power, f.getRequested(s.Start)
+	var sold units.Watts
+	for _, outer := range scope.ancestors {
+		if claims := &p[outer.index]; !claims[Sale].mayBeIdle && claims[Order].mayBeIdle {
+			sold += claims[Sale].getHull().clamp(0)
+		}
+	}
+	best, tolerance := l.permitted.clamp(own), scope.getTolerance(own)
+	if units.LimitAmount(-sold, own) == 0 || units.LimitAmount(own-best, own).Abs() <= tolerance {
+		return false
+	}
+	return newPoint(best).add(newPoint(sold).include(0)).getDistance(s.power) <= scope.getTolerance(s.power)
 }
 
 // lacksTradablePower reports whether the trades beside a call lack only power that no trade may use (D1).

@@ -9,6 +9,3 @@
   `tests/cases/unreachable-inner-orders-absorb-sale`, which now credits 200,040 W.
   `TestUnreachableRegionalTargetsDoNotUseUpOnTop` had expected the same mistake: two empty regions carried 26 W of a signal of 39 W. They now carry all of it.
 - **Cost:** None measured. The work is constant for each inner target.
-- **The check had the same mistake.** `minute` 147 failed after the fix: a region with an order of -210 MW could charge with 62 MW, and carried 38 MW of a fleet signal of 149 MW.
-  The check measured the permitted range from the order, so it accepted that only for an order within reach. It now measures from the feasible part
-  (`TestRegionCarriesFromTheFeasiblePartOfItsTarget`).
