@@ -90,6 +90,9 @@ type scope struct {
 	// for them while its parent moves power into it.
 	inherited lease.PowerRange
 	carried   units.Watts
+	// ownFirmPower is the firm power of target less that of the inner targets. outerPromises is the boundPromises of parent.
+	ownFirmPower  units.Watts
+	outerPromises lease.PowerRange
 	// fullReach is reach with what the children may carry for the ancestors.
 	fullReach lease.PowerRange
 	// excused is the power that the inner targets cannot reach, and that no site replaces. excusedSales is the part
@@ -141,7 +144,7 @@ func solveScopes(
 	for _, s := range slices.Backward(scopes) {
 		s.fullReach = s.reach
 		if s.target.OnTop = s.target.ComputeMaxOnTop(s.highest, s.hasFirmChild); s.parent != nil {
-			s.inherited = s.parent.boundOnTop()
+			s.inherited, s.outerPromises = s.parent.boundOnTop(), s.parent.boundPromises()
 		}
 	}
 	for _, s := range scopes {
@@ -194,13 +197,14 @@ func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (scop
 		func(x, y *scope) int { return scopetree.CompareInnerFirst(x.target.Region, y.target.Region) },
 	)
 	for _, s := range scopes {
-		if s.target.Region == FleetRegion {
+		firmPower := s.target.Power - s.target.Optional
+		if s.ownFirmPower += firmPower; s.target.Region == FleetRegion {
 			s.members = make([]units.SiteIndex, 0, len(sites))
 			continue
 		}
 		s.parent, _ = scopetree.FindEnclosing(finder.byScope, scopetree.GetParent(s.target.Region))
 		if s.parent != nil && s.target.IsFirm() {
-			s.parent.hasFirmChild = true
+			s.parent.hasFirmChild, s.parent.ownFirmPower = true, s.parent.ownFirmPower-firmPower
 		}
 	}
 	return scopes, finder

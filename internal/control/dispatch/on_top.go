@@ -76,15 +76,27 @@ func (s *scope) getCarriedPart(onTop units.Watts) units.Watts {
 	return units.LimitAmount(s.target.Power-s.shortfall-s.reach.Clamp(s.target.Power), onTop)
 }
 
-// getMissingPower returns the part of the scope's target that its sites cannot deliver even if they carry nothing.
-// Silent sites that are able to deliver sold power lack it only because they carry, so that part is left out.
+// boundPromises covers zero and each sale or call that the scope or an ancestor has on top of its inner targets.
+func (s *scope) boundPromises() lease.PowerRange {
+	if s.target.AddsToRegions && !s.target.LacksPromise {
+		return s.outerPromises.Extend(s.ownFirmPower)
+	}
+	return s.outerPromises
+}
+
+// getMissingPower returns the part of the scope's target that its sites cannot deliver even if they carry nothing, if
+// that would cancel a promise around it (D1). Silent sites that are able to deliver sold power lack it only because they
+// carry, so that part is left out.
 func (s *scope) getMissingPower() units.Watts {
+	if s.outerPromises.Clamp(-s.target.Power) == 0 {
+		return 0
+	}
 	missing := units.LimitAmount(s.target.Power-s.reach.Clamp(s.target.Power), s.target.Power)
 	lapsed := units.LimitAmount(missing, s.target.Optional)
 	return missing - s.silentHeadroom.Clamp(missing-lapsed)
 }
 
-// getDeparture returns the power that the scope delivers beyond the reachable part of its target.
+// getDeparture returns the power that the scope delivers beyond its target less getMissingPower.
 func (s *scope) getDeparture() units.Watts { return s.getMissingPower() - s.shortfall }
 
 // getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Silent sites that are
@@ -173,8 +185,7 @@ func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 }
 
 // useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
-// from the reachable part of its target by more than that. Without includesOpposed, it leaves out those whose targets
-// oppose the shortfall.
+// from its target by more than that. Without includesOpposed, it leaves out those whose targets oppose the shortfall.
 func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, includesOpposed bool) {
 	for _, child := range s.children {
 		onTop := s.getOnTop()
