@@ -56,7 +56,8 @@ func SaveRecoveryEpoch(path string, epoch uint64) error {
 	info, statErr := os.Stat(path)
 	var document yaml.Node
 	var content profile
-	if err := errors.Join(readErr, statErr, yaml.Unmarshal(data, &document), yaml.Unmarshal(data, &content)); err != nil {
+	err = errors.Join(readErr, statErr, yaml.Unmarshal(data, &document), yaml.Unmarshal(data, &content))
+	if err != nil {
 		return err
 	}
 	if content.Token == "" || content.MinRecoveryEpoch >= epoch { // The command has replaced the profile.

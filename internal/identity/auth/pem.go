@@ -49,7 +49,8 @@ func removeBlocks(data []byte, blockTypes ...string) (kept []byte) {
 
 // ExtractTrustBlocks returns the blocks of a certificate file that end the trust in removed nodes.
 func ExtractTrustBlocks(data []byte) []byte {
-	return append(ExtractReplacementBlock(data), encodeBlock(blockRecoveredNode, findBlock(data, blockRecoveredNode))...)
+	recovered := encodeBlock(blockRecoveredNode, findBlock(data, blockRecoveredNode))
+	return append(ExtractReplacementBlock(data), recovered...)
 }
 
 // encodeBlock returns nil for empty content.
