@@ -61,7 +61,14 @@ func (s *scope) addChild(child *scope) {
 	}
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
 		power := child.target.Power - child.getMissingPower()
-		reach := child.fullReach.ClampRange(lease.PowerRange{Min: power + onTop.Min, Max: power + onTop.Max})
+		own := child.reach.Clamp(power) // Its inner targets carry only an OnTop, and nothing toward its own target.
+		reach := lease.PowerRange{Min: own, Max: own}
+		if onTop.Min < 0 {
+			reach.Min = min(own, child.fullReach.Clamp(power+onTop.Min))
+		}
+		if onTop.Max > 0 {
+			reach.Max = max(own, child.fullReach.Clamp(power+onTop.Max))
+		}
 		sum.Min, sum.Max = sum.Min+reach.Min, sum.Max+reach.Max
 	}
 	addReach(&s.reach, lease.PowerRange{}.Extend(s.target.OnTop))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -47,4 +48,20 @@ func TestEndOfOnTopLeavesNoSitesRunningAgainstEachOther(t *testing.T) {
 	setpoints := make([]units.Watts, len(sites))
 	Adjust(sites, []Target{{Region: 0, Power: 30}}, setpoints)
 	require.Equal(t, []units.Watts{10, 10, 10}, setpoints)
+}
+
+// The group cannot charge, because its only site is under a target of its own. That site may carry the fleet's purchase.
+func TestPowerThatAnInnerScopeCouldOnlyCarryIsNoPartOfItsReach(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	group := scopetree.NewGroup(0, 1)
+	inner := scopetree.NewGroup(group, 2)
+	sites := []Site{{Region: inner, Available: rated}, {Region: 1, Available: rated, Sustained: rated}}
+	targets := []Target{
+		{Region: inner, Power: 50, Optional: 50}, {Region: group, Power: -30, Optional: -30},
+		{Region: 0, Power: 900, Optional: 900},
+		{Region: FleetRegion, Power: 700, Optional: 900, OnTop: -200, AddsToRegions: true},
+	}
+	setpoints := make([]units.Watts, len(sites))
+	Split(sites, targets, setpoints)
+	require.Equal(t, []units.Watts{50, -200}, setpoints)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -18,4 +20,16 @@ func TestInnerOrdersBeyondTheirReachAbsorbNoOuterSale(t *testing.T) {
 		require.InDelta(t, -300, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
 		f.advanceTime(time.Second)
 	}
+}
+
+func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSignal(t *testing.T) {
+	f := newLimitedGroups(t)
+	f.placeScopeOrder(groupPathA, -900*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, -900*units.Kilowatt)
+	signal := &fleet.SignalValue{Region: "region-0", Power: 200 * units.Kilowatt, Timeout: 10 * time.Second}
+	f.assertOutcome(fleet.Change{SetSignal: signal}, "")
+	f.advanceTime(3 * time.Second)
+	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
+		require.InDelta(t, -300, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
+	})
 }
