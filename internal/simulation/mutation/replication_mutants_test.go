@@ -8,7 +8,7 @@ var replicationMutants = []mutant{
 	},
 	{"R5 a node from before a recovery is accepted",
 		detector{"identity/enrollment", "TestRecoveryFromAnOutdatedDirectoryRefusesTheEarlierKeyOfAReusedID", "Error"},
-		[]replacement{{"identity/auth/epoch.go", "parseEpoch(certificate) >= c.GetEpoch()", "true"}}},
+		[]replacement{{"identity/auth/epoch.go", "parseEpoch(certificate) >= expected", "true"}}},
 	{"R5 a recovery admits a site key that a log shows as revoked",
 		detector{"identity/enrollment", "TestRestoreRefusesASiteKeyThatWasRevokedLater", "Error"},
 		[]replacement{{"center/backup/restore.go", "state.RevokeSiteKeys(restored.ChangedSites)", ""}}},
