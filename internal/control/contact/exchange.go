@@ -36,7 +36,8 @@ type link struct {
 	silence   time.Duration
 	watermark units.Instant
 	// late is the newest time in which the node was heard, but late. See Exchange.recordLateness.
-	late lateSpan
+	late   lateSpan
+	delays delayHistory
 	nodeProgress
 }
 
@@ -87,6 +88,8 @@ type Exchange struct {
 	// watermark is that of this node's own records, and leadingSince the time of the newest StartLeading.
 	watermark, leadingSince units.Instant
 	lateness
+	step         sampledStep
+	avoidedNodes []units.NodeID
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps
@@ -141,6 +144,7 @@ func (e *Exchange) HandleReset(node units.NodeID) {
 // Call it at least every FlushInterval.
 func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.recordLateness(at.Now)
+	e.updateAvoidedNodes(at.Now, at.Now.Sub(e.publishedAt))
 	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
 	e.updateSuccession(at.Now)
 	for _, link := range e.links {
@@ -170,6 +174,8 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 	link := e.getLink(from)
 	if link.incarnation != batch.Incarnation {
 		link.tightestEcho, link.hasRecords, orphans = lease.Echo{}, false, e.markOrphans(from)
+	} else if link.silence >= minDelayedSilence {
+		link.delays.recordDelay(link.echo.ReceivedAt, now)
 	}
 	link.isLeading = batch.IsLeading
 	link.incarnation, link.isReset, link.silence = batch.Incarnation, false, 0
@@ -191,6 +197,7 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
 			*instant = min(link.tightestEcho.ComputeEarliest(*instant), now)
 		}
+		e.recordAcknowledgement(link, record)
 	}
 	e.Store(batch.Records)
 	if batch.isStreamCurrent && batch.Part.Watermark != 0 {

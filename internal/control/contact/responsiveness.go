@@ -148,8 +148,12 @@ func (e *Exchange) setServing(link *link, isServing bool) {
 		return
 	}
 	link.isServing = isServing
+	e.markSitesOf(link.node)
+}
+
+func (e *Exchange) markSitesOf(host units.NodeID) {
 	for site, node := range e.nodes {
-		if node == link.node {
+		if node == host {
 			e.markChanged(units.SiteIndex(site), changeSignificant)
 		}
 	}

@@ -30,13 +30,18 @@ type Options struct {
 func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, options Options) (isComplete bool) {
 	isComplete = true
 	solveScopes(sites, targets, setpoints, !options.ReturnsOnTop, (*Site).getCurrent, func(s *scope) {
-		switch {
-		case !options.IsExact && s.shortfall.Abs() <= s.getTolerance().getDeadband():
+		if !options.IsExact && s.shortfall.Abs() <= s.getTolerance().getDeadband() {
 			return
-		case !options.UsesFirstTierOnly:
-			s.removeShortfall(selectQuickest)
-		case s.target.OnTop == 0:
-			s.useTier((*Site).getQuickRange, make([]units.Watts, len(s.members)), selectQuickest)
+		}
+		correct := func() {
+			if !options.UsesFirstTierOnly {
+				s.removeShortfall(selectQuickest)
+			} else if s.target.OnTop == 0 {
+				s.useTier((*Site).getQuickRange, make([]units.Watts, len(s.members)), selectQuickest)
+			}
+		}
+		if !s.solveWithoutAvoided(options.UsesFirstTierOnly, correct) {
+			correct()
 		}
 		isComplete = isComplete && s.shortfall == 0
 	})

@@ -37,6 +37,9 @@ type Site struct {
 	IdleHeadroom [2]units.Watts
 	// IsPreparing is set if Sustained excludes zero because the site must charge, or make room, for a later claim.
 	IsPreparing bool
+	// IsAvoided is set if the site's envelopes are often late. It moves only if the first tier of the others does not
+	// suffice. HidesAvoided is set if the sites that this element stands for may include such sites.
+	IsAvoided, HidesAvoided bool
 	// SilentHeadroom is the power by which a silent site that follows its timetable could depart from that.
 	SilentHeadroom lease.PowerRange
 	Pooling        Pooling
@@ -74,6 +77,8 @@ type scope struct {
 	nettedPower units.Watts
 	// hasOffers is set if any member has an Offer, hasPooling if any is in the pool, and hasBands if any has a band.
 	hasOffers, hasPooling, hasBands bool
+	// hasAvoided is set if any member has IsAvoided or HidesAvoided, and hidesAvoided for the latter.
+	hasAvoided, hidesAvoided bool
 	// idleHeadroom sums the IdleHeadroom of the members. needsIdleSites is set once the members lack power without it.
 	idleHeadroom   [2]units.Watts
 	needsIdleSites bool
@@ -133,6 +138,8 @@ func solveScopes(
 		s.hasOffers = s.hasOffers || site.Offer != nil
 		s.hasPooling = s.hasPooling || site.Pooling.IsEnabled
 		s.hasBands = s.hasBands || site.Pooling.Band > 0
+		s.hasAvoided = s.hasAvoided || site.IsAvoided || site.HidesAvoided
+		s.hidesAvoided = s.hidesAvoided || site.HidesAvoided
 		s.idleHeadroom[Discharge] += site.IdleHeadroom[Discharge]
 		s.idleHeadroom[Charge] += site.IdleHeadroom[Charge]
 		s.silentHeadroom = s.silentHeadroom.Add(site.SilentHeadroom)

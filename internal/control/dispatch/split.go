@@ -12,7 +12,7 @@ func Split(sites []Site, targets []Target, setpoints []units.Watts) {
 }
 
 // SplitPooled is Split with the Pooling of sites. getRatedPower takes a Target.Region. It reports whether sites suffice
-// without those that their IdleHeadroom stands for, which stay at zero. Otherwise setpoints are invalid.
+// without those that IdleHeadroom and HidesAvoided stand for, which stay at zero. Otherwise setpoints are invalid.
 func SplitPooled(
 	sites []Site, targets []Target, setpoints []units.Watts, getRatedPower func(scope int) units.Watts,
 ) (isComplete bool) {
@@ -21,7 +21,10 @@ func SplitPooled(
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
 		func(s *scope) {
 			s.ratedPower = getRatedPower(s.target.Region)
-			s.removeShortfall(selectPooled)
+			if !s.solveWithoutAvoided(false, func() { s.removeShortfall(selectPooled) }) {
+				s.needsIdleSites = s.hidesAvoided
+				s.removeShortfall(selectPooled)
+			}
 			isComplete = isComplete && !s.needsIdleSites
 		})
 	return isComplete

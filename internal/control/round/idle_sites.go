@@ -20,8 +20,8 @@ const (
 )
 
 // idleSites holds, by site and direction, the sustained power in watts of each site that rests throughout its timetable
-// and can take a part of a pool. It is zero for an unresponsive site. A split scans these few bytes for each site, and
-// reads the inputs of only those that it may move.
+// and can take a part of a pool. It is zero for an unresponsive or avoided site. A split scans these few bytes for
+// each site, and reads the inputs of only those that it may move.
 type idleSites [][2]int32
 
 func (s *idleSites) update(index units.SiteIndex, input *siteInput) {
@@ -35,6 +35,8 @@ func (s *idleSites) update(index units.SiteIndex, input *siteInput) {
 	case !input.Pooling.IsEnabled || input.isSlow || input.projection != nil || input.fixedFrom != lease.Never ||
 		input.timetable.Initial != 0 || len(input.timetable.Changes) > 0 || limits.Clamp(input.Preferred) != 0:
 		*headroom = [2]int32{busyHeadroom, busyHeadroom}
+	case input.IsAvoided:
+		*headroom = [2]int32{}
 	default:
 		*headroom = [2]int32{int32(min(limits.Max, busyHeadroom)), int32(min(-limits.Min, busyHeadroom))}
 	}
@@ -81,7 +83,8 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 	l.describeMembers(position, at)
 	state.appendOtherSites(at)
 	for zone, headroom := range idleHeadrooms {
-		state.sites[len(state.members)+zone].IdleHeadroom = headroom
+		others := &state.sites[len(state.members)+zone]
+		others.IdleHeadroom, others.HidesAvoided = headroom, isSelected[zone] && state.zones[zone].avoidedCount > 0
 	}
 	state.resizeSetpoints()
 	return true

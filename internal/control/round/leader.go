@@ -110,6 +110,9 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	if command.Kind == fleet.KindDispatch {
 		l.isInFlight[command.Kind], l.dispatch.correction = l.dispatch.correction.isOvertaken, correctionInFlight{}
 	}
+	if len(command.Requests) > 0 && len(command.Setpoints) > 0 {
+		l.Contacts.SampleStep(l.State.Version.Index, now)
+	}
 	l.isOrderInFlight = l.isOrderInFlight && l.isInFlight[fleet.KindDispatch]
 	l.quorum = quorumCheck{committedAt: now}
 	l.sales.handleApplied(command, effect)

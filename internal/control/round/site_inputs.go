@@ -192,6 +192,7 @@ func (l *leader) describeSite(view *View, index units.SiteIndex, update *inputUp
 	} else { // A ramp takes longer for a block than for a proportional part.
 		site.Pooling.Band = dispatch.ComputeBand(input.ratedPower, record.Status.RampPercent)
 	}
+	site.IsAvoided = l.isSiteAvoided(index, record)
 	input.hasLapsed = view.hasLapsed(index)
 	input.togglesDemandLimit = record.Status.TogglesDemandLimit && l.State.TogglesDemandLimits()
 	if state.policy.hasPlans {

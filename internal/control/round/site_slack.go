@@ -26,7 +26,7 @@ type scopeEnergy struct {
 func (e *scopeEnergy) getHeldPower() units.Watts { return units.LimitAmount(e.power, e.previousPower) }
 
 // updateUrgencies sets turns.urgency of every site. It reads statuses only in the scopes that hold a power.
-func (s *dispatchState) updateUrgencies(view *View, scopes []*scopeTurns) {
+func (s *dispatchState) updateUrgencies(view *View, scopes []*scopeTurns, hasAvoidedNodes bool) {
 	state := &s.rotation
 	for index, scope := range scopes {
 		var power units.Watts
@@ -50,12 +50,21 @@ func (s *dispatchState) updateUrgencies(view *View, scopes []*scopeTurns) {
 	}
 	for index, duration := range durations {
 		siteTurns, scope := &state.turns[index], scopes[s.inputs[index].zone.index]
+		wasUrgent := state.isUrgent(units.SiteIndex(index))
 		siteTurns[dispatch.Discharge].urgency, siteTurns[dispatch.Charge].urgency = 0, 0
 		if power := scope.getHeldPower(); duration > 0 {
 			slack := max(computeRunTime(scope.energy, power.Abs())-duration, 0)
 			siteTurns[dispatch.GetDirection(power)].urgency = uint8(max(maxUrgency-slack/rotationInterval, 0))
 		}
+		if hasAvoidedNodes && state.isUrgent(units.SiteIndex(index)) != wasUrgent {
+			s.backlog.changed.sites.add(units.SiteIndex(index))
+		}
 	}
+}
+
+func (r *rotation) isUrgent(index units.SiteIndex) bool {
+	return int(index) < len(r.turns) &&
+		r.turns[index][dispatch.Discharge].urgency+r.turns[index][dispatch.Charge].urgency > 0
 }
 
 // getSpendableEnergy returns a site's charge above its floors, or the room above its charge.

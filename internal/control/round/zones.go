@@ -30,6 +30,8 @@ type zoneState struct {
 	rotatedPower units.Watts
 	// silentHeadroom and allowanceHeadroom sum those of the inputs.
 	silentHeadroom, allowanceHeadroom lease.PowerRange
+	// avoidedCount is the number of inputs with IsAvoided.
+	avoidedCount int
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
@@ -44,6 +46,9 @@ func (z *zoneState) add(input *siteInput, sign units.Watts) {
 	z.ratedPower += sign * input.ratedPower
 	z.unprovenPower += sign * input.unprovenPower
 	z.width += sign * (input.Available.Max - input.Available.Min)
+	if input.IsAvoided {
+		z.avoidedCount += int(sign)
+	}
 	if !input.isResponsive {
 		z.silentHeadroom.Min += sign * input.SilentHeadroom.Min
 		z.silentHeadroom.Max += sign * input.SilentHeadroom.Max
