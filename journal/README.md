@@ -122,6 +122,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [million-on-several-machines](million-on-several-machines.md): Where the time goes at a million synthetic sites, and why their leader stayed late.
 - [frozen-leader](frozen-leader.md): A shorter timeout while heartbeats are regular.
 - [slow-nodes-and-zones](slow-nodes-and-zones.md): Taking work from a slow node, and alternatives in another zone.
+- [slow-gateways](slow-gateways.md): Orders that avoid a late gateway, or withdraw its steps.
 - [site-placement](site-placement.md): Spreading sites over the gateways.
 - [site-connections](site-connections.md): Handshakes, tickets and memory in a large fleet.
   **Partly superseded** by returning-sites.

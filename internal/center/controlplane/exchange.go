@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/platform/tracing"
 	"zephra.example/zephra/internal/protocol/units"
@@ -59,6 +60,7 @@ func (n *Node) FlushRecords() {
 		outgoing[index].Batch.IsOverloaded = int64(at.Now) < n.overloadedUntil.Load()
 		outgoing[index].Batch.SiteProbe = siteProbes[outgoing[index].To]
 	}
+	n.stallMetrics.Store(n.StallMetrics)
 	n.timeConverter.Store(n.Contacts.GetTimeConverter(at))
 	hasJustLostMajority, isMajorityStopped := n.Contacts.HasJustLostMajority(at.Now), n.Contacts.IsMajorityStopped()
 	n.Unlock()
@@ -71,6 +73,12 @@ func (n *Node) FlushRecords() {
 	}
 	own := siteProbes[n.Contacts.GetNodeID()]
 	n.Sessions.ProbeSites(own.Token, own.Sites)
+}
+
+// GetStallMetrics returns those of the newest FlushRecords. It takes no lock.
+func (n *Node) GetStallMetrics() round.StallMetrics {
+	metrics, _ := n.stallMetrics.Load().(round.StallMetrics)
+	return metrics
 }
 
 func (n *Node) fillBatches(heartbeats []contact.Outgoing) []contact.Outgoing {

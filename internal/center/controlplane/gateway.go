@@ -69,6 +69,8 @@ func (r feedReceiver) SetKeepsFloors(keepsFloors bool) {
 	r.gateway.Sessions.SetKeepsFloors(keepsFloors)
 }
 
+func (r feedReceiver) ConfirmSteps() { r.gateway.host.RequestFlush() }
+
 func (r feedReceiver) RetryAdmissions() { r.gateway.Sessions.RetryAdmissions() }
 
 func (r feedReceiver) GetConnections(site units.SiteIndex) (hasSession, hasSpare bool) {

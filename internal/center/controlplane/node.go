@@ -92,6 +92,8 @@ type Node struct {
 	timeConverter  atomic.Value
 	lastHashPeriod fleet.UnixMilli
 	hasher         statehash.Hasher[*fleet.State]
+
+	stallMetrics atomic.Value
 }
 
 // New returns a node with the state of a new cluster.

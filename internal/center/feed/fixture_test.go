@@ -33,10 +33,11 @@ type testVoter struct {
 // testGateway implements Gateway.
 type testGateway struct {
 	*Subscriber
-	cluster          *testCluster
-	id               units.NodeID
-	view             View
-	updated, revoked []units.SiteIndex
+	cluster           *testCluster
+	id                units.NodeID
+	view              View
+	updated, revoked  []units.SiteIndex
+	confirmationCount int
 	// sessions and spares hold the sites that are connected.
 	sessions, spares map[units.SiteIndex]bool
 }
@@ -212,6 +213,7 @@ func (g *testGateway) SendRequest(to units.NodeID, payload []byte) {
 }
 
 func (*testGateway) RequestFlush()       {}
+func (g *testGateway) ConfirmSteps()     { g.confirmationCount++ }
 func (*testGateway) RetryAdmissions()    {}
 func (*testGateway) SetKeepsFloors(bool) {}
 func (g *testGateway) SetView(view View) { g.view = view }

@@ -188,8 +188,11 @@ func (t *SiteTable) sweepSites(getConnections func(units.SiteIndex) (hasSession,
 }
 
 // applyUpdate takes an update of the subscription in slot. It returns the sites that have a new envelope, and those
-// whose connections must close. After an error, some envelopes are partly decoded, and all subscriptions must end.
-func (t *SiteTable) applyUpdate(slot int, received *update) (updated, revoked []units.SiteIndex, err error) {
+// whose connections must close. hasStep is set if a setpoint has changed. After an error, some envelopes are partly
+// decoded, and all subscriptions must end.
+func (t *SiteTable) applyUpdate(
+	slot int, received *update,
+) (updated, revoked []units.SiteIndex, hasStep bool, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	version := received.header.Version
@@ -222,23 +225,25 @@ func (t *SiteTable) applyUpdate(slot int, received *update) (updated, revoked []
 		var dropped lease.Envelope
 		for range min(received.changeCount, maxChangeCount) {
 			index = codeSite(c, index, index)
-			envelope := &dropped
+			envelope, isAdopted, previous := &dropped, false, units.Watts(0)
 			if site := t.byIndex[index]; site != nil && hasEnvelope(&site.envelopes[slot]) {
 				envelope = &site.envelopes[slot]
 				if !version.Before(site.version) && site.getEnvelope().Version != version {
+					isAdopted, previous = true, site.getEnvelope().Setpoint
 					site.version, site.newestSlot, updated = version, slot, append(updated, index)
 				}
 			}
 			codeFields(c, 0, envelope, version)
+			hasStep = hasStep || isAdopted && envelope.Setpoint != previous
 		}
 	})
 	if err != nil {
 		for slot := range slotCount {
 			t.endLookups(slot)
 		}
-		return nil, revoked, err
+		return nil, revoked, false, err
 	}
-	return updated, revoked, nil
+	return updated, revoked, hasStep, nil
 }
 
 func (t *SiteTable) storeRecord(site *heldSite, slot int, record *siteRecord, version lease.Version) {

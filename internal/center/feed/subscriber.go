@@ -45,6 +45,8 @@ type Gateway interface {
 	DeliverChanges(updated, revoked []units.SiteIndex)
 	// SetKeepsFloors receives Header.KeepsFloors before the envelopes of the same update can be read.
 	SetKeepsFloors(keepsFloors bool)
+	// ConfirmSteps follows the SetView of an update that has changed a setpoint.
+	ConfirmSteps()
 	RetryAdmissions()
 	GetConnections(site units.SiteIndex) (hasSession, hasSpare bool)
 	SetView(view View)
@@ -79,6 +81,7 @@ type Subscriber struct {
 	voters           voterSelector
 	current, backup  subscription
 	lastSubscription uint64
+	backlog          updateBacklog
 	// updatedAt is the time of the newest update of current, and movedAt that of the newest change of its voter.
 	updatedAt, movedAt, polledAt, sweptAt units.Instant
 }
@@ -100,6 +103,11 @@ func NewSubscriber(self units.NodeID, members []replica.Member, gateway Gateway)
 func (s *Subscriber) Flush(now units.Instant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if sites := s.backlog.takeSites(now); len(sites) > 0 {
+		s.gateway.DeliverChanges(sites, nil)
+	} else if s.backlog.isActive() {
+		s.gateway.RequestFlush()
+	}
 	for _, sub := range []*subscription{&s.current, &s.backup} {
 		if sub.voter != 0 && now.Sub(sub.activeAt) > replica.LeaderTimeout {
 			s.abandonVoter(sub.voter)
@@ -270,8 +278,11 @@ func (s *Subscriber) applyUpdate(now units.Instant, sub *subscription, received 
 		s.view.Header = received.header
 		s.view.Status = status
 	}
-	updated, revoked, err := s.Sites.applyUpdate(sub.slot, received)
-	s.gateway.DeliverChanges(updated, revoked)
+	updated, revoked, hasStep, err := s.Sites.applyUpdate(sub.slot, received)
+	s.gateway.DeliverChanges(s.backlog.addUpdate(now, updated), revoked)
+	if s.backlog.isActive() {
+		s.gateway.RequestFlush()
+	}
 	if sub == &s.current && hasMinVersion {
 		if len(sub.settings.Membership.Members) == 0 {
 			sub.settings.Membership = s.view.Membership
@@ -280,6 +291,9 @@ func (s *Subscriber) applyUpdate(now units.Instant, sub *subscription, received 
 		s.voters.setMembers(s.view.Membership.Members)
 	}
 	s.gateway.SetView(s.view)
+	if hasStep {
+		s.gateway.ConfirmSteps()
+	}
 	if len(received.records) > 0 {
 		s.gateway.RetryAdmissions()
 	}

@@ -79,6 +79,12 @@ func (t *nodeTimings) Collect(output chan<- prometheus.Metric) {
 	}
 	writeSummary("envelope_delivery_seconds", "Time from an envelope until its site's acknowledgement.",
 		t.node.sites.GetDeliveryTotal(), nil)
+	stalls := t.node.plane.GetStallMetrics()
+	writeGauge("avoided_nodes", "Nodes that this leader's orders avoid, because they are often late.",
+		float64(stalls.AvoidedNodeCount), nil)
+	withdrawals := prometheus.NewDesc("zephra_withdrawn_step_watts",
+		"Power that this node, as the leader, has moved from a stalled gateway's sites to others.", nil, nil)
+	output <- prometheus.MustNewConstSummary(withdrawals, stalls.WithdrawalCount, float64(stalls.WithdrawnPower), nil)
 	sessionCount, _ := t.node.sites.GetLoad()
 	writeGauge("node_sessions", "Sites whose session is at this node.", float64(sessionCount),
 		prometheus.Labels{"zone": t.node.Node.Zone})

@@ -32,7 +32,9 @@ type Batch struct {
 	StateHash        StateHash
 	// AppliedIndex is the log index up to which the sender has passed envelopes to its sessions.
 	AppliedIndex uint64
-	IsLeading    bool
+	// ConfirmsSteps is set if the sender reports AppliedIndex as soon as it has passed on a new setpoint.
+	ConfirmsSteps bool
+	IsLeading     bool
 	// IsOverloaded asks the nodes that forward requests to a leader to shed them too.
 	IsOverloaded bool
 	// Request asks for the receiver's records, and Part carries the sender's.
@@ -80,6 +82,7 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Int(c, 16, &b.DeferredStep)
 	codec.Bool(c, 17, &b.IsOverloaded)
 	codec.Struct(c, 18, &b.SiteProbe, codeSiteProbe)
+	codec.Bool(c, 19, &b.ConfirmsSteps)
 }
 
 func codeSiteProbe(c *codec.Codec, probe *SiteProbe) {

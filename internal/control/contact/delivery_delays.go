@@ -74,8 +74,8 @@ func (e *Exchange) IsNodeAvoided(node units.NodeID) bool {
 	return slices.Contains(e.avoidedNodes, node)
 }
 
-// HasAvoidedNodes reports whether IsNodeAvoided is true for any node.
-func (e *Exchange) HasAvoidedNodes() bool { return len(e.avoidedNodes) > 0 }
+// CountAvoidedNodes returns the number of nodes for which IsNodeAvoided is true.
+func (e *Exchange) CountAvoidedNodes() int { return len(e.avoidedNodes) }
 
 // recordAcknowledgement takes a record of link's node before it is stored.
 func (e *Exchange) recordAcknowledgement(link *link, record *StatusRecord) {

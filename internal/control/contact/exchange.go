@@ -39,6 +39,7 @@ type link struct {
 	late   lateSpan
 	delays delayHistory
 	nodeProgress
+	stallState
 }
 
 func (l *link) isAlive(now units.Instant) bool {
@@ -158,6 +159,7 @@ func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 			Echo:            link.echo,
 			ProbeToken:      probeToken,
 			AppliedIndex:    e.appliedIndex,
+			ConfirmsSteps:   e.isGateway,
 			IsLeading:       e.isLeading,
 			Request:         StreamRequest{IsActive: e.needsRecords(link)},
 		}
@@ -179,6 +181,7 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 	}
 	link.isLeading = batch.IsLeading
 	link.incarnation, link.isReset, link.silence = batch.Incarnation, false, 0
+	link.stallState = stallState{appliedIndex: batch.AppliedIndex, confirmsSteps: batch.ConfirmsSteps}
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
 	if batch.EchoIncarnation != e.incarnation {
 		return orphans // The age of the batch is unbounded.

@@ -93,7 +93,10 @@ func (e *Exchange) needsRecords(link *link) bool {
 func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 	for _, link := range e.links {
 		link.silence += min(max(arrivedAt.Sub(e.inputTime), 0), FlushInterval)
-		link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
+		link.stallTime += min(max(arrivedAt.Sub(e.inputTime), 0), maxStallStep)
+		if !link.pausesLag() {
+			link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
+		}
 		isSlow := link.pace == paceSlow && link.lag < nodeLossTimeout && link.silence < nodeTimeout
 		if link.lag >= nodeTimeout && !isSlow {
 			e.setPace(link, paceStalled)

@@ -1,10 +1,6 @@
 package dispatch
 
-import (
-	"slices"
-
-	"zephra.example/zephra/internal/protocol/units"
-)
+import "zephra.example/zephra/internal/protocol/units"
 
 // solveWithoutAvoided calls solve without the members that have IsAvoided, if the first tier of the others covers the
 // shortfall or isPartial is set. Avoiding a site therefore costs no peak and no unsustainable power.
@@ -13,18 +9,29 @@ func (s *scope) solveWithoutAvoided(isPartial bool, solve func()) bool {
 	if !s.hasAvoided {
 		return false
 	}
-	all := s.members
-	others := slices.DeleteFunc(slices.Clone(all), func(index units.SiteIndex) bool { return s.sites[index].IsAvoided })
-	if !isPartial && s.shortfall != 0 {
-		sign, headroom := s.shortfall/s.shortfall.Abs(), s.idleHeadroom[GetDirection(s.shortfall)]
+	all, others, shortfall := s.members, make([]units.SiteIndex, 0, len(s.members)), s.shortfall
+	for _, index := range all {
+		if site := &s.sites[index]; !site.IsAvoided {
+			others = append(others, index)
+		} else if site.IsStalled {
+			shortfall -= site.getCurrent() - s.setpoints[index]
+		}
+	}
+	if !isPartial && shortfall != 0 {
+		sign, headroom := shortfall/shortfall.Abs(), s.idleHeadroom[GetDirection(shortfall)]
 		for _, index := range others {
 			headroom += getHeadroom(s.sites[index].getSpare(), s.setpoints[index], sign)
 		}
-		if headroom < s.shortfall.Abs() {
+		if headroom < shortfall.Abs() {
 			return false
 		}
 	}
-	s.members = others
+	for _, index := range all {
+		if site := &s.sites[index]; site.IsStalled {
+			s.setpoints[index] = site.getCurrent()
+		}
+	}
+	s.members, s.shortfall = others, shortfall
 	solve()
 	s.members = all
 	return true

@@ -40,6 +40,8 @@ type Site struct {
 	// IsAvoided is set if the site's envelopes are often late. It moves only if the first tier of the others does not
 	// suffice. HidesAvoided is set if the sites that this element stands for may include such sites.
 	IsAvoided, HidesAvoided bool
+	// IsStalled makes a site with IsAvoided keep Current in a split, where it would otherwise return to Preferred.
+	IsStalled bool
 	// SilentHeadroom is the power by which a silent site that follows its timetable could depart from that.
 	SilentHeadroom lease.PowerRange
 	Pooling        Pooling

@@ -137,3 +137,13 @@ func TestSilentSitesLeaveTheBlocksOfTheOthers(t *testing.T) {
 	SplitPooled(sites, targets, actual, func(int) units.Watts { return ratedPower })
 	require.Equal(t, expected, actual)
 }
+
+func TestAvoidedSiteRunsBeforeAnotherSpendsItsPeakEnergy(t *testing.T) {
+	for power, expected := range map[units.Watts][]units.Watts{40: {0, 40}, 75: {50, 25}} {
+		sites := []Site{newSite(0, 100, 100, 0), newSite(0, 100, 100, 0)}
+		sites[0].IsAvoided, sites[1].Offer = true, &Offer{SpareMax: 50}
+		setpoints := make([]units.Watts, len(sites))
+		Split(sites, []Target{{Region: FleetRegion, Power: power}}, setpoints)
+		require.Equal(t, expected, setpoints, "setpoints for %d W", power)
+	}
+}

@@ -111,6 +111,18 @@ func BenchmarkRounds(b *testing.B) {
 	b.Run("pooled_order_with_plans", func(b *testing.B) { f.timeSteps(b, fleet.OrderRequest{}) })
 }
 
+// BenchmarkAvoidedGateways times a pooled order before and after two of ten gateways have stalled.
+func BenchmarkAvoidedGateways(b *testing.B) {
+	go hugepages.CollapseHeap(b.Context())
+	f := newBenchmarkFleet()
+	f.setRampless(true)
+	g, request := newGatewayFleet(f), fleet.OrderRequest{Power: benchmarkRatedPower / 10}
+	b.Run("none", func(b *testing.B) { f.timeSteps(b, request) })
+	g.repeatStalls(firstGateway, firstGateway+1)
+	require.Equal(b, 2, f.Contacts.CountAvoidedNodes())
+	b.Run("two", func(b *testing.B) { f.timeSteps(b, request) })
+}
+
 func alternatePower(count int, even, odd units.Watts) units.Watts {
 	return [2]units.Watts{even, odd}[count%2]
 }

@@ -58,6 +58,7 @@ type dispatchState struct {
 	split                         splitState
 	rotation                      rotation
 	idle                          idleSites
+	stalls                        stallState
 	// outdatedSteps holds the offsets of the stated changes that have been withdrawn since the last correction.
 	outdatedSteps []time.Duration
 	// targetChangedAt is the time of the newest change of target that was known in advance.
@@ -92,6 +93,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit, hasMovedSite := l.prepareReservation(command.Time), len(state.moved) > 0
 	l.updateInputs(view, previous, command)
+	l.updateStalledNodes(view)
 	l.sampleAwards(view, filter)
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
@@ -107,6 +109,9 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		state.split.finish(view.Now)
 	} else if maxSliceCount > 0 {
 		l.moveSlice(view, maxSliceCount)
+	}
+	if len(state.stalls.nodes) > 0 {
+		state.split.nextAt = min(state.split.nextAt, view.Now.Add(stallSplitDelay))
 	}
 	l.correctTimetables(view, dispatch.Options{IsExact: isSmallChange, ReturnsOnTop: hasMovedSite})
 	l.updateBandedPowers(view.Now)

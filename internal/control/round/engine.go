@@ -23,6 +23,7 @@ type Engine struct {
 	MaxTimetableBytes int
 	// MinProbeInterval, if it is at least a report interval, gives a small fleet the contact checks of a large one.
 	MinProbeInterval time.Duration
+	StallMetrics     StallMetrics
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant
@@ -106,6 +107,7 @@ func (r *Engine) StartLeading(term uint64, random uint32, now units.Instant) {
 // StopLeading discards all undecided changes. A lowering is never carried into another term (E5).
 func (r *Engine) StopLeading() {
 	r.leader = nil
+	r.StallMetrics.AvoidedNodeCount = 0
 	r.Contacts.StopLeading()
 }
 

@@ -40,6 +40,8 @@ type idealSite struct {
 	maxChargePower units.Watts
 	// ignoresAllowance is set for a controller of an earlier release.
 	ignoresAllowance bool
+	// gateway, if nonzero, is the site's node in place of the leader.
+	gateway units.NodeID
 }
 
 // testFleet is one replica that commits its own proposals, and its sites.
@@ -138,7 +140,7 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 		status.Flags, status.Faults = wire.FlagDeviceFault, wire.FaultStopped|wire.FaultLocalControl
 	}
 	record := contact.StatusRecord{
-		Site: index, Status: *status, Node: 1,
+		Site: index, Status: *status, Node: cmp.Or(f.sites[index].gateway, 1),
 		SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: cmp.Or(f.sites[index].downlinkCutAt, f.now),
 		ReceivedAt: f.now,
 	}

@@ -66,7 +66,7 @@ func (l *leader) rotateSites(view *View) (hasEndedTurn bool) {
 	if isDue && state.nextAt != 0 && len(s.inputs) >= minPooledSiteCount {
 		scopes := s.listScopeTurns()
 		hasEndedTurn = s.advanceTurns(scopes)
-		s.updateUrgencies(view, scopes, l.Contacts.HasAvoidedNodes())
+		s.updateUrgencies(view, scopes, l.Contacts.CountAvoidedNodes() > 0)
 	}
 	if isDue {
 		state.nextAt = now.Add(rotationInterval)

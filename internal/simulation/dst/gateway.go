@@ -11,6 +11,8 @@ import (
 
 const (
 	maxGatewayCount = 3
+	// maxScriptedGatewayCount is for the scripts that call addGateway.
+	maxScriptedGatewayCount = 10
 	// gatewaySeedInterval selects the seeds that have gateways.
 	gatewaySeedInterval = 3
 	// feedFlushDelay is the time from a signal to the goroutine of package node that it wakes.
@@ -41,13 +43,16 @@ type gatewayRole struct {
 // addGateways starts gateways. It must precede the first site.
 func (s *simulation) addGateways() {
 	for index := range 1 + s.random.IntN(maxGatewayCount) {
-		added := &voter{id: units.NodeID(len(s.machines) + 1), isGateway: true, host: host{
-			address: maxVoterCount + maxLargeSiteCount + index, latency: s.voters[0].latency,
-			wallOffset: s.drawWallOffset(5 * time.Second),
-		}}
-		s.machines, s.gateways = append(s.machines, added), append(s.gateways, added)
-		s.startNode(added)
+		s.addGateway(maxVoterCount + maxLargeSiteCount + index)
 	}
+}
+
+func (s *simulation) addGateway(address int) {
+	added := &voter{id: units.NodeID(len(s.machines) + 1), isGateway: true, host: host{
+		address: address, latency: s.voters[0].latency, wallOffset: s.drawWallOffset(5 * time.Second),
+	}}
+	s.machines, s.gateways = append(s.machines, added), append(s.gateways, added)
+	s.startNode(added)
 }
 
 func (n *node) startGateway() {

@@ -37,7 +37,7 @@ type node struct {
 	status    replica.Status
 	// gateway is nil on a voter, and consensus on a gateway.
 	gateway     *gatewayRole
-	feedStreams [maxVoterCount + maxGatewayCount]stream
+	feedStreams [maxVoterCount + maxScriptedGatewayCount]stream
 	// indexAtStart is the highest index that any node had applied when this process started.
 	indexAtStart uint64
 
