@@ -216,6 +216,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [history-format](history-format.md): What a battery and a site record.
 - [history-writer](history-writer.md): Recording without system calls.
 - [history-checker](history-checker.md): Checking the promises without the ledger.
+- [large-limits](large-limits.md): Dividing a limit on 250,000 sites beside orders.
 - [large-history](large-history.md): Checking the history of a large fleet.
 - [tracking-check](tracking-check.md): Checking that power stays on its target.
   **Partly superseded** by tracking-oracle.

@@ -46,7 +46,7 @@ because two were too large, and no clocks or nested limits. The rules that the f
 ## Costs
 
 A fleet without a limit has no rows. An envelope has one more pointer, and a round checks one length. A division takes 1.8 µs for each site
-on a loaded Xeon, and runs each second and at each significant status. It is not sliced, so one limit on a large fleet pauses 10 µs for each site between divisions.
+on a loaded Xeon, and runs each second and at each significant status. A limit on a large fleet is [sliced](large-limits.md), and pauses 10 µs for each site between divisions.
 
 ## Changed checks
 

@@ -21,7 +21,7 @@ func (b *Book) addArrival(site units.SiteIndex, member Member, limits []int, fin
 	if b.index.nextLimits == nil {
 		b.index.nextLimits = map[units.SiteIndex][]int{}
 	}
-	b.index.nextLimits[site] = finder.listSiteLimits(Member{ID: member.ID, Path: member.NextPath})
+	b.index.nextLimits[site] = finder.listSiteLimits(member.ID, member.NextPath)
 	for _, limit := range finder.listPathLimits(member.NextPath) {
 		if slices.Contains(limits, limit) {
 			continue

@@ -2,12 +2,12 @@ package allowance
 
 import (
 	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 	"strings"
 	"time"
 
-	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -153,16 +153,25 @@ func (b *Book) Rebuild(
 	}
 	finder := newLimitFinder(b.Limits)
 	b.index.limits = make([]limitIndex, len(b.Limits))
+	for limit, positions := range allocateLists(len(b.Limits)) {
+		b.index.limits[limit].positions = positions
+	}
+	rowCount := min(len(previous)+len(previous)/16+1, siteCount)
+	if finder.hasLimit("") {
+		rowCount = siteCount
+	}
+	b.Rows, b.index.rows = make([]Row, 0, rowCount), make([]rowIndex, 0, rowCount)
+	b.index.positions = make([]int32, siteCount)
 	for site := range units.SiteIndex(siteCount) {
 		member := describeSite(site)
-		limits, hasRow := finder.listSiteLimits(member), len(previous) > 0 && previous[0].Site == site
+		limits, hasRow := finder.listSiteLimits(member.ID, member.Path), len(previous) > 0 && previous[0].Site == site
 		if hasRow && previous[0].Path != member.Path {
 			previous[0].movePath(member.Path, version, now)
 			changed = append(changed, site)
 		}
 		switch {
 		case hasRow && (len(limits) > 0 || finder.countsDeparture(&previous[0])):
-			b.addRow(previous[0], member, limits, finder)
+			b.addRow(&previous[0], &member, limits, finder)
 		case hasRow:
 			changed = append(changed, site)
 		case !member.IsDisconnected && (len(limits) > 0 || slices.ContainsFunc(member.FormerPaths, finder.hasLimit)):
@@ -174,7 +183,7 @@ func (b *Book) Rebuild(
 				row.RequireConfirmation(version, now)
 				row.Departures = append(row.Departures, Departure{Path: path, Grant: UnlimitedGrant})
 			}
-			b.addRow(row, member, limits, finder)
+			b.addRow(&row, &member, limits, finder)
 			changed = append(changed, site)
 		}
 		if hasRow {
@@ -184,18 +193,30 @@ func (b *Book) Rebuild(
 			b.addArrival(site, member, limits, finder)
 		}
 	}
+	if len(b.Rows) == 0 {
+		b.Rows = nil
+	}
 	b.buildGroups()
 	return changed
 }
 
-func (b *Book) addRow(row Row, member Member, limits []int, finder *limitFinder) {
+// allocateLists yields count empty lists with room for one element each, from one allocation. The limit of a single
+// site needs no more.
+func allocateLists(count int) iter.Seq2[int, []int] {
+	return func(visit func(int, []int) bool) {
+		memory := make([]int, count)
+		for index := 0; index < count && visit(index, memory[index:index:index+1]); index++ {
+		}
+	}
+}
+
+func (b *Book) addRow(row *Row, member *Member, limits []int, finder *limitFinder) {
 	position := len(b.Rows)
-	b.Rows = append(b.Rows, row)
+	b.Rows = append(b.Rows, *row)
 	b.index.rows = append(b.index.rows, rowIndex{
 		limits: limits, boundingLimits: limits, ratedPower: member.RatedPower, isRetired: member.IsRetired,
 	})
-	b.index.positions = append(b.index.positions, make([]int32, int(row.Site)-len(b.index.positions))...)
-	b.index.positions = append(b.index.positions, int32(position+1))
+	b.index.positions[row.Site] = int32(position + 1)
 	for _, limit := range limits {
 		entry := &b.index.limits[limit]
 		if entry.positions = append(entry.positions, position); !member.IsRetired {
@@ -213,66 +234,37 @@ func (b *Book) addRow(row Row, member Member, limits []int, finder *limitFinder)
 }
 
 func (b *Book) buildGroups() {
-	groupByOutermost, depths := map[int]int{}, make([]int, len(b.Limits))
+	// groupByOutermost holds one more than the index of each group. The sites that have left all limits form one group.
+	groupByOutermost, depths := make([]int, len(b.Limits)+1), make([]int, len(b.Limits))
+	groups, groupCount := make([]Group, len(b.Limits)+1), 0
+	for index, list := range allocateLists(len(groups)) {
+		groups[index].Positions = list
+	}
+	for index, list := range allocateLists(len(groups)) {
+		groups[index].limits = list
+	}
 	for position := range b.index.rows {
-		row, outermost := &b.index.rows[position], -1 // The sites that have left all limits form one group.
+		row, outermost := &b.index.rows[position], len(b.Limits)
 		if len(row.limits) > 0 {
 			outermost = row.limits[len(row.limits)-1]
 		}
-		groupIndex, exists := groupByOutermost[outermost]
-		if !exists {
-			groupIndex, b.index.groups = len(b.index.groups), append(b.index.groups, Group{})
-			groupByOutermost[outermost] = groupIndex
+		if groupByOutermost[outermost] == 0 {
+			groupCount++
+			groupByOutermost[outermost] = groupCount
 		}
-		group := &b.index.groups[groupIndex]
-		row.group, group.Positions = groupIndex, append(group.Positions, position)
+		row.group = groupByOutermost[outermost] - 1
+		group := &groups[row.group]
+		group.Positions = append(group.Positions, position)
 		for order, limit := range row.limits {
 			if depths[limit] == 0 {
 				depths[limit], group.limits = len(row.limits)-order, append(group.limits, limit)
 			}
 		}
 	}
+	b.index.groups = groups[:groupCount]
 	for _, group := range b.index.groups {
 		slices.SortStableFunc(group.limits, func(x, y int) int { return cmp.Compare(depths[y], depths[x]) })
 	}
-}
-
-// limitFinder lists the limits that contain a site, innermost first.
-type limitFinder struct {
-	byScope map[scopetree.Scope][]int
-	byPath  map[string][]int
-}
-
-func newLimitFinder(limits []SavedLimit) *limitFinder {
-	finder := &limitFinder{byScope: map[scopetree.Scope][]int{}, byPath: map[string][]int{}}
-	for index := range limits {
-		finder.byScope[limits[index].Scope] = append(finder.byScope[limits[index].Scope], index)
-	}
-	return finder
-}
-
-func (f *limitFinder) listPathLimits(path string) []int {
-	limits, exists := f.byPath[path]
-	if !exists {
-		for _, scope := range scopetree.ListEnclosing(path) {
-			limits = append(limits, f.byScope[scope]...)
-		}
-		f.byPath[path] = limits
-	}
-	return limits
-}
-
-func (f *limitFinder) listSiteLimits(member Member) []int {
-	if own := f.byScope[scopetree.Scope{SiteID: member.ID}]; own != nil {
-		return slices.Concat(own, f.listPathLimits(member.Path))
-	}
-	return f.listPathLimits(member.Path)
-}
-
-func (f *limitFinder) hasLimit(path string) bool { return f.listPathLimits(path) != nil }
-
-func (f *limitFinder) countsDeparture(row *Row) bool {
-	return slices.ContainsFunc(row.Departures, func(left Departure) bool { return f.hasLimit(left.Path) })
 }
 
 // ShiftTimes follows a step of the calendar. The limits keep their calendar times.

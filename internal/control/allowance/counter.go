@@ -35,21 +35,41 @@ func (b *Book) NewCounter(now units.UnixMilli) *Counter {
 	return &Counter{book: b, now: now, accounts: map[int]*account{}}
 }
 
-// count returns the most that the site at position may use from the time at on, if it holds any of grants.
-func (c *Counter) count(position int, at units.UnixMilli, grants ...Grant) (counted Powers) {
-	for _, grant := range grants {
-		counted = counted.Max(grant.getCounted(at))
+// countGrants returns the most that the site at position may use from the time at on, if it holds any of grants. It runs
+// for every row in each entry with a grant, and is several times faster with scalars than with Powers.
+func (c *Counter) countGrants(position int, at units.UnixMilli, grants []Grant) (discharge, charge units.Watts) {
+	for index := range grants {
+		counted := grants[index].selectCounted(at)
+		discharge, charge = max(discharge, counted[Discharge]), max(charge, counted[Charge])
 	}
-	for direction := range counted {
-		if counted[direction] == Unlimited {
-			counted[direction] = c.book.index.rows[position].ratedPower
-		}
+	return c.resolveUnlimited(position, discharge), c.resolveUnlimited(position, charge)
+}
+
+func (c *Counter) resolveUnlimited(position int, power units.Watts) units.Watts {
+	if power == Unlimited {
+		return c.book.index.rows[position].ratedPower
 	}
-	return counted
+	return max(power, 0)
+}
+
+func (c *Counter) count(position int, at units.UnixMilli, grants ...Grant) Powers {
+	discharge, charge := c.countGrants(position, at, grants)
+	return Powers{discharge, charge}
+}
+
+// countHeld is countGrants for all that row may hold.
+func (c *Counter) countHeld(position int, row *Row, at units.UnixMilli) (discharge, charge units.Watts) {
+	if len(row.Previous) > 0 {
+		discharge, charge = c.countGrants(position, at, row.Previous)
+	}
+	current := row.Current.selectCounted(at)
+	return max(discharge, c.resolveUnlimited(position, current[Discharge])),
+		max(charge, c.resolveUnlimited(position, current[Charge]))
 }
 
 func (c *Counter) countRow(position int, row *Row, at units.UnixMilli) Powers {
-	return c.count(position, at, row.Current).Max(c.count(position, at, row.Previous...))
+	discharge, charge := c.countHeld(position, row, at)
+	return Powers{discharge, charge}
 }
 
 func (c *Counter) newAccount(index int) *account {
@@ -71,8 +91,10 @@ func (c *Counter) addRows(index int, a *account, editRow func(position int) *Row
 	for _, positions := range [...][]int{entry.positions, entry.arrivals.positions} {
 		for _, position := range positions {
 			row := editRow(position)
-			for slot, start := range a.starts {
-				a.sums[slot] = a.sums[slot].Add(c.countRow(position, row, start))
+			for slot := range a.sums {
+				discharge, charge := c.countHeld(position, row, a.starts[slot])
+				a.sums[slot][Discharge] += discharge
+				a.sums[slot][Charge] += charge
 			}
 		}
 	}

@@ -31,14 +31,17 @@ func (g Grant) normalize() Grant {
 func (g Grant) EndLease() Grant { return Grant{Leased: g.Fallback, Fallback: g.Fallback} }
 
 // mayLastUntil reports whether a site may still use Leased at the given time. It dates Until from its anchor.
-func (g Grant) mayLastUntil(at units.UnixMilli) bool { return at < g.Until.Add(lease.AnchorTimeGuard) }
+func (g *Grant) mayLastUntil(at units.UnixMilli) bool { return at < g.Until.Add(lease.AnchorTimeGuard) }
 
 // getCounted returns the most that a site with this grant may use from the given time on.
-func (g Grant) getCounted(at units.UnixMilli) Powers {
+func (g Grant) getCounted(at units.UnixMilli) Powers { return *g.selectCounted(at) }
+
+// selectCounted is getCounted without a copy.
+func (g *Grant) selectCounted(at units.UnixMilli) *Powers {
 	if g.mayLastUntil(at) {
-		return g.Leased
+		return &g.Leased
 	}
-	return g.Fallback
+	return &g.Fallback
 }
 
 // GetUsable returns what a site with this grant and a lease may use at the given time.

@@ -72,18 +72,18 @@ func (t *transaction) updateDeliverableReserves(positions iter.Seq[int]) {
 	if t.SubtractsHeldAllowances() { // A falling mean then changes the parts once a step, and not at each review.
 		last -= last % UnixMilli(reserveHorizon.Milliseconds())
 	}
-	means := map[int]allowance.Powers{}
+	means, hasMean := make([]allowance.Powers, len(book.Limits)), make([]bool, len(book.Limits))
 	getMean := func(limit int) allowance.Powers {
-		mean, exists := means[limit]
-		if !exists {
+		if !hasMean[limit] {
 			if t.SubtractsHeldAllowances() && !book.Limits[limit].Sharing.IsSet {
 				t.updateSharing(limit)
 			}
-			mean = book.GetMeanPower(limit, first, first.Add(duration)).
-				Min(book.GetMeanPower(limit, last, last.Add(duration)))
-			means[limit] = mean
+			means[limit], hasMean[limit] = book.GetMeanPower(limit, first, first.Add(duration)), true
+			if len(book.Limits[limit].Steps) > 0 {
+				means[limit] = means[limit].Min(book.GetMeanPower(limit, last, last.Add(duration)))
+			}
 		}
-		return mean
+		return means[limit]
 	}
 	for position := range positions {
 		site := book.Rows[position].Site

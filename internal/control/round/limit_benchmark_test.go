@@ -22,17 +22,22 @@ func BenchmarkDivideFleetLimit(b *testing.B) {
 		f.submitChange(change)
 		f.advanceTime(150 * testStep)
 	}
-	var locked time.Duration
-	for b.Loop() {
-		view, state := f.GetView(f.getTime()), &f.leader.limits
-		state.background.collectGrants(math.MaxInt64, &fleet.AllowanceRound{})
-		state.groups[0].dueAt = 0
-		start := time.Now()
+	var longest time.Duration
+	state := &f.leader.limits
+	planRound := func() {
+		view, start := f.GetView(f.getTime()), time.Now()
 		f.leader.planLimits(view, newCommand(fleet.KindLease, view))
-		locked += time.Since(start)
-		state.background.collectGrants(math.MaxInt64, &fleet.AllowanceRound{})
+		longest = max(longest, time.Since(start))
 	}
-	b.ReportMetric(locked.Seconds()*1000/float64(b.N), "locked-ms/op")
+	for b.Loop() {
+		state.background.hasEnded(math.MaxInt64)
+		state.background.grants, state.groups[0].dueAt = nil, 0
+		for planRound(); state.background.isDescribing; {
+			planRound()
+		}
+		state.background.hasEnded(math.MaxInt64)
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-round-ms")
 }
 
 // BenchmarkApplySiteLimits times the entries that give each of 4,000 sites a limit of its own.

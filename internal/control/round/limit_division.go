@@ -2,10 +2,18 @@ package round
 
 import (
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// A round describes up to describedPartCount parts of a large group, and proposes up to grantedPartCount parts of its
+	// grants. Each takes the lock for 10 to 30 ms. See journal/large-limits.md.
+	describedPartCount = 32
+	grantedPartCount   = 8
 )
 
 // limitDivision holds the inputs of the division of one group. It reuses its memory.
@@ -16,45 +24,121 @@ type limitDivision struct {
 	// demands is indexed like allowance.Book.Rows.
 	demands   []allowance.Demand
 	intervals []allowance.Interval
+	// renewalAt is the next time at which a described grant must be replaced. isRenewing is set if one must be now.
+	renewalAt  fleet.UnixMilli
+	isRenewing bool
+}
+
+func (d *limitDivision) reset(book *allowance.Book, group *allowance.Group) {
+	d.group, d.renewalAt, d.isRenewing = group, allowance.Never, false
+	d.demands = slices.Grow(d.demands[:0], len(book.Rows))[:len(book.Rows)]
 }
 
 func (d *limitDivision) run(book *allowance.Book, addGrant func(units.SiteIndex, allowance.Grant)) {
 	d.divider.Divide(book, d.group, d.now, d.demands, d.intervals, addGrant)
 }
 
-// backgroundDivision divides a large group on a copy of the book, so that no order waits for it. Its grants may be
-// outdated, as those of any entry may. They are saved only as far as the limits then permit (G2).
+// getPause returns the least time between two divisions of the group.
+func (d *limitDivision) getPause() time.Duration {
+	return limitPausePerSite * time.Duration(len(d.group.Positions))
+}
+
+// backgroundDivision divides a large group on a copy of the book, so that no order waits for it. Rounds describe its
+// sites in slices, a goroutine divides them, and rounds propose the grants in slices. Those may be outdated, as the grants
+// of any entry may. They are saved only as far as the limits then permit (G2).
 type backgroundDivision struct {
+	// groupIndex is valid for book.Revision. undescribed holds the rest of that group's positions.
+	groupIndex   int
+	undescribed  []int
+	isDescribing bool
+	// wasInterrupted is set if a change of the limits has ended the newest description. The next one takes one round.
+	wasInterrupted bool
+
 	// The goroutine of start owns division, book and grants until it closes done.
 	division limitDivision
 	book     allowance.Book
 	grants   fleet.SiteValues[allowance.Grant]
-	// done is nil once the grants are collected. From deadline on, a round waits for it.
+	// done is nil once the division has ended. From deadline on, a round waits for it.
 	done     chan struct{}
 	deadline units.Instant
+	// nextSliceAt paces the rest of grants.
+	nextSliceAt units.Instant
 }
 
-func (b *backgroundDivision) isRunning() bool { return b.done != nil }
+func (b *backgroundDivision) isRunning() bool {
+	return b.isDescribing || b.done != nil || len(b.grants) > 0
+}
 
-// start runs b.division.
-func (b *backgroundDivision) start(book *allowance.Book, deadline units.Instant) {
-	rows, done := append(b.book.Rows[:0], book.Rows...), make(chan struct{})
-	b.book, b.grants, b.done, b.deadline = *book, nil, done, deadline
+// startDescription copies book for the group at groupIndex.
+func (b *backgroundDivision) startDescription(book *allowance.Book, groupIndex int) {
+	rows := append(b.book.Rows[:0], book.Rows...)
+	b.book = *book
 	b.book.Rows, b.book.Limits = rows, slices.Clone(book.Limits)
+	b.division.reset(book, &book.ListGroups()[groupIndex])
+	b.groupIndex, b.undescribed, b.isDescribing = groupIndex, b.division.group.Positions, true
+}
+
+// continueDescription describes the next slice of the background division, and starts that after the last one.
+func (l *leader) continueDescription(view *View, command *fleet.Command) {
+	state, b := &l.limits, &l.limits.background
+	count := min(len(b.undescribed), describedPartCount*l.getPartSize())
+	if b.wasInterrupted {
+		count = len(b.undescribed)
+	}
+	l.describeLimitedSites(view, &b.division, b.undescribed[:count], command)
+	for _, position := range b.undescribed[:count] {
+		b.book.Rows[position] = l.State.Limits.Rows[position]
+	}
+	// The trades take a pass too, so they follow a full slice in the next round.
+	if b.undescribed = b.undescribed[count:]; count == describedPartCount*l.getPartSize() && !b.wasInterrupted {
+		return
+	}
+	state.groups[b.groupIndex] = l.finishDescription(view, &b.division, command.Time)
+	done := make(chan struct{})
+	b.isDescribing, b.wasInterrupted = false, false
+	b.done, b.deadline, b.nextSliceAt = done, view.Now.Add(b.division.getPause()), 0
 	go func() {
 		defer close(done)
 		b.division.run(&b.book, b.grants.Add)
 	}()
 }
 
-// collectGrants adds the grants of a division that has ended to round.
-func (b *backgroundDivision) collectGrants(now units.Instant, round *fleet.AllowanceRound) {
-	if b.isRunning() && now >= b.deadline {
+// hasEnded reports whether the goroutine is not running.
+func (b *backgroundDivision) hasEnded(now units.Instant) bool {
+	if b.done == nil {
+		return true
+	}
+	if now >= b.deadline {
 		<-b.done
 	}
 	select {
 	case <-b.done:
-		round.Grants, b.grants, b.done = append(round.Grants, b.grants...), nil, nil
+		b.done = nil
 	default:
+	}
+	return b.done == nil
+}
+
+// proposeGrants adds the next slice of the grants of the background division to command. A burst of envelopes for a whole
+// fleet makes sites silent, and the next division would then move every allowance again. So the slices are paced, except
+// for a standby call and before a step of a limit.
+func (l *leader) proposeGrants(view *View, command *fleet.Command) {
+	state, b := &l.limits, &l.limits.background
+	if !b.hasEnded(view.Now) || len(b.grants) == 0 {
+		return
+	}
+	isPaced := !b.division.isRenewing && l.getActiveCallID() == 0
+	isCurrent := b.book.Revision == l.State.Limits.Revision
+	if isPaced && isCurrent && view.Now < b.nextSliceAt {
+		return
+	}
+	count, isFirst := min(len(b.grants), grantedPartCount*l.getPartSize()), b.nextSliceAt == 0
+	command.Allowances.Grants, b.grants = append(command.Allowances.Grants, b.grants[:count]...), b.grants[count:]
+	b.nextSliceAt = view.Now.Add(limitPausePerSite * time.Duration(count))
+	switch {
+	case !isCurrent:
+		b.grants = nil
+	case isPaced && !isFirst: // The sites confirm the last slice before the next division.
+		state.groups[b.groupIndex] = b.division.getNextTimes(view)
 	}
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -24,7 +24,7 @@ func newSlicedFleet(t *testing.T) *testFleet {
 	return f
 }
 
-func TestKnownIssueEntriesOfALargeDivisionAreBounded(t *testing.T) {
+func TestEntriesOfALargeDivisionAreBounded(t *testing.T) {
 	f := newSlicedFleet(t)
 	var maxGrantCount, maxConfirmationCount int
 	f.beforeCommit = func(command *fleet.Command) {
@@ -36,7 +36,53 @@ func TestKnownIssueEntriesOfALargeDivisionAreBounded(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
 	f.assertPower(len(f.sites), 4*units.Megawatt)
-	expectedfailure.Run(t, "grants", func(t require.TestingT) {
-		require.LessOrEqual(t, maxGrantCount, 8, "grants")
-	})
+	require.LessOrEqual(t, maxGrantCount, grantedPartCount, "grants")
+	require.LessOrEqual(t, maxConfirmationCount, describedPartCount, "confirmations")
+}
+
+func TestLargeGroupIsDividedWhileItsLimitChangesInEveryRound(t *testing.T) {
+	f := newSlicedFleet(t)
+	for step := range units.Watts(150) {
+		f.submitChange(newFleetLimit(4*units.Megawatt + step))
+		f.advanceTime(testStep)
+	}
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+}
+
+func TestGrantsArePacedUnlessTheyReplaceEndingOnes(t *testing.T) {
+	const siteCount = 100_000
+	for _, isRenewing := range []bool{false, true} {
+		l, view := newUnprobedFleet(siteCount)
+		background, start := &l.limits.background, view.Now
+		l.limits.groups, background.grants = make(
+			[]limitGroupState,
+			1,
+		), make(
+			fleet.SiteValues[allowance.Grant],
+			siteCount,
+		)
+		background.division = limitDivision{
+			group: &allowance.Group{
+				Positions: make([]int, siteCount),
+			},
+			renewalAt:  allowance.Never,
+			isRenewing: isRenewing,
+		}
+		for ; background.isRunning(); view.Now = view.Now.Add(scanInterval) {
+			l.proposeGrants(view, &fleet.Command{})
+		}
+		require.Equal(t, isRenewing, view.Now.Sub(start) < siteCount*limitPausePerSite*9/10)
+		require.Equal(t, isRenewing, l.limits.groups[0].earliestAt < view.Now, "no pause before the next division")
+	}
+}
+
+func TestPauseOfALargeGroupDelaysNoRenewalOfItsGrants(t *testing.T) {
+	view := &View{Now: units.Instant(time.Hour), Time: time.Unix(1_800_000_000, 0)}
+	division := limitDivision{group: &allowance.Group{Positions: make([]int, 250_000)}}
+	for untilRenewal, expected := range map[time.Duration]time.Duration{
+		time.Second: time.Second, 4 * time.Second: 4 * time.Second, time.Hour: 2500 * time.Millisecond,
+	} {
+		division.renewalAt = view.getCalendarTime().Add(untilRenewal)
+		require.Equal(t, expected, division.getNextTimes(view).dueAt.Sub(view.Now))
+	}
 }

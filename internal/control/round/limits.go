@@ -2,7 +2,6 @@ package round
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
@@ -54,10 +53,13 @@ func (s *limitState) markSites(book *allowance.Book, sites ...units.SiteIndex) {
 
 // planLimits adds the confirmations and the grants of the groups that are due to command.
 func (l *leader) planLimits(view *View, command *fleet.Command) {
-	state, book := &l.limits, &l.State.Limits
+	state, book, background := &l.limits, &l.State.Limits, &l.limits.background
 	// A large group waits for the next round, which knows the grants of this one.
-	isBackgroundFree := !state.background.isRunning()
-	state.background.collectGrants(view.Now, &command.Allowances)
+	isBackgroundFree := !background.isRunning()
+	l.proposeGrants(view, command)
+	if background.isDescribing && background.book.Revision != book.Revision {
+		background.isDescribing, background.wasInterrupted, isBackgroundFree = false, true, true
+	}
 	groups := book.ListGroups()
 	if state.wakeAt = 0; len(groups) == 0 || len(l.dispatch.intervals) == 0 {
 		return
@@ -73,10 +75,12 @@ func (l *leader) planLimits(view *View, command *fleet.Command) {
 		isLarge := len(group.Positions) > backgroundPartCount*l.getPartSize()
 		if view.Now >= timing.dueAt && visitCount < limitVisitCount && (!isLarge || isBackgroundFree) {
 			if isLarge {
-				*timing, isBackgroundFree = l.describeDivision(view, group, &state.background.division, command), false
-				state.background.start(book, timing.earliestAt)
+				background.startDescription(book, index)
+				isBackgroundFree = false
 			} else {
-				*timing = l.describeDivision(view, group, &state.division, command)
+				state.division.reset(book, group)
+				l.describeLimitedSites(view, &state.division, group.Positions, command)
+				*timing = l.finishDescription(view, &state.division, command.Time)
 				state.division.run(book, command.Allowances.Grants.Add)
 			}
 			state.nextGroup, visitCount = index+1, visitCount+len(group.Positions)
@@ -84,22 +88,20 @@ func (l *leader) planLimits(view *View, command *fleet.Command) {
 		dueAt := max(timing.dueAt, l.nextScanAt)
 		state.wakeAt = min(cmp.Or(state.wakeAt, dueAt), dueAt)
 	}
-	if state.background.isRunning() {
+	if background.isDescribing {
+		l.continueDescription(view, command)
+	}
+	if background.isRunning() {
 		state.wakeAt = l.nextScanAt
 	}
 }
 
-// describeDivision sets the inputs of division for group, and adds its confirmations and losses to command. It returns
-// the time of the group's next division.
-func (l *leader) describeDivision(
-	view *View, group *allowance.Group, division *limitDivision, command *fleet.Command,
-) limitGroupState {
+// describeLimitedSites sets the demands of division at positions, and adds their confirmations and losses to command.
+func (l *leader) describeLimitedSites(view *View, division *limitDivision, positions []int, command *fleet.Command) {
 	state, book := &l.limits, &l.State.Limits
-	division.group, division.now = group, command.Time
-	division.demands = slices.Grow(division.demands[:0], len(book.Rows))[:len(book.Rows)]
 	state.chargeBounds = append(state.chargeBounds, make([]units.Watts, len(view.Records)-len(state.chargeBounds))...)
-	l.runParts(len(group.Positions), func(first, end int) {
-		for _, position := range group.Positions[first:end] {
+	l.runParts(len(positions), func(first, end int) {
+		for _, position := range positions[first:end] {
 			row, demand := &book.Rows[position], &division.demands[position]
 			*demand = allowance.Demand{State: view.getLimitedSiteState(row), IsConfirmed: view.confirmsAllowance(row)}
 			demand.IsLost = !demand.IsConfirmed && view.ignoresAllowance(row) && !row.IsLost()
@@ -108,8 +110,7 @@ func (l *leader) describeDivision(
 			}
 		}
 	})
-	delay := limitDivisionInterval
-	for _, position := range group.Positions {
+	for _, position := range positions {
 		row, demand := &book.Rows[position], &division.demands[position]
 		if demand.IsConfirmed {
 			command.Allowances.Confirmations.Add(row.Site, int64(row.Version.Index))
@@ -117,10 +118,31 @@ func (l *leader) describeDivision(
 			command.Allowances.Losses = append(command.Allowances.Losses, row.Site)
 		}
 		if renewalAt := row.Current.Until.Add(-allowance.RenewalLead); command.Time < renewalAt {
-			delay = min(delay, min(renewalAt-command.Time, fleet.UnixMilli(delay.Milliseconds())).GetOffset())
+			division.renewalAt = min(division.renewalAt, renewalAt)
+		} else if command.Time < row.Current.Until {
+			division.isRenewing = true
 		}
 	}
+}
+
+// finishDescription sets the trades of division, and returns the time of the group's next one.
+func (l *leader) finishDescription(view *View, division *limitDivision, now fleet.UnixMilli) limitGroupState {
+	division.now, division.isRenewing = now, division.isRenewing || division.renewalAt <= now
 	division.intervals = l.listLimitedIntervals(division)
-	earliestAt := view.Now.Add(limitPausePerSite * time.Duration(len(group.Positions)))
-	return limitGroupState{dueAt: max(view.Now.Add(delay), earliestAt), earliestAt: earliestAt}
+	return division.getNextTimes(view)
+}
+
+// getNextTimes returns the time of the division after d. If pauses are long, none delays the next renewal of the grants.
+func (d *limitDivision) getNextTimes(view *View) limitGroupState {
+	pause := d.getPause()
+	untilRenewal := min(d.renewalAt-view.getCalendarTime(), fleet.UnixMilli(time.Minute.Milliseconds())).GetOffset()
+	switch {
+	case untilRenewal <= 0:
+		untilRenewal = limitDivisionInterval
+	case pause > limitDivisionInterval/2 && untilRenewal < 2*pause:
+		pause = untilRenewal
+	}
+	earliestAt := view.Now.Add(pause)
+	dueAt := view.Now.Add(min(limitDivisionInterval, untilRenewal))
+	return limitGroupState{dueAt: max(dueAt, earliestAt), earliestAt: earliestAt}
 }
