@@ -289,6 +289,10 @@ func TestGatewaysSpreadOverTheAvailableFollowers(t *testing.T) {
 	require.Equal(t, []int{0, 6, 6}, countGateways(), "no gateway moves in a failover")
 	c.advanceTime(returnDelay)
 	require.Equal(t, []int{6, 0, 6}, countGateways())
+	c.advanceTime(backupDelay)
+	for _, gateway := range c.gateways {
+		require.EqualValues(t, 2, gateway.backup.voter, "the leader is the backup")
+	}
 
 	c.voters[0].SetStatus(replica.Status{})
 	c.exchangeMessages()

@@ -33,7 +33,8 @@ func (v *voterState) isAvailable(now units.Instant) bool {
 }
 
 // voterSelector spreads gateways with consecutive IDs evenly over the followers. The leader is the busiest voter, and
-// its gateways would have to move at a failover, so it is the last choice. See journal/where-the-time-goes.md.
+// its gateways would have to move at a failover, so it is the last choice for the current subscription.
+// See journal/where-the-time-goes.md.
 type voterSelector struct {
 	self    units.NodeID
 	members []replica.Member
@@ -104,7 +105,7 @@ func (s *voterSelector) hasBetterAlternative(voter *voterState, now units.Instan
 // isStable reports whether voter has been available for returnDelay, and no election was held in that time. An optional
 // move would add to the load of a failover.
 func (s *voterSelector) isStable(voter *voterState, now units.Instant) bool {
-	return voter.isAvailable(now) && now.Sub(voter.availableAt) >= returnDelay &&
+	return voter.isAvailable(now) && now.Sub(max(voter.availableAt, voter.leaderTermAt)) >= returnDelay &&
 		!slices.ContainsFunc(s.voters, func(other voterState) bool {
 			return other.isLeader && now.Sub(other.leaderTermAt) < returnDelay
 		})
@@ -119,11 +120,14 @@ func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) uni
 	}), current)
 }
 
-// selectBackup returns the voter for the second subscription instead of backup, which is 0 if there is none.
+// selectBackup returns the voter for the second subscription instead of backup, which is 0 if there is none. It prefers
+// the leader, which applies an entry half a round trip before any follower. See journal/slow-gateways.md.
 func (s *voterSelector) selectBackup(now units.Instant, current, backup units.NodeID) units.NodeID {
-	return cmp.Or(s.findPreferredVoter(now, func(voter *voterState) bool {
+	isEligible := func(voter *voterState) bool {
 		return voter.id != current && (voter.id == backup || s.isStable(voter, now))
-	}), backup)
+	}
+	leader := s.findPreferredVoter(now, func(voter *voterState) bool { return voter.isLeader && isEligible(voter) })
+	return cmp.Or(leader, s.findPreferredVoter(now, isEligible), backup)
 }
 
 // findPreferredVoter returns the first follower that isEligible accepts, or else such a leader, or 0.
