@@ -53,6 +53,8 @@ type Config struct {
 	Network   Network
 	// DescribeController may be nil.
 	DescribeController func() wire.Controller
+	// HasHandshakeBacklog reports whether a new attempt would wait for those of the process's other sites. It may be nil.
+	HasHandshakeBacklog func() bool
 }
 
 // Link is one connection to a node. It is the controller.Connection of a session.

@@ -22,7 +22,9 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	d.continueSuspension(now.Instant)
 	if now.Instant >= d.getNextAttemptTime() {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
-		d.dialNextNode(now.Instant)
+		if d.config.HasHandshakeBacklog == nil || !d.config.HasHandshakeBacklog() {
+			d.dialNextNode(now.Instant)
+		}
 	}
 }
 

@@ -74,3 +74,18 @@ func TestSiteBacksOffOnlyFromRejections(t *testing.T) {
 			max(maxInterval-HandshakeTimeout, 0), "%d paused nodes", nodeCount)
 	}
 }
+
+func TestSearchStartsNoAttemptBehindTheHandshakesOfItsProcess(t *testing.T) {
+	network, start, hasBacklog := &reportingNetwork{}, units.Instant(time.Hour), true
+	d := New(start, Config{
+		SiteID: "north-0", NodeCount: 3, Site: &controller.Site{}, Network: network,
+		HasHandshakeBacklog: func() bool { return hasBacklog },
+	})
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += DialInterval {
+		d.continueSearch(controller.Time{Instant: start.Add(elapsed)})
+	}
+	require.Nil(t, network.link)
+	hasBacklog = false
+	d.continueSearch(controller.Time{Instant: start.Add(time.Minute + DialInterval)})
+	require.NotNil(t, network.link)
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +48,21 @@ func TestCancelledHandshakeLeavesTheQueueForASlot(t *testing.T) {
 	require.ErrorIs(t, <-result, context.Canceled)
 	require.False(t, queue.slots.TryAcquire(1))
 	require.True(t, queue.admission.TryAcquire(1))
+}
+
+func TestQueueHasABacklogOnlyWhileManyHandshakesWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newHandshakeQueue(1)
+		require.True(t, queue.slots.TryAcquire(1))
+		ctx, cancel := context.WithCancel(t.Context())
+		for range maxWaitingCount + 1 {
+			require.False(t, queue.hasBacklog())
+			go func() { _ = queue.admitHandshake(&handshakeSlot{ctx: ctx, slots: queue.slots}) }()
+			synctest.Wait()
+		}
+		require.True(t, queue.hasBacklog())
+		cancel()
+		synctest.Wait()
+		require.False(t, queue.hasBacklog())
+	})
 }

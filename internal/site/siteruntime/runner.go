@@ -108,7 +108,8 @@ func startRunner(
 		nodes.scheduleTicketRefresh()
 		r.dialer = dialer.New(now.Instant, dialer.Config{
 			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site, Network: nodes,
-			DescribeController: func() wire.Controller { return describeController(credentials) },
+			HasHandshakeBacklog: process.handshakes.hasBacklog,
+			DescribeController:  func() wire.Controller { return describeController(credentials) },
 		})
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
