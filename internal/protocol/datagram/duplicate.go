@@ -10,3 +10,12 @@ func (c *Channel) CreateDuplicate(frame []byte) []byte {
 	c.abandonPath()
 	return packet
 }
+
+// CreateProbe returns a packet without a frame, which the peer answers. Unlike Probe, it is not retried, and its answer
+// leaves the channel down. The channel must be down, and flushed since.
+func (c *Channel) CreateProbe() []byte {
+	c.Probe()
+	packet := c.createPacket(units.Instant(1), false, false)
+	c.abandonPath()
+	return packet
+}

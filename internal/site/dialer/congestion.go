@@ -50,5 +50,5 @@ func (d *Dialer) delayNextAttempt(now units.Instant) {
 }
 
 func (d *Dialer) getNextAttemptTime() units.Instant {
-	return max(d.nextAttemptAt, d.congestion.earliestAttemptAt)
+	return max(d.nextAttemptAt, d.congestion.earliestAttemptAt, d.suspension.outage.earliestAttemptAt)
 }

@@ -87,6 +87,9 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
 	if link != d.session {
 		if len(arrival.Messages) == 0 {
+			if arrival.IsAuthentic {
+				d.handleProbeAnswer()
+			}
 			return
 		}
 		link.path.isStreamUnproven = true

@@ -130,7 +130,7 @@ func (d *Dialer) GetSession() Connection {
 func (d *Dialer) GetDeadline() units.Instant {
 	deadline := d.config.Site.GetDeadline()
 	if d.session == nil {
-		deadline = min(deadline, d.getNextAttemptTime())
+		deadline = min(deadline, d.getNextAttemptTime(), cmp.Or(d.suspension.outage.probeAt, deadline))
 	} else if channel := d.session.path.channel; channel != nil {
 		deadline = min(deadline, cmp.Or(channel.GetDeadline(), deadline))
 	}

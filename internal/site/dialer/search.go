@@ -65,6 +65,7 @@ func (d *Dialer) dialNextNode(now units.Instant) {
 	}
 	d.dialNode(now, nodeIndex)
 	d.delayNextAttempt(now)
+	d.delayOutageDial(now)
 }
 
 func (d *Dialer) dialNode(now units.Instant, nodeIndex int) {

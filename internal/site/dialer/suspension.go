@@ -27,6 +27,7 @@ type suspension struct {
 	searchAt, requestAt units.Instant
 	// hasWaited is set once the search has paused for resumptionTimeout.
 	hasWaited bool
+	outage    outage
 }
 
 // Suspend implements controller.Connection.
@@ -57,6 +58,7 @@ func (d *Dialer) suspendSession(now units.Instant) {
 		d.previous.lostAt, d.suspension.searchAt = d.nextAttemptAt, d.nextAttemptAt
 		d.suspension.requestAt = now.Add(lease.ReportInterval / 2)
 	}
+	d.suspension.outage = outage{startedAt: d.nextAttemptAt, probeAt: d.nextAttemptAt}
 }
 
 // continueSuspension runs its timers. The site's tick calls it often enough.
@@ -68,6 +70,8 @@ func (d *Dialer) continueSuspension(now units.Instant) {
 	case state.requestAt <= now && now < state.searchAt:
 		state.requestAt = now.Add(lease.ReportInterval / 2)
 		d.config.Site.RequestResumption()
+	default:
+		d.continueOutage(now)
 	}
 }
 
@@ -80,9 +84,11 @@ func (d *Dialer) requestResumption(now units.Instant) (isWaiting bool) {
 	}
 	d.config.Site.RequestResumption()
 	if state.hasWaited || d.previous.lostAt == 0 || now.Sub(d.previous.lostAt) < linkOutageTime {
+		state.outage = outage{}
 		return false
 	}
 	d.cancelAttempts(func(*Link) bool { return true })
+	state.outage.earliestAttemptAt = 0
 	state.hasWaited, d.nextAttemptAt = true, now.Add(resumptionTimeout)
 	return true
 }

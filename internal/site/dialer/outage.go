@@ -1,0 +1,59 @@
+package dialer
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// A site with a suspended session finds the end of an outage of its link with datagrams, and dials rarely. Otherwise
+// all sites of a region would open a TCP connection at once, and close it unused. See journal/returning-sites.md.
+const (
+	// A search dials at its usual rate for minFastSearchDuration, in which the lease ends, and until it has tried each node.
+	minFastSearchDuration = 10 * time.Second
+	// maxOutageDialInterval then bounds the return of a site whose node has lost the session, or whose IP address is new.
+	maxOutageDialInterval = 6 * time.Second
+	// outageDialTimeout ends such a dial, because TCP would repeat its SYN every second.
+	outageDialTimeout = 2 * DialInterval
+)
+
+// outage is the part of a suspension in which no dial has connected. Its times are 0 outside it.
+type outage struct {
+	startedAt, probeAt, earliestAttemptAt units.Instant
+	// awaitsAnswer is true from a probe until the next packet of the node.
+	awaitsAnswer bool
+}
+
+func (d *Dialer) isOutageLong(now units.Instant) bool {
+	state := &d.suspension
+	fastDuration := max(minFastSearchDuration, time.Duration(d.config.NodeCount)*DialInterval)
+	return state.outage.probeAt != 0 && now.Sub(state.outage.startedAt) >= fastDuration
+}
+
+// continueOutage sends a probe if that is due. A probe has no message, so a cut of the downlink stays a silence.
+func (d *Dialer) continueOutage(now units.Instant) {
+	link, state := d.suspension.link, &d.suspension.outage
+	if state.probeAt == 0 || now < state.probeAt {
+		return
+	}
+	state.probeAt, state.awaitsAnswer = now.Add(DialInterval), true
+	link.connection.SendDatagram(link.path.channel.CreateProbe())
+	if d.isOutageLong(now) {
+		d.cancelAttempts(func(dial *Link) bool { return !dial.isConnected && now.Sub(dial.startedAt) >= outageDialTimeout })
+	}
+}
+
+// delayOutageDial follows each attempt that a search starts by its schedule.
+func (d *Dialer) delayOutageDial(now units.Instant) {
+	if d.isOutageLong(now) {
+		d.suspension.outage.earliestAttemptAt = now.Add(d.schedule.drawDelay(maxOutageDialInterval))
+	}
+}
+
+// handleProbeAnswer takes an authentic packet of the suspended session that has no message.
+func (d *Dialer) handleProbeAnswer() {
+	if state := &d.suspension.outage; state.awaitsAnswer {
+		state.awaitsAnswer = false
+		d.config.Site.RequestResumption()
+	}
+}
