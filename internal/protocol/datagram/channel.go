@@ -105,6 +105,9 @@ func (c *Channel) IsUp() bool { return c.isUp }
 // SetDown makes the next Flush return the unacknowledged frames to the stream.
 func (c *Channel) SetDown() { c.isUp = false }
 
+// SetUp is for a caller that has received an answer to CreateDuplicate.
+func (c *Channel) SetUp() { c.isUp = true }
+
 // Probe tests the path. Only a site does so, because only its packets open a NAT.
 func (c *Channel) Probe() { c.needsRetry = true }
 

@@ -62,7 +62,7 @@ func TestSiteOfALargeFleetHasALeaseAfterACutBeforeAnyHandshake(t *testing.T) {
 			r.runFor(10 * time.Second)
 			for h, previous := range sessions {
 				require.Equal(t, escrow.Leased, h.getRow().State)
-				require.True(t, previous.isClosedAtSite && previous.isClosedAtNode, "the late stream is replaced")
+				require.True(t, previous == h.controller.getSession(), "the backlog needs no handshake")
 				require.LessOrEqual(t, len(h.spool), 2, "unconfirmed readings")
 				for _, reading := range h.spool {
 					require.Greater(t, reading.Sequence, returnSequences[h], "the backlog is stored")
@@ -103,4 +103,77 @@ func TestSuspendedSessionEndsAtBothSides(t *testing.T) {
 			require.Equal(t, escrow.Leased, h.getRow().State)
 		}
 	})
+}
+
+func TestSiteOfALargeFleetDialsRarelyAndLeavesItsStreamIdleInALongCut(t *testing.T) {
+	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+		r.cutAffectedSites(70*time.Second, 70*time.Second)
+		cutAt := r.now
+		r.runFor(25 * time.Second)
+		dials := map[*connection]bool{}
+		for range 300 {
+			r.runFor(100 * time.Millisecond)
+			for h, session := range sessions {
+				for _, open := range h.controller.connections {
+					if open != session {
+						dials[open] = true
+					}
+				}
+			}
+		}
+		require.LessOrEqual(t, len(dials), 11*len(sessions), "dials in 30 s")
+		require.GreaterOrEqual(t, len(dials), 5*len(sessions), "dials in 30 s")
+		for h, session := range sessions {
+			require.Less(t, session.toNode.lastArrival, cutAt.Add(time.Second), h.definition.ID)
+		}
+		r.runFor(20 * time.Second)
+	})
+}
+
+// The sites drop the frames that they had sent in the cut. Some of them also suspend their sessions.
+func TestSiteOfALargeFleetStoresItsReadingsAfterAShortCut(t *testing.T) {
+	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+		r.cutAffectedSites(3500*time.Millisecond, 3500*time.Millisecond)
+		r.runFor(75 * time.Second)
+		for h, session := range sessions {
+			require.True(t, session == h.controller.getSession(), h.definition.ID)
+			require.LessOrEqual(t, len(h.spool), 2, "unconfirmed readings")
+		}
+	})
+}
+
+func TestSiteOfALargeFleetKeepsItsLeaseWhenOnlyItsDatagramsFail(t *testing.T) {
+	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+		for _, session := range sessions {
+			session.blocksDatagrams = true
+		}
+		for range 3 {
+			requireRenewals(t, r, sessions, 14*time.Second)
+		}
+	})
+}
+
+func TestSiteOfALargeFleetReturnsSoonIfItsSessionCannotResume(t *testing.T) {
+	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+		r.cutAffectedSites(50*time.Second, 50*time.Second)
+		for _, session := range sessions {
+			session.blocksDatagrams = true
+			session.toSite.lastArrival = r.now.Add(time.Hour) // The site returns with a new IP address.
+		}
+		r.runFor(50 * time.Second)
+		requireRenewals(t, r, sessions, 10*time.Second)
+	})
+}
+
+// requireRenewals runs for duration, in which each site of sessions must get an envelope for a much newer report.
+func requireRenewals(t *testing.T, r *deliveryRun, sessions map[*siteHost]*connection, duration time.Duration) {
+	t.Helper()
+	sequences := map[*siteHost]uint64{}
+	for h := range sessions {
+		sequences[h] = h.controller.logic.GetEnvelope().Anchor.Sequence + lease.MaxAnchorLag
+	}
+	r.runFor(duration)
+	for h, sequence := range sequences {
+		require.Greater(t, h.controller.logic.GetEnvelope().Anchor.Sequence, sequence, h.definition.ID)
+	}
 }

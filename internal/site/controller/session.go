@@ -224,7 +224,7 @@ func (s *Site) tickSession(now Time) {
 	case current.upload.isOverdue(now.Instant):
 		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
 	default:
-		current.upload.isDeferred = false
+		current.upload.isDeferred = now.Instant < current.upload.deferredUntil
 		s.continueBacklog()
 	}
 }

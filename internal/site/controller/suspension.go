@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -25,10 +27,11 @@ func (s *Site) RequestResumption() {
 }
 
 // ResumeSession continues the suspended session with a Report. newest is the last of the messages that have just
-// arrived, which the caller then passes to HandleMessage. Without sendsBacklog, the spool waits for the next session.
-func (s *Site) ResumeSession(now Time, newest wire.Message, sendsBacklog bool) {
+// arrived, which the caller then passes to HandleMessage. The spool is sent after backlogDelay.
+func (s *Site) ResumeSession(now Time, newest wire.Message, backlogDelay time.Duration) {
 	resumed := *s.suspended // A load of the spool that is still running then has no effect.
-	resumed.unansweredSince, resumed.isAnswered, resumed.upload = 0, false, upload{mayHaveBacklog: sendsBacklog}
+	resumed.unansweredSince, resumed.isAnswered = 0, false
+	resumed.upload = upload{mayHaveBacklog: true, isDeferred: true, deferredUntil: now.Instant.Add(backlogDelay)}
 	// The stream may still deliver Receipts from before the suspension. The answer to that Report has a later stamp.
 	elapsed := now.Instant.Sub(resumed.echo.ReceivedAt)
 	resumed.isResumed, resumed.receiptStamp = true, resumed.echo.Stamp.Add(elapsed-lease.BoundDrift(elapsed))
@@ -38,6 +41,14 @@ func (s *Site) ResumeSession(now Time, newest wire.Message, sendsBacklog bool) {
 	}
 	s.session, s.suspended = &resumed, nil
 	s.config.Record(history.Record{Session: new(resumed.started)})
+	s.controller.runStep(now, false)
+	s.reportReading()
+}
+
+// RecoverFromLoss sends a Report after the Connection has dropped Reports or Statuses. Their readings join the backlog.
+func (s *Site) RecoverFromLoss(now Time) {
+	upload := &s.session.upload
+	upload.live, upload.mayHaveBacklog, upload.isDeferred = nil, true, true
 	s.controller.runStep(now, false)
 	s.reportReading()
 }

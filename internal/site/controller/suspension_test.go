@@ -18,7 +18,7 @@ func (f *fixture) suspendSession() (silentFrom units.Instant) {
 }
 
 func (f *fixture) resumeSession(newest wire.Message) {
-	f.site.ResumeSession(f.getTime(), newest, true)
+	f.site.ResumeSession(f.getTime(), newest, 0)
 	f.deliverMessage(newest)
 }
 

@@ -22,6 +22,8 @@ type upload struct {
 	// isDeferred is true from a dropped reading until the next tick, so that an overloaded node gets no immediate
 	// retry.
 	isDeferred bool
+	// deferredUntil is the time before which no tick clears isDeferred.
+	deferredUntil units.Instant
 }
 
 func (u *upload) handleReceipt(receipt *wire.Receipt) {

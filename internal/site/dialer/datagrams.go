@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/datagram"
@@ -24,6 +25,28 @@ type datagramPath struct {
 	// isStreamUnproven is true if nothing has arrived on the stream since the channel was last up. If only the downlink
 	// is cut, TCP sends no new data, but a datagram still tells the center that a step was not confirmed.
 	isStreamUnproven bool
+	// hasDroppedFrames is true from a drop by writeFallback until the controller is told.
+	hasDroppedFrames bool
+}
+
+// isInDoubt reports whether neither the channel nor the stream is known to work.
+func (p *datagramPath) isInDoubt() bool { return p.isStreamUnproven && !p.channel.IsUp() }
+
+// writeFallback takes the frames that the channel does not carry. A site of a large fleet drops them while its link may
+// be down: TCP would double its timeout throughout a cut, and the stream would then stall for about as long again.
+func (l *Link) writeFallback(frames []byte) {
+	if l.isWatched && l.path.isInDoubt() {
+		l.path.hasDroppedFrames = true
+	} else {
+		l.connection.WriteFrames(frames)
+	}
+}
+
+func (d *Dialer) recoverFromLoss(now controller.Time) {
+	if path := &d.session.path; path.hasDroppedFrames && !path.isInDoubt() {
+		path.hasDroppedFrames = false
+		d.config.Site.RecoverFromLoss(now)
+	}
 }
 
 // Send implements controller.Connection.
@@ -41,11 +64,12 @@ func (l *Link) Send(message wire.Message) {
 		if l.path.isStreamUnproven || l.suspendReason != nil {
 			l.connection.SendDatagram(l.path.channel.CreateDuplicate(frame))
 		}
-		if l.suspendReason != nil {
-			return
+		if l.suspendReason == nil {
+			l.writeFallback(frame)
 		}
+	default:
+		l.connection.WriteFrames(frame)
 	}
-	l.connection.WriteFrames(frame)
 }
 
 func (l *Link) openPath(welcome *wire.Welcome, roundTrip time.Duration) {
@@ -75,8 +99,17 @@ func (l *Link) flushPath(now units.Instant) {
 		l.connection.SendDatagram(packet)
 	}
 	if streamFrames != nil {
-		l.connection.WriteFrames(streamFrames)
+		l.writeFallback(streamFrames)
+		if path.hasDroppedFrames && path.probeAt != 0 {
+			path.probeAt = now
+			l.flushPath(now) // The probe's retries stand in for those of TCP.
+		}
 	}
+}
+
+func isReceipt(message wire.Message) bool {
+	_, isMatch := message.(*wire.Receipt)
+	return isMatch
 }
 
 // HandleDatagram processes a packet that arrived on the UDP socket of link.
@@ -85,6 +118,9 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 		return
 	}
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
+	if link.isWatched && slices.ContainsFunc(arrival.Messages, isReceipt) {
+		link.path.channel.SetUp() // It answers a duplicate, so both directions work.
+	}
 	if link != d.session {
 		if len(arrival.Messages) == 0 {
 			if arrival.IsAuthentic {

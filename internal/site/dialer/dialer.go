@@ -76,9 +76,7 @@ type Link struct {
 	// isWatched is set once the session has had a watch. suspendReason is not nil while it is suspended.
 	isWatched     bool
 	suspendReason error
-	// replaceAt is the time of the next attempt to replace the connection of a resumed session, or 0.
-	replaceAt units.Instant
-	path      datagramPath
+	path          datagramPath
 	// frameStorage holds each outgoing frame that fits.
 	frameStorage [320]byte
 	coder        wire.Coder
@@ -207,7 +205,7 @@ func (d *Dialer) handleSessionMessage(now controller.Time, message wire.Message)
 	default:
 		d.config.Site.HandleMessage(now, message)
 	}
-	if _, isReceipt := message.(*wire.Receipt); isReceipt && path.probeAt == 0 {
+	if isReceipt(message) && path.probeAt == 0 {
 		path.probeAt = now.Instant
 		if d.move.previous != nil {
 			d.endMove(true)
@@ -242,9 +240,9 @@ func (d *Dialer) finishEvent(now controller.Time) {
 	d.replaceClosedSession(now)
 	d.suspendSession(now.Instant)
 	if d.session != nil {
+		d.recoverFromLoss(now)
 		d.session.flushPath(now.Instant)
 		d.continueWatch(now.Instant)
-		d.replaceLateStream(now.Instant)
 	}
 }
 

@@ -104,37 +104,30 @@ func (d *Dialer) handleSuspendedMessage(now controller.Time, message wire.Messag
 	case *wire.Watch:
 		d.handleWatch(now.Instant, message)
 	default:
+		d.suspension.link.path.isStreamUnproven = false
 		d.resumeSession(now, message)
 		d.handleSessionMessage(now, message)
 	}
 }
 
-// resumeSession ends the search. After a long silence, TCP may wait as long again before it repeats the stream's data,
-// so the site later replaces the connection. newest is that of controller.Site.ResumeSession.
+// resumeSession ends the search. newest is that of controller.Site.ResumeSession.
 func (d *Dialer) resumeSession(now controller.Time, newest wire.Message) {
-	link, isStreamLate := d.suspension.link, now.Instant.Sub(d.suspension.startedAt) >= linkOutageTime
+	link, backlogDelay := d.suspension.link, time.Duration(0)
+	if now.Instant.Sub(d.suspension.startedAt) >= linkOutageTime {
+		backlogDelay = d.drawBacklogDelay()
+	}
 	d.cancelAttempts(func(*Link) bool { return true })
 	d.session, d.suspension, d.previous.lostAt, d.previous.link = link, suspension{}, 0, nil
 	d.congestion = congestion{}
 	d.schedule.setAttempt(link.startedAt, link.NodeIndex)
-	link.suspendReason, link.path.probeAt, link.path.probeInterval = nil, now.Instant, 0
-	if isStreamLate {
-		link.replaceAt = now.Instant.Add(d.drawReplacementDelay())
-	}
-	d.config.Site.ResumeSession(now, newest, link.replaceAt == 0)
+	link.suspendReason, link.path.hasDroppedFrames = nil, false
+	link.path.probeAt, link.path.probeInterval = now.Instant, 0
+	d.config.Site.ResumeSession(now, newest, backlogDelay)
 }
 
-// drawReplacementDelay spreads the handshakes of a node's sites over half of its Welcome.SpareDelay.
-func (d *Dialer) drawReplacementDelay() time.Duration {
-	return resumptionTimeout + time.Duration(d.schedule.random.Int64N(int64(d.previous.spareDelay/2+1)))
-}
-
-// replaceLateStream moves the session to a new connection to its own node, once that is due.
-func (d *Dialer) replaceLateStream(now units.Instant) {
-	if link := d.session; link.replaceAt != 0 && now >= link.replaceAt {
-		link.replaceAt = now.Add(HandshakeTimeout + d.drawReplacementDelay())
-		d.startMove(now, link.NodeIndex)
-	}
+// drawBacklogDelay puts the backlogs of a node's returning sites after their leases: from 5 to 20 s at 12,000 sites.
+func (d *Dialer) drawBacklogDelay() time.Duration {
+	return d.previous.spareDelay/6 + time.Duration(d.schedule.random.Int64N(int64(d.previous.spareDelay/2+1)))
 }
 
 // endSuspension closes the suspended session, if there is one.
