@@ -71,6 +71,8 @@ type Link struct {
 	controller wire.Controller
 	// isConnected is set once TCP is established, and isAuthenticated after the TLS handshake.
 	isConnected, isAuthenticated bool
+	// isAtWatcher is set for an attempt at the watcher of a session whose node is lost.
+	isAtWatcher bool
 	// closeReason is nil while the link is open.
 	closeReason error
 	// isWatched is set once the session has had a watch. suspendReason is not nil while it is suspended.
@@ -253,7 +255,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	if closed == nil || closed.closeReason == nil {
 		return
 	}
-	d.session, d.previous.lostAt = nil, now.Instant
+	d.session, d.previous.lostAt, d.previous.endedAt = nil, now.Instant, now.Instant
 	d.endMove(false)
 	d.closeWatch()
 	d.config.Site.HandleDisconnect()
@@ -273,6 +275,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	case watch.ticket != "":
 		d.schedule.setAttempt(now.Instant, watch.nodeIndex)
 		d.dialNode(now.Instant, watch.nodeIndex)
+		d.markWatcherAttempt(watch.nodeIndex)
 	}
 	d.disableSpare(closed.closeReason)
 }

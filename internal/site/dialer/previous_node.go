@@ -23,9 +23,14 @@ type previousNode struct {
 	spareDelay time.Duration
 	// lostAt is the end of the session. It is 0 while the session lasts, and once a later attempt has connected.
 	lostAt units.Instant
+	// endedAt is the end of the session, or 0.
+	endedAt units.Instant
 	// link is the attempt that the site has started in order to return, until it connects.
 	link *Link
 }
+
+// getQueueTimeout returns the time for which an attempt at the node that should have the site is the only one.
+func (p *previousNode) getQueueTimeout() time.Duration { return min(p.spareDelay, maxReturnTimeout) }
 
 // returnToPreviousNode takes an attempt of a search that has just connected.
 func (d *Dialer) returnToPreviousNode(now units.Instant, link *Link) {
@@ -37,7 +42,7 @@ func (d *Dialer) returnToPreviousNode(now units.Instant, link *Link) {
 	}
 	if link.NodeIndex == previous.index {
 		d.cancelAttempts(func(attempt *Link) bool { return attempt != link })
-		d.nextAttemptAt = max(d.nextAttemptAt, now.Add(min(previous.spareDelay, maxReturnTimeout)))
+		d.nextAttemptAt = max(d.nextAttemptAt, now.Add(previous.getQueueTimeout()))
 		return
 	}
 	d.cancelAttempts(func(*Link) bool { return true })

@@ -22,7 +22,8 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	d.continueSuspension(now.Instant)
 	if now.Instant >= d.getNextAttemptTime() {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
-		if d.config.HasHandshakeBacklog == nil || !d.config.HasHandshakeBacklog() {
+		hasBacklog := d.config.HasHandshakeBacklog != nil && d.config.HasHandshakeBacklog()
+		if !hasBacklog && !d.isWaitingAtWatcher(now.Instant) {
 			d.dialNextNode(now.Instant)
 		}
 	}

@@ -49,6 +49,7 @@ func (d *Dialer) suspendSession(now units.Instant) {
 	link.path.probeAt = 0
 	link.flushPath(now)
 	d.session, d.previous.lostAt, d.suspension = nil, now, suspension{link: link, startedAt: now}
+	d.previous.endedAt = now
 	d.endMove(false)
 	d.closeWatchSocket()
 	d.config.Network.ReportFailure(link.NodeIndex, link.suspendReason)

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -59,7 +60,22 @@ func (d *Dialer) continueWatch(now units.Instant) {
 func (d *Dialer) HandleNotice(now units.Instant, packet []byte) {
 	if d.watch.socket != nil && string(packet) == d.watch.ticket {
 		d.startMove(now, d.watch.nodeIndex)
+		d.markWatcherAttempt(d.watch.nodeIndex)
 	}
+}
+
+func (d *Dialer) markWatcherAttempt(nodeIndex int) {
+	for _, attempt := range d.attempts {
+		attempt.isAtWatcher = attempt.NodeIndex == nodeIndex
+	}
+}
+
+// isWaitingAtWatcher reports whether the watcher has queued the site. The watchers divide a lost node's sites evenly, so
+// an attempt elsewhere would only take a file descriptor that another site needs. See journal/zone-loss.md.
+func (d *Dialer) isWaitingAtWatcher(now units.Instant) bool {
+	return slices.ContainsFunc(d.attempts, func(attempt *Link) bool {
+		return attempt.isAtWatcher && attempt.isConnected && now.Sub(attempt.startedAt) < d.previous.getQueueTimeout()
+	})
 }
 
 // closeWatchSocket keeps the ticket, so the next continueWatch opens another socket.
