@@ -96,7 +96,9 @@ func startRunner(
 	config := controller.Config{BootID: createBootID(process.clockTag), Spool: r.spool, Record: r.appendRecord}
 	config.HasUnreadInput, config.IsRenewalOverdue = r.hasUnreadInput, credentials.IsRenewalOverdue
 	witness, isNewDirectory := locateStopWitness(settings, process.config.BatteryStateFile), r.spool.writeOwner != nil
-	config.StopMarker = openStopMarker(settings.DataDirectory, isNewDirectory, witness, r.logger, r.spool.addOperation)
+	marker := openStopMarker(settings.DataDirectory, isNewDirectory, witness, r.logger, r.spool.addOperation)
+	marker.operatorStopDelay = drawOperatorStopDelay(settings, len(process.config.Sites))
+	config.StopMarker = marker
 	if err := r.openDevice(&config); err != nil {
 		r.releaseLocks()
 		return nil, err

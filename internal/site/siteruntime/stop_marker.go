@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"zephra.example/zephra/internal/platform/atomicfile"
 	"zephra.example/zephra/internal/platform/memoryfile"
@@ -26,6 +28,22 @@ const (
 	// limitMarkerName exists while the site has an allowance. It is synced, because the center counts on it (G2).
 	limitMarkerName = "power-limit"
 )
+
+// A stop of the fleet creates two files for each site. On the disk and the cores that a large simulated fleet shares,
+// that would delay the envelopes of the other sites by seconds. See journal/fleet-stop.md.
+const (
+	minDelayedStopSiteCount = 1000
+	minOperatorStopDelay    = 2 * time.Second
+	operatorStopSpread      = 10 * time.Second
+)
+
+// drawOperatorStopDelay returns the stopMarker.operatorStopDelay of a site in a process of siteCount sites.
+func drawOperatorStopDelay(settings siteconfig.Site, siteCount int) time.Duration {
+	if settings.SunSpec != nil || siteCount < minDelayedStopSiteCount {
+		return 0
+	}
+	return minOperatorStopDelay + rand.N(operatorStopSpread)
+}
 
 // stopWitness is a file that no copy of a data directory includes. During a stop it holds its lease.StopKind as one
 // byte. See journal/out-of-service-stop.md.
@@ -98,11 +116,15 @@ type stopMarker struct {
 	// initialKind and wasInDoubt describe the start of this boot.
 	initialKind lease.StopKind
 	wasInDoubt  bool
+	// operatorStopDelay postpones the writes at the start and the end of an operator's stop, which nobody awaits.
+	operatorStopDelay time.Duration
 
 	mutex sync.Mutex // guards the fields below
 	// kind is the value of the newest write, which has succeeded if isDurable.
 	kind                            lease.StopKind
 	isDurable, isWriting, hasFailed bool
+	// writeAt is the end of the running operatorStopDelay, or zero.
+	writeAt time.Time
 }
 
 func openStopMarker(
@@ -137,12 +159,29 @@ func (m *stopMarker) Save(kind lease.StopKind) (isDurable bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.isDurable && m.kind == kind {
+		m.writeAt = time.Time{}
 		return true
 	}
-	if !m.isWriting {
+	if !m.isWriting && !m.postponeWrite(kind) {
 		m.kind, m.isDurable = kind, false
 		m.isWriting = m.addOperation(func() { m.recordResult(m.writeFiles(kind)) }) == nil
 	}
+	return false
+}
+
+// postponeWrite reports whether the change to kind must wait for operatorStopDelay. The caller holds the mutex.
+func (m *stopMarker) postponeWrite(kind lease.StopKind) bool {
+	isStart := m.kind == lease.StopNone && kind == lease.StopByOperator
+	isEnd := m.kind == lease.StopByOperator && kind == lease.StopNone
+	if m.isDurable && (isStart || isEnd) {
+		if m.writeAt.IsZero() {
+			m.writeAt = time.Now().Add(m.operatorStopDelay)
+		}
+		if time.Now().Before(m.writeAt) {
+			return true
+		}
+	}
+	m.writeAt = time.Time{}
 	return false
 }
 

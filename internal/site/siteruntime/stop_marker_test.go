@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,4 +117,26 @@ func TestOldOrEmptyDataDirectoryDoesNotEndAStop(t *testing.T) {
 			f.requireLoaded(lease.StopNone, false)
 		}
 	}
+}
+
+func TestOnlyAnOperatorStopOfALargeSimulatedFleetIsWrittenLate(t *testing.T) {
+	f := newMarkerFixture(t)
+	require.Zero(t, drawOperatorStopDelay(f.settings, siteconfig.MaxSiteCount), "an inverter")
+	require.Zero(t, drawOperatorStopDelay(siteconfig.Site{}, minDelayedStopSiteCount-1))
+	synctest.Test(t, func(t *testing.T) {
+		marker := f.openMarker()
+		marker.operatorStopDelay = drawOperatorStopDelay(siteconfig.Site{}, minDelayedStopSiteCount)
+		for _, kind := range []lease.StopKind{lease.StopByOperator, lease.StopNone} {
+			require.False(t, marker.Save(kind))
+			require.Empty(t, f.operations)
+			time.Sleep(minOperatorStopDelay + operatorStopSpread)
+			marker.Save(kind)
+			f.completeWrite()
+			require.True(t, marker.Save(kind))
+		}
+		for _, kind := range []lease.StopKind{lease.StopOutOfService, lease.StopUntilAllowance} {
+			marker.Save(kind)
+			f.completeWrite()
+		}
+	})
 }
