@@ -80,3 +80,9 @@ func TestClosedConnectionsLeaveTheStackFromAnyPosition(t *testing.T) {
 	require.Equal(t, accepted[1:2], stack.takeAbandoned())
 	require.Equal(t, []waitingConnection{accepted[0], accepted[2]}, stack.connections)
 }
+
+func TestOnlyALargeGatewayAcceptsConnectionsBeyondItsCapacity(t *testing.T) {
+	require.Equal(t, 18_976, computeAcceptLimit(20_000, true))
+	require.Equal(t, 18_000, computeAcceptLimit(20_000, false))
+	require.Equal(t, ComputeConnectionLimit(4096), computeAcceptLimit(4096, true))
+}
