@@ -56,6 +56,8 @@ type Output struct {
 	HasLargeSurplus bool
 	// IsShedding is set while this node moves sites away because it is late.
 	IsShedding bool
+	// IsLoadedVoter is set while this node is a voter with over maxSurplus sites, in a cluster with gateways.
+	IsLoadedVoter bool
 	// Health holds that of this node, and of each other that any voter has heard recently.
 	Health map[units.NodeID]Health
 }
@@ -172,6 +174,8 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	}
 	output.NodeCount = len(b.view.reachable)
 	output.HasLargeSurplus = output.IsShedding || hasLargeSurplus(b.view.reachable, own.Node)
+	output.IsLoadedVoter = !own.IsGateway && own.SiteCount > maxSurplus &&
+		slices.ContainsFunc(b.view.known, func(status NodeStatus) bool { return status.IsGateway })
 	output.Health = make(map[units.NodeID]Health, len(b.view.known))
 	for index := range b.view.known {
 		output.Health[b.view.known[index].Node] = b.view.known[index].Health

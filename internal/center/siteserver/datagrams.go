@@ -21,7 +21,7 @@ const (
 	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
 	// maxReadCount ends a read of the socket during a flood. It is a multiple of netpoll.DatagramBatchSize.
-	maxReadCount = 1 << 16
+	maxReadCount = 1 << 14
 	// packetRate, per second, and packetBurst keep a fan-out from overflowing the host's transmit queue.
 	packetRate  = 150_000
 	packetBurst = 768
@@ -59,9 +59,17 @@ func (l *loop) readPackets() {
 	if count > 0 && l.readInterval < pollInterval {
 		l.readTimer.Reset(l.readInterval)
 	}
-	if len(l.readable) > 0 {
-		l.RecordLag(now, l.readable[0].readableAt)
+}
+
+// readAhead is readPackets between two batches. An overloaded node first answers what it has read: the sites' retries
+// can arrive as fast as it reads them, and it would then answer almost none. See journal/gateway-collapse.md.
+func (l *loop) readAhead() {
+	if now := clock.Now(); len(l.readable) > 0 {
+		if l.RecordLag(now, l.readable[0].readableAt); l.IsOverloaded(now) {
+			return
+		}
 	}
+	l.readPackets()
 }
 
 func (l *loop) routePacket(packet netpoll.Datagram, readAt units.Instant) {
@@ -88,6 +96,9 @@ func (l *loop) routePacket(packet netpoll.Datagram, readAt units.Instant) {
 func (l *loop) processPackets() {
 	l.readPackets()
 	readAt := clock.Now()
+	if len(l.readable) > 0 {
+		l.RecordLag(readAt, l.readable[0].readableAt)
+	}
 	for remainingCount := len(l.readable); remainingCount > 0; remainingCount -= windowSize {
 		l.queueRepetitions(&l.copies, clock.Now())
 		l.writeQueue()
@@ -100,7 +111,7 @@ func (l *loop) processPackets() {
 			c.flushOutbox(now)
 		})
 		if len(l.batch) == windowSize {
-			l.readPackets()
+			l.readAhead()
 		}
 	}
 	l.queueRepetitions(&l.copies, clock.Now())

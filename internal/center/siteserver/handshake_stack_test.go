@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth/authtest"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
@@ -43,7 +44,7 @@ func TestFullStackRefusesUntilAConnectionExpires(t *testing.T) {
 }
 
 func TestLateLoopStartsNoHandshake(t *testing.T) {
-	l := &loop{Server: &Server{}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+	l := &loop{Server: &Server{Table: session.NewTable(session.Config{})}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
 	l.acceptsGrantedAt = clock.Now().Add(-2 * maxAdmissionLag)
 	l.grantAccepts(acceptsPerPoll)
 	require.Empty(t, l.acceptTokens)

@@ -50,7 +50,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-l.wake:
 		case <-l.windowRetry:
 		case <-l.readTimer.C:
-			l.readPackets()
+			l.readAhead()
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			polledAt := clock.Now()
@@ -138,7 +138,7 @@ func (l *loop) writeQueue() {
 		if len(l.unwritten) == 0 {
 			return
 		}
-		l.readPackets()
+		l.readAhead()
 		if len(l.readable) > 0 && l.IsOverloaded(clock.Now()) {
 			l.windowRetry = time.After(windowRetryInterval)
 			return

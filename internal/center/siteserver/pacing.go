@@ -114,7 +114,7 @@ func configureListener(listener net.Listener) error {
 func (l *loop) grantAccepts(count int) {
 	now, previousAt := clock.Now(), l.acceptsGrantedAt
 	l.acceptsGrantedAt = now
-	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag {
+	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag || l.IsOverloaded(now) || l.isFull.Load() {
 		return
 	}
 	if l.hasLargeSurplus.Load() {

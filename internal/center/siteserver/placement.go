@@ -58,14 +58,16 @@ func (m *pollMeter) measureLag(now units.Instant) time.Duration {
 // Calls must not overlap.
 func (s *Server) RunPlacementTick(isLeader bool) placement.Output {
 	now := clock.Now()
+	isSaturated := s.cpu.measureUtilization(now) > maxUtilization
 	output := s.Balancer.RunTick(now, placement.Load{
 		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
-		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
+		IsBusy:   isSaturated || s.waiting.getCount() > maxQueuedCount,
 		IsLeader: isLeader,
 		Lag:      s.polls.measureLag(now),
 	})
 	s.setResumptionKey(output.Report.ResumptionKey)
 	s.hasLargeSurplus.Store(output.HasLargeSurplus)
+	s.isFull.Store(output.IsLoadedVoter && (output.HasLargeSurplus || isSaturated))
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
 		s.datagrams.SendDatagrams([]netpoll.Datagram{{Data: notice.Ticket[:], Peer: netpoll.NewAddress(notice.To)}})
 	}

@@ -61,6 +61,8 @@ type Server struct {
 	waiting         *handshakeStack
 	// hasLargeSurplus is that of the newest placement.Output.
 	hasLargeSurplus atomic.Bool
+	// isFull is set while a voter admits no site, because its control plane needs the CPU time.
+	isFull atomic.Bool
 	// acceptsGrantedAt belongs to the loop.
 	acceptsGrantedAt units.Instant
 	cpu              cpuMeter

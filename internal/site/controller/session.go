@@ -58,9 +58,7 @@ type session struct {
 	unansweredSince units.Instant
 	// isAnswered is set once a Report has had a Receipt since the start or the newest resumption.
 	isAnswered, isResumed bool
-	// hasReceipt is set by any Receipt since the start or the newest suspension, also one that answers an earlier Report.
-	hasReceipt bool
-	upload     upload
+	upload                upload
 }
 
 // StartSession takes over a connection whose node has sent welcome, roundTrip after Hello.
@@ -138,7 +136,6 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		s.session.recordStamp(now, message.Stamp)
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
-		s.session.hasReceipt = true
 		s.handleSavedReadings(message)
 		if message.Stamp <= s.session.receiptStamp {
 			return nil // The node repeated an old Receipt on the stream. It answers no later report.

@@ -8,11 +8,8 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// suspendOrAbortSession aborts a resumed session that has had no Receipt, because a node that the site can only hear
-// would otherwise end each of its searches.
 func (s *Site) suspendOrAbortSession(reason error) {
-	if s.session.hasReceipt && s.session.connection.Suspend(reason) {
-		s.session.hasReceipt = false
+	if s.session.connection.Suspend(reason) {
 		s.suspended, s.session = s.session, nil
 	} else {
 		s.abortSession(reason)

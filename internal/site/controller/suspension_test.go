@@ -47,15 +47,3 @@ func TestResumedSessionIsRecordedWithItsAuthority(t *testing.T) {
 	f.resumeSession(&wire.Receipt{Stamp: f.now})
 	assertEqual(t, "recorded session", *f.records[0].Session, history.Session{Node: 4, AuthorityGeneration: 2})
 }
-
-// A late node answers every Report after the site's timeout. A node that the site can only hear answers none.
-func TestResumedSessionIsSuspendedAgainOnlyAfterAReceipt(t *testing.T) {
-	f := newFixture(t, testFloor)
-	f.advanceTime(3 * time.Second)
-	f.suspendSession()
-	f.resumeSession(&wire.Receipt{Stamp: f.now})
-	f.suspendSession()
-	f.resumeSession(&wire.Probe{Stamp: f.now, Token: 1})
-	f.advanceTime(8 * time.Second)
-	assertEqual(t, "is aborted", f.connection.abortReason != nil, true)
-}

@@ -11,6 +11,8 @@ import (
 // about the 600 handshakes a second that it can do. See journal/reconnect-storms.md.
 const (
 	maxCongestedInterval = 24 * time.Second
+	// minSuspendedInterval applies beside a suspended session. A second late node shows that the whole center is late.
+	minSuspendedInterval = 8 * time.Second
 	// The limit of that time is intervalPerGateway for each configured node beyond maxVoterCount. It is at least the part
 	// of the newest Welcome.SpareDelay above smallNodeSpareDelay, which is that of 5,000 sites.
 	intervalPerGateway  = 1250 * time.Millisecond
@@ -43,7 +45,11 @@ func (c *congestion) isRecent(now units.Instant) bool {
 func (d *Dialer) delayNextAttempt(now units.Instant) {
 	limit := max(
 		intervalPerGateway*time.Duration(d.config.NodeCount-maxVoterCount), d.previous.spareDelay-smallNodeSpareDelay)
-	interval := min(2*now.Sub(d.congestion.firstConnectAt), limit, maxCongestedInterval)
+	interval := 2 * now.Sub(d.congestion.firstConnectAt)
+	if d.suspension.link != nil {
+		interval = max(interval, minSuspendedInterval)
+	}
+	interval = min(interval, limit, maxCongestedInterval)
 	if d.congestion.isRecent(now) && interval > DialInterval {
 		d.congestion.earliestAttemptAt = now.Add(d.schedule.drawDelay(interval))
 	}

@@ -100,10 +100,6 @@ func (l *Link) flushPath(now units.Instant) {
 	}
 	if streamFrames != nil {
 		l.writeFallback(streamFrames)
-		if path.hasDroppedFrames && path.probeAt != 0 {
-			path.probeAt = now
-			l.flushPath(now) // The probe's retries stand in for those of TCP.
-		}
 	}
 }
 
@@ -118,11 +114,13 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 		return
 	}
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
-	if link.isWatched && slices.ContainsFunc(arrival.Messages, isReceipt) {
+	hasReceipt := slices.ContainsFunc(arrival.Messages, isReceipt)
+	if link.isWatched && hasReceipt {
+		link.isUnanswered = false
 		link.path.channel.SetUp() // It answers a duplicate, so both directions work.
 	}
 	if link != d.session {
-		if len(arrival.Messages) == 0 {
+		if len(arrival.Messages) == 0 || d.suspension.needsReceipt && !hasReceipt {
 			if arrival.IsAuthentic {
 				d.handleProbeAnswer()
 			}

@@ -71,14 +71,16 @@ type Link struct {
 	controller wire.Controller
 	// isConnected is set once TCP is established, and isAuthenticated after the TLS handshake.
 	isConnected, isAuthenticated bool
-	// isAtWatcher is set for an attempt at the watcher of a session whose node is lost.
-	isAtWatcher bool
+	// isAssigned is set for an attempt at the node that the center has named, in a Move or as the watcher.
+	isAssigned bool
 	// closeReason is nil while the link is open.
 	closeReason error
 	// isWatched is set once the session has had a watch. suspendReason is not nil while it is suspended.
 	isWatched     bool
 	suspendReason error
-	path          datagramPath
+	// isUnanswered is true from a suspension until the next Receipt.
+	isUnanswered bool
+	path         datagramPath
 	// frameStorage holds each outgoing frame that fits.
 	frameStorage [320]byte
 	coder        wire.Coder
@@ -164,6 +166,9 @@ func (d *Dialer) HandleConnect(now controller.Time, link *Link) {
 		return
 	}
 	d.congestion.recordConnect(now.Instant)
+	if link.isAssigned {
+		d.previous.lostAt = 0
+	}
 	if !d.requestResumption(now.Instant) {
 		d.returnToPreviousNode(now.Instant, link)
 	}
@@ -199,6 +204,7 @@ func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Mes
 func (d *Dialer) handleSessionMessage(now controller.Time, message wire.Message) {
 	path := &d.session.path
 	path.isStreamUnproven = false
+	d.session.isUnanswered = d.session.isUnanswered && !isReceipt(message)
 	switch message := message.(type) {
 	case *wire.Move:
 		d.handleMove(now.Instant, message)
@@ -255,7 +261,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	if closed == nil || closed.closeReason == nil {
 		return
 	}
-	d.session, d.previous.lostAt, d.previous.endedAt = nil, now.Instant, now.Instant
+	d.session, d.previous.lostAt = nil, now.Instant
 	d.endMove(false)
 	d.closeWatch()
 	d.config.Site.HandleDisconnect()
@@ -274,8 +280,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 		d.nextAttemptAt = d.attempts[0].startedAt.Add(DialInterval)
 	case watch.ticket != "":
 		d.schedule.setAttempt(now.Instant, watch.nodeIndex)
-		d.dialNode(now.Instant, watch.nodeIndex)
-		d.markWatcherAttempt(watch.nodeIndex)
+		d.addAttempt(now.Instant, d.openLink(&Link{NodeIndex: watch.nodeIndex, isAssigned: true}))
 	}
 	d.disableSpare(closed.closeReason)
 }

@@ -2,6 +2,7 @@ package dialer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -14,11 +15,34 @@ var errMoved = errors.New("the site has moved to another node")
 func (d *Dialer) handleMove(now units.Instant, message *wire.Move) {
 	if message.Address != "" {
 		if nodeIndex, exists := d.config.Network.FindNode(message.Address); exists {
-			d.startMove(now, nodeIndex)
+			d.dialAssignedNode(now, nodeIndex)
 		}
 	} else if nodeIndex := d.schedule.startAttempt(now); nodeIndex != d.session.NodeIndex {
 		d.startMove(now, nodeIndex)
 	}
+}
+
+// dialAssignedNode starts an attempt beside the session, which may be suspended, unless such an attempt runs.
+func (d *Dialer) dialAssignedNode(now units.Instant, nodeIndex int) {
+	switch {
+	case slices.ContainsFunc(d.attempts, func(attempt *Link) bool { return attempt.isAssigned }):
+		return
+	case d.session != nil:
+		d.startMove(now, nodeIndex)
+	case d.reserveSocket():
+		d.dialNode(now, nodeIndex)
+	}
+	for _, attempt := range d.attempts {
+		attempt.isAssigned = attempt.NodeIndex == nodeIndex
+	}
+}
+
+// isWaitingAtAssignedNode reports whether that node has queued the site. The center divides a lost node's sites evenly,
+// so an attempt elsewhere would only take a file descriptor that another site needs. See journal/zone-loss.md.
+func (d *Dialer) isWaitingAtAssignedNode(now units.Instant) bool {
+	return slices.ContainsFunc(d.attempts, func(attempt *Link) bool {
+		return attempt.isAssigned && attempt.isConnected && now.Sub(attempt.startedAt) < d.previous.getQueueTimeout()
+	})
 }
 
 // The time between two moves by refreshSession doubles within these bounds, until one succeeds.

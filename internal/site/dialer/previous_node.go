@@ -23,8 +23,6 @@ type previousNode struct {
 	spareDelay time.Duration
 	// lostAt is the end of the session. It is 0 while the session lasts, and once a later attempt has connected.
 	lostAt units.Instant
-	// endedAt is the end of the session, or 0.
-	endedAt units.Instant
 	// link is the attempt that the site has started in order to return, until it connects.
 	link *Link
 }

@@ -23,7 +23,7 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	if now.Instant >= d.getNextAttemptTime() {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
 		hasBacklog := d.config.HasHandshakeBacklog != nil && d.config.HasHandshakeBacklog()
-		if !hasBacklog && !d.isWaitingAtWatcher(now.Instant) {
+		if !hasBacklog && !d.isWaitingAtAssignedNode(now.Instant) {
 			d.dialNextNode(now.Instant)
 		}
 	}

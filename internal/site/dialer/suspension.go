@@ -12,10 +12,13 @@ import (
 // resumptionTimeout is the time for which a site whose link has returned waits for its node, before any handshake.
 const resumptionTimeout = 2 * DialInterval
 
-// maxSearchDelay bounds the time from a suspension to its search. The watcher has reported no loss, so the node is late
-// or the site's own link is down, and dials would only add to the load. The lease then has 10 s left, in which
-// the search tries about ten nodes.
-const maxSearchDelay = 4 * time.Second
+// The time from a suspension to its search is at most a quarter of Welcome.SpareDelay, within these bounds. The watcher
+// has reported no loss, so the node is late or the site's own link is down, and dials would only add to the load.
+// The lease then has 7 to 10 s left, in which the search tries about ten nodes.
+const (
+	minSearchDelayLimit = 4 * time.Second
+	maxSearchDelayLimit = 8 * time.Second
+)
 
 // suspension is a session whose node is silent. The search runs as without it, and whichever succeeds first continues.
 // Only a site of a large fleet suspends a session. See journal/returning-sites.md.
@@ -23,10 +26,16 @@ type suspension struct {
 	// link is nil without a suspended session.
 	link      *Link
 	startedAt units.Instant
-	// Until searchAt, the site asks for a resumption once in each report interval, next at requestAt.
+	// Until searchAt, and while the search gets TCP connections, the site asks for a resumption once in each report
+	// interval, next at requestAt.
 	searchAt, requestAt units.Instant
 	// hasWaited is set once the search has paused for resumptionTimeout.
 	hasWaited bool
+	// needsReceipt is set if the previous resumption has had none. A node that the site can only hear would otherwise end
+	// each of its searches.
+	needsReceipt bool
+	// hasSocket is set if the watch's socket has stayed open.
+	hasSocket bool
 	outage    outage
 }
 
@@ -38,8 +47,7 @@ func (l *Link) Suspend(reason error) bool {
 	return l.isWatched
 }
 
-// suspendSession starts a search if the controller has just suspended the session. The watch's socket is closed, so
-// that the first attempt needs no further descriptor.
+// suspendSession starts a search if the controller has just suspended the session.
 func (d *Dialer) suspendSession(now units.Instant) {
 	link := d.session
 	if link == nil || link.suspendReason == nil {
@@ -48,16 +56,20 @@ func (d *Dialer) suspendSession(now units.Instant) {
 	link.path.channel.SetDown()
 	link.path.probeAt = 0
 	link.flushPath(now)
-	d.session, d.previous.lostAt, d.suspension = nil, now, suspension{link: link, startedAt: now}
-	d.previous.endedAt = now
+	d.session, d.previous.lostAt = nil, now
 	d.endMove(false)
-	d.closeWatchSocket()
+	d.suspension = suspension{
+		link: link, startedAt: now, needsReceipt: link.isUnanswered, hasSocket: d.config.Network.ReserveSocket(),
+	}
+	if link.isUnanswered = true; !d.suspension.hasSocket {
+		d.closeWatchSocket() // The first attempt takes its descriptor.
+	}
 	d.config.Network.ReportFailure(link.NodeIndex, link.suspendReason)
 	d.nextAttemptAt = now.Add(d.schedule.endAttempt(now))
 	if len(d.attempts) == 0 {
-		d.nextAttemptAt = now.Add(d.schedule.drawDelay(maxSearchDelay))
+		delayLimit := min(max(d.previous.spareDelay/4, minSearchDelayLimit), maxSearchDelayLimit)
+		d.nextAttemptAt = now.Add(d.schedule.drawDelay(delayLimit))
 		d.previous.lostAt, d.suspension.searchAt = d.nextAttemptAt, d.nextAttemptAt
-		d.suspension.requestAt = now.Add(lease.ReportInterval / 2)
 	}
 	d.suspension.outage = outage{startedAt: d.nextAttemptAt, probeAt: d.nextAttemptAt}
 }
@@ -68,8 +80,8 @@ func (d *Dialer) continueSuspension(now units.Instant) {
 	case state.link == nil:
 	case now.Sub(state.startedAt) >= wire.MaxSuspension:
 		d.endSuspension(state.link.suspendReason)
-	case state.requestAt <= now && now < state.searchAt:
-		state.requestAt = now.Add(lease.ReportInterval / 2)
+	case state.requestAt <= now && (now < state.searchAt || state.outage.probeAt == 0 && d.congestion.isRecent(now)):
+		state.requestAt = now.Add(lease.ReportInterval * 3 / 4)
 		d.config.Site.RequestResumption()
 	default:
 		d.continueOutage(now)
@@ -102,23 +114,34 @@ func (d *Dialer) handleSuspendedMessage(now controller.Time, message wire.Messag
 		d.config.Site.HandleFailure(now, reason)
 		d.endSuspension(reason)
 	case *wire.Move:
+		if message.Address != "" {
+			d.handleMove(now.Instant, message)
+		}
 	case *wire.Watch:
 		d.handleWatch(now.Instant, message)
 	default:
+		if d.suspension.needsReceipt && !isReceipt(message) {
+			return
+		}
 		d.suspension.link.path.isStreamUnproven = false
 		d.resumeSession(now, message)
 		d.handleSessionMessage(now, message)
 	}
 }
 
-// resumeSession ends the search. newest is that of controller.Site.ResumeSession.
+// resumeSession ends the search, but continues a move that the center has asked for.
+// newest is that of controller.Site.ResumeSession.
 func (d *Dialer) resumeSession(now controller.Time, newest wire.Message) {
 	link, backlogDelay := d.suspension.link, time.Duration(0)
 	if now.Instant.Sub(d.suspension.startedAt) >= linkOutageTime {
 		backlogDelay = d.drawBacklogDelay()
 	}
-	d.cancelAttempts(func(*Link) bool { return true })
-	d.session, d.suspension, d.previous.lostAt, d.previous.link = link, suspension{}, 0, nil
+	d.clearSuspension()
+	d.cancelAttempts(func(attempt *Link) bool { return !attempt.isAssigned })
+	if d.move.hasSocket = len(d.attempts) == 1 && d.config.Network.ReserveSocket(); !d.move.hasSocket {
+		d.cancelAttempts(func(*Link) bool { return true })
+	}
+	d.session, d.previous.lostAt, d.previous.link = link, 0, nil
 	d.congestion = congestion{}
 	d.schedule.setAttempt(link.startedAt, link.NodeIndex)
 	link.suspendReason, link.path.hasDroppedFrames = nil, false
@@ -139,8 +162,15 @@ func (d *Dialer) endSuspension(reason error) {
 		if d.nextAttemptAt == d.suspension.searchAt { // The search need not wait any more.
 			d.nextAttemptAt = d.suspension.startedAt
 		}
-		d.suspension = suspension{}
+		d.clearSuspension()
 		d.closeWatch()
 		d.config.Site.HandleDisconnect()
 	}
+}
+
+func (d *Dialer) clearSuspension() {
+	if d.suspension.hasSocket {
+		d.config.Network.ReleaseSocket()
+	}
+	d.suspension = suspension{}
 }

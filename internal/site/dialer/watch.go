@@ -1,7 +1,6 @@
 package dialer
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -59,23 +58,8 @@ func (d *Dialer) continueWatch(now units.Instant) {
 // HandleNotice processes a packet from a WatchSocket. The site's own ticket means that the cluster has lost its node.
 func (d *Dialer) HandleNotice(now units.Instant, packet []byte) {
 	if d.watch.socket != nil && string(packet) == d.watch.ticket {
-		d.startMove(now, d.watch.nodeIndex)
-		d.markWatcherAttempt(d.watch.nodeIndex)
+		d.dialAssignedNode(now, d.watch.nodeIndex)
 	}
-}
-
-func (d *Dialer) markWatcherAttempt(nodeIndex int) {
-	for _, attempt := range d.attempts {
-		attempt.isAtWatcher = attempt.NodeIndex == nodeIndex
-	}
-}
-
-// isWaitingAtWatcher reports whether the watcher has queued the site. The watchers divide a lost node's sites evenly, so
-// an attempt elsewhere would only take a file descriptor that another site needs. See journal/zone-loss.md.
-func (d *Dialer) isWaitingAtWatcher(now units.Instant) bool {
-	return slices.ContainsFunc(d.attempts, func(attempt *Link) bool {
-		return attempt.isAtWatcher && attempt.isConnected && now.Sub(attempt.startedAt) < d.previous.getQueueTimeout()
-	})
 }
 
 // closeWatchSocket keeps the ticket, so the next continueWatch opens another socket.
