@@ -80,6 +80,11 @@ func hasLargeSurplus(reachable []NodeStatus, self units.NodeID) bool {
 	})
 }
 
+func isLoadedVoter(own *NodeStatus, known []NodeStatus) bool {
+	return !own.IsGateway && own.SiteCount > maxSurplus &&
+		slices.ContainsFunc(known, func(node NodeStatus) bool { return node.IsGateway })
+}
+
 // planFlows returns the moves away from the node self. Every node computes the same targets, and serves each deficit in
 // proportion to its own surplus.
 func planFlows(reachable []NodeStatus, self units.NodeID) (flows []flow) {

@@ -174,8 +174,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	}
 	output.NodeCount = len(b.view.reachable)
 	output.HasLargeSurplus = output.IsShedding || hasLargeSurplus(b.view.reachable, own.Node)
-	output.IsLoadedVoter = !own.IsGateway && own.SiteCount > maxSurplus &&
-		slices.ContainsFunc(b.view.known, func(status NodeStatus) bool { return status.IsGateway })
+	output.IsLoadedVoter = isLoadedVoter(&own, b.view.known)
 	output.Health = make(map[units.NodeID]Health, len(b.view.known))
 	for index := range b.view.known {
 		output.Health[b.view.known[index].Node] = b.view.known[index].Health

@@ -255,6 +255,14 @@ func TestVoterHasASurplusOnlyWhileAGatewayHasRoom(t *testing.T) {
 	require.True(t, hasLargeSurplus(nodes, 1))
 }
 
+func TestOnlyAVoterWithManySitesBesideGatewaysIsLoaded(t *testing.T) {
+	nodes := createStatuses(maxSurplus+1, maxSurplus, 0, 17_000)
+	require.True(t, isLoadedVoter(&nodes[0], nodes))
+	require.False(t, isLoadedVoter(&nodes[0], nodes[:voterCount]))
+	require.False(t, isLoadedVoter(&nodes[1], nodes))
+	require.False(t, isLoadedVoter(&nodes[3], nodes))
+}
+
 func TestGatewayNoticesCutFromOneVoterInEitherDirection(t *testing.T) {
 	for _, link := range [][2]units.NodeID{{1, 4}, {4, 1}} {
 		c := newTestCluster(t)

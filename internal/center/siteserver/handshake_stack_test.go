@@ -43,8 +43,46 @@ func TestFullStackRefusesUntilAConnectionExpires(t *testing.T) {
 	require.NoError(t, stack.push(newWaitingConnection(maxQueueWait)))
 }
 
+func newIdleLoop() *loop {
+	server := &Server{Table: session.NewTable(session.Config{})}
+	return &loop{Server: server, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+}
+
+func TestOverloadedNodeAndFullVoterStartNoHandshake(t *testing.T) {
+	overloaded, full := newIdleLoop(), newIdleLoop()
+	lateAt := clock.Now().Add(time.Hour) // The overload then outlasts the test.
+	overloaded.RecordLag(lateAt, lateAt.Add(-time.Second))
+	full.isFull.Store(true)
+	for _, l := range []*loop{overloaded, full} {
+		l.grantAccepts(acceptsPerPoll)
+		require.Empty(t, l.acceptTokens)
+	}
+}
+
+func TestOverloadedLoopAnswersBeforeItReadsAgain(t *testing.T) {
+	address := authtest.OpenListener(t).Addr().(*net.TCPAddr)
+	l, err := newIdleLoop(), error(nil)
+	l.datagrams, err = openDatagramSocket(address)
+	require.NoError(t, err)
+	defer l.datagrams.Close()
+	site, err := net.Dial("udp", address.String())
+	require.NoError(t, err)
+	defer site.Close()
+	_, err = site.Write([]byte("a retry"))
+	require.NoError(t, err)
+
+	l.readInterval, l.readable = pollInterval, []*connection{{readableAt: clock.Now().Add(-time.Second)}}
+	require.Eventually(t, func() (isUnread bool) {
+		l.readAhead()
+		for range l.datagrams.ReceiveDatagrams {
+			isUnread = true
+		}
+		return isUnread
+	}, 10*time.Second, pollInterval)
+}
+
 func TestLateLoopStartsNoHandshake(t *testing.T) {
-	l := &loop{Server: &Server{Table: session.NewTable(session.Config{})}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+	l := newIdleLoop()
 	l.acceptsGrantedAt = clock.Now().Add(-2 * maxAdmissionLag)
 	l.grantAccepts(acceptsPerPoll)
 	require.Empty(t, l.acceptTokens)
@@ -55,7 +93,7 @@ func TestLateLoopStartsNoHandshake(t *testing.T) {
 }
 
 func TestNodeWithASurplusAdmitsSlowly(t *testing.T) {
-	l := &loop{Server: &Server{}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+	l := newIdleLoop()
 	l.hasLargeSurplus.Store(true)
 	l.grantAccepts(acceptsPerPoll)
 	require.Len(t, l.acceptTokens, surplusAcceptsPerPoll)

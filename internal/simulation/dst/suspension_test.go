@@ -165,6 +165,25 @@ func TestSiteOfALargeFleetReturnsSoonIfItsSessionCannotResume(t *testing.T) {
 	})
 }
 
+// The sites hear their nodes throughout, which resumes each session once.
+func TestSiteOfALargeFleetKeepsASessionThatGetsNoReceipt(t *testing.T) {
+	runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+		r.cutAffectedSites(40*time.Second, 0)
+		for range 25 {
+			r.runFor(time.Second)
+			for _, v := range r.voters {
+				v.node.control.Sessions.SendProbe(1)
+			}
+		}
+		for h, session := range sessions {
+			require.False(t, session.isClosedAtSite, h.definition.ID)
+			require.Nil(t, h.controller.getSession(), "the search of %s continues", h.definition.ID)
+		}
+		r.runFor(15 * time.Second)
+		requireRenewals(t, r, sessions, 8*time.Second)
+	})
+}
+
 // requireRenewals runs for duration, in which each site of sessions must get an envelope for a much newer report.
 func requireRenewals(t *testing.T, r *deliveryRun, sessions map[*siteHost]*connection, duration time.Duration) {
 	t.Helper()

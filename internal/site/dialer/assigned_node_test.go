@@ -1,0 +1,46 @@
+package dialer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/controller"
+)
+
+// openWatch is a WatchSocket that sends nothing.
+type openWatch struct{ WatchSocket }
+
+// listDialTimes runs the search of a site whose node has 12,000 sites for 20 s. Each attempt connects at once, and gets
+// no answer. With hasNotice, the watcher reports the loss of that node at the start.
+func listDialTimes(hasNotice bool) (dialTimes []time.Duration, first *Link) {
+	network, start := &reportingNetwork{}, units.Instant(time.Hour)
+	d := New(start, Config{SiteID: "north-0", NodeCount: 24, Site: &controller.Site{}, Network: network})
+	d.previous.spareDelay = 30 * time.Second
+	d.watch = watchState{ticket: "ticket", nodeIndex: 7, socket: openWatch{}}
+	if hasNotice {
+		d.HandleNotice(start, []byte("ticket"))
+		d.HandleNotice(start, []byte("ticket"))
+	}
+	var previous *Link
+	for elapsed := time.Duration(0); elapsed < 20*time.Second; elapsed += 100 * time.Millisecond {
+		now := controller.Time{Instant: start.Add(elapsed)}
+		if d.continueSearch(now); network.link != previous {
+			previous, dialTimes = network.link, append(dialTimes, elapsed)
+			if d.HandleConnect(now, previous); first == nil {
+				first = previous
+			}
+		}
+	}
+	return dialTimes, first
+}
+
+func TestSiteWaitsAtItsWatcherAfterTheLossOfItsNode(t *testing.T) {
+	dialTimes, first := listDialTimes(true)
+	require.Equal(t, 7, first.NodeIndex)
+	require.InDelta(t, maxReturnTimeout, dialTimes[1], float64(DialInterval))
+	dialTimes, _ = listDialTimes(false)
+	require.Equal(t, DialInterval, dialTimes[1])
+}
