@@ -84,7 +84,12 @@ func (l *loop) routePacket(packet netpoll.Datagram, readAt units.Instant) {
 	if c.readableAt == 0 {
 		c.readableAt, l.readable = readAt, append(l.readable, c)
 	}
-	if !c.inbox.addPacket(packet) { // Only the answer then waits for the connection's turn.
+	isStored := c.inbox.addPacket(packet)
+	if !isStored && l.IsOverloaded(readAt) { // A retry repeats the frames of the packets before it.
+		c.inbox.size = 0
+		isStored = c.inbox.addPacket(packet)
+	}
+	if !isStored { // Only the answer then waits for the connection's turn.
 		receivedAt := clock.Now() // The packet may have arrived after readAt.
 		c.handlePackets(receivedAt)
 		c.handlePacket(receivedAt, packet)

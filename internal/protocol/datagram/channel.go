@@ -32,6 +32,8 @@ const (
 	retryBackoff = 200 * time.Millisecond
 	// answerMargin lengthens the first wait after AwaitAnswer. All sites then ask at once, so their node answers late.
 	answerMargin = 300 * time.Millisecond
+	// lateRoundTrip puts the first retry of a site's Report after its next one.
+	lateRoundTrip = 1500 * time.Millisecond
 	// roundTripWeight is the number of samples over which the round trip is averaged.
 	roundTripWeight = 4
 )
@@ -107,6 +109,10 @@ func (c *Channel) SetDown() { c.isUp = false }
 
 // SetUp is for a caller that has received an answer to CreateDuplicate.
 func (c *Channel) SetUp() { c.isUp = true }
+
+// BackOff is for a caller whose answer has come after all retries. Such an answer gives no sample of the round trip, so
+// a late peer would otherwise get as many retries for each further frame.
+func (c *Channel) BackOff() { c.roundTrip = max(c.roundTrip, lateRoundTrip) }
 
 // Probe tests the path. Only a site does so, because only its packets open a NAT.
 func (c *Channel) Probe() { c.needsRetry = true }

@@ -303,3 +303,34 @@ func TestLostDeferredFrameDoesNotDelayTheNext(t *testing.T) {
 	p.advanceTime(testRoundTrip/2 + CopyInterval)
 	require.Equal(t, []uint64{1, 2}, p.received[siteEnd])
 }
+
+func TestChannelThatBacksOffRetriesRarelyUntilItsPeerIsQuickAgain(t *testing.T) {
+	p := newTestPath(t)
+	countPackets := func() int {
+		p.packetCount, p.drawDelays = 0, func() []time.Duration { return nil }
+		p.sendMessage(siteEnd, 0)
+		p.advanceTime(time.Second)
+		p.drawDelays = deliverOnce
+		defer p.advanceTime(2 * time.Second)
+		return p.packetCount
+	}
+	p.channels[siteEnd].BackOff()
+	require.Equal(t, 1, countPackets())
+	for range 12 {
+		p.sendMessage(siteEnd, 0)
+		p.advanceTime(time.Second)
+	}
+	require.GreaterOrEqual(t, countPackets(), 3)
+}
+
+func TestStatelessProbeIsAnsweredAndLeavesBothEndsDown(t *testing.T) {
+	site, node := NewChannel(&testSecret, 7, true, testRoundTrip), NewChannel(&testSecret, 7, false, testRoundTrip)
+	_, err := node.Receive(1, site.CreateProbe())
+	require.NoError(t, err)
+	answer, _ := node.Flush(1, false)
+	arrival, err := site.Receive(2, answer)
+	require.NoError(t, err)
+	require.True(t, arrival.IsAuthentic)
+	require.False(t, site.IsUp() || node.IsUp())
+	require.Zero(t, site.GetDeadline())
+}

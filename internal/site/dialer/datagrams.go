@@ -113,11 +113,15 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 	if link != d.session && link != d.suspension.link {
 		return
 	}
+	wasUp := link.path.channel.IsUp()
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
 	hasReceipt := slices.ContainsFunc(arrival.Messages, isReceipt)
 	if link.isWatched && hasReceipt {
 		link.isUnanswered = false
 		link.path.channel.SetUp() // It answers a duplicate, so both directions work.
+		if !wasUp && !d.isProbing(now.Instant) {
+			link.path.channel.BackOff()
+		}
 	}
 	if link != d.session {
 		if len(arrival.Messages) == 0 || d.suspension.needsReceipt && !hasReceipt {

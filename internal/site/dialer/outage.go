@@ -24,6 +24,10 @@ type outage struct {
 	awaitsAnswer bool
 }
 
+func (d *Dialer) isProbing(now units.Instant) bool {
+	return d.suspension.outage.probeAt != 0 && now >= d.suspension.outage.startedAt
+}
+
 func (d *Dialer) isOutageLong(now units.Instant) bool {
 	state := &d.suspension
 	fastDuration := max(minFastSearchDuration, time.Duration(d.config.NodeCount)*DialInterval)
