@@ -61,10 +61,11 @@ func TestOverloadedNodeAndFullVoterStartNoHandshake(t *testing.T) {
 
 func TestOverloadedLoopAnswersBeforeItReadsAgain(t *testing.T) {
 	address := authtest.OpenListener(t).Addr().(*net.TCPAddr)
-	l, err := newIdleLoop(), error(nil)
-	l.datagrams, err = openDatagramSocket(address)
+	socket, err := openDatagramSocket(address)
 	require.NoError(t, err)
-	defer l.datagrams.Close()
+	defer socket.Close()
+	l := newIdleLoop()
+	l.datagrams = socket
 	site, err := net.Dial("udp", address.String())
 	require.NoError(t, err)
 	defer site.Close()

@@ -43,7 +43,9 @@ func (d *Dialer) continueOutage(now units.Instant) {
 	state.probeAt, state.awaitsAnswer = now.Add(DialInterval), true
 	link.connection.SendDatagram(link.path.channel.CreateProbe())
 	if d.isOutageLong(now) {
-		d.cancelAttempts(func(dial *Link) bool { return !dial.isConnected && now.Sub(dial.startedAt) >= outageDialTimeout })
+		d.cancelAttempts(func(dial *Link) bool {
+			return !dial.isConnected && now.Sub(dial.startedAt) >= outageDialTimeout
+		})
 	}
 }
 
