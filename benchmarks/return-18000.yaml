@@ -1,7 +1,7 @@
 # A third of the sites of two large gateways return from a cut of 50 s. benchmarks/run-pinned gives each role few cores.
 name: return-18000
 seed: 12
-duration: 70s
+duration: 78s
 warm_up: 2s
 gateways: 2
 commitment_mwh: 2700
@@ -13,4 +13,4 @@ network: {routed_cuts: true}
 load:
   orders: {per_second: 1, power_mw: [-1000, 1800]}
 events:
-  - {at: 2s, action: isolate_sites, sites: {region: north}, for: 50s}
+  - {at: 5s, action: isolate_sites, sites: {region: north}, for: 50s}

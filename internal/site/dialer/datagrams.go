@@ -126,7 +126,7 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 	if link != d.session {
 		if len(arrival.Messages) == 0 || d.suspension.needsReceipt && !hasReceipt {
 			if arrival.IsAuthentic {
-				d.handleProbeAnswer()
+				d.handleProbeAnswer(now.Instant)
 			}
 			return
 		}

@@ -15,13 +15,18 @@ const (
 	maxOutageDialInterval = 6 * time.Second
 	// outageDialTimeout ends such a dial, because TCP would repeat its SYN every second.
 	outageDialTimeout = 2 * DialInterval
+	// After an answered probe, a site waits for up to maxReturnDelay, and then asks returnRequestCount times.
+	maxReturnDelay     = 3 * time.Second
+	returnRequestCount = 4
 )
 
 // outage is the part of a suspension in which no dial has connected. Its times are 0 outside it.
 type outage struct {
 	startedAt, probeAt, earliestAttemptAt units.Instant
-	// awaitsAnswer is true from a probe until the next packet of the node.
+	// awaitsAnswer is true from a probe until the next packet of the node. From that answer on, the site asks for the
+	// resumption at probeAt, requestCount more times.
 	awaitsAnswer bool
+	requestCount int
 }
 
 func (d *Dialer) isProbing(now units.Instant) bool {
@@ -40,7 +45,12 @@ func (d *Dialer) continueOutage(now units.Instant) {
 	if state.probeAt == 0 || now < state.probeAt {
 		return
 	}
-	state.probeAt, state.awaitsAnswer = now.Add(DialInterval), true
+	if state.probeAt = now.Add(DialInterval); state.requestCount > 0 {
+		state.requestCount--
+		d.config.Site.RequestResumption()
+		return
+	}
+	state.awaitsAnswer = true
 	link.connection.SendDatagram(link.path.channel.CreateProbe())
 	if d.isOutageLong(now) {
 		d.cancelAttempts(func(dial *Link) bool {
@@ -56,10 +66,17 @@ func (d *Dialer) delayOutageDial(now units.Instant) {
 	}
 }
 
-// handleProbeAnswer takes an authentic packet of the suspended session that has no message.
-func (d *Dialer) handleProbeAnswer() {
-	if state := &d.suspension.outage; state.awaitsAnswer {
-		state.awaitsAnswer = false
-		d.config.Site.RequestResumption()
+// handleProbeAnswer takes an authentic packet of the suspended session that does not resume it. A return costs the node
+// about eight packets, so its sites spread theirs: over 3 s at 12,000 sites.
+func (d *Dialer) handleProbeAnswer(now units.Instant) {
+	state := &d.suspension.outage
+	if !state.awaitsAnswer {
+		return
+	}
+	delay := time.Duration(d.schedule.random.Int64N(int64(min(d.previous.spareDelay/10, maxReturnDelay) + 1)))
+	state.awaitsAnswer, state.requestCount, state.probeAt = false, returnRequestCount, now.Add(delay)
+	if d.isOutageLong(now) {
+		d.cancelAttempts(func(dial *Link) bool { return !dial.isConnected && !dial.isAssigned })
+		state.earliestAttemptAt = max(state.earliestAttemptAt, state.probeAt.Add(resumptionTimeout))
 	}
 }
