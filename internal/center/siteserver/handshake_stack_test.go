@@ -52,6 +52,10 @@ func TestOverloadedNodeAndFullVoterStartNoHandshake(t *testing.T) {
 	overloaded, full := newIdleLoop(), newIdleLoop()
 	lateAt := clock.Now().Add(time.Hour) // The overload then outlasts the test.
 	overloaded.RecordLag(lateAt, lateAt.Add(-time.Second))
+	overloaded.grantAccepts(1)
+	require.Len(t, overloaded.acceptTokens, 1, "a small node")
+	<-overloaded.acceptTokens
+	overloaded.connectionCount.Store(minOverloadedCount)
 	full.isFull.Store(true)
 	for _, l := range []*loop{overloaded, full} {
 		l.grantAccepts(acceptsPerPoll)

@@ -31,6 +31,9 @@ const (
 	// maxAdmissionLag is the duration of a pass from which the node admits no site. A handshake takes several passes,
 	// and the connected sites all leave when a Receipt takes three times as long.
 	maxAdmissionLag = time.Second
+	// minOverloadedCount is the number of connections from which an overloaded node admits no site. A smaller node is late
+	// after a pause, and its sites must then return at once.
+	minOverloadedCount = 4096
 )
 
 // getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
@@ -114,7 +117,8 @@ func configureListener(listener net.Listener) error {
 func (l *loop) grantAccepts(count int) {
 	now, previousAt := clock.Now(), l.acceptsGrantedAt
 	l.acceptsGrantedAt = now
-	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag || l.IsOverloaded(now) || l.isFull.Load() {
+	isOverloaded := l.IsOverloaded(now) && l.connectionCount.Load() >= minOverloadedCount
+	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag || isOverloaded || l.isFull.Load() {
 		return
 	}
 	if l.hasLargeSurplus.Load() {
