@@ -66,7 +66,7 @@ func (d *Dialer) suspendSession(now units.Instant) {
 	}
 	d.config.Network.ReportFailure(link.NodeIndex, link.suspendReason)
 	d.nextAttemptAt = now.Add(d.schedule.endAttempt(now))
-	if len(d.attempts) == 0 {
+	if len(d.attempts) == 0 && !d.suspension.needsReceipt { // Otherwise the lease has too little time left.
 		delayLimit := min(max(d.previous.spareDelay/4, minSearchDelayLimit), maxSearchDelayLimit)
 		d.nextAttemptAt = now.Add(d.schedule.drawDelay(delayLimit))
 		d.previous.lostAt, d.suspension.searchAt = d.nextAttemptAt, d.nextAttemptAt
