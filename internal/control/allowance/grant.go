@@ -79,6 +79,8 @@ type Row struct {
 	UnconfirmedSince units.UnixMilli
 	// Departures holds what the site may use in the scopes that it has left. A confirmation clears it with Previous.
 	Departures []Departure
+	// IsTestBlocked is set while the site cannot run, because a limit is below the power for the test of its timer.
+	IsTestBlocked bool
 }
 
 // Departure is a grant that stays counted in the limits that contain Path (G1).

@@ -18,11 +18,13 @@ type AllowanceRound struct {
 	Losses []units.SiteIndex
 	// Grants are saved as far as the limits permit.
 	Grants SiteValues[allowance.Grant]
+	// TestBlocks holds 1 to set allowance.Row.IsTestBlocked, and 0 to clear it. It needs State.SavesBlockedTests.
+	TestBlocks SiteValues[int64]
 }
 
 // CountItems returns the length of all lists.
 func (r *AllowanceRound) CountItems() int {
-	return len(r.Confirmations) + len(r.Losses) + len(r.Grants)
+	return len(r.Confirmations) + len(r.Losses) + len(r.Grants) + len(r.TestBlocks)
 }
 
 func codeAllowanceRound(coder *codec.Codec, round *AllowanceRound) {
@@ -35,6 +37,7 @@ func codeAllowanceRound(coder *codec.Codec, round *AllowanceRound) {
 		codec.Int(coder, 4, &grant.Fallback[allowance.Charge])
 		codec.Int(coder, 5, &grant.Until)
 	})
+	codeSiteInts(coder, 4, &round.TestBlocks)
 }
 
 // addAllowance adds the allowance of a site, if it has one, to its envelope.
@@ -81,6 +84,7 @@ func (t *transaction) applyAllowances() {
 		}
 	}
 	t.followLimitedSites()
+	t.applyTestBlocks()
 	if len(round.Grants) == 0 {
 		return
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allowance"
@@ -88,6 +89,25 @@ func (t *transaction) updateDeliverableReserves(positions iter.Seq[int]) {
 	for position := range positions {
 		site := book.Rows[position].Site
 		power := t.GetLimitedPower(site, first, getMean)[allowance.Discharge]
+		if book.Rows[position].IsTestBlocked {
+			power = 0
+		}
 		t.Ledger.SetMaxDeliverable(site, power < t.Sites[site].RatedPower, power.For(duration))
+	}
+}
+
+// SavesBlockedTests reports whether a command may have AllowanceRound.TestBlocks.
+func (s *State) SavesBlockedTests() bool { return s.hasVersion7() }
+
+// applyTestBlocks makes the reserve of a site undeliverable while a limit blocks the test of its timer (G3).
+func (t *transaction) applyTestBlocks() {
+	var positions []int
+	for _, item := range t.command.Allowances.TestBlocks {
+		if position, exists := t.Limits.FindPosition(item.Site); exists {
+			t.Limits.Rows[position].IsTestBlocked, positions = item.Value != 0, append(positions, position)
+		}
+	}
+	if len(positions) > 0 {
+		t.updateDeliverableReserves(slices.Values(positions))
 	}
 }

@@ -1,9 +1,12 @@
 package round
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -128,6 +131,23 @@ func (v *View) IsTestLimited(index units.SiteIndex) bool {
 	return row != nil && awaitsTimerTest(&v.Records[index].Status) &&
 		v.State.Sites[index].GetStopKind() == lease.StopNone &&
 		row.Current.GetUsable(v.getCalendarTime())[allowance.Charge] < v.getTestAllowance(index)
+}
+
+// addTestBlock adds a change of allowance.Row.IsTestBlocked for the site at position to command. A test that only waits
+// for its turn is not blocked.
+func (l *leader) addTestBlock(position int, demand *allowance.Demand, command *fleet.Command) {
+	book := &l.State.Limits
+	row, needed := &book.Rows[position], demand.Tiers[allowance.TierTest][allowance.Charge]
+	isBlocked := slices.ContainsFunc(book.ListLimits(position), func(limit int) bool {
+		return book.Limits[limit].GetPower(command.Time)[allowance.Charge] < needed
+	})
+	switch {
+	case demand.State != allowance.Movable || isBlocked == row.IsTestBlocked || !l.State.SavesBlockedTests():
+	case isBlocked:
+		command.Allowances.TestBlocks.Add(row.Site, 1)
+	default:
+		command.Allowances.TestBlocks.Add(row.Site, 0)
+	}
 }
 
 // getTestAllowance returns the charge allowance with which a site tests its inverter's timer.

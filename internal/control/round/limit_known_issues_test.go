@@ -6,12 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestKnownIssueAllowanceOfASilentSiteIsSubtractedOnlyAtItsExpiry(t *testing.T) {
@@ -22,20 +20,6 @@ func TestKnownIssueAllowanceOfASilentSiteIsSubtractedOnlyAtItsExpiry(t *testing.
 	others := f.State.Ledger.GetDeliverable() - f.State.Ledger.GetRegionDeliverable(0)
 	expectedfailure.Run(t, "is not less", func(t require.TestingT) {
 		require.Less(t, others, testCommitment/100)
-	})
-}
-
-func TestKnownIssueShareOfASiteWhoseTimerTestALimitBlocksIsNotReplaced(t *testing.T) {
-	f := newTestFleet(t)
-	change := newLimit(0, 0)
-	change.SetLimit.Base[allowance.Discharge] = allowance.Unlimited
-	change.SetLimit.Default = change.SetLimit.Base
-	f.assertOutcome(change, "")
-	f.sites[0].status.Faults = wire.FaultTimerUntested
-	f.advanceTime(time.Minute)
-	require.True(t, f.GetView(f.getTime()).IsTestLimited(0))
-	expectedfailure.Run(t, "is not positive", func(t require.TestingT) {
-		require.Positive(t, f.State.GetUndeliverableReserve(0))
 	})
 }
 

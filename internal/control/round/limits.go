@@ -117,6 +117,9 @@ func (l *leader) describeLimitedSites(view *View, division *limitDivision, posit
 		} else if demand.IsLost {
 			command.Allowances.Losses = append(command.Allowances.Losses, row.Site)
 		}
+		if row.IsTestBlocked || demand.Tiers[allowance.TierTest] != (allowance.Powers{}) {
+			l.addTestBlock(position, demand, command)
+		}
 		if renewalAt := row.Current.Until.Add(-allowance.RenewalLead); command.Time < renewalAt {
 			division.renewalAt = min(division.renewalAt, renewalAt)
 		} else if command.Time < row.Current.Until {
