@@ -9,6 +9,6 @@
   beside unrelated events. Test: `TestUnknownPayloadTypeWithoutDescriptorsLiftsNoLimit`.
 - **`IMPORT_CAPACITY_LIMIT` at one site** bounded only the battery's charging. That limit now has `BoundsImport`, and each entry derives its present value, which
   applies beside the import limit of the site's terms. Writing it into the terms would have overwritten the operator's value, and would have needed a running client to end it.
-  Tests: `TestImportLimitOfOneSiteBoundsItsMeter`, `TestImportBoundFollowsTheStepsOfItsLimitBesideTheTerms`.
+  Tests: `TestImportLimitOfOneSiteBoundsItsMeter`, `TestImportBoundFollowsTheStepsOfItsLimitBesideTheTerms`, `tests/cases/openadr-import-limit-ignores-load`.
 - **Cost:** The last two need cluster version 7. Such a site now spends free charge on its building. Envelopes hold one import limit, so a cut-off site keeps its last
   value, and admission knows only the present one.
