@@ -33,8 +33,10 @@ func (p *congestionPause) isActive(view *View, orders []fleet.Request) bool {
 	isUrgent := func(request fleet.Request) bool {
 		return request.Change.PlaceOrder == nil && request.Change.SetSignal == nil
 	}
-	elapsed := view.Now.Sub(p.start)
-	return view.Watermarks.IsCongested() && (elapsed < p.duration || elapsed < minCorrectionPause && len(orders) == 0) &&
-		view.State.Calls.GetActive() == nil &&
-		!slices.ContainsFunc(orders, isUrgent)
+	duration := p.duration
+	if len(orders) == 0 {
+		duration = max(duration, minCorrectionPause)
+	}
+	return view.Watermarks.IsCongested() && view.Now.Sub(p.start) < duration &&
+		view.State.Calls.GetActive() == nil && !slices.ContainsFunc(orders, isUrgent)
 }
