@@ -56,6 +56,7 @@ type node struct {
 	extraTaskTime time.Duration
 
 	balancer *placement.Balancer
+	load     placement.Load
 }
 
 func (s *simulation) startNode(v *voter) {

@@ -22,7 +22,8 @@ const (
 
 // startPlacement runs the node's Balancer as package node does. The address of a node is its index.
 func (n *node) startPlacement(voters []units.NodeID) {
-	s, load := n.sim, placement.Load{Capacity: 2 * (maxSiteCount + n.sim.profile.AddedSiteCount)}
+	s := n.sim
+	n.load.Capacity = 2 * (maxSiteCount + s.profile.AddedSiteCount)
 	// Placement has its own random numbers, so that its heartbeats change no fleet or fault that a seed draws.
 	random := rand.New(rand.NewPCG(uint64(n.readClock()), uint64(n.id)))
 	config := placement.Config{
@@ -33,7 +34,7 @@ func (n *node) startPlacement(voters []units.NodeID) {
 		Random: random,
 	}
 	if s.profile.FaultPeriod > 0 && random.Float64() < largeNodeProbability {
-		config.MaxSpareSiteCount, load.Capacity = 0, largeNodeCapacity
+		config.MaxSpareSiteCount, n.load.Capacity = 0, largeNodeCapacity
 	}
 	if s.profile.hasWatches {
 		config.MaxSpareSiteCount = 0
@@ -42,7 +43,7 @@ func (n *node) startPlacement(voters []units.NodeID) {
 	n.balancer.SetVoters(voters, nil)
 	var runTick func()
 	runTick = func() {
-		output := n.balancer.RunTick(n.readClock(), load)
+		output := n.balancer.RunTick(n.readClock(), n.load)
 		restoreStream := s.useStream(random)
 		n.sendPlacementOutput(output)
 		restoreStream()
