@@ -48,7 +48,8 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
 	if o.isGrantDue || o.copyCount > 0 || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue ||
-		o.placementFrames != nil || o.refusal != nil || o.isRenewalWaiting && o.renewalMode == renewalUnanswered {
+		o.placementFrames != nil || o.refusal != nil ||
+		o.isRenewalWaiting && (o.renewalMode == renewalUnanswered || s.isAfterStall()) {
 		s.output.RequestDrain()
 	}
 }

@@ -1,7 +1,10 @@
 package session
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -32,9 +35,35 @@ func (s *Session) selectRenewalMode() renewalMode {
 		status.Anchor.BootID != s.sentAnchor.BootID, status.Anchor.Sequence > lastCovered:
 		return renewalAnswered
 	case status.Anchor.Sequence == lastCovered,
-		s.outbox.isFleetLarge && status.Anchor.Sequence >= s.renewedAtSequence+reportsPerRenewal:
+		s.outbox.isFleetLarge && status.Anchor.Sequence >= s.renewedAtSequence+reportsPerRenewal, s.isAfterStall():
 		return renewalUnanswered
 	default:
 		return renewalDeferred
 	}
 }
+
+// stallRecoveryTime is the time in which a node reads the envelopes that were committed during its stall.
+const stallRecoveryTime = time.Second
+
+// RecordPoll takes the times of two consecutive reads of the sites' sockets. In a stall of a report interval, the socket
+// of a large node overflows, and the Reports that its renewals wait for are lost. It therefore sends those at once.
+// A node that is late all the time does not, because that would add packets. Calls must not overlap.
+func (t *Table) RecordPoll(now, previousAt units.Instant) {
+	wasLate := t.pollGap >= overloadLag
+	if t.pollGap = now.Sub(previousAt); t.pollGap < lease.ReportInterval || wasLate {
+		if t.isAfterStall.Load() && now >= t.stallRecoveryEnd {
+			t.isAfterStall.Store(false)
+		}
+		return
+	}
+	t.stallRecoveryEnd = now.Add(stallRecoveryTime)
+	t.isAfterStall.Store(true)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for session := range t.primaries.iterateSessions {
+		session.updateOutbox(func(*outbox) {})
+	}
+}
+
+// isAfterStall needs s.mutex.
+func (s *Session) isAfterStall() bool { return s.outbox.isFleetLarge && s.table.isAfterStall.Load() }

@@ -130,6 +130,10 @@ type Table struct {
 	isIsolated atomic.Bool
 	// overloadedUntil holds a units.Instant.
 	overloadedUntil atomic.Int64
+	// pollGap, isAfterStall and stallRecoveryEnd are set by RecordPoll.
+	pollGap          time.Duration
+	isAfterStall     atomic.Bool
+	stallRecoveryEnd units.Instant
 	// isMajorityStopped is the value of wire.Grant.CancelsLapse.
 	isMajorityStopped atomic.Bool
 	// keepsFloors is the value of wire.Grant.KeepsFloors.

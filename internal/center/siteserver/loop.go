@@ -55,6 +55,7 @@ func (l *loop) run(ctx context.Context) {
 			l.grantAccepts(acceptsPerPoll)
 			polledAt := clock.Now()
 			l.polls.recordPoll(polledAt)
+			l.RecordPoll(polledAt, previousPollAt)
 			l.HandOverSites(polledAt, handoversPerPoll)
 			l.processPackets()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
