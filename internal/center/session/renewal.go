@@ -45,9 +45,9 @@ func (s *Session) selectRenewalMode() renewalMode {
 // stallRecoveryTime is the time in which a node reads the envelopes that were committed during its stall.
 const stallRecoveryTime = time.Second
 
-// RecordPoll takes the times of two consecutive reads of the sites' sockets. In a stall of a report interval, the socket
-// of a large node overflows, and the Reports that its renewals wait for are lost. It therefore sends those at once.
-// A node that is late all the time does not, because that would add packets. Calls must not overlap.
+// RecordPoll takes the times of two consecutive reads of the sites' sockets. In a stall of a report interval, the
+// socket of a large node overflows, and the Reports that its renewals wait for are lost. It therefore sends those at
+// once, unless it is late all the time, because that would add packets. Calls must not overlap.
 func (t *Table) RecordPoll(now, previousAt units.Instant) {
 	wasLate := t.pollGap >= overloadLag
 	if t.pollGap = now.Sub(previousAt); t.pollGap < lease.ReportInterval || wasLate {

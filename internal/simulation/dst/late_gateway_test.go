@@ -37,7 +37,8 @@ func TestWatchersCallTheSuspendedSitesOfALateNode(t *testing.T) {
 	const noticeDelay, moveTime = 5500 * time.Millisecond, 1500 * time.Millisecond
 	for name, silence := range map[string]time.Duration{"silent": time.Minute, "answers again": noticeDelay} {
 		runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
-			late := sessions[r.sites[slices.IndexFunc(r.sites, func(h *siteHost) bool { return sessions[h] != nil })]].node
+			index := slices.IndexFunc(r.sites, func(h *siteHost) bool { return sessions[h] != nil })
+			late := sessions[r.sites[index]].node
 			maps.DeleteFunc(sessions, func(_ *siteHost, session *connection) bool { return session.node != late })
 			for h := range sessions {
 				late.cutUntil[h.address] = r.now.Add(silence)
