@@ -24,3 +24,15 @@ The fleet order's timeout had another cause. Its estimate solved the energy plan
 the targets of a slot. That part is linear now, and a saved change no longer waits for a slow estimate.
 With all of this, on the same three cores of a busy machine, half of 43 stops in three runs took 0.31 s or less, and the
 slowest 1.3 s. That still misses the aim of 0.5 s: a stop waits for the round in progress.
+
+## Stops, fleet orders and small schedules beside full tables
+
+Profiles of the two cases on three shared cores of a busy machine showed where the remaining time went.
+
+| Change | Effect |
+| --- | --- |
+| `ComputeTargets` sorts small records in place of claims, and finds parents without a map. | It took 10.9 s of the leader's CPU in the staggered case, and its part under the lock fell from 3.5 to 1.9 s. |
+| A round keeps the targets of its two newest lists of claims. It had computed them five times for each award. | With 50 awards, planning under the lock fell from 14.5 to 3.9 s in a run of 27 s. |
+| A plan finds its reserve bindings only when it is traced, and a change's warnings take one solution in place of two. | With the row above, a schedule of 1 kW is answered with its warnings after 1.1 to 1.8 s. It took 2.1 to 4.7 s without them. |
+| A saved change does not start an estimate that would exceed its timeout: over 100,000 pairs of a time and a scope of the open orders. | The fleet order is answered after 0.23 s, and not 1.9 s. |
+| A round with later intervals waits 150 ms once for a queued stop. | The stop waits for at most one round. |

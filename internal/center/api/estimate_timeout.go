@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -18,6 +19,8 @@ const (
 	estimateTimeoutPerSite = 20 * time.Microsecond
 	// responseMargin is the time before a request's deadline at which it stops waiting, so that its answer arrives.
 	responseMargin = time.Second
+	// maxEstimatedPlanSize is the result of estimatePlanSize from which an estimate would exceed its timeout.
+	maxEstimatedPlanSize = 100_000
 )
 
 // computeWithDeadline returns the result of compute, unless ctx ends first. The caller has acquired slot, which is
@@ -45,12 +48,29 @@ func computeWithDeadline[T any](ctx context.Context, slot *semaphore.Weighted, c
 	}
 }
 
+// estimatePlanSize returns the number of times at which the open orders start or end, times that of their scopes.
+func estimatePlanSize(orders *fleet.OrderBook) int {
+	times, scopes := map[fleet.UnixMilli]bool{}, map[int]bool{}
+	for index := range orders.Open {
+		order := &orders.Open[index]
+		if order.State == fleet.OrderScheduled {
+			times[order.Start] = true
+		}
+		times[order.GetEnd()], scopes[order.Scope] = true, true
+	}
+	return len(times) * len(scopes)
+}
+
 // runEstimate returns the result of compute for a change that is already saved, unless it would delay the answer.
 func runEstimate[T any](ctx context.Context, s *Server, compute func() T) (result T, isComplete bool) {
-	timeout := minEstimateTimeout
+	timeout, planSize := minEstimateTimeout, 0
 	s.backend.ReadApplied(func(view *round.View) {
 		timeout += estimateTimeoutPerSite * time.Duration(len(view.State.Sites))
+		planSize = estimatePlanSize(&view.State.Orders)
 	})
+	if planSize > maxEstimatedPlanSize {
+		return result, false
+	}
 	if deadline, exists := ctx.Deadline(); exists {
 		timeout = min(timeout, time.Until(deadline)-responseMargin)
 	}

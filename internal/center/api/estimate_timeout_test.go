@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
+
+	"zephra.example/zephra/internal/control/fleet"
 )
 
 func TestAbandonedComputationKeepsItsSlotUntilItEnds(t *testing.T) {
@@ -25,4 +27,16 @@ func TestAbandonedComputationKeepsItsSlotUntilItEnds(t *testing.T) {
 func TestTimeoutDoesNotBlameThePresentMajority(t *testing.T) {
 	failure := convertBackendError(context.DeadlineExceeded)
 	require.Equal(t, "the request did not finish before its timeout: context deadline exceeded", failure.Reason)
+}
+
+func TestOnlyOrdersWithManyTimesAndScopesAreTooManyForAnEstimate(t *testing.T) {
+	for startCount, isEstimated := range map[int]bool{2: true, 990: false} {
+		var orders fleet.OrderBook
+		for index := range 990 {
+			order := fleet.Order{State: fleet.OrderScheduled, Scope: index % 500}
+			order.Start = fleet.UnixMilli(1 + index%startCount)
+			orders.Open = append(orders.Open, order)
+		}
+		require.Equal(t, isEstimated, estimatePlanSize(&orders) <= maxEstimatedPlanSize, "%d starts", startCount)
+	}
 }

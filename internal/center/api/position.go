@@ -108,7 +108,7 @@ func (s *Server) listRiskWarnings(change *fleet.Change) (warnings []string) {
 		return []string{uncheckedSalesWarning}
 	}
 	inputs.Position = round.SubtractOfflineParts(s.backend.ReadApplied, inputs.Position)
-	risks, awardRisks := inputs.ListRisks(), inputs.ListAwardRisks()
+	risks, awardRisks := inputs.ListAllRisks()
 	s.backend.ReadApplied(func(view *round.View) {
 		warnings = presenter.DescribeRisks(view.State, risks)
 		for _, award := range view.State.Awards.Open {

@@ -120,16 +120,6 @@ func (s *solution) listAwardRisks() AwardRisks {
 	return risks
 }
 
-// ListAwardRisks returns the awards that the sites cannot hold even without the margin.
-func (f *Fleet) ListAwardRisks() AwardRisks {
-	if !f.Position.Has(position.KindCapacity) {
-		return nil
-	}
-	withheld := f.listWithholdings(nil)
-	expected, _ := f.withhold(withheld).solveServed(exact)
-	return f.addWithheldAwardRisks(expected.listAwardRisks(), withheld)
-}
-
 // findNewAwardShortfall returns the first shortfall of an award that is larger than in the result of getBaseline, which
 // has the same slots, or nil.
 func (s *solution) findNewAwardShortfall(getBaseline func() *solution) (first *shortfall) {

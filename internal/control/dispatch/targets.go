@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"slices"
-
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -53,18 +51,25 @@ const maxScannedTargetCount = 16
 
 // findSortedTarget is FindTarget for targets in the order of scopetree.CompareInnerFirst.
 func findSortedTarget(targets []Target, scope int) *Target {
+	if position, exists := searchSortedTargets(targets, scope); exists {
+		return &targets[position]
+	}
+	return nil
+}
+
+func searchSortedTargets(targets []Target, scope int) (position int, exists bool) {
 	for first, end := 0, len(targets); first < end; { // slices.BinarySearchFunc would copy each Target.
 		middle := (first + end) / 2
 		switch order := scopetree.CompareInnerFirst(targets[middle].Region, scope); {
 		case order == 0:
-			return &targets[middle]
+			return middle, true
 		case order < 0:
 			first = middle + 1
 		default:
 			end = middle
 		}
 	}
-	return nil
+	return 0, false
 }
 
 // FindSteeringTarget returns the innermost of targets that contains scope, or nil. targets must be in the order of
@@ -101,15 +106,30 @@ func IndexTargets(targets []Target) map[int]int {
 
 // ListParents returns, for each of targets, the position of the innermost other one that contains it, or NoParent.
 func ListParents(targets []Target) []int {
-	parents, positions := slices.Repeat([]int{NoParent}, len(targets)), IndexTargets(targets)
+	parents, isSorted := make([]int, len(targets)), true
+	for position := 1; position < len(targets) && isSorted; position++ {
+		isSorted = scopetree.CompareInnerFirst(targets[position-1].Region, targets[position].Region) < 0
+	}
+	var positions map[int]int
+	if !isSorted {
+		positions = IndexTargets(targets)
+	}
+	findPosition := func(scope int) (position int, exists bool) {
+		if isSorted {
+			return searchSortedTargets(targets, scope)
+		}
+		position, exists = positions[scope]
+		return position, exists
+	}
 	for position := range targets {
-		scope := targets[position].Region
-		if parent, exists := scopetree.FindEnclosing(
-			positions,
-			scopetree.GetParent(scope),
-		); exists &&
-			parent != position {
-			parents[position] = parent
+		scope := scopetree.GetParent(targets[position].Region)
+		parent, exists := findPosition(scope)
+		for !exists && scope != FleetRegion {
+			scope = scopetree.GetParent(scope)
+			parent, exists = findPosition(scope)
+		}
+		if parents[position] = parent; !exists || parent == position {
+			parents[position] = NoParent
 		}
 	}
 	return parents
@@ -117,9 +137,12 @@ func ListParents(targets []Target) []int {
 
 // ListChildren returns the inner targets of scope that no other inner target contains.
 func ListChildren(targets []Target, scope int) []Target {
-	inner := slices.DeleteFunc(slices.Clone(targets), func(target Target) bool {
-		return target.Region == scope || !scopetree.Contains(scope, target.Region)
-	})
+	var inner []Target
+	for position := range targets {
+		if region := targets[position].Region; region != scope && scopetree.Contains(scope, region) {
+			inner = append(inner, targets[position])
+		}
+	}
 	children := inner[:0]
 	for position, parent := range ListParents(inner) {
 		if parent == NoParent {

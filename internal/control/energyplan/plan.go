@@ -3,6 +3,8 @@ package energyplan
 import (
 	"math"
 	"slices"
+
+	"zephra.example/zephra/internal/platform/parallel"
 )
 
 const (
@@ -27,8 +29,9 @@ type Plan struct {
 	slots []slotResult
 	// choice is nil, or the last change of the shares.
 	choice *placementChoice
-	// bindsReserve is the result of findReserveBindings.
-	bindsReserve []bool
+	// bindings memoizes findReserveBindings, which takes almost as long as Solve, because most plans are never traced.
+	// It is nil unless the flow is complete.
+	bindings *parallel.Memos
 }
 
 // Shortfall is a target that its batteries cannot hold throughout a slot.
@@ -86,7 +89,7 @@ func Solve(problem *Problem, shouldStop func(Shortfall) bool) *Plan {
 	}
 	p.divideClaims(func(int, int) bool { return true })
 	if p.improveFlow(settleTarget) && shouldStop == nil {
-		p.bindsReserve = p.findReserveBindings()
+		p.bindings = new(parallel.Memos)
 	}
 	return p
 }

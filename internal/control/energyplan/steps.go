@@ -3,6 +3,8 @@ package energyplan
 import (
 	"math"
 	"slices"
+
+	"zephra.example/zephra/internal/platform/parallel"
 )
 
 // PreparationFraction is the part of its power with which a battery prepares for a target. The rest makes up for a lost
@@ -59,7 +61,11 @@ func (p *Plan) listSteps(batteryIndex int, steps []Step) []Step {
 // Without it, a yielding step also requires what the battery would have to charge against the order later.
 func (p *Plan) TraceBattery(batteryIndex int, isPrepared bool, steps []Step) []Step {
 	steps = p.listSteps(batteryIndex, steps)
-	p.setRequired(batteryIndex, isPrepared, p.bindsReserve, steps)
+	var bindsReserve []bool
+	if p.bindings != nil {
+		bindsReserve = parallel.Memoize(p.bindings, p.findReserveBindings)
+	}
+	p.setRequired(batteryIndex, isPrepared, bindsReserve, steps)
 	return steps
 }
 

@@ -133,6 +133,15 @@ func (b *OrderBook) GetNextTransition() (next UnixMilli) {
 	return next
 }
 
+func (b *OrderBook) countActive() (count int) {
+	for index := range b.Open {
+		if b.Open[index].State == OrderActive {
+			count++
+		}
+	}
+	return count
+}
+
 func (b *OrderBook) getRecentlyClosed() []Order {
 	return b.Closed[max(len(b.Closed)-reorderWindow, 0):]
 }

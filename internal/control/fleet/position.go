@@ -64,6 +64,7 @@ func (l CallLog) HasScheduled() bool {
 
 // ListActiveClaims returns the claims on power at the given time, to which the state must have advanced.
 func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
+	claims = slices.Grow(claims, s.Orders.countActive())
 	for _, call := range s.Calls.ListActive() {
 		claims = append(claims, s.GetCallClaim(&call))
 	}

@@ -99,19 +99,43 @@ func ListAddedPowers(active []Claim) map[uint64]units.Watts {
 
 // listDue is listServed with getDue in place of each Power. An energy is due like the power that gives it in an hour.
 func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
-	served := make([]Claim, 0, len(active))
+	due := listDueByScope(active, getDue)
+	slices.SortStableFunc(due, func(x, y dueClaim) int { return cmp.Compare(x.Kind, y.Kind) })
+	served := make([]Claim, len(due))
+	for index, claim := range due {
+		served[index] = active[claim.index]
+		served[index].Power = claim.Power
+	}
+	return served
+}
+
+// dueClaim stands for the element at index of a list of claims, which is too large to sort in every interval.
+type dueClaim struct {
+	index, Scope int
+	Kind         Kind
+	Power        units.Watts
+}
+
+// listDueByScope returns the claims of listDue in descending order of their scopes, and then in the order of active.
+func listDueByScope[T ~int64](active []Claim, getDue func(index int) T) []dueClaim {
+	due := make([]dueClaim, 0, len(active))
 	hasCall := findClaim(active, KindCall, scopetree.Fleet) != nil
-	for index, claim := range active {
+	for index := len(active) - 1; index >= 0; index-- { // Scopes tend to ascend in active.
+		claim := &active[index]
 		mayBeDisplaced := hasCall || claim.Kind == KindSchedule
-		if claim.Kind.HasPower() && (!mayBeDisplaced || FindDisplacer(active, &active[index]) == nil) {
-			claim.Power = units.Watts(getDue(index))
-			served = append(served, claim)
+		if claim.Kind.HasPower() && (!mayBeDisplaced || FindDisplacer(active, claim) == nil) {
+			due = append(due, dueClaim{index, claim.Scope, claim.Kind, units.Watts(getDue(index))})
 		}
 	}
-	served = sortClaims(served, func(x, y *Claim) int { return cmp.Compare(y.Scope, x.Scope) })
+	slices.SortFunc(due, func(x, y dueClaim) int {
+		if x.Scope != y.Scope {
+			return cmp.Compare(y.Scope, x.Scope)
+		}
+		return x.index - y.index
+	})
 	innerPowers := map[int]units.Watts{}
-	for index := range served {
-		claim := &served[index]
+	for index := range due {
+		claim := &due[index]
 		if claim.Kind == KindOrder {
 			claim.Power -= innerPowers[claim.Scope]
 		}
@@ -120,66 +144,54 @@ func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 			innerPowers[scope] += claim.Power
 		}
 	}
-	return sortClaims(served, func(x, y *Claim) int { return cmp.Compare(x.Kind, y.Kind) })
-}
-
-// sortClaims returns claims in the stable order of compare. It moves each of many claims only once, as they are large.
-func sortClaims(claims []Claim, compare func(x, y *Claim) int) []Claim {
-	isSorted := true
-	for index := 1; index < len(claims) && isSorted; index++ {
-		isSorted = compare(&claims[index-1], &claims[index]) <= 0
-	}
-	if isSorted {
-		return claims
-	}
-	indexes := make([]int, len(claims))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(x, y int) int { return cmp.Or(compare(&claims[x], &claims[y]), x-y) })
-	sorted := make([]Claim, len(claims))
-	for position, index := range indexes {
-		sorted[position] = claims[index]
-	}
-	return sorted
+	return due
 }
 
 // ComputeTargets returns the target of each scope that has one under the claims that apply at one time, in the order of
 // scopetree.CompareInnerFirst. Schedules, signals and calls add up, and come on top of the inner targets (D4).
 func ComputeTargets(active []Claim) (targets []dispatch.Target) {
-	served := listServed(active)
-	served = sortClaims(served, func(x, y *Claim) int { return scopetree.CompareInnerFirst(x.Scope, y.Scope) })
-	for index := range served {
-		claim := &served[index]
+	served := listDueByScope(active, func(index int) units.Watts { return active[index].Power })
+	if len(served) == 0 {
+		return nil
+	}
+	slices.SortFunc(served, func(x, y dueClaim) int {
+		if x.Scope != y.Scope {
+			return scopetree.CompareInnerFirst(x.Scope, y.Scope)
+		}
+		return cmp.Or(cmp.Compare(x.Kind, y.Kind), x.index-y.index)
+	})
+	targets = make([]dispatch.Target, 0, len(served))
+	for index, due := range served {
+		claim := &active[due.index]
 		if index == 0 || claim.Scope != served[index-1].Scope {
 			targets = append(targets, dispatch.Target{Region: claim.Scope, AddsToRegions: true, IsIdle: true})
 		}
 		target := &targets[len(targets)-1]
 		target.IsIdle = target.IsIdle && claim.Kind == KindAward && !claim.Capacity.HasSignal &&
 			claim.Capacity.Restoration >= 0
-		addClaim(target, claim)
+		addClaim(target, claim, due.Power)
 		if claim.Kind == KindOrder {
 			target.CoversRegions, target.AddsToRegions = claim.IsFirm(), false
 		} else {
-			target.OnTop += claim.Power
+			target.OnTop += due.Power
 		}
 	}
-	hasInner := make([]bool, len(targets))
-	for index, parent := range dispatch.ListParents(targets) {
+	hasInner, parents := make([]bool, len(targets)), dispatch.ListParents(targets)
+	for index, parent := range parents {
 		target := &targets[index]
 		if !hasInner[index] && target.Region != scopetree.Fleet {
 			target.OnTop, target.CoversRegions = 0, false
 		}
 		target.AddsToRegions = target.AddsToRegions && hasInner[index]
 		hasKind := func(kinds ...Kind) bool {
-			return slices.ContainsFunc(served, func(claim Claim) bool {
+			return slices.ContainsFunc(served, func(claim dueClaim) bool {
 				return claim.Scope == target.Region && slices.Contains(kinds, claim.Kind)
 			})
 		}
 		target.LacksPromise = target.AddsToRegions && hasKind(KindAward) && !hasKind(KindSchedule, KindCall)
-		target.IsIdle = target.IsIdle && !slices.ContainsFunc(targets[index+1:], func(outer dispatch.Target) bool {
-			return outer.OnTop < 0 && !outer.IsIdle && scopetree.Contains(outer.Region, target.Region)
-		})
+		for outer := parent; target.IsIdle && outer != dispatch.NoParent; outer = parents[outer] {
+			target.IsIdle = targets[outer].OnTop >= 0 || targets[outer].IsIdle
+		}
 		if parent != dispatch.NoParent {
 			hasInner[parent] = true
 			targets[parent].Power += target.Power
@@ -189,13 +201,13 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 	return targets
 }
 
-func addClaim(target *dispatch.Target, claim *Claim) {
-	target.Power += claim.Power
+func addClaim(target *dispatch.Target, claim *Claim, power units.Watts) {
+	target.Power += power
 	if claim.Capacity.LimitsCarried {
 		target.LimitsCarried, target.MaxCarried = true, claim.Capacity.MaxCarried
 	}
 	if !claim.IsFirm() {
-		target.Optional += claim.Power
+		target.Optional += power
 	} else if claim.Capacity.IsExhausted {
 		target.Optional += claim.Capacity.Signal
 	}

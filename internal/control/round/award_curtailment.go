@@ -122,9 +122,9 @@ func listAwardScopes(active []position.Claim) (scopes []int) {
 }
 
 // sumCurtailedPower returns the target of scope under saved, less that under served.
-func sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
+func (l *leader) sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
 	sumTargets := func(claims []position.Claim) (power units.Watts) {
-		targets := position.ComputeTargets(claims)
+		targets := l.awards.targets.compute(claims)
 		if own := dispatch.FindTarget(targets, scope); own != nil {
 			return own.Power
 		}

@@ -32,10 +32,10 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 			if slices.Equal(before, active) {
 				continue
 			}
-			curtailed := sumCurtailedPower(before, active, scope)
+			curtailed := f.sumCurtailedPower(before, active, scope)
 			for _, inner := range awardScopes {
 				if scopetree.Contains(scope, inner) {
-					outerCurtailed[inner] += curtailed - sumCurtailedPower(before, active, inner)
+					outerCurtailed[inner] += curtailed - f.sumCurtailedPower(before, active, inner)
 				}
 			}
 			continue
@@ -76,7 +76,7 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 	if l.needsAwardPowerForCall(active, scopetree.Fleet) {
 		return
 	}
-	targets := position.ComputeTargets(active)
+	targets := l.awards.targets.compute(active)
 	for index := range active {
 		claim := &active[index]
 		if _, isKnown := l.awards.reaches[claim.Scope]; claim.Kind != position.KindAward || !isKnown ||
@@ -134,13 +134,13 @@ func (f *claimFilter) computeInheritedCurtailment(saved, active []position.Claim
 		return 0
 	}
 	curtailed := f.State.Awards.Open[index].GetCurtailedPower()
-	return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
+	return units.LimitAmount(curtailed-f.sumCurtailedPower(saved, active, scope), curtailed)
 }
 
 // curtailUnreachableTargets removes what the targets inside scope ask beyond their reach in the direction of sign. Until
 // then, no curtailment of them frees any power, and that part absorbs the opposite power that they must carry.
 func (l *leader) curtailUnreachableTargets(active []position.Claim, scope int, sign units.Watts) {
-	for _, child := range dispatch.ListChildren(position.ComputeTargets(active), scope) {
+	for _, child := range dispatch.ListChildren(l.awards.targets.compute(active), scope) {
 		l.curtailUnreachableTargets(active, child.Region, sign)
 		if excess := l.computeExcessPower(active, child.Region); (excess > 0) == (sign > 0) {
 			position.Curtail(active, child.Region, excess, true)
@@ -166,7 +166,7 @@ func (p sparePower) getTotal() lease.PowerRange { return p.own.Add(p.carried) }
 
 // findSparePower is computeSparePower for the target of scope. It is zero without one, and until its reach is known.
 func (l *leader) findSparePower(active []position.Claim, scope int) sparePower {
-	targets := position.ComputeTargets(active)
+	targets := l.awards.targets.compute(active)
 	target := dispatch.FindTarget(targets, scope)
 	if _, isKnown := l.awards.reaches[scope]; !isKnown || target == nil {
 		return sparePower{}
@@ -214,7 +214,7 @@ func (l *leader) computeSparePower(
 // computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
 // which alone deliver it (D4). That shortfall would absorb the signal.
 func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
+	targets := l.awards.targets.compute(active)
 	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
 	held, isKnown := l.awards.reaches[scope]
 	if !isKnown || own == nil || own.AddsToRegions || len(children) == 0 {
@@ -239,7 +239,7 @@ func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) uni
 // computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
 // cannot reach of their own targets, which no other site delivers (D4).
 func (l *leader) computeReference(active []position.Claim, scope int) units.Watts {
-	targets := position.ComputeTargets(active)
+	targets := l.awards.targets.compute(active)
 	own := dispatch.FindTarget(targets, scope)
 	if own == nil {
 		return 0

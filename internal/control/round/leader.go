@@ -197,6 +197,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
+	l.yieldToStop(view.Now)
 	l.startRaiseEndChecks(view.Now)
 	l.delayDisplacingIncreases(view)
 	l.delayLargeIncreases(view)

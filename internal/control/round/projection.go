@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // These bound the work of a round with many intervals. See journal/many-intervals.md.
@@ -19,6 +20,8 @@ const (
 	maxSplitVisitCount = 20_000
 	// visitsPerLaterInterval makes the pause after a round with 512 intervals about as long as the round.
 	visitsPerLaterInterval = 200
+	// stopCommitTime is the time for which such a round is deferred, so that a stop is committed and sent before it.
+	stopCommitTime = 150 * time.Millisecond
 )
 
 // projection holds the known targets within fleet.TargetHorizon. Its slices are replaced, and never changed.
@@ -28,6 +31,8 @@ type projection struct {
 	changes []dispatch.TargetChange
 	// reusableUntil is zero once a request may have changed the intervals.
 	reusableUntil fleet.UnixMilli
+	// hasYielded is set once the round after this projection has been deferred for a stop.
+	hasYielded bool
 }
 
 func newProjection(intervals []fleet.TargetInterval) projection {
@@ -65,6 +70,15 @@ func (l *leader) projectTargets(command *fleet.Command, filter *claimFilter) (_ 
 // countVisits returns the cost of a round's passes over the later intervals, in the unit of dispatchState.visitCount.
 func (p *projection) countVisits() int {
 	return max(len(p.intervals)-2*nearIntervalCount, 0) * visitsPerLaterInterval
+}
+
+// yieldToStop defers a long round without an order while a stop is to be proposed. It does so once for each round.
+func (l *leader) yieldToStop(now units.Instant) {
+	isStop := func(request fleet.Request) bool { return request.Change.Stop != nil }
+	if known := &l.dispatch.projection; known.countVisits() > 0 && !known.hasYielded &&
+		slices.ContainsFunc(l.requests, isStop) {
+		known.hasYielded, l.nextCorrectionAt = true, max(l.nextCorrectionAt, now.Add(stopCommitTime))
+	}
 }
 
 // getFilter returns a nil interface for a nil f.

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -88,6 +89,25 @@ func TestCancelledOrderLeavesTheTimetablesAmongManyIntervals(t *testing.T) {
 	for site := range f.State.ListScopeSites(f.State.Orders.Find(40).Scope) {
 		require.Empty(t, f.State.Sites[site].Changes)
 	}
+}
+
+func TestStopPrecedesALongRoundButStopsStarveNone(t *testing.T) {
+	f := newStaggeredOrderFleet(40)
+	f.advanceTime(6 * time.Second)
+	f.leader.nextCorrectionAt = 0
+	for step := range 2 * stopCommitTime / testStep {
+		previous := f.leader.dispatch.intervals[0].Start
+		key := f.submitChange(
+			fleet.Change{Stop: &fleet.StopRequest{Scope: scopetree.Scope{SiteID: fmt.Sprint(int(step))}}},
+		)
+		f.advanceTime(testStep)
+		require.Nil(t, f.State.Results.Find(key).Refusal)
+		if f.leader.dispatch.intervals[0].Start != previous {
+			require.GreaterOrEqual(t, step*testStep, stopCommitTime, "time until the next round")
+			return
+		}
+	}
+	t.Fatal("no dispatch round ran beside continual stops")
 }
 
 // BenchmarkStaggeredOrders times 4 s of 2,000 sites after a fleet order, among 990 orders of 500 groups.
