@@ -118,6 +118,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [leader-passes](leader-passes.md): Cheaper views, verdicts and rebalance entries, and the floor of a lowering.
 - [leader-overload](leader-overload.md): Why a starved leader did not recover, and what a rebalance costs.
 - [settlement-at-scale](settlement-at-scale.md): Metering only the inexact sites again, and what an interval costs.
+- [overload-recovery](overload-recovery.md): The feedback that kept a late center late, and what ends it.
 - [million-sites](million-sites.md): The periodic work that grows with the fleet: renewals, readings and settlement.
 - [million-on-several-machines](million-on-several-machines.md): Where the time goes at a million synthetic sites, and why their leader stayed late.
 - [frozen-leader](frozen-leader.md): A shorter timeout while heartbeats are regular.
