@@ -127,7 +127,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [site-placement](site-placement.md): Spreading sites over the gateways.
 - [site-connections](site-connections.md): Handshakes, tickets and memory in a large fleet.
   **Partly superseded** by returning-sites.
-- [returning-sites](returning-sites.md): TLS resumption at a site's previous node.
+- [returning-sites](returning-sites.md): The return from a cut, with and without a handshake.
 - [succession](succession.md): Fetching the statuses during an election.
 - [leader-takeover](leader-takeover.md): The first seconds of a large fleet's new leader.
 - [late-renewals](late-renewals.md): What delayed renewals at 250,000 real sites.
@@ -138,6 +138,9 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [fan-out-window](fan-out-window.md): Sending to all sites without overflowing a queue.
 - [gateway-packets](gateway-packets.md): Fewer and cheaper packets for each site.
 - [reconnect-storms](reconnect-storms.md): Pacing many handshakes.
+- [gateway-collapse](gateway-collapse.md): Why a late center stayed late.
+- [zone-loss](zone-loss.md): Where the sites of a lost zone wait.
+- [fleet-stop](fleet-stop.md): The last site after a stop of the fleet.
   **Partly superseded** by site-connections.
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
 - [bad-messages](bad-messages.md): Keeping one bad report from stalling a leader.

@@ -120,3 +120,12 @@ It redrew the seeds of `TestCutWithinARoundTripOfAStepCausesAnErrorForAtMostALea
 That test now derives the affected runs from the sites' state, and no longer lists them.
 
 Comparing varints by words took `BenchmarkGrantAndStatus` from 11.3, 10.7 and 11.4 µs to 10.3, 9.5 and 10.0, on a busy machine.
+
+## What is left at 250,000 sites (d5ba740b)
+
+A gateway of 11,900 real sites on two cores of its own took 0.25 of a core, or 21 µs for each site and second. Sending took 33% of that, in the kernel. Decoding and handling took 13%, answering 6%,
+statuses for the leader 5%, prefetching 5%, the scheduler 7% and garbage collection 6%. Placement makes a quarter of the garbage, so 1.5% of the time. No change was made, because none of these halves the cost.
+The software network takes about as much again, so 16 cores need fewer packets, and a Receipt for each Report is what extends a lease.
+
+Its live heap was 98 MB, or 8 KiB a site, of which the session is 17%, the channel's buffers 23% and two copies of the status 18%. With the program and the collector's headroom that is about 15 KiB.
+The mean peak was 21.5 KiB, which handshakes in flight probably explain. The voters peaked at 38 KiB a site in that run, so they exceed the target of 32 by themselves.

@@ -131,3 +131,34 @@ took 159 s. A gateway's profile has almost no handshake. Its time went to repeat
 - The search for closed connections in the queue takes at most 2% of the time.
 
 A gateway without idle time still cannot take a return. Reports on TCP cost it more than datagrams, just when it is late.
+
+## The simulator's own queue
+
+A process of 1,000 sites limited its handshakes, but not its dials. On a saturated machine each attempt waited in that queue, its site added another after 0.7 s, and both expired
+after 10 s. A cold start of 18,000 sites on five cores logged 28,000 such timeouts. A search now starts no attempt while over 128 handshakes wait in its process. A single site never has that many.
+
+## No handshake after a cut
+
+The resumption above saved the handshake before the lease, but not its cost.
+
+| Left over | Change |
+| --- | --- |
+| A cut-off site dialled every 0.7 s, which kept a site machine busy throughout. At the return, all opened a TCP connection, only to learn that their link worked. | An empty datagram finds that out. After 10 s and a try at each node, a site dials every 3 to 6 s, and ends the dial before TCP repeats it often. |
+| Each site replaced its stream within 16 s, because TCP had backed off. That saturated the gateways and the site machines, and the first handshakes delayed the last leases. | A site writes nothing to its stream while its link is in doubt, so the stream works at once. The backlog uses it, 5 to 20 s later. |
+| All sites returned within 0.7 s. | They spread that over up to 3 s. |
+
+| Option | Outcome |
+| --- | --- |
+| Probe with a Status | Reasoned only. It saves a round trip, but a cut of the downlink would no longer be a silence. |
+| Probe every 2 s | Reasoned only. At 2% loss the last of 75,000 sites needs four tries. |
+| Bound TCP's timeout with `TCP_RTO_MAX_MS` | Reasoned only. It needs Linux 6.15 at the sites. |
+| Hold the frames, and write them when the link returns | Reasoned only. A Report on the stream makes the node answer there, and its direction still stalls. |
+
+**The spread was not in my first design.** Without it, two runs had their last lease after 11.4 and 7.1 s, and the gateways stayed saturated for 17 s, at three times the usual packets. A return costs
+about eight packets, so a burst made them late, and both ends then retried everything. With it the next run had 5.0 s. Those runs also differ in the time of the cut: at 2 s it fell into a large step,
+and each such run missed that order for 10 to 21 s.
+
+The node's direction of the stream still stalls for up to the length of the cut. It carries only Move, Watch and Refusal then. A site whose node has lost the session,
+or whose IP address has changed, now returns up to 6 s later.
+
+RESULTS_RETURN

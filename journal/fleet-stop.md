@@ -1,0 +1,22 @@
+# The last site after a stop of the fleet
+
+## Problem
+
+At 250,000 real sites, the last one rested 13 s after a stop, and the median one after 1 s. The guess was the fan-out of all envelopes at once.
+
+`benchmarks/stop-18000.yaml` under `run-pinned` shows the same on five cores. The median site of every process had its envelope after about 1 s, which is the gateways' sending.
+The tail belonged to single site processes, whose machine was saturated. A stopped site creates two files, its marker and its witness. That took about 0.15 ms, three times the
+envelope, on 16 threads for each process, and came before the envelopes of the process's other sites.
+
+Real sites share no disk and no core, so **that tail was the simulator's.**
+
+## Choice
+
+In a process of 1,000 sites or more, a simulated battery writes and removes these two files after a random 2 to 12 s, at its next step. Nothing waits for them: the stop is reported
+without them, and a controller that restarts without them holds its charge. An inverter's files, and those of maintenance and of allowances, are written at once as before.
+
+The cost is that such a process does not show how a restart in a stop's first 14 s behaves at a real site. Smaller processes do.
+
+## Results
+
+RESULTS_STOP
