@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -43,4 +44,20 @@ func TestSiteWaitsAtItsWatcherAfterTheLossOfItsNode(t *testing.T) {
 	require.InDelta(t, maxReturnTimeout, dialTimes[1], float64(DialInterval))
 	dialTimes, _ = listDialTimes(false)
 	require.Equal(t, DialInterval, dialTimes[1])
+}
+
+func TestWaitAtTheWatcherIsNoOutageOfTheLink(t *testing.T) {
+	network, now := &reportingNetwork{}, controller.Time{Instant: units.Instant(time.Hour)}
+	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: 24, Site: &controller.Site{}, Network: network})
+	d.session, d.previous = &Link{connection: network}, previousNode{index: 30, spareDelay: 30 * time.Second}
+	d.dialAssignedNode(now.Instant, 7)
+	watcher := network.link
+	d.HandleConnect(now, watcher)
+	d.HandleClose(now, d.session, io.EOF)
+
+	now.Instant = now.Instant.Add(maxReturnTimeout)
+	d.continueSearch(now)
+	d.HandleConnect(now, network.link)
+	require.NotEqual(t, d.previous.index, network.link.NodeIndex, "the site has returned to its lost node")
+	require.Equal(t, []*Link{watcher, network.link}, d.attempts)
 }

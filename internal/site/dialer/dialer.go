@@ -261,7 +261,8 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	if closed == nil || closed.closeReason == nil {
 		return
 	}
-	d.session, d.previous.lostAt = nil, now.Instant
+	d.session = nil
+	d.recordSessionLoss(now.Instant)
 	d.endMove(false)
 	d.closeWatch()
 	d.config.Site.HandleDisconnect()

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -25,6 +26,15 @@ type previousNode struct {
 	lostAt units.Instant
 	// link is the attempt that the site has started in order to return, until it connects.
 	link *Link
+}
+
+// recordSessionLoss starts linkOutageTime, unless the TCP connection of a move shows that the site's link works.
+func (d *Dialer) recordSessionLoss(now units.Instant) {
+	d.previous.lostAt = now
+	if slices.ContainsFunc(d.attempts, func(attempt *Link) bool { return attempt.isAssigned && attempt.isConnected }) {
+		d.previous.lostAt = 0
+		d.congestion.recordConnect(now)
+	}
 }
 
 // getQueueTimeout returns the time for which an attempt at the node that should have the site is the only one.

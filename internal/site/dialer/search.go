@@ -22,8 +22,12 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	d.continueSuspension(now.Instant)
 	if now.Instant >= d.getNextAttemptTime() {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
-		hasBacklog := d.config.HasHandshakeBacklog != nil && d.config.HasHandshakeBacklog()
-		if !hasBacklog && !d.isWaitingAtAssignedNode(now.Instant) {
+		switch {
+		case d.config.HasHandshakeBacklog != nil && d.config.HasHandshakeBacklog():
+			if d.previous.lostAt != 0 { // This wait is no evidence of an outage of the site's link.
+				d.previous.lostAt = d.previous.lostAt.Add(DialInterval)
+			}
+		case !d.isWaitingAtAssignedNode(now.Instant):
 			d.dialNextNode(now.Instant)
 		}
 	}

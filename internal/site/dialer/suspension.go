@@ -56,7 +56,8 @@ func (d *Dialer) suspendSession(now units.Instant) {
 	link.path.channel.SetDown()
 	link.path.probeAt = 0
 	link.flushPath(now)
-	d.session, d.previous.lostAt = nil, now
+	d.session = nil
+	d.recordSessionLoss(now)
 	d.endMove(false)
 	d.suspension = suspension{
 		link: link, startedAt: now, needsReceipt: link.isUnanswered, hasSocket: d.config.Network.ReserveSocket(),
@@ -71,7 +72,9 @@ func (d *Dialer) suspendSession(now units.Instant) {
 		d.nextAttemptAt = now.Add(d.schedule.drawDelay(delayLimit))
 		d.previous.lostAt, d.suspension.searchAt = d.nextAttemptAt, d.nextAttemptAt
 	}
-	d.suspension.outage = outage{startedAt: d.nextAttemptAt, probeAt: d.nextAttemptAt}
+	if d.previous.lostAt != 0 {
+		d.suspension.outage = outage{startedAt: d.nextAttemptAt, probeAt: d.nextAttemptAt}
+	}
 }
 
 // continueSuspension runs its timers. The site's tick calls it often enough.
