@@ -19,4 +19,4 @@ The cost is that such a process does not show how a restart in a stop's first 14
 
 ## Results
 
-RESULTS_STOP
+The last site rested after 3.4 to 6.9 s before, in two runs of two stops, and after 1.2 and 1.4 s in one run with the change.

@@ -160,5 +160,3 @@ and each such run missed that order for 10 to 21 s.
 
 The node's direction of the stream still stalls for up to the length of the cut. It carries only Move, Watch and Refusal then. A site whose node has lost the session,
 or whose IP address has changed, now returns up to 6 s later.
-
-RESULTS_RETURN

@@ -20,4 +20,4 @@ Waiting connections still count against the limit, because they are descriptors.
 
 ## Results
 
-RESULTS_ZONE
+In one run of `benchmarks/zone-loss-15000.yaml`, no site fell back.
