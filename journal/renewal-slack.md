@@ -37,3 +37,17 @@ passed, but seven scripted tests of `dst` failed, and were not traced:
 | `SitesOutsideAnAwardKeepTheirSavings` | Savings and revenue were 47.0, below the bound of 50.7. |
 
 Setting `lease.MaxSmallFleetSiteCount` to 0 for the leader comes close to that variant. In the final one, `minute` 163 [fails for a call's catch-up](failing-seeds.md).
+
+## After a stall of the node
+
+With that slack, a stop of 4 s of one of two gateways with 6,000 real sites each still left gaps of up to 9.5 s, against 10.5 s before. The socket had overflowed, so
+the Reports that the renewals waited for were lost, and the next came 2 s later. A node that has not polled for 2 s now sends its waiting renewals at once.
+The longest gap is then 8.7 s, of which 8 s are the interval and the stall. Each figure is from one run of `benchmarks/run-starved-gateway` with two stalls.
+
+## Late site processes
+
+In a run of 250,000 sites at d5ba740b, nearly all of 2,858 late renewals were on saturated site machines. Their processes stalled for at most 6.5 s, but committed envelopes
+waited for up to 12 s. A late Go process runs its timers before it polls the network. So each site repeated requests whose answers lay in its socket, and that work kept its reader waiting.
+
+A timer that is 50 ms late now first handles the session's unread datagrams. With 55% of its CPU time for one process of 1,000 sites, that took the late renewals
+from 1,298 to 75, and the longest gap from 45 to 16 s. A controller of one site is seldom that late, so this mostly helps simulated fleets.

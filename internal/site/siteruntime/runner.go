@@ -145,6 +145,9 @@ func (r *runner) callSite(call func(controller.Time)) {
 func (r *runner) handleTimer() {
 	growStack() // time.AfterFunc starts a goroutine for each call.
 	r.callSite(func(now controller.Time) {
+		if r.deadline != 0 && now.Instant.Sub(r.deadline) >= lateTimerDelay {
+			now = r.readWaitingDatagrams()
+		}
 		r.deadline = 0
 		r.dialer.HandleTimer(now)
 		if r.inverter != nil {
