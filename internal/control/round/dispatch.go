@@ -93,7 +93,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
 	needsSplit, hasMovedSite := l.prepareReservation(command.Time), len(state.moved) > 0
 	l.updateInputs(view, previous, command)
-	l.updateStalledNodes(view)
+	hasWithdrawn := l.updateStalledNodes(view)
 	l.sampleAwards(view, filter)
 	if len(command.Requests) == 0 && hasCallEndedInSampleGap(l.State.Calls.ListActive(), command.Time) {
 		command.RegionPower, command.GroupPower = nil, nil // This command closes that call, and the next sample stands for the gap.
@@ -110,7 +110,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	} else if maxSliceCount > 0 {
 		l.moveSlice(view, maxSliceCount)
 	}
-	if len(state.stalls.nodes) > 0 {
+	if hasWithdrawn || hasNewRequest && len(state.stalls.nodes) > 0 {
 		state.split.nextAt = min(state.split.nextAt, view.Now.Add(stallSplitDelay))
 	}
 	l.correctTimetables(view, dispatch.Options{IsExact: isSmallChange, ReturnsOnTop: hasMovedSite})

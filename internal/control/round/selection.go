@@ -133,7 +133,7 @@ func (l *leader) describeMembers(position int, at time.Duration) {
 			state.rotation.describePooling(index, &site.Pooling)
 		}
 	})
-	l.markStalledMembers()
+	l.markStalledMembers(at)
 }
 
 // appendOtherSites appends one fixed element for each zone's sites that are no members.

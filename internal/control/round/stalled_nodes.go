@@ -35,10 +35,10 @@ func (s *stallState) containsNode(node units.NodeID) bool {
 }
 
 // updateStalledNodes withdraws the steps of each stalled node once. A round that overtakes a correction leaves that to
-// the next, because it lacks the saved timetables.
-func (l *leader) updateStalledNodes(view *View) {
+// the next, because it lacks the saved timetables. It reports whether it has withdrawn any.
+func (l *leader) updateStalledNodes(view *View) (hasWithdrawn bool) {
 	state, stalls := &l.dispatch, &l.dispatch.stalls
-	stalls.nodes = l.Contacts.ExcuseStalledNodes(l.canAvoidSites())
+	stalls.nodes = l.Contacts.ExcuseStalledNodes(len(state.inputs) >= minPooledSiteCount && !state.policy.hasCall)
 	l.StallMetrics.AvoidedNodeCount = l.Contacts.CountAvoidedNodes()
 	hasResumed := func(node units.NodeID) bool { return !stalls.containsNode(node) }
 	stalls.withdrawn = slices.DeleteFunc(stalls.withdrawn, hasResumed)
@@ -46,11 +46,13 @@ func (l *leader) updateStalledNodes(view *View) {
 		if !slices.Contains(stalls.withdrawn, stalled.Node) && !state.correction.isOvertaken {
 			stalls.withdrawn = append(stalls.withdrawn, stalled.Node)
 			if power := l.withdrawSteps(view, stalled); power > 0 {
+				hasWithdrawn = true
 				l.StallMetrics.WithdrawalCount++
 				l.StallMetrics.WithdrawnPower += power
 			}
 		}
 	}
+	return hasWithdrawn
 }
 
 // withdrawSteps returns each site with a step that stalled has not sent to its power before that step. The round's
@@ -89,11 +91,14 @@ func (l *leader) estimateSentPower(view *View, index units.SiteIndex, sentIndex 
 	return view.GetStatedPower(index, 0).Expected
 }
 
-// markStalledMembers sets IsStalled of the selected sites.
-func (l *leader) markStalledMembers() {
+// markStalledMembers sets IsStalled of the selected sites, unless a stall has probably ended by the offset at.
+func (l *leader) markStalledMembers(at time.Duration) {
 	state := &l.dispatch
-	for member := 0; len(state.stalls.nodes) > 0 && member < len(state.members); member++ {
-		if state.stalls.containsNode(l.Contacts.GetNode(state.members[member])) {
+	if len(state.stalls.nodes) == 0 || at > state.getNow()+anticipationHorizon {
+		return
+	}
+	for member, index := range state.members {
+		if state.stalls.containsNode(l.Contacts.GetNode(index)) {
 			state.sites[member].IsAvoided, state.sites[member].IsStalled = true, true
 		}
 	}

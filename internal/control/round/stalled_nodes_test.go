@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -113,7 +114,7 @@ func TestHeldOrderLeavesAnAvoidedGatewayInSlices(t *testing.T) {
 	g.runFor(10 * time.Second)
 	g.placeOrder(power)
 	g.repeatStalls(firstGateway)
-	for range (stallSplitDelay + splitDuration) / testStep {
+	for range (sustainHorizon + splitDuration) / testStep {
 		before := g.sumGatewayPower(firstGateway)
 		g.runFor(testStep)
 		require.Less(t, before-g.sumGatewayPower(firstGateway), power/100, "slice")
@@ -147,4 +148,30 @@ func TestOtherSitesTakeTheStepThatAStalledGatewayHasNotSent(t *testing.T) {
 	require.InEpsilon(t, float64(pooledRatedPower/4/testGatewayCount), float64(g.StallMetrics.WithdrawnPower), 0.2)
 	g.placeOrder(pooledRatedPower / 10)
 	require.Equal(t, before, g.sumGatewayPower(firstGateway), "power after a further order")
+}
+
+func TestSitesOfAStalledGatewayStopRunningAgainstTheOthersSoonAfterItResumes(t *testing.T) {
+	t.Parallel()
+	g := newGatewayFleet(newPooledFleet(t))
+	g.placeOrder(pooledRatedPower / 4)
+	g.setStalled(firstGateway)
+	g.placeOrder(-pooledRatedPower / 4)
+	require.Positive(t, g.sumGatewayPower(firstGateway))
+	g.setStalled()
+	g.runFor(stallSplitDelay + splitDuration + time.Second)
+	require.LessOrEqual(t, g.sumGatewayPower(firstGateway), units.Watts(0))
+}
+
+func TestSignalOnTopOfASaleDoesNotWaitForAStalledGateway(t *testing.T) {
+	t.Parallel()
+	g := newGatewayFleet(newPooledFleet(t))
+	g.submitChange(newBlockSale("sale", g.getTime().Wall.Add(2*time.Second), time.Minute, pooledRatedPower/10))
+	g.runFor(5 * time.Second)
+	before := g.sumGatewayPower(firstGateway)
+	g.setStalled(firstGateway)
+	g.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: pooledRatedPower / 10, Timeout: 10 * time.Second}})
+	g.runFor(200 * time.Millisecond)
+	require.Equal(t, before, g.sumGatewayPower(firstGateway))
+	require.InEpsilon(t, float64(pooledRatedPower/5), float64(g.sumSetpoints(0)), 0.001, "present power")
+	require.InEpsilon(t, float64(pooledRatedPower/10), float64(g.sumSetpoints(11*time.Second)), 0.001, "later power")
 }
