@@ -196,7 +196,8 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 		// A baseline without a network would excuse a shortfall that the network removes.
 		hadTarget := variant.coverage != energyplan.CoverNone &&
 			dispatch.FindTarget(getOldSlots()[added.slot].targets, added.target.Region) != nil
-		if !hadTarget || !slices.ContainsFunc(getBaseline().shortfalls, isAsLarge) {
+		if !hadTarget || !slices.ContainsFunc(getBaseline().shortfalls, isAsLarge) ||
+			added.absorbsNewAward(&getOldSlots()[added.slot], &newSlots[added.slot]) {
 			found = &added
 		}
 		return found != nil

@@ -2,9 +2,11 @@ package capability
 
 import (
 	"fmt"
+	"slices"
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -23,6 +25,20 @@ func (f *Fleet) AdmitAward(award *fleet.Award) fleet.Admission {
 		admission.Bases, admission.StatedUntil = bases.ByAward[award.ID], GetBaseEnd(f.Position.Time)
 	}
 	return admission
+}
+
+// absorbsNewAward reports whether the sites of f's target cannot even rest, in the scope of an award that only the slot
+// after has. No curtailment removes that power, so it would absorb the award's values in both directions.
+func (f *shortfall) absorbsNewAward(before, after *slot) bool {
+	forced := f.missing - units.LimitAmount(f.missing, f.target.Power)
+	if f.target.Optional != 0 || float64(forced.Abs()) <= getTolerance(f.target.Power) {
+		return false
+	}
+	return slices.ContainsFunc(after.claims, func(claim position.Claim) bool {
+		isSame := func(old position.Claim) bool { return old.Kind == claim.Kind && old.ID == claim.ID }
+		return claim.Kind == position.KindCapacity && scopetree.Contains(claim.Scope, f.target.Region) &&
+			!slices.ContainsFunc(before.claims, isSame)
+	})
 }
 
 // scaleAward returns the interval of s.award that starts with interval, scaled so that its larger side has that power.

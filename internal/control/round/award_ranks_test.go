@@ -353,3 +353,20 @@ func TestAwardKeepsItsRankInAPooledFleet(t *testing.T) {
 	delivered := m.measureCall(rated/5, 3*time.Minute, func() { m.sendAwardValue(rated / 4) })
 	require.InEpsilon(t, (rated / 5).KW(), delivered.KW(), 0.005, "called power")
 }
+
+// The first award makes the fleet's target fall short in the baseline too.
+func TestAwardIsRefusedWhileItsSitesMustRecharge(t *testing.T) {
+	t.Parallel()
+	m := newTightModel(20 * units.KilowattHour)
+	require.Nil(t, m.submitInnerAward("", testAwardPower/10))
+	raise := newRaiseChange(90, m.getTime().Wall, time.Hour)
+	raise.StartRaise.Region = ""
+	m.submitChange(raise)
+	m.runFor(15 * time.Second)
+	require.Less(t, m.getFleetPower(), -testAwardPower, "forced recharge")
+	refusal := m.submitAwardIntervals("", time.Minute, m.newAwardInterval(0, time.Minute, 0, testAwardPower/10))
+	require.NotNil(t, refusal, "refusal during the recharge")
+	require.Equal(t, fleet.RefusedCapacity, refusal.Code)
+	later := m.newAwardInterval(2*time.Hour, 3*time.Hour, 0, testAwardPower/10)
+	require.Nil(t, m.submitAwardIntervals("", time.Minute, later), "refusal after the recharge")
+}
