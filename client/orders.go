@@ -78,7 +78,7 @@ type Delivery struct {
 	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Stated power of the sites without a valid measurement. Not part of delivered_w."`
 	UnconfirmedMin Watts    `json:"unconfirmed_min_w" doc:"Lowest power that those sites can have, at their last loads."`
 	UnconfirmedMax Watts    `json:"unconfirmed_max_w" doc:"Highest power of those sites."`
-	IsMissed       bool     `json:"missed" doc:"The scope is off its target, whatever its unreachable sites deliver."`
+	IsMissed       bool     `json:"missed" doc:"The scope is off its target, whatever its unreachable sites deliver, unless one got an envelope although its last reports showed a lost downlink."`
 	Coverage       Coverage `json:"coverage"`
 	Reasons        []string `json:"reasons,omitempty" doc:"Why delivered_w differs from requested_w. Absent within tolerance."`
 }

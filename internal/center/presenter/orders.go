@@ -85,6 +85,8 @@ func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 		UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
 		Coverage: scope.Coverage, Reasons: scope.explainDifference(target),
 	}
+	scope.unconfirmedRange.Min -= scope.lostRange.Min
+	scope.unconfirmedRange.Max -= scope.lostRange.Max
 	_, delivery.IsMissed = scope.compareWithTarget(target)
 	if !delivery.IsMissed {
 		return delivery

@@ -23,6 +23,8 @@ type scopeSummary struct {
 	// unconfirmedPower is the power of the sites without a valid measurement, and unconfirmedRange what it may really be.
 	unconfirmedPower units.Watts
 	unconfirmedRange lease.PowerRange
+	// lostRange sums round.UnconfirmedPower.LostRange.
+	lostRange lease.PowerRange
 	// measuredCount counts the other sites, whose power is a valid measurement.
 	measuredCount int
 	// releasableReserve is the part of the confirmed reserve that lies above the sites' own floors.
@@ -216,6 +218,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.unconfirmedPower += unconfirmed.Expected
 	s.unconfirmedRange.Min += unconfirmed.Range.Min
 	s.unconfirmedRange.Max += unconfirmed.Range.Max
+	s.lostRange = s.lostRange.Add(unconfirmed.LostRange)
 	if !record.IsReachable(view.Now) {
 		return
 	}
@@ -294,6 +297,7 @@ func (s *scopeSummary) addRegion(region *scopeSummary) {
 	s.unconfirmedPower += region.unconfirmedPower
 	s.unconfirmedRange.Min += region.unconfirmedRange.Min
 	s.unconfirmedRange.Max += region.unconfirmedRange.Max
+	s.lostRange = s.lostRange.Add(region.lostRange)
 	s.available.Min += region.available.Min
 	s.available.Max += region.available.Max
 	s.measuredCount += region.measuredCount

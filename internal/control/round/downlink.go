@@ -36,6 +36,12 @@ func (e *downlinkEvidence) hasFailedBefore(cutAt units.Instant, answerTimeout ti
 		e.lostAt != 0 && cutAt.Sub(e.lostAt) > answerTimeout
 }
 
+// hasLostDownlink reports whether the newest status of a site lacks an echo that was due. It can have received a later
+// envelope only if its downlink returned just as its reports ended.
+func hasLostDownlink(record *contact.StatusRecord) bool {
+	return record.ReceivedAt.Sub(record.ContactAt) > lease.ReportInterval+record.GetAnswerTimeout()
+}
+
 // recordLostEnvelope examines a site that has just ceased to be responsive.
 func (l *leader) recordLostEnvelope(view *View, index units.SiteIndex) {
 	record, evidence := &view.Records[index], &l.dispatch.regions[l.State.Ledger.Rows[index].Region].contact.downlink

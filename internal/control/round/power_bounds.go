@@ -24,6 +24,8 @@ const (
 type UnconfirmedPower struct {
 	Expected units.Watts
 	Range    lease.PowerRange
+	// LostRange is the part of each end of Range that needs an envelope which the site has evidently not received.
+	LostRange lease.PowerRange
 }
 
 // FindUnconfirmedPower returns false if the site's newest status is a valid measurement of its power. Only such a
@@ -66,9 +68,6 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	powers := v.boundStatedPower(index)
 	now := fleet.UnixMilli(v.Time.UnixMilli())
 	if v.isDoubtOpen(index) {
-		if now < site.Doubt.Until {
-			powers = powers.Join(site.Doubt.Setpoints)
-		}
 		powers = powers.Extend(v.boundPeakShaving(index, now))
 	}
 	if v.State.Offline.FindPart(index) != nil {
@@ -80,7 +79,15 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	if v.mayRechargeUnseen(index, now) {
 		powers = powers.Extend(-site.RatedPower).Extend(0)
 	}
-	return UnconfirmedPower{Expected: stated.Expected, Range: v.extendForUnseenStop(index, powers)}
+	power := UnconfirmedPower{Expected: stated.Expected, Range: v.extendForUnseenStop(index, powers)}
+	if v.isDoubtOpen(index) && now < site.Doubt.Until {
+		undoubted := power.Range
+		power.Range = v.extendForUnseenStop(index, powers.Join(site.Doubt.Setpoints))
+		if hasLostDownlink(record) {
+			power.LostRange = lease.PowerRange{Min: power.Range.Min - undoubted.Min, Max: power.Range.Max - undoubted.Max}
+		}
+	}
+	return power
 }
 
 // isDoubtOpen reports whether no status shows which of the envelopes of its saved doubt a site has applied.
