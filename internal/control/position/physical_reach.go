@@ -66,6 +66,25 @@ func ListLowerLayerPowers(active []Claim) map[int][]units.Watts {
 	return lowerPowers
 }
 
+// ListCanceledSchedulePowers returns, by scope, the power by which its sales and purchases cancel each other.
+func ListCanceledSchedulePowers(active []Claim) map[int]units.Watts {
+	if !slices.ContainsFunc(active, func(claim Claim) bool { return claim.Kind == KindSchedule && claim.Power < 0 }) {
+		return nil
+	}
+	sums, canceled := map[int]lease.PowerRange{}, map[int]units.Watts{}
+	for index := range active {
+		if claim := &active[index]; claim.Kind == KindSchedule {
+			sum := sums[claim.Scope].Add(lease.PowerRange{}.Extend(claim.Power))
+			sums[claim.Scope], canceled[claim.Scope] = sum, min(sum.Max, -sum.Min)
+		}
+	}
+	return canceled
+}
+
+// GetMaxCanceled returns the most by which a sale and a purchase may cancel each other. One direction suffices, because
+// an empty or a full battery can deliver them in one of the two orders.
+func (r PhysicalReach) GetMaxCanceled() units.Watts { return max(r.Max, -r.Min) }
+
 // LimitPower returns the part of power that is within r.
 func (r PhysicalReach) LimitPower(power units.Watts) units.Watts {
 	return Reach{PowerRange: r.PowerRange, IsBounded: r.IsBounded}.LimitPower(power)

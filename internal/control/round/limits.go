@@ -29,6 +29,7 @@ type limitState struct {
 	revision  uint64
 	nextGroup int
 	trades    limitedTrades
+	blocking  blockingLimits
 	// chargeBounds holds, by site, the result of updateChargeBound, or 0.
 	chargeBounds []units.Watts
 	bands        unsoldPowers

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -33,19 +34,37 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 			command.ReachUpdates = append(command.ReachUpdates, fleet.ReachUpdate{Scope: open.Scope})
 		}
 	}
-	lowerPowersByScope := position.ListLowerLayerPowers(claims)
+	lowerPowersByScope, canceledPowers := position.ListLowerLayerPowers(
+		claims,
+	), position.ListCanceledSchedulePowers(
+		claims,
+	)
 	for index, parent := range dispatch.ListParents(targets) {
 		target := &targets[index]
 		open, isOpposed := bounds.FindOpen(target.Region), isOpposedByOuterClaim(targets, index, parent, claims)
 		lowerPowers := lowerPowersByScope[target.Region]
-		if open == nil && !isOpposed && len(lowerPowers) == 0 ||
+		canceled := canceledPowers[target.Region]
+		if open == nil && !isOpposed && len(lowerPowers) == 0 && canceled == 0 ||
 			open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
 			continue
 		}
 		reach := l.computeOwnReach(target, claims)
 		tolerance := units.Watts(dispatch.ComputeTolerance(target.Power, l.dispatch.sumRatedPower(target.Region)))
 		saved := bounds.GetReach(target.Region)
-		physical := l.computePhysicalReach(target.Region, lowerPowers, tolerance)
+		var physical position.PhysicalReach
+		if len(lowerPowers) > 0 || canceled > 0 {
+			physical.PowerRange = l.computePhysicalReach(target.Region, command)
+		}
+		// Admission accepts opposite schedules by their sum, so sites that are available may cancel more than their rating.
+		if physical.GetMaxCanceled() < min(canceled, l.dispatch.sumRatedPower(target.Region)/2) {
+			lowerPowers = append(lowerPowers, canceled, -canceled)
+		}
+		physical.IsBounded = slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
+			return (power - physical.Clamp(power)).Abs() > tolerance
+		})
+		if !physical.IsBounded {
+			physical = position.PhysicalReach{}
+		}
 		isPhysicalSaved := saved.Physical.IsBounded == physical.IsBounded &&
 			!slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 				return (saved.Physical.LimitPower(power) - physical.LimitPower(power)).Abs() > tolerance
@@ -62,32 +81,31 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 	}
 }
 
-// computePhysicalReach returns no bound if the sites of scope could deliver each of powers to within tolerance.
-// A silent site counts with its SilentHeadroom. The limits around scope replace the allowances, which follow only the
-// net target.
-func (l *leader) computePhysicalReach(scope int, powers []units.Watts, tolerance units.Watts) position.PhysicalReach {
-	if len(powers) == 0 {
-		return position.PhysicalReach{}
-	}
-	var reach lease.PowerRange
-	path := l.State.GetScopePath(scope)
+// computePhysicalReach returns what the sites of scope could deliver. A silent site counts with its SilentHeadroom. The
+// limits replace the allowances, which follow only the net target.
+func (l *leader) computePhysicalReach(scope int, command *fleet.Command) (reach lease.PowerRange) {
 	for _, zone := range l.dispatch.zones {
 		if scopetree.Contains(scope, zone.scope) {
 			reach = reach.Add(zone.reach).Add(zone.silentHeadroom).Add(zone.allowanceHeadroom)
 		}
 	}
+	path, outer, hasOtherLimit := l.State.GetScopePath(scope), allowance.UnlimitedPowers, false
 	for index := range l.State.Limits.Limits {
 		if limit := &l.State.Limits.Limits[index]; limit.Scope.ContainsPath(path) {
-			reach = limit.GetPower(l.dispatch.intervals[0].Start).GetRange().ClampRange(reach)
+			outer = outer.Min(limit.GetPower(command.Time))
+		} else {
+			hasOtherLimit = true
 		}
 	}
-	reach = reach.Extend(0)
-	for _, power := range powers {
-		if (power - reach.Clamp(power)).Abs() > tolerance {
-			return position.PhysicalReach{PowerRange: reach, IsBounded: true}
+	if hasOtherLimit {
+		for _, limit := range l.listBlockingLimits(command) {
+			if !limit.scope.ContainsPath(path) && scopetree.Contains(scope, limit.siteScope) {
+				blocked := limit.blocked.GetRange()
+				reach.Min, reach.Max = min(reach.Min-blocked.Min, 0), max(reach.Max-blocked.Max, 0)
+			}
 		}
 	}
-	return position.PhysicalReach{}
+	return outer.GetRange().ClampRange(reach).Extend(0)
 }
 
 // isOpposedByOuterClaim reports whether a claim that inner targets may carry runs against the target at index.

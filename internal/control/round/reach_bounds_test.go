@@ -53,3 +53,45 @@ func TestSaleBesideItsOwnSignalIsBoundedByItsLimitAndNotByItsAllowance(t *testin
 	f.advanceTime(3 * time.Second)
 	require.Equal(t, power/2, getCreditedPower())
 }
+
+func TestOppositeSchedulesHaveAReachBoundOnlyWhileTheirScopeIsStopped(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	getReach := func() position.Reach { return f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)) }
+	f.startScopeSale(groupPathA, power, time.Second)
+	purchase := newBlockSale("purchase", f.getTime().Wall.Add(time.Second), time.Minute, -power)
+	purchase.SetSchedule.Region = groupPathA
+	f.assertOutcome(purchase, "")
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, getReach(), "reach before the stop")
+
+	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathA}, "utility instruction"), "")
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, position.PhysicalReach{IsBounded: true}, getReach().Physical)
+
+	f.assertOutcome(fleet.Change{Resume: 1}, "")
+	f.advanceTime(5 * time.Second)
+	require.Zero(t, getReach(), "reach after the stop")
+}
+
+func TestSaleBesideItsOwnSignalIsBoundedByTheLimitsInsideItsScope(t *testing.T) {
+	const power, region = 180 * units.Kilowatt, "region-0"
+	f := newLimitedGroups(t)
+	getCreditedPower := func() units.Watts { return f.State.ReachBounds.GetReach(0).Physical.LimitPower(power) }
+	setInnerLimit := func(name string, scope scopetree.Scope, power units.Watts) {
+		change := newLimit(power, power)
+		change.SetLimit.Name, change.SetLimit.Scope = name, scope
+		f.assertOutcome(change, "")
+		f.advanceTime(3 * time.Second)
+	}
+	f.startScopeSale(region, power, time.Second)
+	f.assertOutcome(fleet.Change{SetSignal: &fleet.SignalValue{
+		Region: region, Power: -power, Timeout: 30 * time.Second,
+	}}, "")
+	setInnerLimit("a", scopetree.Scope{Path: groupPathA}, power/2)
+	require.Equal(t, power, getCreditedPower(), "beside a group without a limit")
+	setInnerLimit("b", scopetree.Scope{Path: groupPathB}, 0)
+	require.Equal(t, power/2, getCreditedPower(), "under the limits of both groups")
+	setInnerLimit("site", scopetree.Scope{SiteID: "site-0"}, 0)
+	require.Equal(t, power/2, getCreditedPower(), "with a further limit inside one of them")
+}

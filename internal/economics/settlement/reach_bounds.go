@@ -52,13 +52,14 @@ func (s Span) getReachEnergy(period Period) position.Reach {
 	return s.Reach
 }
 
-// limitCanceledEnergy changes parts, the energies of the trades of one scope in segment, so that their layers cancel
-// no energy beyond the scope's physical reach. It keeps their sum. inner is the energy of the trades inside the scope.
+// limitCanceledEnergy changes parts, the energies of the trades of one scope in segment, so that their layers and schedules
+// cancel no energy beyond the scope's physical reach. It keeps their sum. inner is the energy of the trades inside the scope.
 func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period, inner units.WattHours) {
 	if len(trades) < 2 || !trades[0].span.Reach.Physical.IsBounded {
 		return
 	}
-	reach := trades[0].span.getReachEnergy(segment).Physical.Extend(units.Watts(inner + sumEnergy(parts)))
+	physical := trades[0].span.getReachEnergy(segment).Physical
+	reach := physical.Extend(units.Watts(inner + sumEnergy(parts)))
 	requested, credited := inner, inner
 	for layer := range position.LayerCount {
 		var indexes []int
@@ -73,9 +74,27 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 		}
 		requested += sumEnergy(energies)
 		energy := units.WattHours(reach.Clamp(units.Watts(requested))) - credited
-		for member, part := range divideEnergy(energy, energies) {
+		energies = divideEnergy(energy, energies)
+		if claimKinds[trades[indexes[0]].Kind] == position.KindSchedule {
+			limitCanceledSchedules(energies, units.WattHours(physical.GetMaxCanceled()))
+		}
+		for member, part := range energies {
 			parts[indexes[member]] = part
 		}
 		credited += energy
+	}
+}
+
+// limitCanceledSchedules reduces the sales and the purchases of energies alike, until they cancel at most limit.
+func limitCanceledSchedules(energies []units.WattHours, limit units.WattHours) {
+	sales, purchases := make([]units.WattHours, len(energies)), make([]units.WattHours, len(energies))
+	for index, energy := range energies {
+		sales[index], purchases[index] = max(energy, 0), max(-energy, 0)
+	}
+	excess := min(sumEnergy(sales), sumEnergy(purchases)) - limit
+	units.ReduceProportionally(sales, excess)
+	units.ReduceProportionally(purchases, excess)
+	for index := range energies {
+		energies[index] += purchases[index] - sales[index]
 	}
 }

@@ -90,6 +90,32 @@ func TestOppositeTradesOfOneScopeCancelOnlyReachableEnergy(t *testing.T) {
 	}
 }
 
+func TestOppositeSchedulesCancelOnlyReachableEnergy(t *testing.T) {
+	hour := Period{End: 3_600_000}
+	for name, test := range map[string]struct {
+		reach    lease.PowerRange
+		metered  units.WattHours
+		expected [2]units.WattHours
+	}{
+		"stopped":        {},
+		"empty":          {lease.PowerRange{Min: -500}, 20, [2]units.WattHours{200, -180}},
+		"partly stopped": {lease.PowerRange{Min: -50, Max: 50}, 20, [2]units.WattHours{70, -50}},
+	} {
+		inputs := Inputs{reachBounds: groupReachBounds([]fleet.ReachBound{{
+			End: hour.End, Range: test.reach, Physical: position.PhysicalReach{PowerRange: test.reach, IsBounded: true},
+		}})}
+		var trades []Trade
+		for index, power := range []units.Watts{200, -180} {
+			trade := Trade{Kind: KindSchedule, ID: uint64(index + 1), Spans: []Span{{Period: hour, Power: power}}}
+			trade.Spans = inputs.AddReach(&trade)
+			trades = append(trades, trade)
+		}
+		for index, metering := range AttributeEnergy(trades, hour, scopetree.ByRegion([]units.WattHours{test.metered})) {
+			require.Equal(t, test.expected[index], metering.RegionEnergy[0], "%s: schedule %d", name, index+1)
+		}
+	}
+}
+
 func TestSpansWithAReachFitTheirRecords(t *testing.T) {
 	const start, power = fleet.UnixMilli(1_800_000_000_000), 1_000_000 * units.Kilowatt
 	powers := lease.PowerRange{Min: -power, Max: power}

@@ -8,10 +8,10 @@
   limits the order or the schedules to it, and then their sum with the signal. The saved `Range` could not serve, because it leaves out
   bands and curtailments of the net target: a signal that was curtailed to the size of a sale would have cost a healthy scope that sale.
   A first version counted the allowances, and credited nothing once another group's order had taken those that the net target did not
-  need. It now counts the limits around the scope, but none inside it.
+  need. It now counts the limits around the scope, and [those inside it](opposite-schedules-pay-stopped-scope.md).
 - **Test:** `TestSaleBesideItsOwnSignalIsBoundedByItsLimitAndNotByItsAllowance`,
   `TestStoppedSaleBesideItsOwnSignalHasAReachBound`, `TestOppositeTradesOfOneScopeCancelOnlyReachableEnergy` and `tests/cases/own-signal-pays-stopped-sale`.
 - **Cost:** Three more fields in an update of a bound. A line with a bound stores 200 spans in a record instead of 400, or it could exceed 64 KiB.
-- **Left, from the code:** A sale and a purchase that are both schedules of one scope still cancel each other in a stop. So do the trades in a
+- **Left, from the code:** Opposite trades still cancel each other in a
   time that two passes cover after a clock step back.
 - **Status:** Fixed.
