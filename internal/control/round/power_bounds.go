@@ -82,9 +82,13 @@ func (v *View) boundSilentPower(index units.SiteIndex) UnconfirmedPower {
 	power := UnconfirmedPower{Expected: stated.Expected, Range: v.extendForUnseenStop(index, powers)}
 	if v.isDoubtOpen(index) && now < site.Doubt.Until {
 		undoubted := power.Range
-		power.Range = v.extendForUnseenStop(index, powers.Join(site.Doubt.Setpoints))
+		powers = powers.Join(site.Doubt.Setpoints)
+		power.Range = v.extendForUnseenStop(index, powers)
 		if hasLostDownlink(record) {
-			power.LostRange = lease.PowerRange{Min: power.Range.Min - undoubted.Min, Max: power.Range.Max - undoubted.Max}
+			power.LostRange = lease.PowerRange{
+				Min: power.Range.Min - undoubted.Min,
+				Max: power.Range.Max - undoubted.Max,
+			}
 		}
 	}
 	return power
