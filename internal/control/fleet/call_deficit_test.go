@@ -24,7 +24,7 @@ func TestSecondCallPermitsNoDeficitOfACommitmentThatIsMet(t *testing.T) {
 			{ID: 1, State: CallActive, CallRequest: CallRequest{Power: 300, Duration: time.Hour}, HasSpent: true},
 			{ID: 2, State: CallActive, CallRequest: CallRequest{Power: 200, Duration: time.Hour}},
 		}
-		(&transaction{State: state, command: &Command{}}).spendCommitment(&state.Calls[1])
+		(&transaction{State: state, command: &Command{}}).spendCommitment(&state.Calls[1], 200)
 		require.EqualValues(t, 700, state.Ledger.ActiveCommitment)
 		require.Equal(t, expectedLowest, state.Ledger.GetUncalledCommitment()-state.Ledger.CallDeficit,
 			"lowest permitted reserve in cluster version %d", version)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -213,14 +214,18 @@ func (t *transaction) applyCallRound() {
 	var extraDeficit units.WattHours
 	var remainder spentRemainder
 	if round.Spends && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
+		spendable := units.WattHours(math.MaxInt64)
+		if round.SpendsOnlyRelease && t.Ledger.GetDeficit() > 0 {
+			spendable = t.sumLoweredReserve(t.command.Shares)
+		}
 		if !call.HasSpent {
-			t.spendCommitment(call)
+			spendable -= t.spendCommitment(call, spendable)
 		} else if call.Unspent > 0 {
 			remainder, extraDeficit = t.spendRemainder(call)
 		}
 		for _, other := range joined {
 			if !other.HasSpent {
-				t.spendCommitment(other)
+				spendable -= t.spendCommitment(other, spendable)
 			}
 		}
 	}
@@ -245,23 +250,22 @@ func (t *transaction) applyCallRound() {
 	t.limitSpentRemainder(call, remainder, confirmed-t.Ledger.Confirmed)
 }
 
-// divideRelease adds released to the joined calls, up to the backing of each, and the rest to call.
+// divideRelease adds released to the joined calls, up to what each has spent, and the rest to call.
 func (t *transaction) divideRelease(released units.WattHours, call *Call, joined []*Call) {
 	for _, other := range joined {
-		part := min(max(released, 0), t.GetCallBacking(other, t.command.Time))
+		part := min(max(released, 0), t.GetCallBacking(other, t.command.Time)-other.Unspent)
 		other.Released, released = other.Released+part, released-part
 	}
 	call.Released += released
 }
 
-func (t *transaction) spendCommitment(call *Call) {
+// spendCommitment lowers the commitment by the backing of call, up to limit, and returns that energy.
+func (t *transaction) spendCommitment(call *Call, limit units.WattHours) units.WattHours {
 	energy := t.GetCallBacking(call, t.command.Time)
 	if t.AllowsOverlappingCalls() {
 		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
-	if t.command.Call.SpendsOnlyRelease && t.Ledger.GetDeficit() > 0 {
-		call.Unspent = max(energy-t.sumLoweredReserve(t.command.Shares), 0)
-	}
+	call.Unspent = max(energy-limit, 0)
 	enforcedDeficit := max(t.Ledger.GetDeficit(), t.Ledger.EnforcedCallDeficit)
 	t.lowerCommitment(energy-call.Unspent, call.RefillTime, call.Excess)
 	call.HasSpent = true
@@ -273,21 +277,28 @@ func (t *transaction) spendCommitment(call *Call) {
 		}
 		ledger.PermitCallDeficit(deficit, enforcedDeficit)
 	}
+	return energy - call.Unspent
 }
 
 // LimitsCallDeficitByTheActiveCommitment reports whether a call may leave only the deficit of the active commitment that
 // it found (P2). Otherwise the shares that an earlier call has yet to release could count as one.
 func (s *State) LimitsCallDeficitByTheActiveCommitment() bool { return s.hasVersion6() }
 
-// LimitFirstRelease removes the last lowerings from a call's first round in a deficit, until the rest fit into what the
-// call spends at command.Time. That falls after the planning, and the ledger would reject a lowering that
+// LimitFirstRelease removes the last lowerings from a call's first round in a deficit, until the rest fit into what its
+// calls spend at command.Time. That falls after the planning, and the ledger would reject a lowering that
 // spendCommitment has counted. A later round releases the rest.
 func (s *State) LimitFirstRelease(command *Command) {
 	call := s.Calls.ListActive().Find(command.Call.ID)
 	if call == nil || !command.Call.SpendsOnlyRelease || s.Ledger.GetDeficit() == 0 {
 		return
 	}
-	excess := s.sumLoweredReserve(command.Shares) - s.GetCallBacking(call, command.Time)
+	backing := s.GetCallBacking(call, command.Time)
+	for _, id := range command.Call.JoinedIDs {
+		if other := s.Calls.ListActive().Find(id); other != nil {
+			backing = min(backing+s.GetCallBacking(other, command.Time), s.GetUnspentCommitment())
+		}
+	}
+	excess := s.sumLoweredReserve(command.Shares) - backing
 	for count := len(command.Shares); excess > 0; count-- {
 		excess -= s.sumLoweredReserve(command.Shares[count-1:])
 		command.Shares = command.Shares[:count-1]

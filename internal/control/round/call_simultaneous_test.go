@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -62,20 +61,21 @@ func TestSimultaneousCallsReleaseTogether(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSimultaneousCallsReleaseTogetherInADeficit(t *testing.T) {
-	const callCount = 40
-	m := newDeficitModel(t)
-	start := m.getTime().Wall.Add(time.Minute)
-	for range callCount {
-		m.announceCall(5*units.Kilowatt, start, time.Minute)
-	}
-	m.runUntil(start.Add(3*time.Second), func() {})
-	require.Len(t, m.State.Calls.ListActive(), callCount)
-	expectedfailure.Run(t, "released energy", func(t require.TestingT) {
-		for _, call := range m.State.Calls {
-			require.Positive(t, call.Released, "released energy of call %d", call.ID)
+func TestSimultaneousCallsReleaseTogetherInADeficit(t *testing.T) {
+	measureDeficit := func(callCount int) units.WattHours {
+		m := newDeficitModel(t)
+		start := m.getTime().Wall.Add(time.Minute)
+		for range callCount {
+			m.announceCall(240*units.Kilowatt/units.Watts(callCount), start, time.Minute)
 		}
-	})
+		m.runUntil(start.Add(3*time.Second), func() {})
+		require.Len(t, m.State.Calls.ListActive(), callCount)
+		for _, call := range m.State.Calls {
+			require.InDelta(t, call.GetEnergy().KWh(), call.Released.KWh(), 0.01, "released energy of call %d", call.ID)
+		}
+		return m.State.Ledger.GetDeficit()
+	}
+	require.InDelta(t, measureDeficit(1).KWh(), measureDeficit(40).KWh(), 0.01, "deficit beside that of a single call")
 }
 
 func TestSimultaneousCallsWithinTheCommitmentHaveNoShortfall(t *testing.T) {

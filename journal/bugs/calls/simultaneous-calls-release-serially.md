@@ -8,5 +8,6 @@
   forecast counts all of them in any version.
 - **Test:** `TestSimultaneousCallsReleaseTogether`, `tests/cases/simultaneous-calls-release-serially`.
 - **Cost:** A new field in the log. A round is void if one of its calls ends before it is saved, and the next repeats it.
-- **Left:** In a deficit, calls still release one at a time, because each spends only what its own round lowers
-  (`TestKnownIssueSimultaneousCallsReleaseTogetherInADeficit`). So does the rest of a partial first release.
+- **In a deficit** a round spends only what it lowers, so its calls take that energy in turn (`TestSimultaneousCallsReleaseTogetherInADeficit`,
+  `TestSimultaneousCallsInADeficitKeepTheCommitment`).
+- **Left:** The rest of a partial first release is still made for one call at a time.
