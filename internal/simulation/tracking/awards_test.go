@@ -171,3 +171,16 @@ func TestOuterCurtailmentNeedsALackOfPowerAndExplainsOnlyItself(t *testing.T) {
 		assert.Equal(t, test.hasTrackingViolation, len(result.Violations) > 0, test.name)
 	}
 }
+
+func TestCallDisplacesAPurchaseThatAnAwardsValueOutweighs(t *testing.T) {
+	value := newClaim("north", Award, 800, 1, 30)
+	award := &CapacityAward{
+		ID: 1, Region: "north", Up: 800, Duration: time.Hour,
+		Request: value.Request, Start: value.Start, End: value.End, Values: []Claim{value},
+	}
+	claims := append(award.ListClaims(), newClaim("", Call, 100, 1, 30), newClaim("north", Sale, -500, 1, 30))
+	fleet := newRegionalFleet(claims, 800, 100)
+	fleet.Awards, fleet.End = []*CapacityAward{award}, getInstant(25)
+	outcome := fleet.Evaluate().Sales[0]
+	assert.InEpsilon(t, outcome.SoldWh, outcome.DisplacedWh, 0.01, "displaced energy")
+}

@@ -89,7 +89,7 @@ func (f *Fleet) addSaleSample(
 	p := f.getRequested(t)
 	own, soldWh := &p[scope.index], float64(power.Abs())*hours
 	outcome.SoldWh, outcome.NetWh = outcome.SoldWh+soldWh, outcome.NetWh+float64(power)*hours
-	isCharging := own.getTraded().getHull().Low < 0 && own.getBase().getHull().Low < 0
+	isCharging := own.getBase().add(own[Signal]).getHull().Low < 0 && own.getBase().getHull().Low < 0
 	if !own[Order].mayBeIdle || !p[fleetIndex][Call].mayBeIdle && isCharging {
 		outcome.DisplacedWh += soldWh
 		if !f.LacksQuorum(t) {
