@@ -22,7 +22,7 @@ One recursive function gives the power that each target has to spare under any v
 award's scope and in those around it. A curtailment alone was not enough: dispatch fills the inner scopes one after the other, so an award's region could carry
 an outer signal at its limit while another had room. The test of that passed at first only because of the order in which the zones were split anew. A target now
 bounds what its scope carries. An award around it then lacked 3.4 MW for 5 s (seed 2017), and without the bound it filled the inner award's sites (seed 3056).
-So the bound is lifted only while the outer award lacks power.
+So the bound is lifted only while the outer award lacks power. A call is [treated alike](bugs/awards/order-beside-call-takes-award-power.md).
 
 For energy, a signal that takes sold energy has the bands of the position without its schedules. Planning its present value like an order (reasoned only) would be
 outdated with each value.
@@ -45,7 +45,12 @@ to find causes, so neither measures the final code without bias. These causes re
 | 2030, 3013, 3056 | An order is curtailed for 23 to 34 s beside enough energy. | Its own sites lack that energy, or the plan's division does. The check looks at the award's whole scope. |
 | 2068 | A fleet award misses its signal beside a forced recharge, although a region with a small order has room. | No inner target offsets a recharge for an award. |
 | 2069 | The reported precision is 0.02 too low beside a forced recharge. | Not traced |
-| 3109 | Sites recharge against an order for a later award, and the others cannot offset that. | The check finds the recharge unneeded. Not traced further. |
+| 3109 | An order of 160 kW lacks 2.6 MW for 6 s. | A raise forces a recharge, and the bands keep the other sites' energy for an award that starts 15 s later. The plan has that award at risk, while the check finds energy to spare. Which is right is not established. |
+| 7007, 8057 | The fleet is off its target by what an inner order lacks. | All sites of that order's scope are under a target inside it, so no site can deliver it, and no other replaces it (D4). The check counts those sites as able. |
+| 8010 | The reported precision is 0.25, and the check's 0.04. | The award's region carries steps of 70 times the award for a fleet sale. Not traced further. |
+| 8097 | The reported precision is 0.06, and the check's 0.29. | A recharge puts the fleet 3.4 MW under its base for 21 s, which agrees with the report. The check probably excuses a curtailed regional sale twice. |
+
+The seeds 4062, 7008 and 8117 had one cause, an [award that was accepted during a forced recharge](bugs/awards/award-accepted-during-forced-recharge.md).
 
 Dispatch also moves an outer signal to an award's sites once the others cannot sustain it for a minute, and that step can absorb a value.
 `TestKnownIssueOuterSignalOnNearlyEmptySitesAbsorbsNoValueOfAnAward` shows it.
