@@ -42,3 +42,18 @@ func TestRegionCarriesTheFleetsChargeOnlyAsFarAsTheFleetLacksIt(t *testing.T) {
 		require.Equal(t, c.isFleetShort, sales[1].IsShort(), "%s: the fleet's sale", name)
 	}
 }
+
+func TestOppositeSchedulesAreCreditedOnlyIfTheirBatteriesCanRun(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		purchase := newClaim("", Sale, -3600, 1, 11)
+		purchase.ID++
+		fleet := newFleet(nil)
+		if isStopped {
+			fleet.Sites[0].GetState = func(units.Instant) SiteState { return SiteState{IsLeased: true} }
+		}
+		fleet.SetClaims([]Claim{newClaim("", Sale, 3600, 1, 11), purchase})
+		sale := fleet.Evaluate().Sales[0]
+		require.Equal(t, isStopped, sale.CheckSettlement(10, 0) != nil, "error for the whole energy")
+		require.Equal(t, !isStopped, sale.CheckSettlement(0, 0) != nil, "error for no energy")
+	}
+}

@@ -15,9 +15,11 @@ type SaleOutcome struct {
 	Interval
 	ID     uint64
 	Region string
-	// SoldWh leaves out what was withdrawn. NetWh is its discharge less its charge.
+	// SoldWh leaves out what was withdrawn. NetWh is its discharge less its charge, without what opposite schedules
+	// cancel beyond the reach of the batteries.
 	SoldWh, NetWh float64
-	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began.
+	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began, or near a
+	// change of that reach.
 	UncertainWh float64
 	// OverrunWh is the part of SoldWh that a call may have displaced while it ran on for energy that it owed.
 	OverrunWh float64
@@ -101,6 +103,13 @@ func (f *Fleet) addSaleSample(
 		outcome.OverrunWh += soldWh
 	}
 	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
+	if canceled := min(sold.Abs(), scope.sumSales(t, -power).Abs()); canceled > 0 {
+		// The center sees a change of the batteries' reach within ResponseTime.
+		early := f.computeUnreachableCancellation(scope, t.Add(-f.ResponseTime), canceled)
+		late := f.computeUnreachableCancellation(scope, t.Add(f.ResponseTime), canceled)
+		outcome.NetWh -= float64(early+late) / 2 / float64(sold) * soldWh
+		outcome.UncertainWh += float64((early-late).Abs()) / 2 / float64(sold.Abs()) * soldWh
+	}
 	if s == nil || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
 	}
@@ -143,6 +152,16 @@ func (f *Fleet) addSaleSample(
 		}
 	}
 	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
+}
+
+// computeUnreachableCancellation returns the part of canceled, the power by which the sales and the purchases of scope
+// cancel each other, that neither is credited with, because its batteries cannot run at t (G1).
+func (f *Fleet) computeUnreachableCancellation(scope *Scope, t units.Instant, canceled units.Watts) units.Watts {
+	feasible := f.sumSiteLimits(scope, limitsQuery{time: t}, nil).active.feasible
+	if reach := max(feasible.High, -feasible.Low); reach < min(canceled, scope.RatedPower/2) {
+		return canceled - reach
+	}
+	return 0
 }
 
 // measureNearStep returns the size of the steps within half a round trip of t that sites must time alike: the end of p,
