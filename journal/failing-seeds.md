@@ -189,7 +189,7 @@ Letting a new leader start from the calls' `Diverted` energy made the seed pass.
 
 **`minute` 163 again: a call catches up by 50% for 4.5 s too long.** The seed drives the sweep of renewals, so [its shorter cycle](renewal-slack.md) redrew it. The call starts
 beside a stop and a frozen controller, and all voters lose power while one site runs at twice the call. The next two leaders go on catching up, and the check finds the
-call no longer behind from 31.2 s on. Every site in contact has a lease then. Which of the leader's sums is wrong has not been traced.
+call no longer behind from 31.2 s on. Every site in contact has a lease then. The cause was [an error from before the call in its checkpoint](bugs/calls/checkpoint-holds-error-from-before-the-call.md), which is fixed.
 
 **`groups` 10: a region's charge order offsets no recharge for 5.4 s.** The leader accepts a near sale while a site with a share of 0.39 MWh is silent. It then keeps the free charge for such
 shares, ahead of orders, as docs/trading.md says (`replacesSilentShares`). The check counts those shares until they expire. It excused the miss only while the sale was large, and an amendment made it small.

@@ -78,9 +78,16 @@ func (m *callMeters) measureInheritedExcess(view *View) float64 {
 	return min(0, excess+unknownDischarge)
 }
 
+// needsCheckpoint reports whether the saved checkpoint is old, or wrong by more than the error of a sample.
+func (m *callMeters) needsCheckpoint(view *View) bool {
+	tolerance := float64(view.State.Calls.GetActivePower()) * fleet.MaxCallSampleError.Seconds()
+	return view.Now >= m.checkpointAt || math.Abs(m.checkpointError) > tolerance
+}
+
 // takeCheckpoint returns the registers at readAt. Those of silent sites include the energy at which they were counted.
 func (m *callMeters) takeCheckpoint() (registers fleet.SiteValues[fleet.Register]) {
 	m.inherited, m.checkpointAt = fleet.CallCheckpoint{}, m.readAt.Add(callCheckpointInterval)
+	m.checkpointError = 0
 	for index := range units.SiteIndex(len(m.sites)) {
 		if site := &m.sites[index]; site.hasOffset {
 			registers.Add(index, fleet.Register{Epoch: site.epoch, WattSeconds: int64(site.offset + site.energy)})

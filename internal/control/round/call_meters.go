@@ -33,6 +33,9 @@ type callMeters struct {
 	inherited       fleet.CallCheckpoint
 	inheritedExcess float64
 	checkpointAt    units.Instant
+	// checkpointError is the energy from before the calls that a new leader would count as theirs, because the checkpoint
+	// holds the statements of sites that have returned since.
+	checkpointError float64
 	// gap is the time before the first sample. Silent sites have stated to charge gapCharge in it, and that sample has
 	// unclaimed beyond all claims.
 	gap                  time.Duration
@@ -110,7 +113,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
 			// An order waits for a dispatch command, so that carries no checkpoint.
-			isCheckpointDue := view.Now >= meters.checkpointAt && command.Kind != fleet.KindDispatch &&
+			isCheckpointDue := meters.needsCheckpoint(view) && command.Kind != fleet.KindDispatch &&
 				l.State.SavesCallRegisters()
 			if endsCall || isCheckpointDue || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
 				command.CallCorrection = meters.takeCorrection(view, active.GetActivePower())
@@ -196,8 +199,9 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 			if site.isOffsetStated {
 				// A site that leaves its statement stops, so the end of its silence lacks that energy first. The rest
 				// of the difference precedes the calls.
-				site.offset = register - min(max(register-site.offset, min(site.energy, 0)), max(site.energy, 0))
-				site.isOffsetStated = false
+				offset := register - min(max(register-site.offset, min(site.energy, 0)), max(site.energy, 0))
+				m.checkpointError += offset - site.offset
+				site.offset, site.isOffsetStated = offset, false
 			}
 			// A false register moves the sum by no more than the site could (R5).
 			limit := float64(view.State.Sites[index].RatedPower) * view.Now.Sub(m.startedAt).Seconds()

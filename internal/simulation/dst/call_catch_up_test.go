@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -81,4 +82,40 @@ func TestCallGetsNoCreditForARefutedImport(t *testing.T) {
 		require.GreaterOrEqual(t, delivered, called, "energy of the call, %s", name)
 		require.Less(t, delivered, called*105/100, "energy of the call, %s", name)
 	}
+}
+
+// measureCallAfterEarlierFreeze returns the power of a call after a change of the leader, as a fraction of the called one.
+// A frozen site has stated a discharge that it did not deliver before that call, and the first checkpoint holds that.
+func measureCallAfterEarlierFreeze(t *testing.T, returnsBeforeChange bool) (fraction float64) {
+	const calledPower = 200 * units.Kilowatt
+	runWhileCharging(t, func(r *deliveryRun) {
+		r.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 3 * units.Megawatt, Duration: time.Minute}})
+		r.runFor(5 * time.Second)
+		frozen := r.sites[0].controller
+		frozen.isPaused = true
+		r.runFor(30 * time.Second)
+		r.submitChange(fleet.Change{CancelOrder: 2})
+		r.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: calledPower, Duration: time.Minute}})
+		returnDelay := 20 * time.Second
+		if returnsBeforeChange {
+			returnDelay = 3 * time.Second
+		}
+		r.scheduleAfter(nil, returnDelay, frozen.resumeEvents)
+		r.runFor(15 * time.Second)
+		r.stopVoters([]*voter{r.findLeader().voter}, false)
+		r.runFor(20 * time.Second)
+		fraction = float64(r.meterFor(10*time.Second).Over(10*time.Second)) / float64(calledPower)
+	})
+	return fraction
+}
+
+func TestNewLeaderChargesACallWithNoErrorFromBeforeItsStart(t *testing.T) {
+	require.InDelta(t, 1, measureCallAfterEarlierFreeze(t, true), 0.01, "power under the new leader")
+}
+
+func TestKnownIssueSiteThatReturnsToANewLeaderChargesACallWithAnEarlierError(t *testing.T) {
+	fraction := measureCallAfterEarlierFreeze(t, false)
+	expectedfailure.Run(t, "power under the new leader", func(t require.TestingT) {
+		require.InDelta(t, 1, fraction, 0.01, "power under the new leader")
+	})
 }

@@ -16,7 +16,6 @@ type knownFailure struct {
 // The causes are in journal/failing-seeds.md.
 var knownFailures = []knownFailure{
 	{Day.Name, 0, "expected 0.062 MW, actual 0.061 MW"},
-	{Minute.Name, 163, "the fleet was off a feasible target"},
 	{Groups.Name, 10, "region region-0 was off a feasible target"},
 }
 
