@@ -108,7 +108,7 @@ func (f *Fleet) addSaleSample(
 		early := f.computeUnreachableCancellation(scope, t.Add(-f.ResponseTime), canceled)
 		late := f.computeUnreachableCancellation(scope, t.Add(f.ResponseTime), canceled)
 		outcome.NetWh -= float64(early+late) / 2 / float64(sold) * soldWh
-		outcome.UncertainWh += float64((early-late).Abs()) / 2 / float64(sold.Abs()) * soldWh
+		outcome.UncertainWh += float64((early - late).Abs()) / 2 / float64(sold.Abs()) * soldWh
 	}
 	if s == nil || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
