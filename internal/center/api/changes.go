@@ -256,7 +256,11 @@ func (s *Server) setClientReserves(
 		}
 		return update
 	})
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetReserves: updates})
+	change := fleet.Change{Key: input.Key, SetReserves: updates}
+	if err := s.checkShedChange(ctx, &change); err != nil {
+		return client.Change{}, err
+	}
+	return s.submitChange(ctx, change)
 }
 
 func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.SettingsUpdate]) (client.Change, error) {

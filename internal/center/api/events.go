@@ -48,6 +48,8 @@ type eventStream struct {
 	request *http.Request
 	writer  http.ResponseWriter
 	cursor  string
+	// paddingCount is the streamPadding.requestCount that the stream has served.
+	paddingCount uint64
 }
 
 type namedEvent struct {
@@ -62,6 +64,7 @@ func (s *Server) serveEvents(writer http.ResponseWriter, request *http.Request, 
 	}{{actor, maxTokenStreamCount}, {"", maxStreamCount}} {
 		slots := s.reads.getSlots(readQueue{eventsOperation, limit.actor}, limit.count)
 		if !slots.TryAcquire(1) {
+			s.padding.requestPadding()
 			refuseRequest(writer, request, newRefusal(
 				client.CodeOverloaded,
 				"node %d serves at most %d streams, and %d for one token",
@@ -76,6 +79,7 @@ func (s *Server) serveEvents(writer http.ResponseWriter, request *http.Request, 
 	ctx, cancel := context.WithCancel(context.WithValue(request.Context(), actorKey{}, actor))
 	defer cancel()
 	stream := eventStream{server: s, request: request.WithContext(ctx), writer: writer}
+	stream.paddingCount = s.padding.requestCount.Load()
 	stream.cursor = cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("cursor"))
 	page, failure := stream.readChanges()
 	if failure != nil {
@@ -150,7 +154,7 @@ func (e *eventStream) writeEvents(page client.ChangePage) error {
 			case <-polls:
 				isPollDue = true
 			case <-keepalives:
-				err = e.writeText(":\n\n")
+				err = e.writeKeepalive()
 			case event := <-summaries:
 				err = e.writeEvent(event)
 			case <-e.request.Context().Done():

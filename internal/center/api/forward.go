@@ -125,6 +125,7 @@ func (s *Server) sendToNode(
 		forwarded.Header.Set(name, request.Header.Get(name))
 	}
 	forwarded.Header.Set(headerForwarded, "true")
+	forwarded.Header[headerShed] = request.Header[headerShed]
 	transport := s.transport
 	if len(body) > maxSmallBodySize {
 		transport = s.bulkTransport

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -46,6 +47,29 @@ func TestRequestsReachALeaderOnEitherPort(t *testing.T) {
 			requireValue(follower.PlaceOrder(t.Context(), client.OrderRequest{}))(t)
 			require.Len(t, requireValue(gateway.ListOrders(t.Context(), 1))(t).Orders, 1)
 		})
+	}
+}
+
+func TestLeaderSavesOnlyTheRaisesThatAFollowerHasShed(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	site := requireValue(operator.ListSites(t.Context(), client.SiteQuery{}))(t).Sites[0]
+	for reserve, expected := range map[client.WattHours]int{
+		site.Capacity / 2: http.StatusOK, 0: http.StatusServiceUnavailable,
+	} {
+		body := fmt.Sprintf(`{"reserves": [{"site_id": %q, "client_reserve_wh": %d}]}`, site.ID, reserve)
+		url := "https://" + cluster.Profile.Endpoints[1] + "/v1/client-reserves"
+		request := requireValue(
+			http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body)),
+		)(
+			t,
+		)
+		request.Header.Set("Authorization", "Bearer "+cluster.Profile.Token)
+		request.Header.Set("Zephra-Shed", "true")
+		transport := &http.Transport{TLSClientConfig: cluster.ClientTLS.Clone(), DisableKeepAlives: true}
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, "a reserve of %d Wh", reserve)
 	}
 }
 

@@ -91,6 +91,9 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	if fingerprint := request.Header.Get(client.HeaderFingerprint); fingerprint != "" {
 		ctx = withFingerprint(ctx, request.Method, request.URL.Path, fingerprint)
 	}
+	if request.Header.Get(headerShed) != "" {
+		ctx = context.WithValue(ctx, shedKey{}, true)
+	}
 	request = request.Clone(ctx)
 	status, _ := s.backend.WatchStatus() // Only the leader has the sites' statuses and plans.
 	if request.Method == http.MethodGet && (status.IsLeader || request.URL.Path == clusterPath) {

@@ -102,6 +102,7 @@ type Server struct {
 	server         *http.Server
 	bodies         bodyAdmission
 	largeAttempts  largeAttempts
+	padding        *streamPadding
 	discardLimiter *rate.Limiter
 	// bulkTransport forwards all but small bodies, so that they share no connection with orders.
 	transport, bulkTransport *http.Transport
@@ -139,6 +140,7 @@ func New(settings Config) *Server {
 		sampler: settings.Sampler, reports: settings.Reports, settlement: settings.Settlement,
 		logger: settings.Logger, certificateEpoch: settings.CertificateEpoch, authority: settings.Authority,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
+		padding: newStreamPadding(),
 	}
 	s.capabilityLimiter, s.shedder = newCapabilityLimiter(), newLoadShedder(settings.Backend.IsOverloaded)
 	s.metrics = newServerMetrics(s, append(newExpiryGauges(settings), settings.Collectors...)...)

@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	maxHalvingCount = 7
 	// maxShedWait is long, because a client repeats a refusal at once, and that costs almost as much as an answer.
 	maxShedWait = 8 * time.Second
+	// headerShed marks a change of client reserves that has had no turn. Only the leader can tell whether it is a raise,
+	// and refuses it otherwise.
+	headerShed = "Zephra-Shed"
 )
 
 // loadShedder slows down reads and changes of client reserves while the center is overloaded, so that orders and lease
@@ -54,7 +59,28 @@ func (s *loadShedder) selectQueue(request *http.Request) *shedQueue {
 	}
 }
 
-// admitRequest passes requests in order of arrival, and refuses one that has waited for maxShedWait.
+// shedKey is the context key that is set for a request with headerShed.
+type shedKey struct{}
+
+func newShedRefusal() *client.Error {
+	return newRefusal(client.CodeOverloaded, "the center is behind, and serves orders and lease renewals first; "+
+		"the request waited for %s, so repeat it later", maxShedWait)
+}
+
+// checkShedChange refuses a change of client reserves that has had no turn, unless it lowers none.
+func (s *Server) checkShedChange(ctx context.Context, change *fleet.Change) error {
+	if ctx.Value(shedKey{}) == nil {
+		return nil
+	}
+	var isRaise bool
+	s.backend.ReadApplied(func(view *round.View) { isRaise = view.State.IsReserveRaise(change) })
+	if !isRaise {
+		return newShedRefusal()
+	}
+	return nil
+}
+
+// admitRequest passes requests in order of arrival. After maxShedWait it refuses a read, and sets headerShed in a change.
 func (s *loadShedder) admitRequest(request *http.Request) *client.Error {
 	queue := s.selectQueue(request)
 	if queue == nil {
@@ -64,12 +90,11 @@ func (s *loadShedder) admitRequest(request *http.Request) *client.Error {
 		ctx, cancel := context.WithTimeout(request.Context(), maxShedWait)
 		defer cancel()
 		if queue.turn.Acquire(ctx, 1) != nil {
-			return newRefusal(
-				client.CodeOverloaded,
-				"the center is behind, and serves orders and lease renewals first; "+
-					"the request waited for %s, so repeat it later",
-				maxShedWait,
-			)
+			if queue == &s.reads || request.Context().Err() != nil {
+				return newShedRefusal()
+			}
+			request.Header.Set(headerShed, "true")
+			return nil
 		}
 	}
 	now := time.Now()

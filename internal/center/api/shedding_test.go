@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
@@ -31,8 +29,11 @@ func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
 			var isOverloaded atomic.Bool
 			shedder := newLoadShedder(isOverloaded.Load)
 			serve := func(writer http.ResponseWriter) {
-				if failure := shedder.admitRequest(httptest.NewRequest(test.method, test.path, nil)); failure != nil {
+				request := httptest.NewRequest(test.method, test.path, nil)
+				if failure := shedder.admitRequest(request); failure != nil {
 					writeError(writer, failure)
+				} else if request.Header.Get(headerShed) != "" { // As the leader does for a lowering.
+					writeError(writer, newShedRefusal())
 				} else {
 					servedCount.Add(1)
 				}
@@ -74,7 +75,7 @@ func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
+func TestOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
 	const requestCount = 200
 	const body = `{"reserves": [{"site_id": "a", "expected_reserve_wh": 1000, "client_reserve_wh": 2000}]}`
 	var refusedCount atomic.Int64
@@ -90,7 +91,5 @@ func TestKnownIssueOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
 		}
 		time.Sleep(requestTimeout)
 	})
-	expectedfailure.Run(t, "refused raises", func(t require.TestingT) {
-		require.Zero(t, refusedCount.Load(), "refused raises")
-	})
+	require.Zero(t, refusedCount.Load(), "refused raises")
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestRefusedStreamsMakeAnOpenOneSendItsPaddingOnce(t *testing.T) {
+	response, server := &deadlineRecorder{
+		ResponseRecorder: httptest.NewRecorder(),
+	}, &Server{
+		padding: newStreamPadding(),
+	}
+	stream := eventStream{
+		server:  server,
+		request: httptest.NewRequest(http.MethodGet, eventsPath, nil),
+		writer:  response,
+	}
+	for _, expectedSize := range []int{paddingLineCount * paddingLineSize, len(":\n\n")} {
+		response.Body.Reset()
+		server.padding.requestPadding()
+		require.NoError(t, stream.writeKeepalive())
+		require.Equal(t, expectedSize, response.Body.Len())
+	}
+}
 
 func TestStreamEndsWhenItsReaderAcceptsNoData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
