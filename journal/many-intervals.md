@@ -32,7 +32,8 @@ Profiles of the two cases on three shared cores of a busy machine showed where t
 | Change | Effect |
 | --- | --- |
 | `ComputeTargets` sorts small records in place of claims, and finds parents without a map. | It took 10.9 s of the leader's CPU in the staggered case, and its part under the lock fell from 3.5 to 1.9 s. |
-| A round keeps the targets of its two newest lists of claims. It had computed them five times for each award. | With 50 awards, planning under the lock fell from 14.5 to 3.9 s in a run of 27 s. |
+| A round keeps the targets of its two newest lists of claims. It had computed them five times for each award. | With 50 awards, planning under the lock fell from 14.5 to 3.9 s in a run of 27 s. Beside 500 orders, comparing the lists took as long. |
+| That cache is gone. An award's targets come from the claims of its own scope. | `BenchmarkStaggeredOrdersBesideAwards`, the worst combination, takes 0.4 s for a full projection. |
 | A plan finds its reserve bindings only when it is traced, and a change's warnings take one solution in place of two. | With the row above, a schedule of 1 kW is answered with its warnings after 1.1 to 1.8 s. It took 2.1 to 4.7 s without them. |
 | A saved change does not start an estimate that would exceed its timeout: over 100,000 pairs of a time and a scope of the open orders. | The fleet order is answered after 0.23 s, and not 1.9 s. |
 | A round with later intervals waits 150 ms once for a queued stop. | The stop waits for at most one round. |

@@ -39,7 +39,15 @@ func DescribeDisplacements(view *round.View, isIncluded func(position.Displaceme
 	if len(view.State.Schedules.Open) == 0 {
 		return nil
 	}
-	for _, found := range view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())).ListDisplacements() {
+	hasSchedule := map[int]bool{}
+	for index := range view.State.Schedules.Open {
+		hasSchedule[view.State.Schedules.Open[index].Scope] = true
+	}
+	// The claims of other scopes displace nothing, and would only divide the time further.
+	claims := view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())).Remove(func(claim position.Claim) bool {
+		return claim.Kind != position.KindCall && !hasSchedule[claim.Scope]
+	})
+	for _, found := range claims.ListDisplacements() {
 		if isIncluded(found) {
 			// The energy falls as time passes, so it would change the alarm's message in every second.
 			messages = append(messages, fmt.Sprintf("%s %d displaces %s until %s",

@@ -1,8 +1,6 @@
 package position
 
 import (
-	"slices"
-
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -38,8 +36,8 @@ func (c *Claim) BelongsToAward(id uint64) bool {
 // SumAwards returns the summed Capacity of the awards of scope among active, which lists the claims of one time. It has
 // only powers, and leaves out the signal of a displaced award.
 func SumAwards(active []Claim, scope int) (sum Capacity) {
-	for index, claim := range active {
-		if claim.Kind == KindAward && claim.Scope == scope {
+	for index := range active {
+		if claim := &active[index]; claim.Kind == KindAward && claim.Scope == scope {
 			sum.Up, sum.Down = sum.Up+claim.Capacity.Up, sum.Down+claim.Capacity.Down
 			if FindDisplacer(active, &active[index]) == nil {
 				sum.Signal += claim.Capacity.Signal
@@ -127,16 +125,43 @@ func computeAddedPower(active []Claim, claim *Claim) units.Watts {
 	if claim.Kind != KindOrder {
 		return claim.Power
 	}
-	return findClaim(listServed(active), KindOrder, claim.Scope).Power
+	return findClaim(listServed(SelectWithin(active, claim.Scope)), KindOrder, claim.Scope).Power
 }
 
 // addsToTarget reports whether a change of the power of claim changes the target of scope. An order includes the targets
 // of the scopes inside its own (D4).
 func addsToTarget(active []Claim, claim *Claim, scope int) bool {
-	includesClaim := func(order Claim) bool {
-		return order.Kind == KindOrder && order.Scope != claim.Scope && scopetree.Contains(order.Scope, claim.Scope) &&
-			scopetree.Contains(scope, order.Scope)
+	if !scopetree.Contains(scope, claim.Scope) || FindDisplacer(active, claim) != nil {
+		return false
 	}
-	return scopetree.Contains(scope, claim.Scope) && FindDisplacer(active, claim) == nil &&
-		!slices.ContainsFunc(active, includesClaim)
+	for outer := claim.Scope; outer != scope; {
+		if outer = scopetree.GetParent(outer); findClaim(active, KindOrder, outer) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectWithin returns the claims of active that decide the powers of the targets within scope: its own, and the calls
+// that may displace them. A round needs those for each award in each interval. Callers must not change the result.
+func SelectWithin(active []Claim, scope int) (selected []Claim) {
+	if scope == scopetree.Fleet {
+		return active
+	}
+	for index := range active {
+		if claim := &active[index]; claim.Kind == KindCall || scopetree.Contains(scope, claim.Scope) {
+			selected = append(selected, *claim)
+		}
+	}
+	return selected
+}
+
+// HasScope reports whether a claim of active has the given scope.
+func HasScope(active []Claim, scope int) bool {
+	for index := range active {
+		if active[index].Scope == scope {
+			return true
+		}
+	}
+	return false
 }

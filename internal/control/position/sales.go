@@ -73,10 +73,11 @@ func (p Position) visitSchedules(visit func(part Claim, displacer *Claim)) {
 		return
 	}
 	for _, interval := range p.ListIntervals() {
-		for _, claim := range interval.Claims {
-			if isSchedule(claim) {
-				claim.Start, claim.End = interval.Start, interval.End
-				visit(claim, FindDisplacer(interval.Claims, &claim))
+		for index := range interval.Claims {
+			if claim := &interval.Claims[index]; claim.Kind == KindSchedule {
+				part := *claim
+				part.Start, part.End = interval.Start, interval.End
+				visit(part, FindDisplacer(interval.Claims, claim))
 			}
 		}
 	}

@@ -50,7 +50,7 @@ func (f *claimFilter) curtailBandedPower(active []position.Claim, scope int, at 
 		position.Curtail(active, scope, held.power, false)
 	}
 	if f.saved == nil {
-		held.power = units.LimitAmount(f.sumCurtailedPower(before, active, scope), held.power)
+		held.power = units.LimitAmount(sumCurtailedPower(before, active, scope), held.power)
 		f.awards.banded[scope] = held
 	}
 }

@@ -90,13 +90,13 @@ func (f *claimFilter) Apply(active []position.Claim, at fleet.UnixMilli) []posit
 // markCurtailedOrders exempts the orders of active that have less power than in saved from the bands. The plan has left
 // them only unsold energy, and an award would answer for any further power that a band withheld.
 func markCurtailedOrders(saved, active []position.Claim) {
+	next := 0 // active has the orders of saved, in the same order.
 	for index := range active {
-		claim := &active[index]
-		isCurtailed := func(other position.Claim) bool {
-			return other.Kind == position.KindOrder && other.ID == claim.ID && other.Power != claim.Power
-		}
-		if claim.Kind == position.KindOrder && claim.Power != 0 && slices.ContainsFunc(saved, isCurtailed) {
-			claim.TakesSoldEnergy = true
+		if claim := &active[index]; claim.Kind == position.KindOrder {
+			for saved[next].Kind != position.KindOrder || saved[next].ID != claim.ID {
+				next++
+			}
+			claim.TakesSoldEnergy = claim.TakesSoldEnergy || claim.Power != 0 && claim.Power != saved[next].Power
 		}
 	}
 }
@@ -111,8 +111,8 @@ func (f *claimFilter) MergeNextChange(next, after fleet.UnixMilli) fleet.UnixMil
 
 // listAwardScopes returns the scopes of the awards among active. An inner scope precedes those around it.
 func listAwardScopes(active []position.Claim) (scopes []int) {
-	for _, claim := range active {
-		if claim.Kind == position.KindAward {
+	for index := range active {
+		if claim := &active[index]; claim.Kind == position.KindAward {
 			scopes = append(scopes, claim.Scope)
 		}
 	}
@@ -122,9 +122,9 @@ func listAwardScopes(active []position.Claim) (scopes []int) {
 }
 
 // sumCurtailedPower returns the target of scope under saved, less that under served.
-func (l *leader) sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
+func sumCurtailedPower(saved, served []position.Claim, scope int) units.Watts {
 	sumTargets := func(claims []position.Claim) (power units.Watts) {
-		targets := l.awards.targets.compute(claims)
+		targets := position.ComputeTargets(position.SelectWithin(claims, scope))
 		if own := dispatch.FindTarget(targets, scope); own != nil {
 			return own.Power
 		}

@@ -32,10 +32,10 @@ func (f *claimFilter) curtailForPower(saved, active []position.Claim, at fleet.U
 			if slices.Equal(before, active) {
 				continue
 			}
-			curtailed := f.sumCurtailedPower(before, active, scope)
+			curtailed := sumCurtailedPower(before, active, scope)
 			for _, inner := range awardScopes {
 				if scopetree.Contains(scope, inner) {
-					outerCurtailed[inner] += curtailed - f.sumCurtailedPower(before, active, inner)
+					outerCurtailed[inner] += curtailed - sumCurtailedPower(before, active, inner)
 				}
 			}
 			continue
@@ -76,7 +76,7 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 	if l.needsAwardPowerForCall(active, scopetree.Fleet) {
 		return
 	}
-	targets := l.awards.targets.compute(active)
+	tree := newTargetTree(active)
 	for index := range active {
 		claim := &active[index]
 		if _, isKnown := l.awards.reaches[claim.Scope]; claim.Kind != position.KindAward || !isKnown ||
@@ -89,8 +89,9 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 		// carried leaves out the power on top of an order, and beyond it, which would offset the award's values.
 		var onTop, carried lease.PowerRange
 		var isUnderOrder bool
-		for _, outer := range targets { // Each precedes the one around it.
-			if outer.Region != claim.Scope && scopetree.Contains(outer.Region, claim.Scope) {
+		for element := range tree.targets { // Each precedes the one around it.
+			if outer := &tree.targets[element]; outer.Region != claim.Scope &&
+				scopetree.Contains(outer.Region, claim.Scope) {
 				onTop = onTop.Add(lease.PowerRange{}.Extend(outer.OnTop))
 				isUnderOrder = isUnderOrder || !outer.AddsToRegions && !slices.Contains(awardScopes, outer.Region)
 				if !isUnderOrder {
@@ -100,7 +101,7 @@ func (l *leader) limitCarriedPower(active []position.Claim, awardScopes []int) {
 		}
 		var limit lease.PowerRange
 		if carried != limit {
-			spare := l.computeSparePower(active, targets, dispatch.FindTarget(targets, claim.Scope)).getTotal()
+			spare := l.computeSparePower(tree, dispatch.FindTarget(tree.targets, claim.Scope)).getTotal()
 			limit = lease.PowerRange{Min: min(spare.Min, 0), Max: max(spare.Max, 0)}
 			if carried != onTop {
 				limit = limit.ClampRange(carried)
@@ -134,13 +135,13 @@ func (f *claimFilter) computeInheritedCurtailment(saved, active []position.Claim
 		return 0
 	}
 	curtailed := f.State.Awards.Open[index].GetCurtailedPower()
-	return units.LimitAmount(curtailed-f.sumCurtailedPower(saved, active, scope), curtailed)
+	return units.LimitAmount(curtailed-sumCurtailedPower(saved, active, scope), curtailed)
 }
 
 // curtailUnreachableTargets removes what the targets inside scope ask beyond their reach in the direction of sign. Until
 // then, no curtailment of them frees any power, and that part absorbs the opposite power that they must carry.
 func (l *leader) curtailUnreachableTargets(active []position.Claim, scope int, sign units.Watts) {
-	for _, child := range dispatch.ListChildren(l.awards.targets.compute(active), scope) {
+	for _, child := range dispatch.ListChildren(position.ComputeTargets(position.SelectWithin(active, scope)), scope) {
 		l.curtailUnreachableTargets(active, child.Region, sign)
 		if excess := l.computeExcessPower(active, child.Region); (excess > 0) == (sign > 0) {
 			position.Curtail(active, child.Region, excess, true)
@@ -166,36 +167,71 @@ func (p sparePower) getTotal() lease.PowerRange { return p.own.Add(p.carried) }
 
 // findSparePower is computeSparePower for the target of scope. It is zero without one, and until its reach is known.
 func (l *leader) findSparePower(active []position.Claim, scope int) sparePower {
-	targets := l.awards.targets.compute(active)
-	target := dispatch.FindTarget(targets, scope)
-	if _, isKnown := l.awards.reaches[scope]; !isKnown || target == nil {
+	if _, isKnown := l.awards.reaches[scope]; !isKnown {
 		return sparePower{}
 	}
-	return l.computeSparePower(active, targets, target)
+	active = position.SelectWithin(active, scope)
+	if !position.HasScope(active, scope) {
+		return sparePower{}
+	}
+	tree := newTargetTree(active)
+	target := dispatch.FindTarget(tree.targets, scope)
+	if target == nil {
+		return sparePower{}
+	}
+	return l.computeSparePower(tree, target)
 }
 
-func (l *leader) computeSparePower(
-	active []position.Claim, targets []dispatch.Target, target *dispatch.Target,
-) sparePower {
-	reach, awardScopes := l.awards.reaches[target.Region].PowerRange, listAwardScopes(active)
-	hasAward, held := slices.Contains(awardScopes, target.Region), position.SumAwards(active, target.Region)
+// targetTree holds the claims of one time, and what computeSparePower needs of them for each target.
+type targetTree struct {
+	active  []position.Claim
+	targets []dispatch.Target
+	// children holds the result of dispatch.ListChildren for each scope with a target.
+	children map[int][]*dispatch.Target
+	// awardScopes and enclosingScopes are the results of listAwardScopes and listEnclosingScopes.
+	awardScopes, enclosingScopes []int
+}
+
+func newTargetTree(active []position.Claim) *targetTree {
+	tree := &targetTree{
+		active:   active,
+		targets:  position.ComputeTargets(active),
+		children: map[int][]*dispatch.Target{},
+	}
+	tree.awardScopes = listAwardScopes(active)
+	tree.enclosingScopes = listEnclosingScopes(tree.awardScopes)
+	for index, parent := range dispatch.ListParents(tree.targets) {
+		if parent != dispatch.NoParent {
+			scope := tree.targets[parent].Region
+			tree.children[scope] = append(tree.children[scope], &tree.targets[index])
+		}
+	}
+	return tree
+}
+
+func (l *leader) computeSparePower(tree *targetTree, target *dispatch.Target) sparePower {
+	reach, hasAward := l.awards.reaches[target.Region].PowerRange, slices.Contains(tree.awardScopes, target.Region)
+	var held position.Capacity
+	if hasAward {
+		held = position.SumAwards(tree.active, target.Region)
+	}
 	// demand is what the target asks beyond its inner targets, and carried what those can deliver of it.
 	demand := lease.PowerRange{Min: target.Power - held.Signal - held.Down, Max: target.Power - held.Signal + held.Up}
 	var carried lease.PowerRange
 	var hasFirmChild bool
-	for _, child := range dispatch.ListChildren(targets, target.Region) {
+	for _, child := range tree.children[target.Region] {
 		hasFirmChild = hasFirmChild || child.IsFirm()
 		inner, isKnown := l.awards.reaches[child.Region]
 		if !isKnown {
 			continue
 		}
 		reach.Min, reach.Max = reach.Min-inner.Min, reach.Max-inner.Max
-		spare, width := l.computeSparePower(active, targets, &child).getTotal(), inner.Max-inner.Min
+		spare, width := l.computeSparePower(tree, child).getTotal(), inner.Max-inner.Min
 		power := lease.PowerRange{Min: child.Power, Max: child.Power}
 		if !target.AddsToRegions {
 			// An order offsets the values of an inner award. Any power that the award's sites carried would offset them too.
-			if !hasAward && slices.Contains(listEnclosingScopes(awardScopes), child.Region) {
-				values := position.SumAwards(active, child.Region)
+			if !hasAward && slices.Contains(tree.enclosingScopes, child.Region) {
+				values := position.SumAwards(tree.active, child.Region)
 				power.Min, power.Max = power.Min-values.Signal-values.Down, power.Max-values.Signal+values.Up
 				spare = lease.PowerRange{}
 			}
@@ -214,7 +250,7 @@ func (l *leader) computeSparePower(
 // computeUnreachableOrder returns what the order of scope asks beyond the reach of the sites without an inner target,
 // which alone deliver it (D4). That shortfall would absorb the signal.
 func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) units.Watts {
-	targets := l.awards.targets.compute(active)
+	targets := position.ComputeTargets(position.SelectWithin(active, scope))
 	own, children := dispatch.FindTarget(targets, scope), dispatch.ListChildren(targets, scope)
 	held, isKnown := l.awards.reaches[scope]
 	if !isKnown || own == nil || own.AddsToRegions || len(children) == 0 {
@@ -239,7 +275,7 @@ func (l *leader) computeUnreachableOrder(active []position.Claim, scope int) uni
 // computeReference returns the power of scope without the signals of its awards. It leaves out what the scopes inside it
 // cannot reach of their own targets, which no other site delivers (D4).
 func (l *leader) computeReference(active []position.Claim, scope int) units.Watts {
-	targets := l.awards.targets.compute(active)
+	targets := position.ComputeTargets(position.SelectWithin(active, scope))
 	own := dispatch.FindTarget(targets, scope)
 	if own == nil {
 		return 0

@@ -38,7 +38,6 @@ type awardState struct {
 	// served holds the claims of the newest dispatch round, without the curtailed power. It is nil without an award.
 	served     []position.Claim
 	nextSaveAt units.Instant
-	targets    targetCache
 }
 
 // awardSample is the state of an award from a time on.
@@ -145,7 +144,7 @@ func (l *leader) describeAward(filter *claimFilter, index int) awardSample {
 		return other.Kind == position.KindAward &&
 			!slices.ContainsFunc(served, func(kept position.Claim) bool { return kept.BelongsToAward(other.ID) })
 	})
-	sample.curtailed = l.sumCurtailedPower(requested, served, claim.Scope)
+	sample.curtailed = sumCurtailedPower(requested, served, claim.Scope)
 	if l.State.SavesOuterCurtailments() {
 		sample.outerCurtailed = filter.outerCurtailed[claim.Scope]
 	}

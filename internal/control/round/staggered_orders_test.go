@@ -127,3 +127,21 @@ func BenchmarkStaggeredOrders(b *testing.B) {
 		b.ReportMetric(float64(longest.Milliseconds()), "longest-round-ms")
 	}
 }
+
+// BenchmarkStaggeredOrdersBesideAwards times the projection of those orders beside 50 awards and an order of the fleet.
+func BenchmarkStaggeredOrdersBesideAwards(b *testing.B) {
+	f := newStaggeredOrderFleet(500)
+	now := fleet.UnixMilli(f.getTime().Wall.UnixMilli())
+	for index := range 50 {
+		f.State.Awards.Open = append(f.State.Awards.Open, fleet.Award{
+			ID: fleet.AwardID(index + 1), Scope: f.State.Groups[index].Scope, Duration: time.Minute,
+			Intervals: []fleet.AwardInterval{{Start: now, End: now.Add(time.Hour), Up: 20_000, Down: 20_000}},
+		})
+	}
+	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 100 * units.Megawatt}})
+	f.now = f.now.Add(20 * time.Second)
+	f.advanceTime(10 * testStep)
+	for b.Loop() {
+		f.leader.newClaimFilter().projectRequests(f.State, newCommand(fleet.KindDispatch, f.GetView(f.getTime())))
+	}
+}

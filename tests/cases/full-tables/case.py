@@ -107,6 +107,8 @@ def fill_table(cluster: Cluster, name: str) -> list[str]:
         if time.monotonic() - start > FILL_TIMEOUT_S:
             return -1, f"not sent within {FILL_TIMEOUT_S} s", 0
         status, body, duration_s = client.send_request(request)
+        if status == 503 and body["code"] == "overloaded":  # The audit log paces large changes.
+            return send_request(request)
         return status, None if status == 200 else body, duration_s
 
     with ThreadPoolExecutor(thread_count) as pool:
