@@ -49,5 +49,12 @@ The longest gap is then 8.7 s, of which 8 s are the interval and the stall. Each
 In a run of 250,000 sites at d5ba740b, nearly all of 2,858 late renewals were on saturated site machines. Their processes stalled for at most 6.5 s, but committed envelopes
 waited for up to 12 s. A late Go process runs its timers before it polls the network. So each site repeated requests whose answers lay in its socket, and that work kept its reader waiting.
 
-A timer that is 50 ms late now first handles the session's unread datagrams. With 55% of its CPU time for one process of 1,000 sites, that took the late renewals
-from 1,298 to 75, and the longest gap from 45 to 16 s. A controller of one site is seldom that late, so this mostly helps simulated fleets.
+A timer that is 50 ms late now first handles the session's unread datagrams. A controller of one site is seldom that late, so this concerns simulated fleets.
+One process of 1,000 sites got 0.06 cores for 40 s, about 55% of its need, in a small fleet on a busy machine. Runs in one column ran side by side.
+
+| | | | | | |
+| --- | --- | --- | --- | --- | --- |
+| Late renewals without; with | 1,298; 75 | 1,743; 1,046 | 1,162; 1,054 | 1,228; 76 | 1,232; 334 |
+| Settling p50, s | 0.6; 0.3 | **0.7; 5.6** | **0.9; 6.2** | 1.6; 0.3 | 1.0; 0.7 |
+
+So it has fewer late renewals, but a process that collapses all the same is off target for longer. A pair with unequal limits, 0.064 and 0.057 cores, had 179 and 736.
