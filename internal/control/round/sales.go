@@ -76,6 +76,8 @@ type SalesTask struct {
 	replacesSilentShares bool
 	// unanswered holds the ascending sites that count as silent for request, although they are reachable.
 	unanswered []units.SiteIndex
+	// earlyCheck is the check of request if that has yet to time out, and otherwise nil.
+	earlyCheck *contactCheck
 	// request is the change to admit. Without one, the task replaces reservation.
 	request     *fleet.Request
 	reservation *capability.Reservation
@@ -171,6 +173,9 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims) &&
 		r.leader.confirmSupply(view):
 		task.request, task.unanswered = &fleet.Request{Change: state.unadmitted[0]}, r.leader.listUnansweredSites(view)
+		if state.scan.isEarly {
+			task.earlyCheck = new(state.checks[0])
+		}
 		state.unadmitted, state.checks, state.awaitsEntry = state.unadmitted[1:], state.checks[1:], true
 		state.scan = supplyScan{}
 		if r.State.CountsSupplyChanges() && state.voidVerdictCount < maxVoidVerdictCount {
@@ -199,6 +204,10 @@ func sumReleasedEnergy(state *fleet.State) (energy units.WattHours) {
 // FinishSalesTask hands the result of task to the leader that started it. Call Plan afterwards.
 func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l := task.leader
+	if task.earlyCheck != nil && task.request.Admission.Refusal != nil {
+		l.sales.repeatAdmission(task)
+		return
+	}
 	if task.request != nil {
 		task.request.Admission.SupplyRevision = task.supplyRevision
 		l.orders = append(l.orders, *task.request)

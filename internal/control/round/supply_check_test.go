@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // newUnprobedFleet returns the leader of leased sites that have just had contact, and that are too many to probe.
@@ -49,4 +50,38 @@ func BenchmarkWaitingSchedule(b *testing.B) {
 	for b.Loop() {
 		l.confirmSupply(view)
 	}
+}
+
+// timeVerdictBesideACut returns the time until the result of a sale that starts after startDelay. The first site stops
+// answering just before the request, and resumes after cutDuration.
+func timeVerdictBesideACut(
+	t *testing.T, startDelay, cutDuration time.Duration, power units.Watts,
+) (time.Duration, *fleet.Result) {
+	f := newTestFleet(t)
+	f.setCut(1, true)
+	submittedAt := f.now
+	key := f.submitChange(newBlockSale("a", f.getTime().Wall.Add(startDelay), time.Minute, power))
+	for f.State.Results.Find(key) == nil {
+		require.Less(t, f.now.Sub(submittedAt), 3*time.Second, "time without a result")
+		if f.now.Sub(submittedAt) == cutDuration {
+			f.setCut(1, false)
+			f.sendStatus(0, func(status *wire.Status) { status.ProbeToken = f.leader.checks.token })
+		}
+		f.advanceTime(testStep)
+	}
+	return f.now.Sub(submittedAt), f.State.Results.Find(key)
+}
+
+func TestImminentScheduleDoesNotWaitForSitesThatItDoesNotNeed(t *testing.T) {
+	elapsed, result := timeVerdictBesideACut(t, 800*time.Millisecond, time.Minute, testRatedPower)
+	require.Nil(t, result.Refusal)
+	require.Less(t, elapsed, 600*time.Millisecond)
+}
+
+func TestImminentScheduleWaitsForASiteThatItNeeds(t *testing.T) {
+	const power = 7_650_000 // The fleet offers 7.75 MW, and each site about 0.2.
+	_, result := timeVerdictBesideACut(t, 800*time.Millisecond, time.Minute, power)
+	require.NotNil(t, result.Refusal, "the result without the first site")
+	_, result = timeVerdictBesideACut(t, 800*time.Millisecond, 700*time.Millisecond, power)
+	require.Nil(t, result.Refusal)
 }
