@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,12 +15,16 @@ const (
 	minStandbySiteCount = 20_000
 	// standbyDelay separates the first transfer to a standby from the failover that gave it that role.
 	standbyDelay = 3 * time.Second
+	// standbyHandoverDuration is the time for which a standby stays one while its successor gets the records.
+	standbyHandoverDuration = standbyDelay + 2*time.Second
 )
 
 type standbyState struct {
 	isCaughtUp, isActive bool
 	// selectedAt is the time since which this node has been the first to campaign, or 0.
 	selectedAt units.Instant
+	// confirmedAt is the newest time at which it was the first.
+	confirmedAt units.Instant
 }
 
 // SetCaughtUp sets whether this node has caught up on the control log. Only such a node can be the standby.
@@ -28,15 +33,16 @@ func (e *Exchange) SetCaughtUp(isCaughtUp bool) { e.standby.isCaughtUp = isCaugh
 // updateStandby must be called with each flush.
 func (e *Exchange) updateStandby(now units.Instant) {
 	state := &e.standby
-	precedesSelf := func(voter units.NodeID) bool {
-		return voter < e.self && e.IsNodeRunning(voter) && !e.findLink(voter).isLeading
+	precedesSelf := func(voter units.NodeID) bool { // A voter that replays its log does not serve, and campaigns last.
+		return voter < e.self && e.isNodeServing(voter) && !e.findLink(voter).isLeading
 	}
 	switch {
-	case e.siteCount < minStandbySiteCount || e.isLeading || !state.isCaughtUp ||
-		!slices.Contains(e.voters, e.self) || slices.ContainsFunc(e.voters, precedesSelf):
-		state.selectedAt = 0
-	case state.selectedAt == 0:
-		state.selectedAt = now
+	case e.siteCount < minStandbySiteCount || e.isLeading || !state.isCaughtUp || !slices.Contains(e.voters, e.self):
+		state.selectedAt, state.isActive = 0, false
+	case slices.ContainsFunc(e.voters, precedesSelf):
+		state.selectedAt, state.isActive = 0, state.isActive && now.Sub(state.confirmedAt) < standbyHandoverDuration
+	default:
+		state.selectedAt, state.confirmedAt = cmp.Or(state.selectedAt, now), now
+		state.isActive = state.isActive || now.Sub(state.selectedAt) >= standbyDelay
 	}
-	state.isActive = state.selectedAt != 0 && now.Sub(state.selectedAt) >= standbyDelay
 }

@@ -49,12 +49,23 @@ func TestOnlyTheFirstCaughtUpFollowerOfALargeFleetIsTheStandby(t *testing.T) {
 	require.False(t, c.host.standby.isActive, "the second follower is a standby")
 }
 
-func TestSecondFollowerReplacesALostStandby(t *testing.T) {
+func TestSecondFollowerIsTheStandbyUntilTheFirstHasRecords(t *testing.T) {
 	c, first := startStandbyCluster(t, minStandbySiteCount)
 	c.runAllFor(2 * standbyDelay)
 	c.host.HandleReset(first.self)
 	c.runFor(standbyDelay+FlushInterval, c.host, c.leader)
 	require.True(t, c.host.standby.isActive)
-	c.runAllFor(2 * FlushInterval)
-	require.False(t, c.host.standby.isActive, "it stays the standby after the return of the first follower")
+
+	c.host.SetAppliedIndex(100)
+	first.SetCaughtUp(false)
+	c.runAllFor(2 * standbyHandoverDuration)
+	require.True(t, c.host.standby.isActive, "the standby while the first follower replays its log")
+	first.SetAppliedIndex(100)
+	first.SetCaughtUp(true)
+	for !first.standby.isActive {
+		c.runAllFor(FlushInterval)
+		require.True(t, c.host.standby.isActive, "the standby during the handover")
+	}
+	c.runAllFor(standbyHandoverDuration)
+	require.False(t, c.host.standby.isActive, "the second follower is a standby after the handover")
 }
