@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
-// maxAdaptiveSiteCount is the largest fleet whose voters may give up a silent leader early. A new leader first collects
-// every site's status, so in a larger one a needless election costs more than an early one gains.
+// A new leader first plans every site, so the cost of a needless election grows with the fleet.
 // See journal/frozen-leader.md.
-const maxAdaptiveSiteCount = 10_000
+const (
+	// maxAdaptiveSiteCount is the largest fleet whose voters may give up a silent leader early.
+	maxAdaptiveSiteCount = 300_000
+	// maxQuickTakeoverSiteCount is the largest fleet whose voters may use the shortest timeout.
+	maxQuickTakeoverSiteCount = 10_000
+)
 
 const leaderTimeoutInterval = time.Second
 
 func (n *node) updateLeaderTimeout(context.Context) error {
-	n.log.group.SetAdaptiveTimeout(n.countSites() <= maxAdaptiveSiteCount)
+	siteCount := n.countSites()
+	n.log.group.SetAdaptiveTimeout(siteCount <= maxAdaptiveSiteCount, siteCount > maxQuickTakeoverSiteCount)
 	return nil
 }

@@ -126,9 +126,12 @@ func (g *Group) Progress() Progress {
 	return g.replica.GetProgress()
 }
 
-// SetAdaptiveTimeout is replica.Replica.SetAdaptiveTimeout.
-func (g *Group) SetAdaptiveTimeout(isAdaptive bool) {
-	g.runReplica(func() { g.replica.SetAdaptiveTimeout(isAdaptive) })
+// SetAdaptiveTimeout is replica.Replica.SetAdaptiveTimeout and SetSlowTakeover.
+func (g *Group) SetAdaptiveTimeout(isAdaptive, isTakeoverSlow bool) {
+	g.runReplica(func() {
+		g.replica.SetAdaptiveTimeout(isAdaptive)
+		g.replica.SetSlowTakeover(isTakeoverSlow)
+	})
 }
 
 // GetSyncTotal returns the durations of this voter's writes of the log.

@@ -9,6 +9,10 @@ import (
 const (
 	// minLeaderTimeout covers a heartbeat that TCP has to repeat.
 	minLeaderTimeout = 350 * time.Millisecond
+	// minSlowTakeoverTimeout replaces it if a change of leader is slow. It applies once the leader has led for
+	// takeoverDuration, because a new leader is busy, and no follower is yet prepared to succeed it.
+	minSlowTakeoverTimeout = 500 * time.Millisecond
+	takeoverDuration       = 10 * time.Second
 	// gapFactor is the ratio of the timeout to the longest recent gap between a leader's messages.
 	gapFactor = 2
 	// A gap counts for between one and two gapWindows.
@@ -19,10 +23,10 @@ const (
 
 // leaderSilence shortens LeaderTimeout while the leader's messages arrive regularly.
 type leaderSilence struct {
-	isAdaptive bool
-	// heardAt is the time of the newest message of leader.
-	leader  units.NodeID
-	heardAt units.Instant
+	isAdaptive, isTakeoverSlow bool
+	// firstHeardAt and heardAt are the times of the first and the newest message of leader.
+	leader                units.NodeID
+	firstHeardAt, heardAt units.Instant
 	// longestGaps holds those of the window that ends at windowEnd, and of the one before it.
 	longestGaps [2]time.Duration
 	windowEnd   units.Instant
@@ -32,9 +36,14 @@ type leaderSilence struct {
 // whose change of leader takes less time than the rest of LeaderTimeout.
 func (r *Replica) SetAdaptiveTimeout(isAdaptive bool) { r.election.silence.isAdaptive = isAdaptive }
 
+// SetSlowTakeover limits the effect of SetAdaptiveTimeout to minSlowTakeoverTimeout.
+func (r *Replica) SetSlowTakeover(isSlow bool) { r.election.silence.isTakeoverSlow = isSlow }
+
 func (s *leaderSilence) recordMessage(leader units.NodeID, now units.Instant) {
 	if leader == s.leader {
 		s.recordGap(now.Sub(s.heardAt), now)
+	} else {
+		s.firstHeardAt = now
 	}
 	s.leader, s.heardAt = leader, now
 }
@@ -48,10 +57,14 @@ func (s *leaderSilence) recordGap(gap time.Duration, now units.Instant) {
 
 // getDeadline returns the time at which the leader counts as failed.
 func (s *leaderSilence) getDeadline() units.Instant {
-	if !s.isAdaptive {
-		return s.heardAt.Add(LeaderTimeout)
+	minimum := minLeaderTimeout
+	switch {
+	case !s.isAdaptive || s.isTakeoverSlow && s.heardAt.Sub(s.firstHeardAt) < takeoverDuration:
+		minimum = LeaderTimeout
+	case s.isTakeoverSlow:
+		minimum = minSlowTakeoverTimeout
 	}
-	return s.heardAt.Add(min(max(gapFactor*max(s.longestGaps[0], s.longestGaps[1]), minLeaderTimeout), LeaderTimeout))
+	return s.heardAt.Add(min(max(gapFactor*max(s.longestGaps[0], s.longestGaps[1]), minimum), LeaderTimeout))
 }
 
 // recordOwnStall counts a late timer as a gap, because the follower has not been listening.

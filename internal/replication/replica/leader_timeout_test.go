@@ -61,6 +61,19 @@ func TestLongGapIsForgotten(t *testing.T) {
 	require.Equal(t, now.Add(minLeaderTimeout), silence.getDeadline())
 }
 
+func TestSlowTakeoverShortensTheTimeoutOnlyOfAnEstablishedLeader(t *testing.T) {
+	silence, now := leaderSilence{isAdaptive: true, isTakeoverSlow: true}, units.Instant(time.Hour)
+	for _, leader := range []units.NodeID{1, 2} {
+		for range takeoverDuration / HeartbeatInterval {
+			silence.recordMessage(leader, now)
+			require.Equal(t, now.Add(LeaderTimeout), silence.getDeadline())
+			now = now.Add(HeartbeatInterval)
+		}
+		silence.recordMessage(leader, now)
+		require.Equal(t, now.Add(minSlowTakeoverTimeout), silence.getDeadline())
+	}
+}
+
 // All processes of a machine can stall together, and the leader's heartbeats are then still unread.
 func TestFollowerThatHasStalledKeepsItsLeader(t *testing.T) {
 	c := newSimulatedCluster(t, 1, 3)
