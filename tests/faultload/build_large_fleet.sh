@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds programs in which a fleet of 20 sites takes the paths of a large one: tickets and suspended sessions, the
-# renewal sweep, bounded scans, lowerings without probes, the takeover gate and shared estimates. Only for these loads.
+# renewal sweep, bounded scans, lowerings without probes, the takeover gate, the standby and shared estimates.
+# Only for these loads.
 # Usage: build_large_fleet.sh BIN_DIRECTORY
 set -euo pipefail
 mkdir -p "$1"
@@ -22,6 +23,7 @@ set_value center/placement/balancer.go MaxSpareSiteCount 1
 set_value center/node/memory.go largeFleetSiteCount 1
 set_value center/node/leader_timeout.go maxAdaptiveSiteCount 1
 set_value center/standby/tracker.go minPacedSiteCount 1
+set_value control/contact/standby.go minStandbySiteCount 1
 set_value center/api/estimate_supply.go minSharedSupplySize 1
 set_value control/round/rotation.go minPooledSiteCount 16
 set_value control/round/evidence.go probeIntervalPerSite '100 * time.Millisecond'
