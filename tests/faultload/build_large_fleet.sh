@@ -19,7 +19,7 @@ set_value() {
   replacements+=("\"$PWD/internal/$1\": \"$copy\"")
 }
 
-set_value center/placement/balancer.go MaxSpareSiteCount 1
+set_value protocol/lease/timing.go MaxSmallFleetSiteCount 1
 set_value center/node/memory.go largeFleetSiteCount 1
 set_value center/node/leader_timeout.go maxAdaptiveSiteCount 1
 set_value center/standby/tracker.go minPacedSiteCount 1
