@@ -61,6 +61,16 @@ func TestChangeOfVoterInterruptsNoDelivery(t *testing.T) {
 	}
 }
 
+func TestOwnStallEndsNoSubscription(t *testing.T) {
+	c, gateway := startWithBackup(t, 1)
+	expected := gateway.lastSubscription
+	c.commitCommand(createStep(1, 100))
+	c.now = c.now.Add(replica.LeaderTimeout + 2*replica.HeartbeatInterval)
+	c.exchangeMessages()
+	gateway.requireCurrentEnvelope(0)
+	require.Equal(t, expected, gateway.lastSubscription, "the number of the newest subscription")
+}
+
 func TestLaggingBackupCannotReadmitRevokedKey(t *testing.T) {
 	c, gateway := startWithBackup(t, 1)
 	backup := gateway.getBackupVoter()

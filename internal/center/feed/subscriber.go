@@ -108,7 +108,9 @@ func (s *Subscriber) Flush(now units.Instant) {
 	} else if s.backlog.isActive() {
 		s.gateway.RequestFlush()
 	}
+	ownStall := max(now.Sub(s.polledAt)-2*replica.HeartbeatInterval, 0) // The voters' updates may be unread.
 	for _, sub := range []*subscription{&s.current, &s.backup} {
+		sub.activeAt = min(sub.activeAt.Add(ownStall), now)
 		if sub.voter != 0 && now.Sub(sub.activeAt) > replica.LeaderTimeout {
 			s.abandonVoter(sub.voter)
 		}
