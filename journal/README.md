@@ -112,6 +112,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [status-streams](status-streams.md): Timeouts at the site's node, and only changes to the leader.
 - [read-replica](read-replica.md): A second state, so that no read delays an order.
 - [order-critical-path](order-critical-path.md): Parallel passes, and the first order of a new leader.
+- [second-feed](second-feed.md): Two voters for each gateway, so that neither can delay it.
 - [where-the-time-goes](where-the-time-goes.md): The phases of an order at full size, their limits, and the slowest orders.
 - [ramp-bands](ramp-bands.md): Moving few batteries that have a ramp limit.
 - [leader-lock](leader-lock.md): Bounded holds of the leader's lock, and routine statuses at a fixed rate.

@@ -43,5 +43,9 @@ No such run had 4,000 sites. A leader that stalls for over about 300 ms without 
 
 ## Large fleets
 
-A change of leader takes seconds at 250,000 sites, so waiting is the better choice there. The short timeout applies up to 10,000 sites. That bound is a
-judgment: nothing between 4,002 and it was measured. The telemetry log always waits 800 ms.
+The short timeout applies up to 10,000 sites. That bound is a judgment: nothing between 4,002 and it was measured. The telemetry log always waits 800 ms.
+
+A change of leader took seconds at 250,000 sites, so such fleets always waited 800 ms. With a [standby](leader-takeover.md#a-standby) it takes about 0.3 s, so up to 300,000 sites the timeout now falls to
+500 ms under regular heartbeats. A new leader is busy and has no standby, so it gets 800 ms for its first 10 s. With 70,000 **synthetic** sites on five busy cores, the worst order through two freezes took
+908 and 849 ms, against 1,380 and 1,217 with the standby alone and 1,171 and 1,137 without. Each build ran once, and none had a false election. A leader whose host withholds it for 0.5 to 0.8 s, for the first time in a minute,
+now loses its term.

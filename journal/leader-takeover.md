@@ -54,7 +54,40 @@ A late leader of a million synthetic sites did not recover. These parts of that 
 | It still refused entries of 20 and 21 MB in the next run, which can only have been dispatch rounds | Such a round saves the timetables that fit in 12 MiB, and corrections complete it |
 | A starved leader handed over after 2 s, and its successor never caught up | The overload must last for 8 s at a million sites. The successor's own limit was the [storing of statuses](million-sites.md). |
 
-## What remains
+## A standby
+
+After a crash, the statuses took longer than the election and the first plan together. [Streaming them to every follower](succession.md) had been rejected for a fifth of the center's CPU time,
+but with real sites the leader's statuses take only 0.29 cores. So one follower now receives them: that with the lowest ID, which campaigns first. It starts 3 s after it gets the role, so that the transfer
+does not compete with a failover. It keeps the role until a returning voter has replayed its log and has the statuses. A winner with a longer log collects them as before.
+
+`synthetic-failover-250000.yaml`, shortened to a freeze and two crashes, ran with 250,000 **synthetic** sites. The voters shared six cores, two clusters ran at a time, and each variant ran three times.
+Times are in ms from the fault. Invalid runs, whose sites stalled, are in parentheses. In four of the six pairs the host withheld 60 to 195 core-seconds.
+
+| | Before | The standby alone | With the [second feed](second-feed.md) at a follower | With it at the leader |
+| --- | --- | --- | --- | --- |
+| Crash: the first plan starts | 523, 642; (688, 877; 655, 923) | 119, 173; 351, 315; (205, 171) | 121, 121; 262, 173; 889, 367 | 122, 113; 298, 135; 119, 227 |
+| Crash: worst order | 890, 1,260; (four of 18 to 33 s) | 485, 632; 820, 844; (678, 688) | 483, 571; 768, 661; **1,449, 1,602** | **5,269**, 681; 672, 855; 555, 996 |
+| Freeze: the first plan starts | 1,147; (1,322; 1,394) | 878; 892; (888) | 884; 896; 922 | 940; 885; 889 |
+| Freeze: worst order | 1,500; (5,121; 2,791) | 1,214; **1,578**; (4,348) | 1,326; 1,497; **1,909** | **1,888**; 1,363; **1,510** |
+| Center's cores | 9.2 | 9.6; 9.5 | 9.6; 10.1; 10.3 | 10.5; 9.8; 9.7 |
+
+The two invalid runs before the change had starved gateways, as [other runs](where-the-time-goes.md#each-change-by-itself) had with it. In the run with 5,269 ms, the last gateway had the order after 748 ms, and the sites lagged by up to 1.1 s.
+The standby costs about 0.35 cores. These runs precede the [shorter timeout](frozen-leader.md#large-fleets).
+
+| Phase of a crash, in the quietest run | Ends, ms |
+| --- | --- |
+| The election, and the first entry of the term. The client's retry already waits at the winner. | 121 |
+| The first plan, which describes every site | 246, 274 |
+| The order's round is proposed | 276, 343 |
+| Applied | 306, 370 |
+| The last gateway has it | 330, 403 |
+| Settled | 483, 571 |
+
+**What stands in the way.** The first plan takes 125 ms at best, about 220 typically, and took up to 970 on a starved host. It allocates 143 MB, and its profile is flat. A standby could keep the planner's inputs current too,
+but the rules for returning sites and unacknowledged envelopes rely on a planner that starts empty, so that was not built. The new leader also started at up to 400 ms, and once at 890, in place of 120. That was not traced.
+A likely cause is that the kernel frees a killed process's memory before it closes its connections.
+
+## Before the standby
 
 The statuses and the first plan take 0.7 s against a floor of 0.25 s. Decoding takes about 0.6 core-seconds, and the plan 0.45, both with about 100,000 page faults of 4 µs. Followers could hold that memory
 ready, for about 1 KiB a site each, which would save about 0.1 s. After a freeze, the 0.8 s of detection come first.

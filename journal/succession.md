@@ -9,7 +9,7 @@ the transfer starts only after the election. After a leader's freeze, that elect
 
 | Option | Outcome |
 | --- | --- |
-| Every voter always gets all statuses | Reasoned only. Receiving costs 3.4 µs for each site and second, so two followers would add a fifth to the center's budget |
+| Every voter always gets all statuses | Reasoned only. Receiving costs 3.4 µs for each site and second, so two followers would add a fifth to the center's budget. One of them [now does](leader-takeover.md#a-standby) |
 | Followers get a slow copy | Reasoned only. A status older than 6 s counts as silence |
 | A follower asks for them once its leader has been silent for 300 ms | Chosen. It costs nothing without a fault, and the transfer overlaps the wait for the election |
 | Also at once when the leader's connection is reset | Built and removed. That election takes a few round trips, and the loser's transfer competes with the winner's |
