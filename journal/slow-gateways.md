@@ -71,7 +71,7 @@ At 250,000 real sites the leader had applied the median order after 41 ms, and h
 Each gateway's second subscription therefore goes to the leader. A leader that falls behind now delays nothing, because the follower's copy still arrives.
 Publishing to half of that fleet took a follower 0.02 cores.
 
-In three alternating pairs of runs of 4,000 real sites on a busy machine, the builds differed in this and in the rules under a sale, which those runs lack. The time from publishing until half of the gateways had
+In three alternating pairs of runs of 4,000 real sites on a busy machine, the builds were 1489515a and 54f95290 with the rules under a sale, which those runs lack. The time from publishing until half of the gateways had
 the order fell from 23, 24 and 24 ms to 13, 12 and 12. Settling p50 was 157, 157 and 163 ms before, and 146, 166 and 142 after.
 
 ## Wrong guesses
