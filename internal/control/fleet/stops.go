@@ -51,6 +51,26 @@ func (b *StopBook) isAdopted(site units.SiteIndex) bool {
 	return exists
 }
 
+// newSiteLookup returns a function that reports whether a site has a stop of its own. Most changes ask for one site, so
+// only a second call builds a map of all stops.
+func (b *StopBook) newSiteLookup() func(siteID string) bool {
+	var isStopped map[string]bool
+	var wasCalled bool
+	return func(siteID string) bool {
+		if !wasCalled {
+			wasCalled = true
+			return slices.ContainsFunc(b.Open, func(stop Stop) bool { return stop.Scope.SiteID == siteID })
+		}
+		if isStopped == nil {
+			isStopped = make(map[string]bool, len(b.Open))
+			for index := range b.Open {
+				isStopped[b.Open[index].Scope.SiteID] = true
+			}
+		}
+		return isStopped[siteID]
+	}
+}
+
 // Find returns nil unless the stop is in force.
 func (b *StopBook) Find(id StopID) *Stop {
 	if index := slices.IndexFunc(b.Open, func(stop Stop) bool { return stop.ID == id }); index >= 0 {
@@ -113,15 +133,15 @@ func (t *transaction) applyStops(sites iter.Seq[units.SiteIndex]) {
 	if t.Stops.LastID == 0 {
 		return
 	}
-	isSiteStopped, stoppedScopes := map[string]bool{}, map[int]bool{}
-	for _, stop := range t.Stops.Open {
-		if scope, _ := t.FindScope(stop.Scope.Path); stop.Scope.SiteID == "" && !stop.Scope.IsAdopted {
+	isSiteStopped, stoppedScopes := t.Stops.newSiteLookup(), map[int]bool{}
+	for index := range t.Stops.Open {
+		if stopped := &t.Stops.Open[index].Scope; stopped.SiteID == "" && !stopped.IsAdopted {
+			scope, _ := t.FindScope(stopped.Path)
 			stoppedScopes[scope] = true
 		}
-		isSiteStopped[stop.Scope.SiteID] = true
 	}
 	for site := range sites {
-		isBlocked := stoppedScopes[scopetree.Fleet] || isSiteStopped[t.Sites[site].ID]
+		isBlocked := stoppedScopes[scopetree.Fleet] || isSiteStopped(t.Sites[site].ID)
 		for _, scope := range [...]int{t.GetSiteScope(site), t.GetNextScope(site)} {
 			for ; scope != scopetree.Fleet && !isBlocked; scope = scopetree.GetParent(scope) {
 				isBlocked = stoppedScopes[scope]

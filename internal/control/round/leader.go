@@ -256,12 +256,14 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	propose(l.planRisks(view))
 	propose(l.planAwards(view))
 	for index := range l.requests {
-		command := newCommand(fleet.KindOperator, view)
 		l.requests[index].Equipment = l.missingReserves.describeEquipment(view, &l.requests[index].Change)
 		if !l.State.RefusesFreeingSites() { // An older voter could not decode it, and does not need it.
 			l.requests[index].Change.FreesSites = false
 		}
-		command.Requests = l.requests[index : index+1]
+	}
+	for rest := l.requests; len(rest) > 0; {
+		command, count := newCommand(fleet.KindOperator, view), max(l.countNewLimits(rest), 1)
+		command.Requests, rest = rest[:count], rest[count:]
 		propose(command)
 	}
 	l.requests = nil

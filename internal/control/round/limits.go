@@ -18,6 +18,8 @@ const (
 	// limitPausePerSite gives the least time between two divisions, which bounds their part of a core.
 	limitDivisionInterval = time.Second
 	limitPausePerSite     = 10 * time.Microsecond
+	// maxNewLimitCount bounds the new limits in one entry.
+	maxNewLimitCount = 256
 )
 
 // limitState is the leader's memory of the division of the limits (G2).
@@ -50,6 +52,18 @@ func (s *limitState) markSites(book *allowance.Book, sites ...units.SiteIndex) {
 			group.dueAt = group.earliestAt
 		}
 	}
+}
+
+// countNewLimits returns the number of leading requests that may share an entry, because they add limits without steps.
+// Each such entry indexes all sites, and a stop waits for the entries before it.
+func (l *leader) countNewLimits(requests []fleet.Request) (count int) {
+	for ; count < min(len(requests), maxNewLimitCount); count++ {
+		limit := requests[count].Change.SetLimit
+		if limit == nil || len(limit.Steps) > 0 || limit.BoundsImport || l.State.FindLimit(limit.Name) != nil {
+			break
+		}
+	}
+	return count
 }
 
 // planLimits adds the confirmations and the grants of the groups that are due to command.
