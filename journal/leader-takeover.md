@@ -71,7 +71,7 @@ Times are in ms from the fault. Invalid runs, whose sites stalled, are in parent
 | Freeze: worst order | 1,500; (5,121; 2,791) | 1,214; **1,578**; (4,348) | 1,326; 1,497; **1,909** | **1,888**; 1,363; **1,510** |
 | Center's cores | 9.2 | 9.6; 9.5 | 9.6; 10.1; 10.3 | 10.5; 9.8; 9.7 |
 
-The two invalid runs before the change had starved gateways, as [other runs](where-the-time-goes.md#each-change-by-itself) had with it. In the run with 5,269 ms, the last gateway had the order after 748 ms, and the sites lagged by up to 1.1 s.
+The two invalid runs before the change had starved gateways, as [other runs](where-the-time-goes.md) had with it. In the run with 5,269 ms, the last gateway had the order after 748 ms, and the sites lagged by up to 1.1 s.
 The standby costs about 0.35 cores. These runs precede the [shorter timeout](frozen-leader.md#large-fleets).
 
 | Phase of a crash, in the quietest run | Ends, ms |

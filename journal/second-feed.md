@@ -28,7 +28,7 @@ The status and the tokens come only from the first voter, because two voters' wo
 | One subscription | 777, 672, 671 | 873, 834, 839 |
 | Two | 128, 128, 129 | 141, 131, 136 |
 
-These runs have 250,000 **synthetic** sites, two cores for each voter and 121 orders. They are the valid ones of [these](where-the-time-goes.md#each-change-by-itself).
+These runs have 250,000 **synthetic** sites, two cores for each voter and 121 orders. They are the valid ones of [these](where-the-time-goes.md).
 The last two ran at the same time. In them the same order reached the last gateway a median of 9 ms earlier through the leader.
 
 | Gateways follow | Last gateway fed, p50; p90, ms | Settling p50 | Voters' cores | Voters' peak, GB |
