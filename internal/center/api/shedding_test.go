@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
@@ -92,4 +94,25 @@ func TestOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
 		time.Sleep(requestTimeout)
 	})
 	require.Zero(t, refusedCount.Load(), "refused raises")
+}
+
+func TestKnownIssueAlarmsAndStatusWaitBehindOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shedder := newLoadShedder(func() bool { return true })
+		admitRead := func(path string) bool {
+			return shedder.admitRequest(httptest.NewRequest(http.MethodGet, path, nil)) == nil
+		}
+		for range 1000 {
+			go admitRead("/v1/sites/site-1")
+		}
+		synctest.Wait()
+		start := time.Now()
+		areAdmitted := admitRead("/v1/alarms") && admitRead("/v1/fleet")
+		elapsed := time.Since(start)
+		time.Sleep(2 * maxShedWait)
+		expectedfailure.Run(t, "wait", func(t require.TestingT) {
+			require.Zero(t, elapsed, "wait")
+			require.True(t, areAdmitted)
+		})
+	})
 }
