@@ -16,7 +16,7 @@ import (
 )
 
 func (s *Server) registerAlarms(api huma.API) {
-	registerOperation(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
+	registerOperation(api, http.MethodGet, alarmsPath, "list-alarms", "Active alarms", s.listAlarms)
 	registerOperation(api, http.MethodGet, "/v1/alarm-history", "list-alarm-history",
 		"Open and ended alarms, newest first", s.listAlarmHistory)
 	registerOperation(api, http.MethodPost, "/v1/alarms/{alarm_id}/acknowledgement", "acknowledge-alarm",

@@ -181,13 +181,13 @@ func (e *eventStream) pollSummaries(summaries chan<- namedEvent) {
 	var sentAlarms []client.Alarm
 	for ticks := time.Tick(totalsInterval); ; {
 		var alarms client.AlarmList
-		if e.readResource(url.URL{Path: "/v1/alarms"}, &alarms) == nil &&
+		if e.readResource(url.URL{Path: alarmsPath}, &alarms) == nil &&
 			!reflect.DeepEqual(alarms.Alarms, sentAlarms) {
 			sentAlarms = alarms.Alarms
 			send(client.EventAlarms, alarms)
 		}
 		var status client.FleetStatus
-		if e.readResource(url.URL{Path: "/v1/fleet"}, &status) == nil {
+		if e.readResource(url.URL{Path: fleetPath}, &status) == nil {
 			send(client.EventTotals, client.TotalsEvent{
 				Time:    status.Time,
 				Fleet:   client.Region{Totals: status.Totals},

@@ -35,7 +35,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(
 		api,
 		http.MethodGet,
-		"/v1/fleet",
+		fleetPath,
 		"get-fleet-status",
 		"Reserves, settings, regions and open orders",
 		s.getFleetStatus,

@@ -24,6 +24,9 @@ const (
 	// headerShed marks a change of client reserves that has had no turn. Only the leader can tell whether it is a raise,
 	// and refuses it otherwise.
 	headerShed = "Zephra-Shed"
+
+	alarmsPath = "/v1/alarms"
+	fleetPath  = "/v1/fleet"
 )
 
 // loadShedder slows down reads and changes of client reserves while the center is overloaded, so that orders and lease
@@ -31,6 +34,8 @@ const (
 type loadShedder struct {
 	isOverloaded          func() bool
 	reads, reserveChanges shedQueue
+	// alarmReads and statusReads are apart, because they tell an operator of the overload.
+	alarmReads, statusReads shedQueue
 }
 
 type shedQueue struct {
@@ -41,7 +46,7 @@ type shedQueue struct {
 
 func newLoadShedder(isOverloaded func() bool) *loadShedder {
 	newQueue := func() shedQueue { return shedQueue{turn: semaphore.NewWeighted(1)} }
-	return &loadShedder{isOverloaded, newQueue(), newQueue()}
+	return &loadShedder{isOverloaded, newQueue(), newQueue(), newQueue(), newQueue()}
 }
 
 // selectQueue returns nil for a request that is never shed. Those include the reads that diagnose an overload, that by
@@ -50,6 +55,10 @@ func (s *loadShedder) selectQueue(request *http.Request) *shedQueue {
 	switch path := request.URL.Path; {
 	case isNodeLocalPath(path) || path == ownTokenPath || request.Header.Get(headerForwarded) != "":
 		return nil
+	case request.Method == http.MethodGet && path == alarmsPath:
+		return &s.alarmReads
+	case request.Method == http.MethodGet && path == fleetPath:
+		return &s.statusReads
 	case request.Method == http.MethodGet:
 		return &s.reads
 	case path == clientReservesPath:
@@ -90,7 +99,7 @@ func (s *loadShedder) admitRequest(request *http.Request) *client.Error {
 		ctx, cancel := context.WithTimeout(request.Context(), maxShedWait)
 		defer cancel()
 		if queue.turn.Acquire(ctx, 1) != nil {
-			if queue == &s.reads || request.Context().Err() != nil {
+			if queue != &s.reserveChanges || request.Context().Err() != nil {
 				return newShedRefusal()
 			}
 			request.Header.Set(headerShed, "true")

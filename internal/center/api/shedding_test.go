@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"zephra.example/zephra/internal/platform/expectedfailure"
 )
 
 func TestOverloadShedsOnlyReadsAndReserveChanges(t *testing.T) {
@@ -96,7 +94,7 @@ func TestOverloadRefusesNoRaiseOfAClientReserve(t *testing.T) {
 	require.Zero(t, refusedCount.Load(), "refused raises")
 }
 
-func TestKnownIssueAlarmsAndStatusWaitBehindOtherReads(t *testing.T) {
+func TestAlarmsAndStatusDoNotWaitBehindOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shedder := newLoadShedder(func() bool { return true })
 		admitRead := func(path string) bool {
@@ -110,9 +108,7 @@ func TestKnownIssueAlarmsAndStatusWaitBehindOtherReads(t *testing.T) {
 		areAdmitted := admitRead("/v1/alarms") && admitRead("/v1/fleet")
 		elapsed := time.Since(start)
 		time.Sleep(2 * maxShedWait)
-		expectedfailure.Run(t, "wait", func(t require.TestingT) {
-			require.Zero(t, elapsed, "wait")
-			require.True(t, areAdmitted)
-		})
+		require.Zero(t, elapsed, "wait")
+		require.True(t, areAdmitted)
 	})
 }
