@@ -86,3 +86,9 @@ corrupt sample time would send it forever.
 
 `TestBacklogIsDatedAfterAnOlderStatus` has both orders of messages, and was 18 s early without the fix. That these orders
 caused the runs' violations is inferred from the five histories, because gateways record no messages. The runs were not repeated.
+
+## Trying to confirm that cause
+
+Real sites behind [starved gateways](starved-gateways.md), whose passes took up to 16 s, had no wrong date: not at aedc7887, not at d5ba740b, and not with the fix above removed.
+That last build ran twice without loss, with one of three gateways starved, and with all three starved while three regions returned from cuts. So the cause stays inferred.
+It probably needs loss, which the machine could not relay at that size.
