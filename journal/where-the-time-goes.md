@@ -87,6 +87,22 @@ So the leader was the only busy machine, and the tail was its own queue. Stalled
 
 The host delayed the first two runs by 73 core-seconds, and the others by under 5. The worst order is no better than before.
 
+### Each change by itself
+
+A scratch build switched the parts of those changes on and off every 3 s, in all 32 combinations. It ran `synthetic-250000.yaml` with 250,000 **synthetic** sites, two orders a second and two cores for each voter,
+two clusters at a time. Seven of twelve runs were invalid: their gateways, which also run the sites, fell 2 s behind. That happened with each [choice of voters](second-feed.md#results), and was not traced.
+The other five have 605 orders. The last column comes from a regression that removes the effects of the run and of the order, with a 95% interval.
+
+| Last gateway fed, p50; p90, ms | Without | With | The typical order takes longer without it by |
+| --- | --- | --- | --- |
+| An order overtakes a correction | 104; 208 | 89; 179 | **11%** (3 to 22) |
+| The applier goes first | 97; 204 | 92; 193 | -3% (-12 to 6) |
+| Spare processors | 98; 224 | 92; 178 | -1% (-15 to 15) |
+| The parallel scan of idle sites | 100; 203 | 87; 186 | 0% (-11 to 11) |
+| Prefetches in the plan, the applier and the feed | 93; 189 | 98; 202 | -4% (-9 to 2) |
+
+Only the first has a gain that this trial can show. The choice of voters was compared in [whole runs](second-feed.md#results).
+
 ## 250,000 real sites on 16 cores (fed22424)
 
 The same scenario and machines, but the 21 gateways shared 7 cores. It lacks the last three of those changes. The run is **invalid**, because its sites stalled for up to 5.8 s. The 342 orders without a fault took
@@ -171,6 +187,7 @@ Both miss 500 ms. Over half of a typical order's time follows the feed, because 
 - **A starved gateway keeps its sites.** Each machine serves 14% of the fleet, and its queue took up to 13 s. Its sites must move within a second, in groups that the others can take. No such rule is built.
 - **Seven cores are too few for the gateways** on this software network. With 14 they had sent after 99 ms, and with 7 after 340.
 - **The typical order is at 1.4 times its limit with synthetic sites, and 1.8 with real ones on 23 cores.** The two largest avoidable parts are planning, 18 ms, and a follower's wait for the commit index, 20 ms.
+  The [second feed](second-feed.md) has since removed that wait from an order's path.
 
 | Not built, or removed | Why |
 | --- | --- |
