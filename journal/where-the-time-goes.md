@@ -102,6 +102,17 @@ The other five have 605 orders. The last column comes from a regression that rem
 | Prefetches in the plan, the applier and the feed | 93; 189 | 98; 202 | -4% (-9 to 2) |
 
 Only the first has a gain that this trial can show. The choice of voters was compared in [whole runs](second-feed.md#results).
+The last two are below its resolution, so one process alternated them from order to order, on four processors of a busy machine. Each cell has three medians, in ms.
+
+| 250,000 sites | With both | Without prefetches | Without the parallel scan |
+| --- | --- | --- | --- |
+| Plan of 7,500 moves | 8.1, 7.8, 8.1 | 8.7, 8.7, 10.0 | 8.6, 7.9, 8.5 |
+| Plan of 75,000 | 47.7, 44.3, 45.5 | 50.7, 46.2, 46.1 | 46.6, 44.7, 43.9 |
+| Applying 75,000 | 2.9, 2.9, 3.1 | 5.2, 5.1, 5.0 | |
+| Publishing 8,600 to 18 gateways | 4.9, 4.9, 4.6 | 6.8, 6.5, 5.9 | |
+
+Prefetches save a typical order about 3 ms, and the parallel scan at most 0.5. Nothing was reverted. **The applier's priority and the spare processors remain unproven.** Both are meant for a starved leader, and the p90 is lower with each,
+but no run starved the leader alone with one of them off.
 
 ## 250,000 real sites on 16 cores (fed22424)
 
