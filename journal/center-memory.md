@@ -86,6 +86,16 @@ a status that is far below 544 bytes, and a checkpoint without a clone.
 | One buffer for a backlog's decoded statuses, sized from the chunks' lengths | Not kept. Small records overflowed it, and `BenchmarkStatusBacklog` took 265 ms and not 168. |
 | Huge pages on gateways | Kept. The peak is [unchanged](gateway-packets.md#a-gateway-of-a-large-fleet). |
 
+## The voters' peaks at d5ba740b
+
+250,000 real sites peaked at 60 KiB a site: 9.8 GB on the voters, and 5.5 GB on 21 gateways. The leader's live heap was 1.7 GB, and a follower's 1.05. Without a fault they peaked at 3.1 and about 2.3 GB.
+That fits a checkpoint, whose copy adds 0.45 GB to the live heap while its allocations raise the headroom from 20 to 40%.
+
+Raising the headroom only for allocations that last 4 s was tried, **and not kept**. With 250,000 synthetic sites through three faults, the voters peaked at 8.4, 7.5 and 7.8 GB, against 8.3, 8.6 and 8.6.
+But all six runs were invalid for lack of cores, the [congestion control](overload-recovery.md) differed too, and one of the three had an order of 11.9 s in the leader's freeze. It would save at most 4 of 60 KiB.
+
+The leader's 1.8 cores had no large part: planning 12%, the reserve task 10%, the API 10%, statuses 9%, garbage collection 8% and settlement 5%. A fifth of its garbage is the supply of `readCapability`.
+
 ## Still open
 
 Through a mass reconnect and two leader kills the sum peaked at 69 KiB, and at 72 while all telemetry was read back.

@@ -49,6 +49,19 @@ Treating late sites as responsive hides a real cut for as long as the node is la
 | Fewest sites with a lease | 0, for over 30 s | 5,328, and over 7,000 for all but 10 s |
 | All leased again after | 15 s | 10 s |
 
+**52,000 synthetic sites**, with the gateways on three cores and the voters on two, all at 30% for 120 s. One run each, on a busy machine.
+
+| | Off | On |
+| --- | --- | --- |
+| Sites with a lease in the second minute | 75 to 10,823 | 16,151 to 31,315 |
+| All leased again after | Not within 55 s. 51,923 after 25 s, and 9,676 after 40 s. | 25 s |
+
+**With the gateways on two cores**, which they and the load nearly fill without any overload, and 35% for 120 s, **the 30 s are missed**. On an idle machine, two runs had 95% of the leases after 30 to 35 s,
+and all after 55 s, or all but three after 65 s, when the load had ended. A third run, and all three with the rules off, gave no result within their 225 s.
+
+**The scenario of the problem** ran once more for 13 minutes, with other changes of dispatch and renewals too. At each 20 s at least 59,846 of 60,000 sites had a lease, against 37,282.
+Its four cores were still too few for the bursts of orders. The center was congested again and again, orders waited for up to 6.3 s, and the fleet was off target for 420 s.
+
 ## What remains
 
 - **A gateway that cannot read its sites' reports** falls behind whatever the leader does. Its sites leave after some seconds, and the rest keep their leases. That is not a stable selection.

@@ -39,6 +39,8 @@ Three alternating runs of 2,000 sites, on one core of a busy machine:
 The sums are used only if the trades' times, the zones and each included site's scope and rating are unchanged, and never for repeated or lost time.
 A metering that its deadline ends keeps its sums too.
 
+In a second run of the 60,000 sites, whose gateways were late too, three intervals took 6, 23 and 11 core-seconds, and the minutes between them none. The first covered only two minutes of orders, and the run ended during the third.
+
 ## What remains
 
 A new leader reads all sites once for each outdated interval. So does any leader for an interval that is older than a day, or than the 16 MiB of sums, which hold over four hours at 250,000 sites.
