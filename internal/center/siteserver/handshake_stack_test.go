@@ -48,18 +48,18 @@ func newIdleLoop() *loop {
 	return &loop{Server: server, acceptTokens: make(chan struct{}, acceptsPerPoll)}
 }
 
-func TestOverloadedNodeAndFullVoterStartNoHandshake(t *testing.T) {
-	overloaded, full := newIdleLoop(), newIdleLoop()
+func TestLongPassAdmitsMoreSitesUnlessTheNodeIsOverloadedOrFull(t *testing.T) {
+	prompt, overloaded, full := newIdleLoop(), newIdleLoop(), newIdleLoop()
 	lateAt := clock.Now().Add(time.Hour) // The overload then outlasts the test.
 	overloaded.RecordLag(lateAt, lateAt.Add(-time.Second))
-	overloaded.grantAccepts(1)
-	require.Len(t, overloaded.acceptTokens, 1, "a small node")
-	<-overloaded.acceptTokens
-	overloaded.connectionCount.Store(minOverloadedCount)
 	full.isFull.Store(true)
-	for _, l := range []*loop{overloaded, full} {
-		l.grantAccepts(acceptsPerPoll)
-		require.Empty(t, l.acceptTokens)
+	for l, expected := range map[*loop]int{prompt: maxCatchUpPollCount, overloaded: 1, full: 0} {
+		require.Eventually(t, func() bool { // A pause of this test beyond maxAdmissionLag grants nothing.
+			l.acceptsGrantedAt = clock.Now().Add(-10 * pollInterval)
+			l.grantAccepts(1)
+			return len(l.acceptTokens) > 0 || expected == 0
+		}, 10*time.Second, pollInterval)
+		require.Len(t, l.acceptTokens, expected)
 	}
 }
 

@@ -31,9 +31,9 @@ const (
 	// maxAdmissionLag is the duration of a pass from which the node admits no site. A handshake takes several passes,
 	// and the connected sites all leave when a Receipt takes three times as long.
 	maxAdmissionLag = time.Second
-	// minOverloadedCount is the number of connections from which an overloaded node admits no site. A smaller node is late
-	// after a pause, and its sites must then return at once.
-	minOverloadedCount = 4096
+	// maxCatchUpPollCount is the number of polls that a long pass makes up for, unless the node is overloaded. A large
+	// gateway's passes take 50 to 100 ms after an election, when it must admit the sites of a lost zone.
+	maxCatchUpPollCount = 5
 )
 
 // getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
@@ -117,9 +117,11 @@ func configureListener(listener net.Listener) error {
 func (l *loop) grantAccepts(count int) {
 	now, previousAt := clock.Now(), l.acceptsGrantedAt
 	l.acceptsGrantedAt = now
-	isOverloaded := l.IsOverloaded(now) && l.connectionCount.Load() >= minOverloadedCount
-	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag || isOverloaded || l.isFull.Load() {
+	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag || l.isFull.Load() {
 		return
+	}
+	if previousAt != 0 && !l.IsOverloaded(now) {
+		count *= min(max(int(now.Sub(previousAt)/pollInterval), 1), maxCatchUpPollCount)
 	}
 	if l.hasLargeSurplus.Load() {
 		count = min(count, surplusAcceptsPerPoll)
