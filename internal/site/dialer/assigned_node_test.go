@@ -47,17 +47,50 @@ func TestSiteWaitsAtItsWatcherAfterTheLossOfItsNode(t *testing.T) {
 }
 
 func TestWaitAtTheWatcherIsNoOutageOfTheLink(t *testing.T) {
-	network, now := &reportingNetwork{}, controller.Time{Instant: units.Instant(time.Hour)}
-	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: 24, Site: &controller.Site{}, Network: network})
-	d.session, d.previous = &Link{connection: network}, previousNode{index: 30, spareDelay: 30 * time.Second}
-	d.dialAssignedNode(now.Instant, 7)
-	watcher := network.link
-	d.HandleConnect(now, watcher)
-	d.HandleClose(now, d.session, io.EOF)
-
+	now := controller.Time{Instant: units.Instant(time.Hour)}
+	d, network, watcher := startTakeover(now)
 	now.Instant = now.Instant.Add(maxReturnTimeout)
 	d.continueSearch(now)
 	d.HandleConnect(now, network.link)
 	require.NotEqual(t, d.previous.index, network.link.NodeIndex, "the site has returned to its lost node")
 	require.Equal(t, []*Link{watcher, network.link}, d.attempts)
+}
+
+// startTakeover returns the Dialer of a site whose node has 12,000 sites and is lost, and its attempt at the watcher.
+func startTakeover(now controller.Time) (*Dialer, *reportingNetwork, *Link) {
+	network := &reportingNetwork{}
+	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: 24, Site: &controller.Site{}, Network: network})
+	d.session, d.previous = &Link{connection: network}, previousNode{index: 30, spareDelay: 30 * time.Second}
+	d.dialAssignedNode(now.Instant, 7)
+	d.HandleConnect(now, network.link)
+	d.HandleClose(now, d.session, io.EOF)
+	return d, network, network.link
+}
+
+func TestSiteQueuesAtItsWatcherAgainWhileItsLeaseLasts(t *testing.T) {
+	now := controller.Time{Instant: units.Instant(time.Hour)}
+	d, network, attempt := startTakeover(now)
+	for _, isRepeated := range []bool{true, true, false} {
+		now.Instant = now.Instant.Add(8 * time.Second)
+		d.HandleClose(now, attempt, io.EOF)
+		require.Equal(t, isRepeated, network.link != attempt)
+		attempt = network.link
+		require.Equal(t, 7, attempt.NodeIndex)
+		d.HandleConnect(now, attempt)
+	}
+}
+
+func TestDialsAtALostZoneCauseNoBackoffWhileTheLeaseLasts(t *testing.T) {
+	now := controller.Time{Instant: units.Instant(time.Hour)}
+	d, network, _ := startTakeover(now)
+	now.Instant = now.Instant.Add(maxReturnTimeout)
+	for range maxFreeDialCount {
+		previous := network.link
+		d.continueSearch(now)
+		require.NotSame(t, previous, network.link)
+		require.Equal(t, now.Instant.Add(DialInterval), d.getNextAttemptTime())
+		now.Instant = now.Instant.Add(DialInterval)
+	}
+	d.HandleConnect(now, network.link)
+	require.Greater(t, d.getNextAttemptTime(), now.Instant.Add(5*time.Second))
 }

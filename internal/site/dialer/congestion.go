@@ -13,6 +13,8 @@ const (
 	maxCongestedInterval = 24 * time.Second
 	// minSuspendedInterval applies beside a suspended session. A second late node shows that the whole center is late.
 	minSuspendedInterval = 8 * time.Second
+	// maxFreeDialCount lets a site with a lease pass the nodes of a lost zone. Such a dial costs no running node anything.
+	maxFreeDialCount = 3
 	// The limit of that time is intervalPerGateway for each configured node beyond maxVoterCount. It is at least the part
 	// of the newest Welcome.SpareDelay above smallNodeSpareDelay, which is that of 5,000 sites.
 	intervalPerGateway  = 1250 * time.Millisecond
@@ -28,13 +30,18 @@ type congestion struct {
 	firstConnectAt, lastConnectAt units.Instant
 	// earliestAttemptAt overrides an earlier Dialer.nextAttemptAt.
 	earliestAttemptAt units.Instant
+	// postponedAttemptAt becomes earliestAttemptAt once the newest dial connects. freeDialCount is the number of further
+	// dials without a connection that cause no delay.
+	postponedAttemptAt units.Instant
+	freeDialCount      int
 }
 
 func (c *congestion) recordConnect(now units.Instant) {
 	if !c.isRecent(now) {
 		c.firstConnectAt = now
 	}
-	c.lastConnectAt = now
+	c.lastConnectAt, c.freeDialCount = now, maxFreeDialCount
+	c.earliestAttemptAt = max(c.earliestAttemptAt, c.postponedAttemptAt)
 }
 
 func (c *congestion) isRecent(now units.Instant) bool {
@@ -50,8 +57,15 @@ func (d *Dialer) delayNextAttempt(now units.Instant) {
 		interval = max(interval, minSuspendedInterval)
 	}
 	interval = min(interval, limit, maxCongestedInterval)
-	if d.congestion.isRecent(now) && interval > DialInterval {
-		d.congestion.earliestAttemptAt = now.Add(d.schedule.drawDelay(interval))
+	state := &d.congestion
+	if !state.isRecent(now) || interval <= DialInterval {
+		return
+	}
+	state.postponedAttemptAt = now.Add(d.schedule.drawDelay(interval))
+	if state.freeDialCount > 0 && d.mayHaveLease(now) {
+		state.freeDialCount--
+	} else {
+		state.earliestAttemptAt = state.postponedAttemptAt
 	}
 }
 

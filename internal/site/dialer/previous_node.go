@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -24,17 +25,23 @@ type previousNode struct {
 	spareDelay time.Duration
 	// lostAt is the end of the session. It is 0 while the session lasts, and once a later attempt has connected.
 	lostAt units.Instant
+	// endedAt is the end or the suspension of the session, or 0.
+	endedAt units.Instant
 	// link is the attempt that the site has started in order to return, until it connects.
 	link *Link
 }
 
 // recordSessionLoss starts linkOutageTime, unless the TCP connection of a move shows that the site's link works.
 func (d *Dialer) recordSessionLoss(now units.Instant) {
-	d.previous.lostAt = now
+	d.previous.lostAt, d.previous.endedAt = now, now
 	if slices.ContainsFunc(d.attempts, func(attempt *Link) bool { return attempt.isAssigned && attempt.isConnected }) {
 		d.previous.lostAt = 0
 		d.congestion.recordConnect(now)
 	}
+}
+
+func (d *Dialer) mayHaveLease(now units.Instant) bool {
+	return d.previous.endedAt != 0 && now.Sub(d.previous.endedAt) < lease.ContactDuration
 }
 
 // getQueueTimeout returns the time for which an attempt at the node that should have the site is the only one.

@@ -134,6 +134,11 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.recordRejection(now.Instant)))
 	}
 	d.removeAttempt(link)
+	// The assigned node is alive, and has dropped the site from its queue. Any other has as long a queue, or is lost.
+	hasExpired := link.isConnected && elapsed >= maxReturnTimeout && elapsed < HandshakeTimeout
+	if link.isAssigned && hasExpired && d.mayHaveLease(now.Instant) {
+		d.dialAssignedNode(now.Instant, link.NodeIndex)
+	}
 }
 
 func (d *Dialer) sendHello(now units.Instant, link *Link) {
