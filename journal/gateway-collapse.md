@@ -18,7 +18,7 @@ Three gateways shared two cores with their machine's software network, and each 
 | --- | --- |
 | An overloaded loop answers what it has read before it reads again, and reads at most 16,384 packets. The kernel drops the rest, which costs nothing. | It never closes a session for silence. After a resumption without a Receipt, only a Receipt resumes it again. |
 | It keeps only the newest packets of a site, and does not decode the others. | It asks its node once in 2 s, searches after up to 8 s, and then dials at most every 4 to 8 s. |
-| From 4,096 connections on it starts no handshake. | It does not fall back to TCP, which costs the node more. |
+| It admits sites for each pass of its loop, and not [by the time](zone-loss.md) that has passed. | It does not fall back to TCP, which costs the node more. |
 | Beside gateways, a voter stops admitting at 2,000 sites beyond its part, or at 2,000 sites without idle time. | After a Receipt that came too late, it takes the round trip to be 1.5 s, so it sends about one retry and not four. |
 
 | Not built, or removed | Why |
@@ -26,6 +26,7 @@ Three gateways shared two cores with their machine's software network, and each 
 | Stop accepting TCP under overload | Reasoned only. Sites would take their own link to be down, and dial every 0.7 s. A connection makes them back off. |
 | Accept with raw system calls | It would save about 40% of a refusal, by the profile. Fewer dials save more. |
 | At most 1.4 s between attempts while the lease lasts | Written for the loss of a zone, and removed before any run: it would have multiplied these dials. |
+| No handshake at all under overload | Removed. Handshakes had taken none of the collapsed gateways' time, and a zone's sites must get in after an election. |
 | A probe with retries as soon as the channel is down | Removed. It doubled a late node's packets. |
 
 ## Results

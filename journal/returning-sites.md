@@ -160,3 +160,22 @@ and each such run missed that order for 10 to 21 s.
 
 The node's direction of the stream still stalls for up to the length of the cut. It carries only Move, Watch and Refusal then. A site whose node has lost the session,
 or whose IP address has changed, now returns up to 6 s later.
+
+**Results.** `benchmarks/return-18000.yaml`, with 66 s of load, under `run-pinned`: 6,000 of 18,000 real sites return to two gateways. The gateways share one core with a busy loop, and so do those sites.
+Six builds ran side by side, three times, on 32 virtual EPYC cores. The host withheld 36 core-seconds in the first round, in which the two oldest builds did not finish within 150 s.
+Each of the three middle rows adds one change of the sites to the row above.
+
+| Build | All leased after the start, s | Last lease after the cut, s | Worst order, s | Late renewals | Gateways, core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| aedc7887 | 66, 53, 37 | -, 14.4, 17.3 | -, 4.8, 4.3 | -, 0, 0 | -, 29, 28 |
+| d5ba740b, which resumes sessions | 60, 53, 48 | -, 10.1, 9.4 | -, 4.1, 3.5 | -, 0, 0 | -, 28, 29 |
+| No dial behind a long queue | 32, 32, 26 | 19.1, 15.0, 12.2 | 6.9, 6.0, 3.0 | 2,801, 498, 185 | 47, 36, 35 |
+| Probes, and rare dials | 33, 32, 28 | 33.3, 10.3, 7.4 | 10.0, 4.9, 3.4 | 591, 0, 0 | 43, 29, 28 |
+| An idle stream | 33, 31, 26 | 11.1, 6.7, 5.9 | 6.5, 0.8, 1.9 | 0, 0, 0 | 30, 26, 25 |
+| All of it, with all other work on the center up to 0ba20698 | 34, 28, 27 | 13.7, 7.3, 9.4 | 13.3, 7.1, 7.3 | 0, 0, 0 | 35, 34, 33 |
+
+So resumption does gain against aedc7887, and stays. The first change halves the cold start, but by itself makes the return worse. **The last row is worse than the one above it.**
+ATTRIBUTION
+The backoff by the age of a search needs over seven nodes, so these runs do not judge it.
+
+At 250,000 real sites and 6a3138b5, one run had all sites leased 49 s after their start, and within 8 s after the cut. Its site machines had six cores, and each gateway two.

@@ -18,6 +18,25 @@ Those runs also had the simulator's [expiring dials](returning-sites.md#the-simu
 
 Waiting connections still count against the limit, because they are descriptors.
 
+## A run at 250,000 sites
+
+With those changes, at 6a3138b5, at least 38,000 sites still fell back when the leader and 7 of 21 gateways fell silent. No descriptor was lacking at the gateway whose log was kept.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The wait at the watcher counted as an outage of the site's link, so the site then returned to its lost node. That was my mistake. | In `zone-loss-15000.yaml`, 122 sites fell back without one failed attempt. After the change, none did. | An assigned attempt that has connected shows that the link works. |
+| The gateway made about 250 handshakes a second, on a quarter of its cores. Inferred: its passes were long, and it admits 20 sites in each. | Its profile. The rest of its 5,950 sites expired after 8 s. | A long pass makes up for up to five polls. An overloaded node keeps the rate for each pass, and no longer stops admitting. |
+| An expired site searched at random, and each dial at the lost zone cost it a backoff of 4 s or more. | From the code | While its lease lasts, it queues at the watcher again, and three dials without a connection cause no backoff. |
+
 ## Results
 
-In one run of `benchmarks/zone-loss-15000.yaml`, no site fell back.
+`benchmarks/zone-loss-36000.yaml` under `run-pinned`, with an open-file limit of 20,000 and the gateways on two cores beside a busy loop. Three builds ran side by side, three times.
+
+| Build | Sites that fell back, of 12,000 that moved | Worst order, s |
+| --- | --- | --- |
+| aedc7887 | 0, 0, 0 | 4.1, 0.6, 0.5 |
+| With the first of those three changes | 4, 44, 130 | 1.6, 1.1, 1.6 |
+| With all three | 0, 0, 4 | 2.9, 2.1, 1.4 |
+
+**This fleet does not reproduce the failure of aedc7887, which does better here.** Its sites probably spread over the two voters, which are half of the remaining nodes, and would be an eighth at 250,000.
+The last two changes have not run at that size.
