@@ -20,3 +20,5 @@ The cost is that such a process does not show how a restart in a stop's first 14
 ## Results
 
 The last site rested after 3.4 to 6.9 s before, in two runs of two stops, and after 1.2 and 1.4 s in one run with the change.
+
+At 250,000 real sites and 6a3138b5, one stop took 0.5 s at the median, and 2.7 s for the last site. Its site machines had six cores, and not three.

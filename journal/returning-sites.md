@@ -178,4 +178,4 @@ So resumption does gain against aedc7887, and stays. The first change halves the
 ATTRIBUTION
 The backoff by the age of a search needs over seven nodes, so these runs do not judge it.
 
-At 250,000 real sites and 6a3138b5, one run had all sites leased 49 s after their start, and within 8 s after the cut. Its site machines had six cores, and each gateway two.
+At 250,000 real sites and 6a3138b5, one run had all sites leased 49 s after their start, and 6.3 s after the cut, with the last backlog after 29 s. d5ba740b took 19.5 s in another scenario, with smaller site machines. That run's site machines had six cores, and each gateway two.
