@@ -175,7 +175,8 @@ Each of the three middle rows adds one change of the sites to the row above.
 | All of it, with all other work on the center up to 0ba20698 | 34, 28, 27 | 13.7, 7.3, 9.4 | 13.3, 7.1, 7.3 | 0, 0, 0 | 35, 34, 33 |
 
 So resumption does gain against aedc7887, and stays. The first change halves the cold start, but by itself makes the return worse. **The last row is worse than the one above it.**
-ATTRIBUTION
+Its gateways need more CPU time, and so have less for the return. One later pair of runs on a busy machine had its sites with the center of d5ba740b, and with its own: 5.6 and 3.7 s for the last lease,
+1.3 and 1.2 s for the worst order, and 45 and 55 µs of the center for each site and second. I did not find which change of the center costs that.
 The backoff by the age of a search needs over seven nodes, so these runs do not judge it.
 
 At 250,000 real sites and 6a3138b5, one run had all sites leased 49 s after their start, and 6.3 s after the cut, with the last backlog after 29 s. d5ba740b took 19.5 s in another scenario, with smaller site machines. That run's site machines had six cores, and each gateway two.
