@@ -21,6 +21,10 @@ Slices go out at 100,000 grants a second, and the next division waits for 10 µs
 average, which is about its rate of renewals. A burst made sites silent. They then counted at their rated power, and the next division moved everybody again.
 A standby call and the renewal of grants before a step are not paced.
 
+A run with 250,000 real sites and a limit of 15% showed no fallback, but the limit was enforced only after about 26 s. Under so low a limit, each order moves
+every site, so the leader was behind. Its lease rounds are then up to a second apart, and a division needed over 20 of them (inferred from the code).
+A slice now grows with the time since the previous round, to 65,536 grants or 131,072 described sites.
+
 ## Costs and what remains
 
 - A new limit below a running order takes 2.5 s to reach 250,000 sites. Until the last slices, dispatch moves the order to the sites that still lack an allowance.

@@ -14,6 +14,9 @@ const (
 	// grants. Each takes the lock for 10 to 30 ms. See journal/large-limits.md.
 	describedPartCount = 32
 	grantedPartCount   = 8
+	// A late leader's rounds are up to a second apart. Its slices then grow by these factors, so that a limit is not late too.
+	maxDescribedFactor = 2
+	maxGrantedFactor   = 4
 )
 
 // limitDivision holds the inputs of the division of one group. It reuses its memory.
@@ -63,6 +66,15 @@ type backgroundDivision struct {
 	deadline units.Instant
 	// nextSliceAt paces the rest of grants.
 	nextSliceAt units.Instant
+	// roundAt is the time of the newest round, and roundInterval the time since the one before.
+	roundAt       units.Instant
+	roundInterval time.Duration
+}
+
+// scaleSlice returns the size of a slice of partCount parts, for the present interval of the rounds.
+func (l *leader) scaleSlice(partCount, maxFactor int) int {
+	pacedTime := limitPausePerSite * time.Duration(grantedPartCount*defaultScanLimits.SiteCount)
+	return partCount * l.getPartSize() * min(1+int(l.limits.background.roundInterval/pacedTime), maxFactor)
 }
 
 func (b *backgroundDivision) isRunning() bool {
@@ -81,7 +93,8 @@ func (b *backgroundDivision) startDescription(book *allowance.Book, groupIndex i
 // continueDescription describes the next slice of the background division, and starts that after the last one.
 func (l *leader) continueDescription(view *View, command *fleet.Command) {
 	state, b := &l.limits, &l.limits.background
-	count := min(len(b.undescribed), describedPartCount*l.getPartSize())
+	sliceSize := l.scaleSlice(describedPartCount, maxDescribedFactor)
+	count := min(len(b.undescribed), sliceSize)
 	if b.wasInterrupted {
 		count = len(b.undescribed)
 	}
@@ -90,7 +103,7 @@ func (l *leader) continueDescription(view *View, command *fleet.Command) {
 		b.book.Rows[position] = l.State.Limits.Rows[position]
 	}
 	// The trades take a pass too, so they follow a full slice in the next round.
-	if b.undescribed = b.undescribed[count:]; count == describedPartCount*l.getPartSize() && !b.wasInterrupted {
+	if b.undescribed = b.undescribed[count:]; count == sliceSize && !b.wasInterrupted {
 		return
 	}
 	state.groups[b.groupIndex] = l.finishDescription(view, &b.division, command.Time)
@@ -124,6 +137,7 @@ func (b *backgroundDivision) hasEnded(now units.Instant) bool {
 // for a standby call and before a step of a limit.
 func (l *leader) proposeGrants(view *View, command *fleet.Command) {
 	state, b := &l.limits, &l.limits.background
+	b.roundAt, b.roundInterval = view.Now, view.Now.Sub(b.roundAt)
 	if !b.hasEnded(view.Now) || len(b.grants) == 0 {
 		return
 	}
@@ -132,7 +146,7 @@ func (l *leader) proposeGrants(view *View, command *fleet.Command) {
 	if isPaced && isCurrent && view.Now < b.nextSliceAt {
 		return
 	}
-	count, isFirst := min(len(b.grants), grantedPartCount*l.getPartSize()), b.nextSliceAt == 0
+	count, isFirst := min(len(b.grants), l.scaleSlice(grantedPartCount, maxGrantedFactor)), b.nextSliceAt == 0
 	command.Allowances.Grants, b.grants = append(command.Allowances.Grants, b.grants[:count]...), b.grants[count:]
 	b.nextSliceAt = view.Now.Add(limitPausePerSite * time.Duration(count))
 	switch {

@@ -76,6 +76,26 @@ func TestGrantsArePacedUnlessTheyReplaceEndingOnes(t *testing.T) {
 	}
 }
 
+func TestRareRoundsProposeLargerSlicesOfGrants(t *testing.T) {
+	const siteCount = 250_000
+	for _, interval := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		l, view := newUnprobedFleet(1)
+		background, start := &l.limits.background, view.Now
+		l.limits.groups, background.grants = make(
+			[]limitGroupState,
+			1,
+		), make(
+			fleet.SiteValues[allowance.Grant],
+			siteCount,
+		)
+		background.division = limitDivision{group: &allowance.Group{}, renewalAt: allowance.Never}
+		for background.roundAt = start.Add(-interval); background.isRunning(); view.Now = view.Now.Add(interval) {
+			l.proposeGrants(view, &fleet.Command{})
+		}
+		require.LessOrEqual(t, view.Now.Sub(start), 5*time.Second, "with rounds %v apart", interval)
+	}
+}
+
 func TestPauseOfALargeGroupDelaysNoRenewalOfItsGrants(t *testing.T) {
 	view := &View{Now: units.Instant(time.Hour), Time: time.Unix(1_800_000_000, 0)}
 	division := limitDivision{group: &allowance.Group{Positions: make([]int, 250_000)}}
