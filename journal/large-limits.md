@@ -23,7 +23,8 @@ A standby call and the renewal of grants before a step are not paced.
 
 A run with 250,000 real sites and a limit of 15% showed no fallback, but the limit was enforced only after about 26 s. Under so low a limit, each order moves
 every site, so the leader was behind. Its lease rounds are then up to a second apart, and a division needed over 20 of them (inferred from the code).
-A slice now grows with the time since the previous round, to 65,536 grants or 131,072 described sites.
+A slice now grows with the time since the previous round, to 65,536 grants or 131,072 described sites. Above 65,536 limited sites, a lease round also saves
+each confirmation as its status arrives, so enforcement waits for no second division. No run of real sites has confirmed these two changes.
 
 ## Costs and what remains
 

@@ -116,6 +116,18 @@ func (l *leader) continueDescription(view *View, command *fleet.Command) {
 	}()
 }
 
+// confirmAllowance saves the confirmation of a site between two divisions of its group, if those are seconds apart.
+// A description confirms its own sites, and a departure waits for one, because its end indexes all sites.
+func (l *leader) confirmAllowance(view *View, site units.SiteIndex, command *fleet.Command) {
+	book, b := &l.State.Limits, &l.limits.background
+	if len(book.Rows) <= describedPartCount*l.getPartSize() || b.isDescribing || b.wasInterrupted {
+		return
+	}
+	if row := book.FindRow(site); row != nil && len(row.Departures) == 0 && view.confirmsAllowance(row) {
+		command.Allowances.Confirmations.Add(site, int64(row.Version.Index))
+	}
+}
+
 // hasEnded reports whether the goroutine is not running.
 func (b *backgroundDivision) hasEnded(now units.Instant) bool {
 	if b.done == nil {

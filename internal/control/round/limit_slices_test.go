@@ -49,6 +49,20 @@ func TestLargeGroupIsDividedWhileItsLimitChangesInEveryRound(t *testing.T) {
 	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
 }
 
+func TestLargeLimitIsEnforcedWithoutASecondDivision(t *testing.T) {
+	f := newSlicedFleet(t)
+	f.assertOutcome(newFleetLimit(4*units.Megawatt), "")
+	for f.leader.limits.background.nextSliceAt == 0 {
+		f.advanceTime(testStep)
+	}
+	f.leader.limits.background.division.group = &allowance.Group{Positions: make([]int, 1_000_000)} // A pause of 10 s.
+	for range 2 * time.Second / testStep {
+		f.leader.limits.groups[0] = limitGroupState{dueAt: f.now.Add(time.Hour), earliestAt: f.now.Add(time.Hour)}
+		f.advanceTime(testStep)
+	}
+	require.Equal(t, ProgressEnforced, f.getLimitStatus().Progress)
+}
+
 func TestGrantsArePacedUnlessTheyReplaceEndingOnes(t *testing.T) {
 	const siteCount = 100_000
 	for _, isRenewing := range []bool{false, true} {
