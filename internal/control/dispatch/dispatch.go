@@ -105,6 +105,8 @@ type scope struct {
 	// excused is the power that the inner targets cannot reach, and that no site replaces. excusedSales is the part
 	// that an opposite OnTop of an ancestor may still cancel.
 	excused, excusedSales units.Watts
+	// innerShortfall sums getInnerShortfall over the inner targets, if target has a Compensation.
+	innerShortfall units.Watts
 }
 
 // tiers are the ranges that a scope uses up, in order.
@@ -157,6 +159,7 @@ func solveScopes(
 		}
 	}
 	for _, s := range scopes {
+		s.limitCompensation()
 		if s.parent == nil {
 			solve(s)
 			continue

@@ -58,6 +58,8 @@ func (s *scope) addChild(child *scope) {
 	if s.target.AddsToRegions {
 		excused := s.netExcusedSales(child) + s.getUnreachablePower(child)
 		s.shortfall, s.excused = s.shortfall-excused, s.excused+excused
+	} else if s.target.Compensation.IsSet {
+		s.innerShortfall += s.getInnerShortfall(child)
 	}
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
 		power := child.target.Power - child.getMissingPower()

@@ -31,7 +31,12 @@ type Target struct {
 	// With LimitsCarried, the scope delivers only MaxCarried of the OnTop of the targets around it. It contains zero.
 	LimitsCarried bool
 	MaxCarried    lease.PowerRange
+	// Compensation is set for an order that may replace only a part of what the inner targets lack.
+	Compensation CompensationBound
 }
+
+// ExcusesInnerShortfall reports whether the other sites may leave unreplaced what an inner target lacks.
+func (t *Target) ExcusesInnerShortfall() bool { return t.AddsToRegions || t.Compensation.IsSet }
 
 // NoParent is the result of ListParents for an outermost target.
 const NoParent = -1

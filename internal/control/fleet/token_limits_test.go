@@ -1,13 +1,16 @@
 package fleet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/credential"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -94,6 +97,20 @@ func TestOffsetOfARestrictedOrderLeavesItsTokensOtherTradesTheirPower(t *testing
 	require.Nil(t, s.applyChange(1, signal).Refusal)
 	require.Nil(t, s.applyChange(2, listInnerTrades(100)["order"]).Refusal)
 	require.Equal(t, map[int]units.Watts{0: 100, scopetree.Fleet: 100 - 60}, s.projectPowers())
+}
+
+func TestRestrictedOrdersOfOneTokenShareItsMaximum(t *testing.T) {
+	s := newRestrictedState(t)
+	s.Regions = append(s.Regions, "south")
+	south := newDeskOrder(25)
+	south.PlaceOrder.Region = "south"
+	for _, change := range []Change{south, newDeskOrder(30), listInnerTrades(200)["order"]} {
+		require.Nil(t, s.applyChange(1, change).Refusal)
+	}
+	claims := s.ListActiveClaims(1)
+	s.RestrictOffsets(claims, 1)
+	index := slices.IndexFunc(claims, func(claim position.Claim) bool { return claim.Scope == scopetree.Fleet })
+	require.Equal(t, lease.PowerRange{Min: -60, Max: 60 - 25}, claims[index].Offset.Range)
 }
 
 func TestSuccessiveInnerOrdersCountOneAtATime(t *testing.T) {

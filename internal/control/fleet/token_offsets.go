@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -17,48 +18,66 @@ type restrictedOrder struct {
 	token *credential.Token
 }
 
-// getOwnPart returns the part of added, which the order adds to the inner targets, that is no offset of those.
-func (o restrictedOrder) getOwnPart(added units.Watts) units.Watts {
-	return units.LimitAmount(added, o.claim.Power)
-}
-
 func convertToMagnitudes(power units.Watts) allowance.Powers {
 	return allowance.ConvertRange(lease.PowerRange{}.Extend(power))
 }
 
 // RestrictOffsets changes the orders of active, which lists the claims of the given time, so that they offset the trades
-// inside their scopes only within the maximum powers of their tokens. It returns the orders that it has changed.
+// inside their scopes, and replace what those lack, only within the maximum powers of their tokens. It returns the
+// orders whose Power it has changed.
 // checkTokenPower cannot prevent that excess, because another actor may add an inner trade later.
 func (s *State) RestrictOffsets(active []position.Claim, at UnixMilli) (changed []OrderID) {
 	orders := s.listRestrictedOrders(active)
 	if len(orders) == 0 {
 		return nil
 	}
-	added, used := position.ListAddedPowers(active), map[*credential.Token]allowance.Powers{}
-	hasOffset := func(order restrictedOrder) bool {
-		return order.getOwnPart(added[order.claim.ID]) != added[order.claim.ID]
-	}
-	if !slices.ContainsFunc(orders, hasOffset) {
+	enclosing := findEnclosingScopes(active)
+	isEnclosing := func(order restrictedOrder) bool { return enclosing[order.claim.Scope] }
+	if !slices.ContainsFunc(orders, isEnclosing) {
 		return nil
 	}
-	counted := make([]allowance.Powers, len(orders))
-	for index, order := range orders {
-		if _, exists := used[order.token]; !exists {
-			used[order.token] = s.sumOtherTrades(order.token, at)
+	// Each order keeps its requested power, which it delivers if the inner trades fail.
+	unused, enclosingCounts := map[*credential.Token]allowance.Powers{}, map[*credential.Token]units.Watts{}
+	for _, order := range orders {
+		token := order.token
+		if _, exists := unused[token]; !exists {
+			unused[token] = allowance.Powers{token.MaxPower, token.MaxPower}.Subtract(s.sumOtherTrades(token, at))
 		}
-		counted[index] = convertToMagnitudes(order.getOwnPart(added[order.claim.ID]))
-		used[order.token] = used[order.token].Add(counted[index])
+		unused[token] = unused[token].Subtract(convertToMagnitudes(order.claim.Power))
 	}
+	orders = slices.DeleteFunc(orders, func(order restrictedOrder) bool { return !isEnclosing(order) })
+	added, assigned := position.ListAddedPowers(active), make([]allowance.Powers, len(orders))
 	for index, order := range orders {
-		others, power := used[order.token].Subtract(counted[index]), added[order.claim.ID]
-		left := allowance.Powers{order.token.MaxPower, order.token.MaxPower}.Subtract(others).Max(counted[index])
-		permitted := left.GetRange().Clamp(power)
-		if used[order.token] = others.Add(convertToMagnitudes(permitted)); permitted != power {
+		requested, power := convertToMagnitudes(order.claim.Power), added[order.claim.ID]
+		permitted := requested.Add(unused[order.token]).GetRange().Clamp(power)
+		assigned[index] = requested.Max(convertToMagnitudes(permitted))
+		unused[order.token] = unused[order.token].Subtract(assigned[index].Subtract(requested))
+		enclosingCounts[order.token]++
+		order.claim.Offset = &position.OffsetBound{Excess: permitted - power}
+		if permitted != power {
 			order.claim.Power += permitted - power
 			added, changed = position.ListAddedPowers(active), append(changed, OrderID(order.claim.ID))
 		}
 	}
+	for index, order := range orders { // A token's orders share its remaining power equally.
+		for direction, power := range unused[order.token] {
+			assigned[index][direction] += power / enclosingCounts[order.token]
+		}
+		order.claim.Offset.Range = assigned[index].GetRange()
+	}
 	return changed
+}
+
+// findEnclosingScopes marks the scopes that have a claim with power strictly inside them.
+func findEnclosingScopes(active []position.Claim) map[int]bool {
+	enclosing := map[int]bool{}
+	for index := range active {
+		for scope := active[index].Scope; scope != scopetree.Fleet && active[index].Kind.HasPower(); {
+			scope = scopetree.GetParent(scope)
+			enclosing[scope] = true
+		}
+	}
+	return enclosing
 }
 
 // listRestrictedOrders returns the orders of active that may offset a trade beyond a maximum power, the innermost first.

@@ -71,6 +71,15 @@ type Claim struct {
 	OverridesAt units.UnixMilli
 	Capacity    Capacity
 	Reach       Reach
+	// Offset is nil unless an order may offset the trades inside its scope only in part.
+	Offset *OffsetBound
+}
+
+// OffsetBound limits the power that an order adds to what the trades inside its scope deliver.
+type OffsetBound struct {
+	Range lease.PowerRange
+	// Excess is the Power of the order's claim less its requested power.
+	Excess units.Watts
 }
 
 // Reach bounds what dispatch could have had the batteries of a claim's scope deliver for its target. Opposite power

@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -172,6 +173,7 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 		addClaim(target, claim, due.Power)
 		if claim.Kind == KindOrder {
 			target.CoversRegions, target.AddsToRegions = claim.IsFirm(), false
+			target.Compensation = claim.Offset.getCompensation(due.Power)
 		} else {
 			target.OnTop += due.Power
 		}
@@ -199,6 +201,15 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 		}
 	}
 	return targets
+}
+
+// getCompensation returns what b leaves to an order that adds the given power to the inner targets. b may be nil.
+func (b *OffsetBound) getCompensation(added units.Watts) dispatch.CompensationBound {
+	if b == nil {
+		return dispatch.CompensationBound{}
+	}
+	remaining := lease.PowerRange{Min: b.Range.Min - added, Max: b.Range.Max - added}
+	return dispatch.CompensationBound{IsSet: true, Excess: b.Excess, Range: remaining.Extend(0)}
 }
 
 func addClaim(target *dispatch.Target, claim *Claim, power units.Watts) {

@@ -58,7 +58,7 @@ func (l *leader) selectBusySites(position int, at time.Duration, isSelected []bo
 	state, targets := &l.dispatch, l.dispatch.intervals[position].Targets
 	// Such a target depends on what each zone can reach, which the sum of its idle sites does not show.
 	needsZones := slices.ContainsFunc(targets, func(target dispatch.Target) bool {
-		return target.AddsToRegions || target.OnTop != 0 && len(targets) > 1
+		return target.ExcusesInnerShortfall() || target.OnTop != 0 && len(targets) > 1
 	})
 	if len(state.inputs) < minPooledSiteCount || state.policy.hasPlans || state.policy.hasCall ||
 		state.allowances.reservation != nil || needsZones {

@@ -175,11 +175,11 @@ func (l *leader) splitZones(view *View, position int, at time.Duration, isSelect
 }
 
 // listTargetsBelow marks the elements of targets that lack more than their tolerance at the offset at, inside a target
-// with AddsToRegions.
+// that excuses such a shortfall.
 func (s *dispatchState) listTargetsBelow(targets []dispatch.Target, at time.Duration) map[*dispatch.Target]bool {
 	isBelow := map[*dispatch.Target]bool{}
 	for position, parent := range dispatch.ListParents(targets) {
-		if own := &targets[position]; parent != dispatch.NoParent && targets[parent].AddsToRegions {
+		if own := &targets[position]; parent != dispatch.NoParent && targets[parent].ExcusesInnerShortfall() {
 			missing := units.LimitAmount(own.Power-s.sumCountedPower(own.Region, at), own.Power)
 			isBelow[own] = missing.Abs() > units.Watts(
 				dispatch.ComputeTolerance(own.Power, s.sumRatedPower(own.Region)),

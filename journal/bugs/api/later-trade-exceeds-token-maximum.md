@@ -7,5 +7,5 @@
 - **Fix:** The projection of the targets bounds what such an order offsets to the power that its token's other trades leave (`RestrictOffsets`). It reads only the claims of one time,
   and no entry applies it. The order is then missed, and says why.
 - **Test:** `TestLaterInnerTradeKeepsARestrictedOrderWithinItsMaximum`, `TestOffsetOfARestrictedOrderLeavesItsTokensOtherTradesTheirPower`.
-- **Cost:** A pass over the API tokens for each projected time with an order and another claim. Forecasts still count the whole offset, and the order still makes up for
-  what an inner trade fails to deliver.
+- **Cost:** A pass over the API tokens for each projected time with an order and another claim. Forecasts still count the whole offset.
+- **Regression:** The order then [replaced a failed inner trade without a bound](restricted-order-replaces-failed-inner-trade.md).
