@@ -81,9 +81,9 @@ func ListCanceledSchedulePowers(active []Claim) map[int]units.Watts {
 	return canceled
 }
 
-// GetMaxCanceled returns the most by which a sale and a purchase may cancel each other. One direction suffices, because
-// an empty or a full battery can deliver them in one of the two orders.
-func (r PhysicalReach) GetMaxCanceled() units.Watts { return max(r.Max, -r.Min) }
+// IsZeroPower reports whether the batteries can run in neither direction. Only then do a sale and a purchase of their
+// scope not cancel each other.
+func (r PhysicalReach) IsZeroPower() bool { return r == PhysicalReach{IsBounded: true} }
 
 // LimitPower returns the part of power that is within r.
 func (r PhysicalReach) LimitPower(power units.Watts) units.Watts {

@@ -34,11 +34,8 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 			command.ReachUpdates = append(command.ReachUpdates, fleet.ReachUpdate{Scope: open.Scope})
 		}
 	}
-	lowerPowersByScope, canceledPowers := position.ListLowerLayerPowers(
-		claims,
-	), position.ListCanceledSchedulePowers(
-		claims,
-	)
+	lowerPowersByScope := position.ListLowerLayerPowers(claims)
+	canceledPowers := position.ListCanceledSchedulePowers(claims)
 	for index, parent := range dispatch.ListParents(targets) {
 		target := &targets[index]
 		open, isOpposed := bounds.FindOpen(target.Region), isOpposedByOuterClaim(targets, index, parent, claims)
@@ -55,9 +52,9 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 		if len(lowerPowers) > 0 || canceled > 0 {
 			physical.PowerRange = l.computePhysicalReach(target.Region, command)
 		}
-		// Admission accepts opposite schedules by their sum, so sites that are available may cancel more than their rating.
-		if physical.GetMaxCanceled() < min(canceled, l.dispatch.sumRatedPower(target.Region)/2) {
-			lowerPowers = append(lowerPowers, canceled, -canceled)
+		// Admission accepts opposite schedules by their sum, so they may cancel more than any reach above zero.
+		if canceled > 0 && max(physical.Max, -physical.Min) <= tolerance {
+			physical.PowerRange, lowerPowers = lease.PowerRange{}, append(lowerPowers, canceled, -canceled)
 		}
 		physical.IsBounded = slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 			return (power - physical.Clamp(power)).Abs() > tolerance
@@ -66,6 +63,7 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 			physical = position.PhysicalReach{}
 		}
 		isPhysicalSaved := saved.Physical.IsBounded == physical.IsBounded &&
+			(canceled == 0 || saved.Physical.IsZeroPower() == physical.IsZeroPower()) &&
 			!slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 				return (saved.Physical.LimitPower(power) - physical.LimitPower(power)).Abs() > tolerance
 			})

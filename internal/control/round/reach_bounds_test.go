@@ -1,6 +1,7 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/scopetree"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -68,10 +70,48 @@ func TestOppositeSchedulesHaveAReachBoundOnlyWhileTheirScopeIsStopped(t *testing
 	f.assertOutcome(newStop(scopetree.Scope{Path: groupPathA}, "utility instruction"), "")
 	f.advanceTime(5 * time.Second)
 	require.Equal(t, position.PhysicalReach{IsBounded: true}, getReach().Physical)
+	require.Len(t, f.State.Schedules.Risks, 2, "schedules at risk during the stop")
 
 	f.assertOutcome(fleet.Change{Resume: 1}, "")
 	f.advanceTime(5 * time.Second)
 	require.Zero(t, getReach(), "reach after the stop")
+	require.Empty(t, f.State.Schedules.Risks, "schedules at risk after the stop")
+}
+
+// startOppositeSchedules submits a schedule of group a for each of powers, and waits until they run.
+func (f *testFleet) startOppositeSchedules(powers ...units.Watts) {
+	start := f.getTime().Wall.Add(2 * time.Second)
+	for index, power := range powers {
+		schedule := newBlockSale(fmt.Sprint("trade-", index), start, time.Minute, power)
+		schedule.SetSchedule.Region = groupPathA
+		f.assertOutcome(schedule, "")
+	}
+	f.advanceTime(5 * time.Second)
+}
+
+func TestOppositeSchedulesAcceptedUnderALimitHaveNoReachBound(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	limit := newLimit(200*units.Kilowatt, 200*units.Kilowatt)
+	limit.SetLimit.Name, limit.SetLimit.Scope = "a", scopetree.Scope{Path: groupPathA}
+	f.assertOutcome(limit, "")
+	f.advanceTime(3 * time.Second)
+	f.startOppositeSchedules(power, -2*power, 2*power)
+	f.requireGroupPowers(t, power.KW(), 0)
+	require.Zero(t, f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)))
+	require.Empty(t, f.State.Schedules.Risks)
+}
+
+func TestKnownIssueOppositeSchedulesCancelOnlyWhatALaterLimitLeaves(t *testing.T) {
+	const power = 180 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startOppositeSchedules(power, -power)
+	f.setLimit(power/10, power/10)
+	f.advanceTime(5 * time.Second)
+	reach := f.State.ReachBounds.GetReach(f.State.GetSiteScope(0)).Physical
+	expectedfailure.Run(t, "credited power", func(t require.TestingT) {
+		require.Equal(t, power/10, reach.LimitPower(power), "credited power")
+	})
 }
 
 func TestSaleBesideItsOwnSignalIsBoundedByTheLimitsInsideItsScope(t *testing.T) {

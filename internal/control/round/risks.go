@@ -139,6 +139,10 @@ func (l *leader) sampleSales() {
 	for index, shortfall := range position.ComputeSaleShortfalls(active, powers) {
 		sale := &active[index]
 		shortfall = l.attributeShortfall(sale, shortfall)
+		if sale.IsSale() && l.State.ReachBounds.GetReach(sale.Scope).Physical.IsZeroPower() &&
+			position.FindDisplacer(active, sale) == nil {
+			shortfall = sale.Power // Settlement credits nothing, even if an opposite trade keeps the scope on target.
+		}
 		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor ||
 			shortfall.Abs() <= l.dispatch.sumRatedPower(sale.Scope)/ratedToleranceDivisor {
 			continue

@@ -58,8 +58,7 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 	if len(trades) < 2 || !trades[0].span.Reach.Physical.IsBounded {
 		return
 	}
-	physical := trades[0].span.getReachEnergy(segment).Physical
-	reach := physical.Extend(units.Watts(inner + sumEnergy(parts)))
+	reach := trades[0].span.getReachEnergy(segment).Physical.Extend(units.Watts(inner + sumEnergy(parts)))
 	requested, credited := inner, inner
 	for layer := range position.LayerCount {
 		var indexes []int
@@ -75,8 +74,8 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 		requested += sumEnergy(energies)
 		energy := units.WattHours(reach.Clamp(units.Watts(requested))) - credited
 		energies = divideEnergy(energy, energies)
-		if claimKinds[trades[indexes[0]].Kind] == position.KindSchedule {
-			limitCanceledSchedules(energies, units.WattHours(physical.GetMaxCanceled()))
+		if claimKinds[trades[indexes[0]].Kind] == position.KindSchedule && trades[0].span.Reach.Physical.IsZeroPower() {
+			removeCanceledEnergy(energies)
 		}
 		for member, part := range energies {
 			parts[indexes[member]] = part
@@ -85,13 +84,13 @@ func limitCanceledEnergy(parts []units.WattHours, trades []claim, segment Period
 	}
 }
 
-// limitCanceledSchedules reduces the sales and the purchases of energies alike, until they cancel at most limit.
-func limitCanceledSchedules(energies []units.WattHours, limit units.WattHours) {
+// removeCanceledEnergy reduces the sales and the purchases of energies alike, until those of one direction are zero.
+func removeCanceledEnergy(energies []units.WattHours) {
 	sales, purchases := make([]units.WattHours, len(energies)), make([]units.WattHours, len(energies))
 	for index, energy := range energies {
 		sales[index], purchases[index] = max(energy, 0), max(-energy, 0)
 	}
-	excess := min(sumEnergy(sales), sumEnergy(purchases)) - limit
+	excess := min(sumEnergy(sales), sumEnergy(purchases))
 	units.ReduceProportionally(sales, excess)
 	units.ReduceProportionally(purchases, excess)
 	for index := range energies {

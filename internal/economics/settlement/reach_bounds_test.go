@@ -90,16 +90,16 @@ func TestOppositeTradesOfOneScopeCancelOnlyReachableEnergy(t *testing.T) {
 	}
 }
 
-func TestOppositeSchedulesCancelOnlyReachableEnergy(t *testing.T) {
+func TestOppositeSchedulesCancelEachOtherOnlyIfTheirScopeCanRun(t *testing.T) {
 	hour := Period{End: 3_600_000}
 	for name, test := range map[string]struct {
 		reach    lease.PowerRange
 		metered  units.WattHours
 		expected [2]units.WattHours
 	}{
-		"stopped":        {},
-		"empty":          {lease.PowerRange{Min: -500}, 20, [2]units.WattHours{200, -180}},
-		"partly stopped": {lease.PowerRange{Min: -50, Max: 50}, 20, [2]units.WattHours{70, -50}},
+		"stopped": {},
+		"empty":   {lease.PowerRange{Min: -500}, 20, [2]units.WattHours{200, -180}},
+		"limited": {lease.PowerRange{Min: -50, Max: 50}, 20, [2]units.WattHours{200, -180}},
 	} {
 		inputs := Inputs{reachBounds: groupReachBounds([]fleet.ReachBound{{
 			End: hour.End, Range: test.reach, Physical: position.PhysicalReach{PowerRange: test.reach, IsBounded: true},
