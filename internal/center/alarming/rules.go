@@ -87,7 +87,7 @@ var alarmRules = []alarmRule{
 		describeCause: describeBatteryMismatch, siteCondition: "the battery differs from the registered one"},
 	{name: "meter_lost", severity: "warning", affectsSite: hasLostMeter, describeCause: describeLostMeter,
 		siteCondition: "a meter is lost"},
-	{name: "meter_missing", severity: "warning", affectsSite: (*round.View).LacksMeter,
+	{name: "meter_missing", severity: "warning", affectsSite: (*round.View).HasUnmeteredLoad,
 		siteCondition: "a tariff or an import limit has no building meter"},
 	{name: "site_islanded", severity: "warning", affectsSite: presenter.MatchFlags(wire.FlagIslanded),
 		siteCondition: "the grid has failed and the battery supplies the building"},

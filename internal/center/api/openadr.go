@@ -189,10 +189,8 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 			return client.Change{}, err
 		}
 	}
-	var isUpgrading, boundsImports bool
-	s.backend.ReadApplied(func(view *round.View) {
-		isUpgrading, boundsImports = view.State.IsUpgrading(), view.State.BoundsImports()
-	})
+	var isUpgrading bool
+	s.backend.ReadApplied(func(view *round.View) { isUpgrading = view.State.IsUpgrading() })
 	if isUpgrading {
 		return client.Change{}, newFinalRefusal(client.CodeConflict,
 			"the OpenADR settings cannot change until every voter is upgraded")
@@ -208,17 +206,29 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 		Mappings:    presenter.ConvertAll(body.Mappings, parseMapping),
 	}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: settings, FreesSites: body.FreesSites})
-	for _, mapping := range body.Mappings {
-		if mapping.Action == client.OpenADRChargeLimit && mapping.PayloadType == openadr.ImportLimitType &&
-			(!boundsImports || !openadr.BoundsImport(settings.Mappings)) {
-			change.Warnings = append(
-				change.Warnings,
-				"IMPORT_CAPACITY_LIMIT bounds only the charging of the batteries of "+
-					mapping.Scope+", so the load of the buildings is not counted",
-			)
+	s.backend.ReadApplied(func(view *round.View) {
+		change.Warnings = append(change.Warnings, listImportWarnings(view, settings.Mappings)...)
+	})
+	return change, err
+}
+
+// listImportWarnings names the mappings of an import limit that cannot count the load of the buildings.
+func listImportWarnings(view *round.View, mappings []openadrstate.Mapping) (warnings []string) {
+	for _, mapping := range mappings {
+		if mapping.Action != client.OpenADRChargeLimit || mapping.PayloadType != openadr.ImportLimitType {
+			continue
+		}
+		scope, _ := scopetree.Parse(mapping.Scope) // findLimitMappingError has checked it.
+		site, exists := view.State.FindSite(scope.SiteID)
+		if !view.State.BoundsImports() || !openadr.BoundsImport(mappings) {
+			warnings = append(warnings, "IMPORT_CAPACITY_LIMIT bounds only the charging of the batteries of "+
+				mapping.Scope+", so the load of the buildings is not counted")
+		} else if exists && view.Records[site].Status.IsUnmetered {
+			warnings = append(warnings, "IMPORT_CAPACITY_LIMIT bounds only the charging of the battery of "+
+				mapping.Scope+", which has no building meter, so its load is not counted")
 		}
 	}
-	return change, err
+	return warnings
 }
 
 func (s *Server) disableOpenADR(ctx context.Context, input *ChangeHeaders) (client.Change, error) {

@@ -45,6 +45,14 @@ func TestImportLimitOfOneSiteBoundsItsMeter(t *testing.T) {
 	require.Zero(t, f.getImportLimit())
 }
 
+func TestImportLimitOfASiteWithoutAMeterWarnsThatItOmitsTheLoad(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.IsUnmetered = true })
+	warnings, err := f.setImportMapping("site:a")
+	require.NoError(t, err)
+	require.Contains(t, warnings, "has no building meter, so its load is not counted")
+}
+
 func TestImportLimitOfARegionWarnsThatItOmitsTheLoad(t *testing.T) {
 	f := startFixture(t)
 	warnings, err := f.setImportMapping("north")

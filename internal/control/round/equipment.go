@@ -112,6 +112,11 @@ func (v *View) LacksMeter(site units.SiteIndex) bool {
 	return v.Records[site].Status.IsUnmetered && v.State.Economics.GetTerms(site).NeedsMeter()
 }
 
+// HasUnmeteredLoad is LacksMeter, and is also true if only a utility's import limit needs that meter.
+func (v *View) HasUnmeteredLoad(site units.SiteIndex) bool {
+	return v.LacksMeter(site) || v.Records[site].Status.IsUnmetered && v.State.Economics.GetImportLimit(site).IsSet
+}
+
 // describeEquipment returns the reported equipment for which the state machine may have to refuse change.
 // It is a pass over the fleet, which a reserve change avoids through missingReserves.
 func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
