@@ -55,5 +55,22 @@ func TestOppositeSchedulesAreCreditedOnlyIfTheirBatteriesCanRun(t *testing.T) {
 		sale := fleet.Evaluate().Sales[0]
 		require.Equal(t, isStopped, sale.CheckSettlement(10, 0) != nil, "error for the whole energy")
 		require.Equal(t, !isStopped, sale.CheckSettlement(0, 0) != nil, "error for no energy")
+		require.Equal(t, isStopped, sale.CheckDelivery(false, true) != nil, "error without a later cause")
+		require.Equal(t, isStopped, sale.CheckDelivery(true, false) != nil, "error without an alarm")
+		require.NoError(t, sale.CheckDelivery(true, true))
 	}
+}
+
+func TestOppositeSchedulesUnderALimitAreDueInFull(t *testing.T) {
+	purchase := newClaim("", Sale, -3600, 1, 11)
+	purchase.ID++
+	fleet := newFleet(nil)
+	fleet.Scopes[fleetIndex].RatedPower = 10_000
+	fleet.Sites[0].GetState = func(units.Instant) SiteState {
+		return SiteState{Range: PowerRange{-1800, 1800}, IsLeased: true}
+	}
+	fleet.SetClaims([]Claim{newClaim("", Sale, 3600, 1, 11), purchase})
+	sale := fleet.Evaluate().Sales[0]
+	require.NoError(t, sale.CheckSettlement(10, 0))
+	require.Error(t, sale.CheckSettlement(5, 0))
 }

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -16,10 +17,10 @@ type SaleOutcome struct {
 	ID     uint64
 	Region string
 	// SoldWh leaves out what was withdrawn. NetWh is its discharge less its charge, without what opposite schedules
-	// cancel beyond the reach of the batteries.
+	// cancel while the batteries cannot run.
 	SoldWh, NetWh float64
-	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began, or near a
-	// change of that reach.
+	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began, or near the
+	// start or end of such a time.
 	UncertainWh float64
 	// OverrunWh is the part of SoldWh that a call may have displaced while it ran on for energy that it owed.
 	OverrunWh float64
@@ -103,13 +104,7 @@ func (f *Fleet) addSaleSample(
 		outcome.OverrunWh += soldWh
 	}
 	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
-	if canceled := min(sold.Abs(), scope.sumSales(t, -power).Abs()); canceled > 0 {
-		// The center sees a change of the batteries' reach within ResponseTime.
-		early := f.computeUnreachableCancellation(scope, t.Add(-f.ResponseTime), canceled)
-		late := f.computeUnreachableCancellation(scope, t.Add(f.ResponseTime), canceled)
-		outcome.NetWh -= float64(early+late) / 2 / float64(sold) * soldWh
-		outcome.UncertainWh += float64((early - late).Abs()) / 2 / float64(sold.Abs()) * soldWh
-	}
+	f.addUncreditedCancellation(outcome, scope, power, window)
 	if s == nil || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
 	}
@@ -154,14 +149,29 @@ func (f *Fleet) addSaleSample(
 	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
 }
 
-// computeUnreachableCancellation returns the part of canceled, the power by which the sales and the purchases of scope
-// cancel each other, that neither is credited with, because its batteries cannot run at t (G1).
-func (f *Fleet) computeUnreachableCancellation(scope *Scope, t units.Instant, canceled units.Watts) units.Watts {
-	feasible := f.sumSiteLimits(scope, limitsQuery{time: t}, nil).active.feasible
-	if reach := max(feasible.High, -feasible.Low); reach < min(canceled, scope.RatedPower/2) {
-		return canceled - reach
+// addUncreditedCancellation counts as missing the part of power that the opposite schedules of scope cancel in window,
+// if its batteries cannot run (G1). Otherwise it is due in full, because admission accepts schedules by their sum.
+func (f *Fleet) addUncreditedCancellation(outcome *SaleOutcome, scope *Scope, power units.Watts, window Interval) {
+	t, sold := window.Start, scope.sumSales(window.Start, power)
+	canceled := min(sold.Abs(), scope.sumSales(t, -power).Abs())
+	if canceled == 0 {
+		return
 	}
-	return 0
+	canRun := func(at units.Instant) bool {
+		feasible := f.sumSiteLimits(scope, limitsQuery{time: at}, nil).active.feasible
+		return max(feasible.High, -feasible.Low) > scope.getTolerance(0)
+	}
+	canceledWh := float64(power) * float64(canceled) / float64(sold.Abs()) * window.getDuration().Hours()
+	// The center sees a change of the batteries' reach within ResponseTime.
+	switch before, after := canRun(t.Add(-f.ResponseTime)), canRun(t.Add(f.ResponseTime)); {
+	case before != after:
+		outcome.NetWh, outcome.UncertainWh = outcome.NetWh-canceledWh/2, outcome.UncertainWh+math.Abs(canceledWh)/2
+	case !before:
+		outcome.NetWh, outcome.MissingWh = outcome.NetWh-canceledWh, outcome.MissingWh+math.Abs(canceledWh)
+		if !f.LacksQuorum(t) && canceled == sold.Abs() { // addSaleSample counts the time of an uncanceled rest.
+			outcome.EvidentTime += window.getDuration()
+		}
+	}
 }
 
 // measureNearStep returns the size of the steps within half a round trip of t that sites must time alike: the end of p,

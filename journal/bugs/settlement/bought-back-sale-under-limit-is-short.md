@@ -12,3 +12,5 @@
   `tests/cases/bought-back-sale-under-limit-is-short`.
 - **Open:** After a later limit or stop that leaves some power, opposite schedules are credited in full, as in aedc7887. A bound there needs the reach at their admission,
   which is not saved. `TestKnownIssueOppositeSchedulesCancelOnlyWhatALaterLimitLeaves` is expected to fail.
+- **The check** had copied the product's rule, and so passed this. A second reader (a model) saw that. It now expects the whole energy under a limit
+  (`TestOppositeSchedulesUnderALimitAreDueInFull`).

@@ -11,5 +11,5 @@
   `TestSaleBesideItsOwnSignalIsBoundedByTheLimitsInsideItsScope` and `tests/cases/opposite-schedules-pay-stopped-scope`.
 - **Cost:** A trader who buys back a stopped sale sees both trades as short, with imbalances that cancel. Beside such trades and a limit that is not around their scope,
   the leader visits each limited site once a second, but not in a round with a request.
-- **The check** expected the former rule, so `market` seed 15 failed with the fix. It now subtracts what the true batteries could not cancel, and fails a settlement that credits it
+- **The check** expected the former rule, so `market` seed 15 failed with the fix. While the true batteries cannot run, it now counts the canceled energy as missing, which needs a later cause and an alarm, and fails a settlement that credits it
   (`TestOppositeSchedulesAreCreditedOnlyIfTheirBatteriesCanRun`).
