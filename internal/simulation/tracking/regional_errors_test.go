@@ -117,20 +117,30 @@ func TestHiddenStopExplainsOnlyTheOfflinePartAfterTheLease(t *testing.T) {
 	}
 }
 
-// The north can charge with 1,000 of its 2,500 W. It may carry a sale of the fleet from there, and no more than that.
+// The north can charge with 1,000 of its 2,500 W. From there it may carry what the south lacks of a sale of the fleet.
 func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
 	for _, test := range []struct {
-		kind        ClaimKind
-		northPower  units.Watts
-		isViolation bool
-	}{{Sale, -1000, false}, {Sale, 1000, false}, {Sale, 1500, true}, {Signal, 1000, true}} {
-		claims := []Claim{newClaim("", test.kind, 2000, 1, 30), newClaim("north", Order, -2500, 1, 30)}
-		fleet := newRegionalFleet(claims, test.northPower, 1000-test.northPower)
-		removeSiteLimits(fleet, 1)
-		fleet.Sites[0].GetState = func(units.Instant) SiteState {
-			return SiteState{
-				Power: test.northPower, Range: PowerRange{-1000, 10_000}, IsLeased: true,
-				DeliverableWh: 1000, FreeCapacityWh: 1000,
+		outerKind, innerKind   ClaimKind
+		northPower, southLimit units.Watts
+		isViolation            bool
+	}{
+		{Sale, Order, -1000, 10_000, false},
+		{Sale, Order, 1000, 0, false},
+		{Sale, Order, 500, 500, false},
+		{Sale, Order, 1000, 500, true},
+		{Sale, Order, 1000, 10_000, true},
+		{Sale, Order, 1500, 0, true},
+		{Sale, Sale, 1000, 0, true},
+		{Signal, Order, 1000, 0, true},
+	} {
+		claims := []Claim{newClaim("", test.outerKind, 2000, 1, 30), newClaim("north", test.innerKind, -2500, 1, 30)}
+		powers := []units.Watts{test.northPower, 1000 - test.northPower}
+		fleet := newRegionalFleet(claims, powers[0], powers[1])
+		for index, limits := range []PowerRange{{-1000, 10_000}, {-10_000, test.southLimit}} {
+			fleet.Sites[index].GetState = func(units.Instant) SiteState {
+				return SiteState{
+					Power: powers[index], Range: limits, IsLeased: true, DeliverableWh: 1000, FreeCapacityWh: 1000,
+				}
 			}
 		}
 		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)

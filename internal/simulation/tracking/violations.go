@@ -142,21 +142,34 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	return ""
 }
 
-// carriesOuterSale reports whether scope cannot reach its own power, and s is what it can reach plus a part of the
-// opposite sales around it. The unreachable rest does not cancel those (D1).
+// carriesOuterSale reports whether scope cannot reach the power of its orders and signals, and s is what it can reach plus
+// a part of what the other sites lack of the opposite sales around it. The unreachable rest does not cancel those (D1).
 func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
 	own, p := s.period.target.Power, f.getRequested(s.Start)
-	var sold units.Watts
+	if p.sumByKind(scope)[Sale] != (PowerRange{}) {
+		return false
+	}
+	var lacking units.Watts
 	for _, outer := range scope.ancestors {
 		if claims := &p[outer.index]; !claims[Sale].mayBeIdle && claims[Order].mayBeIdle {
-			sold += claims[Sale].getHull().clamp(0)
+			sold := claims[Sale].getHull().clamp(0)
+			lacking += units.LimitAmount(sold-f.sumUntargetedReach(outer, s.Start).clamp(sold), sold)
 		}
 	}
 	best, tolerance := l.permitted.clamp(own), scope.getTolerance(own)
-	if units.LimitAmount(-sold, own) == 0 || units.LimitAmount(own-best, own).Abs() <= tolerance {
+	if units.LimitAmount(-lacking, own) == 0 || units.LimitAmount(own-best, own).Abs() <= tolerance {
 		return false
 	}
-	return newPoint(best).add(newPoint(sold).include(0)).getDistance(s.power) <= scope.getTolerance(s.power)
+	return newPoint(best).add(newPoint(lacking).include(0)).getDistance(s.power) <= scope.getTolerance(s.power)
+}
+
+// sumUntargetedReach returns the reachable power at t of the sites of scope that are under no target inside it.
+func (f *Fleet) sumUntargetedReach(scope *Scope, t units.Instant) PowerRange {
+	targeted := map[string]bool{}
+	for _, inner := range scope.listActiveInner(t) {
+		targeted[inner.Region] = true
+	}
+	return f.sumSiteLimits(scope, limitsQuery{t, f.findTargetAge(scope, t, t)}, targeted).active.reachable
 }
 
 // lacksTradablePower reports whether the trades beside a call lack only power that no trade may use (D1).

@@ -11,3 +11,5 @@
 - **The check had the same mistake.** In `limits` 20010 and 20077, a scope could deliver none of its discharge order, and now charges for a fleet purchase that it used to absorb.
   The check called that an import against the order. It now accepts the reachable power plus the sale, and no more (`TestRegionCarriesASaleFromTheReachablePartOfItsTarget`).
 - **Cost:** None measured. The work is constant for each inner target.
+- **The check** accepts such a scope at its reachable power plus what the other sites lack of the sale, unless it has a sale of its own
+  (`TestRegionCarriesASaleFromTheReachablePartOfItsTarget`). A first version accepted the whole sale, which a second reader (a model) found too loose.
