@@ -24,10 +24,11 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 	holdsCapacity := func(claim position.Claim) bool {
 		return claim.Kind == position.KindAward && claim.Concerns(order.Scope)
 	}
+	offset := f.findOffsetBound(order.ID)
 	switch {
 	case scope.countByLimit[wire.LimitOperatorStop] > 0 && scope.available.Clamp(remaining) != remaining:
 		return "an operator's stop holds sites of its scope at 0 W"
-	case slices.Contains(f.restrictedOrders, order.ID):
+	case offset != nil && offset.Excess != 0:
 		return "it would offset the trades inside its scope beyond the maximum power of its token"
 	case withheld > tolerance && f.chargesForReserve:
 		return "the standby commitment needs the remaining charge, and takes precedence"
@@ -35,6 +36,8 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 		return "a capacity award holds the remaining power or energy, and takes precedence"
 	case units.LimitAmount(withheld, target).Abs() > tolerance && f.hasScheduleIn(order.Scope) && !order.TakesSoldEnergy:
 		return SoldEnergyReason
+	case offset != nil && withheld.Abs() > tolerance:
+		return "it would replace a trade inside its scope beyond the maximum power of its token"
 	case (attainable - scope.available.Clamp(remaining)).Abs() > tolerance:
 		var regions []string
 		children := dispatch.ListChildren(f.targets, order.Scope)
@@ -49,6 +52,16 @@ func (f *fleetSummary) findBindingClaim(order *fleet.Order, scope *scopeSummary,
 	default:
 		return ""
 	}
+}
+
+// findOffsetBound returns nil unless the order has a token with a maximum power, and a trade inside its scope.
+func (f *fleetSummary) findOffsetBound(id fleet.OrderID) *position.OffsetBound {
+	for index := range f.restrictedClaims {
+		if claim := &f.restrictedClaims[index]; claim.Offset != nil && claim.ID == uint64(id) {
+			return claim.Offset
+		}
+	}
+	return nil
 }
 
 // findPhysicalCause says why the scope's sites miss target although no other claim binds.

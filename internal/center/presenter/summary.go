@@ -48,8 +48,8 @@ type fleetSummary struct {
 	// claims are those that apply now, and targets follow from them.
 	claims  []position.Claim
 	targets []dispatch.Target
-	// restrictedOrders is the result of fleet.State.RestrictOffsets for claims.
-	restrictedOrders []fleet.OrderID
+	// restrictedClaims is claims after fleet.State.RestrictOffsets.
+	restrictedClaims []position.Claim
 	// scheduleScopes holds the scope of each open schedule, and the fleet's if a call is announced.
 	scheduleScopes []int
 	// missingReserve is the share capacity that the installed batteries lack.
@@ -73,7 +73,8 @@ func computeSummary(view *round.View) *fleetSummary {
 		summary.scheduleScopes = append(summary.scheduleScopes, dispatch.FleetRegion)
 	}
 	summary.targets = position.ComputeTargets(summary.claims)
-	summary.restrictedOrders = view.State.RestrictOffsets(slices.Clone(summary.claims), now)
+	summary.restrictedClaims = slices.Clone(summary.claims)
+	view.State.RestrictOffsets(summary.restrictedClaims, now)
 	summary.zones = scopetree.Partition{RegionCount: len(view.State.Regions)}.
 		Add(position.Position{Claims: summary.claims}.ListScopes()...)
 	summary.scopes = make([]scopeSummary, summary.zones.Len())

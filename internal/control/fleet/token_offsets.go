@@ -23,18 +23,17 @@ func convertToMagnitudes(power units.Watts) allowance.Powers {
 }
 
 // RestrictOffsets changes the orders of active, which lists the claims of the given time, so that they offset the trades
-// inside their scopes, and replace what those lack, only within the maximum powers of their tokens. It returns the
-// orders whose Power it has changed.
+// inside their scopes, and replace what those lack, only within the maximum powers of their tokens.
 // checkTokenPower cannot prevent that excess, because another actor may add an inner trade later.
-func (s *State) RestrictOffsets(active []position.Claim, at UnixMilli) (changed []OrderID) {
+func (s *State) RestrictOffsets(active []position.Claim, at UnixMilli) {
 	orders := s.listRestrictedOrders(active)
 	if len(orders) == 0 {
-		return nil
+		return
 	}
 	enclosing := findEnclosingScopes(active)
 	isEnclosing := func(order restrictedOrder) bool { return enclosing[order.claim.Scope] }
 	if !slices.ContainsFunc(orders, isEnclosing) {
-		return nil
+		return
 	}
 	// Each order keeps its requested power, which it delivers if the inner trades fail.
 	unused, enclosingCounts := map[*credential.Token]allowance.Powers{}, map[*credential.Token]units.Watts{}
@@ -56,7 +55,7 @@ func (s *State) RestrictOffsets(active []position.Claim, at UnixMilli) (changed 
 		order.claim.Offset = &position.OffsetBound{Excess: permitted - power}
 		if permitted != power {
 			order.claim.Power += permitted - power
-			added, changed = position.ListAddedPowers(active), append(changed, OrderID(order.claim.ID))
+			added = position.ListAddedPowers(active)
 		}
 	}
 	for index, order := range orders { // A token's orders share its remaining power equally.
@@ -65,7 +64,6 @@ func (s *State) RestrictOffsets(active []position.Claim, at UnixMilli) (changed 
 		}
 		order.claim.Offset.Range = assigned[index].GetRange()
 	}
-	return changed
 }
 
 // findEnclosingScopes marks the scopes that have a claim with power strictly inside them.

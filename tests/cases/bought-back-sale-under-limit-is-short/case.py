@@ -1,11 +1,12 @@
 """TRD11: an accepted schedule is delivered unless a higher claim or a fault came after it.
 
-north/a has 500 kW and a limit of 200 kW in both directions. A trader then sells 200 kW, buys 400 kW and sells 400 kW.
+north/a has 500 kW and a limit of 200 kW in both directions. A trader then sells 180 kW, buys 360 kW and sells 360 kW.
 All are accepted, and the group runs at their sum. CONTROL=1 sets the limit to 260 kW.
 """
 
 import time
 from pathlib import Path
+from typing import Any
 
 import grouped_fleet as fleet
 from cluster import format_time, start_cluster
@@ -29,7 +30,10 @@ def check_case(binary_directory: Path, is_control: bool) -> str:
         fleet.sleep_until(end - 5)
         cluster.run_command("alarms")
         power_w = fleet.measure_mean_power_w(cluster, "a", start, end)
-        get_rows = lambda: [fleet.get_settlement_row(cluster, f"schedule-{number}", start) for number in (1, 2, 3)]
+
+        def get_rows() -> list[dict[str, Any]]:
+            return [fleet.get_settlement_row(cluster, f"schedule-{number}", start) for number in (1, 2, 3)]
+
         wait_until(lambda: all(row["status"] != "in_progress" for row in get_rows()), 60, "the rows are final")
         energies = [(row["requested_wh"], row["metered_wh"], row["status"]) for row in get_rows()]
         description = f"the group runs at {power_w} W; requested and credited Wh: {energies}"

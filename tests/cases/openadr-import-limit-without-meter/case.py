@@ -1,7 +1,7 @@
-"""docs/openadr.md: the IMPORT_CAPACITY_LIMIT of one site is its import limit. docs/inverters.md: without a meter that is refused.
+"""docs/openadr.md: the IMPORT_CAPACITY_LIMIT of one site is its import limit, which needs a building meter.
 
-A SunSpec site has no grid meter and a load of 100 kW. The utility limits its import to 40 kW. The center must refuse the
-mapping, warn or raise an alarm, or else bound the import. CONTROL=1 gives the site a meter.
+A SunSpec site has no grid meter and a load of 100 kW. The utility limits its import to 40 kW. The center must refuse
+the mapping, warn or raise an alarm, or else bound the import. CONTROL=1 gives the site a meter.
 """
 
 import time
@@ -19,7 +19,8 @@ BATTERY = {"capacity_wh": 600_000, "rated_power_w": 250_000, "initial_charge_wh"
 
 def check_case(binary_directory: Path, is_control: bool) -> str:
     with start_cluster(binary_directory) as cluster:
-        site = InverterSite(cluster, "site-1", BATTERY, 60_000, sunspec={"meter": {"unit_id": 240, "positive_direction": "import"}} if is_control else None)
+        sunspec = {"meter": {"unit_id": 240, "positive_direction": "import"}} if is_control else None
+        site = InverterSite(cluster, "site-1", BATTERY, 60_000, sunspec=sunspec)
         site.wait_for_timer_test()
         result = cluster.run_command("openadr", "set", start_server(cluster, [MAPPING]))
         if result.exit_code != 0:
