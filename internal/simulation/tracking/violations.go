@@ -142,8 +142,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	return ""
 }
 
-// carriesOuterSale reports whether scope cannot reach the power of its orders and signals, and s is what it can reach plus
-// a part of what the other sites lack of the opposite sales around it. The unreachable rest does not cancel those (D1).
+// carriesOuterSale reports whether scope cannot reach the power of its orders and signals, and s is what it can reach
+// plus a part of what the other sites lack of the opposite sales around it. The unreachable rest cancels no sale (D1).
 func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
 	own, p := s.period.target.Power, f.getRequested(s.Start)
 	if p.sumByKind(scope)[Sale] != (PowerRange{}) {
