@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -19,6 +20,20 @@ func TestMissedOrderNamesTheCauseThatBinds(t *testing.T) {
 		order := f.placeOrder("", 500_000)
 		f.deliverPowers(50_000, 200_000)
 		require.Regexp(t, "^a regional order takes precedence.* in north$", f.getDelivery(order).Cause)
+	})
+	t.Run("maximum power of its token", func(t *testing.T) {
+		f := startDeliveryFixture(t)
+		order := f.placeOrder("", 10_000)
+		f.placeOrder("north", 15_000)
+		f.cluster.UpdateView(func(view *round.View) {
+			view.State.Tokens = append(view.State.Tokens, credential.Token{Name: "desk", MaxPower: 20_000})
+			view.State.Orders.Open[0].Actor = "desk"
+		})
+		f.deliverPowers(-50_000, 20_000)
+		require.Regexp(t, "^it would replace a trade .* of its token$", f.getDelivery(order).Cause)
+		f.placeOrder("north", 100_000)
+		f.deliverPowers(100_000, -20_000)
+		require.Regexp(t, "^it would offset the trades .* of its token$", f.getDelivery(order).Cause)
 	})
 	t.Run("commitment", func(t *testing.T) {
 		f := startDeliveryFixture(t)
