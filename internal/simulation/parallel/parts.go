@@ -4,8 +4,8 @@ package parallel
 import (
 	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
+	"sync/atomic"
 )
 
 // partSize is the number of items in one unit of work. It is constant, because it fixes the order of floating-point
@@ -17,50 +17,62 @@ func MapParts[Item, Result any](items []Item, compute func(part []Item) Result) 
 	if len(items) <= partSize {
 		return []Result{compute(items)}
 	}
-	parts := slices.Collect(slices.Chunk(items, partSize))
-	results := make([]Result, len(parts))
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for index, part := range parts {
-		group.Go(func() error {
-			results[index] = compute(part)
-			return nil
-		})
-	}
-	_ = group.Wait() // No function returns an error.
+	return MapItems(slices.Collect(slices.Chunk(items, partSize)), compute)
+}
+
+// MapItems calls compute on each of items, concurrently, and returns the results in order.
+func MapItems[Item, Result any](items []Item, compute func(Item) Result) []Result {
+	results := make([]Result, len(items))
+	RunEach(len(items), func(index int) { results[index] = compute(items[index]) })
 	return results
 }
 
-// Sums caches a sum over Items for each key. Its methods are not safe for concurrent use.
+// RunEach calls run with each index below count, concurrently.
+func RunEach(count int, run func(index int)) {
+	var nextIndex atomic.Int64
+	runRemaining := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+			run(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(runRemaining)
+	}
+	runRemaining()
+	workers.Wait()
+}
+
+// Sums caches a sum over Items for each key. It is safe for concurrent use.
 type Sums[Item any, Key comparable, Sum any] struct {
 	Items []Item
-	// AddItem and AddSum add to sum, which starts as the zero value. AddItem is called concurrently for different
-	// items.
+	// AddItem and AddSum add to sum, which starts as the zero value. AddItem is called concurrently.
 	AddItem func(sum *Sum, item Item, key Key)
 	AddSum  func(sum, other *Sum)
 
-	cache map[Key]*Sum
+	cache sync.Map // Key to *Sum
 }
 
 // PrepareSums computes the sums of keys in one pass. It visits each item once for all keys, which is several times as
 // fast as one pass for each key if the items exceed the processor's cache.
 func (s *Sums[Item, Key, Sum]) PrepareSums(keys []Key) {
-	if s.cache == nil {
-		s.cache = map[Key]*Sum{}
-	}
 	var missing []Key
+	isMissing := map[Key]bool{}
 	for _, key := range keys {
-		if s.cache[key] == nil {
-			s.cache[key], missing = new(Sum), append(missing, key)
+		if _, isCached := s.cache.Load(key); !isCached && !isMissing[key] {
+			isMissing[key], missing = true, append(missing, key)
 		}
 	}
 	if len(missing) == 0 {
 		return
 	}
-	for _, sums := range MapParts(s.Items, func(part []Item) []Sum { return s.sumPart(part, missing) }) {
-		for index, key := range missing {
-			s.AddSum(s.cache[key], &sums[index])
+	parts := MapParts(s.Items, func(part []Item) []Sum { return s.sumPart(part, missing) })
+	for index, key := range missing {
+		sum := new(Sum)
+		for _, sums := range parts {
+			s.AddSum(sum, &sums[index])
 		}
+		s.cache.Store(key, sum)
 	}
 }
 
@@ -76,6 +88,11 @@ func (s *Sums[Item, Key, Sum]) sumPart(part []Item, keys []Key) []Sum {
 
 // GetSum returns the sum for key, which it computes unless it is cached.
 func (s *Sums[Item, Key, Sum]) GetSum(key Key) Sum {
-	s.PrepareSums([]Key{key})
-	return *s.cache[key]
+	value, isCached := s.cache.Load(key)
+	if !isCached {
+		s.PrepareSums([]Key{key})
+		value, _ = s.cache.Load(key)
+	}
+	sum, _ := value.(*Sum)
+	return *sum
 }

@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -31,13 +32,12 @@ type shareMoves struct {
 }
 
 func (f *Fleet) getShareMoves(t units.Instant) *shareMoves {
-	if f.shareMoves[t] == nil {
-		if f.shareMoves == nil {
-			f.shareMoves = map[units.Instant]*shareMoves{}
-		}
-		f.shareMoves[t] = f.computeShareMoves(t)
+	value, exists := f.shareMoves.Load(t)
+	if !exists {
+		value, _ = f.shareMoves.LoadOrStore(t, sync.OnceValue(func() *shareMoves { return f.computeShareMoves(t) }))
 	}
-	return f.shareMoves[t]
+	getMoves, _ := value.(func() *shareMoves)
+	return getMoves()
 }
 
 func (f *Fleet) computeShareMoves(t units.Instant) *shareMoves {

@@ -391,9 +391,8 @@ const callCheckpointInterval = time.Second
 // getCallEnergy is MeasureCallEnergy, continued from the last checkpoint before t. A surplus makes up for no
 // later shortfall.
 func (f *Fleet) getCallEnergy(call *Claim, run Interval, t units.Instant) float64 {
-	if f.callEnergies == nil {
-		f.callEnergies = map[*Claim][]float64{}
-	}
+	f.callEnergiesMutex.Lock()
+	defer f.callEnergiesMutex.Unlock()
 	getTime := func(index int) units.Instant { return run.Start.Add(time.Duration(index) * callCheckpointInterval) }
 	energiesWh, last := f.callEnergies[call], int(t.Sub(run.Start)/callCheckpointInterval)
 	if energiesWh == nil {

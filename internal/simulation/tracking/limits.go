@@ -9,8 +9,7 @@ import (
 
 // Site is one battery with its controller.
 type Site struct {
-	Region string
-	// GetState is called concurrently for different sites.
+	Region   string
 	GetState func(units.Instant) SiteState
 }
 

@@ -1,8 +1,6 @@
 package tracking
 
 import (
-	"slices"
-
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/parallel"
 )
@@ -21,15 +19,19 @@ type siteLimits = parallel.Sums[Site, limitsQuery, summedLimits]
 
 // listSiteLimits returns one element for each scope.
 func (f *Fleet) listSiteLimits() []siteLimits {
-	if f.siteLimits != nil {
-		return f.siteLimits
+	f.groupSitesOnce.Do(f.groupSites)
+	return f.siteLimits
+}
+
+func (f *Fleet) groupSites() {
+	f.siteLimits = make([]siteLimits, len(f.Scopes))
+	for index := range f.siteLimits {
+		f.siteLimits[index].AddItem, f.siteLimits[index].AddSum = f.addSiteLimits, (*summedLimits).add
 	}
-	f.siteLimits = slices.Repeat([]siteLimits{{AddItem: f.addSiteLimits, AddSum: (*summedLimits).add}}, len(f.Scopes))
 	for _, site := range f.Sites {
 		index := findByPath(f.scopesByPath, site.Region).index
 		f.siteLimits[index].Items = append(f.siteLimits[index].Items, site)
 	}
-	return f.siteLimits
 }
 
 func (f *Fleet) addSiteLimits(sum *summedLimits, site Site, query limitsQuery) {
@@ -58,11 +60,11 @@ func (f *Fleet) sumSiteLimits(scope *Scope, query limitsQuery, excludedRegions m
 }
 
 func (f *Fleet) prepareLimits(scope *Scope, queries []limitsQuery) {
-	for index, part := range f.Scopes {
-		if scope.includes(part.Region) {
+	parallel.RunEach(len(f.Scopes), func(index int) {
+		if scope.includes(f.Scopes[index].Region) {
 			f.listSiteLimits()[index].PrepareSums(queries)
 		}
-	}
+	})
 }
 
 // PrepareFeasiblePower makes ComputeFeasiblePower faster at times. It changes no result.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 const (
@@ -142,11 +143,11 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 		}
 	}
 	f.prepareSpans(scope, spans)
-	for index := range spans {
+	parallel.RunEach(len(spans), func(index int) {
 		if spans[index].isOff {
 			f.classifySpan(scope, &spans[index])
 		}
-	}
+	})
 	return spans
 }
 

@@ -233,7 +233,7 @@ func (p position) listPossibleTargets(scope *Scope) demand {
 // SetClaims derives the timeline of every scope from the requests alone. Scopes must hold the fleet, and then each
 // scope that has a claim. It sorts claims, and keeps them.
 func (f *Fleet) SetClaims(claims []Claim) {
-	f.claims = claims
+	f.claims, f.fleetCaches = claims, &fleetCaches{callEnergies: map[*Claim][]float64{}}
 	sources := groupClaims(claims)
 	f.linkScopes()
 	for _, scope := range f.Scopes {

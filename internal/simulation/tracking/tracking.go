@@ -7,9 +7,11 @@ import (
 	"iter"
 	"math"
 	"sort"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	fleetIndex = 0
 )
 
-// Fleet is the record of one run.
+// Fleet is the record of one run. Its functions, and those of its sites, are called concurrently.
 type Fleet struct {
 	// End is the end of the evaluated time.
 	End units.Instant
@@ -59,11 +61,18 @@ type Fleet struct {
 
 	claims       []Claim
 	scopesByPath map[string]*Scope
-	siteLimits   []siteLimits
-	// shareMoves caches getShareMoves.
-	shareMoves map[units.Instant]*shareMoves
+	*fleetCaches
+}
+
+// fleetCaches is created by SetClaims, and shared by the copies of a Fleet.
+type fleetCaches struct {
+	siteLimits     []siteLimits
+	groupSitesOnce sync.Once
+	// shareMoves maps a time to a function that computes its *shareMoves once.
+	shareMoves sync.Map
 	// callEnergies caches the energy of each call at every callCheckpointInterval from its start.
-	callEnergies map[*Claim][]float64
+	callEnergies      map[*Claim][]float64
+	callEnergiesMutex sync.Mutex
 }
 
 // Scope is the fleet, a region or a group.
@@ -207,21 +216,29 @@ func (s *Scope) findNextChange(t units.Instant) units.Instant {
 // Evaluate judges every scope.
 func (f *Fleet) Evaluate() *Result {
 	result := &Result{}
-	for _, scope := range f.Scopes {
-		periods := f.listPeriods(scope)
-		spans := f.measureSpans(scope, periods)
-		offTarget := groupSpans(spans, func(s *span) bool { return s.isOff })
-		result.CheckedCount += len(periods)
-		result.scopeSpans = append(result.scopeSpans, spans)
-		result.spans = append(result.spans, spans...)
-		result.offTarget = append(result.offTarget, offTarget...)
-		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
-		for _, excursion := range listExcursions(spans) {
-			result.excursions = append(result.excursions, excursion.getInterval())
-			f.checkExcursion(scope, excursion, result)
-		}
+	for _, part := range parallel.MapItems(f.Scopes, f.evaluateScope) {
+		result.CheckedCount += part.CheckedCount
+		result.Violations = append(result.Violations, part.Violations...)
+		result.Excuses = append(result.Excuses, part.Excuses...)
+		result.scopeSpans = append(result.scopeSpans, part.spans)
+		result.spans = append(result.spans, part.spans...)
+		result.offTarget = append(result.offTarget, part.offTarget...)
+		result.settlings = append(result.settlings, part.settlings...)
+		result.excursions = append(result.excursions, part.excursions...)
 	}
 	f.checkCallEnds(result)
 	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(result.scopeSpans)
+	return result
+}
+
+func (f *Fleet) evaluateScope(scope *Scope) *Result {
+	periods := f.listPeriods(scope)
+	result := &Result{CheckedCount: len(periods), spans: f.measureSpans(scope, periods)}
+	result.offTarget = groupSpans(result.spans, func(s *span) bool { return s.isOff })
+	result.settlings = f.measureSettling(scope, periods, result.offTarget)
+	for _, excursion := range listExcursions(result.spans) {
+		result.excursions = append(result.excursions, excursion.getInterval())
+		f.checkExcursion(scope, excursion, result)
+	}
 	return result
 }
