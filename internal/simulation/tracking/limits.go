@@ -164,7 +164,10 @@ func (f *Fleet) computeLimitsFor(judged, scope *Scope, t units.Instant, age targ
 	// withoutAddition holds the regions at their own power, and addition is what the fleet's claims put on top of them.
 	var withoutAddition limits
 	var addition PowerRange
-	demands := f.collectDemands(func(s *source) demand { return s.getPossible(t, age.knownUntil) })
+	var demands position
+	if len(scope.children) > 0 {
+		demands = f.collectDemands(func(s *source) demand { return s.getPossible(t, age.knownUntil) })
+	}
 	mayHaveTarget := func(inner *Scope) bool { return len(demands.listPossibleTargets(inner).powers) > 0 }
 	for _, region := range scope.listInner(mayHaveTarget) {
 		possible := demands.listPossibleTargets(region)

@@ -83,7 +83,7 @@ func (f *Fleet) prepareSpans(scope *Scope, spans []span) {
 	for index := range spans {
 		if s := &spans[index]; s.isOff {
 			queries = append(queries, limitsQuery{s.Start, f.findTargetAge(scope, s.Start, s.Start)})
-			if s.power < s.period.target.getRange().Low {
+			if !s.skipsExcuses && s.power < s.period.target.getRange().Low {
 				shortTimes = append(shortTimes, s.Start, s.Start.Add(-MaxOffTarget))
 			}
 		}

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -31,6 +32,8 @@ type span struct {
 	isInfeasible, hasHiddenStop   bool
 	// excuse is the reason for which being off target is no violation, and importExcuse that for importing.
 	excuse, importExcuse Reason
+	// skipsExcuses is true if no verdict reads excuse and importExcuse, which then stay empty.
+	skipsExcuses bool
 }
 
 // spanGroup is a sequence of adjacent spans.
@@ -142,6 +145,7 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 			})
 		}
 	}
+	f.markUnneededExcuses(scope, spans)
 	f.prepareSpans(scope, spans)
 	parallel.RunEach(len(spans), func(index int) {
 		if spans[index].isOff {
@@ -149,6 +153,21 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 		}
 	})
 	return spans
+}
+
+// markUnneededExcuses sets skipsExcuses in each excursion that checkExcursion accepts without an excuse, unless the
+// check of a sale or an award reads the spans of scope. An excuse can cost a pass over all sites of the fleet.
+func (f *Fleet) markUnneededExcuses(scope *Scope, spans []span) {
+	readsSpans := func(c Claim) bool { return c.Kind == Sale && (c.Region == scope.Region || scope.index == fleetIndex) }
+	if len(f.Awards) > 0 || slices.ContainsFunc(f.claims, readsSpans) {
+		return
+	}
+	for _, excursion := range listExcursions(spans) {
+		isImporting := slices.ContainsFunc(excursion, func(s span) bool { return s.isImporting })
+		for index := range excursion {
+			excursion[index].skipsExcuses = !isImporting && excursion.getInterval().getDuration() <= MaxOffTarget
+		}
+	}
 }
 
 // appendSpans adds next, a time of constant power, to the last span as far as possible, and to new spans after that.

@@ -60,7 +60,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	s.hasHiddenStop = l.stopError != PowerRange{}
 	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance ||
 		target.getDistance(s.power) <= tolerance
-	if s.isInfeasible && !s.isImporting {
+	if s.skipsExcuses || s.isInfeasible && !s.isImporting {
 		return
 	}
 	s.excuse = f.explainPower(scope, s, f.restoreSilentShortfalls(scope, s.period.target.getRange(), target, t), l)
