@@ -27,9 +27,9 @@ type span struct {
 	period             *period
 	isOff, isImporting bool
 	// power is the power at Start.
-	power, lowestPower, overshoot units.Watts
-	errorWattSeconds              float64
-	isInfeasible, hasHiddenStop   bool
+	power, lowestPower, highestPower, overshoot units.Watts
+	errorWattSeconds                            float64
+	isInfeasible, hasHiddenStop                 bool
 	// excuse is the reason for which being off target is no violation, and importExcuse that for importing.
 	excuse, importExcuse Reason
 	// skipsExcuses is true if no verdict reads excuse and importExcuse, which then stay empty.
@@ -122,29 +122,11 @@ func (s *Scope) findStop(window Interval, ended units.Watts) units.Instant {
 	return window.End
 }
 
-func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
-	// expected covers zero, the last target that was met, and every target since.
-	var expected PowerRange
-	for index := range periods {
-		p, firstIndex := &periods[index], len(spans)
-		tolerance := scope.getTolerance(p.target.Power)
-		for part, power := range scope.IteratePower(p.Interval) {
-			switch last := len(spans) - 1; {
-			case last >= firstIndex:
-			case last < 0 || spans[last].End < p.Start:
-				expected = newPoint(0).include(power)
-			case !spans[last].isOff:
-				expected = spans[last].period.target.getRange().include(0)
-			}
-			expected = expected.cover(p.target.getRange())
-			due := f.computeDuePower(scope, p.target, part.Start, false)
-			spans = appendSpans(spans, span{
-				Interval: part, period: p, power: power, lowestPower: power, overshoot: expected.getDistance(power),
-				isOff:       max(p.target.getRange().getDistance(power), due.getDistance(power)) > tolerance,
-				isImporting: min(p.target.getRange().Low, due.Low) > 0 && power < -scope.getTolerance(0),
-			})
-		}
-	}
+func (f *Fleet) measureSpans(scope *Scope, periods []period) []span {
+	periodSpans := make([][]span, len(periods))
+	parallel.RunEach(len(periods), func(index int) { periodSpans[index] = f.listPeriodSpans(scope, &periods[index]) })
+	spans := slices.Concat(periodSpans...)
+	setOvershoots(spans)
 	f.markUnneededExcuses(scope, spans)
 	f.prepareSpans(scope, spans)
 	parallel.RunEach(len(spans), func(index int) {
@@ -153,6 +135,36 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 		}
 	})
 	return spans
+}
+
+func (f *Fleet) listPeriodSpans(scope *Scope, p *period) (spans []span) {
+	tolerance := scope.getTolerance(p.target.Power)
+	for part, power := range scope.IteratePower(p.Interval) {
+		due := f.computeDuePower(scope, p.target, part.Start, false)
+		spans = appendSpans(spans, span{
+			Interval: part, period: p, power: power, lowestPower: power, highestPower: power,
+			isOff:       max(p.target.getRange().getDistance(power), due.getDistance(power)) > tolerance,
+			isImporting: min(p.target.getRange().Low, due.Low) > 0 && power < -scope.getTolerance(0),
+		})
+	}
+	return spans
+}
+
+func setOvershoots(spans []span) {
+	// expected covers zero, the last target that was met, and every target since.
+	var expected PowerRange
+	for index := range spans {
+		s := &spans[index]
+		switch last := index - 1; {
+		case last >= 0 && spans[last].period == s.period:
+		case last < 0 || spans[last].End < s.period.Start:
+			expected = newPoint(0).include(s.power)
+		case !spans[last].isOff:
+			expected = spans[last].period.target.getRange().include(0)
+		}
+		expected = expected.cover(s.period.target.getRange())
+		s.overshoot = max(expected.getDistance(s.lowestPower), expected.getDistance(s.highestPower))
+	}
 }
 
 // markUnneededExcuses sets skipsExcuses in each excursion that checkExcursion accepts without an excuse, unless the
@@ -177,8 +189,7 @@ func appendSpans(spans []span, next span) []span {
 		maxDuration = limitsInterval
 	}
 	canExtend := func(last *span) bool {
-		return last.period == next.period && last.isOff == next.isOff && last.isImporting == next.isImporting &&
-			last.getDuration() < maxDuration
+		return last.isOff == next.isOff && last.isImporting == next.isImporting && last.getDuration() < maxDuration
 	}
 	for next.Start < next.End {
 		if len(spans) == 0 || !canExtend(&spans[len(spans)-1]) {
@@ -187,7 +198,7 @@ func appendSpans(spans []span, next span) []span {
 		last := &spans[len(spans)-1]
 		last.End = min(next.End, last.Start.Add(maxDuration))
 		last.lowestPower = min(last.lowestPower, next.power)
-		last.overshoot = max(last.overshoot, next.overshoot)
+		last.highestPower = max(last.highestPower, next.power)
 		powerError := next.period.target.getRange().getDistance(next.power)
 		last.errorWattSeconds += float64(powerError) * last.End.Sub(next.Start).Seconds()
 		next.Start = last.End

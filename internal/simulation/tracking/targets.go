@@ -141,6 +141,12 @@ func (p position) hasOrder(scope *Scope) bool {
 		(p[fleetIndex][Call].mayBeIdle || !own.getLowerBesideCall(own[Order], idle).mayBeIdle)
 }
 
+// hasRequestedOrder is hasOrder for the claims requested at t. It reads other scopes only while scope has an order.
+func (f *Fleet) hasRequestedOrder(scope *Scope, t units.Instant) bool {
+	isActiveOrder := func(s *source) bool { return s.claims[0].Kind == Order && s.findActive(t) != nil }
+	return slices.ContainsFunc(scope.sources, isActiveOrder) && f.getRequested(t).hasOrder(scope)
+}
+
 // boundRegionalErrors bounds the power, less their targets, of the regions within scope that lack a part of those at t.
 // Their own checks judge that. A region within the range of its target carries an opposite claim of the fleet, unless
 // readsLimits is set and its limits or higher claims keep it from its target. With readsLimits, an unexplained error is
@@ -148,7 +154,7 @@ func (p position) hasOrder(scope *Scope) bool {
 func (f *Fleet) boundRegionalErrors(scope *Scope, t units.Instant, readsLimits bool) (sum PowerRange) {
 	for _, region := range scope.listActiveInner(t) {
 		target, power := region.FindTarget(t), region.getPower(t)
-		if len(region.children) > 0 && !f.getRequested(t).hasOrder(region) { // It passes on the errors inside it.
+		if len(region.children) > 0 && !f.hasRequestedOrder(region, t) { // It passes on the errors inside it.
 			inner := f.boundRegionalErrors(region, t, readsLimits)
 			sum, target.Power = sum.add(inner), target.Power+inner.clamp(power-target.Power)
 		}
@@ -213,7 +219,7 @@ func (f *Fleet) restoreSilentShortfalls(scope *Scope, requested, due PowerRange,
 // computeDuePower returns the powers that are right for scope at t. readsLimits is that of boundRegionalErrors.
 func (f *Fleet) computeDuePower(scope *Scope, target Target, t units.Instant, readsLimits bool) PowerRange {
 	errorBound := f.boundRegionalErrors(scope, t, readsLimits)
-	if errorBound == (PowerRange{}) || target.Kind != Active || f.getRequested(t).hasOrder(scope) {
+	if errorBound == (PowerRange{}) || target.Kind != Active || f.hasRequestedOrder(scope, t) {
 		return target.getRange()
 	}
 	return target.getRange().add(errorBound)
