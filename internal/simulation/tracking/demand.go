@@ -20,6 +20,8 @@ var idle = demand{mayBeIdle: true}
 
 func newDemand(power units.Watts) demand { return demand{powers: []PowerRange{newPoint(power)}} }
 
+func (d demand) isIdle() bool { return d.mayBeIdle && len(d.powers) == 0 }
+
 // getHull returns the range that covers all powers, and zero if the demand may be idle.
 func (d demand) getHull() (hull PowerRange) {
 	if !d.mayBeIdle && len(d.powers) > 0 {
@@ -51,6 +53,12 @@ func (d demand) getActive() demand { return demand{powers: d.powers} }
 
 // add returns the sum of both demands, which is idle only if both are.
 func (d demand) add(other demand) demand {
+	switch {
+	case d.isIdle():
+		return other
+	case other.isIdle():
+		return d
+	}
 	sum := demand{mayBeIdle: d.mayBeIdle && other.mayBeIdle}
 	for _, first := range d.powers {
 		for _, second := range other.powers {

@@ -42,12 +42,11 @@ func (c *Claim) isOpen(t units.Instant) bool {
 
 // listFutureBlocks returns the power in one direction that the claims known at t, of lowestKind and above, still need
 // within scope. The highest power comes first. A sold charge or rest needs a discharge of zero, beside which the sites
-// must offset any recharge to a floor.
+// must offset any recharge to a floor. lowestKind is Sale or above.
 func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) []block {
 	var changes []Step
 	var rest block
-	for index := range f.claims {
-		claim := &f.claims[index]
+	for _, claim := range f.firmClaims {
 		power, end := units.Watts(sign)*claim.Power, min(claim.End.End, max(claim.End.Start, t).Add(leaseDuration))
 		if claim.Kind == Call {
 			end = end.Add(f.computeCallOverrun(claim, t))
@@ -412,8 +411,8 @@ func (f *Fleet) getCallEnergy(call *Claim, run Interval, t units.Instant) float6
 
 // listOpenCalls returns the calls that run at t, or that may run on.
 func (f *Fleet) listOpenCalls(t units.Instant) (calls []*Claim) {
-	for index := range f.claims {
-		if call := &f.claims[index]; call.Kind == Call && call.Start.Start <= t && !call.isCancelledBy(t) &&
+	for _, call := range f.firmClaims {
+		if call.Kind == Call && call.Start.Start <= t && !call.isCancelledBy(t) &&
 			!call.isVoid(t) && t <= call.End.End.Add(GetMaxCallOverrun(call.End.Start.Sub(call.Start.Start))) {
 			calls = append(calls, call)
 		}

@@ -117,28 +117,14 @@ type targetAge struct {
 func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetAge {
 	age := targetAge{knownUntil: knownUntil}
 	outermost := cmp.Or(scope.FindOutermostActive(t), scope)
-	for index := range f.claims {
-		claim := &f.claims[index]
-		if claim.Request.Start > t || !outermost.overlaps(claim.Region) {
-			continue
-		}
-		for _, request := range [...]Interval{claim.Request, claim.Cancellation} {
-			if request.Start <= knownUntil {
-				age.requestedAt = max(age.requestedAt, min(request.End, knownUntil))
-			} else if request.Start <= t {
-				age.scheduledAt = t
-			}
-		}
-		for _, change := range [...]Interval{claim.Start, claim.End} {
-			// Sites may have been told different times for this change.
-			if change.getDuration() >= transitionTime && claim.Request.Start < change.Start && change.Start <= t {
-				age.scheduledAt = max(age.scheduledAt, min(change.End, t))
-			}
-		}
-	}
 	for _, other := range f.Scopes {
 		if !outermost.overlaps(other.Region) {
 			continue
+		}
+		for _, s := range other.sources {
+			for _, claim := range s.claims {
+				age.addClaim(claim, t)
+			}
 		}
 		for _, target := range other.Targets {
 			if target.isKnownInAdvance && target.Start <= t.Add(transitionTime) {
@@ -147,6 +133,25 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetA
 		}
 	}
 	return age
+}
+
+func (a *targetAge) addClaim(claim *Claim, t units.Instant) {
+	if claim.Request.Start > t {
+		return
+	}
+	for _, request := range [...]Interval{claim.Request, claim.Cancellation} {
+		if request.Start <= a.knownUntil {
+			a.requestedAt = max(a.requestedAt, min(request.End, a.knownUntil))
+		} else if request.Start <= t {
+			a.scheduledAt = t
+		}
+	}
+	for _, change := range [...]Interval{claim.Start, claim.End} {
+		// Sites may have been told different times for this change.
+		if change.getDuration() >= transitionTime && claim.Request.Start < change.Start && change.Start <= t {
+			a.scheduledAt = max(a.scheduledAt, min(change.End, t))
+		}
+	}
 }
 
 // computeLimits sums the limits of the scope's sites. A scope inside it with a target is held at that target.

@@ -241,6 +241,12 @@ func (p position) listPossibleTargets(scope *Scope) demand {
 func (f *Fleet) SetClaims(claims []Claim) {
 	f.claims, f.fleetCaches = claims, &fleetCaches{callEnergies: map[*Claim][]float64{}}
 	sources := groupClaims(claims)
+	f.firmClaims = nil
+	for index := range claims {
+		if claims[index].Kind >= Sale {
+			f.firmClaims = append(f.firmClaims, &claims[index])
+		}
+	}
 	f.linkScopes()
 	for _, scope := range f.Scopes {
 		isElsewhere := func(s *source) bool { return s.claims[0].Region != scope.Region }

@@ -59,7 +59,9 @@ type Fleet struct {
 	// PrepareSpareEnergy, if not nil, is told the times at which GetSpareEnergy will probably be called.
 	PrepareSpareEnergy func([]units.Instant)
 
-	claims       []Claim
+	claims []Claim
+	// firmClaims holds those of the kind Sale and above, in the same order.
+	firmClaims   []*Claim
 	scopesByPath map[string]*Scope
 	*fleetCaches
 }
