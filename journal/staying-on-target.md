@@ -83,6 +83,23 @@ Planning between orders is cache misses. Prefetching four sites ahead took `Benc
   That is the probable cause of the one settling of 4.0 s in each `market` run, where the signal repeats its value then.
 - The steps of several ramps can coincide, and under a target near zero they then exceed the tolerance.
 
+## The late errors of the market load
+
+One run of `market` had 1,000 sites, a quarter of the power and 210 s, on two cores of a busy machine. Eight of its 103 changes took over 1 s to settle, and a
+p99 of 1 s permits one. Each was traced to the steps of single batteries. Sizes are multiples of the tolerance, which was 0.27 to 0.49 MW.
+
+| Changes at | Settling, s | Time off target | Cause |
+| --- | --- | --- | --- |
+| 26 s | 2.1 | 195 ms | A site returned from churn, learned of a raised reserve, and recharged at once with 1.8. The others followed one round trip later. |
+| 100 s | 1.0 | 216 ms | An error of up to 1.5 after the leader's crash and the cut |
+| 106 and 108 s | 4.1 and 2.1 | 2.1 s | The cut came 0.17 s after a value of the signal. Cut sites had applied that value, and dropped the signal at 110.0 s. The others made up for that at 108.0 s, when the value before ran out. |
+| 118 and 120 s | 3.7 and 1.7 | 23 times, 3 to 250 ms | The cut region's 300 leases ended within 2 s. Single sites dropped up to 2.9, and the others stepped in up to 50 ms earlier or later. |
+| 126 and 166 s | 1.9 each | 8 and 3 ms | The lease of one site in churn ended, with 1.6 and 1.8. Another site took over 8 ms later, and 3 ms earlier. |
+
+Nothing was changed. Half of these changes, and the last two alone, need two sites to switch at the same instant, although neither can measure its one-way delay.
+Only the last two options below would remove that. At 106 s, the acknowledgements were presumably lost in the cut, and the leader that had sent the value was dead.
+Its successor cannot tell that history from one in which the cut came 0.1 s earlier. The scenario always starts its cut just after a value.
+
 ## Options that failed or were not built
 
 | Option | Result |

@@ -27,8 +27,9 @@ func TestSumsCountEveryItemOnce(t *testing.T) {
 	}
 	sums.PrepareSums([]int{1, 2, 2})
 	sums.PrepareSums([]int{2, 3})
-	for key := range 5 {
-		require.Equal(t, key*count*(count-1)/2, sums.GetSum(key))
+	keys := []int{0, 1, 2, 3, 4, 4, 4, 5, 5, 5}
+	for index, sum := range MapItems(keys, sums.GetSum) {
+		require.Equal(t, keys[index]*count*(count-1)/2, sum)
 	}
 }
 

@@ -3,6 +3,7 @@ package tracking
 import (
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,6 +79,18 @@ func TestKnownChangeCountsEarlyLikeLate(t *testing.T) {
 	figures := fleet.Evaluate().Summarize(wholeRun)
 	assert.Equal(t, []time.Duration{200 * time.Millisecond, 300 * time.Millisecond}, figures.KnownSettling)
 	assert.Equal(t, 100*time.Millisecond, figures.Settling[0])
+}
+
+// GetSpareEnergy costs a pass over the whole fleet, also for the span of one region.
+func TestOnlyLongExcursionReadsSpareEnergy(t *testing.T) {
+	for settledS, isReadExpected := range map[float64]bool{3.9: false, 4.1: true} {
+		var isRead atomic.Bool
+		fleet := newFleet([]Claim{newOrder(1, 1000)}, [2]float64{settledS, 1000})
+		fleet.GetSpareEnergy = func(units.Instant) float64 { isRead.Store(true); return -1 }
+		result := fleet.Evaluate()
+		assert.Empty(t, result.Violations)
+		assert.Equal(t, isReadExpected, isRead.Load(), "settled at %v s", settledS)
+	}
 }
 
 func TestViolations(t *testing.T) {
