@@ -245,6 +245,8 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [code-review](code-review.md): Defects found by rereading the center.
 - [package-layout](package-layout.md): One job for `fleet` and for `api`.
 - [test-scheduling](test-scheduling.md): Running all tests on two cores.
+- [figures-of-0ba20698](figures-of-0ba20698.md): All runs of 4,000 sites against aedc7887, and what is slower.
+- [figures-of-80469d53](figures-of-80469d53.md): The runs of 4,000 sites against a6bdb883.
 - [benchmark-method](benchmark-method.md): How the benchmarks measure.
 - [earlier-figures](earlier-figures.md): Figures of 4,000 sites from commits before `80469d53`.
 - [baseline](baseline.md): The first version that ran 4,000 sites.

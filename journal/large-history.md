@@ -55,3 +55,23 @@ also exercise the listing of violations.
 
 At 100,000 sites, JSON takes 22% of the CPU, gzip 20%, storing the records 17%, the checks of single sites 10%, garbage
 collection 8% and tracking 8%. Memory is the next limit: by extrapolation 22 GB at 500,000 sites.
+
+## Many regions under a signal
+
+For 100,000 sites in 40 regions under a signal for 8 minutes, the checker had no verdict after 12 minutes, and used one core. That history was not kept.
+Two runs of 1,000 sites in 40 regions were copied ten times instead. In **regional**, each region has a signal for 240 s. In **mixed**, 30 regions and the fleet have one for 90 s.
+The times are of three alternating runs at idle priority, on 32 cores with a load average of 15 to 145. Each row adds one change to those above it.
+
+| Change | Regional, s | Mixed, s |
+| --- | --- | --- |
+| None | 14.2; 10.5; 11.0 | 10.2; 10.4; 10.7 |
+| Scopes, and the spans of each, are judged concurrently. A region below 1,024 sites had been a single part. | 7.8; 8.9; 7.9 | 11.4; 9.0; 7.6 |
+| A short excursion gets no excuse, unless a sale or an award reads it. Each region's span had cost a pass over the whole fleet. | 6.0; 8.2; 6.1 | 15.2; 8.9; 7.1 |
+| The spans of each target are listed concurrently, and the fleet's steps of power no longer collect the claims of all regions. | 6.1; 7.6; 6.2 | 7.5; 4.5; 4.0 |
+| A span reads only the claims of overlapping scopes, and a balance only sales, awards and calls. | 5.9; 6.7; 5.5 | 5.3; 3.9; 3.3 |
+
+With 2,000 sites whose 40 regions are never on target, one run took 36.1 s before and 9.9 s after. The last change alone took it from 31.5 to 8.9 s on two cores.
+`report.json` was identical in every run, and for a market load of 15,000 sites that is never on target (50.8 s before, 34.1 s after).
+
+Reading the files now takes about two thirds of the CPU time of the regional history, so a fleet with few scopes gains little. A scope that stays off target still costs
+several passes over all sites for each 100 ms. The sweep of the reserve is still serial. Neither 100,000 nor 250,000 sites were timed again.

@@ -96,8 +96,11 @@ p99 of 1 s permits one. Each was traced to the steps of single batteries. Sizes 
 | 118 and 120 s | 3.7 and 1.7 | 23 times, 3 to 250 ms | The cut region's 300 leases ended within 2 s. Single sites dropped up to 2.9, and the others stepped in up to 50 ms earlier or later. |
 | 126 and 166 s | 1.9 each | 8 and 3 ms | The lease of one site in churn ended, with 1.6 and 1.8. Another site took over 8 ms later, and 3 ms earlier. |
 
-Nothing was changed. Half of these changes, and the last two alone, need two sites to switch at the same instant, although neither can measure its one-way delay.
-Only the last two options below would remove that. At 106 s, the acknowledgements were presumably lost in the cut, and the leader that had sent the value was dead.
+At 4,000 sites, each of [six runs](figures-of-0ba20698.md) had late errors at the cut region's lease ends, mostly of 1 to 20 ms. Five had one of 246 to 772 ms
+at its return.
+
+Nothing was changed. The last four changes need two sites to switch at the same instant, although neither can measure its one-way delay.
+Of the options below, only a cap or a taper would remove that. At 106 s, the acknowledgements were presumably lost in the cut, and the leader that had sent the value was dead.
 Its successor cannot tell that history from one in which the cut came 0.1 s earlier. The scenario always starts its cut just after a value.
 
 ## Options that failed or were not built
