@@ -234,6 +234,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [large-fleet-runs](large-fleet-runs.md): Six runs of 100,000 and 250,000 sites, and the faults that they found.
 - [large-runs-on-one-machine](large-runs-on-one-machine.md): UDP ports, cuts in the kernel, and 100,000 real sites on 32 cores.
 - [real-sites-250000](real-sites-250000.md): 250,000 real sites on separate machines.
+- [slow-hosts-runs](slow-hosts-runs.md): 250,000 real sites against aedc7887, where the time goes, and what stands in the way.
 - [synthetic-sites](synthetic-sites.md): Sites inside the gateways, for a million on one machine.
 - [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
 - [seeds-with-calls-and-raises](seeds-with-calls-and-raises.md): Defects of calls and raises, and the cost of seeds.

@@ -244,3 +244,12 @@ The fleet is 856 W under an order of 62 kW from 16.8 to 20.7 s. A site below its
 refused as unregistered, and dials again only 4.4 s after its registration. The center has no status of it until then, so only an earlier dial could help.
 The check has no excuse for that, and none was added. The seed stays in `knownFailures`, and still checks safety for the whole day. Its failure would hide
 a later error of tracking, so `TestLongProfiles` also runs the day with its single stream, as before.
+
+## `day` 0 with a single stream
+
+It passed at d296bc23, and fails at 44fb12b4. A call of 57.5 kW starts at 29,107.8 s, and lasts 4,573.0 s. The check expects its end by 33,680.8 s, and the sites end it at 33,684.2 s.
+They do so exactly at the calendar time that the leader put into their timetables 30 s before, so no envelope was late. That time is 15.9 s after the call's first end on the calendar, so the end had been moved.
+It is 3.4 s, or 0.07%, beyond the call's duration in true time.
+
+The trace does not cover the 75 minutes before, so it does not show why. The end may have followed a step of a calendar that also ran slow, in which case the check allows each but not both. Or the call ran on for energy that it lacked.
+Nor is it known whether a commit between those two caused it, or only changed the draws. The seed stays in `knownFailures`. **Both runs of the day now hide any later error of tracking**, and check only safety after their first.

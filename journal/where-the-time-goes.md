@@ -3,6 +3,8 @@
 **Problem.** Five runs of 250,000 real sites had a settling p99 of 1.0 to 2.9 s, against a target of 500 ms, and none said why. Their histories were too large to
 fetch. So each process now [traces itself](../docs/tracing.md), and the report divides every order into phases.
 
+[A later entry](slow-hosts-runs.md#where-the-time-goes) has the tables of d5ba740b and 0ba20698.
+
 ## The limit
 
 The link has a round trip of 100 to 150 ms to the sites, and 20 ms between nodes. An order moves about 10,000 sites (p50 8,600, p90 23,000), so 500 for each of 21 gateways.
