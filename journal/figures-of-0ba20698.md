@@ -27,3 +27,14 @@ No cause was found for any of these.
 - Through a frozen leader, the median order takes 30 to 68 ms longer in all three pairs, and the center 2 to 5% more CPU time.
 - The slowest random order is slower in two of three pairs.
 - One run of the three failures has a p99 of 18.4 s.
+
+That seed, 7304, then ran six more times for each build, six runs at once on 5 cores each. None had a violation.
+
+| Build | Settling p99, s | Time of the crash and the cut, s |
+| --- | --- | --- |
+| 0ba20698 | 17.7, 21.6, 1.4, 2.4, 1.7, 1.5 | 8.30, 8.28, 8.22, 8.16, 8.98, 8.19 |
+| aedc7887 | 1.5, 2.0, 1.7, 1.9, 1.5, 2.2 | 8.16, 8.14, 8.16, 8.28, 8.25, 8.17 |
+
+That makes 3 of 7 runs against none of 7. An order is sent at about 8.27 s, and both slow runs had their cut 10 to 30 ms later. Their first excuses were `unknown_outcome`
+and, in one, `receipt_in_transit`, and the error ended about when the cut sites' leases did. The guess is that the new leader counts those sites at a wrong setpoint
+until then. The release had one cut at that time and settled, so a regression is likely but not proven. To confirm it, fix the cut at 8.28 s for both builds.
