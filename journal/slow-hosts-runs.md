@@ -55,7 +55,7 @@ for some seconds, which caused the five slowest orders. In both, the typical ord
 Three fleets ran at once, each on its own 50 machines. Each ran both programs in turn: 0ba20698 first with seeds 12 and 14, and aedc7887 first with seed 13. Each program had its own simulator and checker.
 [The manual](../docs/multi-machine.md#figures) has the table.
 
-- **Gained in all three pairs:** no run collapsed, late renewals were at most 3, and no tracking check failed. In the worst pair, aedc7887 fell to 6,532 of 37,500 MWh of leased reserve. Its hosts were also worse than in the other run of that pair.
+- **Gained:** no run of 0ba20698 collapsed, late renewals were at most 3, and no tracking check failed. In the worst pair, aedc7887 fell to 6,532 of 37,500 MWh of leased reserve. Its hosts were also worse than in the other run of that pair.
 - **No clear gain:** the p99, the orders beside the two stalling gateways, and the failover. The injected stalls are regular, so aedc7887 drains those gateways too. The differences between hosts exceed those between the programs.
 - **Worse in all three pairs:** the memory, by 7 to 13 KiB a site, the time until the backlogs are stored, and the largest overshoot, which rose from 1.1 to 2.3 GW to 2.4 to 6.8 GW. The overshoot is not traced.
   [Withdrawn steps](slow-gateways.md) are the suspect. The last lease was later in two pairs.
@@ -78,7 +78,7 @@ One run of `benchmarks/multi-machine-250k-operations.yaml`, which failed. Later 
 ## What stands in the way
 
 - **The p99 is set by site machines whose hosts withhold CPU time.** One holds 4% of the fleet, and a step is hundreds of tolerances. The center knows no such group, and moves its power only when each site's acknowledgement is overdue.
-  Real sites share no machine, but they do share cellular towers. Without that one machine, 2 of the best run's 320 orders took over 500 ms.
+  Real sites share no machine, but they do share cellular towers. In the best run, only 2 of 320 orders took over 500 ms and had another last machine.
 - **A leader whose host withholds its time** delays every order. That took up to 3.2 s in one run.
 - **The typical order is at 1.8 times its limit.** Planning takes 16 to 34 ms against 2, and the last percent of a step about 35 ms against 7.
 - **The center uses 10 to 12 cores, but needs more than 16.** The software network takes a third of each machine, and bursts of handshakes need the rest.
