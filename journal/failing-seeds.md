@@ -252,4 +252,4 @@ They do so exactly at the calendar time that the leader put into their timetable
 It is 3.4 s, or 0.07%, beyond the call's duration in true time.
 
 The trace does not cover the 75 minutes before, so it does not show why. The end may have followed a step of a calendar that also ran slow, in which case the check allows each but not both. Or the call ran on for energy that it lacked.
-Nor is it known whether a commit between those two caused it, or only changed the draws. The seed stays in `knownFailures`. **Both runs of the day now hide any later error of tracking**, and check only safety after their first.
+Nor is it known whether a commit between those two caused it, or only changed the draws. 68ca770d kept the seed as an expected failure, but there it passed: other changes had altered its draws. **No fix was made, so the bug is open**, and the seed shows it only at 44fb12b4.

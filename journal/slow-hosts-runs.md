@@ -58,7 +58,7 @@ Three fleets ran at once, each on its own 50 machines. Each ran both programs in
 - **Gained:** no run of 0ba20698 collapsed, late renewals were at most 3, and no tracking check failed. In the worst pair, aedc7887 fell to 6,532 of 37,500 MWh of leased reserve. Its hosts were also worse than in the other run of that pair.
 - **No clear gain:** the p99, the orders beside the two stalling gateways, and the failover. The injected stalls are regular, so aedc7887 drains those gateways too. The differences between hosts exceed those between the programs.
 - **Worse in all three pairs:** the memory, by 7 to 13 KiB a site, the time until the backlogs are stored, and the largest overshoot, which rose from 1.1 to 2.3 GW to 2.4 to 6.8 GW. The overshoot is not traced.
-  [Withdrawn steps](slow-gateways.md) are the suspect. The last lease was later in two pairs.
+  It came in the windows of the crash and of the cut, and not beside the stalling gateways. [Withdrawn steps](slow-gateways.md) and the [new takeover](leader-takeover.md) are the suspects. The last lease was later in two pairs.
 - With seed 14, the search for a linearization of one site's 3,296 writes ended without a result in both runs. The checker counts that as a violation of P3. It is neither shown nor refuted.
 
 ## Operations (6a3138b5)
@@ -74,6 +74,9 @@ One run of `benchmarks/multi-machine-250k-operations.yaml`, which failed. Later 
 | The loss of the leader's zone, with 252,000 connections allowed in the others | **At least 38,000 sites fell back**, and the fleet was off target for 4.1 s. |
 | Lowering 75,000 reserves | Saved in 7.1 s. The history lacks that request, so the checker reports those floors under P3. |
 | Settlement | No `settlement_failing` in 11 minutes. A report of 443 orders answered in 7.2 s, and its last row was `incomplete`. |
+
+The same scenario ran at 68ca770d. The fleet's status, read every 4 s, showed no fallback under the limit, and no alarm at the end. When the zone was lost, at least 12,000 sites fell back.
+All but 85 had a lease again about 25 s after the loss, and the last only when the zone returned.
 
 ## What stands in the way
 

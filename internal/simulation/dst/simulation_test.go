@@ -192,11 +192,10 @@ func TestLongProfiles(t *testing.T) {
 		t.Parallel()
 		runSeeds(t, Day, 0, 1)
 	})
-	// A known failure hides its run's later errors of tracking, so the day also runs with a single stream.
+	// The known failure of that run hides its later errors of tracking, so the day also runs with a single stream.
 	t.Run(Day.Name+"-single-stream", func(t *testing.T) {
 		t.Parallel()
 		_, err := Run(Day, 0, nil)
-		err = excludeKnownFailure(Day, 0, err)
 		require.NoError(t, err, "replay: %s -separate-streams=false", formatReplayCommand(Day, 0))
 	})
 }
