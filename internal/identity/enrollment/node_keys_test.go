@@ -47,7 +47,7 @@ func (c *cluster) waitUntilCaughtUp(nodeIndex int, expected bool) {
 
 // addGateway runs `cluster add-gateway` for the address of the cluster's gateway, and requires the ID expected.
 func (c *cluster) addGateway(expected units.NodeID) *config.Node {
-	address := loopbacktest.ReserveAddress(c.T)
+	address := loopbacktest.ReserveAddresses(c.T, 3)[0] // A node also uses the next two ports.
 	c.requireCommand("cluster add-gateway --cluster " + c.directory + " --gateway " + address)
 	node, err := config.LoadNode(config.GetNodeFile(c.directory, expected))
 	require.NoError(c, err)
