@@ -64,6 +64,9 @@ type Outgoing struct {
 // Exchange is one node's side of the status exchange. Batches double as heartbeats between nodes.
 type Exchange struct {
 	Table
+	// ForcesLargeFleetRules gives a fleet of any size a standby, the renewal sweep and the rules for late gateways.
+	// Only simulations set it.
+	ForcesLargeFleetRules bool
 
 	self        units.NodeID
 	incarnation uint64

@@ -36,8 +36,9 @@ func (e *Exchange) updateStandby(now units.Instant) {
 	precedesSelf := func(voter units.NodeID) bool { // A voter that replays its log does not serve, and campaigns last.
 		return voter < e.self && e.isNodeServing(voter) && !e.findLink(voter).isLeading
 	}
+	isSmall := e.siteCount < minStandbySiteCount && !e.ForcesLargeFleetRules
 	switch {
-	case e.siteCount < minStandbySiteCount || e.isLeading || !state.isCaughtUp || !slices.Contains(e.voters, e.self):
+	case isSmall || e.isLeading || !state.isCaughtUp || !slices.Contains(e.voters, e.self):
 		state.selectedAt, state.isActive = 0, false
 	case slices.ContainsFunc(e.voters, precedesSelf):
 		state.selectedAt, state.isActive = 0, state.isActive && now.Sub(state.confirmedAt) < standbyHandoverDuration

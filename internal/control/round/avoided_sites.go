@@ -10,6 +10,12 @@ import (
 // See journal/slow-gateways.md.
 func (l *leader) isSiteAvoided(index units.SiteIndex, record *contact.StatusRecord) bool {
 	state := &l.dispatch
-	return l.Contacts.IsNodeAvoided(record.Node) && len(state.inputs) >= minPooledSiteCount &&
-		!state.policy.hasCall && state.allowances.reservation == nil && !state.rotation.isUrgent(index)
+	return l.Contacts.IsNodeAvoided(record.Node) && l.bypassesLateNodes() && state.allowances.reservation == nil &&
+		!state.rotation.isUrgent(index)
+}
+
+// bypassesLateNodes reports whether dispatch gives the steps of a late node's sites to other sites.
+func (l *leader) bypassesLateNodes() bool {
+	isLarge := len(l.dispatch.inputs) >= minPooledSiteCount || l.Contacts.ForcesLargeFleetRules
+	return isLarge && !l.dispatch.policy.hasCall
 }

@@ -38,7 +38,7 @@ func (s *stallState) containsNode(node units.NodeID) bool {
 // the next, because it lacks the saved timetables. It reports whether it has withdrawn any.
 func (l *leader) updateStalledNodes(view *View) (hasWithdrawn bool) {
 	state, stalls := &l.dispatch, &l.dispatch.stalls
-	stalls.nodes = l.Contacts.ExcuseStalledNodes(len(state.inputs) >= minPooledSiteCount && !state.policy.hasCall)
+	stalls.nodes = l.Contacts.ExcuseStalledNodes(l.bypassesLateNodes())
 	l.StallMetrics.AvoidedNodeCount = l.Contacts.CountAvoidedNodes()
 	hasResumed := func(node units.NodeID) bool { return !stalls.containsNode(node) }
 	stalls.withdrawn = slices.DeleteFunc(stalls.withdrawn, hasResumed)

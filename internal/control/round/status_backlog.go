@@ -74,7 +74,8 @@ func (r *Engine) getScanLimits() ScanLimits { return cmp.Or(r.ScanLimits, defaul
 // defersRoutineWork reports whether the fleet reports faster than rounds examine routine statuses. A smaller one can
 // afford to sweep and time its healthy sites too, which bounds the effect of a missed notification to a second.
 func (r *Engine) defersRoutineWork() bool {
-	return time.Duration(len(r.State.Sites))*r.getScanLimits().RoutineInterval > lease.ReportInterval
+	return time.Duration(len(r.State.Sites))*r.getScanLimits().RoutineInterval > lease.ReportInterval ||
+		r.Contacts.ForcesLargeFleetRules
 }
 
 // takeStatuses adds a round's part of backlog to changed. A round with an order takes the least, unless no other round has run

@@ -22,7 +22,8 @@ var knownFailures = []knownFailure{
 // excludeKnownFailure returns the error of a run, unless knownFailures expects it. A seed that no longer fails as
 // expected is an error too, so that a fix removes its entry.
 func excludeKnownFailure(profile Profile, seed uint64, err error) error {
-	if !profile.HasSeparateStreams || profile.SkipsTracking || profile.hasSlowInverters || *isTraced {
+	if !profile.HasSeparateStreams || profile.SkipsTracking || profile.hasSlowInverters || *isTraced ||
+		profile.HasLargeFleetRules {
 		return err
 	}
 	for _, known := range knownFailures {

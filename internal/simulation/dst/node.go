@@ -70,6 +70,7 @@ func (s *simulation) startNode(v *voter) {
 		slog.New(slog.DiscardHandler),
 	)
 	n.control.ScanLimits = s.profile.scanLimits
+	n.control.Contacts.ForcesLargeFleetRules = s.profile.HasLargeFleetRules
 	var handler session.Handler = n.control
 	if v.isGateway {
 		n.startGateway()
@@ -153,6 +154,7 @@ func (n *node) handleStatus(status replica.Status) {
 		n.isRolledBack = false
 	}
 	n.control.Sessions.SetServing(status.CaughtUp)
+	n.control.SetCaughtUp(status.CaughtUp)
 	if status.IsLeader && n.control.GetLeaderTerm() != status.Term {
 		n.sim.recordEvent("leader elected", "node %d, term %d", n.id, status.Term)
 	}

@@ -36,7 +36,7 @@ func (n *node) startPlacement(voters []units.NodeID) {
 	if s.profile.FaultPeriod > 0 && random.Float64() < largeNodeProbability {
 		config.MaxSpareSiteCount, n.load.Capacity = 0, largeNodeCapacity
 	}
-	if s.profile.hasWatches {
+	if s.profile.hasWatches || s.profile.HasLargeFleetRules {
 		config.MaxSpareSiteCount = 0
 	}
 	n.balancer = placement.NewBalancer(config)

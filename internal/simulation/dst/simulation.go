@@ -39,6 +39,9 @@ type Profile struct {
 	HasLimits bool
 	// HasAwards adds capacity awards to the actions of IsMarket.
 	HasAwards bool
+	// HasLargeFleetRules gives a fleet of any size a standby, the longer leader timeout, the renewal sweep, watches and
+	// the rules for late gateways.
+	HasLargeFleetRules bool
 
 	// HasSeparateStreams sets scheduler.hasSeparateStreams. A script that was written for one seed omits it.
 	HasSeparateStreams bool

@@ -72,6 +72,7 @@ var (
 	seedCount          = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
 	checksTracking     = flag.Bool("tracking", true, "check true power against the targets in every seed")
 	isTraced           = flag.Bool("events", false, "print every fault, change, entry and envelope")
+	hasLargeFleetRules = flag.Bool("large-fleet-rules", false, "set Profile.HasLargeFleetRules in every seed")
 	hasSeparateStreams = flag.Bool(
 		"separate-streams",
 		true,
@@ -91,6 +92,7 @@ func TestMain(m *testing.M) {
 func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int {
 	t.Helper()
 	profile.SkipsTracking, profile.HasSeparateStreams = !*checksTracking, *hasSeparateStreams
+	profile.HasLargeFleetRules = profile.HasLargeFleetRules || *hasLargeFleetRules
 	var trace io.Writer
 	if *isTraced {
 		trace = os.Stdout
@@ -127,9 +129,10 @@ func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int
 
 func formatReplayCommand(profile Profile, seed uint64) string {
 	return fmt.Sprintf(
-		"go test ./internal/simulation/dst -run TestSeeds -v -profile %s -seed %d -seeds 1 -events",
+		"go test ./internal/simulation/dst -run TestSeeds -v -profile %s -seed %d -seeds 1 -events -large-fleet-rules=%t",
 		profile.Name,
 		seed,
+		profile.HasLargeFleetRules,
 	)
 }
 
@@ -146,6 +149,9 @@ func TestSeeds(t *testing.T) {
 	expected := expectedEvents
 	if profiles[*profileName].IsMarket {
 		expected = expectedMarketEvents
+	}
+	if *hasLargeFleetRules { // A site with a watch has no spare connection to take over.
+		expected = slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return name == "takeover" })
 	}
 	if *seedCount >= defaultSeedCount && !t.Failed() {
 		require.Subset(t, slices.Collect(maps.Keys(counts)), expected, "the seeds must reach these states")

@@ -72,6 +72,7 @@ func (n *node) startConsensus() {
 	n.consensus, err = replica.New(config, n.disk.log, n.disk.checkpoint.index, n.readClock())
 	requireNoError(err)
 	n.consensus.SetAdaptiveTimeout(true)
+	n.consensus.SetSlowTakeover(n.sim.profile.HasLargeFleetRules)
 	if n.consensus.GetWitness() != (replica.Witness{}) {
 		n.sim.recordEvent("start with a witness", "node %d", n.id)
 	}
