@@ -77,6 +77,9 @@ One run of `benchmarks/multi-machine-250k-operations.yaml`, which failed. Later 
 
 The same scenario ran at 68ca770d. The fleet's status, read every 4 s, showed no fallback under the limit, and no alarm at the end. When the zone was lost, at least 12,000 sites fell back.
 All but 85 had a lease again about 25 s after the loss, and the last only when the zone returned.
+`zephra verify` failed that run: the limit was not enforced within 10 s, 2,416 renewals were late, and one lowering was refused for a site that no fault affected.
+The worst orders took 17.6 s under the limit and 20.7 s around the stop, and the fleet was off target for up to 21 s. The last lease came 5.9 s after the cut.
+The host of one site machine stalled its processes for up to 6.4 s from 64 to 153 s, which covers the limit and the refusal, but not the stop.
 
 ## What stands in the way
 
