@@ -1,12 +1,16 @@
 package web_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/center/web/webtest"
 )
 
 func TestLimitIsSetAndRemoved(t *testing.T) {
@@ -41,4 +45,20 @@ func TestReplacementThatFreesSitesNeedsASecondConfirmation(t *testing.T) {
 	f.ClickText("Free the sites")
 	f.ClickText("Close")
 	f.WaitForText(`feeder-7 fleet \w+ 5 kW / –`)
+}
+
+func TestLimitFileOfAnotherRegionIsRefusedForASite(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(apitest.GatewayID, "/limits", f.cluster.Profile.Token)
+	path := filepath.Join(t.TempDir(), "south.csv")
+	const content = "start,region,export kW\n2027-07-14T20:00:00Z,south,1\n2027-07-14T21:00:00Z,south,1"
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	f.FillField("name", "feeder-7")
+	f.FillField("scope", "site:site-0")
+	webtest.RunAction(f.Browser, chromedp.SetUploadFiles(chromedp.CSS("[name=file]"), []string{path}))
+	f.ClickText("Set limit")
+	f.WaitForText("The file names the scope south")
+	f.FillField("scope", "site:site-1")
+	f.ClickText("Set limit")
+	f.WaitForText("Limit the power of site:site-1")
 }

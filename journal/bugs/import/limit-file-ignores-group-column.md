@@ -5,8 +5,8 @@
   load as one limit too.
 - **Cause:** `scopeColumnPattern` matches only `region`, `zone`, `site` and `siteid`. The check also ignores the
   region of a file for a scope `site:ID`.
-- **Fix:** The columns `group` and `scope` name a limit file's scope too. For `site:ID`, the command compares the
+- **Fix:** The columns `group` and `scope` name a limit file's scope too. For `site:ID`, the command and the console compare the
   site's group or region.
-- **Test:** `TestLimitFileNamesItsScopeInAGroupColumn`, `TestLimitFileOfAnotherRegionIsRefused`, and
+- **Test:** `TestLimitFileNamesItsScopeInAGroupColumn`, `TestLimitFileOfAnotherRegionIsRefused`,
+  `TestLimitFileOfAnotherRegionIsRefusedForASite`, and
   `tests/cases/limit-file-ignores-group-column`.
-- **State:** Open in the console, which does not compare the file's scope for `site:ID`.

@@ -1,6 +1,6 @@
 // Limits on the summed power of a scope: the form that sets one, their states, and the sites that keep one pending.
 
-import { Resource } from "../api.js";
+import { Resource, sendRequest } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatEnergy, formatExactQuantity, formatInteger, formatName, formatPower } from "../format.js";
@@ -29,11 +29,19 @@ async function parsePowers(discharge, charge) {
   };
 }
 
+/** Replaces `site:ID` with that site's group or region. @param {string} scope @returns {Promise<string>} */
+async function readScopePath(scope) {
+  if (!scope.startsWith("site:")) return scope;
+  /** @type {Site} */
+  const site = await sendRequest("GET", `/v1/sites/${encodeURIComponent(scope.slice("site:".length))}`);
+  return site.group || site.region;
+}
+
 /** @param {Record<string, string>} fields @param {File | undefined} file @param {Limit[]} limits @returns {Promise<void>} */
 async function proposeLimit(fields, file, limits) {
   /** @type {{steps?: LimitStep[], scope?: string, notes: string[]}} */
   const { steps, scope, notes } = file ? await parseFile("/v1/limit-files", fields, file, COLUMN_LABELS) : { notes: [] };
-  if (scope && !`${fields.scope}/`.startsWith(`${scope}/`) && !fields.scope.startsWith("site:")) {
+  if (scope && !`${await readScopePath(fields.scope)}/`.startsWith(`${scope}/`)) {
     throw new FieldError(`The file names the scope ${scope}. Select that scope, or remove that column.`);
   }
   const body = {
