@@ -42,7 +42,7 @@ func convertProgress(report *authority.Report) client.AuthorityProgress {
 }
 
 func (s *Server) getAuthority(ctx context.Context, _ *struct{}) (client.AuthorityStatus, error) {
-	progress := convertProgress(new(s.authority.GetOwnReport()))
+	progress := convertProgress(new(s.authority.GetNewestReport()))
 	status, err := s.countPendingSites(ctx, progress.Generation)
 	status.AuthorityProgress, status.ExpiresAt = progress, s.authority.Credentials.GetAuthorityExpiry()
 	for _, node := range s.authority.ListNodes() {
@@ -116,7 +116,7 @@ func (s *Server) checkReplacement(ctx context.Context, offered *auth.Replacement
 	if err := s.authority.CheckNodes(offered); err != nil {
 		return newFinalRefusal(client.CodeConflict, "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
-	if offered.IsInProgress() || isForced || offered.GetStep() <= s.authority.GetOwnReport().Step {
+	if offered.IsInProgress() || isForced || offered.GetStep() <= s.authority.GetNewestReport().Step {
 		return nil
 	}
 	sites, err := s.countPendingSites(ctx, offered.GetGeneration())

@@ -89,6 +89,19 @@ func (d *Distributor) GetOwnReport() Report {
 	return d.own
 }
 
+// GetNewestReport describes the cluster: it is that of the member at the latest step, which this node may lack.
+func (d *Distributor) GetNewestReport() Report {
+	membership, newest := d.GetMembership(), d.GetOwnReport()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, member := range membership.Members {
+		if report := d.reports[member.ID]; report != nil && report.Step > newest.Step {
+			newest = *report
+		}
+	}
+	return newest
+}
+
 // SendReports sends this node's Report to every other member.
 func (d *Distributor) SendReports(context.Context) error {
 	payload, err := json.Marshal(message{Report: new(d.GetOwnReport())})
@@ -174,7 +187,7 @@ func (d *Distributor) CheckNodes(offered *auth.Replacement) error {
 	if err := d.Credentials.CheckReplacement(offered); err != nil {
 		return err
 	}
-	if offered.GetStep() <= d.Credentials.GetReplacement().GetStep() {
+	if offered.GetStep() <= d.GetNewestReport().Step {
 		return nil
 	}
 	var failures []error
