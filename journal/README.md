@@ -227,6 +227,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
   **Partly superseded** by tracking-oracle.
 - [tracking-oracle](tracking-oracle.md): Deriving the target from the requests alone.
 - [tracking-seeds](tracking-seeds.md): Missed targets under overlapping faults.
+- [mixed-profile](mixed-profile.md): Seeds with every kind of claim and no fault, and checks that trust no allowance.
 - [check-reviews](check-reviews.md): Independent verdicts on replaced checks.
 - [machine-clocks](machine-clocks.md): Checking a history from many clocks.
 - [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func (o *saleObserver) listDisruptions() tracking.Disruptions {
 			disruptions.Raises = append(disruptions.Raises, tracking.Raise{Saved: saved, Until: until})
 		case r.change.Resume != 0 || service != nil && service.IsInService:
 			disruptions.Returns = append(disruptions.Returns, saved)
-		case r.change.Stop != nil || service != nil:
+		case r.change.Stop != nil || service != nil || r.change.SetLimit != nil || r.change.SetGroups != nil:
 			disruptions.Restrictions = append(disruptions.Restrictions, saved)
 		}
 	}
@@ -126,6 +127,7 @@ func (o *saleObserver) settleSales(
 		regions = append(regions, r.buildScope(leader.control.State.GetScopePath(zones.GetScope(zone))))
 	}
 	settledWh, slackWh = map[uint64]float64{}, map[uint64]float64{}
+	credits := map[string][]tracking.Credit{}
 	for index := 1; index < len(times); index++ {
 		period := settlement.Period{Start: times[index-1], End: times[index]}
 		window := tracking.Interval{
@@ -137,16 +139,26 @@ func (o *saleObserver) settleSales(
 				return span.Start <= period.Start && period.Start < span.End
 			})
 		})
+		creditedWh := map[string]float64{}
 		for tradeIndex, energy := range settlePeriod(trades, period, zones, regions, window) {
 			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
 				settledWh[trade.ID] += float64(energy)
 				region := leader.control.State.Schedules.Find(fleet.ScheduleID(trade.ID)).Region
+				creditedWh[region] += float64(energy)
 				slackWh[trade.ID] += tracked.BoundSettlementError(
 					region,
 					window,
 					(period.End - period.Start).GetOffset(),
 				)
 			}
+		}
+		for region, energyWh := range creditedWh {
+			credits[region] = append(credits[region], tracking.Credit{Interval: window, EnergyWh: energyWh})
+		}
+	}
+	for _, region := range slices.Sorted(maps.Keys(credits)) {
+		if err := tracked.CheckCredits(region, credits[region]); err != nil && o.sim.profile.IsMixed {
+			reportViolation("credit", "%v", err)
 		}
 	}
 	return settledWh, slackWh

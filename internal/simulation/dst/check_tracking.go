@@ -90,9 +90,10 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 		NeedsCharge:    r.needsCharge.getValue,
 		GetSpareEnergy: r.spareEnergy.getValue,
 		GetCommitment:  r.commitment.getValue,
+		Limits:         r.listLimits(),
 	}
 	for _, site := range r.sites {
-		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.getPath(), GetState: site.states.getValue})
+		fleet.Sites = append(fleet.Sites, site.listMemberships()...)
 	}
 	claims, regions := r.listClaims(), map[string]bool{"": true}
 	fleet.Awards = r.listAwards(r.listSavedRequests())
@@ -116,25 +117,33 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 	for _, excuse := range result.Excuses {
 		s.counts["excused as "+string(excuse.Reason)]++
 	}
-	for _, violation := range result.Violations {
-		r.traceSites(violation.Interval)
-		reportViolation("tracking", "from %v, %s", time.Duration(violation.Start), violation.Detail)
-	}
+	r.reportViolations("tracking", result.Violations)
 	return &fleet, result
+}
+
+func (r *trackingRecorder) reportViolations(rule string, violations []tracking.Violation) {
+	for _, violation := range violations {
+		r.traceSites(violation.Interval)
+		reportViolation(rule, "from %v, %s", time.Duration(violation.Start), violation.Detail)
+	}
 }
 
 func (r *trackingRecorder) buildScope(region string) *tracking.Scope {
 	scope := &tracking.Scope{Region: region}
 	changes := map[units.Instant]units.Watts{}
 	for _, site := range r.sites {
-		if !tracking.ContainsPath(region, site.getPath()) {
+		isInScope := func(path string) bool { return tracking.ContainsPath(region, path) }
+		if !slices.ContainsFunc(site.paths.values, isInScope) {
 			continue
 		}
 		scope.RatedPower += site.definition.RatedPower
 		var previous units.Watts
-		for index, state := range site.states.values {
-			changes[site.states.times[index]] += state.Power - previous
-			previous = state.Power
+		for _, t := range slices.Sorted(slices.Values(slices.Concat(site.states.times, site.paths.times))) {
+			var power units.Watts
+			if isInScope(site.paths.getValue(t)) {
+				power = site.states.getValue(t).Power
+			}
+			changes[t], previous = changes[t]+power-previous, power
 		}
 	}
 	var power units.Watts
@@ -149,6 +158,6 @@ func (r *trackingRecorder) traceSites(violation tracking.Interval) {
 	middle := (violation.Start + violation.End) / 2
 	for _, site := range r.sites {
 		r.sim.writeTrace("%s of %s had %+v at %v",
-			site.definition.ID, site.getPath(), site.states.getValue(middle), time.Duration(middle))
+			site.definition.ID, site.paths.getValue(middle), site.states.getValue(middle), time.Duration(middle))
 	}
 }

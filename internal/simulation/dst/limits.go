@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 // limitActions change limits often enough to meet every other action.
@@ -48,6 +49,40 @@ func (s *simulation) setLimit() {
 }
 
 func (s *simulation) removeLimit() { s.submitChange(fleet.Change{RemoveLimit: s.drawLimitName()}) }
+
+// The stricter of two steps of a limit may apply from limitStepLead before their boundary until limitStepLag after it.
+const (
+	limitStepLead = 13 * time.Second
+	limitStepLag  = 6 * time.Second
+)
+
+// listLimits returns each step of the saved limits, for all the time in which it may apply. It reads only the requests.
+func (r *trackingRecorder) listLimits() (limits []tracking.PowerLimit) {
+	saved := r.listSavedRequests()
+	for index, next := range saved {
+		limit := next.change.SetLimit
+		if limit == nil {
+			continue
+		}
+		end := r.sim.now
+		for _, later := range saved[index+1:] {
+			if c := &later.change; c.RemoveLimit == limit.Name || c.SetLimit != nil && c.SetLimit.Name == limit.Name {
+				end = min(end, later.answeredAt)
+			}
+		}
+		for step := range limit.ListSteps(next.result.Time.Add(-limitStepLag), next.result.Time.Add(time.Hour)) {
+			limits = append(limits, tracking.PowerLimit{
+				Interval: tracking.Interval{
+					Start: max(next.answeredAt, r.calendar.convertDeadline(step.Start.Add(-limitStepLead), 0).Start),
+					End:   min(end, r.calendar.convertDeadline(step.End.Add(limitStepLag), 0).End),
+				},
+				Path: limit.Scope.Path, SiteID: limit.Scope.SiteID,
+				Range: tracking.PowerRange{Low: -step.Power[allowance.Charge], High: step.Power[allowance.Discharge]},
+			})
+		}
+	}
+	return limits
+}
 
 // endLimits waits until the limits are enforced and fully granted, and then removes them.
 func (s *simulation) endLimits() {

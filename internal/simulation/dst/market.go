@@ -57,12 +57,7 @@ func (s *simulation) runMarket() {
 	}
 	s.scheduleBurst(enabled)
 	s.runUntil(s.faultsEnd)
-	s.waitUntil(s.profile.FaultPeriod*3, func(state *fleet.State) error {
-		if count := len(state.Schedules.Open) + len(state.Awards.Open); count > 0 {
-			return fmt.Errorf("%d schedules and awards are open", count)
-		}
-		return nil
-	})
+	s.waitUntil(s.profile.FaultPeriod*3, compareOpenSales)
 	s.waitForConvergence()
 	fleet, result := recorder.checkTracking()
 	sales.checkAwards(fleet, result)
@@ -70,11 +65,18 @@ func (s *simulation) runMarket() {
 	sales.checkSettlement(recorder, fleet, result.Sales)
 }
 
+func compareOpenSales(state *fleet.State) error {
+	if count := len(state.Schedules.Open) + len(state.Awards.Open); count > 0 {
+		return fmt.Errorf("%d schedules and awards are open", count)
+	}
+	return nil
+}
+
 // createMarketFleet states each battery's true efficiency. Some sites can export so little that it limits their share.
 func (s *simulation) createMarketFleet() {
 	s.regionCount = 2 + s.random.IntN(3)
 	var definitions []fleet.SiteDefinition
-	for range s.profile.MaxSiteCount/2 + s.random.IntN(s.profile.MaxSiteCount/2) {
+	for range s.profile.AddedSiteCount + s.profile.MaxSiteCount/2 + s.random.IntN(s.profile.MaxSiteCount/2) {
 		h, efficiency := s.drawSiteHost(), s.drawFloat(0.85, 1)
 		h.load, h.definition.Terms = h.definition.RatedPower/2, &commercial.TermsUpdate{Efficiency: &efficiency}
 		if s.drawBool(0.1) {

@@ -34,6 +34,8 @@ type siteObserver struct {
 	*siteHost
 	center *centerObserver
 	states timeline[tracking.SiteState]
+	// paths holds the site's saved scopes.
+	paths timeline[string]
 
 	// previous and batteryEventCount are from the previous sample.
 	previous          tracking.SiteState
@@ -83,7 +85,15 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureRange(&state, battery)
 	o.ignoreDrift(&state)
 	state.UnreturnableWh = o.computeUnreturnableEnergy(state.DeliverableWh)
+	path := o.getPath()
+	if saved := o.center.newestVoter.control.State; o.isRegistered() && int(o.index) < len(saved.Sites) {
+		path = saved.GetPath(o.index)
+		if limit := saved.GetPlan(o.index).Demand; limit.IsSet {
+			state.DemandLimitRise = state.Range.LimitImport(o.load, limit.Power).Low - state.Range.Low
+		}
+	}
 	o.states.setValue(now, state)
+	o.paths.setValue(now, path)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
 		o.applied.IsOperatorStop || o.sim.reserve.published.Rows[o.index].IsBlocked ||
@@ -97,6 +107,22 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 		return min(reserveWh, float64(row.MaxDeliverable))
 	}
 	return reserveWh
+}
+
+// listMemberships returns one site for each path that the battery has had. Each has no lease and no power at the
+// other times, because package tracking needs fixed scopes.
+func (o *siteObserver) listMemberships() (sites []tracking.Site) {
+	paths := slices.Compact(slices.Sorted(slices.Values(o.paths.values)))
+	for _, path := range paths {
+		getState := func(t units.Instant) tracking.SiteState {
+			if len(paths) > 1 && o.paths.getValue(t) != path {
+				return tracking.SiteState{}
+			}
+			return o.states.getValue(t)
+		}
+		sites = append(sites, tracking.Site{ID: o.definition.ID, Region: path, GetState: getState})
+	}
+	return sites
 }
 
 // computeUnreturnableEnergy returns the part of deliverableWh beyond the largest share that fits beside the site's saved
@@ -265,7 +291,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
 	}
 	if allowed, isLimited := o.getAllowedRange(); isLimited {
-		state.Range = state.Range.LimitTo(allowed)
+		state.Range, state.UnlimitedRange = state.Range.LimitTo(allowed), state.Range
 	}
 	o.excludeDeferredCharge(state, limits, battery.ChargeWh)
 }

@@ -42,6 +42,8 @@ type Profile struct {
 	// HasLargeFleetRules gives a fleet of any size a standby, the longer leader timeout, the renewal sweep, watches and
 	// the rules for late gateways.
 	HasLargeFleetRules bool
+	// IsMixed selects every kind of claim and of restriction without any fault, and the checks of runMixed.
+	IsMixed bool
 
 	// HasSeparateStreams sets scheduler.hasSeparateStreams. A script that was written for one seed omits it.
 	HasSeparateStreams bool
@@ -113,6 +115,15 @@ var (
 		Name: "limits", FaultPeriod: 3 * time.Minute, BurstCount: 20, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 12,
 		HasLimits: true,
 	}
+	Mixed = Profile{
+		Name: "mixed", FaultPeriod: 2 * time.Minute, BurstCount: 9, MaxChargeTime: 15 * time.Minute, MaxSiteCount: 14,
+		IsMixed: true,
+	}
+	// MixedLarge has enough sites for pools.
+	MixedLarge = Profile{
+		Name: "mixed-large", FaultPeriod: 70 * time.Second, BurstCount: 9, MaxChargeTime: 15 * time.Minute,
+		MaxSiteCount: 14, AddedSiteCount: 256, IsMixed: true,
+	}
 )
 
 // Summary describes a run. It depends only on the profile, the seed and the code.
@@ -180,6 +191,10 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		profile.HasOfflineTrades, profile.HasGroups = seed%3 == 1, seed%moveSeedInterval != 0
 	}
 	profile.HasGroups = profile.HasGroups || profile.HasAwards && seed%3 == 2
+	if profile.IsMixed {
+		profile.HasOfflineTrades, profile.HasGroups = seed%3 == 1, seed%moveSeedInterval != 0
+		return runScript(profile, seed, trace, (*simulation).runMixed)
+	}
 	if profile.IsMarket {
 		return runScript(profile, seed, trace, (*simulation).runMarket)
 	}

@@ -22,6 +22,7 @@ const (
 	marketSeedCount  = 32
 	groupSeedCount   = 24
 	awardSeedCount   = 6
+	mixedSeedCount   = 20
 )
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
@@ -62,11 +63,17 @@ var expectedMarketEvents = []string{
 	"saved start_signal", "saved start_reserve_raise", "saved set_service", "fallback",
 }
 
+var expectedMixedEvents = []string{
+	"sale at the edge", "sale settled", "award checked", "call checked", "callable reserve called", "limit reached",
+	"saved stop", "saved set_groups", "saved start_reserve_raise", "saved start_signal", "plans set",
+}
+
 var (
 	profileName = flag.String(
 		"profile",
 		Minute.Name,
-		"profile of TestSeeds: minute, hour, day, market, awards, large, offline, limits, groups or group-market",
+		"profile of TestSeeds: minute, hour, day, market, awards, large, offline, limits, groups, group-market, "+
+			"mixed or mixed-large",
 	)
 	firstSeed          = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount          = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
@@ -140,7 +147,7 @@ func TestSeeds(t *testing.T) {
 	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
 	profiles[Large.Name], profiles[Offline.Name], profiles[Limits.Name] = Large, Offline, Limits
 	profiles[Groups.Name], profiles[GroupMarket.Name] = Groups, GroupMarket
-	profiles[Awards.Name] = Awards
+	profiles[Awards.Name], profiles[Mixed.Name], profiles[MixedLarge.Name] = Awards, Mixed, MixedLarge
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -152,6 +159,9 @@ func TestSeeds(t *testing.T) {
 	}
 	if *hasLargeFleetRules { // A site with a watch has no spare connection to take over.
 		expected = slices.DeleteFunc(slices.Clone(expected), func(name string) bool { return name == "takeover" })
+	}
+	if profiles[*profileName].IsMixed {
+		expected = expectedMixedEvents
 	}
 	if *seedCount >= defaultSeedCount && !t.Failed() {
 		require.Subset(t, slices.Collect(maps.Keys(counts)), expected, "the seeds must reach these states")
@@ -178,6 +188,20 @@ func TestAwardSeeds(t *testing.T) {
 	for _, name := range []string{"award at the edge", "award checked", "award curtailed a trade"} {
 		require.Positive(t, counts[name], "the seeds must reach the state %q", name)
 	}
+}
+
+func TestMixedSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 45 s of CPU time")
+	}
+	t.Run(Mixed.Name, func(t *testing.T) {
+		t.Parallel()
+		require.Subset(t, slices.Collect(maps.Keys(runSeeds(t, Mixed, 0, mixedSeedCount))), expectedMixedEvents)
+	})
+	t.Run(MixedLarge.Name, func(t *testing.T) {
+		t.Parallel()
+		require.Positive(t, runSeeds(t, MixedLarge, 1, 1)["sale settled"])
+	})
 }
 
 var runsLongProfiles = flag.Bool("long-profiles", false, "run TestLongProfiles")

@@ -20,8 +20,11 @@ const selfDischargeDivisor = 200
 // stopScope stops the fleet, a region or a site, and resumes it by the end of the faults.
 func (s *simulation) stopScope() {
 	definition := &s.drawSite().definition
-	scope := drawElement(s.random,
-		scopetree.Scope{}, scopetree.Scope{Path: s.drawPath(definition)}, scopetree.Scope{SiteID: definition.ID})
+	s.stopTemporarily(drawElement(s.random,
+		scopetree.Scope{}, scopetree.Scope{Path: s.drawPath(definition)}, scopetree.Scope{SiteID: definition.ID}))
+}
+
+func (s *simulation) stopTemporarily(scope scopetree.Scope) {
 	s.submitChange(fleet.Change{Stop: &fleet.StopRequest{Scope: scope, Reason: drawElement(s.random, "a", "b")}})
 	stop := s.requests[len(s.requests)-1]
 	var resumeScope func()

@@ -208,6 +208,8 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 		uncarried := target.addition.clamp(outer)
 		due = PowerRange{min(due.Low-min(uncarried, 0), due.High), max(due.High-max(uncarried, 0), due.Low)}
 		s := findSpan(result.scopeSpans[scope.index], t)
+		holdsDemandLimits := s != nil && s.isOff && signal.mayBeIdle &&
+			f.holdsDemandLimits(scope, s, due, f.computeLimits(scope, t, f.findTargetAge(scope, t, t)))
 		for part, power := range scope.IteratePower(step) {
 			if !signal.mayBeIdle {
 				sample := awardError{
@@ -222,7 +224,7 @@ func (f *Fleet) MeasureAward(result *Result, award *CapacityAward, window Interv
 					outcome.HiddenWh += errorWh
 				}
 			}
-			if due.getDistance(power) <= tolerance {
+			if due.getDistance(power) <= tolerance || holdsDemandLimits {
 				missedSince, lackingSince = part.End, part.End
 			}
 		}

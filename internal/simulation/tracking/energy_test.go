@@ -68,7 +68,7 @@ func TestFleetSaleIncludesNoShortfallOfARegionalSale(t *testing.T) {
 		getNorth := func(units.Instant) SiteState { return SiteState{IsLeased: true} }
 		fleet := &Fleet{
 			End: getInstant(10), Scopes: []*Scope{{RatedPower: 10_000, Power: south.Power}, {Region: "north"}, south},
-			Sites:          []Site{{"north", getNorth}, {"south", getSouth}},
+			Sites:          []Site{{Region: "north", GetState: getNorth}, {Region: "south", GetState: getSouth}},
 			LacksQuorum:    func(units.Instant) bool { return false },
 			GetSpareEnergy: func(units.Instant) float64 { return math.Inf(1) },
 		}
@@ -96,7 +96,7 @@ func TestOrderYieldsToTheOffsetOfARechargeDuringASoldCharge(t *testing.T) {
 	for missingWh, isViolation := range map[float64]bool{11: false, 9: true} {
 		claims := []Claim{newClaim("", Order, 1000, 1, 11), newClaim("", Sale, -100, 11, 21)}
 		fleet := newFleet(claims, [][2]float64{{1, 0}, {11, -100}}...)
-		fleet.Sites = append(fleet.Sites, Site{"north", func(units.Instant) SiteState {
+		fleet.Sites = append(fleet.Sites, Site{Region: "north", GetState: func(units.Instant) SiteState {
 			return SiteState{Range: PowerRange{-10_000, 0}, DeliverableWh: -missingWh, IsLeased: true}
 		}})
 		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = 10 })

@@ -9,6 +9,8 @@ import (
 
 // Site is one battery with its controller.
 type Site struct {
+	// ID is needed only for a PowerLimit of one site.
+	ID       string
 	Region   string
 	GetState func(units.Instant) SiteState
 }
@@ -18,6 +20,10 @@ type SiteState struct {
 	Power units.Watts
 	// Range is the power that the battery's rating, its meter limits and the floors that it has reached permit.
 	Range PowerRange
+	// UnlimitedRange is what Range would be without the site's allowance. It may be zero at a site without one.
+	UnlimitedRange PowerRange
+	// DemandLimitRise is the power by which the demand limit of a site in contact would raise Range.Low.
+	DemandLimitRise units.Watts
 	// DeliverableWh is the energy that it can give to the grid above those floors, and FreeCapacityWh what it can take.
 	DeliverableWh, FreeCapacityWh float64
 	// UnreturnableWh is the part of DeliverableWh that the site's share could not take, because of its limit (E7, E8).

@@ -20,7 +20,7 @@ func TestOrderYieldsToTheOffsetOfASilentSitesRecharge(t *testing.T) {
 	} {
 		claims := []Claim{newClaim("", Order, 1000, 1, 11), newClaim("", Sale, 3600, 11, 21)}
 		fleet := newFleet(claims, [][2]float64{{1, 0}, {11, 3600}}...)
-		fleet.Sites = append(fleet.Sites, Site{"north", func(units.Instant) SiteState {
+		fleet.Sites = append(fleet.Sites, Site{Region: "north", GetState: func(units.Instant) SiteState {
 			return SiteState{
 				Range: PowerRange{-10_000, 0}, DeliverableWh: -test.missingWh, IsLeased: true, SilentSince: 1,
 				MustCharge: test.mustCharge,

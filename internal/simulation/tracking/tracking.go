@@ -36,6 +36,8 @@ type Fleet struct {
 	Sites  []Site
 	// Awards holds the capacity awards. SetClaims must get their claims too.
 	Awards []*CapacityAward
+	// Limits is needed only for CheckRanks and CheckCredits.
+	Limits []PowerLimit
 	// Events are the times at which the run applied or undid an action that is no claim. Settling is judged up to the
 	// next one.
 	Events []units.Instant

@@ -75,3 +75,12 @@ func (s *Scope) FindOutermostActive(t units.Instant) (outermost *Scope) {
 	}
 	return outermost
 }
+
+// findSteeringScope returns the innermost scope of site that has a target at t, or else the fleet.
+func (f *Fleet) findSteeringScope(site *Site, t units.Instant) *Scope {
+	scope := findByPath(f.scopesByPath, site.Region)
+	for scope.index != fleetIndex && scope.FindTarget(t).Kind != Active {
+		scope = scope.ancestors[0]
+	}
+	return scope
+}

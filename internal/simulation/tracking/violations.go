@@ -129,7 +129,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 			return HigherClaim
 		}
 	}
-	if f.isNeededByFleet(scope, s) || f.carriesOuterSale(scope, s, l) || f.lacksTradablePower(scope, s, target, l) {
+	if f.isNeededByFleet(scope, s) || f.carriesOuterSale(scope, s, l) || f.lacksTradablePower(scope, s, target, l) ||
+		f.holdsDemandLimits(scope, s, target, l) {
 		return HigherClaim
 	}
 	// A call that runs on also goes on suspending a region's charging. That region then has no target: it does not offset
@@ -346,19 +347,22 @@ func mergeExcuses(excuses []Excuse) []Excuse {
 	return merged
 }
 
+func (s *Scope) formatName() string {
+	switch {
+	case s.Region == "":
+		return "the fleet"
+	case strings.Contains(s.Region, "/"):
+		return "group " + s.Region
+	}
+	return "region " + s.Region
+}
+
 func (r *Result) addViolation(scope *Scope, group spanGroup, description string) {
-	name := "the fleet"
-	if scope.Region != "" {
-		name = "region " + scope.Region
-	}
-	if strings.Contains(scope.Region, "/") {
-		name = "group " + scope.Region
-	}
 	getError := func(s span) units.Watts { return s.period.target.getRange().getDistance(s.power) }
 	byError := slices.Clone(group)
 	slices.SortFunc(byError, func(x, y span) int { return cmp.Compare(getError(x), getError(y)) })
 	median, interval := byError[len(group)/2], group.getInterval()
-	detail := fmt.Sprintf("%s %s for %v: after %v, expected %.3f MW, actual %.3f MW", name, description,
+	detail := fmt.Sprintf("%s %s for %v: after %v, expected %.3f MW, actual %.3f MW", scope.formatName(), description,
 		interval.getDuration().Round(time.Millisecond), median.Start.Sub(interval.Start).Round(time.Millisecond),
 		median.period.target.Power.MW(), median.power.MW())
 	r.Violations = append(r.Violations, Violation{interval, detail})
