@@ -51,6 +51,8 @@ efficiency (reasoned only). Full discharge toward a floor, with `soc_error_perce
 | 0.1% | 1,491 Wh | 4.3 kWh |
 | 1% | 6,891 Wh | 18.9 kWh |
 
+A discharge [now ends](bugs/sites/inverters-withhold-called-reserve.md) two guard bands above the floor.
+
 ## Retained is not delivered
 
 The first version trusted the read-back. A site reports its commanded power, so a tripped or derated inverter would have shown

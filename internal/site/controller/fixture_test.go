@@ -141,6 +141,7 @@ type fixture struct {
 	driver device.Device
 	// inverterAddress is that of the server that driver uses.
 	inverterAddress string
+	socErrorPercent float64
 	stopMarker      memoryStopMarker
 	// checkpoint is the Config.PreviousReading of the next boot.
 	checkpoint *wire.Reading

@@ -20,6 +20,8 @@ const (
 
 	// guardBandDivisor is the ratio of capacity to guard band, without the measurement error.
 	guardBandDivisor = 4000
+	// levelTolerance is the distance from the rest level, or from full, within which the charge has reached it.
+	levelTolerance units.WattHours = 1
 	// maintenanceDivisor is the ratio of rated power to the power that replaces self-discharge.
 	maintenanceDivisor = 20
 
@@ -83,6 +85,9 @@ type regulator struct {
 	guardBand units.WattHours
 	// deadband is the distance from the rest level, or from full, within which no command toward it starts.
 	deadband units.WattHours
+	// rechargeDeficit is the distance below the rest level from which a recharge starts. It exceeds the overshoot of a
+	// discharge, and is otherwise small, because a released share lacks it.
+	rechargeDeficit units.WattHours
 	// holdLevel is the charge to keep while the floor is unknown.
 	holdLevel units.WattHours
 	// holdMargin is added to holdLevel from holdMarginAt on, and is zero while the floor is known.
@@ -137,16 +142,18 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 	measured := newMeasurements(nameplate, bootID)
 	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
 	driftEnergy := measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)
-	guardBand := max(nameplate.Capacity/guardBandDivisor, driftEnergy) + nameplate.MeasurementError
+	margin := max(nameplate.Capacity/guardBandDivisor, driftEnergy)
+	guardBand, deadband := margin+nameplate.MeasurementError, (margin+levelTolerance)/4
 	recent := recentCommands{maxAge: nameplate.ResponseDelay + nameplate.PowerUpdateInterval}
 	recent.addCommand(-nameplate.RatedPower, now)
 	return &regulator{
-		measurements: measured,
-		device:       battery,
-		tracker:      newPowerTracker(nameplate),
-		guardBand:    guardBand,
-		deadband:     guardBand / 4,
-		holdMarginAt: now.Add(holdMarginDelay),
+		measurements:    measured,
+		device:          battery,
+		tracker:         newPowerTracker(nameplate),
+		guardBand:       guardBand,
+		deadband:        deadband,
+		rechargeDeficit: guardBand - nameplate.SystematicError - deadband,
+		holdMarginAt:    now.Add(holdMarginDelay),
 		// The last command of the previous boot is unknown.
 		dischargePower:       nameplate.RatedPower,
 		dischargeEnd:         now.Add(CommandTimeout),
@@ -243,21 +250,25 @@ func (r *regulator) updateRestLevel(target goal) units.WattHours {
 		r.holdMargin = r.nameplate.Capacity / guardBandDivisor // The last downtime may have used that much.
 	}
 	// This puts the recharge threshold at holdLevel, so repeated restarts cannot lower the charge in steps.
-	return r.holdLevel + r.holdMargin + r.guardBand - r.deadband
+	return r.holdLevel + r.holdMargin + r.rechargeDeficit
 }
 
-// updateRecharge starts a slow recharge one deadband above the guard band, and a fast one inside it (E7).
+// updateRecharge starts a slow recharge above the guard band, and a fast one inside it or below holdLevel (E7).
 func (r *regulator) updateRecharge(target goal) {
+	fastDeficit := r.guardBand
+	if !target.hasFloor {
+		fastDeficit = r.rechargeDeficit + r.guardBand/4 + r.holdMargin
+	}
 	switch deficit := r.restLevel - r.getCharge(); {
 	case !r.isChargeValid():
-	case deficit > r.guardBand+r.holdMargin:
+	case deficit > fastDeficit:
 		r.rechargePower = r.nameplate.RatedPower
-	case deficit > r.guardBand-r.deadband && !target.hasFloor:
+	case deficit > r.rechargeDeficit && !target.hasFloor:
 		// The center has no statement from a site that restarted without contact, so this power would miss its order.
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/minRechargeDivisor, 1)
-	case deficit > r.guardBand-r.deadband:
+	case deficit > r.rechargeDeficit:
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/maintenanceDivisor)
-	case deficit <= r.nameplate.MeasurementError,
+	case deficit <= levelTolerance,
 		// A running recharge continues to the rest level, as the site has stated.
 		deficit <= r.deadband && r.getCommandedPower(r.sampledAt.Instant) >= 0:
 		r.rechargePower = 0
@@ -347,7 +358,7 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 // power falls there in one step and does not taper.
 func (r *regulator) computePowerLimit(distance units.WattHours, running units.Watts) units.Watts {
 	switch {
-	case distance <= r.nameplate.MeasurementError:
+	case distance <= levelTolerance:
 		return 0
 	case distance <= r.deadband:
 		return max(running, 0)
@@ -355,8 +366,13 @@ func (r *regulator) computePowerLimit(distance units.WattHours, running units.Wa
 	return max(running, units.Watts(float64(distance.Over(CommandTimeout))*r.nameplate.Efficiency))
 }
 
-// computeTimeout returns the longest time for which a nonzero power does not pass its level.
+// computeTimeout returns the longest time for which a nonzero power does not pass its level, but at least the device's
+// MinTimeout. The MeasurementError covers that overshoot.
 func (r *regulator) computeTimeout(now units.Instant, power units.Watts, isForced bool) time.Duration {
+	return max(r.computeTimeToLevel(now, power, isForced), r.nameplate.MinTimeout)
+}
+
+func (r *regulator) computeTimeToLevel(now units.Instant, power units.Watts, isForced bool) time.Duration {
 	charge, restLevel := r.getCharge(), r.restLevel
 	switch {
 	case isForced:

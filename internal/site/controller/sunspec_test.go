@@ -42,7 +42,7 @@ func serveInverter(t *testing.T, inverter modbus.RequestHandler) (address string
 // restartDriver restarts the site with a new driver.
 func (f *fixture) restartDriver(t *testing.T) {
 	driver, err := sunspec.Open(
-		siteconfig.SunSpec{Address: f.inverterAddress, SoCErrorPercent: new(0.0)},
+		siteconfig.SunSpec{Address: f.inverterAddress, SoCErrorPercent: &f.socErrorPercent},
 		func() units.Instant { return f.now },
 		slog.New(slog.DiscardHandler),
 	)

@@ -33,6 +33,8 @@ type Nameplate struct {
 	SelfDischarge units.Watts
 	// MeasurementError bounds the error of Sample.Charge, its resolution included.
 	MeasurementError units.WattHours
+	// SystematicError is the part of MeasurementError that does not change from one Sample to the next.
+	SystematicError units.WattHours
 	// MeterError bounds the energy by which a new value of Sample.Meter lags the truth, its resolution included.
 	MeterError units.WattHours
 	// MinTimeout is the shortest Command.Timeout with which the device can run at nonzero power.

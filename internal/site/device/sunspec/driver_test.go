@@ -117,7 +117,8 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
 		require.Equal(t, device.Nameplate{
 			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741,
-			MinTimeout: 2 * time.Second, ResponseDelay: time.Second, PowerUpdateInterval: 5 * time.Second,
+			SystematicError: 6000,
+			MinTimeout:      2 * time.Second, ResponseDelay: time.Second, PowerUpdateInterval: 5 * time.Second,
 			IsRampless: true,
 			MeterError: 1 + 417, IsUnmetered: true, InverterID: inverterID,
 		}, f.driver.GetNameplate())

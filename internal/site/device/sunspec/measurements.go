@@ -123,6 +123,7 @@ func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Namep
 	return device.Nameplate{
 		Capacity: units.WattHours(r.capacity), RatedPower: units.Watts(r.ratedPower), Efficiency: efficiency,
 		MeasurementError: units.WattHours(math.Ceil(chargeError)),
+		SystematicError:  units.WattHours(r.capacity * errorPercent / 100),
 		MeterError:       units.WattHours(math.Ceil(r.meterResolution + r.ratedPower*maxUpdateInterval.Hours())),
 		MinTimeout:       minTimeout, ResponseDelay: responseDelay, PowerUpdateInterval: maxUpdateInterval,
 		IsRampless: r.rampPercent == 0, RampPercent: r.rampPercent,
