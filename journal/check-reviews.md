@@ -255,3 +255,8 @@ islanded for 3 minutes of the middle interval, the batteries' rows added up to t
 Sound for schedules and orders, by a second reader (a model). `TestRowsBySiteAreInProgressBetweenTheSpansOfATrade` fails
 with `complete` when the fix is removed, and rows by site now use the same condition as the trade's row. It missed awards,
 whose spans end at the present. [That is fixed too](bugs/settlement/award-row-complete-in-a-gap.md).
+
+## A restarted voter, entry by entry
+
+A throwaway wrapper of `State.Apply` cloned the state before each entry with a request and before a sample of the others, applied the entry to both, and compared their hashes and
+effects, and the hash of a further clone. It found no difference in 500 tests of `round`, 44 of the API, and 30 seeds each of `limits` and `groups`. It was not kept, because it made those tests many times slower.

@@ -66,6 +66,7 @@ func (s *awardState) hasBandedPower(at fleet.UnixMilli) bool {
 }
 
 // recordUnsoldPower sets awardState.unsoldPower from the sites' ranges in the first interval, before firm power widens them.
+// Like a reach, it includes the PeakHeadroom of each site that keeps it in withholdSoldEnergy.
 func (l *leader) recordUnsoldPower(interval fleet.TargetInterval, ranges []lease.PowerRange) {
 	if l.awards.served == nil || interval.Start != l.dispatch.intervals[0].Start {
 		return
@@ -75,6 +76,9 @@ func (l *leader) recordUnsoldPower(interval fleet.TargetInterval, ranges []lease
 		var sum lease.PowerRange
 		for _, site := range zone.sites {
 			sum = sum.Add(ranges[site])
+			if input := &l.dispatch.sites[site]; input.Offer != nil && ranges[site].Min <= input.Available.Min {
+				sum.Min -= input.Offer.PeakHeadroom
+			}
 		}
 		l.awards.unsoldPower[zone.scope] = sum
 	}

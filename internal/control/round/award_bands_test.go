@@ -112,3 +112,22 @@ func TestGroupWithAnAwardCarriesItsRegionsSaleUnderAFleetOrder(t *testing.T) {
 	m.runFor(5 * time.Second)
 	require.InEpsilon(t, power.KW(), m.sumOverRegion("region-0", (*modelSite).getPower).KW(), 0.01, "sold power")
 }
+
+func TestPurchaseBesideAnAwardPassesTheDemandLimits(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	now, power := fleet.UnixMilli(f.getTime().Wall.UnixMilli()), 20*units.Kilowatt
+	f.assertOutcome(fleet.Change{SetAward: &fleet.AwardRequest{
+		Name: testAwardName, Duration: time.Minute,
+		Intervals: []fleet.AwardInterval{{Start: now, End: now.Add(time.Hour), Up: power, Down: power}},
+	}}, "")
+	for index := range f.sites {
+		f.sites[index].status.Load = 100 * units.Kilowatt
+	}
+	f.sites[0].freeEnergy = testCapacity - f.sites[0].status.RestLevel - 100 // This site is at its band.
+	f.advanceTime(10 * time.Second)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -3 * power}}, "")
+	f.advanceTime(20 * time.Second)
+	f.assertPower(len(f.sites), -3*power)
+}
