@@ -18,13 +18,16 @@ func TestCallStartsAtEverySiteThatReleasesAShare(t *testing.T) {
 	}
 }
 
-// The slow sites acknowledge the release only after the next allocation round.
+// Every second site acknowledges the release only after the next allocation round. Its round trip is 242 ms without
+// jitter, because dispatch gives no step to a site whose round trip exceeds twice the shortest by 250 ms.
 func TestCallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound(t *testing.T) {
-	requireProportionalCallStart(t, 1, func(s *simulation) {
-		for index, h := range s.sites {
-			h.latency = time.Millisecond + time.Duration(index%2)*80*time.Millisecond
-		}
-	})
+	for seed := range uint64(4) {
+		requireProportionalCallStart(t, seed, func(s *simulation) {
+			for index, h := range s.sites {
+				h.latency, h.hasFixedLatency = time.Millisecond+time.Duration(index%2)*120*time.Millisecond, true
+			}
+		})
+	}
 }
 
 // requireProportionalCallStart checks that each site starts a call in proportion to the energy that it has released.

@@ -40,11 +40,7 @@ func TestStopIsSavedInASplitAndOutlastsEveryRestart(t *testing.T) {
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 1, nil, func(s *simulation) {
 		s.regionCount = 2
 		r := startStepRun(s)
-		var cut []*host
-		for _, h := range r.affected {
-			cut = append(cut, &h.host)
-		}
-		s.cutLinks("site cut", cut, s.drawVoterHosts(), s.now.Add(time.Minute))
+		r.cutAffectedSites(time.Minute, time.Minute)
 		s.runFor(time.Second)
 		id := s.saveStop(t, scopetree.Scope{})
 		s.runFor(5 * time.Second)

@@ -39,6 +39,7 @@ func runWatchedFleet(t *testing.T, script func(r *deliveryRun, sessions map[*sit
 func TestSiteOfALargeFleetHasALeaseAfterACutBeforeAnyHandshake(t *testing.T) {
 	for _, duration := range []time.Duration{12 * time.Second, 50 * time.Second} {
 		runWatchedFleet(t, func(r *deliveryRun, sessions map[*siteHost]*connection) {
+			r.faultsEnd = r.now // The telemetry log then refuses no reading.
 			r.cutAffectedSites(duration, duration)
 			r.runFor(duration)
 			returnSequences := map[*siteHost]uint64{}
