@@ -7,13 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // runWithSlowSites runs script for a fleet with a commitment, whose affected sites have a round trip of 2.4 s.
+// Half of the runs have the rules of a large fleet, whose renewals give a site no further message to echo.
 func runWithSlowSites(t *testing.T, script func(*deliveryRun)) {
-	for seed := range uint64(4) {
-		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+	for seed := range uint64(8) {
+		profile := Profile{MaxChargeTime: 2 * time.Hour, HasLargeFleetRules: seed >= 4}
+		_, err := runScript(profile, seed, nil, func(s *simulation) {
 			r := startDeliveryRun(s)
 			s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
 				Commitment: new(
@@ -57,4 +60,20 @@ func TestSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
 		}
 	})
 	require.Empty(t, refusals)
+}
+
+// A Receipt reaches such a site after its next report, so its contact is three report intervals old before each report.
+func TestKnownIssueSlowSitesSplitTheFleet(t *testing.T) {
+	splitCount := 0
+	runWithSlowSites(t, func(r *deliveryRun) {
+		for range 1000 {
+			r.runFor(10 * time.Millisecond)
+			if r.findLeader().control.GetPresentView().FindSplit() != "" {
+				splitCount++
+			}
+		}
+	})
+	expectedfailure.Run(t, "samples with a split", func(t require.TestingT) {
+		require.Zero(t, splitCount, "samples with a split")
+	})
 }
