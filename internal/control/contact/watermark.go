@@ -16,6 +16,9 @@ const (
 	nodeLossTimeout = 3 * time.Second
 	// maxWatermarkAge bounds the delay that excuses a site's silence. Its lease has ended by then.
 	maxWatermarkAge = lease.ContactDuration
+	// slowLinkMargin extends Timeout in IsOutOfContact for a site whose round trip exceeds it. A Receipt that takes a report
+	// interval is echoed one report later, so such a site reaches Timeout, give or take its jitter, before each report.
+	slowLinkMargin = lease.ReportInterval / 2
 	// hintCount exceeds the usual number of nodes.
 	hintCount = 128
 )
@@ -95,12 +98,19 @@ func (w *Watermarks) findNode(node units.NodeID) *nodeWatermark {
 	return nil
 }
 
-// IsOutOfContact reports whether the site is unreachable, and no delay in the center can explain that.
+// IsOutOfContact reports whether the site is unreachable, and no delay in the center or of its link can explain that.
 func (w *Watermarks) IsOutOfContact(record *StatusRecord, now units.Instant) bool {
 	if !record.IsKnown() {
 		return !w.isIncomplete
 	}
-	return !record.IsReachable(now) && !record.IsReachable(w.GetTime(record, now))
+	if record.IsReachable(now) {
+		return false
+	}
+	measuredAt := w.GetTime(record, now)
+	if record.GetRoundTrip() > slowLinkMargin {
+		measuredAt = measuredAt.Add(-slowLinkMargin)
+	}
+	return !record.IsReachable(measuredAt)
 }
 
 // SetWatermark takes the result of Outbox.GetWatermark, once the table has the records that the Outbox had then.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -63,7 +62,7 @@ func TestSlowSitesPassTheContactCheckOfALowering(t *testing.T) {
 }
 
 // A Receipt reaches such a site after its next report, so its contact is three report intervals old before each report.
-func TestKnownIssueSlowSitesSplitTheFleet(t *testing.T) {
+func TestSlowSitesNeverSplitTheFleet(t *testing.T) {
 	splitCount := 0
 	runWithSlowSites(t, func(r *deliveryRun) {
 		for range 1000 {
@@ -73,7 +72,5 @@ func TestKnownIssueSlowSitesSplitTheFleet(t *testing.T) {
 			}
 		}
 	})
-	expectedfailure.Run(t, "samples with a split", func(t require.TestingT) {
-		require.Zero(t, splitCount, "samples with a split")
-	})
+	require.Zero(t, splitCount, "samples with a split")
 }
