@@ -14,8 +14,15 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
-// maxListedViolations bounds the violations that a report lists for each promise. All are counted.
+// maxListedViolations bounds the violations that a report lists for each violationKind. All are counted.
 const maxListedViolations = 100
+
+// violationKind separates the violations of a promise that a stall can cause from the others, which thousands of late
+// fallbacks would otherwise keep out of a report.
+type violationKind struct {
+	promise         Promise
+	canStallCauseIt bool
+}
 
 // analysis is the indexed history and the report under construction.
 type analysis struct {
@@ -43,6 +50,8 @@ type analysis struct {
 	calendarStart time.Time
 	traces        *traceRecords
 	report        *Report
+	// listedCounts counts the elements of report.Violations.
+	listedCounts map[violationKind]int
 }
 
 func newAnalysis(c *Checker) (*analysis, error) {
@@ -164,7 +173,13 @@ func (a *analysis) addFailures(failures []history.Record) {
 
 func (a *analysis) recordViolation(violation Violation) {
 	a.report.ViolationCounts[violation.Promise]++
-	if a.report.ViolationCounts[violation.Promise] <= maxListedViolations {
+	kind := violationKind{promise: violation.Promise}
+	_, kind.canStallCauseIt = findStallWindow(violation, interval{})
+	if a.listedCounts == nil {
+		a.listedCounts = map[violationKind]int{}
+	}
+	if a.listedCounts[kind] < maxListedViolations {
+		a.listedCounts[kind]++
 		a.report.Violations = append(a.report.Violations, violation)
 	}
 }

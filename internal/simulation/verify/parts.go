@@ -11,7 +11,7 @@ func checkParts[Result any](a *analysis, check func(part *analysis) Result) (res
 	}
 	for _, next := range parallel.MapParts(a.sites, func(sites []*site) outcome {
 		part := *a
-		part.sites, part.report = sites, newReport(a.run, len(sites))
+		part.sites, part.report, part.listedCounts = sites, newReport(a.run, len(sites)), nil
 		return outcome{part.report, check(&part)}
 	}) {
 		a.mergeReport(next.report)

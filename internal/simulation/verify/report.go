@@ -40,7 +40,7 @@ type Report struct {
 	Seed uint64 `json:"seed"`
 	// Synthetic is nil for real sites.
 	Synthetic *SyntheticReport `json:"synthetic,omitempty"`
-	// Violations lists at most 100 violations of each promise, by time. ViolationCounts counts all.
+	// Violations lists at most 100 violations of each violationKind, by time. ViolationCounts counts all.
 	Violations       []Violation     `json:"violations"`
 	ViolationCounts  map[Promise]int `json:"violation_counts"`
 	Checked          map[Promise]int `json:"checked"`

@@ -34,9 +34,7 @@ func (c *Checker) checkStalls(report *Report) {
 	report.Starvation = fmt.Sprintf("%d of %d site processes stalled %d times for up to %.1f s, from %.0f s to %.0f s",
 		processCount, report.SiteProcessCount, stallCount, longest.Seconds(),
 		stalls[0].start.Sub(c.run.Start).Seconds(), stalls[len(stalls)-1].end.Sub(c.run.Start).Seconds())
-	// A violation that is not listed may be a lowered reserve (P4) or an understated age (P5).
-	isListed := max(report.ViolationCounts[Fallback], report.ViolationCounts[Staleness]) <= maxListedViolations
-	report.IsInvalid = len(report.Violations) > 0 && isListed &&
+	report.IsInvalid = len(report.Violations) > 0 &&
 		!slices.ContainsFunc(report.Violations, func(violation Violation) bool {
 			t := c.run.Start.Add(time.Duration(violation.Time * float64(time.Second)))
 			window, exists := findStallWindow(violation, interval{t, t})

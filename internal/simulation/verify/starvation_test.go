@@ -3,6 +3,7 @@ package verify
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +72,28 @@ func TestStallsInvalidateOnlyARunWhoseViolationsTheyExplain(t *testing.T) {
 			require.Equal(t, test.expected == "INVALID", report.IsInvalid)
 			require.NotEmpty(t, report.Violations)
 		})
+	}
+}
+
+func TestManyLateFallbacksHideNeitherTheirStallNorAnotherViolation(t *testing.T) {
+	for _, outlastsLease := range []bool{false, true} {
+		f := newScriptedFleet(maxListedViolations + 20)
+		undoCut := f.cutSites(f.sites[1:]...)
+		for _, s := range f.sites[1:] {
+			s.leaseEnd = getInstant(30.1)
+		}
+		if f.advanceTo(26); outlastsLease {
+			slices.MaxFunc(f.sites, func(x, y *scriptedSite) int { return strings.Compare(x.id, y.id) }).
+				commandBattery(ratedPower, 5*time.Second)
+		}
+		f.advanceTo(40)
+		undoCut()
+		report := f.checkWithStall(t, 30.1)
+		require.Greater(t, report.ViolationCounts[Fallback], maxListedViolations)
+		require.Equal(t, outlastsLease, slices.ContainsFunc(report.Violations, func(violation Violation) bool {
+			return strings.Contains(violation.Detail, "without a live lease")
+		}), "whether the command is listed")
+		require.Equal(t, !outlastsLease, report.IsInvalid)
 	}
 }
 
