@@ -127,6 +127,22 @@ func TestOfflinePartIsDeliveredOnceAfterTheRefusalOfAHelloIsLost(t *testing.T) {
 	})
 }
 
+// A site of a large fleet suspends its session in the cut, and gets the refusal on that session's stream.
+func TestOfflinePartMovesOnceASuspendedSessionIsRefused(t *testing.T) {
+	runOfflineProfile(t, Profile{MaxChargeTime: 3 * time.Hour, HasLargeFleetRules: true}, 0, func(r *offlineRun) {
+		r.removePlans()
+		r.startConstantSale(t, 3*time.Minute)
+		r.cutAffectedSites(10*time.Second, 10*time.Second)
+		r.runFor(5 * time.Second)
+		r.revokeAffectedSites()
+		r.runFor(6 * time.Second)
+		for _, h := range r.affected {
+			r.cutAtHello(h)
+		}
+		r.requireSingleDelivery(t)
+	})
+}
+
 // cutAtHello cuts the downlink of h once one of its attempts has sent Hello.
 func (r *offlineRun) cutAtHello(h *siteHost) {
 	if !slices.ContainsFunc(h.controller.connections, func(c *connection) bool {

@@ -32,7 +32,12 @@ type offlineRun struct {
 
 func runOffline(t *testing.T, seed uint64, script func(*offlineRun)) {
 	t.Helper()
-	_, err := runScript(Profile{MaxChargeTime: 3 * time.Hour}, seed, nil, func(s *simulation) {
+	runOfflineProfile(t, Profile{MaxChargeTime: 3 * time.Hour}, seed, script)
+}
+
+func runOfflineProfile(t *testing.T, profile Profile, seed uint64, script func(*offlineRun)) {
+	t.Helper()
+	_, err := runScript(profile, seed, nil, func(s *simulation) {
 		r := &offlineRun{deliveryRun: &deliveryRun{simulation: s}}
 		var definitions []fleet.SiteDefinition
 		s.regionCount = 3

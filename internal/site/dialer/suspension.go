@@ -115,6 +115,7 @@ func (d *Dialer) handleSuspendedMessage(now controller.Time, message wire.Messag
 	case *wire.Refusal:
 		reason := controller.ConvertRefusal(message)
 		d.config.Site.HandleFailure(now, reason)
+		d.config.Network.ReportFailure(d.suspension.link.NodeIndex, reason)
 		d.endSuspension(reason)
 	case *wire.Move:
 		if message.Address != "" {
