@@ -14,8 +14,8 @@ import (
 const (
 	// callCheckInterval is the period at which the leader looks at the contact check that a call waits for.
 	callCheckInterval = 10 * time.Millisecond
-	// splitAnswerTime is the time for which a call in a split gathers answers, so that the first sites to answer
-	// do not give all of its energy.
+	// splitAnswerTime is the time for which a call in a split, or beside a sale, gathers answers, so that the first sites
+	// to answer do not give all of its energy.
 	splitAnswerTime = 300 * time.Millisecond
 	// suspensionTime is the time from the decision to suspend trades until their power has ended.
 	suspensionTime = time.Second
@@ -111,6 +111,7 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 		return false
 	case view.Now > state.check.deadline:
 		state.check, l.checks.isProbeRequested = l.checks.startCheck(view.Now), true
+	case age < splitAnswerTime && l.awaitsAnswersForSales(view, supply):
 	case allowsSplit && age >= splitAnswerTime || l.checks.findSplit(state.check, view) == "":
 		if !needsRelease { // An earlier release is saved, and its sites wait for this evidence.
 			command.EvidenceTerm, state.check = l.term, contactCheck{}
@@ -132,6 +133,22 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 		}
 	}
 	state.nextAt = view.Now.Add(callCheckInterval)
+	return false
+}
+
+// awaitsAnswersForSales reports whether the first release would leave out a site that has yet to answer, while a schedule
+// or an award is open. Their admission counts on the power of every site with a share, and later releases only replace
+// energy that the calls themselves lack.
+func (l *leader) awaitsAnswersForSales(view *View, supply *callSupply) bool {
+	if supply.call.HasSpent || len(l.State.Schedules.Open)+len(l.State.Awards.Open) == 0 {
+		return false
+	}
+	for index := range supply.sites {
+		if site := &supply.sites[index]; supply.getUsefulRelease(site) > 0 &&
+			!l.checks.hasAnswered(l.allocation.check, &view.Records[index], view.Now) {
+			return true
+		}
+	}
 	return false
 }
 

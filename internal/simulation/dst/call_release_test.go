@@ -7,14 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // Two of 20 sites have no free charge, and answer a probe after the others, which already rule out a split. The call and
 // the sale together need the power of those two, which they have only after a release.
-func TestKnownIssueCallReleasesOnlyTheFirstSitesToAnswer(t *testing.T) {
+func TestCallBesideASaleAlsoReleasesTheSitesThatAnswerLast(t *testing.T) {
 	const siteCount, slowSiteCount, ratedPower = 20, 2, units.Megawatt
 	var power, target units.Watts
 	_, err := runScript(Profile{MaxChargeTime: time.Hour}, 1, nil, func(s *simulation) {
@@ -58,7 +57,5 @@ func TestKnownIssueCallReleasesOnlyTheFirstSitesToAnswer(t *testing.T) {
 		}
 	})
 	require.NoError(t, err)
-	expectedfailure.Run(t, "power of the call and the sale", func(t require.TestingT) {
-		require.InEpsilon(t, target.KW(), power.KW(), 0.01, "power of the call and the sale")
-	})
+	require.InEpsilon(t, target.KW(), power.KW(), 0.01, "power of the call and the sale")
 }
