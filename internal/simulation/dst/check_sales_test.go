@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -72,4 +73,37 @@ func TestCheckGivesTheRechargeOfARegionToTheSaleThatIsSettledShort(t *testing.T)
 	require.NoError(t, err)
 	require.NoError(t, sales[1].CheckDelivery(true, false), "the fleet's sale")
 	require.ErrorContains(t, sales[2].CheckDelivery(true, false), "no alarm named schedule 3")
+}
+
+// Site 1 carries the fleet's sale beside its own purchase. A stop ends the purchase of site 0, whose 0 W are within the
+// range that the fleet's sale gives its target. Settlement, the alarm and the check give that error to site 0 alone.
+func TestCheckGivesUnreachablePowerToTheRegionThatLacksIt(t *testing.T) {
+	configure := func(h *siteHost, _ *siteconfig.Battery) {
+		if h.definition.ID == "site-2" {
+			h.definition.RatedPower = 50 * units.Kilowatt
+		}
+	}
+	var sales []tracking.SaleOutcome
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		recorder, r := s.startTracking(), startSaleRun(s, 3, configure)
+		observer, start := s.startSaleObserver(), r.getTime().Add(10*time.Second)
+		newInterval := func(power units.Watts) fleet.ScheduleInterval {
+			return fleet.ScheduleInterval{Start: start, End: start.Add(time.Minute), Power: power}
+		}
+		r.submitSale(t, "stopped purchase", "site-0", newInterval(-100*units.Kilowatt))
+		r.submitSale(t, "purchase", "site-1", newInterval(-50*units.Kilowatt))
+		r.submitSale(t, "fleet sale", "", newInterval(600*units.Kilowatt))
+		s.saveStop(t, scopetree.Scope{Path: "site-0"})
+		r.readMeters(start.Add(65 * time.Second))
+		tracked, result := recorder.checkTracking()
+		sales = result.Sales
+		settledWh, _ := observer.settleSales(recorder, tracked)
+		require.Zero(t, settledWh[1], "settled energy of the stopped purchase")
+		require.InEpsilon(t, sales[1].NetWh, settledWh[2], 0.01, "settled energy of the other purchase")
+		require.Equal(t, map[fleet.ScheduleID]bool{1: true}, observer.isNamed)
+	})
+	require.NoError(t, err)
+	require.InEpsilon(t, sales[0].SoldWh, sales[0].MissingWh, 0.05, "missing energy of the stopped purchase")
+	require.NoError(t, sales[1].CheckDelivery(false, false), "the other purchase")
+	require.NoError(t, sales[2].CheckDelivery(false, false), "the fleet's sale")
 }

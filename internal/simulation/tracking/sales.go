@@ -191,6 +191,7 @@ func (f *Fleet) measureNearStep(scope *Scope, p *period, t units.Instant) units.
 // computeCarriedExcess returns the part of the fleet's error at t that the regions within scope deliver beyond their own
 // trades, although they are within the ranges of their targets. As in settlement, the fleet's claims get such power only
 // as far as they lack it, and the rest is those regions' error. An order or a call of the fleet takes that rest instead.
+// What a region's batteries cannot reach of its own trades is its error alone, and carries nothing (G1).
 // Settlement divides energies, so an error within ResponseTime, of sites that move their power, reaches no region.
 func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Instant) units.Watts {
 	fleet, earlier := findSpan(spans[fleetIndex], t), findSpan(spans[fleetIndex], t.Add(-f.ResponseTime))
@@ -198,7 +199,7 @@ func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Insta
 		!f.getRequested(t)[fleetIndex][Order].mayBeIdle || len(f.listOpenCalls(t)) > 0 {
 		return 0
 	}
-	var carried, carriedInScope units.Watts
+	var carried, carriedInScope, unreachableInScope units.Watts
 	excess := -fleet.getShortfall()
 	direction := excess
 	for _, region := range f.Scopes[fleetIndex].listActiveInner(t) {
@@ -209,16 +210,20 @@ func (f *Fleet) computeCarriedExcess(scope *Scope, spans [][]span, t units.Insta
 		if surplus := s.power - s.period.target.Power; s.getShortfall() != 0 {
 			excess -= units.LimitAmount(surplus, excess)
 		} else if units.LimitAmount(surplus, direction) != 0 {
-			carried += surplus
+			target := s.period.target.Power
+			feasible := f.sumSiteLimits(region, limitsQuery{time: t}, nil).active.feasible
+			unreachable := units.LimitAmount(units.LimitAmount(feasible.clamp(target)-target, surplus), excess)
+			excess, carried = excess-unreachable, carried+surplus-unreachable
 			if scope.includes(region.Region) {
-				carriedInScope += surplus
+				unreachableInScope, carriedInScope = unreachableInScope+unreachable, carriedInScope+surplus-unreachable
 			}
 		}
 	}
 	if carriedInScope == 0 {
-		return 0
+		return unreachableInScope
 	}
-	return units.Watts(float64(units.LimitAmount(excess, carried)) * float64(carriedInScope) / float64(carried))
+	return unreachableInScope +
+		units.Watts(float64(units.LimitAmount(excess, carried))*float64(carriedInScope)/float64(carried))
 }
 
 // sumSales returns the summed power of the scope's own sales at t that have the sign of power.
