@@ -150,6 +150,29 @@ m3385, m3428, m3445 and m3695. At 2ec07b64, 21 fail.
 m3428 and m3445 are the best start for a trace. Each has a raise past its `ready_by` and a call that is saved for a later start. About 6 s after that request, and 14 to 21 s before
 the call, the leader replaces the discharge of the trades with charging setpoints, for a total of -192 and -117 MW. The check still expects the trades. I did not establish which is right.
 
+## Traces at 8c6a65f9
+
+Each seed was replayed with a table of every site's true power, its counted power, its ranges and its band, beside the terms of `canServeOrders`. The seeds from 600,000 are a new range.
+None breaks a safety rule. The kinds are model-labelled. `g`, `l` and `m` mark `groups`, `limits` and `market`.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| m600647 | [A release leaves out the last answers](bugs/calls/release-leaves-out-the-last-answers.md). | Fixed |
+| m70227, m600625 | [The check misplaces unreachable power](bugs/checkers/unreachable-power-taken-for-carried.md). | Check corrected |
+| g20026, l20140, l600088 | Trades beside a call are suspended for released energy that no call has delivered. It must return to the shares, even where the contingency covers the commitment (E3). The check counts that contingency as spare. | The check lacks the rule. |
+| g20102 | A site recharges in a group with an order. Other groups with orders carry only the call's power, and do not offset that recharge, so the call gets 18 of 150 MW. | Product |
+| g20033, g600216, g600373 | An outer signal surrounds an inner order that its sites cannot reach. The inner groups carry less of it than the check expects. | Not settled |
+| m600207 | A purchase is accepted during a fleet stop, because it offsets earlier sales. Settlement credits none of it. | Product |
+| m600457 | A sale of 1 MW is withheld while one site charges for announced calls, although other sites have the energy and the power. | Product |
+| m600933 | A region's sale at the edge of admission gets the tapering power of three nearly empty sites. | Product |
+| g20289, g600265, l600146 | An order yields to a later sale by more than the check's model. | The known kind |
+| 600823, l600112 | Cut-off sites offset the end of a recharge, which a new floor then postpones. No message could change their timetables. | The check lacks the case. |
+| m500062 | A stop holds a purchase at 0 W beside an opposite signal. Settlement rightly credits nothing, and the check gives the error to the signal. | The check is wrong. |
+| m600543 | A short call counts silent sites at zero (D3). | The documented limit |
+| m70199, g600045 | Not traced to a cause. In the first, a region with an order recharges beside a fleet purchase of 37 kW. | Open |
+
+No excuse was added to a check, so the seeds of the three rows on the check still fail.
+
 ## `hour` seed 3
 
 At 08384416 six sites recharged at 59 MW after blackouts, and a fleet order of 15 MW got -7 MW for 7.5 s. The first guess was that the check

@@ -24,17 +24,22 @@ two reports, so such a site drifts back to its Receipts.
 ## Small fleets
 
 A node of a small fleet loses its sites to their spare connections after 0.7 s, so those fleets do not need the slack. With the shorter cycle in every fleet, all seed sweeps
-passed, but seven scripted tests of `dst` failed, and were not traced:
+passed, but seven scripted tests of `dst` failed. A scripted test has one random stream, so a change of any packet redraws it. Each was therefore run again at 8c6a65f9 on
+other seeds, with both cycles. **Only one depends on the cycle, and that was a bug of large fleets.**
 
-| Test | Failure |
-| --- | --- |
-| `CallEstimateMatchesTheMetersAfterDegradedLinks` | The estimate was 80 of 188,064 below its bound. |
-| `CallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound` | One site had 0 W in place of 564 W. |
-| `SlowSitesPassTheContactCheckOfALowering` | A lowering was refused for a split. |
-| `RangeCoversAStepWithinARoundTripOfACut` | The shown range was wider than expected. It contained the true power. |
-| `StopIsSavedInASplitAndOutlastsEveryRestart` | The cut-off sites had no power when the test expected some. |
-| `SiteOfALargeFleetHasALeaseAfterACutBeforeAnyHandshake` | Three readings were unconfirmed, where two may be. |
-| `SitesOutsideAnAwardKeepTheirSavings` | Savings and revenue were 47.0, below the bound of 50.7. |
+| Test | Failures at 5 s; at 4 s | Cause | Outcome |
+| --- | --- | --- | --- |
+| `SlowSitesPassTheContactCheckOfALowering` | 5; 37 of 40 | [Slow links split the fleet](bugs/sites/slow-links-split-the-fleet.md). | Fixed |
+| `CallStartsAtSitesWhoseReleaseOutlastsAnAllocationRound` | 15; 14 of 40 | Its jitter took round trips above the 250 ms from which dispatch gives a site no step. | The round trip is now fixed at 242 ms. It passes 40 of 40, and fails 5 of 5 without the fix that it tests. |
+| `StopIsSavedInASplitAndOutlastsEveryRestart` | 11; 10 of 40 | It drew the direction of its cut. A cut of the uplink alone lets the stop arrive. | It cuts both ways, and passes 40 of 40. |
+| `SiteOfALargeFleetHasALeaseAfterACutBeforeAnyHandshake` | 3; 5 of 40 | Its profile makes the telemetry log refuse 2% of the uploads. | It turns that off, and passes 40 of 40. |
+| `RangeCoversAStepWithinARoundTripOfACut` | 3; 2 of 8 | It stops collecting setpoints after 1 s. In the traced seed, the leader saved another for the site 2.6 s after its last step, and the range rightly had it. | Unchanged |
+| `SitesOutsideAnAwardKeepTheirSavings` | 1; 1 of 2 | Any new sale lets every site replan its running quarter hour. One site then charged in place of discharging, and the test measures 30 minutes of a day's plan. | Unchanged |
+| `CallEstimateMatchesTheMetersAfterDegradedLinks` | 0; 0 of 40 | It no longer fails, so it was not traced. | Unchanged |
+
+The scripted tests, except those of awards, also ran once with all rules of a large fleet (`HasLargeFleetRules`). That showed [an unreported refusal](bugs/sites/refusal-of-a-suspended-session-is-not-logged.md).
+Three further tests failed, and were not traced: `CallRunsOnWithinItsLimitAfterMetersResetInAnOutage` by 0.17 s, `CutWithinARoundTripOfAStepCausesAnErrorForAtMostALease` by 0.08 s, and
+`SiteOfALargeFleetDialsRarelyAndLeavesItsStreamIdleInALongCut`. The last also fails 15 of 30 other seeds without those rules.
 
 Setting `lease.MaxSmallFleetSiteCount` to 0 for the leader comes close to that variant. In the final one, `minute` 163 [fails for a call's catch-up](failing-seeds.md).
 
