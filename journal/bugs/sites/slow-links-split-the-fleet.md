@@ -8,4 +8,6 @@
 - **What failed.** Extending `IsReachable` itself renewed such sites up to 7 s after their contact, which the simulation's check of L6 refused. A Status in answer to each late
   Receipt was not built, because it would add to the load of a late node.
 - **Test.** `TestSlowSitesNeverSplitTheFleet`. All `TestSlowSites` tests now also run with the rules of a large fleet.
+- **Real processes.** With 20 sites and 222 reserve changes, one run had 1 false split before the fix, and one had none after it. Both missed the final convergence, because
+  such a site is still shown as unreachable for a moment before a report, and its newest reading is not yet stored.
 - **Cost.** The cut of such a site shows 1 s later in the status and the alarms.
