@@ -1,0 +1,83 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// plannedCall is a call that starts delay after the freeze of a frozenSiteScript.
+type plannedCall struct {
+	delay, duration time.Duration
+	power           units.Watts
+}
+
+// frozenSiteScript freezes one of three controllers under an order, which the first call replaces. Its durations count
+// from that freeze.
+type frozenSiteScript struct {
+	orderPower  units.Watts
+	calls       []plannedCall
+	returnDelay time.Duration
+	// leaderStopDelay is zero if the leader stays.
+	leaderStopDelay time.Duration
+}
+
+// measureCalls returns the true energy of each call as a fraction of the called one. The active calls share the fleet's
+// discharge by their power.
+func (script frozenSiteScript) measureCalls(t *testing.T) []float64 {
+	fractions := make([]float64, len(script.calls))
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: script.orderPower, Duration: 2 * time.Minute}})
+		s.runFor(5 * time.Second)
+		frozen, run := s.sites[0].controller, &deliveryRun{simulation: s}
+		frozen.isPaused = true
+		s.scheduleAfter(nil, script.returnDelay, frozen.resumeEvents)
+		s.scheduleAfter(nil, script.calls[0].delay, func() { s.submitChange(fleet.Change{CancelOrder: 1}) })
+		for _, call := range script.calls {
+			request := &fleet.CallRequest{Power: call.power, Duration: call.duration}
+			s.scheduleAfter(nil, call.delay, func() { s.submitChange(fleet.Change{PlaceCall: request}) })
+		}
+		var active fleet.CallLog
+		for step := range 2 * time.Minute / trackingInterval {
+			if step > 0 && step*trackingInterval == script.leaderStopDelay {
+				run.stopVoters([]*voter{s.findLeader().voter}, false)
+			}
+			if leader := s.findLeader(); leader != nil {
+				active = append(active[:0], leader.control.State.Calls.ListActive()...)
+			}
+			var power units.Watts
+			for _, h := range s.sites {
+				power += h.battery.ComputeState().Power
+			}
+			for _, call := range active {
+				part := float64(call.GetPower()) / float64(active.GetActivePower())
+				fractions[call.ID-1] += part * max(power, 0).KW() * trackingInterval.Hours() / call.GetEnergy().KWh()
+			}
+			s.runFor(trackingInterval)
+		}
+	})
+	require.NoError(t, err)
+	return fractions
+}
+
+// The site is frozen from before the first call until after the start of the second.
+func TestKnownIssueSecondCallHidesRefutedEnergy(t *testing.T) {
+	fractions := frozenSiteScript{
+		orderPower: 2400 * units.Kilowatt,
+		calls: []plannedCall{
+			{8 * time.Second, time.Minute, 100 * units.Kilowatt},
+			{13500 * time.Millisecond, 50 * time.Second, 50 * units.Kilowatt},
+		},
+		returnDelay: 17 * time.Second,
+	}.measureCalls(t)
+	expectedfailure.Run(t, "energy of the first call", func(t require.TestingT) {
+		require.GreaterOrEqual(t, fractions[0], 1.0, "energy of the first call")
+	})
+}
