@@ -109,6 +109,27 @@ func (c *Call) GetSampledShortfall() int64 {
 // energy, as for a time without samples. Calls that started at different times lack different amounts.
 func (s *State) CreditsUnobservedCallsFirst() bool { return s.hasVersion7() }
 
+// PeriodCorrection is one call's Command.CallCorrection and Command.CallRefutedDiversion for the time before the set
+// of active calls last changed.
+type PeriodCorrection struct {
+	ID               CallID
+	WattSeconds      int64
+	RefutedDiversion units.WattHours
+}
+
+// CorrectsCallPeriods reports whether a command may have PeriodCorrections.
+func (s *State) CorrectsCallPeriods() bool { return s.hasVersion7() }
+
+// findPeriodCorrection returns the zero value if the command has none for the call with the given ID.
+func (c *Command) findPeriodCorrection(id CallID) PeriodCorrection {
+	for _, correction := range c.PeriodCorrections {
+		if correction.ID == id {
+			return correction
+		}
+	}
+	return PeriodCorrection{}
+}
+
 // divideCallCorrection returns the watt-seconds of Command.CallCorrection for each call of active.
 func (t *transaction) divideCallCorrection(active CallLog, calledPower units.Watts) []int64 {
 	corrections, remainder := make([]int64, len(active)), t.command.CallCorrection

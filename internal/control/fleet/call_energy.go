@@ -140,7 +140,8 @@ func (t *transaction) recordCallPower() {
 		power := units.Watts(float64(min(servedPower, calledPower))*part + catchUpFraction*float64(call.CatchUpPower))
 		call.Run.addSampleWithin(maxGap, call.Start, min(now, call.End), power)
 		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
-		correction := OrderRun{WattSeconds: corrections[index]}
+		earlier := t.command.findPeriodCorrection(call.ID)
+		correction := OrderRun{WattSeconds: corrections[index] + earlier.WattSeconds}
 		call.Run.WattSeconds += correction.WattSeconds
 		divertedEnergy := diverted.For(call.Run.Observed - observed)
 		// A sample's own energy may round to 0 Wh, and the catch-up would never end.
@@ -154,9 +155,10 @@ func (t *transaction) recordCallPower() {
 		// The call runs on for the refuted diversion instead, as far as its latest end allows.
 		spareEnergy := call.Power.For((call.GetLatestEnd() - now).GetOffset()) + call.Diverted + divertedEnergy -
 			call.GetMissingEnergy()
-		divertedEnergy -= min(units.WattHours(float64(t.command.CallRefutedDiversion)*part), max(spareEnergy, 0))
+		refutedDiversion := units.WattHours(float64(t.command.CallRefutedDiversion)*part) + earlier.RefutedDiversion
+		divertedEnergy -= min(refutedDiversion, max(spareEnergy, 0))
 		call.updateCatchUp(divertedEnergy, now)
-		if t.command.CallCorrection > 0 {
+		if t.command.CallCorrection > 0 || earlier.WattSeconds > 0 {
 			// An extension may have been for the energy that the registers have now shown.
 			call.End = min(call.End, max(call.GetDueEnd().Add(callResponseTime), call.getNeededEnd(now), now))
 		}

@@ -146,6 +146,8 @@ type Command struct {
 	// CallRefutedDiversion is the energy that the calls have lacked during an import that the registers refute. They have
 	// not got it, but no silent site has taken it. It needs State.SavesCallImport.
 	CallRefutedDiversion units.WattHours
+	// PeriodCorrections need State.CorrectsCallPeriods.
+	PeriodCorrections []PeriodCorrection
 	// CallRegisters, as of RegionPower, start a new State.CallCheckpoint. They need cluster version 4.
 	CallRegisters SiteValues[Register]
 	// CallOpenImport is the first CallCheckpoint.OpenImport of those registers. It needs State.SavesCallImport.

@@ -99,6 +99,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codec.Int(coder, 42, &c.CallOpenImport)
 	codec.Int(coder, 43, &c.CallRefutedDiversion)
+	codec.List(coder, 44, &c.PeriodCorrections, maxTotalCallCount, codePeriodCorrection)
 	codeSiteInts(coder, 45, &c.RaisedReserves)
 	codeSiteInts(coder, 46, &c.ReleasedReserves)
 	codeSiteStructs(coder, 50, &c.RefutedAnchors, wire.CodeAnchor)
@@ -149,6 +150,12 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.PackedList(coder, 6, &round.JoinedIDs, maxTotalCallCount, func(coder *codec.Codec, id *CallID) {
 		codec.Uint(coder, codec.Untagged, id)
 	})
+}
+
+func codePeriodCorrection(coder *codec.Codec, correction *PeriodCorrection) {
+	codec.Uint(coder, 1, &correction.ID)
+	codec.Int(coder, 2, &correction.WattSeconds)
+	codec.Int(coder, 3, &correction.RefutedDiversion)
 }
 
 func codeRegister(coder *codec.Codec, register *Register) {

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,19 +14,13 @@ import (
 // All energies are in watt-seconds since startedAt.
 type callMeters struct {
 	calls                        fleet.CallSet
+	calledPowers                 []calledPower
 	startedAt, sampledAt, readAt units.Instant
 	sites                        []siteEnergy
-	// The Shortfall and Surplus of samples include those of inherited.
-	samples fleet.CallSamples
-	// corrected is the sum of the proposed corrections.
-	corrected float64
-	// served is what the samples have given the calls. They count a net import as zero, so the corrections take no
-	// more. ignoredImport is what they have left out for that, as long as the registers show it.
-	served, ignoredImport float64
-	// maxRefuted is the most that the registers have lacked of the samples, and tradeLoss the part of it that the trades
-	// beside the calls have lost.
-	maxRefuted, tradeLoss float64
-	imports               callImport
+	// The Shortfall and Surplus of its samples include those of inherited.
+	callBalance
+	// periods holds the earlier sets of active calls that silent sites may yet change, the oldest first.
+	periods []callPeriod
 	// inherited is the checkpoint of an earlier leader, until this one saves its own at checkpointAt.
 	// inheritedExcess is the newest result of measureInheritedExcess.
 	inherited       fleet.CallCheckpoint
@@ -67,7 +60,17 @@ type siteEnergy struct {
 	assumedCharge float64
 }
 
-// correctCallEnergy sets the CallCorrection and CallRegisters of those commands that hold a power sample.
+// limitEnergy returns the part of energy, which a new register shows, that lies within the duration for which s counts.
+func (s *siteEnergy) limitEnergy(energy float64, ratedPower units.Watts, duration time.Duration) float64 {
+	if s.isOffsetStated {
+		// A site that leaves its statement stops, so the end of its silence lacks that energy first.
+		return min(max(energy, min(s.energy, 0)), max(s.energy, 0))
+	}
+	limit := float64(ratedPower) * duration.Seconds() // A false register moves the sum by no more than the site could (R5).
+	return min(max(energy, -limit), limit)
+}
+
+// correctCallEnergy sets the corrections and the CallRegisters of those commands that hold a power sample.
 // It removes a sample that precedes the start of an overdue call.
 func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	for _, command := range commands {
@@ -85,17 +88,13 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			// The next sample stands for the outage, so that one comparison covers all calls that ran in it.
 			command.RegionPower, command.GroupPower = nil, nil
 		case meters.calls != calls:
-			*meters = callMeters{
-				calls:     calls,
-				startedAt: view.Now,
-				sampledAt: view.Now,
-				readAt:    view.Now,
-				imports: callImport{
-					open:          meters.imports.open,
-					openShortfall: meters.imports.openShortfall,
-					seenAt:        view.Now,
-				},
+			var next callMeters
+			if meters.calls.Count > 0 && l.State.CorrectsCallPeriods() {
+				next = meters.endPeriod(view, command)
 			}
+			*meters = next
+			meters.calls, meters.calledPowers = calls, listCalledPowers(active)
+			meters.startedAt, meters.sampledAt, meters.readAt = view.Now, view.Now, view.Now
 			meters.samples.Shortfall = sumSampledShortfall(l.State)
 			meters.readRegisters(view)
 			meters.recordGap(active.GetActive(), command.Time)
@@ -105,10 +104,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				meters.recordOutage(view, command.Time)
 			}
 		default:
-			power, duration := command.SumRegionPower(), view.Now.Sub(meters.sampledAt)
-			meters.samples.AddPower(power, active.GetActivePower(), duration)
-			meters.served += float64(min(max(power, 0), active.GetActivePower())) * duration.Seconds()
-			meters.imports.addPower(power, active.GetActivePower(), duration, view.Now)
+			meters.addSample(command.SumRegionPower(), active.GetActivePower(), view.Now.Sub(meters.sampledAt), view.Now)
 			meters.sampledAt = view.Now
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
@@ -117,6 +113,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				l.State.SavesCallRegisters()
 			if endsCall || isCheckpointDue || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
 				command.CallCorrection = meters.takeCorrection(view, active.GetActivePower())
+				command.PeriodCorrections = meters.takePeriodCorrections(view)
 			}
 			if isCheckpointDue {
 				command.CallRegisters = meters.takeCheckpoint()
@@ -152,35 +149,18 @@ func (m *callMeters) recordGap(call *fleet.Call, now fleet.UnixMilli) {
 
 // takeCorrection reads the registers, and returns the correction that is due.
 func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSeconds int64) {
+	excess := m.imports.subtractRefuted(m.measureExcess(view)) + m.outage.estimateEnergy(view.leader.returnedParts)
+	m.imports.limitOpen(m.unconfirmedCharge, view.Now)
+	return m.settleExcess(excess, calledPower, view.State.Calls.ListActive())
+}
+
+// measureExcess reads the registers, and returns their energy beyond the samples.
+func (m *callMeters) measureExcess(view *View) float64 {
 	excess := m.readRegisters(view) - float64(m.samples.Sampled)
 	if len(m.inherited.Registers) > 0 {
 		m.inheritedExcess = m.measureInheritedExcess(view)
 	}
-	excess = m.imports.subtractRefuted(excess+m.inheritedExcess) + m.outage.estimateEnergy(view.leader.returnedParts)
-	m.imports.limitOpen(m.unconfirmedCharge, view.Now)
-	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
-	// What a trade delivers after a loss makes up for none of it.
-	m.tradeLoss = min(m.tradeLoss+max(-excess-m.maxRefuted, 0), float64(m.samples.Surplus))
-	m.maxRefuted = max(m.maxRefuted, -excess)
-	sampleError := min(max(excess, 0), float64(m.samples.Shortfall)) + min(excess+m.tradeLoss, 0)
-	m.ignoredImport = max(min(m.ignoredImport, -sampleError), -sampleError-m.served, 0)
-	correction := sampleError + m.ignoredImport - m.corrected
-	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
-	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() &&
-		!endsCatchUp(view.State.Calls.ListActive(), correction) {
-		return 0
-	}
-	m.corrected += correction
-	return int64(correction)
-}
-
-// endsCatchUp reports whether calls catch up for at most correction watt-seconds.
-func endsCatchUp(calls fleet.CallLog, correction float64) bool {
-	var diverted units.WattHours
-	for _, call := range calls {
-		diverted += call.Diverted
-	}
-	return diverted > 0 && correction >= float64(diverted)*time.Hour.Seconds()
+	return excess + m.inheritedExcess
 }
 
 // readRegisters returns the fleet's energy. A site without a usable register is counted at its statement.
@@ -195,17 +175,14 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 		previous := site.energy
 		isUsable := isValid && m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
 		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
-			register := record.GetStatedWattSeconds(view.Now)
+			energy, ratedPower := record.GetStatedWattSeconds(view.Now)-site.offset, view.State.Sites[index].RatedPower
+			site.energy = site.limitEnergy(energy, ratedPower, view.Now.Sub(m.startedAt))
 			if site.isOffsetStated {
-				// A site that leaves its statement stops, so the end of its silence lacks that energy first. The rest
-				// of the difference precedes the calls.
-				offset := register - min(max(register-site.offset, min(site.energy, 0)), max(site.energy, 0))
-				m.checkpointError += offset - site.offset
-				site.offset, site.isOffsetStated = offset, false
+				difference := energy - site.energy // It precedes startedAt.
+				site.offset, site.isOffsetStated = site.offset+difference, false
+				m.checkpointError += difference
+				m.settlePeriods(index, ratedPower, difference)
 			}
-			// A false register moves the sum by no more than the site could (R5).
-			limit := float64(view.State.Sites[index].RatedPower) * view.Now.Sub(m.startedAt).Seconds()
-			site.energy = min(max(register-site.offset, -limit), limit)
 		} else {
 			site.energy += float64(view.GetStatedPower(index, 0).Expected) * view.Now.Sub(m.readAt).Seconds()
 			if isUsable || isValid && !site.hasOffset {

@@ -1,13 +1,13 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -68,7 +68,7 @@ func (script frozenSiteScript) measureCalls(t *testing.T) []float64 {
 }
 
 // The site is frozen from before the first call until after the start of the second.
-func TestKnownIssueSecondCallHidesRefutedEnergy(t *testing.T) {
+func TestCallGetsItsRefutedEnergyAfterAnotherStarts(t *testing.T) {
 	fractions := frozenSiteScript{
 		orderPower: 2400 * units.Kilowatt,
 		calls: []plannedCall{
@@ -77,7 +77,7 @@ func TestKnownIssueSecondCallHidesRefutedEnergy(t *testing.T) {
 		},
 		returnDelay: 17 * time.Second,
 	}.measureCalls(t)
-	expectedfailure.Run(t, "energy of the first call", func(t require.TestingT) {
-		require.GreaterOrEqual(t, fractions[0], 1.0, "energy of the first call")
-	})
+	require.GreaterOrEqual(t, fractions[0], 1.0, "energy of the first call")
+	require.GreaterOrEqual(t, fractions[1], 1.0, "energy of the second call")
+	require.Less(t, slices.Max(fractions), 1.04, "a call got the other's energy: %v", fractions)
 }
