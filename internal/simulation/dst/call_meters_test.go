@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -157,4 +158,23 @@ func TestCallKeepsItsEnergyIfAnotherEndsInAnOutage(t *testing.T) {
 		recorder.checkTracking()
 	})
 	require.NoError(t, err)
+}
+
+// Calendar time follows the wall clocks, so it runs slower than the leader's monotonic clock.
+func TestKnownIssueCallRunsOnWhileTheLeadersClockRunsFast(t *testing.T) {
+	call := &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: 15 * time.Minute}
+	var excess units.WattHours
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		for _, v := range s.voters {
+			v.node.drift, v.wallOffset = maxDrift, 0
+		}
+		startSaleRun(s, 2, func(*siteHost, *siteconfig.Battery) {})
+		s.submitChange(fleet.Change{PlaceCall: call})
+		excess = s.meterFor(call.Duration+time.Minute) - call.Power.For(call.Duration)
+	})
+	require.NoError(t, err)
+	require.Positive(t, excess, "the call is short")
+	expectedfailure.Run(t, "the call ran on", func(t require.TestingT) {
+		require.Less(t, excess, call.Power.For(1500*time.Millisecond), "the call ran on with its energy")
+	})
 }
