@@ -13,10 +13,12 @@ import (
 // silent site at its statement and a slow one at an old status, and only the registers show what it really delivered.
 // All energies are in watt-seconds since startedAt.
 type callMeters struct {
-	calls                        fleet.CallSet
-	calledPowers                 []calledPower
-	startedAt, sampledAt, readAt units.Instant
-	sites                        []siteEnergy
+	calls             fleet.CallSet
+	calledPowers      []calledPower
+	startedAt, readAt units.Instant
+	// sampledUntil is the result of getSampleTime for the newest sample.
+	sampledUntil fleet.UnixMilli
+	sites        []siteEnergy
 	// The Shortfall and Surplus of its samples include those of inherited.
 	callBalance
 	// periods holds the earlier sets of active calls that silent sites may yet change, the oldest first.
@@ -94,7 +96,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			}
 			*meters = next
 			meters.calls, meters.calledPowers = calls, listCalledPowers(active)
-			meters.startedAt, meters.sampledAt, meters.readAt = view.Now, view.Now, view.Now
+			meters.startedAt, meters.readAt, meters.sampledUntil = view.Now, view.Now, getSampleTime(command)
 			meters.samples.Shortfall = sumSampledShortfall(l.State)
 			meters.readRegisters(view)
 			meters.recordGap(active.GetActive(), command.Time)
@@ -104,8 +106,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				meters.recordOutage(view, command.Time)
 			}
 		default:
-			meters.addSample(command.SumRegionPower(), active.GetActivePower(), view.Now.Sub(meters.sampledAt), view.Now)
-			meters.sampledAt = view.Now
+			meters.addCommand(command, active.GetActivePower(), view.Now)
 			// A call's last sample is too low, because some sites have already reported its end.
 			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
 			// An order waits for a dispatch command, so that carries no checkpoint.
@@ -126,6 +127,19 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			}
 		}
 	}
+}
+
+// getSampleTime returns the command's calendar time without accepted steps. The calls weigh their samples by it, so a
+// comparison by the monotonic clock would miss the difference between the rates of both clocks.
+func getSampleTime(command *fleet.Command) fleet.UnixMilli {
+	return command.Time.Add(-command.ClockSteps.Accepted)
+}
+
+// addCommand counts the power sample of command.
+func (m *callMeters) addCommand(command *fleet.Command, calledPower units.Watts, now units.Instant) {
+	duration := max(getSampleTime(command)-m.sampledUntil, 0).GetOffset()
+	m.addSample(command.SumRegionPower(), calledPower, duration, now)
+	m.sampledUntil = m.sampledUntil.Add(duration)
 }
 
 // sumSampledShortfall returns what the active calls have lacked so far, which a later excess of the fleet makes up.

@@ -42,7 +42,7 @@ func sumCalledPowers(calls []calledPower) (power units.Watts) {
 
 // endPeriod ends the comparison with the sample of command, and returns the meters for the next set of active calls.
 func (m *callMeters) endPeriod(view *View, command *fleet.Command) callMeters {
-	m.addSample(command.SumRegionPower(), sumCalledPowers(m.calledPowers), view.Now.Sub(m.sampledAt), view.Now)
+	m.addCommand(command, sumCalledPowers(m.calledPowers), view.Now)
 	period := callPeriod{
 		calls:       m.calledPowers,
 		duration:    view.Now.Sub(m.startedAt),

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -161,7 +160,7 @@ func TestCallKeepsItsEnergyIfAnotherEndsInAnOutage(t *testing.T) {
 }
 
 // Calendar time follows the wall clocks, so it runs slower than the leader's monotonic clock.
-func TestKnownIssueCallRunsOnWhileTheLeadersClockRunsFast(t *testing.T) {
+func TestCallEndsOnTimeWhileTheLeadersClockRunsFast(t *testing.T) {
 	call := &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: 15 * time.Minute}
 	var excess units.WattHours
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
@@ -174,7 +173,5 @@ func TestKnownIssueCallRunsOnWhileTheLeadersClockRunsFast(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Positive(t, excess, "the call is short")
-	expectedfailure.Run(t, "the call ran on", func(t require.TestingT) {
-		require.Less(t, excess, call.Power.For(1500*time.Millisecond), "the call ran on with its energy")
-	})
+	require.Less(t, excess, call.Power.For(1500*time.Millisecond), "the call ran on with its energy")
 }
