@@ -26,26 +26,74 @@ func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-m.gap), command.Time)
 	m.served = math.Inf(1) // The checkpoint does not hold it.
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
+	m.continueSilentSites(view, command.Time)
+}
+
+// silentSite is a site whose statement was saved when a leader's term began.
+type silentSite struct {
+	index      units.SiteIndex
+	anchorTime fleet.UnixMilli
+	statement  *fleet.SavedStatement
+}
+
+func listSilentSites(state *fleet.State) (sites []silentSite) {
+	for index := range units.SiteIndex(len(state.Sites)) {
+		if site := &state.Sites[index]; site.Statement != nil {
+			sites = append(sites, silentSite{index, site.AnchorTime, site.Statement})
+		}
+	}
+	return sites
+}
+
+// continueSilentSites counts the energy of each site that was silent under the earlier leader from the start of the
+// calls, as that leader did. Its register can then refute that energy whenever it returns, and no more.
+func (m *callMeters) continueSilentSites(view *View, now fleet.UnixMilli) {
+	callStart, checkpointTime := view.State.Calls.ListActive()[0].Start, now.Add(-m.inherited.Samples.Duration)
+	m.inheritedTime = (now - callStart).GetOffset()
+	for _, silent := range view.leader.silentAtElection {
+		site := &m.sites[silent.index]
+		register, isSaved := findSiteValue(m.inherited.Registers, silent.index)
+		stated := site.offset
+		switch {
+		case !isSaved || site.hasOffset && site.epoch != register.Epoch:
+			continue
+		case site.isOffsetStated:
+		case silent.anchorTime < checkpointTime:
+			energy, _ := sumStatement(silent.statement, checkpointTime, now)
+			stated = float64(register.WattSeconds) + energy
+		default:
+			continue // The saved register is no statement.
+		}
+		energy, _ := sumStatement(silent.statement, callStart, now)
+		*site = siteEnergy{
+			energy: energy, offset: stated - energy, epoch: register.Epoch, hasOffset: true,
+			isOffsetStated: silent.anchorTime < callStart, isInherited: true,
+		}
+		m.samples.Sampled += int64(energy)
+		m.inherited.Samples.Sampled -= int64(stated) - register.WattSeconds
+	}
 }
 
 // sumStatedCharge returns the watt-seconds that the saved statements of silent sites charge from start to end.
 func sumStatedCharge(state *fleet.State, start, end fleet.UnixMilli) (energy float64) {
 	for index := range state.Sites {
-		saved := state.Sites[index].Statement
-		if saved == nil {
-			continue
-		}
-		timetable, duration := lease.NewTimetable(
-			saved.Power,
-			saved.Changes,
-			start.GetOffset(),
-		), (end - start).GetOffset()
-		for offset := time.Duration(0); offset < duration; offset = timetable.GetNextChange(offset) {
-			elapsed := min(timetable.GetNextChange(offset), duration) - offset
-			energy += float64(max(-timetable.GetPower(offset), 0)) * elapsed.Seconds()
+		if saved := state.Sites[index].Statement; saved != nil {
+			_, charge := sumStatement(saved, start, end)
+			energy += charge
 		}
 	}
 	return energy
+}
+
+// sumStatement returns the watt-seconds of a statement's net discharge from start to end, and those of its charge.
+func sumStatement(saved *fleet.SavedStatement, start, end fleet.UnixMilli) (net, charge float64) {
+	timetable, duration := lease.NewTimetable(saved.Power, saved.Changes, start.GetOffset()), (end - start).GetOffset()
+	for offset := time.Duration(0); offset < duration; offset = timetable.GetNextChange(offset) {
+		elapsed := min(timetable.GetNextChange(offset), duration) - offset
+		energy := float64(timetable.GetPower(offset)) * elapsed.Seconds()
+		net, charge = net+energy, charge+max(-energy, 0)
+	}
+	return net, charge
 }
 
 // measureInheritedExcess returns the energy beyond the calls' samples that the registers prove for the time from the
@@ -59,6 +107,7 @@ func (m *callMeters) measureInheritedExcess(view *View) float64 {
 		site, limit := &m.sites[index], float64(view.State.Sites[index].RatedPower)*seconds
 		register, isSaved := findSiteValue(saved, index)
 		switch state := view.State.Ledger.Rows[index].State; {
+		case site.isInherited:
 		case isSaved && site.hasOffset && site.epoch == register.Epoch:
 			excess += min(max(site.offset-float64(register.WattSeconds), -limit), limit)
 		case state != escrow.NeverLeased:

@@ -28,6 +28,8 @@ type callMeters struct {
 	inherited       fleet.CallCheckpoint
 	inheritedExcess float64
 	checkpointAt    units.Instant
+	// inheritedTime is the time before startedAt for which the sites with isInherited count.
+	inheritedTime time.Duration
 	// checkpointError is the energy from before the calls that a new leader would count as theirs, because the checkpoint
 	// holds the statements of sites that have returned since.
 	checkpointError float64
@@ -58,6 +60,8 @@ type siteEnergy struct {
 	hasOffset      bool
 	// isOffsetStated is set if the site was silent at the start, so that offset rests on its statement.
 	isOffsetStated bool
+	// isInherited is set if energy counts from the start of the calls, which precedes this leader's term.
+	isInherited bool
 	// assumedCharge is the charge that energy includes for the time since the site's newest status.
 	assumedCharge float64
 }
@@ -177,6 +181,13 @@ func (m *callMeters) measureExcess(view *View) float64 {
 	return excess + m.inheritedExcess
 }
 
+func (m *callMeters) getCountedTime(site *siteEnergy, now units.Instant) time.Duration {
+	if site.isInherited {
+		return now.Sub(m.startedAt) + m.inheritedTime
+	}
+	return now.Sub(m.startedAt)
+}
+
 // readRegisters returns the fleet's energy. A site without a usable register is counted at its statement.
 func (m *callMeters) readRegisters(view *View) (total float64) {
 	m.sites = append(m.sites, make([]siteEnergy, len(view.Records)-len(m.sites))...)
@@ -190,7 +201,7 @@ func (m *callMeters) readRegisters(view *View) (total float64) {
 		isUsable := isValid && m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
 		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
 			energy, ratedPower := record.GetStatedWattSeconds(view.Now)-site.offset, view.State.Sites[index].RatedPower
-			site.energy = site.limitEnergy(energy, ratedPower, view.Now.Sub(m.startedAt))
+			site.energy = site.limitEnergy(energy, ratedPower, m.getCountedTime(site, view.Now))
 			if site.isOffsetStated {
 				difference := energy - site.energy // It precedes startedAt.
 				site.offset, site.isOffsetStated = site.offset+difference, false

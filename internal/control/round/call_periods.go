@@ -45,7 +45,7 @@ func (m *callMeters) endPeriod(view *View, command *fleet.Command) callMeters {
 	m.addCommand(command, sumCalledPowers(m.calledPowers), view.Now)
 	period := callPeriod{
 		calls:       m.calledPowers,
-		duration:    view.Now.Sub(m.startedAt),
+		duration:    view.Now.Sub(m.startedAt) + m.inheritedTime,
 		excess:      m.measureExcess(view) + m.outage.estimateEnergy(view.leader.returnedParts),
 		callBalance: m.callBalance,
 		silentSites: map[units.SiteIndex]siteEnergy{},

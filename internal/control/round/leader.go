@@ -58,22 +58,23 @@ type leader struct {
 	// sampledChange is the newest known change of a target that a sample has preceded.
 	sampledChange fleet.UnixMilli
 
-	checks          contactChecks
-	congestionPause congestionPause
-	quorum          quorumCheck
-	allocation      allocationState
-	dispatch        dispatchState
-	sitePlans       sitePlanState
-	sales           salesState
-	raises          raiseState
-	tasks           taskState
-	missingReserves missingReserves
-	callMeters      callMeters
-	returnedParts   returnedParts
-	leases          leaseState
-	offline         offlineState
-	limits          limitState
-	awards          awardState
+	checks           contactChecks
+	congestionPause  congestionPause
+	quorum           quorumCheck
+	allocation       allocationState
+	dispatch         dispatchState
+	sitePlans        sitePlanState
+	sales            salesState
+	raises           raiseState
+	tasks            taskState
+	missingReserves  missingReserves
+	callMeters       callMeters
+	returnedParts    returnedParts
+	silentAtElection []silentSite
+	leases           leaseState
+	offline          offlineState
+	limits           limitState
+	awards           awardState
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -83,6 +84,7 @@ func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *l
 		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
+	l.silentAtElection = listSilentSites(engine.State)
 	l.dispatch.ramps = map[units.SiteIndex]ramp{}
 	l.leases.backlog.changed.sites.addRange(0, len(engine.State.Sites))
 	return l

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -113,9 +112,6 @@ func TestNewLeaderChargesACallWithNoErrorFromBeforeItsStart(t *testing.T) {
 	require.InDelta(t, 1, measureCallAfterEarlierFreeze(t, true), 0.01, "power under the new leader")
 }
 
-func TestKnownIssueSiteThatReturnsToANewLeaderChargesACallWithAnEarlierError(t *testing.T) {
-	fraction := measureCallAfterEarlierFreeze(t, false)
-	expectedfailure.Run(t, "power under the new leader", func(t require.TestingT) {
-		require.InDelta(t, 1, fraction, 0.01, "power under the new leader")
-	})
+func TestSiteThatReturnsToANewLeaderChargesACallWithNoEarlierError(t *testing.T) {
+	require.InDelta(t, 1, measureCallAfterEarlierFreeze(t, false), 0.01, "power under the new leader")
 }
