@@ -24,7 +24,9 @@ func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
 	m.unclaimed = float64(view.State.ComputeUnclaimedEnergy(command))
 	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-m.gap), command.Time)
-	m.served = math.Inf(1) // The checkpoint does not hold it.
+	for _, call := range view.State.Calls.ListActive() {
+		m.served += float64(max(call.Run.WattSeconds, 0)) + float64(call.GetPower())*m.gap.Seconds()
+	}
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
 	m.continueSilentSites(view, command.Time)
 }
