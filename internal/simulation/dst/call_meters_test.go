@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -159,19 +160,42 @@ func TestCallKeepsItsEnergyIfAnotherEndsInAnOutage(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// Calendar time follows the wall clocks, so it runs slower than the leader's monotonic clock.
-func TestCallEndsOnTimeWhileTheLeadersClockRunsFast(t *testing.T) {
-	call := &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: 15 * time.Minute}
-	var excess units.WattHours
+// measureExcessWithDrift returns the energy that a call gets beyond the called one, as a time at its power. The voters'
+// monotonic clocks run at each of drifts for 15 minutes, and the leader changes in between.
+func measureExcessWithDrift(t *testing.T, drifts ...float64) time.Duration {
+	const phase = 15 * time.Minute
+	call := &fleet.CallRequest{Power: 100 * units.Kilowatt, Duration: time.Duration(len(drifts)) * phase}
+	var metered units.WattHours
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
-		for _, v := range s.voters {
-			v.node.drift, v.wallOffset = maxDrift, 0
+		setDrift := func(drift float64) {
+			for _, v := range s.voters {
+				v.node.origin -= units.Instant(float64(s.now) * (drift - v.node.drift))
+				v.node.drift, v.wallOffset = drift, 0
+			}
 		}
+		setDrift(drifts[0])
 		startSaleRun(s, 2, func(*siteHost, *siteconfig.Battery) {})
 		s.submitChange(fleet.Change{PlaceCall: call})
-		excess = s.meterFor(call.Duration+time.Minute) - call.Power.For(call.Duration)
+		for _, drift := range drifts[1:] {
+			metered += s.meterFor(phase)
+			setDrift(drift)
+			s.stopNode(s.findLeader(), false)
+		}
+		metered += s.meterFor(phase + time.Minute)
 	})
 	require.NoError(t, err)
-	require.Positive(t, excess, "the call is short")
-	require.Less(t, excess, call.Power.For(1500*time.Millisecond), "the call ran on with its energy")
+	return time.Duration(float64(metered)/float64(call.Power)*float64(time.Hour)) - call.Duration
+}
+
+// Calendar time follows the wall clocks, so it runs slower than the leader's monotonic clock.
+func TestCallEndsOnTimeWhileTheLeadersClockRunsFast(t *testing.T) {
+	require.InDelta(t, 0.8, measureExcessWithDrift(t, maxDrift).Seconds(), 0.8, "seconds beyond the call")
+}
+
+// Calendar time follows the first leader's slow clock, and then makes up for that.
+func TestKnownIssueCallLosesTheEnergyOfASlowLeadersClock(t *testing.T) {
+	excess := measureExcessWithDrift(t, -maxDrift, maxDrift)
+	expectedfailure.Run(t, "seconds beyond the call", func(t require.TestingT) {
+		require.InDelta(t, 0.8, excess.Seconds(), 0.8, "seconds beyond the call")
+	})
 }
