@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -20,12 +21,19 @@ type callBalance struct {
 	// maxRefuted is the most that the registers have lacked of the samples, and tradeLoss the part of it that the trades
 	// beside the calls have lost.
 	maxRefuted, tradeLoss float64
-	imports               callImport
+	// maxDrift is the most that a slow calendar can have hidden of the samples in which no trade ran beside the calls.
+	// The calls get that much beyond their shortfall, because a later comparison would not know it.
+	maxDrift float64
+	imports  callImport
 }
 
 func (b *callBalance) addSample(power, calledPower units.Watts, duration time.Duration, now units.Instant) {
 	b.samples.AddPower(power, calledPower, duration)
 	b.served += float64(min(max(power, 0), calledPower)) * duration.Seconds()
+	drift := float64(calledPower) * lease.BoundDrift(duration).Seconds()
+	if float64(power-calledPower)*duration.Seconds() <= drift {
+		b.maxDrift += drift
+	}
 	b.imports.addPower(power, calledPower, duration, now)
 }
 
@@ -36,7 +44,7 @@ func (b *callBalance) settleExcess(excess float64, calledPower units.Watts, acti
 	// What a trade delivers after a loss makes up for none of it.
 	b.tradeLoss = min(b.tradeLoss+max(-excess-b.maxRefuted, 0), float64(b.samples.Surplus))
 	b.maxRefuted = max(b.maxRefuted, -excess)
-	sampleError := min(max(excess, 0), float64(b.samples.Shortfall)) + min(excess+b.tradeLoss, 0)
+	sampleError := min(max(excess, 0), float64(b.samples.Shortfall)+b.maxDrift) + min(excess+b.tradeLoss, 0)
 	b.ignoredImport = max(min(b.ignoredImport, -sampleError), -sampleError-b.served, 0)
 	correction := sampleError + b.ignoredImport - b.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -193,9 +192,6 @@ func TestCallEndsOnTimeWhileTheLeadersClockRunsFast(t *testing.T) {
 }
 
 // Calendar time follows the first leader's slow clock, and then makes up for that.
-func TestKnownIssueCallLosesTheEnergyOfASlowLeadersClock(t *testing.T) {
-	excess := measureExcessWithDrift(t, -maxDrift, maxDrift)
-	expectedfailure.Run(t, "seconds beyond the call", func(t require.TestingT) {
-		require.InDelta(t, 0.8, excess.Seconds(), 0.8, "seconds beyond the call")
-	})
+func TestCallKeepsTheEnergyOfASlowLeadersClock(t *testing.T) {
+	require.InDelta(t, 0.8, measureExcessWithDrift(t, -maxDrift, maxDrift).Seconds(), 0.8, "seconds beyond the call")
 }
