@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -80,4 +81,21 @@ func TestCallGetsItsRefutedEnergyAfterAnotherStarts(t *testing.T) {
 	require.GreaterOrEqual(t, fractions[0], 1.0, "energy of the first call")
 	require.GreaterOrEqual(t, fractions[1], 1.0, "energy of the second call")
 	require.Less(t, slices.Max(fractions), 1.04, "a call got the other's energy: %v", fractions)
+}
+
+// The second call has ended the checkpoint of the first, and the leader stops before or after it has saved another.
+func TestKnownIssueNewLeaderMisplacesTheRefutedEnergyOfTwoCalls(t *testing.T) {
+	for _, stopDelay := range []time.Duration{13600 * time.Millisecond, 19 * time.Second} {
+		fractions := frozenSiteScript{
+			orderPower: 2400 * units.Kilowatt,
+			calls: []plannedCall{
+				{8 * time.Second, time.Minute, 900 * units.Kilowatt},
+				{13500 * time.Millisecond, 50 * time.Second, 450 * units.Kilowatt},
+			},
+			returnDelay: 53 * time.Second, leaderStopDelay: stopDelay,
+		}.measureCalls(t)
+		expectedfailure.Run(t, "energies", func(t require.TestingT) {
+			require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v with a stop after %v", fractions, stopDelay)
+		})
+	}
 }
