@@ -24,56 +24,7 @@ func (m *callMeters) inheritCheckpoint(view *View, command *fleet.Command) {
 	m.inherited.Samples.AddCommand(command, view.State.Calls.ListActive())
 	m.unclaimed = float64(view.State.ComputeUnclaimedEnergy(command))
 	m.gapCharge = sumStatedCharge(view.State, command.Time.Add(-m.gap), command.Time)
-	for _, call := range view.State.Calls.ListActive() {
-		m.served += float64(max(call.Run.WattSeconds, 0)) + float64(call.GetPower())*m.gap.Seconds()
-	}
 	m.samples.Shortfall, m.samples.Surplus = m.inherited.Samples.Shortfall, m.inherited.Samples.Surplus
-	m.continueSilentSites(view, command.Time)
-}
-
-// silentSite is a site whose statement was saved when a leader's term began.
-type silentSite struct {
-	index      units.SiteIndex
-	anchorTime fleet.UnixMilli
-	statement  *fleet.SavedStatement
-}
-
-func listSilentSites(state *fleet.State) (sites []silentSite) {
-	for index := range units.SiteIndex(len(state.Sites)) {
-		if site := &state.Sites[index]; site.Statement != nil {
-			sites = append(sites, silentSite{index, site.AnchorTime, site.Statement})
-		}
-	}
-	return sites
-}
-
-// continueSilentSites counts the energy of each site that was silent under the earlier leader from the start of the
-// calls, as that leader did. Its register can then refute that energy whenever it returns, and no more.
-func (m *callMeters) continueSilentSites(view *View, now fleet.UnixMilli) {
-	callStart, checkpointTime := view.State.Calls.ListActive()[0].Start, now.Add(-m.inherited.Samples.Duration)
-	m.inheritedTime = (now - callStart).GetOffset()
-	for _, silent := range view.leader.silentAtElection {
-		site := &m.sites[silent.index]
-		register, isSaved := findSiteValue(m.inherited.Registers, silent.index)
-		stated := site.offset
-		switch {
-		case !isSaved || site.hasOffset && site.epoch != register.Epoch:
-			continue
-		case site.isOffsetStated:
-		case silent.anchorTime < checkpointTime:
-			energy, _ := sumStatement(silent.statement, checkpointTime, now)
-			stated = float64(register.WattSeconds) + energy
-		default:
-			continue // The saved register is no statement.
-		}
-		energy, _ := sumStatement(silent.statement, callStart, now)
-		*site = siteEnergy{
-			energy: energy, offset: stated - energy, epoch: register.Epoch, hasOffset: true,
-			isOffsetStated: silent.anchorTime < callStart, isInherited: true,
-		}
-		m.samples.Sampled += int64(energy)
-		m.inherited.Samples.Sampled -= int64(stated) - register.WattSeconds
-	}
 }
 
 // sumStatedCharge returns the watt-seconds that the saved statements of silent sites charge from start to end.

@@ -95,7 +95,8 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			command.RegionPower, command.GroupPower = nil, nil
 		case meters.calls != calls:
 			var next callMeters
-			if meters.calls.Count > 0 && l.State.CorrectsCallPeriods() {
+			isFirst := meters.calls.Count == 0
+			if !isFirst && l.State.CorrectsCallPeriods() {
 				next = meters.endPeriod(view, command)
 			}
 			*meters = next
@@ -108,6 +109,9 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 				meters.inheritCheckpoint(view, command)
 			} else {
 				meters.recordOutage(view, command.Time)
+			}
+			if isFirst {
+				meters.continueSilentSites(view, command)
 			}
 		default:
 			meters.addCommand(command, active.GetActivePower(), view.Now)

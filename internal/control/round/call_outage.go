@@ -46,12 +46,16 @@ type callOutage struct {
 // A command with a request needs its sample, because an order that it closes records that power.
 func startsCallAfterOutage(calls fleet.CallLog, command *fleet.Command) bool {
 	isDue := func(call fleet.Call) bool { return call.State == fleet.CallScheduled && call.Start <= command.Time }
-	isUnobserved := func(call fleet.Call) bool {
-		_, isObserved := call.GetSampleGap(command.Time)
-		return !isObserved
-	}
 	return command.Kind == fleet.KindDispatch && len(command.Requests) == 0 &&
-		slices.ContainsFunc(calls.ListOpen(), isDue) && slices.ContainsFunc(calls.ListActive(), isUnobserved)
+		slices.ContainsFunc(calls.ListOpen(), isDue) && hasUnobservedGap(calls.ListActive(), command.Time)
+}
+
+// hasUnobservedGap reports whether a sample at now cannot stand for the gap of one of active.
+func hasUnobservedGap(active fleet.CallLog, now fleet.UnixMilli) bool {
+	return slices.ContainsFunc(active, func(call fleet.Call) bool {
+		_, isObserved := call.GetSampleGap(now)
+		return !isObserved
+	})
 }
 
 // recordOutage notes the time before the first sample, at now, unless that sample stands for it in every active call.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -84,7 +83,7 @@ func TestCallGetsItsRefutedEnergyAfterAnotherStarts(t *testing.T) {
 }
 
 // The second call has ended the checkpoint of the first, and the leader stops before or after it has saved another.
-func TestKnownIssueNewLeaderMisplacesTheRefutedEnergyOfTwoCalls(t *testing.T) {
+func TestNewLeaderGivesEachCallItsRefutedEnergy(t *testing.T) {
 	for _, stopDelay := range []time.Duration{13600 * time.Millisecond, 19 * time.Second} {
 		fractions := frozenSiteScript{
 			orderPower: 2400 * units.Kilowatt,
@@ -94,8 +93,7 @@ func TestKnownIssueNewLeaderMisplacesTheRefutedEnergyOfTwoCalls(t *testing.T) {
 			},
 			returnDelay: 53 * time.Second, leaderStopDelay: stopDelay,
 		}.measureCalls(t)
-		expectedfailure.Run(t, "energies", func(t require.TestingT) {
-			require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v with a stop after %v", fractions, stopDelay)
-		})
+		require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v with a stop after %v", fractions, stopDelay)
+		require.Less(t, slices.Max(fractions), 1.04, "energies %v with a stop after %v", fractions, stopDelay)
 	}
 }
