@@ -53,6 +53,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [standby-call](standby-call.md): Spending the commitment for the utility.
   **Partly superseded** by several-calls.
 - [several-calls](several-calls.md): Overlapping calls, and the limit on what they release.
+- [call-periods](call-periods.md): Which call a refuted statement belongs to, across calls and leaders.
 - [calls-beside-silent-sites](calls-beside-silent-sites.md): Whether a call counts a site that may be frozen.
 - [site-clock-drift](site-clock-drift.md): Timing the steps of a ramp at sites whose clocks drift.
 - [openadr-client](openadr-client.md): Following the utility's events through a failover.

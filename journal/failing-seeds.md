@@ -274,5 +274,5 @@ It passed at d296bc23, and fails at 44fb12b4. A call of 57.5 kW starts at 29,107
 They do so exactly at the calendar time that the leader put into their timetables 30 s before, so no envelope was late. That time is 15.9 s after the call's first end on the calendar, so the end had been moved.
 It is 3.4 s, or 0.07%, beyond the call's duration in true time.
 
-The trace does not cover the 75 minutes before, so it does not show why. The end may have followed a step of a calendar that also ran slow, in which case the check allows each but not both. Or the call ran on for energy that it lacked.
-Nor is it known whether a commit between those two caused it, or only changed the draws. 68ca770d kept the seed as an expected failure, but there it passed: other changes had altered its draws. **No fix was made, so the bug is open**, and the seed shows it only at 44fb12b4.
+A replay at 44fb12b4 showed that the call's samples and their comparison with the registers [used different clocks](bugs/calls/clock-rate-miscounts-a-long-call.md), which is fixed.
+68ca770d had kept the seed as an expected failure, but there it passed, because other changes had altered its draws.

@@ -7,5 +7,5 @@
 - **Fix.** The leader saves a new checkpoint once those differences exceed 2 s of the calls' power.
 - **Test.** `TestNewLeaderChargesACallWithNoErrorFromBeforeItsStart`.
 - **Cost.** A further checkpoint in that case.
-- **Open** if the site returns only to the new leader (`TestKnownIssueSiteThatReturnsToANewLeaderChargesACallWithAnEarlierError`). Leaving such sites out of the checkpoint
-  would also hide what they do during the call (reasoned only). A fix needs the checkpoint to hold their stated energy before and in the call.
+- **A site that returned only to the new leader** still did that, as in `minute` seed 53793. The new leader now counts it from the start of the calls, by its
+  saved statement ([call-periods](../../call-periods.md)). Test: `TestSiteThatReturnsToANewLeaderChargesACallWithNoEarlierError`.
