@@ -1,0 +1,52 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/allowance"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// A call of two minutes starts after startDelay. A limit falls to zero, or rises from it, one minute after that start.
+func TestKnownIssueCallForecastIgnoresTheStepsOfALimit(t *testing.T) {
+	const power, duration = 600 * units.Kilowatt, 2 * time.Minute
+	for name, test := range map[string]struct {
+		startDelay    time.Duration
+		before, after units.Watts
+	}{
+		"fall in an announced call": {30 * time.Second, 2 * power, 0},
+		"fall in a running call":    {0, 2 * power, 0},
+		"rise in a running call":    {0, 0, 2 * power},
+	} {
+		var forecast round.CallForecast
+		var shortfall units.WattHours
+		_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+			startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+			now := fleet.UnixMilli(s.findLeader().control.GetPresentView().Time.UnixMilli())
+			start, limit := now.Add(5*time.Second+test.startDelay), newFleetLimit(test.before, 0)
+			stepAt := start.Add(time.Minute)
+			limit.Steps = []allowance.Step{
+				{Start: stepAt, End: stepAt.Add(time.Hour), Power: allowance.Powers{test.after, test.after}},
+			}
+			s.submitChange(fleet.Change{SetLimit: limit})
+			s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration, Start: start}})
+			metered := s.meterFor(15 * time.Second)
+			forecast = s.findLeader().control.GetPresentView().ForecastCalls()[1]
+			shortfall = power.For(duration) - metered - s.meterFor(3*time.Minute)
+		})
+		require.NoError(t, err)
+		require.Greater(t, shortfall, power.For(50*time.Second), name)
+		tolerance := power.For(3 * time.Second)
+		expectedfailure.Run(t, "end of the forecast", func(t require.TestingT) {
+			require.LessOrEqual(t, forecast.Shortfall, shortfall+tolerance, "lower end of the forecast, %s", name)
+			require.GreaterOrEqual(t, forecast.MaxShortfall, shortfall-tolerance, "upper end of the forecast, %s", name)
+		})
+	}
+}
