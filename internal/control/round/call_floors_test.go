@@ -107,7 +107,7 @@ func TestCallWithdrawsNoShareThatTheChargeBesideAPendingBaseCovers(t *testing.T)
 	row := &m.State.Ledger.Rows[0]
 	row.ClientReserve += row.Granted
 	row.Confirmed = row.Granted / 2
-	source := m.GetView(m.getTime()).describeCallSource(0)
+	source := m.GetView(m.getTime()).describeCallSource(0, nil)
 	require.Greater(t, source.share, row.Delivery.SubtractLoss(row.Granted)*9/10)
 }
 

@@ -9,13 +9,12 @@ import (
 	"zephra.example/zephra/internal/control/allowance"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // A call of two minutes starts after startDelay. A limit falls to zero, or rises from it, one minute after that start.
-func TestKnownIssueCallForecastIgnoresTheStepsOfALimit(t *testing.T) {
+func TestCallForecastCountsTheStepsOfALimit(t *testing.T) {
 	const power, duration = 600 * units.Kilowatt, 2 * time.Minute
 	for name, test := range map[string]struct {
 		startDelay    time.Duration
@@ -44,9 +43,27 @@ func TestKnownIssueCallForecastIgnoresTheStepsOfALimit(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, shortfall, power.For(50*time.Second), name)
 		tolerance := power.For(3 * time.Second)
-		expectedfailure.Run(t, "end of the forecast", func(t require.TestingT) {
-			require.LessOrEqual(t, forecast.Shortfall, shortfall+tolerance, "lower end of the forecast, %s", name)
-			require.GreaterOrEqual(t, forecast.MaxShortfall, shortfall-tolerance, "upper end of the forecast, %s", name)
-		})
+		require.LessOrEqual(t, forecast.Shortfall, shortfall+tolerance, "lower end of the forecast, %s", name)
+		require.GreaterOrEqual(t, forecast.MaxShortfall, shortfall-tolerance, "upper end of the forecast, %s", name)
 	}
+}
+
+// The fleet has 3 MW, and both calls together ask for 4 MW.
+func TestCallForecastCountsALaterCallBesideIt(t *testing.T) {
+	const power, duration = 2 * units.Megawatt, 2 * time.Minute
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		now := fleet.UnixMilli(s.findLeader().control.GetPresentView().Time.UnixMilli())
+		for _, delay := range []time.Duration{30 * time.Second, 40 * time.Second} {
+			s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration, Start: now.Add(delay)}})
+			s.runFor(5 * time.Second)
+		}
+		forecast := s.findLeader().control.GetPresentView().ForecastCalls()[1]
+		s.runFor(3 * time.Minute)
+		shortfall := s.findLeader().control.State.Calls.Find(1).GetFinalShortfall()
+		require.Greater(t, shortfall, power.For(duration/10))
+		require.GreaterOrEqual(t, forecast.MaxShortfall, shortfall, "upper end of the forecast")
+		require.False(t, forecast.IncludesRaises)
+	})
+	require.NoError(t, err)
 }
