@@ -26,7 +26,10 @@ Each part goes to the calls that ran in that time. The part before the first cal
 One of three simulated controllers froze under an order of 2.4, 0.6 or -2.4 MW, 1 to 25 s before a call of 100 or 900 kW. Up to two more calls overlapped it.
 It returned after 9 to 45 s, and the leader stayed or stopped. `frozenSiteScript` measures each call's true discharge, without the fleet's import.
 
-FIGURES
+| Calls of at least 50 s | Count | Under 99% at 8c6a65f9 | Now | Least at 8c6a65f9 | Now | Over 105% at 8c6a65f9 | Now |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| The leader stays | 486 | 56 | 0 | 81.2% | 100.1% | 145 | 151 |
+| It stops 4 or 11 s into the call | 972 | 125 | 0 | 79.9% | 100.0% | 366 | 336 |
 
 ## What is left
 

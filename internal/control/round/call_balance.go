@@ -48,7 +48,8 @@ func (b *callBalance) settleExcess(excess float64, calledPower units.Watts, acti
 	b.ignoredImport = max(min(b.ignoredImport, -sampleError), -sampleError-b.served, 0)
 	correction := sampleError + b.ignoredImport - b.corrected
 	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
-	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() && !endsCatchUp(active, correction) {
+	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() &&
+		!endsCatchUp(active, correction) {
 		return 0
 	}
 	b.corrected += correction

@@ -72,7 +72,8 @@ func (s *siteEnergy) limitEnergy(energy float64, ratedPower units.Watts, duratio
 		// A site that leaves its statement stops, so the end of its silence lacks that energy first.
 		return min(max(energy, min(s.energy, 0)), max(s.energy, 0))
 	}
-	limit := float64(ratedPower) * duration.Seconds() // A false register moves the sum by no more than the site could (R5).
+	// A false register moves the sum by no more than the site could (R5).
+	limit := float64(ratedPower) * duration.Seconds()
 	return min(max(energy, -limit), limit)
 }
 

@@ -53,10 +53,13 @@ func (m *callMeters) endPeriod(view *View, command *fleet.Command) callMeters {
 	for index := range units.SiteIndex(len(m.sites)) {
 		site := m.sites[index]
 		m.sites[index] = siteEnergy{}
-		if !site.hasOffset || !site.isOffsetStated && view.Now.Sub(view.Records[index].SampledAt) < contact.EvidenceTimeout {
+		isSilent := site.isOffsetStated || view.Now.Sub(view.Records[index].SampledAt) >= contact.EvidenceTimeout
+		if !site.hasOffset || !isSilent {
 			continue
 		}
-		m.sites[index] = siteEnergy{offset: site.offset + site.energy, epoch: site.epoch, hasOffset: true, isOffsetStated: true}
+		m.sites[index] = siteEnergy{
+			offset: site.offset + site.energy, epoch: site.epoch, hasOffset: true, isOffsetStated: true,
+		}
 		if site.energy != 0 || !site.isOffsetStated {
 			period.silentSites[index] = site
 		}
@@ -92,7 +95,7 @@ func (m *callMeters) takePeriodCorrections(view *View) (corrections []fleet.Peri
 			if active.Find(call.id) == nil {
 				continue
 			}
-			index := slices.IndexFunc(corrections, func(other fleet.PeriodCorrection) bool { return other.ID == call.id })
+			index := slices.IndexFunc(corrections, func(c fleet.PeriodCorrection) bool { return c.ID == call.id })
 			if index < 0 {
 				index, corrections = len(corrections), append(corrections, fleet.PeriodCorrection{ID: call.id})
 			}

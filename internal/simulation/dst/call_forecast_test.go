@@ -55,7 +55,9 @@ func TestCallForecastCountsALaterCallBesideIt(t *testing.T) {
 		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
 		now := fleet.UnixMilli(s.findLeader().control.GetPresentView().Time.UnixMilli())
 		for _, delay := range []time.Duration{30 * time.Second, 40 * time.Second} {
-			s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration, Start: now.Add(delay)}})
+			s.submitChange(
+				fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: duration, Start: now.Add(delay)}},
+			)
 			s.runFor(5 * time.Second)
 		}
 		forecast := s.findLeader().control.GetPresentView().ForecastCalls()[1]

@@ -34,7 +34,9 @@ func (script frozenSiteScript) measureCalls(t *testing.T) []float64 {
 	fractions := make([]float64, len(script.calls))
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
 		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
-		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: script.orderPower, Duration: 2 * time.Minute}})
+		s.submitChange(
+			fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: script.orderPower, Duration: 2 * time.Minute}},
+		)
 		s.runFor(5 * time.Second)
 		frozen, run := s.sites[0].controller, &deliveryRun{simulation: s}
 		frozen.isPaused = true
