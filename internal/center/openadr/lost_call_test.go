@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -39,4 +40,14 @@ func TestReportIsEstimatedIfARecoveryMayHaveLostAPartOfItsCall(t *testing.T) {
 	problem, reports = recoverDuringCall(t, true)
 	require.Contains(t, reports, "ESTIMATED")
 	require.Contains(t, problem, "the recovery may have lost")
+}
+
+func TestKnownIssueReportOmitsTheEnergyOfACallThatARecoveryHasLost(t *testing.T) {
+	start := apitest.StartTime.Add(time.Minute).Format(time.RFC3339)
+	_, reports := recoverDuringCall(t, false)
+	require.Contains(t, reports, start)
+	_, reports = recoverDuringCall(t, true)
+	expectedfailure.Run(t, "start of the reported time", func(t require.TestingT) {
+		require.Contains(t, reports, start, "start of the reported time")
+	})
 }

@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // The center is down at the end of the call, so the sites have only their timetables (D2).
@@ -39,4 +42,23 @@ func TestRegionThatACallHasSuspendedChargesAfterThatCall(t *testing.T) {
 		require.InEpsilon(t, order.For(time.Second).KWh(), s.meterFor(time.Second).KWh(), 0.01)
 	})
 	require.NoError(t, err)
+}
+
+// The call asks for more than the rated power, so it runs on to its latest end. A controller freezes just before that.
+func TestKnownIssueFrozenControllerDischargesAfterTheLatestEndOfACall(t *testing.T) {
+	const duration, responseTime = 35 * time.Second, 300 * time.Millisecond
+	var metered units.WattHours
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, 0, nil, func(s *simulation) {
+		startSaleRun(s, 3, func(*siteHost, *siteconfig.Battery) {})
+		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 5 * units.Megawatt, Duration: duration}})
+		s.runFor(duration + tracking.GetMaxCallOverrun(duration) - responseTime)
+		s.sites[0].controller.isPaused = true
+		require.Positive(t, s.meterFor(2*responseTime), "the call runs on")
+		metered = s.meterFor(10 * time.Second)
+		s.sites[0].controller.resumeEvents()
+	})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "energy after the latest end", func(t require.TestingT) {
+		require.Zero(t, metered, "energy after the latest end")
+	})
 }
