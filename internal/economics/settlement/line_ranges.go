@@ -68,7 +68,8 @@ func selectLines(lines []Line, indexes []int) []*Line {
 }
 
 // setRanges sets the Range and the Uncertainty of each line, after its energy. A line that shares a segment gets the
-// whole error of the sites on which it depends, in both directions, and its part of the error of the calls' limit.
+// whole error of the sites on which it depends, in both directions, and its part of the error of the calls' limit,
+// unless boundCallErrors covers it.
 func (m *intervalMeter) setRanges() {
 	errors := make([]EnergyRange, len(m.lines))
 	for _, run := range m.runs {
@@ -84,13 +85,21 @@ func (m *intervalMeter) setRanges() {
 	}
 	for index := range m.segments {
 		segment := &m.segments[index]
+		callErrors := m.boundCallErrors(segment)
+		for lineIndex, callError := range callErrors {
+			errors[lineIndex] = errors[lineIndex].add(callError)
+		}
 		for _, lineIndex := range segment.sharingLines {
-			maxError := segment.maxError.Sum(segment.dependencies[m.lines[lineIndex].Scope])
-			errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
+			if _, isBounded := callErrors[lineIndex]; !isBounded {
+				maxError := segment.maxError.Sum(segment.dependencies[m.lines[lineIndex].Scope])
+				errors[lineIndex] = errors[lineIndex].add(EnergyRange{-maxError, maxError})
+			}
 		}
 		for position, limitError := range m.listCallLimitErrors(segment) {
 			lineIndex := segment.lineIndexes[position]
-			errors[lineIndex] = errors[lineIndex].add(limitError)
+			if _, isBounded := callErrors[lineIndex]; !isBounded {
+				errors[lineIndex] = errors[lineIndex].add(limitError)
+			}
 		}
 	}
 	for index := range m.lines {
