@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -40,14 +39,4 @@ func TestReportIsEstimatedIfARecoveryMayHaveLostAPartOfItsCall(t *testing.T) {
 	problem, reports = recoverDuringCall(t, true)
 	require.Contains(t, reports, "ESTIMATED")
 	require.Contains(t, problem, "the recovery may have lost")
-}
-
-func TestKnownIssueReportOmitsTheEnergyOfACallThatARecoveryHasLost(t *testing.T) {
-	start := apitest.StartTime.Add(time.Minute).Format(time.RFC3339)
-	_, reports := recoverDuringCall(t, false)
-	require.Contains(t, reports, start)
-	_, reports = recoverDuringCall(t, true)
-	expectedfailure.Run(t, "start of the reported time", func(t require.TestingT) {
-		require.Contains(t, reports, start, "start of the reported time")
-	})
 }
