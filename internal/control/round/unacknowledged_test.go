@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -57,4 +58,24 @@ func TestEnvelopeThatPrecedesARegionalCutIsCountedWithoutItsAcknowledgement(t *t
 			require.Zero(t, f.leader.dispatch.inputs[0].power, "counted power after the lease")
 		})
 	}
+}
+
+// A busy node reads the region's last status late. The envelope left after that status had passed the cut.
+func TestKnownIssueLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
+	const readDelay = 120 * time.Millisecond
+	f := newStaggeredFleet(t)
+	f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+	f.sites[0].isCut = true
+	expected := f.sites[0].status.Power
+	command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+	command.Setpoints.Add(0, expected+units.Kilowatt)
+	f.commitCommand(command)
+	f.now = f.now.Add(40*time.Millisecond + readDelay)
+	f.sites[1].roundTrip += readDelay
+	f.sendStatus(1, func(*wire.Status) {})
+	f.setCut(cutRegionSize, true)
+	f.advanceTime(10 * time.Second)
+	expectedfailure.Run(t, "counted power", func(t require.TestingT) {
+		require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
+	})
 }

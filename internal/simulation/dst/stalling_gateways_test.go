@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -90,6 +91,39 @@ func TestOrderDoesNotWaitForAStalledGateway(t *testing.T) {
 			power := r.ratedPower / units.Watts([]int{4, -20}[index%2])
 			require.Less(t, r.settleOrder(power), 350*ms, "stall %v after the order", delay)
 			r.runFor(2 * time.Second)
+		}
+	})
+}
+
+// stallAfterNextStep stalls a gateway once it has sent the step of the newest request, and before it has confirmed that.
+func (r *stepRun) stallAfterNextStep(index int, duration time.Duration) {
+	result := r.requests[len(r.requests)-1].result
+	if result == nil || r.gateways[index].node.gateway.view.Version.Before(result.Version) {
+		r.scheduleAfter(nil, urgentFlushDelay/10, func() { r.stallAfterNextStep(index, duration) })
+		return
+	}
+	r.scheduleAfter(nil, urgentFlushDelay/10, func() { r.stallGateway(index, duration) })
+}
+
+// A large step is itself a load, so it can make several gateways late after they have sent it. They resume in turn.
+func TestKnownIssueGatewaysThatAreLateAfterAStepCauseAnOvershootOfAtMostOne(t *testing.T) {
+	runWithGateways(t, 0, func(r *stepRun) {
+		for _, lateCount := range []int{2, 8} {
+			r.settleOrder(0)
+			r.runFor(stallOrderInterval)
+			power := r.ratedPower / 4
+			r.setOrder(power)
+			for index := range lateCount {
+				r.stallAfterNextStep(index, time.Duration(550-40*index)*time.Millisecond)
+			}
+			var overshoot units.Watts
+			for range stallOrderInterval / deliverySampleInterval {
+				r.runFor(deliverySampleInterval)
+				overshoot = max(overshoot, r.sumPower()-power)
+			}
+			expectedfailure.Run(t, "overshoot", func(t require.TestingT) {
+				require.Less(t, overshoot, power*3/2/maxScriptedGatewayCount, "overshoot with %d late gateways", lateCount)
+			})
 		}
 	})
 }
