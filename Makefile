@@ -42,7 +42,7 @@ TEST_TIMEOUT := 85m
 # The broad seed sweeps. `make test` skips them, and `make test-sweeps` runs them.
 SWEEP_PACKAGES := ./internal/simulation/dst ./internal/simulation/claimcheck ./internal/replication/replica \
   ./internal/control/capability
-SWEEP_NAMES := (|Market|Group|Award|Limit|Mixed|Offline|First)Seeds|SingleFaultTracking|RandomFaults|OffersAreAccepted
+SWEEP_NAMES := (|LargeFleet|Market|Group|Award|Limit|Mixed|Offline|First)Seeds|SingleFaultTracking|RandomFaults|OffersAreAccepted
 SWEEPS := ^Test($(SWEEP_NAMES)|SchedulesAtTheEdgeAreDelivered)$$
 
 # These tests run on virtual time, so they take only the CPU time that the others leave. Their heaps are small.

@@ -87,6 +87,7 @@ the order fell from 23, 24 and 24 ms to 13, 12 and 12. Settling p50 was 157, 157
 
 - A gateway that stalls in the few milliseconds between its confirmation and its last write still delays the order for the whole stall. That is the probable cause of the worst orders above. Only a second path could cover it.
 - A voter that holds sites is avoided, but its steps are not withdrawn.
+- Steps are withdrawn only from a gateway that [stalls alone](bugs/dispatch/late-gateways-overshoot.md). The results above precede that rule.
 - Nothing helps against a slow machine of many simulated sites, which caused most of the tail at 250,000.
 - The p99 of `benchmarks/market.yaml` has other causes. One run of 200 s at half the size had a worst change of 3.5 s, and was off target for at most 0.13 s at a time.
   The only late error near the tolerance that I found came as the cut region's leases ended: silent sites dropped 0.5 and 0.6 MW about 30 ms after others had taken them

@@ -38,6 +38,8 @@ type link struct {
 	// late is the newest time in which the node was heard, but late. See Exchange.recordLateness.
 	late   lateSpan
 	delays delayHistory
+	// stalledAt is the arrival time of the last batch before the node's newest stall, or 0.
+	stalledAt units.Instant
 	nodeProgress
 	stallState
 }

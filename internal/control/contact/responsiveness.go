@@ -94,6 +94,9 @@ func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 	for _, link := range e.links {
 		link.silence += min(max(arrivedAt.Sub(e.inputTime), 0), FlushInterval)
 		link.stallTime += min(max(arrivedAt.Sub(e.inputTime), 0), maxStallStep)
+		if link.stallTime >= stallTimeout {
+			link.stalledAt = link.echo.ReceivedAt
+		}
 		if !link.pausesLag() {
 			link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
 		}

@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -21,6 +22,9 @@ type StalledNode struct {
 	Node units.NodeID
 	// AppliedIndex is that of its newest batch. It has probably sent no envelope of a later entry.
 	AppliedIndex uint64
+	// HasCommonCause is set if another node fell silent within stallTimeout of it. Hosts stall independently, so the
+	// likelier cause is then a load, such as that of sending a step, and AppliedIndex may be outdated.
+	HasCommonCause bool
 }
 
 // ExcuseStalledNodes returns the stalled nodes, and keeps their sites responsive for up to maxExcusedStall longer. The
@@ -39,10 +43,18 @@ func (e *Exchange) ExcuseStalledNodes(isEnabled bool) (nodes []StalledNode) {
 	isEnabled = isEnabled && 100*stalledCount <= maxAvoidedPercent*e.siteCount
 	for _, link := range e.links {
 		if link.isExcused = isEnabled && isStalled(link); link.isExcused {
-			nodes = append(nodes, StalledNode{link.node, link.appliedIndex})
+			nodes = append(nodes, StalledNode{link.node, link.appliedIndex, e.hasCommonCause(link)})
 		}
 	}
 	return nodes
+}
+
+// hasCommonCause also considers the nodes that have since resumed.
+func (e *Exchange) hasCommonCause(stalled *link) bool {
+	return slices.ContainsFunc(e.links, func(other *link) bool {
+		return other != stalled && e.siteCounts[other.node] > 0 && other.stalledAt != 0 &&
+			other.stalledAt.Sub(stalled.stalledAt).Abs() < stallTimeout
+	})
 }
 
 // GetNode returns the Node of a site's record, without a read of that record.

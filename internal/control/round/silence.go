@@ -89,6 +89,11 @@ func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
 	return count >= missedReportCount
 }
 
+// getReportGap returns the mean time between two reports of the region. A cut follows the last one by half of that.
+func (r *regionState) getReportGap() time.Duration {
+	return lease.ReportInterval / time.Duration(max(len(r.sites), 1))
+}
+
 func (c *regionContact) recordCut() {
 	c.isCut = true
 	if c.lastStatusAt.Sub(c.cutAt) > lease.ReportInterval { // Otherwise a late status has interrupted the same cut.
@@ -104,7 +109,7 @@ func (l *leader) discountLostReceipt(
 	view *View, index units.SiteIndex, stated lease.Timetable, delay time.Duration,
 ) lease.Timetable {
 	record, region := &view.Records[index], &l.dispatch.regions[scopetree.GetRegion(l.dispatch.inputs[index].Region)]
-	cutAt := region.contact.cutAt.Add(lease.ReportInterval / time.Duration(2*max(len(region.sites), 1)))
+	cutAt := region.contact.cutAt.Add(region.getReportGap() / 2)
 	reportedAt := record.ConvertSiteInstant(record.Status.SampledAt.Add(-record.Status.AnchorAge))
 	if cutAt.Sub(reportedAt).Abs() >= record.GetRoundTrip() || view.isRecordOutdated(index) {
 		return stated

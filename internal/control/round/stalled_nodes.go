@@ -34,8 +34,8 @@ func (s *stallState) containsNode(node units.NodeID) bool {
 	return slices.ContainsFunc(s.nodes, func(stalled contact.StalledNode) bool { return stalled.Node == node })
 }
 
-// updateStalledNodes withdraws the steps of each stalled node once. A round that overtakes a correction leaves that to
-// the next, because it lacks the saved timetables. It reports whether it has withdrawn any.
+// updateStalledNodes withdraws the steps of each node that has stalled alone, once. A round that overtakes a correction
+// leaves that to the next, because it lacks the saved timetables. It reports whether it has withdrawn any.
 func (l *leader) updateStalledNodes(view *View) (hasWithdrawn bool) {
 	state, stalls := &l.dispatch, &l.dispatch.stalls
 	stalls.nodes = l.Contacts.ExcuseStalledNodes(l.bypassesLateNodes())
@@ -43,7 +43,7 @@ func (l *leader) updateStalledNodes(view *View) (hasWithdrawn bool) {
 	hasResumed := func(node units.NodeID) bool { return !stalls.containsNode(node) }
 	stalls.withdrawn = slices.DeleteFunc(stalls.withdrawn, hasResumed)
 	for _, stalled := range stalls.nodes {
-		if !slices.Contains(stalls.withdrawn, stalled.Node) && !state.correction.isOvertaken {
+		if !slices.Contains(stalls.withdrawn, stalled.Node) && !stalled.HasCommonCause && !state.correction.isOvertaken {
 			stalls.withdrawn = append(stalls.withdrawn, stalled.Node)
 			if power := l.withdrawSteps(view, stalled); power > 0 {
 				hasWithdrawn = true

@@ -61,18 +61,17 @@ type deliveredEnvelope struct {
 	statusSequence uint64
 }
 
-// findDeliveredEnvelope returns the newest unacknowledged envelope that left for a site at least half a round trip
-// before cutAt, the arrival of its region's last status. After a step that lapses, the site returns to the setpoints
-// before that step.
+// findDeliveredEnvelope returns the newest unacknowledged envelope that left for a site by passedUntil. After a step
+// that lapses, the site returns to the setpoints before that step.
 func (r recentRounds) findDeliveredEnvelope(
-	index units.SiteIndex, record *contact.StatusRecord, cutAt units.Instant,
+	index units.SiteIndex, record *contact.StatusRecord, passedUntil units.Instant,
 ) (envelope deliveredEnvelope, exists bool) {
 	for _, round := range r {
 		if !record.Status.Version.Before(round.version) {
 			continue
 		}
 		lapse, _ := findSiteValue(round.command.Lapses, index)
-		if lapse != fleet.LapseNever || round.appliedAt.Add(record.GetRoundTrip()/2) > cutAt {
+		if lapse != fleet.LapseNever || round.appliedAt > passedUntil {
 			break
 		}
 		if setpoints, hasSetpoints := round.findSetpoints(index); hasSetpoints {
@@ -88,6 +87,10 @@ func (r recentRounds) findDeliveredEnvelope(
 // setpoints.
 func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[units.SiteIndex]deliveredEnvelope {
 	delivered, cutAt := map[units.SiteIndex]deliveredEnvelope{}, region.contact.cutAt
+	var lastSampledAt units.Instant
+	for _, index := range region.sites {
+		lastSampledAt = max(lastSampledAt, view.Records[index].SampledAt)
+	}
 	for _, index := range region.sites {
 		record := &view.Records[index]
 		// Most sites have acknowledged their newest envelope, and need no search of the rounds.
@@ -96,7 +99,11 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 			region.contact.downlink.hasFailedBefore(cutAt, record.GetAnswerTimeout()) {
 			continue
 		}
-		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, cutAt)
+		// An envelope has passed a cut in mid-path if it left before the region's last status did. That was half a
+		// round trip before cutAt, and as long after lastSampledAt. A delay of the status moves only cutAt.
+		delay := record.GetRoundTrip() / 2
+		passedUntil := min(cutAt.Add(-delay), lastSampledAt.Add(delay)).Add(region.getReportGap() / 2)
+		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, passedUntil)
 		if exists && canFollowSetpoints(view, index, &envelope.setpoints) {
 			delivered[index] = envelope
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -61,7 +60,7 @@ func TestEnvelopeThatPrecedesARegionalCutIsCountedWithoutItsAcknowledgement(t *t
 }
 
 // A busy node reads the region's last status late. The envelope left after that status had passed the cut.
-func TestKnownIssueLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
+func TestLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
 	const readDelay = 120 * time.Millisecond
 	f := newStaggeredFleet(t)
 	f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
@@ -75,7 +74,5 @@ func TestKnownIssueLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
 	f.sendStatus(1, func(*wire.Status) {})
 	f.setCut(cutRegionSize, true)
 	f.advanceTime(10 * time.Second)
-	expectedfailure.Run(t, "counted power", func(t require.TestingT) {
-		require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
-	})
+	require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
 }

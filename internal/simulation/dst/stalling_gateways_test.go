@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -106,7 +105,7 @@ func (r *stepRun) stallAfterNextStep(index int, duration time.Duration) {
 }
 
 // A large step is itself a load, so it can make several gateways late after they have sent it. They resume in turn.
-func TestKnownIssueGatewaysThatAreLateAfterAStepCauseAnOvershootOfAtMostOne(t *testing.T) {
+func TestGatewaysThatAreLateAfterAStepOvershootByThePartOfAtMostOne(t *testing.T) {
 	runWithGateways(t, 0, func(r *stepRun) {
 		for _, lateCount := range []int{2, 8} {
 			r.settleOrder(0)
@@ -116,14 +115,8 @@ func TestKnownIssueGatewaysThatAreLateAfterAStepCauseAnOvershootOfAtMostOne(t *t
 			for index := range lateCount {
 				r.stallAfterNextStep(index, time.Duration(550-40*index)*time.Millisecond)
 			}
-			var overshoot units.Watts
-			for range stallOrderInterval / deliverySampleInterval {
-				r.runFor(deliverySampleInterval)
-				overshoot = max(overshoot, r.sumPower()-power)
-			}
-			expectedfailure.Run(t, "overshoot", func(t require.TestingT) {
-				require.Less(t, overshoot, power*3/2/maxScriptedGatewayCount, "overshoot with %d late gateways", lateCount)
-			})
+			limit := power * 3 / 2 / maxScriptedGatewayCount
+			require.Less(t, r.measureOvershoot(), limit, "overshoot with %d late gateways", lateCount)
 		}
 	})
 }
