@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -75,4 +76,32 @@ func TestLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
 	f.setCut(cutRegionSize, true)
 	f.advanceTime(10 * time.Second)
 	require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
+}
+
+// The steps before a burst have lapses. A site sends no status for a confirmation, so its last one can be in doubt.
+func TestKnownIssueFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgement(t *testing.T) {
+	const setpoint = 123 * units.Kilowatt
+	for _, isFirstStepAcknowledged := range []bool{true, false} {
+		f := newStaggeredFleet(t)
+		commitStep := func(power units.Watts, lapse fleet.LapseKind) {
+			command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+			command.Setpoints.Add(0, power)
+			command.Lapses.Add(0, lapse)
+			f.commitCommand(command)
+		}
+		f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+		f.sites[0].isCut = !isFirstStepAcknowledged
+		commitStep(setpoint/2, fleet.LapseUnlessConfirmed)
+		f.sendStatus(0, func(status *wire.Status) { status.Version = f.State.Sites[0].Version })
+		f.Contacts.Records[0].Status.Statement.IsInDoubt = isFirstStepAcknowledged
+		f.sites[0].isCut = true
+		commitStep(setpoint, fleet.LapseNever)
+		f.now = f.now.Add(160 * time.Millisecond)
+		f.sendStatus(1, func(*wire.Status) {})
+		f.setCut(cutRegionSize, true)
+		f.advanceTime(10 * time.Second)
+		expectedfailure.Run(t, "counted power", func(t require.TestingT) {
+			require.Equal(t, setpoint, f.leader.dispatch.inputs[0].power, "counted power, %t", isFirstStepAcknowledged)
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -62,5 +63,47 @@ func TestRangeCoversAStepJustBeforeACrashAndACut(t *testing.T) {
 			r.checkRanges(t, silenceDetectionTime, leaseDoubtTime, issued)
 			r.requireTrueRanges(t, leaseDoubtTime+time.Second-silenceDetectionTime, getIssuedRange)
 		})
+	}
+}
+
+// cutRegionAtBurstStart places the first step without a lapse. After delay it kills the leader, and cuts a region off.
+func (r *stepRun) cutRegionAtBurstStart(delay time.Duration) {
+	const stepCount = 12
+	r.regionCount = 2
+	r.addSites(stallSiteCount)
+	for _, v := range r.voters {
+		v.latency = 5 * time.Millisecond
+	}
+	for _, h := range r.sites {
+		h.latency = sweepLatency
+		h.setChargePercent(60)
+		r.ratedPower += h.definition.RatedPower
+		if h.definition.Region == "region-1" {
+			r.affected = append(r.affected, h)
+		}
+	}
+	r.runFor(15 * time.Second)
+	for step := range stepCount {
+		r.runFor(450 * time.Millisecond)
+		r.setOrder(r.ratedPower / units.Watts([]int{5, -5}[step%2]))
+	}
+	r.runFor(delay)
+	r.stopVoters([]*voter{r.findLeader().voter}, false)
+	r.cutBothWays()
+}
+
+// The step has reached the region, and the cut loses many of its acknowledgements.
+func TestKnownIssueCrashAndCutAtTheStartOfABurstCauseNoLastingError(t *testing.T) {
+	for seed, delay := range []time.Duration{70 * time.Millisecond, 80 * time.Millisecond, 90 * time.Millisecond} {
+		profile := Profile{MaxChargeTime: 2 * time.Hour, AddedSiteCount: stallSiteCount}
+		_, err := runScript(profile, uint64(seed), nil, func(s *simulation) {
+			r := &stepRun{deliveryRun: &deliveryRun{simulation: s}}
+			r.cutRegionAtBurstStart(delay)
+			_, maxMiss := r.measureSettling(5 * time.Second)
+			expectedfailure.Run(t, "time off target", func(t require.TestingT) {
+				require.Less(t, maxMiss, 2*time.Second, "time off target after %v", delay)
+			})
+		})
+		require.NoError(t, err)
 	}
 }
