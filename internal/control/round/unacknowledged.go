@@ -62,19 +62,23 @@ type deliveredEnvelope struct {
 }
 
 // findDeliveredEnvelope returns the newest unacknowledged envelope that left for a site by passedUntil. After a step
-// that lapses, the site returns to the setpoints before that step.
+// that lapses, the site returns to the setpoints before that step, unless a final one follows. A step that the site
+// has acknowledged counts as confirmed, as in its statement.
 func (r recentRounds) findDeliveredEnvelope(
 	index units.SiteIndex, record *contact.StatusRecord, passedUntil units.Instant,
 ) (envelope deliveredEnvelope, exists bool) {
+	lapse := fleet.LapseNever
 	for _, round := range r {
 		if !record.Status.Version.Before(round.version) {
 			continue
 		}
-		lapse, _ := findSiteValue(round.command.Lapses, index)
-		if lapse != fleet.LapseNever || round.appliedAt > passedUntil {
+		if round.appliedAt > passedUntil {
 			break
 		}
-		if setpoints, hasSetpoints := round.findSetpoints(index); hasSetpoints {
+		if kind, hasLapse := findSiteValue(round.command.Lapses, index); hasLapse {
+			lapse = kind
+		}
+		if setpoints, hasSetpoints := round.findSetpoints(index); hasSetpoints && lapse == fleet.LapseNever {
 			envelope.setpoints, exists = setpoints, true
 		}
 	}
@@ -111,7 +115,7 @@ func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[uni
 	return delivered
 }
 
-// canFollowSetpoints reports whether no lapse, limit, floor or full battery keeps a site from setpoints for a lease.
+// canFollowSetpoints reports whether no limit, floor or full battery keeps a site from setpoints for a lease.
 func canFollowSetpoints(view *View, index units.SiteIndex, setpoints *lease.Timetable) bool {
 	status := &view.Records[index].Status
 	limits := status.Available.ClampRange(lease.PowerRange{
@@ -119,8 +123,8 @@ func canFollowSetpoints(view *View, index units.SiteIndex, setpoints *lease.Time
 		Max: max(status.Charge-status.RestLevel, 0).Over(lease.ContactDuration),
 	})
 	isLimited := func(change lease.PowerChange) bool { return limits.Clamp(change.Power) != change.Power }
-	return status.Mode == wire.ModeLeased && !status.Statement.IsInDoubt &&
-		limits.Clamp(setpoints.Initial) == setpoints.Initial && !slices.ContainsFunc(setpoints.Changes, isLimited)
+	return status.Mode == wire.ModeLeased && limits.Clamp(setpoints.Initial) == setpoints.Initial &&
+		!slices.ContainsFunc(setpoints.Changes, isLimited)
 }
 
 // applyDeliveredEnvelope returns stated, the timetable of a silent site with its origin at delay, with the setpoints of

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -79,7 +78,7 @@ func TestLateLastStatusMakesNoLostEnvelopeCount(t *testing.T) {
 }
 
 // The steps before a burst have lapses. A site sends no status for a confirmation, so its last one can be in doubt.
-func TestKnownIssueFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgement(t *testing.T) {
+func TestFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgement(t *testing.T) {
 	const setpoint = 123 * units.Kilowatt
 	for _, isFirstStepAcknowledged := range []bool{true, false} {
 		f := newStaggeredFleet(t)
@@ -100,8 +99,6 @@ func TestKnownIssueFinalStepAfterAStepWithALapseIsCountedWithoutItsAcknowledgeme
 		f.sendStatus(1, func(*wire.Status) {})
 		f.setCut(cutRegionSize, true)
 		f.advanceTime(10 * time.Second)
-		expectedfailure.Run(t, "counted power", func(t require.TestingT) {
-			require.Equal(t, setpoint, f.leader.dispatch.inputs[0].power, "counted power, %t", isFirstStepAcknowledged)
-		})
+		require.Equal(t, setpoint, f.leader.dispatch.inputs[0].power, "counted power, %t", isFirstStepAcknowledged)
 	}
 }

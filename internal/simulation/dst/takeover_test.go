@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -93,16 +92,14 @@ func (r *stepRun) cutRegionAtBurstStart(delay time.Duration) {
 }
 
 // The step has reached the region, and the cut loses many of its acknowledgements.
-func TestKnownIssueCrashAndCutAtTheStartOfABurstCauseNoLastingError(t *testing.T) {
+func TestCrashAndCutAtTheStartOfABurstCauseNoLastingError(t *testing.T) {
 	for seed, delay := range []time.Duration{70 * time.Millisecond, 80 * time.Millisecond, 90 * time.Millisecond} {
 		profile := Profile{MaxChargeTime: 2 * time.Hour, AddedSiteCount: stallSiteCount}
 		_, err := runScript(profile, uint64(seed), nil, func(s *simulation) {
 			r := &stepRun{deliveryRun: &deliveryRun{simulation: s}}
 			r.cutRegionAtBurstStart(delay)
 			_, maxMiss := r.measureSettling(5 * time.Second)
-			expectedfailure.Run(t, "time off target", func(t require.TestingT) {
-				require.Less(t, maxMiss, 2*time.Second, "time off target after %v", delay)
-			})
+			require.Less(t, maxMiss, 2*time.Second, "time off target after %v", delay)
 		})
 		require.NoError(t, err)
 	}
