@@ -43,7 +43,8 @@ func (l *leader) updateStalledNodes(view *View) (hasWithdrawn bool) {
 	hasResumed := func(node units.NodeID) bool { return !stalls.containsNode(node) }
 	stalls.withdrawn = slices.DeleteFunc(stalls.withdrawn, hasResumed)
 	for _, stalled := range stalls.nodes {
-		if !slices.Contains(stalls.withdrawn, stalled.Node) && !stalled.HasCommonCause && !state.correction.isOvertaken {
+		isDue := !slices.Contains(stalls.withdrawn, stalled.Node) && !stalled.HasCommonCause
+		if isDue && !state.correction.isOvertaken {
 			stalls.withdrawn = append(stalls.withdrawn, stalled.Node)
 			if power := l.withdrawSteps(view, stalled); power > 0 {
 				hasWithdrawn = true
