@@ -21,6 +21,7 @@ Those files keep the states and test names of their time. Only [open-bugs](open-
 - [known-headings-and-market-layouts](known-headings-and-market-layouts.md): An importer that does not guess.
 - [node-availability](node-availability.md): Certificates from a wrong clock, forwarding and floods of reports.
 - [keys-after-a-recovery](keys-after-a-recovery.md): Revoked keys and reused node IDs.
+- [settlement-after-a-recovery](settlement-after-a-recovery.md): Rows that depend on a lost clock step, scope or reach bound.
 - [readings-after-a-recovery](readings-after-a-recovery.md): Sites send again what a backup lacks.
 - [streams-and-exports](streams-and-exports.md): Events that survive a failover, and a cursor for late readings.
 - [voter-memory-over-hours](voter-memory-over-hours.md): Where a voter's memory levels off.

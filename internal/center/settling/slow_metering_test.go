@@ -57,6 +57,10 @@ func (*slowCenter) OpenRangeReader(context.Context) (telemetry.RangeReader, erro
 	}, nil
 }
 
+func (*slowCenter) ListReadings(context.Context, telemetry.ReadingQuery) (telemetry.ReadingPage, error) {
+	return telemetry.ReadingPage{}, nil
+}
+
 func (*slowCenter) ListCopiedSites([]units.SiteIndex) []units.SiteIndex { return nil }
 
 func (*slowCenter) ListFleetUsage(context.Context, telemetry.TimeRange) ([]telemetry.IntervalUsage, error) {

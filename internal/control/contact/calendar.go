@@ -31,6 +31,19 @@ type AcceptedStep struct {
 	Size time.Duration
 }
 
+// RemoveSteps returns a calendar time without the accepted steps that it includes. isUnique is false for a time that a
+// step has skipped or repeated.
+func (c SavedCalendar) RemoveSteps(at units.UnixMilli) (withoutSteps units.UnixMilli, isUnique bool) {
+	included, end, matchCount := c.AcceptedSteps, units.UnixMilli(math.MaxInt64), 0
+	for _, step := range slices.Backward(append([]AcceptedStep{{Time: math.MinInt64}}, c.RecentSteps...)) {
+		if candidate := at.Add(-included); step.Time <= candidate && candidate < end {
+			withoutSteps, matchCount = candidate, matchCount+1
+		}
+		included, end = included-step.Size, step.Time
+	}
+	return withoutSteps, matchCount == 1
+}
+
 // TimeConverter converts instants of the monotonic clock to calendar time.
 type TimeConverter struct {
 	offset time.Duration

@@ -5,12 +5,20 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
+
+// LostPeriod is an element of State.LostPeriods.
+type LostPeriod struct {
+	Start, End UnixMilli
+	// HeldStep is the clock step that was held at Start. A lost entry may have accepted it.
+	HeldStep time.Duration
+}
 
 // StartEpoch turns a backup, or the state of a surviving replica, into the initial state of a recovered cluster, all
 // of whose nodes run this release. Any later change is lost, so it suspends the lowering of shares and raised
@@ -19,7 +27,8 @@ func (s *State) StartEpoch(epoch uint64) {
 	s.advanceClusterVersion(&Command{ClusterVersion: SupportedVersion})
 	s.Version.Epoch, s.AwaitsCommitment, s.AwaitsTradeCancellation = epoch, true, true
 	if s.Calendar.Time != 0 { // Cluster version 2 saves no time.
-		s.LostPeriods = append(s.LostPeriods, RunPeriod{Start: s.Calendar.Time})
+		s.LostPeriods = append(s.LostPeriods,
+			LostPeriod{Start: s.Calendar.Time, HeldStep: s.Calendar.GetSaved().HeldStep})
 	}
 	s.Ledger.StartEpoch(s.Version)
 	s.Limits.StartEpoch(s.Version)

@@ -163,7 +163,7 @@ type State struct {
 	RecoveredAt UnixMilli
 	// LostPeriods holds, for each recovery since cluster version 7, the time in which sites may have followed entries
 	// that it has lost. An End is zero until the first entry of that epoch.
-	LostPeriods []RunPeriod
+	LostPeriods []LostPeriod
 	// LastLostCallID is the highest ID of a standby call that only the telemetry of a recovery has held.
 	LastLostCallID CallID
 	// TelemetryDiscardedUntil is the time up to which a recovery has discarded the stored readings, or 0.

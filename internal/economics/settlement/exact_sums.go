@@ -75,14 +75,15 @@ func (m *intervalMeter) getInterval() Period { return m.segments[0].Align() }
 func (m *intervalMeter) isCacheable() bool {
 	interval := m.getInterval()
 	return m.inputs.RepeatedUntil <= interval.Start && interval.End <= m.inputs.Horizon &&
-		m.inputs.Horizon < interval.End.Add(maxExactSumAge) && !interval.overlapsAny(m.inputs.lostPeriods)
+		m.inputs.Horizon < interval.End.Add(maxExactSumAge) && !interval.overlapsAny(m.inputs.lostPeriods) &&
+		len(m.inputs.undatedPeriods) == 0
 }
 
 // isExactSite is false for an inactive site, which may yet get its first lease. A lost one may turn out to be a copy.
 func (m *intervalMeter) isExactSite(site *placement, meter siteMeter) bool {
 	isInexact := func(m measurement) bool { return m.quality != qualityExact || m.isProvisional || m.isExpired }
-	_, isLost := slices.BinarySearch(m.inputs.lostSites, units.SiteIndex(site.siteIndex))
-	return !isLost && !site.IsInactive && (meter.isAtRest || !slices.ContainsFunc(meter.measurements, isInexact))
+	return !m.inputs.isLostSite(site) && !site.IsInactive &&
+		(meter.isAtRest || !slices.ContainsFunc(meter.measurements, isInexact))
 }
 
 // computeDigest covers all inputs, apart from readings, of the sums of the sites that isIncluded selects.

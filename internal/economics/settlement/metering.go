@@ -60,6 +60,8 @@ type segmentMeter struct {
 	firstStep int
 	// fleetRange contains the true sum of energy.
 	fleetRange EnergyRange
+	// unplaced contains the energy of the lost sites that energy omits. See hasInnerLine.
+	unplaced EnergyRange
 	// maxError bounds the error of energy.
 	maxError Energies
 	// dependencies holds, by the scope of each line, that of the sites on which its energy depends.
@@ -162,13 +164,18 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		return
 	}
 	needsInspection, zone := meter.hasIsland, m.zones.FindZone(site.scope)
+	isLost := m.inputs.isLostSite(site)
 	for index := range m.segments {
 		segment, measured := &m.segments[index], &meter.measurements[index]
 		if !site.overlaps(segment.Period) {
 			continue
 		}
-		segment.energy.ByZone[zone] += measured.energy
-		segment.maxError.ByZone[zone] += measured.getMaxError(measured.energy)
+		if isLost && hasInnerLine(selectLines(m.lines, segment.appliedLines)) {
+			segment.unplaced = segment.unplaced.add(measured.include(0))
+		} else {
+			segment.energy.ByZone[zone] += measured.energy
+			segment.maxError.ByZone[zone] += measured.getMaxError(measured.energy)
+		}
 		m.isExpired = m.isExpired || measured.isExpired
 		needsInspection = needsInspection || measured.mayHaveIsland || measured.quality == qualityEstimated
 		segment.fleetRange = segment.fleetRange.add(measured.EnergyRange)
@@ -182,7 +189,8 @@ func (m *intervalMeter) addSite(placementIndex int, meter siteMeter) {
 		}
 	}
 	for index := range m.runs {
-		if run := &m.runs[index]; site.isInScope(m.lines[run.lineIndex].Scope) {
+		run := &m.runs[index]
+		if scope := m.lines[run.lineIndex].Scope; site.isInScope(scope) && (!isLost || scope == dispatch.FleetRegion) {
 			run.EnergyRange = run.add(meter.measurements[run.periodIndex].EnergyRange)
 		}
 	}
@@ -218,6 +226,7 @@ func (m *intervalMeter) attributeEnergy() {
 		attributeSegment(lines, segment.Period, segment.energy, m.computeCallLimit(segment).estimate)
 	}
 	m.setRanges()
+	m.addRecoveryErrors()
 	regionPower := make([]units.Watts, len(m.inputs.Regions))
 	for _, site := range m.sites {
 		if !site.IsInactive {
@@ -236,6 +245,10 @@ func (m *intervalMeter) attributeEnergy() {
 
 // meterLines returns a copy of the lines of one interval with a new Metering, and whether readings have expired.
 func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) (_ []Line, isExpired bool, _ error) {
+	inputs, err := s.addUndatedPeriods(ctx, inputs, lines[0].getIntervalStart())
+	if err != nil {
+		return nil, false, err
+	}
 	lines = clearMetering(lines, len(inputs.Regions))
 	for index := range lines {
 		line := &lines[index]

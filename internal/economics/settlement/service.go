@@ -41,6 +41,7 @@ type Meters interface {
 	OpenMeterReader(ctx context.Context) (telemetry.MeterReader, error)
 	OpenRangeReader(ctx context.Context) (telemetry.RangeReader, error)
 	ListFleetUsage(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalUsage, error)
+	ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
 	ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex
 }
 

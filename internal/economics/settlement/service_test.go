@@ -32,6 +32,9 @@ type fakeStore struct {
 	records map[recordstore.Kind][]recordstore.Item
 	// refusedKey is that of a record that cannot be saved.
 	refusedKey recordstore.Key
+	// readings ascend by timestamp. They are independent of the meters' values.
+	readings    map[units.SiteIndex][]telemetry.Reading
+	lacksCopies bool
 }
 
 func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
@@ -101,8 +104,24 @@ func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]tele
 	return intervals, nil
 }
 
-// ListCopiedSites takes every lost site for a copy.
-func (*fakeStore) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex { return lostSites }
+func (f *fakeStore) ListReadings(_ context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error) {
+	var page telemetry.ReadingPage
+	for _, reading := range f.readings[query.Site] {
+		if at := reading.CorrectedUnixMilli; query.Range.FromUnixMilli <= at && at < query.Range.ToUnixMilli &&
+			len(page.Readings) < query.Limit {
+			page.Readings = append(page.Readings, reading)
+		}
+	}
+	return page, nil
+}
+
+// ListCopiedSites takes every lost site for a copy, unless lacksCopies is set.
+func (f *fakeStore) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex {
+	if f.lacksCopies {
+		return nil
+	}
+	return lostSites
+}
 
 func (f *fakeStore) SaveRecords(_ context.Context, kind recordstore.Kind, items []recordstore.Item) error {
 	for _, item := range items {

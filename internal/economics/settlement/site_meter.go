@@ -223,6 +223,7 @@ func (r *meterReaders) readPeriods(site *placement, request meterRequest, inputs
 			}
 			start, end := values[ends[0]], values[ends[1]]
 			meter.measurements[index] = site.measurePeriod(period, start, end, ranges[index], horizon)
+			site.widenUndated(&meter.measurements[index], period, inputs.undatedPeriods)
 			meter.measurements[index].isExpired = start.IsExpired || end.IsExpired
 		}
 	}

@@ -31,6 +31,9 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 ) ([]client.SiteSettlement, error) {
 	extent := Period{lines[0].getExtent().Start, lines[len(lines)-1].getExtent().End}
 	inputs, err := s.restoreClosedSites(ctx, inputs, extent)
+	if err == nil {
+		inputs, err = s.addUndatedPeriods(ctx, inputs, extent.Start)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +45,9 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 		isMetered, hasRange = isMetered && line.Version != 0, hasRange && line.Range != nil
 	}
 	sites := inputs.listPlacements(extent)
+	if lines[0].Scope != dispatch.FleetRegion {
+		sites = slices.DeleteFunc(sites, func(site placement) bool { return inputs.isLostSite(&site) })
+	}
 	batteries, err := s.meterSites(ctx, inputs, sites, lines)
 	if err != nil {
 		return nil, err
@@ -270,8 +276,14 @@ func computeSiteParts(
 	inputs *Inputs, sites []placement, trade *Trade, lines []Line, segment Period, energies []units.WattHours,
 ) (parts []units.WattHours) {
 	metered, remaining := scopetree.NewAmounts[units.WattHours](inputs.listZones(lines)), slices.Clone(energies)
+	omitsLostSites := hasInnerLine(slices.DeleteFunc(listPointers(lines), func(line *Line) bool {
+		return !line.appliesIn(segment)
+	}))
 	for index, site := range sites {
-		metered.ByZone[metered.FindZone(site.scope)] += energies[index]
+		if omitsLostSites && inputs.isLostSite(&sites[index]) {
+			remaining[index] = 0
+		}
+		metered.ByZone[metered.FindZone(site.scope)] += remaining[index]
 	}
 	lines = clearMetering(lines, len(inputs.Regions))
 	attributeSegment(listPointers(lines), segment, metered, noCallLimit)

@@ -8,8 +8,10 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -101,6 +103,8 @@ type Site struct {
 	IsInactive bool
 	// mayHaveLostLease is set for a site without a lease that may have had one in Inputs.lostPeriods.
 	mayHaveLostLease bool
+	// isNew is fleet.Site.IsNew.
+	isNew bool
 	// InactiveFrom is the time up to which an inactive site may have run without sending its readings.
 	InactiveFrom  fleet.UnixMilli
 	FormerRegions []fleet.FormerRegion
@@ -127,6 +131,13 @@ type Inputs struct {
 	awardEnds map[uint64]fleet.UnixMilli
 	// lostPeriods is fleet.State.LostPeriods.
 	lostPeriods []Period
+	// heldSteps holds each fleet.LostPeriod.HeldStep by its index in lostPeriods.
+	heldSteps map[int]time.Duration
+	// undatedPeriods is set by Service.addUndatedPeriods.
+	undatedPeriods []undatedPeriod
+	calendar       contact.SavedCalendar
+	// discardedUntil is fleet.State.TelemetryDiscardedUntil.
+	discardedUntil fleet.UnixMilli
 	// lostSites is the result of fleet.State.ListPlaceholderSites.
 	lostSites []units.SiteIndex
 	// reachBounds holds the bounds of each scope, by ascending start.
@@ -158,6 +169,9 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		reachBounds:    groupReachBounds(state.ReachBounds.ListUntil(now)),
 		awardEnds:      map[uint64]fleet.UnixMilli{},
 		lostSites:      state.ListPlaceholderSites(),
+		heldSteps:      map[int]time.Duration{},
+		calendar:       state.Calendar.GetSaved(),
+		discardedUntil: state.TelemetryDiscardedUntil,
 		RepeatedUntil:  state.Calendar.RepeatedUntil,
 		NewestStepBack: state.Calendar.NewestStepBack,
 	}
@@ -173,16 +187,19 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 			RatedPower:    state.Sites[index].RatedPower,
 			IsInactive:    row.State == escrow.Retired || row.State == escrow.NeverLeased,
 			FormerRegions: state.Sites[index].FormerRegions, FormerPower: state.Sites[index].FormerPower,
+			isNew: state.Sites[index].IsNew,
 		}
 		if row.State != escrow.NeverLeased {
 			inputs.Sites[index].DiscardedUntil = state.TelemetryDiscardedUntil
 		}
-		inputs.Sites[index].mayHaveLostLease = row.State == escrow.NeverLeased && row.AwaitsFloors
+		inputs.Sites[index].mayHaveLostLease = row.State == escrow.NeverLeased &&
+			state.MayHavePower(units.SiteIndex(index))
 		if site := &state.Sites[index]; site.AnchorTime != 0 { // An undated retirement counts from the end of the last lease.
 			inputs.Sites[index].InactiveFrom = cmp.Or(site.RetiredAt, site.AnchorTime.Add(lease.Duration))
 		}
 	}
-	for _, lost := range state.LostPeriods {
+	for index, lost := range state.LostPeriods {
+		inputs.heldSteps[index] = lost.HeldStep
 		inputs.lostPeriods = append(inputs.lostPeriods, Period{lost.Start, cmp.Or(lost.End, now)})
 	}
 	for _, closed := range state.ClosedMonths {

@@ -38,6 +38,10 @@ func (m TestMeters) ListFleetUsage(_ context.Context, timeRange TimeRange) ([]In
 	return m.store.listUsage(fleetIndex, timeRange, nil)
 }
 
+func (m TestMeters) ListReadings(_ context.Context, query ReadingQuery) (ReadingPage, error) {
+	return m.store.listReadings(query)
+}
+
 func (m TestMeters) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex {
 	return m.store.listCopiedSites(lostSites)
 }

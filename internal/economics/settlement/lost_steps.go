@@ -1,0 +1,141 @@
+package settlement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/storage/telemetry"
+)
+
+const (
+	// minLostStep is the least step that an operator can accept, less the error of a timestamp.
+	minLostStep = contact.MaxClockStep - time.Second
+	// stepSearchMargin is the time around a lost period whose readings are compared.
+	stepSearchMargin = time.Minute
+	// stepPageSize covers stepSearchMargin twice, and the readings that follow.
+	stepPageSize = 128
+	// At most maxStepCandidateCount sites are read for a lost period, until stepSampleSize of them have evidence.
+	maxStepCandidateCount, stepSampleSize = 256, 9
+)
+
+// undatedPeriod is a time whose readings may be dated on the wrong side of a clock step that a recovery has lost.
+// See journal/settlement-after-a-recovery.md.
+type undatedPeriod struct {
+	Period
+	// mayRepeat is set for a step back, after which a trade has the energy of two passes.
+	mayRepeat bool
+}
+
+// addUndatedPeriods returns a copy of inputs with the undatedPeriods that can overlap the time from start on.
+func (s *Service) addUndatedPeriods(ctx context.Context, inputs *Inputs, start fleet.UnixMilli) (*Inputs, error) {
+	inputs = new(*inputs)
+	inputs.undatedPeriods = nil
+	for index, lost := range inputs.lostPeriods {
+		if lost.End <= start {
+			continue
+		}
+		step, err := s.measureLostStep(ctx, inputs, lost)
+		if err != nil {
+			return nil, fmt.Errorf("compare the timestamps around the recovery: %w", err)
+		}
+		// The acceptance of a held step leaves no trace, because the recovered cluster holds that step again.
+		if heldStep := inputs.heldSteps[index]; step != 0 || heldStep != 0 {
+			lost.Start = lost.Start.Add(min(step, 0))
+			inputs.undatedPeriods = append(inputs.undatedPeriods, undatedPeriod{lost, step < 0 || heldStep < 0})
+		}
+	}
+	return inputs, nil
+}
+
+// measureLostStep returns the amount by which calendar time has moved against the clocks of at least half of a sample of
+// sites during lost, apart from the steps that the state has. It returns 0 for less than minLostStep.
+func (s *Service) measureLostStep(ctx context.Context, inputs *Inputs, lost Period) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	recoveredAt, end := lost.End.Add(-lease.Duration), lost.End.Add(stepSearchMargin)
+	var steps []time.Duration
+	stride := len(inputs.Sites)/maxStepCandidateCount + 1
+	for site := 0; site < len(inputs.Sites) && len(steps) < stepSampleSize; site += stride {
+		var readings []telemetry.Reading
+		for _, start := range [...]fleet.UnixMilli{lost.Start.Add(-stepSearchMargin), recoveredAt} {
+			page, err := s.meters.ListReadings(ctx, telemetry.ReadingQuery{
+				Site: units.SiteIndex(site), Limit: stepPageSize,
+				Range: telemetry.TimeRange{FromUnixMilli: int64(min(start, end)), ToUnixMilli: int64(end)},
+			})
+			if err != nil {
+				return 0, err
+			}
+			readings = append(readings, page.Readings...)
+		}
+		coversPeriod := len(readings) > 0 && readings[0].CorrectedUnixMilli <= int64(lost.Start) &&
+			readings[len(readings)-1].CorrectedUnixMilli >= int64(recoveredAt)
+		if step := measureSiteStep(readings, inputs.calendar); step.Abs() >= minLostStep {
+			steps = append(steps, step)
+		} else if coversPeriod {
+			steps = append(steps, 0)
+		}
+	}
+	if len(steps) == 0 {
+		return 0, nil
+	}
+	slices.SortFunc(steps, compareMagnitudes)
+	return steps[len(steps)/2], nil
+}
+
+// measureSiteStep returns the most by which the timestamps of a site's readings have moved against its clocks since the
+// first was taken, without the steps of calendar. It modifies readings.
+func measureSiteStep(readings []telemetry.Reading, calendar contact.SavedCalendar) (largest time.Duration) {
+	dated := readings[:0]
+	for _, reading := range readings {
+		at, isUnique := calendar.RemoveSteps(fleet.UnixMilli(reading.CorrectedUnixMilli))
+		if isUnique && reading.Flags&wire.FlagTimeEstimated == 0 {
+			reading.CorrectedUnixMilli = int64(at)
+			dated = append(dated, reading)
+		}
+	}
+	if len(dated) == 0 {
+		return 0
+	}
+	first := dated[0]
+	for _, reading := range dated { // A lost step back dates later readings before earlier ones.
+		if reading.BootID == first.BootID && reading.Sequence < first.Sequence {
+			first = reading
+		}
+	}
+	for _, reading := range dated {
+		elapsed := fleet.UnixMilli(reading.CorrectedUnixMilli - first.CorrectedUnixMilli).GetOffset()
+		step := elapsed - reading.SampledAt.Sub(first.SampledAt)
+		wallStep := elapsed - fleet.UnixMilli(reading.SiteUnixMilli-first.SiteUnixMilli).GetOffset()
+		if reading.BootID != first.BootID && wallStep.Abs() < step.Abs() { // The host may have restarted.
+			step = wallStep
+		}
+		if step.Abs() > largest.Abs() {
+			largest = step
+		}
+	}
+	return largest
+}
+
+func compareMagnitudes(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) }
+
+// widenUndated gives the measurement of period the range of the site's rated power, if one of undated overlaps it.
+func (s *Site) widenUndated(m *measurement, period Period, undated []undatedPeriod) {
+	for _, other := range undated {
+		if other.intersect(period).isEmpty() || s.isNew || s.IsInactive && s.InactiveFrom <= other.Start {
+			continue
+		}
+		maxEnergy := telemetry.BoundUnobservedEnergy(s.getMaxPower(), (period.End - period.Start).GetOffset())
+		if other.mayRepeat {
+			maxEnergy *= 2
+		}
+		m.EnergyRange, m.quality = m.include(-maxEnergy).include(maxEnergy), max(m.quality, qualityEstimated)
+	}
+}

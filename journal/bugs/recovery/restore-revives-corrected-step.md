@@ -1,0 +1,8 @@
+# A restore of a backup with a held step settled a delivered sale at zero
+
+- **Found by:** an independent tester (a model), on real processes. Case: `tests/cases/restore-revives-corrected-step`.
+- **Showed as:** 2,000 Wh were `complete` at 0 Wh in [0, 0], although the clocks had been corrected.
+- **Cause:** The recovered cluster held the step again, and dated the readings that sites sent again 40 s early.
+- **Fix:** As for [a lost step](restore-loses-step-and-moves-energy.md). A step that the backup holds has that effect by itself.
+- **Test:** `TestTradeIsEstimatedIfARecoveryHasLostAClockStep`.
+- **Cost:** The snapshot field `LostPeriod.HeldStep`.

@@ -1,0 +1,35 @@
+# Settlement after a recovery
+
+Sites send their readings again after a recovery, so settlement took the lost time for fully known. An independent tester
+(a model) showed three facts that no reading restores. Each gave rows whose range missed the true energy.
+
+## A clock step
+
+The gateway dates a reading by its age, and subtracts the steps that were accepted since. A backup lacks the later ones.
+The size of a lost step can be derived: between a reading in the backup and one that was sent again, the timestamps differ
+by more than the site's own clocks do. Its time cannot. A step one second after the backup and one a second before the
+loss leave the same backup and the same spools, and each trade in between has different readings.
+
+Settlement therefore compares two pages of readings, at the backup and at the recovery, for up to 9 sites. If at least half
+show 4 s or more, each site has its rated power as its range in the lost period. One site with a wrong clock does not decide.
+A step that the backup holds needs no evidence, because the new cluster holds it again, and so its acceptance leaves none.
+
+| Option | Why not |
+| --- | --- |
+| Start the new cluster without the held step | If the clocks are still wrong, calendar time jumps without an operator, and ends limits. |
+| Date the readings by the backup's calendar | It is right for a corrected step, but only another guess for an accepted one. Gateways would have to refuse backlogs until the leader has measured the step. |
+| Compare the anchors in the control state | They have sequence numbers, and no time of the site's clock. |
+
+None of these was built. The timestamps stay as they are, so exports and earnings have the shift. A step goes unnoticed if the
+backup has no reading from its last minute, or if a second step cancels it.
+
+## The scope of a lost site
+
+Its energy is the fleet's, so a trade of the fleet gets it while no inner scope has one. Otherwise it could belong to any trade.
+None is credited, and each range includes it. The rows are metered again once the site has been added and has sent its readings.
+
+## Reach bounds
+
+The meters cannot tell a stopped region from one that carries an opposite trade. In a time whose bounds may be lost, settlement
+attributes each segment with opposite trades a second time, as if no scope could run. The difference widens the ranges.
+A sale that its own meters show stays `complete`.
