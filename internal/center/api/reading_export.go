@@ -102,7 +102,11 @@ func (s *Server) writeReadings(
 		skipped[number] = newReadingSet(site.Skip)
 	}
 	var rows []client.ExportedReading
+	copiedSites := s.reports.ListCopiedSites()
 	err := s.telemetry.VisitAllPages(ctx, queries, func(number int, page telemetry.ReadingPage) error {
+		if _, isCopied := slices.BinarySearch(copiedSites, indexes[number]); isCopied {
+			return nil
+		}
 		rows = rows[:0]
 		for index := range page.Readings {
 			if reading := &page.Readings[index]; !skipped[number].contains(uint64(reading.BootID), reading.Sequence) {

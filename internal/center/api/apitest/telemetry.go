@@ -185,4 +185,7 @@ func (f fixedTelemetry) ListFleetUsage(ctx context.Context, period telemetry.Tim
 
 func (fixedTelemetry) ListEpochGaps(units.SiteIndex) []telemetry.EpochGap { return nil }
 
-func (fixedTelemetry) ListCopiedSites([]units.SiteIndex) []units.SiteIndex { return nil }
+// ListCopiedSites takes every lost site for a copy.
+func (fixedTelemetry) ListCopiedSites(lostSites []units.SiteIndex) []units.SiteIndex {
+	return lostSites
+}
