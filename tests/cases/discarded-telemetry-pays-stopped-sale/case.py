@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 
 from harness import Cluster, run_case
-from operator_actions import IS_CONTROL, Operator, format_row, log
+from operator_actions import IS_CONTROL, Operator, contains_energy, format_row, log
 
 SALE_SECONDS = 20
 
@@ -36,7 +36,9 @@ def main(create_cluster: Callable[..., Cluster]) -> int:
     for name in before:
         log(f"{name}: before the recovery {format_row(before[name])}; after the recovery {format_row(after[name])}")
     log(f"true energy: south {operator.get_true_energy('south')} Wh, north {operator.get_true_energy('north')} Wh")
-    return int(after["sale"]["metered_wh"] > 50 and after["sale"]["status"] == "complete")
+    if sys.argv[2:] == ["restore"]:  # The backup lacks the stops.
+        return int(not contains_energy(after["sale"], 0))
+    return int(after["sale"]["metered_wh"] > 50)
 
 
 run_case(main)
