@@ -33,3 +33,7 @@ None is credited, and each range includes it. The rows are metered again once th
 The meters cannot tell a stopped region from one that carries an opposite trade. In a time whose bounds may be lost, settlement
 attributes each segment with opposite trades a second time, as if no scope could run. The difference widens the ranges.
 A sale that its own meters show stays `complete`.
+
+That alone left the stopped sale of the `--discard-telemetry` case at 1,000 Wh in [0, 2,000], although the control log had once held
+the answer. The state now keeps the newest 2,000 bounds after their lines are stored. They are used only for discarded time, so
+that the second pass of a step back does not get the bounds of the first.

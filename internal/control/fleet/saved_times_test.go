@@ -30,6 +30,7 @@ var stepRules = map[stepRule]string{
 	stepKeeps: `Sites.FormerRegions.Until Sites.RetiredAt Sites.EnvelopeRaise.Until Sites.RecoveredRaise.Until
 		Raises.Open.ReadyBy Raises.Open.Until Stops.Open.SavedAt Limits.Limits.Steps. Limits.Limits.SavedAt
 		Rebalance.StartedAt Rebalance.FinishedAt Results. Audit. Alarms. Economics.PastLoads. TelemetryDiscardedUntil
+		StoredReachBounds.
 		Credentials.TokenExpiresAt Tokens.ExpiresAt Orders.Closed. Schedules.Closed. Awards.Closed. Settlement.
 		ClosedMonths.ClosedAt Calendar.RepeatedUntil Calendar.RecentSteps.Time LostPeriods. ReachBounds.Closed.`,
 	stepDepends: `Orders.Open. Calls.Start Calls.End Calls.SuspensionChanges Calls.Run. Calls.EarlierRuns. Calls.Metering.

@@ -189,6 +189,7 @@ type State struct {
 	SignalHistory        SignalHistory
 	SignalsRecordedUntil UnixMilli
 	ReachBounds          ReachBounds
+	StoredReachBounds    StoredReachBounds
 
 	// UnusedRelease is the energy that standby calls have released and left when they ended early, less the raises of
 	// shares since. It is zero once the whole commitment's requirement is met, and before cluster version 4.

@@ -75,6 +75,7 @@ func (t *transaction) applySettlementUpdate(update *SettlementUpdate) {
 			return span.End <= storedUntil
 		},
 	)
+	t.StoredReachBounds.addStored(t.ReachBounds.Closed, storedUntil)
 	t.ReachBounds.removeStored(storedUntil)
 	// Cancelled calls do not displace those that ran, which alarms and the utility's reports still need.
 	t.Calls = deleteOldest(

@@ -44,7 +44,7 @@ func (m *intervalMeter) addRecoveryErrors() {
 // have been able to run, by the scope on which they depend. It returns nil unless a recovery may have lost the reach
 // bounds that say otherwise.
 func (m *intervalMeter) sumInferredEnergy(segment *segmentMeter) map[int]units.WattHours {
-	if segment.Start >= m.inputs.discardedUntil && !segment.overlapsAny(m.inputs.lostPeriods) {
+	if segment.Start >= m.inputs.reachLostUntil && !segment.overlapsAny(m.inputs.lostPeriods) {
 		return nil
 	}
 	var able, stopped []Trade

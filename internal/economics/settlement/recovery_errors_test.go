@@ -66,20 +66,20 @@ func TestCarriedEnergyIsEstimatedIfARecoveryMayHaveLostItsReachBound(t *testing.
 	hour := Period{tradeStart, tradeStart.Add(time.Hour)}
 	for name, test := range map[string]struct {
 		lostPeriods    []Period
-		discardedUntil fleet.UnixMilli
+		reachLostUntil fleet.UnixMilli
 		southFactor    units.WattHours
 		isEstimated    bool
 	}{
 		"no recovery":         {},
-		"earlier recovery":    {lostPeriods: []Period{{0, hour.Start}}, discardedUntil: hour.Start},
+		"earlier recovery":    {lostPeriods: []Period{{0, hour.Start}}, reachLostUntil: hour.Start},
 		"restore":             {lostPeriods: []Period{hour}, isEstimated: true},
-		"discarded telemetry": {discardedUntil: hour.End, isEstimated: true},
+		"discarded telemetry": {reachLostUntil: hour.End, isEstimated: true},
 		"metered sale":        {lostPeriods: []Period{hour}, southFactor: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.inputs.Regions, f.inputs.Sites[1].Region = []string{"north", "south"}, 1
-			f.inputs.lostPeriods, f.inputs.discardedUntil = test.lostPeriods, test.discardedUntil
+			f.inputs.lostPeriods, f.inputs.reachLostUntil = test.lostPeriods, test.reachLostUntil
 			f.inputs.Trades = []Trade{
 				{Kind: KindSchedule, ID: 1, Scope: 1, Spans: []Span{{Period: hour, Power: 3_600}}},
 				{Kind: KindSchedule, ID: 2, Scope: fleetScope, Spans: []Span{{Period: hour, Power: -3_600}}},

@@ -136,8 +136,8 @@ type Inputs struct {
 	// undatedPeriods is set by Service.addUndatedPeriods.
 	undatedPeriods []undatedPeriod
 	calendar       contact.SavedCalendar
-	// discardedUntil is fleet.State.TelemetryDiscardedUntil.
-	discardedUntil fleet.UnixMilli
+	// reachLostUntil is the time before which reachBounds may lack those of discarded lines.
+	reachLostUntil fleet.UnixMilli
 	// lostSites is the result of fleet.State.ListPlaceholderSites.
 	lostSites []units.SiteIndex
 	// reachBounds holds the bounds of each scope, by ascending start.
@@ -157,6 +157,7 @@ func GetHorizon(now fleet.UnixMilli) fleet.UnixMilli { return now.Add(-telemetry
 
 // CopyInputs returns inputs that stay valid without a lock on state.
 func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
+	reachBounds, reachLostUntil := state.ListReachBounds(now)
 	inputs := &Inputs{
 		Horizon:        GetHorizon(now),
 		Sites:          make([]Site, len(state.Sites)),
@@ -166,12 +167,12 @@ func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
 		ClosedMonths:   state.ClosedMonths,
 		IsUpgrading:    state.IsUpgrading(),
 		Trades:         make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
-		reachBounds:    groupReachBounds(state.ReachBounds.ListUntil(now)),
+		reachBounds:    groupReachBounds(reachBounds),
 		awardEnds:      map[uint64]fleet.UnixMilli{},
 		lostSites:      state.ListPlaceholderSites(),
 		heldSteps:      map[int]time.Duration{},
 		calendar:       state.Calendar.GetSaved(),
-		discardedUntil: state.TelemetryDiscardedUntil,
+		reachLostUntil: reachLostUntil,
 		RepeatedUntil:  state.Calendar.RepeatedUntil,
 		NewestStepBack: state.Calendar.NewestStepBack,
 	}
