@@ -20,7 +20,8 @@ A step that the backup holds needs no evidence, because the new cluster holds it
 | Date the readings by the backup's calendar | It is right for a corrected step, but only another guess for an accepted one. Gateways would have to refuse backlogs until the leader has measured the step. |
 | Compare the anchors in the control state | They have sequence numbers, and no time of the site's clock. |
 
-None of these was built. The timestamps stay as they are, so exports and earnings have the shift. A step goes unnoticed if the
+None of these was built. The timestamps stay as they are, so exports and earnings have the shift
+(`TestKnownIssueReadingKeepsItsTimestampAfterARestoreThatLosesAStep`). A step goes unnoticed if the
 backup has no reading from its last minute, or if a second step cancels it.
 
 ## The scope of a lost site

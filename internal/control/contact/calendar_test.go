@@ -254,3 +254,22 @@ func TestKnownIssueCalendarTimeCountsAnOutageOnceTwoOfThreeClocksAgree(t *testin
 		require.WithinDuration(t, time.Unix(0, 0).Add(v.elapsed), actual, time.Second, "calendar time")
 	})
 }
+
+// A reading is taken after the backup and before a step, and its site sends it again after the restore.
+func TestKnownIssueReadingKeepsItsTimestampAfterARestoreThatLosesAStep(t *testing.T) {
+	const step = time.Minute
+	v := startVoters(t)
+	backup := v.saved
+	v.advanceTime(time.Second)
+	sampledAt, expected := v.elapsed, v.nodes[0].GetFleetTime(v.nodes[0].getTime(v.elapsed))
+	v.elapsed, v.saved = v.elapsed+time.Hour, backup
+	for index := range v.nodes {
+		v.restartNode(index, step)
+	}
+	v.advanceTime(time.Second)
+	at := v.nodes[0].getTime(v.elapsed)
+	actual := v.nodes[0].GetTimeConverter(at).ConvertInstant(at.Now.Add(sampledAt - v.elapsed))
+	expectedfailure.Run(t, "timestamp of the reading", func(t require.TestingT) {
+		require.WithinDuration(t, expected, actual, time.Second, "timestamp of the reading")
+	})
+}
