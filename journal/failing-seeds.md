@@ -162,16 +162,18 @@ None breaks a safety rule. The kinds are model-labelled. `g`, `l` and `m` mark `
 | g20026, l20140, l600088 | Trades beside a call are suspended for released energy that no call has delivered. It must return to the shares, even where the contingency covers the commitment (E3). The check counts that contingency as spare. | The check lacks the rule. |
 | g20102 | A site recharges in a group with an order. Other groups with orders carry only the call's power, and do not offset that recharge, so the call gets 18 of 150 MW. | Product |
 | g20033, g600216, g600373 | An outer signal surrounds an inner order that its sites cannot reach. The inner groups carry less of it than the check expects. | Not settled |
-| m600207 | A purchase is accepted during a fleet stop, because it offsets earlier sales. Settlement credits none of it. | Product |
-| m600457 | A sale of 1 MW is withheld while one site charges for announced calls, although other sites have the energy and the power. | Product |
+| m600207 | A purchase is accepted during a fleet stop, because it offsets earlier sales. | [Fixed](bugs/trading/opposite-schedule-accepted-during-a-stop.md) |
+| m600457 | A sale is withheld for the time in which one site must charge for announced calls, as docs/trading.md says. Other sites could have offset that charging. | The check lacks the rule. |
 | m600933 | A region's sale at the edge of admission gets the tapering power of three nearly empty sites. | Product |
 | g20289, g600265, l600146 | An order yields to a later sale by more than the check's model. | The known kind |
 | 600823, l600112 | Cut-off sites offset the end of a recharge, which a new floor then postpones. No message could change their timetables. | The check lacks the case. |
 | m500062 | A stop holds a purchase at 0 W beside an opposite signal. Settlement rightly credits nothing, and the check gives the error to the signal. | The check is wrong. |
 | m600543 | A short call counts silent sites at zero (D3). | The documented limit |
-| m70199, g600045 | Not traced to a cause. In the first, a region with an order recharges beside a fleet purchase of 37 kW. | Open |
+| g600045 | During a call, the plan keeps the free charge for a pending commitment (D1). The check counts no commitment then. | The check lacks the rule. |
+| g600856 | A group with an order offsets a recharge for its region's sale. The check expects that only for the fleet's. | The check lacks the rule. |
+| m70199 | Not traced to a cause. A region with an order recharges beside a fleet purchase of 37 kW. | Open |
 
-No excuse was added to a check, so the seeds of the three rows on the check still fail.
+No excuse was added to a check, so the seeds in which it lacks a rule still fail.
 
 ## `hour` seed 3
 

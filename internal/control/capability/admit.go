@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/energyplan"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/scopetree"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -101,6 +102,9 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	if len(request.Intervals) == 0 {
 		return nil
 	}
+	if failure := f.findUnreachableInterval(request); failure != nil {
+		return failure
+	}
 	variant.coverage = max(variant.coverage, energyplan.CoverLimit)
 	before := f.Position.GetPlanned()
 	after := request.addTo(before)
@@ -130,6 +134,18 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 		return nil
 	}
 	return slices.MinFunc(failures, func(x, y *shortfall) int { return cmp.Compare(x.at, y.at) })
+}
+
+// findUnreachableInterval returns the first power of a new schedule as a shortfall, if no site of its scope can run.
+// It may reduce the shortfall of opposite schedules, but settlement would credit none of it (G1).
+func (f *Fleet) findUnreachableInterval(request Sale) *shortfall {
+	hasPower := func(interval fleet.ScheduleInterval) bool { return interval.Power != 0 }
+	index := slices.IndexFunc(request.Intervals, hasPower)
+	canRun := func(sum cohort) bool { return !sum.OnlyRecharges && scopetree.Contains(request.Scope, sum.Region) }
+	if request.ID != 0 || request.award != nil || index < 0 || slices.ContainsFunc(f.cohorts, canRun) {
+		return nil
+	}
+	return &shortfall{at: request.Intervals[index].Start, missing: request.Intervals[index].Power}
 }
 
 // hasRisingFloors reports whether a raise, the unplaced reserve or a site below its floor takes charge before claims end.
