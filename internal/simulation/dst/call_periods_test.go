@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -26,6 +27,8 @@ type frozenSiteScript struct {
 	returnDelay time.Duration
 	// leaderStopDelay is zero if the leader stays.
 	leaderStopDelay time.Duration
+	// restartsVoters stops all voters instead of the leader.
+	restartsVoters bool
 }
 
 // measureCalls returns the true energy of each call as a fraction of the called one. The active calls share the fleet's
@@ -49,7 +52,11 @@ func (script frozenSiteScript) measureCalls(t *testing.T) []float64 {
 		var active fleet.CallLog
 		for step := range 2 * time.Minute / trackingInterval {
 			if step > 0 && step*trackingInterval == script.leaderStopDelay {
-				run.stopVoters([]*voter{s.findLeader().voter}, false)
+				stopped := []*voter{s.findLeader().voter}
+				if script.restartsVoters {
+					stopped = s.voters
+				}
+				run.stopVoters(stopped, false)
 			}
 			if leader := s.findLeader(); leader != nil {
 				active = append(active[:0], leader.control.State.Calls.ListActive()...)
@@ -98,4 +105,19 @@ func TestNewLeaderGivesEachCallItsRefutedEnergy(t *testing.T) {
 		require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v with a stop after %v", fractions, stopDelay)
 		require.Less(t, slices.Max(fractions), 1.04, "energies %v with a stop after %v", fractions, stopDelay)
 	}
+}
+
+// The voters restart before the leader has saved a checkpoint for both calls, so no node has the site's last status.
+func TestKnownIssueRestartAfterASecondCallHidesRefutedEnergy(t *testing.T) {
+	fractions := frozenSiteScript{
+		orderPower: 2400 * units.Kilowatt,
+		calls: []plannedCall{
+			{8 * time.Second, time.Minute, 900 * units.Kilowatt},
+			{13500 * time.Millisecond, 50 * time.Second, 450 * units.Kilowatt},
+		},
+		returnDelay: 40 * time.Second, leaderStopDelay: 14200 * time.Millisecond, restartsVoters: true,
+	}.measureCalls(t)
+	expectedfailure.Run(t, "energies", func(t require.TestingT) {
+		require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v", fractions)
+	})
 }
