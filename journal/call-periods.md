@@ -12,13 +12,14 @@ A site that leaves its statement stops. So its register refutes the end of its s
 Each part goes to the calls that ran in that time. The part before the first call goes to none.
 
 - When the set of calls changes, the leader keeps the old comparison as a `callPeriod`, with only its silent sites. Its corrections name their calls.
-- A new leader rebuilds those periods from the calls' starts and the sites' saved statements. That needs no new state.
+- A new leader rebuilds those periods from the calls' starts and the sites' saved statements. A site's stated register comes from its last status or,
+  after a restart of all voters, from the checkpoint. That keeps its registers when the calls change: without them, a call got 86%.
 
 | Option | Result |
 | --- | --- |
 | One comparison for all overlapping calls, with corrections divided by power | A later call gets energy that the first has lacked. While a new leader still did that, the first got as little as 95.6%. |
 | A comparison of all sites for each call | Not built. It takes sites times calls in each second. |
-| The periods in the checkpoint | Not built. Each change of the calls drops the checkpoint for about a second, and an outage can span such a change. |
+| The periods in the checkpoint | Not built. The next checkpoint follows a change of the calls by about a second, and an outage can span such a change. |
 | Periods, rebuilt from the saved statements | Chosen |
 
 ## Figures

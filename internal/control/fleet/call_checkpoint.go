@@ -28,10 +28,13 @@ func (l CallLog) GetActiveSet() CallSet {
 }
 
 // CallCheckpoint lets a new leader compare the power samples of the active calls with the batteries' registers, also
-// for the time without a leader (D5). It is zero unless it was saved during the present set of active calls.
+// for the time without a leader (D5). It is zero without an active call. Once the set of active calls has changed, it
+// keeps only Registers and ReadAt, which still hold the statements of silent sites.
 type CallCheckpoint struct {
 	Calls     CallSet
 	Registers SiteValues[Register]
+	// ReadAt is the time of Registers, without accepted steps. It needs State.CorrectsCallPeriods.
+	ReadAt UnixMilli `json:",omitempty"`
 	// Samples covers the time since Registers were read.
 	Samples CallSamples
 	// OpenImport is the fleet's net import in the samples, in watt-seconds, that later registers may refute. That part of a
@@ -117,7 +120,7 @@ type PeriodCorrection struct {
 	RefutedDiversion units.WattHours
 }
 
-// CorrectsCallPeriods reports whether a command may have PeriodCorrections.
+// CorrectsCallPeriods reports whether a command may have PeriodCorrections, and a checkpoint has ReadAt.
 func (s *State) CorrectsCallPeriods() bool { return s.hasVersion7() }
 
 // findPeriodCorrection returns the zero value if the command has none for the call with the given ID.
@@ -155,6 +158,9 @@ func convertToWattSeconds(power units.Watts, duration time.Duration) int64 {
 	return int64(float64(power) * duration.Seconds())
 }
 
+// GetTimeWithoutSteps returns the command's calendar time without the accepted steps.
+func (c *Command) GetTimeWithoutSteps() UnixMilli { return c.Time.Add(-c.ClockSteps.Accepted) }
+
 // SumRegionPower returns the fleet's power according to the command's sample.
 func (c *Command) SumRegionPower() units.Watts {
 	return scopetree.ByRegion(c.RegionPower).Sum(scopetree.Fleet)
@@ -169,8 +175,13 @@ func (t *transaction) updateCallCheckpoint() {
 			Registers:  t.command.CallRegisters,
 			OpenImport: t.command.CallOpenImport,
 		}
-	case calls.Count == 0 || calls != checkpoint.Calls:
+		if t.CorrectsCallPeriods() {
+			checkpoint.ReadAt = t.command.GetTimeWithoutSteps()
+		}
+	case calls.Count == 0 || calls != checkpoint.Calls && checkpoint.ReadAt == 0:
 		*checkpoint = CallCheckpoint{}
+	case calls != checkpoint.Calls:
+		*checkpoint = CallCheckpoint{Registers: checkpoint.Registers, ReadAt: checkpoint.ReadAt}
 	case len(t.command.RegionPower) > 0:
 		checkpoint.Samples.AddCommand(t.command, t.Calls.ListActive())
 		if t.SavesCallImport() {

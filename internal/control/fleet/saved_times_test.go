@@ -32,7 +32,8 @@ var stepRules = map[stepRule]string{
 		Rebalance.StartedAt Rebalance.FinishedAt Results. Audit. Alarms. Economics.PastLoads. TelemetryDiscardedUntil
 		StoredReachBounds.
 		Credentials.TokenExpiresAt Tokens.ExpiresAt Orders.Closed. Schedules.Closed. Awards.Closed. Settlement.
-		ClosedMonths.ClosedAt Calendar.RepeatedUntil Calendar.RecentSteps.Time LostPeriods. ReachBounds.Closed.`,
+		ClosedMonths.ClosedAt Calendar.RepeatedUntil Calendar.RecentSteps.Time LostPeriods. ReachBounds.Closed.
+		CallCheckpoint.ReadAt`,
 	stepDepends: `Orders.Open. Calls.Start Calls.End Calls.SuspensionChanges Calls.Run. Calls.EarlierRuns. Calls.Metering.
 		Schedules.Open. Schedules.AdvancedTo Schedules.Risks. Awards.Open. Awards.AdvancedTo Signals. SignalHistory.
 		SignalsRecordedUntil OpenADR.Progress.Events. Limits.ReviewAt Calendar.NewestStepBack.At ReachBounds.Open.`,

@@ -47,7 +47,7 @@ func (m *callMeters) continueSilentSites(view *View, command *fleet.Command) {
 		starts = m.restorePeriods(active, float64(samples.Surplus)/max(samples.Duration.Seconds(), 1e-3))
 	}
 	for _, silent := range view.leader.silentAtElection {
-		stated, exists := m.takeStatedRegister(&silent, now)
+		stated, exists := m.takeStatedRegister(&silent, &view.State.CallCheckpoint, command)
 		if !exists {
 			continue
 		}
@@ -87,24 +87,32 @@ func (m *callMeters) restorePeriods(active fleet.CallLog, tradedPower float64) [
 	return starts
 }
 
-// takeStatedRegister returns the site's register at now according to its statement, and removes the site's energy from
-// the inherited samples. It reports false unless this leader's record or the checkpoint holds a stated register.
-func (m *callMeters) takeStatedRegister(silent *silentSite, now fleet.UnixMilli) (stated fleet.Register, exists bool) {
-	site, checkpointTime := &m.sites[silent.index], now.Add(-m.inherited.Samples.Duration)
-	saved, isSaved := findSiteValue(m.inherited.Registers, silent.index)
-	stated = fleet.Register{Epoch: site.epoch, WattSeconds: int64(site.offset)}
+// takeStatedRegister returns the site's register at the time of command according to its statement, and removes the
+// site's energy from the inherited samples. It reports false unless this leader's record or checkpoint holds a stated
+// register.
+func (m *callMeters) takeStatedRegister(
+	silent *silentSite, checkpoint *fleet.CallCheckpoint, command *fleet.Command,
+) (stated fleet.Register, exists bool) {
+	site, readAt := &m.sites[silent.index], checkpoint.ReadAt.Add(command.ClockSteps.Accepted)
+	saved, isSaved := findSiteValue(checkpoint.Registers, silent.index)
+	isComparable := isSaved && (!site.hasOffset || site.epoch == saved.Epoch)
+	isInherited := len(m.inherited.Registers) > 0
+	if isInherited {
+		readAt = command.Time.Add(-m.inherited.Samples.Duration)
+	}
 	switch {
-	case len(m.inherited.Registers) == 0:
-		return stated, site.isOffsetStated
-	case !isSaved || site.hasOffset && site.epoch != saved.Epoch:
+	case isInherited && !isComparable:
 		return stated, false
 	case site.isOffsetStated:
-	case silent.anchorTime < checkpointTime:
+		stated = fleet.Register{Epoch: site.epoch, WattSeconds: int64(site.offset)}
+	case isComparable && silent.anchorTime < readAt:
 		stated = saved
-		stated.WattSeconds += int64(silent.countEnergy(checkpointTime, now).energy)
+		stated.WattSeconds += int64(silent.countEnergy(readAt, command.Time).energy)
 	default:
 		return stated, false
 	}
-	m.inherited.Samples.Sampled -= stated.WattSeconds - saved.WattSeconds
+	if isInherited {
+		m.inherited.Samples.Sampled -= stated.WattSeconds - saved.WattSeconds
+	}
 	return stated, true
 }

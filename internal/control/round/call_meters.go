@@ -16,7 +16,8 @@ type callMeters struct {
 	calls             fleet.CallSet
 	calledPowers      []calledPower
 	startedAt, readAt units.Instant
-	// sampledUntil is the result of getSampleTime for the newest sample.
+	// sampledUntil is the calendar time of the newest sample, without accepted steps. The calls weigh their samples by it,
+	// so a comparison by the monotonic clock would miss the difference between the rates of both clocks.
 	sampledUntil fleet.UnixMilli
 	sites        []siteEnergy
 	// The Shortfall and Surplus of its samples include those of inherited.
@@ -102,7 +103,7 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			}
 			*meters = next
 			meters.calls, meters.calledPowers = calls, listCalledPowers(active)
-			meters.startedAt, meters.readAt, meters.sampledUntil = view.Now, view.Now, getSampleTime(command)
+			meters.startedAt, meters.readAt, meters.sampledUntil = view.Now, view.Now, command.GetTimeWithoutSteps()
 			meters.samples.Shortfall = sumSampledShortfall(l.State)
 			meters.readRegisters(view)
 			meters.recordGap(active.GetActive(), command.Time)
@@ -138,15 +139,9 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 	}
 }
 
-// getSampleTime returns the command's calendar time without accepted steps. The calls weigh their samples by it, so a
-// comparison by the monotonic clock would miss the difference between the rates of both clocks.
-func getSampleTime(command *fleet.Command) fleet.UnixMilli {
-	return command.Time.Add(-command.ClockSteps.Accepted)
-}
-
 // addCommand counts the power sample of command.
 func (m *callMeters) addCommand(command *fleet.Command, calledPower units.Watts, now units.Instant) {
-	duration := max(getSampleTime(command)-m.sampledUntil, 0).GetOffset()
+	duration := max(command.GetTimeWithoutSteps()-m.sampledUntil, 0).GetOffset()
 	m.addSample(command.SumRegionPower(), calledPower, duration, now)
 	m.sampledUntil = m.sampledUntil.Add(duration)
 }

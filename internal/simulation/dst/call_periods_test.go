@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -108,7 +107,7 @@ func TestNewLeaderGivesEachCallItsRefutedEnergy(t *testing.T) {
 }
 
 // The voters restart before the leader has saved a checkpoint for both calls, so no node has the site's last status.
-func TestKnownIssueRestartAfterASecondCallHidesRefutedEnergy(t *testing.T) {
+func TestCallsGetTheirRefutedEnergyAfterARestartWithoutACheckpoint(t *testing.T) {
 	fractions := frozenSiteScript{
 		orderPower: 2400 * units.Kilowatt,
 		calls: []plannedCall{
@@ -117,7 +116,6 @@ func TestKnownIssueRestartAfterASecondCallHidesRefutedEnergy(t *testing.T) {
 		},
 		returnDelay: 40 * time.Second, leaderStopDelay: 14200 * time.Millisecond, restartsVoters: true,
 	}.measureCalls(t)
-	expectedfailure.Run(t, "energies", func(t require.TestingT) {
-		require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v", fractions)
-	})
+	require.GreaterOrEqual(t, slices.Min(fractions), 1.0, "energies %v", fractions)
+	require.Less(t, slices.Max(fractions), 1.04, "energies %v", fractions)
 }
