@@ -33,3 +33,16 @@ func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSignal(t *testing.T) 
 		require.InDelta(t, -300, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
 	})
 }
+
+// The other regions charge with all their power, so region-0 must carry the rest of the purchase.
+func TestKnownIssueCoveredOrderCarriesOnlyWhatOtherSitesLackOfAPurchase(t *testing.T) {
+	const carried = 200 * units.Kilowatt
+	f := newLimitedGroups(t)
+	f.startScopeSale("", -(testRegionCount-1)*testRegionSize*testRatedPower-carried, time.Second)
+	f.placeScopeOrder(groupPathA, 100*units.Kilowatt)
+	f.placeScopeOrder(groupPathB, 200*units.Kilowatt)
+	f.placeScopeOrder("region-0", -900*units.Kilowatt)
+	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
+		require.InDelta(t, 100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
+	})
+}
