@@ -117,7 +117,7 @@ func TestHiddenStopExplainsOnlyTheOfflinePartAfterTheLease(t *testing.T) {
 	}
 }
 
-// The north can charge with 1,000 of its 2,500 W. From there it may carry what the south lacks of a sale of the fleet.
+// The north can charge with 1,000 of its 2,500 W. From there it may carry what the south lacks of a trade of the fleet.
 func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
 	for _, test := range []struct {
 		outerKind, innerKind   ClaimKind
@@ -131,7 +131,9 @@ func TestRegionCarriesASaleFromTheReachablePartOfItsTarget(t *testing.T) {
 		{Sale, Order, 1000, 10_000, true},
 		{Sale, Order, 1500, 0, true},
 		{Sale, Sale, 1000, 0, true},
-		{Signal, Order, 1000, 0, true},
+		{Signal, Order, 1000, 0, false},
+		{Signal, Order, 1000, 500, true},
+		{Signal, Order, 1500, 0, true},
 	} {
 		claims := []Claim{newClaim("", test.outerKind, 2000, 1, 30), newClaim("north", test.innerKind, -2500, 1, 30)}
 		powers := []units.Watts{test.northPower, 1000 - test.northPower}

@@ -144,7 +144,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 }
 
 // carriesOuterSale reports whether scope cannot reach the power of its orders and signals, and s is what it can reach
-// plus a part of what the other sites lack of the opposite sales around it. The unreachable rest cancels no sale (D1).
+// plus a part of what the other sites lack of the opposite sales and signals around it. The unreachable rest cancels
+// none of those (D4).
 func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
 	own, p := s.period.target.Power, f.getRequested(s.Start)
 	if p.sumByKind(scope)[Sale] != (PowerRange{}) {
@@ -152,8 +153,13 @@ func (f *Fleet) carriesOuterSale(scope *Scope, s *span, l limits) bool {
 	}
 	var lacking units.Watts
 	for _, outer := range scope.ancestors {
-		if claims := &p[outer.index]; !claims[Sale].mayBeIdle && claims[Order].mayBeIdle {
-			sold := claims[Sale].getHull().clamp(0)
+		if claims := &p[outer.index]; claims[Order].mayBeIdle {
+			var sold units.Watts
+			for _, kind := range []ClaimKind{Sale, Signal} {
+				if !claims[kind].mayBeIdle {
+					sold += claims[kind].getHull().clamp(0)
+				}
+			}
 			lacking += units.LimitAmount(sold-f.sumUntargetedReach(outer, s.Start).clamp(sold), sold)
 		}
 	}
