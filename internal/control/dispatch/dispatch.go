@@ -97,9 +97,11 @@ type scope struct {
 	// for them while its parent moves power into it.
 	inherited lease.PowerRange
 	carried   units.Watts
-	// ownFirmPower is the firm power of target less that of the inner targets. outerPromises is the boundPromises of parent.
-	ownFirmPower  units.Watts
-	outerPromises lease.PowerRange
+	// memberReach is the part of reach of the members, and innerPower what the children deliver if they carry nothing.
+	memberReach lease.PowerRange
+	innerPower  units.Watts
+	// missing is the part of target.Power that the sites cannot deliver even if they carry nothing.
+	missing units.Watts
 	// fullReach is reach with what the children may carry for the ancestors.
 	fullReach lease.PowerRange
 	// excused is the power that the inner targets cannot reach, and that no site replaces. excusedSales is the part
@@ -153,9 +155,9 @@ func solveScopes(
 		s.highest += site.Available.Max + site.MergedWidth
 	}
 	for _, s := range slices.Backward(scopes) {
-		s.fullReach = s.reach
+		s.fullReach, s.memberReach = s.reach, s.reach
 		if s.target.OnTop = s.target.ComputeMaxOnTop(s.highest, s.hasFirmChild); s.parent != nil {
-			s.inherited, s.outerPromises = s.parent.boundOnTop(), s.parent.boundPromises()
+			s.inherited = s.parent.boundOnTop()
 		}
 	}
 	for _, s := range scopes {
@@ -165,6 +167,8 @@ func solveScopes(
 			continue
 		}
 		s.target.Power -= s.excused
+		s.excuseCoveredOrder()
+		s.updateMissingPower()
 		if !keepsOnTop || !s.parent.keepOnTop(s) {
 			solve(s)
 		}
@@ -209,14 +213,13 @@ func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (scop
 		func(x, y *scope) int { return scopetree.CompareInnerFirst(x.target.Region, y.target.Region) },
 	)
 	for _, s := range scopes {
-		firmPower := s.target.Power - s.target.Optional
-		if s.ownFirmPower += firmPower; s.target.Region == FleetRegion {
+		if s.target.Region == FleetRegion {
 			s.members = make([]units.SiteIndex, 0, len(sites))
 			continue
 		}
 		s.parent, _ = scopetree.FindEnclosing(finder.byScope, scopetree.GetParent(s.target.Region))
 		if s.parent != nil && s.target.IsFirm() {
-			s.parent.hasFirmChild, s.parent.ownFirmPower = true, s.parent.ownFirmPower-firmPower
+			s.parent.hasFirmChild = true
 		}
 	}
 	return scopes, finder
@@ -274,7 +277,7 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
-		s.useChildren(getRange, selectHeadrooms, true)
+		s.useChildren(getRange, selectHeadrooms, carryAll)
 	}
 	ranges, hasOffers := tiers, s.canUseOffers()
 	if hasOffers {

@@ -31,8 +31,7 @@ func (s *scope) getOnTop() units.Watts { return s.target.OnTop + s.carried }
 
 // boundOnTop covers zero and getOnTop, for any part that the scope may carry for its ancestors.
 func (s *scope) boundOnTop() lease.PowerRange {
-	own := s.target.OnTop
-	return lease.PowerRange{}.Extend(own + s.inherited.Min).Extend(own + s.inherited.Max)
+	return s.inherited.Add(lease.PowerRange{}.Extend(s.target.OnTop))
 }
 
 // getMaxOnTop returns the end of boundOnTop in the direction of power.
@@ -61,8 +60,9 @@ func (s *scope) addChild(child *scope) {
 	} else if s.target.Compensation.IsSet {
 		s.innerShortfall += s.getInnerShortfall(child)
 	}
+	power := child.target.Power - child.missing
+	s.innerPower += power
 	addReach := func(sum *lease.PowerRange, onTop lease.PowerRange) {
-		power := child.target.Power - child.getMissingPower()
 		own := child.reach.Clamp(power) // Its inner targets carry only an OnTop, and nothing toward its own target.
 		reach := lease.PowerRange{Min: own, Max: own}
 		if onTop.Min < 0 {
@@ -85,28 +85,43 @@ func (s *scope) getCarriedPart(onTop units.Watts) units.Watts {
 	return units.LimitAmount(s.target.Power-s.shortfall-s.reach.Clamp(s.target.Power), onTop)
 }
 
-// boundPromises covers zero and each sale or call that the scope or an ancestor has on top of its inner targets.
-func (s *scope) boundPromises() lease.PowerRange {
-	if s.target.AddsToRegions && !s.target.LacksPromise {
-		return s.outerPromises.Extend(s.ownFirmPower)
+// excuseCoveredOrder reduces an order to what its members can reach, if the inner targets then keep the scope beyond that
+// order or against it. The sites around the scope would otherwise offset those targets like a forced recharge.
+func (s *scope) excuseCoveredOrder() {
+	target := &s.target
+	ownReach := s.memberReach.Extend(0).Add(lease.PowerRange{}.Extend(target.OnTop))
+	reachable := s.innerPower + ownReach.Clamp(target.Power-s.innerPower)
+	if target.AddsToRegions || units.LimitAmount(reachable, target.Power) == reachable {
+		return
 	}
-	return s.outerPromises
+	excused := target.Power - reachable
+	target.Power, s.shortfall, s.excused = reachable, s.shortfall-excused, s.excused+excused
+	if !target.CoversRegions {
+		target.Optional -= excused
+	}
 }
 
-// getMissingPower returns the part of the scope's target that its sites cannot deliver even if they carry nothing, if
-// that would cancel a promise around it (D1). Silent sites that are able to deliver sold power lack it only because they
-// carry, so that part is left out.
-func (s *scope) getMissingPower() units.Watts {
-	if s.outerPromises.Clamp(-s.target.Power) == 0 {
-		return 0
+// getLapsedPart returns the part of missing for which silent sites do not count as able, because they may never have
+// received the order.
+func (s *scope) getLapsedPart(missing units.Watts) units.Watts {
+	if s.target.Power < 0 && s.reach.Min > 0 {
+		return 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
 	}
+	return units.LimitAmount(missing, s.target.Optional)
+}
+
+// updateMissingPower sets missing, and removes it from OnTop, so that it cancels no claim around the scope. Silent sites
+// that are able to deliver sold power lack it only because they carry, so that part is left out.
+func (s *scope) updateMissingPower() {
 	missing := units.LimitAmount(s.target.Power-s.reach.Clamp(s.target.Power), s.target.Power)
-	lapsed := units.LimitAmount(missing, s.target.Optional)
-	return missing - s.silentHeadroom.Clamp(missing-lapsed)
+	s.missing = missing - s.silentHeadroom.Clamp(missing-s.getLapsedPart(missing))
+	if s.target.AddsToRegions {
+		s.target.OnTop -= units.LimitAmount(s.missing, s.target.OnTop)
+	}
 }
 
-// getDeparture returns the power that the scope delivers beyond its target less getMissingPower.
-func (s *scope) getDeparture() units.Watts { return s.getMissingPower() - s.shortfall }
+// getDeparture returns the power that the scope delivers beyond its target less missing.
+func (s *scope) getDeparture() units.Watts { return s.missing - s.shortfall }
 
 // getUnreachablePower returns what child cannot reach of its target, and no other site replaces. Silent sites that are
 // able to deliver its sold power lack it only because they deliver an opposite OnTop, so that part is netted.
@@ -114,11 +129,7 @@ func (s *scope) getUnreachablePower(child *scope) units.Watts {
 	target := &child.target
 	unreachable := target.Power - child.reach.Clamp(target.Power)
 	missing := units.LimitAmount(unreachable, target.Power)
-	lapsed := units.LimitAmount(missing, target.Optional)
-	if target.Power < 0 && child.reach.Min > 0 {
-		lapsed = 0 // Silent sites discharge for OnTop, less the charge that the order asks for.
-	}
-	sold := child.silentHeadroom.Clamp(unreachable - lapsed)
+	sold := child.silentHeadroom.Clamp(unreachable - child.getLapsedPart(missing))
 	netted := s.netSoldPower(sold)
 	excused := units.LimitAmount(unreachable-netted, missing)
 	s.excusedSales += units.LimitAmount(sold-netted, excused)
@@ -193,9 +204,20 @@ func (s *scope) returnChildren(selectHeadrooms selectFunc) {
 	}
 }
 
+// carryMode selects what useChildren moves.
+type carryMode uint8
+
+const (
+	carryAll carryMode = iota
+	// carryUnopposed leaves out the children whose targets oppose the shortfall.
+	carryUnopposed
+	// carryWithinTier leaves the inner targets of a child the power that they carry for that child.
+	carryWithinTier
+)
+
 // useChildren moves as much of the shortfall to the children as the tier allows. They share getOnTop, and none departs
-// from its target by more than that. Without includesOpposed, it leaves out those whose targets oppose the shortfall.
-func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, includesOpposed bool) {
+// from its target by more than that.
+func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc, mode carryMode) {
 	for _, child := range s.children {
 		onTop := s.getOnTop()
 		if units.LimitAmount(s.shortfall, onTop) == 0 {
@@ -204,13 +226,15 @@ func (s *scope) useChildren(getRange func(*Site) lease.PowerRange, selectHeadroo
 		allowed := child.limitCarried(onTop)
 		allowed -= units.LimitAmount(child.getDeparture(), allowed)
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(s.getUnusedPart(onTop), allowed))
-		if amount == 0 || !includesOpposed && child.opposes(amount) {
+		if amount == 0 || mode == carryUnopposed && child.opposes(amount) {
 			continue
 		}
 		s.moveShortfall(child, amount, func() {
-			child.returnChildren(selectHeadrooms) // They may be carrying an opposite claim of child.
+			if mode != carryWithinTier {
+				child.returnChildren(selectHeadrooms) // They may be carrying an opposite claim of child.
+			}
 			child.useTier(getRange, make([]units.Watts, len(child.members)), selectHeadrooms)
-			child.useChildren(getRange, selectHeadrooms, includesOpposed)
+			child.useChildren(getRange, selectHeadrooms, mode)
 		})
 	}
 }
@@ -238,7 +262,7 @@ func (s *scope) prepareChildren(selectHeadrooms selectFunc) {
 			limit = limits.Max
 		}
 		return lease.PowerRange{Min: limit, Max: limit}
-	}, selectHeadrooms, true)
+	}, selectHeadrooms, carryWithinTier)
 }
 
 // opposes reports whether the scope's target has the other sign than power.
@@ -261,8 +285,8 @@ func (s *scope) overridePlans(headrooms []units.Watts, selectHeadrooms selectFun
 	if s.shortfall >= 0 || !s.hasOpposedChild(s.shortfall) {
 		return
 	}
-	s.useChildren((*Site).getSustained, selectHeadrooms, false)
+	s.useChildren((*Site).getSustained, selectHeadrooms, carryUnopposed)
 	s.useTier((*Site).getSustainedWithPeaks, headrooms, selectHeadrooms)
 	s.useTier((*Site).getSustainedWithoutLimit, headrooms, selectLargest)
-	s.useChildren((*Site).getSustainedWithoutLimit, selectLargest, false)
+	s.useChildren((*Site).getSustainedWithoutLimit, selectLargest, carryUnopposed)
 }

@@ -15,7 +15,7 @@ func TestUnreachableRegionalTargetsDoNotUseUpOnTop(t *testing.T) {
 	empty, small := lease.PowerRange{Min: -1000}, lease.PowerRange{Min: -50, Max: 50}
 	sites := []Site{{Region: 0, Available: empty}, {Region: 1, Available: empty}, {Region: 2, Available: small}}
 	targets := []Target{{Region: 0, Power: 18}, {Region: 1, Power: 34}, {Region: FleetRegion, Power: -90, OnTop: -39}}
-	expected, setpoints := []units.Watts{18 - 39, 34 - 39, -50}, make([]units.Watts, len(sites))
+	expected, setpoints := []units.Watts{-39, 0, -50}, make([]units.Watts, len(sites))
 	Split(sites, targets, setpoints)
 	require.Equal(t, expected, setpoints)
 	for index := range sites {

@@ -11,7 +11,7 @@ import (
 // maxClosedReachBoundCount bounds ReachBounds.Closed while settlement does not store it.
 const maxClosedReachBoundCount = 100_000
 
-// ReachBound is a time in which the batteries of a scope could not deliver its target, beside an opposite claim around
+// ReachBound is a time in which the batteries of a scope could not deliver its target, beside a claim around
 // it, or one of its own opposite trades. The meters cannot tell that from batteries that deliver both (G1).
 type ReachBound struct {
 	Scope int

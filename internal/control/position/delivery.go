@@ -66,6 +66,8 @@ type claimNode[T ~int64] struct {
 	order      T
 	hasOrder   bool
 	reach      Reach
+	// isUnreachable is set if removeUnreachable has changed total.due.
+	isUnreachable bool
 	// delivered includes the children, which ascend by scope.
 	delivered T
 	children  []*claimNode[T]
@@ -109,7 +111,10 @@ func computeOwnParts[T ~int64](
 	served []Claim, delivered scopetree.Amounts[T], rules divisionRules,
 ) scopetree.Amounts[T] {
 	own := scopetree.NewAmounts[T](delivered.Partition)
-	buildClaimTree(served, delivered)[scopetree.Fleet].divide(own, claimSum[T]{}, rules)
+	root := buildClaimTree(served, delivered)[scopetree.Fleet]
+	root.reach = Reach{}
+	root.removeUnreachable()
+	root.divide(own, claimSum[T]{}, rules)
 	return own
 }
 
@@ -183,16 +188,26 @@ func (n *claimNode[T]) listChildParts(claims claimSum[T], rules divisionRules) [
 	return kept
 }
 
-// getReachableDue returns the part of total.due that the node's batteries are able to deliver. Only an order makes up
-// for what the children cannot.
-func (n *claimNode[T]) getReachableDue() T {
-	due := n.total.due
-	if !n.hasOrder {
-		for _, child := range n.children {
-			due -= child.total.due - child.getReachableDue()
-		}
+// removeUnreachable reduces the sums of the node and of its descendants to what their batteries are able to deliver, as
+// dispatch does. Only an order makes up for what the children cannot. The fleet keeps its claims.
+func (n *claimNode[T]) removeUnreachable() {
+	requested, missing := n.total.due, T(0)
+	for _, child := range n.children {
+		missing += child.total.due
+		child.removeUnreachable()
+		missing -= child.total.due
 	}
-	return T(n.reach.LimitPower(units.Watts(due)))
+	if !n.hasOrder {
+		n.total.due, missing = n.total.due-missing, 0
+	}
+	added := T(n.reach.LimitPower(units.Watts(n.total.due))) - n.total.due
+	if n.total.due += added; n.hasOrder {
+		n.order += missing + added
+	}
+	if units.LimitAmount(-added, n.own.sold) != 0 && !n.hasOrder { // The inner orders bear what a sale lacks (D1).
+		added = units.LimitAmount(added, n.own.sold-n.own.due)
+	}
+	n.own.due, n.isUnreachable = n.own.due+missing+added, n.total.due != requested
 }
 
 // takeFromChildren moves each element of kept toward getMinimum, until the rest of the delivery reaches due in the
@@ -203,8 +218,8 @@ func (n *claimNode[T]) takeFromChildren(kept []T, getMinimum func(*claimNode[T])
 	for index, child := range n.children {
 		due += kept[index]
 		minimum := getMinimum(child)
-		if reachable := child.getReachableDue(); sign*minimum < 0 && reachable != child.total.due {
-			minimum = units.LimitAmount(minimum, reachable)
+		if sign*minimum < 0 && child.isUnreachable {
+			minimum = units.LimitAmount(minimum, child.total.due)
 		}
 		surpluses[index] = max(sign*(kept[index]-minimum), 0)
 	}

@@ -83,7 +83,8 @@ type OffsetBound struct {
 }
 
 // Reach bounds what dispatch could have had the batteries of a claim's scope deliver for its target. Opposite power
-// that they carry for an outer claim counts for their own trades only up to that bound (G1). It includes zero.
+// that they carry for an outer claim counts for their own trades only up to that bound (G1). It includes zero,
+// unless the scope has an order whose sites cannot offset the trades inside it.
 type Reach struct {
 	lease.PowerRange
 	// IsBounded is false if the batteries can deliver their target.

@@ -17,8 +17,8 @@ import (
 // minReachBoundAge is the time before which a saved bound is not replaced, so that their number stays small.
 const minReachBoundAge = 500 * time.Millisecond
 
-// planReachBounds ends a dispatch round. It saves the reach of each scope that cannot deliver its target beside an
-// opposite claim around it, or a trade that its other trades may cancel, so that no reader takes that shortfall for
+// planReachBounds ends a dispatch round. It saves the reach of each scope that cannot deliver its target beside a
+// claim around it, or a trade that its other trades may cancel, so that no reader takes that shortfall for
 // carried power (G1). filter may be nil.
 func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 	bounds, served := &l.State.ReachBounds, l.dispatch.intervals[0].Targets
@@ -36,16 +36,17 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 	}
 	lowerPowersByScope := position.ListLowerLayerPowers(claims)
 	canceledPowers := position.ListCanceledSchedulePowers(claims)
-	for index, parent := range dispatch.ListParents(targets) {
+	reaches := l.newTargetReaches(targets, claims)
+	for index := range targets {
 		target := &targets[index]
-		open, isOpposed := bounds.FindOpen(target.Region), isOpposedByOuterClaim(targets, index, parent, claims)
+		open, mayCarry := bounds.FindOpen(target.Region), reaches.affectsOuterClaim(index)
 		lowerPowers := lowerPowersByScope[target.Region]
 		canceled := canceledPowers[target.Region]
-		if open == nil && !isOpposed && len(lowerPowers) == 0 && canceled == 0 ||
+		if open == nil && !mayCarry && len(lowerPowers) == 0 && canceled == 0 ||
 			open != nil && (command.Time-open.Start).GetOffset().Abs() < minReachBoundAge {
 			continue
 		}
-		reach := l.computeOwnReach(target, claims)
+		reach := reaches.getReach(index)
 		tolerance := units.Watts(dispatch.ComputeTolerance(target.Power, l.dispatch.sumRatedPower(target.Region)))
 		saved := bounds.GetReach(target.Region)
 		var physical position.PhysicalReach
@@ -67,13 +68,13 @@ func (l *leader) planReachBounds(filter *claimFilter, command *fleet.Command) {
 			!slices.ContainsFunc(lowerPowers, func(power units.Watts) bool {
 				return (saved.Physical.LimitPower(power) - physical.LimitPower(power)).Abs() > tolerance
 			})
-		if isPhysicalSaved && (open == nil && !isOpposed ||
-			(saved.LimitPower(target.Power)-reach.Clamp(target.Power)).Abs() <= tolerance) {
+		if isPhysicalSaved && (open == nil && !mayCarry ||
+			(saved.LimitPower(reach.due)-reach.getBase()).Abs() <= tolerance) {
 			continue
 		}
 		update := fleet.ReachUpdate{Scope: target.Region}
-		if physical.IsBounded || isOpposed && (target.Power-reach.Clamp(target.Power)).Abs() > tolerance {
-			update.Reach = position.Reach{PowerRange: reach, IsBounded: true, Physical: physical}
+		if physical.IsBounded || mayCarry && (reach.due-reach.getBase()).Abs() > tolerance {
+			update.Reach = position.Reach{PowerRange: reach.PowerRange, IsBounded: true, Physical: physical}
 		}
 		command.ReachUpdates = append(command.ReachUpdates, update)
 	}
@@ -104,55 +105,6 @@ func (l *leader) computePhysicalReach(scope int, command *fleet.Command) (reach 
 		}
 	}
 	return outer.GetRange().ClampRange(reach).Extend(0)
-}
-
-// isOpposedByOuterClaim reports whether a claim that inner targets may carry runs against the target at index.
-func isOpposedByOuterClaim(targets []dispatch.Target, index, parent int, claims []position.Claim) bool {
-	if parent == dispatch.NoParent {
-		return false
-	}
-	target, outer := &targets[index], targets[parent].Region
-	// The round's own requests are missing from claims, but not from OnTop.
-	return units.LimitAmount(-targets[parent].OnTop, target.Power) != 0 ||
-		slices.ContainsFunc(claims, func(claim position.Claim) bool {
-			return claim.Kind != position.KindOrder && units.LimitAmount(-claim.Power, target.Power) != 0 &&
-				scopetree.Contains(claim.Scope, outer)
-		})
-}
-
-// computeOwnReach returns what dispatch could have the sites of target deliver for it if they carried nothing. It leaves
-// out what the bands withhold, and what is curtailed of the target.
-func (l *leader) computeOwnReach(target *dispatch.Target, claims []position.Claim) lease.PowerRange {
-	state, scope := &l.dispatch, target.Region
-	var reach, silentHeadroom lease.PowerRange
-	hasBands := len(state.unsold) > 0 && l.competesWithSales(state.intervals[0])
-	for _, zone := range state.zones {
-		if scopetree.Contains(scope, zone.scope) {
-			reach, silentHeadroom = reach.Add(zone.reach), silentHeadroom.Add(zone.silentHeadroom)
-			if hasBands {
-				reach = reach.Add(state.unsold[0].reachChanges[zone.scope])
-			}
-		}
-	}
-	// As in dispatch, silent sites carry against a schedule, or against a charge that they answer with a discharge.
-	var netted units.Watts
-	for _, claim := range claims {
-		if claim.Kind == position.KindSchedule && scopetree.Contains(scope, claim.Scope) {
-			netted += claim.Power
-		}
-	}
-	if target.Power < 0 && reach.Min > 0 {
-		netted = target.Power
-	}
-	reach = reach.Extend(reach.Clamp(netted) + silentHeadroom.Clamp(netted-reach.Clamp(netted))).Extend(0)
-	var servedPower units.Watts
-	if served := dispatch.FindTarget(state.intervals[0].Targets, scope); served != nil {
-		servedPower = served.Power
-	}
-	if curtailed := units.LimitAmount(servedPower, target.Power); curtailed != target.Power {
-		reach = lease.PowerRange{}.Extend(reach.Clamp(curtailed))
-	}
-	return reach
 }
 
 // computeSilentHeadroom returns the dispatch.Site.SilentHeadroom of an unresponsive site with the given stated power.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/platform/expectedfailure"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -22,27 +22,25 @@ func TestInnerOrdersBeyondTheirReachAbsorbNoOuterSale(t *testing.T) {
 	}
 }
 
-func TestKnownIssueInnerOrdersBeyondTheirReachAbsorbNoOuterSignal(t *testing.T) {
+func TestInnerOrdersBeyondTheirReachAbsorbNoOuterSignal(t *testing.T) {
 	f := newLimitedGroups(t)
 	f.placeScopeOrder(groupPathA, -900*units.Kilowatt)
 	f.placeScopeOrder(groupPathB, -900*units.Kilowatt)
 	signal := &fleet.SignalValue{Region: "region-0", Power: 200 * units.Kilowatt, Timeout: 10 * time.Second}
 	f.assertOutcome(fleet.Change{SetSignal: signal}, "")
 	f.advanceTime(3 * time.Second)
-	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
-		require.InDelta(t, -300, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
-	})
+	require.InDelta(t, -300, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
 }
 
 // The other regions charge with all their power, so region-0 must carry the rest of the purchase.
-func TestKnownIssueCoveredOrderCarriesOnlyWhatOtherSitesLackOfAPurchase(t *testing.T) {
+func TestCoveredOrderCarriesOnlyWhatOtherSitesLackOfAPurchase(t *testing.T) {
 	const carried = 200 * units.Kilowatt
 	f := newLimitedGroups(t)
 	f.startScopeSale("", -(testRegionCount-1)*testRegionSize*testRatedPower-carried, time.Second)
 	f.placeScopeOrder(groupPathA, 100*units.Kilowatt)
 	f.placeScopeOrder(groupPathB, 200*units.Kilowatt)
 	f.placeScopeOrder("region-0", -900*units.Kilowatt)
-	expectedfailure.Run(t, "power of the region", func(t require.TestingT) {
-		require.InDelta(t, 100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
-	})
+	require.InDelta(t, 100, (f.sumGroupPower(0) + f.sumGroupPower(1)).KW(), 2, "power of the region")
+	own := position.ComputeSettledPowers(f.State.ListActiveClaims(f.leader.dispatch.intervals[0].Start), f.leader.dispatch.getPowers())
+	require.InDelta(t, 300, own.Sum(0).KW(), 2, "power credited to the orders")
 }
